@@ -1,0 +1,55 @@
+package shardapi
+
+import (
+	"time"
+
+	"keyspace/internal/codec"
+)
+
+// A Command is one write as it stands in the log.
+//
+// A session numbers its commands from 1, and the state runs each number at most
+// once however often it is appended. Session 0 is the leader's own, and is not checked.
+type Command struct {
+	Session uint64
+	Seq     uint64
+	Floor   uint64 // the session awaits no answer below this number, so none below it may run
+	Op      Op
+	Body    []byte
+}
+
+// Append appends the command's encoding to b.
+func (c Command) Append(b []byte) []byte {
+	b = codec.AppendUint(b, c.Session)
+	b = codec.AppendUint(b, c.Seq)
+	b = codec.AppendUint(b, c.Seq-c.Floor)
+	return codec.AppendBytes(append(b, byte(c.Op)), c.Body)
+}
+
+// ReadCommand reads what Command.Append wrote.
+func ReadCommand(r *codec.Reader) Command {
+	c := Command{Session: r.Uint(), Seq: r.Uint()}
+	c.Floor = c.Seq - r.Uint()
+	c.Op = Op(r.Byte())
+	c.Body = r.Bytes()
+	return c
+}
+
+// A Reply answers a write or a read.
+type Reply struct {
+	Code       Code
+	Revision   int64         // the shard's revision, for the response header
+	RetryAfter time.Duration // with Refused and NoSpace
+	Body       []byte
+}
+
+// Append appends the reply's encoding to b. The body runs to the end of the message.
+func (p Reply) Append(b []byte) []byte {
+	b = codec.AppendInt(append(b, byte(p.Code)), p.Revision)
+	return append(codec.AppendInt(b, int64(p.RetryAfter)), p.Body...)
+}
+
+// ReadReply reads what Reply.Append wrote.
+func ReadReply(r *codec.Reader) Reply {
+	return Reply{Code: Code(r.Byte()), Revision: r.Int(), RetryAfter: time.Duration(r.Int()), Body: r.Rest()}
+}

@@ -1,0 +1,76 @@
+// Package shardapi is the language of one shard: the operations that it
+// serves, their bodies and replies, and the frames that carry them between a
+// router and a replica.
+//
+// Where an operation is one of etcd's, its body is the client's protobuf
+// request, untouched, and its reply's body is the protobuf response without the
+// top-level header, which the router prepends.
+//
+// The numbers of writes and codes are stored in logs and snapshots. Add to the
+// end of each list and never renumber.
+package shardapi
+
+// An Op names an operation.
+type Op uint8
+
+// Writes go through the log.
+const (
+	OpOpenSession    Op = iota + 1 // no body; opens Command.Session
+	OpPut                          // etcd's
+	OpDeleteRange                  // etcd's
+	OpTxn                          // etcd's
+	OpCompact                      // etcd's
+	OpLeaseGrant                   // etcd's; the router has filled in the ID
+	OpLeaseRevoke                  // etcd's
+	OpLeaseKeepAlive               // etcd's
+	OpCompactByAge                 // Age: compacts to the newest revision at least that old
+	OpLeaseShare                   // LeaseCopy without Serial, to the owner; replies with Serial set
+	OpLeaseAdopt                   // LeaseCopy, to the shard that is to hold the copy
+	OpLeaseEndCopy                 // LeaseCopy, to the shard that holds the copy: deletes it and its keys
+	OpLeaseForget                  // LeaseCopy, to the owner, once that copy has ended
+	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions
+)
+
+// Reads are answered from one replica's memory.
+const (
+	OpRevision        Op = iota + 64 // no body either way; only Reply.Revision
+	OpRange                          // etcd's request; replies with a Page
+	OpRangeMore                      // the same for a later page, whose Count is not computed
+	OpReadTxn                        // etcd's Txn, with no write in any branch
+	OpLeaseTimeToLive                // etcd's
+	OpLeaseLeases                    // etcd's
+	OpHashKV                         // etcd's
+	OpRevisionAge                    // a varint revision; replies with an Age
+	OpEndedLeases                    // no body; replies with the LeaseCopies that the owner wants ended
+	OpChanges                        // ChangesRequest; replies with Changes
+)
+
+// IsWrite reports whether the operation goes through the log.
+func (op Op) IsWrite() bool { return op < OpRevision }
+
+// A Code is the outcome of an operation.
+type Code uint8
+
+// Outcomes that the state decides. All but OK and Unknown changed nothing.
+const (
+	OK Code = iota
+	Malformed
+	Compacted // Reply.Body is the compaction revision, as a varint
+	FutureRevision
+	KeyNotFound
+	LeaseNotFound
+	LeaseExists
+	LeaseTTLTooLarge
+	ResponseTooLarge
+	NoSession // the session is not open, so this attempt did not run
+	Unknown   // the write may or may not have been applied
+)
+
+// Outcomes that are decided before the log. The attempt that got one was not appended.
+const (
+	Refused  Code = iota + 64 // overload; see Reply.RetryAfter
+	NoSpace                   // the shard is at its byte budget; see Reply.RetryAfter
+	WrongKey                  // a key belongs to another shard
+	NoLeader                  // no replica could serve the request in time
+	Resend                    // between replica and shard client only: try again, perhaps elsewhere
+)
