@@ -1,0 +1,55 @@
+package etcdwire
+
+// AppendHeader appends the header field of any response.
+func AppendHeader(b []byte, clusterID, memberID uint64, revision int64, term uint64) []byte {
+	b = AppendLength(b, 1, 0) // four integers always fit a one-byte length
+	start := len(b)
+	b = AppendInt(AppendInt(b, 1, int64(clusterID)), 2, int64(memberID))
+	b = AppendInt(AppendInt(b, 3, revision), 4, int64(term))
+	b[start-1] = byte(len(b) - start)
+	return b
+}
+
+// A KeyValue is etcd's message of that name. A deletion has only Key and Mod.
+type KeyValue struct {
+	Key, Value                  []byte
+	Create, Mod, Version, Lease int64
+}
+
+func (kv *KeyValue) size() int {
+	return sizeBytes(len(kv.Key)) + sizeInt(kv.Create) + sizeInt(kv.Mod) + sizeInt(kv.Version) +
+		sizeBytes(len(kv.Value)) + sizeInt(kv.Lease)
+}
+
+// Append appends kv as a message field. The field's number must be below 16.
+func (kv *KeyValue) Append(b []byte, field byte) []byte {
+	b = AppendBytes(AppendLength(b, field, kv.size()), 1, kv.Key)
+	b = AppendInt(AppendInt(AppendInt(b, 2, kv.Create), 3, kv.Mod), 4, kv.Version)
+	return AppendInt(AppendBytes(b, 5, kv.Value), 6, kv.Lease)
+}
+
+// Parse reads the content of a KeyValue message into kv.
+func (kv *KeyValue) Parse(b []byte) error {
+	*kv = KeyValue{}
+	f := fields{rest: b}
+	for f.next() {
+		switch f.tag {
+		case 1<<3 | bytesField:
+			kv.Key = f.data
+		case 2<<3 | varintField:
+			kv.Create = f.number
+		case 3<<3 | varintField:
+			kv.Mod = f.number
+		case 4<<3 | varintField:
+			kv.Version = f.number
+		case 5<<3 | bytesField:
+			kv.Value = f.data
+		case 6<<3 | varintField:
+			kv.Lease = f.number
+		}
+	}
+	if f.bad {
+		return ErrMalformed
+	}
+	return nil
+}
