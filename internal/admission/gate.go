@@ -1,0 +1,158 @@
+package admission
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+)
+
+// A Gate bounds the memory that large reads hold, and lets waiting ones in by
+// level and flow. Each flow is billed for the bytes that it really read.
+//
+// A read's size is not known when it enters, and reads that all wait to grow
+// would deadlock. So one at a time may leave the account and grow freely: the
+// bound is the capacity plus one response.
+type Gate struct {
+	capacity int
+	epoch    time.Time
+
+	mu        sync.Mutex
+	held      int
+	entering  *Queue[*Pass]
+	growing   []*Pass // in order of arrival
+	unbounded *Pass
+}
+
+// A Pass is the right to hold some bytes. It belongs to one goroutine at a time.
+type Pass struct {
+	gate   *Gate
+	ticket Ticket
+	held   int
+	wanted int // while it waits
+	left   bool
+	wake   chan error
+}
+
+// NewGate returns a gate for capacity bytes.
+func NewGate(capacity int) *Gate {
+	return &Gate{capacity: capacity, epoch: time.Now(), entering: NewQueue[*Pass]()}
+}
+
+// Enter waits for room for a read's first step, of up to the given size. It
+// fails with a *RefusedError or the context's error.
+func (g *Gate) Enter(ctx context.Context, t Ticket, bytes int) (*Pass, error) {
+	p := &Pass{gate: g, ticket: t, wanted: bytes, wake: make(chan error, 1)}
+	g.mu.Lock()
+	retryAfter, ok := g.entering.Push(time.Since(g.epoch), t, p)
+	g.admitLocked()
+	g.mu.Unlock()
+	if !ok {
+		return nil, &RefusedError{retryAfter}
+	}
+	if err := p.wait(ctx); err != nil {
+		p.Leave()
+		return nil, err
+	}
+	return p, nil
+}
+
+// Grow waits for room for a further step. It fails only with the context's
+// error, after which the pass is good for nothing but Leave.
+func (p *Pass) Grow(ctx context.Context, bytes int) error {
+	g := p.gate
+	g.mu.Lock()
+	p.wanted = bytes
+	g.growing = append(g.growing, p)
+	g.admitLocked()
+	g.mu.Unlock()
+	return p.wait(ctx)
+}
+
+// Hold corrects the pass to the bytes that the read really holds, without waiting.
+func (p *Pass) Hold(bytes int) {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	p.holdLocked(bytes)
+	g.admitLocked()
+}
+
+// Leave gives the bytes back, and bills the flow for them. A second call does nothing.
+func (p *Pass) Leave() {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.entering.Charge(Ticket{Level: p.ticket.Level, Flow: p.ticket.Flow, Cost: p.held})
+	p.holdLocked(0)
+	p.left = true
+	if g.unbounded == p {
+		g.unbounded = nil
+	}
+	g.admitLocked()
+}
+
+func (p *Pass) holdLocked(bytes int) {
+	if p.gate.unbounded != p {
+		p.gate.held += bytes - p.held
+	}
+	p.held = bytes
+}
+
+func (p *Pass) grantLocked() {
+	p.holdLocked(p.held + p.wanted)
+	p.wake <- nil
+}
+
+func (p *Pass) wait(ctx context.Context) error {
+	select {
+	case err := <-p.wake:
+		return err
+	default:
+	}
+	// With every holder stuck, nobody else would notice that this one has waited too long.
+	overdue := time.NewTicker(maxDelay + sweepInterval)
+	defer overdue.Stop()
+	for {
+		select {
+		case err := <-p.wake:
+			return err
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-overdue.C:
+			p.gate.mu.Lock()
+			p.gate.admitLocked()
+			p.gate.mu.Unlock()
+		}
+	}
+}
+
+// admitLocked serves the reads that have begun before new ones, but keeps half
+// the capacity from them, so that small reads still pass beside huge ones.
+func (g *Gate) admitLocked() {
+	g.growing = slices.DeleteFunc(g.growing, func(p *Pass) bool {
+		if p.left {
+			return true
+		}
+		if g.held+p.wanted > g.capacity/2 && g.unbounded == nil {
+			g.held -= p.held
+			g.unbounded = p
+		}
+		fits := g.unbounded == p || g.held+p.wanted <= g.capacity/2
+		if fits {
+			p.grantLocked()
+		}
+		return fits
+	})
+	now := time.Since(g.epoch)
+	for g.held < g.capacity {
+		p, ok := g.entering.Pop(now)
+		if !ok {
+			break
+		}
+		if !p.left {
+			p.grantLocked()
+		}
+	}
+	g.entering.Shed(now, false, func(p *Pass, retryAfter time.Duration) { p.wake <- &RefusedError{retryAfter} })
+}

@@ -1,0 +1,193 @@
+package admission
+
+import (
+	"container/heap"
+	"time"
+)
+
+const (
+	// The limits of a level. They hold a failover's worth of lease renewals, or
+	// a bulk load from some thousands of goroutines.
+	maxItems = 16384
+	maxCost  = 256 << 20
+	maxDelay = 3 * time.Second
+
+	// A flooding flow may queue what will be served within floodDelay. It counts
+	// as flooding for floodMemory after a refusal.
+	floodDelay  = 20 * time.Millisecond
+	floodMemory = time.Second
+
+	// A level with fewer items and less cost than this refuses nobody, so that it never idles the shard.
+	shortItems = 32
+	shortCost  = 1 << 20
+
+	// burstCredit is the cost that a flow below its share may send ahead of all the busy ones.
+	burstCredit = 16 << 10
+
+	// A level tracks maxFlows flows, each until it has been idle for flowMemory.
+	// Further ones are hashed into sharedFlows.
+	maxFlows    = 1 << 16
+	sharedFlows = 1 << 12
+	flowMemory  = 2 * time.Second
+
+	speedInterval = 100 * time.Millisecond
+	sweepInterval = 250 * time.Millisecond
+)
+
+// A level is a start-time fair queue. Its virtual clock counts the cost served
+// to a flow that is always backlogged. Each flow has the virtual time at which
+// its next item may start, and the earliest goes first.
+type level[T any] struct {
+	flows   map[Flow]*flow[T]
+	byStart flowHeap[T] // backlogged flows, the next to be served on top
+	byEnd   flowHeap[T] // the same flows, the one whose backlog would end last on top
+	items   int
+	cost    int64
+	turn    int64 // the level's own start time among the levels
+
+	clock      int64
+	reach      int64 // how far the clock moves in floodDelay, of late
+	speedClock int64 // the clock at speedAt
+	speedAt    time.Duration
+
+	forgetAt, expireAt time.Duration // when the next sweeps are due
+	served             uint64
+	waited             time.Duration
+}
+
+func (l *level[T]) push(now time.Duration, t Ticket, item T, stalled bool) bool {
+	l.measureSpeed(now)
+	f := l.flow(now, t.Flow)
+	f.seenAt = now
+	idle := f.len() == 0
+	if idle {
+		f.start = max(f.start, l.clock-burstCredit)
+	}
+	cost := int64(t.Cost)
+	if l.mustRefuse(now, f, cost) {
+		f.refused(now, stalled)
+		return false
+	}
+	f.pushBack(waiter[T]{item: item, cost: cost, since: now})
+	l.items++
+	l.cost += cost
+	if idle {
+		heap.Push(&l.byStart, f)
+		heap.Push(&l.byEnd, f)
+	} else {
+		l.byEnd.fix(f)
+	}
+	return true
+}
+
+func (l *level[T]) mustRefuse(now time.Duration, f *flow[T], cost int64) bool {
+	switch {
+	case l.items < shortItems && l.cost < shortCost:
+		return false
+	case now < f.floodingUntil && f.end() > l.clock+l.reach:
+		return true
+	case l.items < maxItems && l.cost < maxCost:
+		return false
+	case l.items >= 2*maxItems || l.cost >= 2*maxCost:
+		return true
+	default: // A lighter flow gets in, and shed takes the room from the heaviest.
+		return f.end()+cost >= l.byEnd.flows[0].end()
+	}
+}
+
+func (l *level[T]) pop(now time.Duration) waiter[T] {
+	f := l.byStart.flows[0]
+	w := f.popFront()
+	l.clock = max(l.clock, f.start)
+	f.start += w.cost
+	l.removed(f, w)
+	l.served++
+	l.waited += now - w.since
+	return w
+}
+
+func (l *level[T]) charge(t Ticket) {
+	f := l.flows[t.Flow]
+	if f == nil {
+		return
+	}
+	f.start += int64(t.Cost)
+	if f.len() > 0 {
+		l.byStart.fix(f)
+		l.byEnd.fix(f)
+	}
+}
+
+func (l *level[T]) shed(now time.Duration, stalled bool, refuse func(T)) {
+	drop := func(f *flow[T], w waiter[T]) {
+		l.removed(f, w)
+		f.refused(now, stalled)
+		refuse(w.item)
+	}
+	for l.items > maxItems || l.cost > maxCost {
+		f := l.byEnd.flows[0]
+		drop(f, f.popBack())
+	}
+	if l.items == 0 || now < l.expireAt {
+		return
+	}
+	l.expireAt = now + sweepInterval
+	for _, f := range append([]*flow[T](nil), l.byStart.flows...) {
+		for f.len() > 0 && now-f.front().since > maxDelay {
+			drop(f, f.popFront())
+		}
+	}
+}
+
+// removed brings the totals and heaps up to date after w has left f.
+func (l *level[T]) removed(f *flow[T], w waiter[T]) {
+	l.items--
+	l.cost -= w.cost
+	if f.len() == 0 {
+		l.byStart.remove(f)
+		l.byEnd.remove(f)
+	} else {
+		l.byStart.fix(f)
+		l.byEnd.fix(f)
+	}
+}
+
+func (l *level[T]) measureSpeed(now time.Duration) {
+	if elapsed := now - l.speedAt; elapsed >= speedInterval {
+		reach := float64(l.clock-l.speedClock) * float64(floodDelay) / float64(elapsed)
+		l.reach = (l.reach + int64(reach)) / 2
+		l.speedClock, l.speedAt = l.clock, now
+	}
+}
+
+// flow finds or makes the state of a flow.
+func (l *level[T]) flow(now time.Duration, id Flow) *flow[T] {
+	if f := l.flows[id]; f != nil {
+		return f
+	}
+	if l.flows == nil {
+		l.flows = make(map[Flow]*flow[T])
+		l.byEnd.order = latestEnd
+	}
+	if now >= l.forgetAt {
+		l.forgetIdleFlows(now)
+	}
+	if len(l.flows) >= maxFlows {
+		id %= sharedFlows
+		if f := l.flows[id]; f != nil {
+			return f
+		}
+	}
+	f := &flow[T]{start: l.clock - burstCredit}
+	l.flows[id] = f
+	return f
+}
+
+func (l *level[T]) forgetIdleFlows(now time.Duration) {
+	l.forgetAt = now + flowMemory
+	for id, f := range l.flows {
+		if f.len() == 0 && now-f.seenAt > flowMemory {
+			delete(l.flows, id)
+		}
+	}
+}

@@ -1,0 +1,127 @@
+package admission
+
+import (
+	"bytes"
+	"hash/maphash"
+	"sync/atomic"
+
+	"keyspace/internal/etcdwire"
+)
+
+// builtIn fits Kubernetes' keys. Its last rule matches everything.
+var builtIn = []rule{
+	{prefix: "/registry/events/", level: int(Bulk)},
+	{prefix: "/registry/leases/kube-node-lease/", level: int(Critical)},
+	{prefix: "/registry/leases/kube-system/", level: int(Critical)},
+	{prefix: "/registry/masterleases/", level: int(Critical)},
+	{prefix: "/registry/leases/", level: int(High)},
+	{prefix: "/registry/minions/", level: int(High)},
+	{prefix: "/registry/health", verbs: 1 << Get, level: int(System)},
+	{prefix: "compact_rev_key", level: int(System)},
+	{verbs: 1 << Compact, level: int(System), flowBy: byConnection},
+	{verbs: 1 << Lease, level: int(High), flowBy: byConnection},
+	{level: int(Normal)},
+}
+
+// Rules classify requests.
+type Rules struct {
+	seed       maphash.Seed
+	configured atomic.Pointer[[]rule]
+}
+
+// NewRules returns the rules of c followed by the built-in ones.
+func NewRules(c Config) (*Rules, error) {
+	r := &Rules{seed: maphash.MakeSeed()}
+	return r, r.Reload(c)
+}
+
+// Reload replaces the configured rules. After an error the old ones stand.
+func (r *Rules) Reload(c Config) error {
+	rules, err := c.compile()
+	if err == nil {
+		r.configured.Store(&rules)
+	}
+	return err
+}
+
+// Classify returns the ticket of a request of the given size, and whether its
+// first key is allowed. Ask Permits about a range, and about any further key.
+func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, size int) (t Ticket, allowed bool) {
+	chosen := firstMatch(builtIn, identity, verb, key)
+	level, flowBy := chosen.level, chosen.flowBy
+	if own := firstMatch(*r.configured.Load(), identity, verb, key); own != nil {
+		if own.deny {
+			return Ticket{}, false
+		}
+		if own.level != unset {
+			level = own.level
+		}
+		if own.flowBy != unset {
+			flowBy = own.flowBy
+		}
+	}
+	t = Ticket{Level: Level(level), Cost: Cost(size)}
+	switch flowBy {
+	case byNamespace:
+		t.Flow = Flow(maphash.Bytes(r.seed, etcdwire.Tenant(key)))
+	case byIdentity:
+		t.Flow = Flow(maphash.String(r.seed, identity))
+	case byConnection:
+		t.Flow = Flow(maphash.Comparable(r.seed, conn))
+	}
+	return t, true
+}
+
+// Permits reports whether no key from key to end is denied. As in etcd, an empty
+// end means the one key, and a zero byte means no bound. To pass a rule that
+// denies part of it, a range must lie wholly within one earlier rule.
+func (r *Rules) Permits(identity string, verb Verb, key, end []byte) bool {
+	rules := *r.configured.Load()
+	if len(end) == 0 {
+		own := firstMatch(rules, identity, verb, key)
+		return own == nil || !own.deny
+	}
+	unbounded := bytes.Equal(end, []byte{0})
+	for i := range rules {
+		own := &rules[i]
+		if !own.matchesCaller(identity, verb) {
+			continue
+		}
+		startsInside := hasPrefix(key, own.prefix)
+		if own.deny && (startsInside || string(key) < own.prefix && (unbounded || string(end) > own.prefix)) {
+			return false
+		}
+		if limit := prefixEnd(own.prefix); startsInside && (limit == nil || !unbounded && bytes.Compare(end, limit) <= 0) {
+			return true
+		}
+	}
+	return true
+}
+
+func firstMatch(rules []rule, identity string, verb Verb, key []byte) *rule {
+	for i := range rules {
+		if r := &rules[i]; hasPrefix(key, r.prefix) && r.matchesCaller(identity, verb) {
+			return r
+		}
+	}
+	return nil
+}
+
+func (r *rule) matchesCaller(identity string, verb Verb) bool {
+	return (r.verbs == 0 || r.verbs&(1<<verb) != 0) && (r.identity == "" || r.identity == identity)
+}
+
+func hasPrefix(key []byte, prefix string) bool {
+	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
+}
+
+// prefixEnd returns the first key after all that have the prefix, or nil if there is none.
+func prefixEnd(prefix string) []byte {
+	for end := []byte(prefix); len(end) > 0; end = end[:len(end)-1] {
+		if last := &end[len(end)-1]; *last != 0xff {
+			*last++
+			return end
+		}
+	}
+	return nil
+}
