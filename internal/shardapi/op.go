@@ -74,3 +74,6 @@ const (
 	NoLeader                  // no replica could serve the request in time
 	Resend                    // between replica and shard client only: try again, perhaps elsewhere
 )
+
+// DidNotRun reports whether the attempt that got this code never reached the state's rules.
+func (c Code) DidNotRun() bool { return c >= Refused || c == NoSession }

@@ -1,0 +1,195 @@
+// Package link carries frames between Keyspace's own processes.
+//
+// A frame is a little-endian length of 4 bytes, a CRC-32C of 4 bytes, a kind of
+// one byte and a payload. The length and checksum cover kind and payload. The
+// first frame each way is the handshake (see Hello).
+//
+// Any goroutine may send, and sending never blocks: frames gather in a buffer
+// that one goroutine writes out, so a busy connection makes few system calls
+// and an idle one waits for no timer. One goroutine at a time may receive. Both
+// ends ping while idle, and a connection that stays silent is closed.
+package link
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net"
+	"sync"
+	"time"
+)
+
+// A Kind says what a frame holds. Kind 0 is the link's own.
+type Kind uint8
+
+const (
+	headerBytes   = 8
+	maxFrameBytes = 1 << 30
+	// maxBacklogBytes bounds what waits for a peer that has stopped reading.
+	maxBacklogBytes = 256 << 20
+	// keepBufferBytes is the largest buffer that an idle connection holds on to.
+	keepBufferBytes = 64 << 10
+
+	pingEvery    = time.Second
+	silenceLimit = 4 * time.Second
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errBacklog = errors.New("link: the peer has stopped reading")
+)
+
+// A Conn is one framed connection.
+type Conn struct {
+	socket net.Conn // the TCP connection
+	stream net.Conn // socket, or TLS on top of it
+	frames frameReader
+	wake   chan struct{}
+	closed chan struct{}
+
+	mu struct {
+		sync.Mutex
+		written sync.Cond // signalled when the writer has taken pending
+		pending []byte
+		err     error // why the connection closed
+	}
+}
+
+func newConn(socket, stream net.Conn) *Conn {
+	c := &Conn{socket: socket, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	c.frames = frameReader{source: impatientReader{stream}, limit: maxHelloBytes}
+	c.mu.written.L = &c.mu
+	go c.writeLoop()
+	return c
+}
+
+// Send queues a frame and has it written at once. Payload appends the frame's
+// payload to its argument. On a closed connection the frame is dropped.
+func (c *Conn) Send(kind Kind, payload func([]byte) []byte) {
+	c.Queue(kind, payload)
+	c.Flush()
+}
+
+// Queue is Send for a frame that may wait until the next Flush.
+func (c *Conn) Queue(kind Kind, payload func([]byte) []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.mu.pending) > maxBacklogBytes {
+		c.closeLocked(errBacklog)
+	}
+	if c.mu.err == nil {
+		c.mu.pending = appendFrame(c.mu.pending, kind, payload)
+	}
+}
+
+// Flush has all queued frames written. It does not wait for that.
+func (c *Conn) Flush() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Drain waits until the frames sent so far are being written. A sender that
+// calls it after each frame goes at the pace of the receiver.
+func (c *Conn) Drain() error {
+	c.Flush()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.mu.pending) > 0 && c.mu.err == nil {
+		c.mu.written.Wait()
+	}
+	return c.mu.err
+}
+
+// Receive waits for the next frame. Its payload is valid until the next call.
+// An error closes the connection.
+func (c *Conn) Receive() (Kind, []byte, error) {
+	for {
+		kind, payload, err := c.frames.next()
+		if err != nil {
+			c.fail(err)
+			return 0, nil, err
+		}
+		if kind != 0 {
+			return kind, payload, nil
+		}
+	}
+}
+
+// More reports whether Receive would return a frame without waiting.
+func (c *Conn) More() bool { return c.frames.more() }
+
+// Closed returns a channel that is closed when the connection is.
+func (c *Conn) Closed() <-chan struct{} { return c.closed }
+
+// Close closes the connection and drops what is unwritten.
+func (c *Conn) Close() { c.fail(net.ErrClosed) }
+
+func (c *Conn) fail(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closeLocked(err)
+}
+
+func (c *Conn) closeLocked(err error) {
+	if c.mu.err != nil {
+		return
+	}
+	c.mu.err, c.mu.pending = err, nil
+	c.mu.written.Broadcast()
+	close(c.closed)
+	_ = c.socket.Close() // not stream: closing TLS writes, and so can block
+}
+
+func (c *Conn) writeLoop() {
+	ping := time.NewTicker(pingEvery)
+	defer ping.Stop()
+	var out []byte
+	largest := 0 // write since the last ping
+	for {
+		select {
+		case <-c.closed:
+			return
+		case <-c.wake:
+		case <-ping.C:
+			c.Queue(0, func(b []byte) []byte { return b })
+			if cap(out) > max(keepBufferBytes, 4*largest) {
+				out = nil
+			}
+			largest = 0
+		}
+		c.mu.Lock()
+		out, c.mu.pending = c.mu.pending, out[:0]
+		c.mu.written.Broadcast()
+		c.mu.Unlock()
+		if len(out) == 0 {
+			continue
+		}
+		largest = max(largest, len(out))
+		if _, err := c.stream.Write(out); err != nil {
+			c.fail(fmt.Errorf("link: %w", err))
+			return
+		}
+	}
+}
+
+func appendFrame(b []byte, kind Kind, payload func([]byte) []byte) []byte {
+	start := len(b)
+	b = payload(append(b, 0, 0, 0, 0, 0, 0, 0, 0, byte(kind)))
+	body := b[start+headerBytes:]
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(b[start+4:], crc32.Checksum(body, castagnoli))
+	return b
+}
+
+// An impatientReader fails a read that gets nothing for silenceLimit.
+type impatientReader struct{ conn net.Conn }
+
+func (r impatientReader) Read(p []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+		return 0, err
+	}
+	return r.conn.Read(p)
+}

@@ -1,0 +1,37 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"time"
+)
+
+const redialEvery = 50 * time.Millisecond
+
+// Maintain keeps a connection to address until ctx ends. It calls use with each
+// new connection, and closes that and dials again when use returns. A peer that
+// refuses us is logged, once for each reason in a row.
+func Maintain(ctx context.Context, address string, config *tls.Config, hello Hello, log *slog.Logger, use func(*Conn)) {
+	lastRefusal := ""
+	for failures := 0; ctx.Err() == nil; failures++ {
+		conn, err := Dial(ctx, address, config, hello)
+		var badCertificate *tls.CertificateVerificationError
+		switch {
+		case err == nil:
+			stop := context.AfterFunc(ctx, conn.Close)
+			use(conn)
+			stop()
+			conn.Close()
+			failures, lastRefusal = 0, ""
+		case (errors.Is(err, ErrRefused) || errors.As(err, &badCertificate)) && err.Error() != lastRefusal:
+			lastRefusal = err.Error()
+			log.Error("cannot connect to a replica", "address", address, "error", err)
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(redialEvery * time.Duration(1+min(failures/100, 4))):
+		}
+	}
+}
