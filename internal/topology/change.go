@@ -1,0 +1,59 @@
+package topology
+
+import (
+	"fmt"
+	"slices"
+)
+
+// CheckChange reports why a cluster that has run as before cannot run as c:
+// stored keys would be stranded, a shard's members would change, or a replica
+// would move without the file saying so.
+func (c *Cluster) CheckChange(before *Cluster) error {
+	if c.ID != before.ID {
+		return fmt.Errorf("the data belongs to the cluster with id %s, and the file's id is %q", before.ID, c.ID)
+	}
+	for _, old := range before.Shards {
+		shard := c.Shard(old.Name)
+		if shard == nil {
+			return fmt.Errorf("the shard %s is gone or partitioned differently, which would strand its keys", old.Name)
+		}
+		if err := shard.checkChange(old); err != nil {
+			return err
+		}
+	}
+	for _, shard := range c.Shards {
+		if before.Shard(shard.Name) == nil {
+			return fmt.Errorf("the new shard %s would strand the keys under %s, which the shard %s holds",
+				shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Resource)
+		}
+	}
+	return nil
+}
+
+func (s *Shard) checkChange(old *Shard) error {
+	sorted := func(prefixes []string) []string { return slices.Sorted(slices.Values(prefixes)) }
+	switch {
+	case !slices.Equal(sorted(s.Prefixes), sorted(old.Prefixes)):
+		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Resource, old.Prefixes, s.Prefixes)
+	case s.Partitions != old.Partitions || s.Partitions > 1 && s.PartitionBy != old.PartitionBy:
+		return fmt.Errorf("%s has %d partitions by %s, and changing that would strand stored keys", s.Resource, old.Partitions, old.PartitionBy)
+	case len(s.Replicas) != len(old.Replicas):
+		return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d`", s.Resource, len(old.Replicas), len(s.Replicas))
+	}
+	return nil
+}
+
+// CheckMoves reports a replica that c puts on another machine than before did,
+// unless c's file names that machine for it.
+func (c *Cluster) CheckMoves(before *Cluster) error {
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			old := before.Replica(r.ID)
+			if old != nil && old.Machine.Name != r.Machine.Name && c.pins[r.ID].machine == nil {
+				return fmt.Errorf("%s would move from %s to %s: copy `placement` from %s into the file to keep every replica where it is",
+					r.ID, old.Machine.Name, r.Machine.Name, before.Path)
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,157 @@
+// Package topology describes a cluster: its shards and the keys they own, its
+// routers, and the machine and port of every process.
+//
+// A Cluster is built from a YAML cluster file (docs/cluster-file.md) in three
+// steps: decode, check and expand the defaults, then place. The result depends
+// on the file alone, so every machine that reads it agrees. A Cluster is never
+// changed once built, and is safe for concurrent use.
+package topology
+
+import (
+	"net"
+	"net/netip"
+	"strconv"
+	"time"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/trust"
+)
+
+// A Class says what a process may take from a machine that it shares.
+type Class string
+
+// The classes, most favoured first.
+const (
+	Critical Class = "critical"
+	Normal   Class = "normal"
+	Bulk     Class = "bulk"
+)
+
+// A Cluster is a checked cluster file with every default and placement filled in.
+type Cluster struct {
+	Name string
+	// ID tells this cluster from any other, an earlier one of the same name
+	// included. It is empty until the cluster has been planned or founded.
+	ID string
+	// Path is the file that the cluster was loaded from, if any.
+	Path                  string
+	Shards                []*Shard
+	Routers               []*Router
+	Machines              []*Machine
+	WatchProgressInterval time.Duration
+	Admission             admission.Config
+
+	file     file           // what Encode writes
+	pins     map[string]pin // the places that the file spelt out
+	spans    []span
+	shards   map[string]*Shard
+	replicas map[string]*Replica
+	routers  map[string]*Router
+	machines map[string]*Machine
+}
+
+// A Machine is one failure domain, run by one host process.
+type Machine struct {
+	Name string
+	Host string // DNS name or IP address, without a port
+	Zone string
+	// MemoryBytes is what the machine's processes may use together; 0 means all that it has.
+	MemoryBytes int64
+	// TLS names the machine's certificate files. It is nil in a plaintext cluster.
+	TLS *trust.Config
+
+	firstPort int
+	runs      string
+}
+
+// A Shard is one replicated, totally ordered part of the keyspace.
+type Shard struct {
+	Name     string
+	Class    Class
+	Prefixes []string // each ends in a slash; none for the default shard
+	// Replicas[0] is spread evenly over the machines, so it is the best leader.
+	Replicas []*Replica
+	// HistoryAge is how long superseded versions are kept, space allowing.
+	HistoryAge time.Duration
+	// BudgetBytes caps keys and values; 0 means a share of the machine.
+	BudgetBytes int64
+
+	// Resource is the shard's name in the cluster file, which partitions share.
+	Resource string
+	// Partition is this shard's index among the resource's Partitions, which is 1 if it is whole.
+	Partition, Partitions int
+	PartitionBy           PartitionBy
+}
+
+// PartitionBy names the part of a key whose hash chooses its partition.
+type PartitionBy string
+
+// The ways to partition a resource.
+const (
+	ByNamespace PartitionBy = "namespace" // the path segment after the prefix
+	ByKey       PartitionBy = "key"
+)
+
+// A Replica is one process that holds a copy of a shard.
+type Replica struct {
+	ID           string // "leases-1"
+	RaftID       uint64 // 1 to the number of replicas
+	Shard        *Shard
+	Machine      *Machine
+	Address      string // for peers and routers
+	AdminAddress string
+}
+
+// A Router is one process that serves the etcd API.
+type Router struct {
+	ID           string // "leases-a"
+	Lane         string
+	Class        Class
+	Machine      *Machine
+	AdminAddress string
+	Ports        []Port
+}
+
+// A Port is an address on which a router serves one shard, or all of them if Shard is nil.
+type Port struct {
+	Address string
+	Shard   *Shard
+}
+
+// Default returns the shard that owns every key outside the others' prefixes.
+func (c *Cluster) Default() *Shard { return c.shards[defaultShard] }
+
+// Shard returns the shard with that name, or nil.
+func (c *Cluster) Shard(name string) *Shard { return c.shards[name] }
+
+// Replica returns the replica with that ID, or nil.
+func (c *Cluster) Replica(id string) *Replica { return c.replicas[id] }
+
+// Router returns the router with that ID, or nil.
+func (c *Cluster) Router(id string) *Router { return c.routers[id] }
+
+// Machine returns the machine with that name, or nil.
+func (c *Cluster) Machine(name string) *Machine { return c.machines[name] }
+
+// Endpoints returns the addresses of a shard's ports, or of the unified ports for nil.
+func (c *Cluster) Endpoints(shard *Shard) []string {
+	addresses := []string{}
+	for _, router := range c.Routers {
+		for _, port := range router.Ports {
+			if port.Shard == shard {
+				addresses = append(addresses, port.Address)
+			}
+		}
+	}
+	return addresses
+}
+
+// Loopback reports whether the machine's ports can be reached only from itself.
+func (m *Machine) Loopback() bool {
+	ip, err := netip.ParseAddr(m.Host)
+	return m.Host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+func (m *Machine) address(port int) string {
+	return net.JoinHostPort(m.Host, strconv.Itoa(port))
+}

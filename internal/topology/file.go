@@ -1,0 +1,202 @@
+package topology
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+	"go.yaml.in/yaml/v3"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/trust"
+)
+
+// file is the cluster file as written. Zero values stand for the defaults.
+type file struct {
+	Name                  string            `yaml:"name,omitempty"`
+	Port                  int               `yaml:"port,omitempty"`
+	Machines              []machineEntry    `yaml:"machines,omitempty"`
+	Shards                []shardEntry      `yaml:"shards,omitempty"`
+	Lanes                 []laneEntry       `yaml:"lanes,omitempty"`
+	WatchProgressInterval time.Duration     `yaml:"watch_progress_interval,omitempty"`
+	TLS                   *trust.Config     `yaml:"tls,omitempty"`
+	Admission             admission.Config  `yaml:"admission,omitempty"`
+	ID                    string            `yaml:"id,omitempty"`
+	Placement             map[string]string `yaml:"placement,omitempty"`
+}
+
+type machineEntry struct {
+	Name    string `yaml:"name"`
+	Address string `yaml:"address,omitempty"`
+	Zone    string `yaml:"zone,omitempty"`
+	Port    int    `yaml:"port,omitempty"`
+	Runs    string `yaml:"runs,omitempty"`
+	Memory  size   `yaml:"memory,omitempty"`
+}
+
+type shardEntry struct {
+	Name        string        `yaml:"name"`
+	Class       Class         `yaml:"class,omitempty"`
+	Prefixes    []string      `yaml:"prefixes,omitempty,flow"`
+	Replicas    int           `yaml:"replicas,omitempty"`
+	Budget      size          `yaml:"budget,omitempty"`
+	History     time.Duration `yaml:"history,omitempty"`
+	Partitions  int           `yaml:"partitions,omitempty"`
+	PartitionBy PartitionBy   `yaml:"partition_by,omitempty"`
+	Machines    []string      `yaml:"machines,omitempty,flow"`
+}
+
+type laneEntry struct {
+	Name     string   `yaml:"name"`
+	Shards   []string `yaml:"shards,omitempty,flow"`
+	Unified  bool     `yaml:"unified,omitempty"`
+	Routers  int      `yaml:"routers,omitempty"`
+	Class    Class    `yaml:"class,omitempty"`
+	Machines []string `yaml:"machines,omitempty,flow"`
+}
+
+// UnmarshalYAML lets a name stand for a machine. This form of the method keeps
+// the decoder's check for unknown fields.
+func (m *machineEntry) UnmarshalYAML(decode func(any) error) error {
+	if decode(&m.Name) == nil {
+		return nil
+	}
+	type machine machineEntry
+	return decode((*machine)(m))
+}
+
+// UnmarshalYAML lets a name stand for a shard.
+func (s *shardEntry) UnmarshalYAML(decode func(any) error) error {
+	if decode(&s.Name) == nil {
+		return nil
+	}
+	type shard shardEntry
+	return decode((*shard)(s))
+}
+
+// A size is a number of bytes, written as 512MiB or 8 GB.
+type size int64
+
+func (s *size) UnmarshalYAML(node *yaml.Node) error {
+	n, err := humanize.ParseBytes(node.Value)
+	if err != nil || n < 1<<20 || n > 1<<50 || strings.Contains(node.Value, ",") {
+		return fmt.Errorf("line %d: %q is not a size of 1MiB or more, such as 512MiB or 1.5GB", node.Line, node.Value)
+	}
+	*s = size(n)
+	return nil
+}
+
+// A source is a decoded cluster file that remembers where each value stood.
+type source struct {
+	file
+	root yaml.Node
+}
+
+// A path leads to a value: mapping keys as strings, list indexes as ints.
+type path []any
+
+func (p path) to(steps ...any) path { return append(p[:len(p):len(p)], steps...) }
+
+// decoderWords puts the YAML library's messages, which name Go types, in the file's terms.
+var decoderWords = []struct {
+	pattern *regexp.Regexp
+	with    string
+}{
+	{regexp.MustCompile(`^yaml: (unmarshal errors:\s+)?`), ""},
+	{regexp.MustCompile(`field (.+) not found in type \S+`), `unknown setting "$1"`},
+	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into time\.Duration`), "found ${1}where a duration such as 30s belongs"},
+	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into u?int\d*`), "found ${1}where a whole number belongs"},
+	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into bool`), "found ${1}where true or false belongs"},
+	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into \[\]\S+`), "found ${1}where a list such as [a, b] belongs"},
+	{regexp.MustCompile(`cannot unmarshal !!(seq|map) into \S+`), "found a list or mapping of the wrong shape"},
+	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into \S+`), "found ${1}where settings such as `name: value` belong"},
+	{regexp.MustCompile(`found where`), "found a list or mapping where"},
+}
+
+func decode(text []byte) (*source, error) {
+	var s source
+	decoder := yaml.NewDecoder(bytes.NewReader(text))
+	decoder.KnownFields(true)
+	err := decoder.Decode(&s.file)
+	if errors.Is(err, io.EOF) {
+		return nil, errors.New("line 1: the file has no settings")
+	}
+	if err == nil {
+		err = errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder))
+	}
+	if err != nil {
+		message := err.Error()
+		for _, words := range decoderWords {
+			message = words.pattern.ReplaceAllString(message, words.with)
+		}
+		return nil, errors.New(message)
+	}
+	return &s, nil
+}
+
+func expectEnd(decoder *yaml.Decoder) error {
+	var next yaml.Node
+	switch err := decoder.Decode(&next); {
+	case errors.Is(err, io.EOF):
+		return nil
+	case err != nil:
+		return err
+	}
+	return fmt.Errorf("line %d: a second YAML document starts here, and a cluster file has one", next.Line)
+}
+
+// errorf reports a mistake at the line of the value at p, or of the nearest
+// enclosing one if it was left to its default.
+func (s *source) errorf(p path, format string, args ...any) error {
+	line, _ := s.find(p)
+	return fmt.Errorf("line "+strconv.Itoa(line)+": "+format, args...)
+}
+
+// has reports whether the file spells out the value at p.
+func (s *source) has(p path) bool {
+	_, found := s.find(p)
+	return found
+}
+
+func (s *source) find(p path) (line int, found bool) {
+	if len(s.root.Content) == 0 {
+		return 1, false
+	}
+	node := s.root.Content[0]
+	line = node.Line
+	for _, step := range p {
+		label, value := child(node, step)
+		if value == nil {
+			return line, false
+		}
+		line, node = label.Line, value
+	}
+	return line, true
+}
+
+// child returns the value at one step below node, and the node that introduces it.
+func child(node *yaml.Node, step any) (label, value *yaml.Node) {
+	if i, ok := step.(int); ok && node.Kind == yaml.SequenceNode && i < len(node.Content) {
+		return node.Content[i], node.Content[i]
+	}
+	for i := 0; node.Kind == yaml.MappingNode && i < len(node.Content); i += 2 {
+		if node.Content[i].Value == step {
+			return node.Content[i], node.Content[i+1]
+		}
+	}
+	return nil, nil
+}
+
+func encode(value any) ([]byte, error) {
+	var text bytes.Buffer
+	encoder := yaml.NewEncoder(&text)
+	encoder.SetIndent(2)
+	err := errors.Join(encoder.Encode(value), encoder.Close())
+	return text.Bytes(), err
+}

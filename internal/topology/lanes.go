@@ -1,0 +1,115 @@
+package topology
+
+import (
+	"cmp"
+	"slices"
+)
+
+const (
+	defaultRouters = 2
+	maxRouters     = 2048
+	mainLane       = "main"
+)
+
+// defaultLanes gives each critical or bulk resource routers of its own, and
+// puts the rest beside the unified port.
+func (b *builder) defaultLanes() []laneEntry {
+	var lanes []laneEntry
+	rest := laneEntry{Name: mainLane, Unified: true}
+	for _, shard := range b.cluster.Shards {
+		switch {
+		case shard.Partition > 0:
+		case shard.Class == Normal || shard.Resource == mainLane:
+			rest.Shards = append(rest.Shards, shard.Resource)
+		default:
+			lanes = append(lanes, laneEntry{Name: shard.Resource, Shards: []string{shard.Resource}})
+		}
+	}
+	return append(lanes, rest)
+}
+
+func (b *builder) addLanes() error {
+	lanes := b.Lanes
+	if len(lanes) == 0 {
+		lanes = b.defaultLanes()
+	}
+	for i, e := range lanes {
+		if err := b.addLane(path{"lanes", i}, e); err != nil {
+			return err
+		}
+	}
+	if len(b.cluster.Endpoints(nil)) == 0 {
+		return b.errorf(path{"lanes"}, "no lane has `unified: true`, and a cluster needs a unified port")
+	}
+	return nil
+}
+
+func (b *builder) addLane(at path, e laneEntry) error {
+	ports, err := b.lanePorts(at, e)
+	if err != nil {
+		return err
+	}
+	machines, err := b.candidates(at, e.Machines, runsRouters)
+	class := cmp.Or(e.Class, laneClass(ports))
+	err = cmp.Or(err, b.checkName(at.to("name"), e.Name), b.checkClass(at.to("class"), class),
+		b.checkCount(at.to("routers"), e.Routers, maxRouters))
+	if err != nil {
+		return err
+	}
+	g := &group{class: class, candidates: machines}
+	for i := range cmp.Or(e.Routers, defaultRouters) {
+		r := &Router{ID: e.Name + "-" + letters(i), Lane: e.Name, Class: class, Ports: slices.Clone(ports)}
+		if b.cluster.routers[r.ID] != nil {
+			return b.errorf(at.to("name"), "there are two lanes named %s", e.Name)
+		}
+		b.cluster.Routers = append(b.cluster.Routers, r)
+		b.cluster.routers[r.ID] = r
+		g.members = append(g.members, member{r.ID, &r.Machine})
+	}
+	b.groups = append(b.groups, g)
+	return nil
+}
+
+func (b *builder) lanePorts(at path, e laneEntry) ([]Port, error) {
+	var ports []Port
+	if e.Unified {
+		ports = append(ports, Port{})
+	}
+	for i, name := range e.Shards {
+		shards := b.resources[name]
+		if shard := b.cluster.shards[name]; shard != nil {
+			shards = []*Shard{shard}
+		}
+		if shards == nil {
+			return nil, b.errorf(at.to("shards", i), "there is no shard named %q", name)
+		}
+		for _, shard := range shards {
+			if slices.Contains(ports, Port{Shard: shard}) {
+				return nil, b.errorf(at.to("shards", i), "the lane already serves %s", shard.Name)
+			}
+			ports = append(ports, Port{Shard: shard})
+		}
+	}
+	if len(ports) == 0 {
+		return nil, b.errorf(at, "the lane %q serves nothing: give it `shards` or `unified: true`", e.Name)
+	}
+	return ports, nil
+}
+
+// laneClass is the class that all of a lane's shards share, or else normal.
+func laneClass(ports []Port) Class {
+	for _, port := range ports {
+		if port.Shard == nil || port.Shard.Class != ports[0].Shard.Class {
+			return Normal
+		}
+	}
+	return ports[0].Shard.Class
+}
+
+// letters counts a, b, ... z, aa, ab, so that no router's ID can be a replica's.
+func letters(i int) string {
+	if i < 26 {
+		return string(rune('a' + i))
+	}
+	return letters(i/26-1) + letters(i%26)
+}

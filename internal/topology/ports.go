@@ -1,0 +1,133 @@
+package topology
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// A pin is an entry of the file's placement: "machine" or "machine:port".
+type pin struct {
+	machine *Machine
+	port    int // 0 if left to be chosen
+}
+
+// A listener is one or two consecutive ports of a process.
+type listener struct {
+	name      string // its key in the placement
+	machine   *Machine
+	addresses []*string // the fields to fill in
+}
+
+func (b *builder) readPins() (map[string]pin, error) {
+	pins := map[string]pin{}
+	for _, name := range slices.Sorted(maps.Keys(b.Placement)) {
+		at := path{"placement", name}
+		machine, port, hasPort := strings.Cut(b.Placement[name], ":")
+		p := pin{machine: b.cluster.machines[machine]}
+		if p.machine == nil {
+			return nil, b.errorf(at, "%q is placed on %q, which is not in machines", name, machine)
+		}
+		if hasPort {
+			n, err := strconv.ParseUint(port, 10, 16)
+			if err != nil || n == 0 {
+				return nil, b.errorf(at, "%q is not a port", port)
+			}
+			p.port = int(n)
+		}
+		pins[name] = p
+	}
+	return pins, nil
+}
+
+// listeners lists every port in the order in which free ones are handed out:
+// those for clients first, so that a machine's first port is a unified one.
+func (c *Cluster) listeners() []listener {
+	var unified, shardPorts, internal []listener
+	for _, r := range c.Routers {
+		for i := range r.Ports {
+			port := &r.Ports[i]
+			if port.Shard == nil {
+				unified = append(unified, listener{r.ID + "/unified", r.Machine, []*string{&port.Address}})
+			} else {
+				shardPorts = append(shardPorts, listener{r.ID + "/" + port.Shard.Name, r.Machine, []*string{&port.Address}})
+			}
+		}
+		internal = append(internal, listener{r.ID, r.Machine, []*string{&r.AdminAddress}})
+	}
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			internal = append(internal, listener{r.ID, r.Machine, []*string{&r.Address, &r.AdminAddress}})
+		}
+	}
+	return slices.Concat(unified, shardPorts, internal)
+}
+
+// Addresses returns every address on which the cluster's processes listen.
+func (c *Cluster) Addresses() []string {
+	var addresses []string
+	for _, l := range c.listeners() {
+		for _, address := range l.addresses {
+			addresses = append(addresses, *address)
+		}
+	}
+	return addresses
+}
+
+// A portBook says which listener holds each address. Machines that share a
+// host, as they do on loopback, thereby share its ports.
+type portBook map[string]string
+
+// holder returns who holds any of the ports that l would take from port on.
+func (book portBook) holder(l listener, port int) (name string) {
+	for i := range l.addresses {
+		name = cmp.Or(name, book[l.machine.address(port+i)])
+	}
+	return name
+}
+
+// assignPorts gives every listener its pinned port or the lowest free one, and
+// records the finished placement in the cluster.
+func (b *builder) assignPorts(pins map[string]pin) error {
+	book, placement := portBook{}, map[string]string{}
+	listeners := b.cluster.listeners()
+	slices.SortStableFunc(listeners, func(x, y listener) int { // pinned ports first
+		return cmp.Compare(min(pins[y.name].port, 1), min(pins[x.name].port, 1))
+	})
+	next := map[*Machine]int{}
+	for _, l := range listeners {
+		at, p := path{"placement", l.name}, pins[l.name]
+		if p.machine != nil && p.machine != l.machine {
+			return b.errorf(at, "%s is on %s, but its router is on %s", l.name, p.machine.Name, l.machine.Name)
+		}
+		if p.port == 0 {
+			at = path{"port"}
+			for p.port = max(next[l.machine], l.machine.firstPort); book.holder(l, p.port) != ""; {
+				p.port++
+			}
+			next[l.machine] = p.port
+		}
+		if other := book.holder(l, p.port); other != "" {
+			return b.errorf(at, "%s and %s need the same port (a replica uses two in a row)", other, l.name)
+		}
+		if p.port+len(l.addresses)-1 > maxPort {
+			return b.errorf(at, "the ports of %s would pass %d", l.machine.Name, maxPort)
+		}
+		for i, address := range l.addresses {
+			*address = l.machine.address(p.port + i)
+			book[*address] = l.name
+		}
+		placement[l.name] = l.machine.Name + ":" + strconv.Itoa(p.port)
+	}
+	for _, name := range slices.Sorted(maps.Keys(pins)) {
+		if placement[name] == "" {
+			return b.errorf(path{"placement", name}, "the cluster has no replica, router or router port named %q", name)
+		}
+	}
+	b.cluster.file = b.file
+	b.cluster.file.Placement = placement
+	b.cluster.pins = pins
+	return nil
+}

@@ -1,0 +1,175 @@
+package topology
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+)
+
+const (
+	defaultShard   = "default"
+	defaultHistory = 10 * time.Minute // twice kube-apiserver's compaction interval
+	maxReplicas    = 7
+	maxPartitions  = 4096
+)
+
+// standardShards is the default layout. A shard with one of these names takes
+// its class and prefixes from here unless the file gives others.
+var standardShards = []shardEntry{
+	{Name: "leases", Class: Critical, Prefixes: []string{"/registry/leases/"}},
+	{Name: "events", Class: Bulk, Prefixes: []string{"/registry/events/"}},
+	{Name: "pods", Class: Normal, Prefixes: []string{"/registry/pods/"}},
+	{Name: "nodes", Class: Normal, Prefixes: []string{"/registry/minions/"}},
+	{Name: defaultShard, Class: Normal},
+}
+
+func shardNamed(name string) func(shardEntry) bool {
+	return func(e shardEntry) bool { return e.Name == name }
+}
+
+func (e shardEntry) withDefaults() shardEntry {
+	if i := slices.IndexFunc(standardShards, shardNamed(e.Name)); i >= 0 {
+		e.Class = cmp.Or(e.Class, standardShards[i].Class)
+		if len(e.Prefixes) == 0 {
+			e.Prefixes = standardShards[i].Prefixes
+		}
+	}
+	e.Class = cmp.Or(e.Class, Normal)
+	e.History = cmp.Or(e.History, defaultHistory)
+	e.PartitionBy = cmp.Or(e.PartitionBy, ByNamespace)
+	e.Prefixes = slices.Clone(e.Prefixes)
+	for i, prefix := range e.Prefixes {
+		e.Prefixes[i] = strings.TrimSuffix(prefix, "/") + "/"
+	}
+	return e
+}
+
+func (b *builder) addShards() error {
+	entries := b.Shards
+	if len(entries) == 0 {
+		entries = standardShards
+	} else if !slices.ContainsFunc(entries, shardNamed(defaultShard)) {
+		entries = append(slices.Clip(entries), shardEntry{Name: defaultShard})
+	}
+	owners := map[string][]*Shard{}
+	for i, e := range entries {
+		at, e := path{"shards", i}, e.withDefaults()
+		if err := b.addResource(at, e); err != nil {
+			return err
+		}
+		for j, prefix := range e.Prefixes {
+			if err := b.checkPrefix(at.to("prefixes", j), prefix, owners[prefix]); err != nil {
+				return err
+			}
+			owners[prefix] = b.resources[e.Name]
+		}
+	}
+	owners[""] = b.resources[defaultShard]
+	b.cluster.spans = buildSpans(owners)
+	return nil
+}
+
+func (b *builder) checkPrefix(at path, prefix string, owner []*Shard) error {
+	odd := func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsPrint(r) || r == '*' || r == ',' }
+	switch {
+	case owner != nil:
+		return b.errorf(at, "the prefix %q already belongs to the shard %s", prefix, owner[0].Resource)
+	case prefix == "/" || strings.Contains(prefix, "//") || strings.ContainsFunc(prefix, odd):
+		return b.errorf(at, "%q is not a prefix of whole path segments, such as /registry/secrets/", prefix)
+	case EveryShardKey([]byte(strings.TrimSuffix(prefix, "/"))):
+		return b.errorf(at, "the prefix %q is reserved: every shard keeps its own copy of that key", prefix)
+	}
+	return nil
+}
+
+func (b *builder) checkShard(at path, e shardEntry) error {
+	switch {
+	case e.Name == "unified":
+		return b.errorf(at.to("name"), "the name unified is reserved for the port that serves every shard")
+	case e.Name == defaultShard && (len(e.Prefixes) > 0 || e.Partitions > 1):
+		return b.errorf(at, "the default shard holds every other key, so it has neither prefixes nor partitions")
+	case e.Name != defaultShard && len(e.Prefixes) == 0:
+		return b.errorf(at, "the shard %q needs prefixes (only leases, events, pods, nodes and default have their own)", e.Name)
+	case e.PartitionBy != ByNamespace && e.PartitionBy != ByKey:
+		return b.errorf(at.to("partition_by"), "partition_by is %q, and must be namespace or key", e.PartitionBy)
+	case e.History < time.Second:
+		return b.errorf(at.to("history"), "the history %v is below 1s", e.History)
+	case e.Replicas > 0 && e.Replicas%2 == 0:
+		return b.errorf(at.to("replicas"), "%d replicas survive no more failures than %d: use an odd number", e.Replicas, e.Replicas-1)
+	}
+	return cmp.Or(
+		b.checkName(at.to("name"), e.Name),
+		b.checkClass(at.to("class"), e.Class),
+		b.checkCount(at.to("replicas"), e.Replicas, maxReplicas),
+		b.checkCount(at.to("partitions"), e.Partitions, maxPartitions),
+	)
+}
+
+// addResource adds the shard that e describes, or each of its partitions.
+func (b *builder) addResource(at path, e shardEntry) error {
+	if err := b.checkShard(at, e); err != nil {
+		return err
+	}
+	machines, err := b.candidates(at, e.Machines, runsReplicas)
+	if err != nil {
+		return err
+	}
+	partitions := max(e.Partitions, 1)
+	var shards []*Shard
+	for i := range partitions {
+		shard := &Shard{
+			Name: e.Name, Class: e.Class, Prefixes: e.Prefixes, HistoryAge: e.History, BudgetBytes: int64(e.Budget),
+			Resource: e.Name, Partition: i, Partitions: partitions, PartitionBy: e.PartitionBy,
+		}
+		if partitions > 1 {
+			shard.Name = fmt.Sprintf("%s-p%d", e.Name, i)
+		}
+		if b.resources[e.Name] != nil || b.resources[shard.Name] != nil || b.cluster.shards[e.Name] != nil {
+			return b.errorf(at.to("name"), "there are two shards named %s", shard.Name)
+		}
+		count := cmp.Or(e.Replicas, b.defaultReplicas(shard, len(machines)))
+		if count > len(machines) && len(b.cluster.Machines) > 1 {
+			return b.errorf(b.blame(at), "the shard %s needs a machine for each of its %d replicas, and has %d", e.Name, count, len(machines))
+		}
+		b.addShard(shard, count, machines)
+		shards = append(shards, shard)
+	}
+	b.resources[e.Name] = shards
+	return nil
+}
+
+// blame returns the path of a shard's replica count, or of the machines if the shard is implied.
+func (b *builder) blame(shard path) path {
+	if b.has(shard) {
+		return shard.to("replicas")
+	}
+	return path{"machines"}
+}
+
+// defaultReplicas gives a critical shard five replicas where they fit, unless
+// it was planned with three: a new machine must not change a shard's members.
+func (b *builder) defaultReplicas(shard *Shard, machines int) int {
+	planned := func(n int) bool { return b.Placement[replicaID(shard, n)] != "" }
+	if planned(5) || shard.Class == Critical && machines >= 5 && !planned(3) {
+		return 5
+	}
+	return 3
+}
+
+func replicaID(shard *Shard, n int) string { return fmt.Sprintf("%s-%d", shard.Name, n) }
+
+func (b *builder) addShard(shard *Shard, replicas int, machines []*Machine) {
+	g := &group{class: shard.Class, replicas: true, candidates: machines}
+	for n := 1; n <= replicas; n++ {
+		r := &Replica{ID: replicaID(shard, n), RaftID: uint64(n), Shard: shard}
+		shard.Replicas = append(shard.Replicas, r)
+		b.cluster.replicas[r.ID] = r
+		g.members = append(g.members, member{r.ID, &r.Machine})
+	}
+	b.groups = append(b.groups, g)
+	b.cluster.Shards = append(b.cluster.Shards, shard)
+	b.cluster.shards[shard.Name] = shard
+}
