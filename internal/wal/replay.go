@@ -1,0 +1,96 @@
+package wal
+
+import (
+	"fmt"
+	"slices"
+)
+
+// A history is the segments that the newest manifest needs, oldest first. Only
+// the last can be without a complete write.
+type history []*scan
+
+// lastWritten returns the segment that holds the last complete write.
+func (h history) lastWritten() *scan {
+	if last := h[len(h)-1]; len(last.records) > 0 {
+		return last
+	}
+	return h[len(h)-2]
+}
+
+func (h history) lastWrite() uint64 { return h[len(h)-1].nextWrite() - 1 }
+
+// record returns the record of a write, or nil if it is not there.
+func (h history) record(write uint64) *record {
+	for _, s := range h {
+		if s.number <= write && write < s.nextWrite() {
+			return &s.records[write-s.number]
+		}
+	}
+	return nil
+}
+
+// readHistory scans the given segments from the newest back, as far as the
+// newest manifest asks. It returns that manifest, if it got so far, even with an error.
+func (d directory) readHistory(numbers []uint64) (history, manifest, error) {
+	var (
+		newestFirst history
+		newest      manifest
+		buf         []byte
+	)
+	for _, number := range slices.Backward(numbers) {
+		s, err := d.scanSegment(number, &buf)
+		if err != nil {
+			return nil, newest, err
+		}
+		if len(newestFirst) == 1 && newest.firstWrite == 0 && newestFirst[0].tail == tailBlank && !s.sealed() {
+			newestFirst = nil // made for a seal that was never written
+		}
+		if newest.firstWrite == 0 && len(s.records) > 0 {
+			newest = s.records[len(s.records)-1].manifest
+		}
+		if err := d.checkLink(s, newestFirst); err != nil {
+			return nil, newest, err
+		}
+		newestFirst = append(newestFirst, s)
+		if newest.firstWrite >= number {
+			slices.Reverse(newestFirst)
+			return newestFirst, newest, nil
+		}
+	}
+	return nil, newest, corrupt(d.file(numbers[0], segmentSuffix), 0, "the writes before this point are missing")
+}
+
+// checkLink checks that s leads on to the segments after it, given newest first.
+func (d directory) checkLink(s *scan, later history) error {
+	path := d.file(s.number, segmentSuffix)
+	switch {
+	case s.tail == tailHole, len(later) > 0 && !s.sealed():
+		return corrupt(path, s.end, "a synced write is unreadable")
+	case s.sealed() && (len(later) == 0 || later[len(later)-1].number != s.nextWrite()):
+		return corrupt(d.file(s.nextWrite(), segmentSuffix), 0, "the file is missing")
+	}
+	return nil
+}
+
+// slots returns the entries that stand after all overwrites, from m.base on.
+func (d directory) slots(h history, m manifest) ([]slot, error) {
+	var backward []slot
+	lowest := m.base.index + 1 // the index of the last slot taken, if any is
+	for _, s := range slices.Backward(h) {
+		for i, rec := range slices.Backward(s.records) {
+			if s.number+uint64(i) < m.firstWrite {
+				break
+			}
+			for j, sl := range slices.Backward(rec.slots) {
+				if index := rec.firstIndex + uint64(j); index > m.base.index && (len(backward) == 0 || index == lowest-1) {
+					backward, lowest = append(backward, sl), index
+				}
+			}
+		}
+	}
+	if lowest != m.base.index+1 || m.snapshot.index < m.base.index || m.snapshot.index-m.base.index > uint64(len(backward)) {
+		return nil, corrupt(d.file(h[0].number, segmentSuffix), 0, fmt.Sprintf("entries after %d are missing", m.base.index))
+	}
+	slices.Reverse(backward)
+	return backward, nil
+}

@@ -1,0 +1,142 @@
+package wal
+
+import (
+	"sort"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+var _ raft.Storage = (*Log)(nil)
+
+// InitialState implements raft.Storage. The commit index lies between the
+// snapshot's index and the last one, and the configuration is the snapshot's.
+func (l *Log) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	v := &l.view
+	v.Lock()
+	defer v.Unlock()
+	commit := min(max(v.commit, v.manifest.snapshot.index), l.lastIndexLocked())
+	hard := &raftpb.HardState{Term: new(v.term), Vote: new(v.vote), Commit: &commit}
+	return hard, raftpb.EnsureConfState(proto.CloneOf(v.snapshot.meta.GetConfState())), nil
+}
+
+// Snapshot implements raft.Storage. The result has metadata and no data.
+func (l *Log) Snapshot() (*raftpb.Snapshot, error) {
+	l.view.Lock()
+	defer l.view.Unlock()
+	return raftpb.EnsureSnapshot(&raftpb.Snapshot{Metadata: proto.CloneOf(l.view.snapshot.meta)}), nil
+}
+
+// FirstIndex implements raft.Storage.
+func (l *Log) FirstIndex() (uint64, error) {
+	l.view.Lock()
+	defer l.view.Unlock()
+	return l.view.base.index + 1, nil
+}
+
+// LastIndex implements raft.Storage.
+func (l *Log) LastIndex() (uint64, error) {
+	l.view.Lock()
+	defer l.view.Unlock()
+	return l.lastIndexLocked(), nil
+}
+
+func (l *Log) lastIndexLocked() uint64 { return l.view.base.index + uint64(len(l.view.slots)) }
+
+// Term implements raft.Storage.
+func (l *Log) Term(index uint64) (uint64, error) {
+	l.view.Lock()
+	defer l.view.Unlock()
+	return l.termLocked(index)
+}
+
+func (l *Log) termLocked(index uint64) (uint64, error) {
+	switch v := &l.view; {
+	case index < v.base.index:
+		return 0, raft.ErrCompacted
+	case index == v.base.index:
+		return v.base.term, nil
+	case index > l.lastIndexLocked():
+		return 0, raft.ErrUnavailable
+	default:
+		return v.slots[index-v.base.index-1].term, nil
+	}
+}
+
+// findSegmentLocked returns the place in view.segments of the one that holds a write.
+func (l *Log) findSegmentLocked(write uint64) int {
+	segments := l.view.segments
+	return sort.Search(len(segments), func(i int) bool { return segments[i].number > write }) - 1
+}
+
+// entryOverheadBytes is at least what protobuf adds to an entry's data.
+const entryOverheadBytes = 32
+
+// Entries implements raft.Storage. Entries that are no longer cached are read
+// from their segments; damage found there is ErrCorrupt, and fails the log.
+func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	uncached, entries, err := l.locate(lo, hi, maxSize)
+	for done := 0; err == nil && done < len(uncached); {
+		var n int
+		n, err = l.readEntries(lo+uint64(done), uncached[done:], entries[done:])
+		done += n
+	}
+	if err == nil {
+		return entries, nil
+	}
+	if first, _ := l.FirstIndex(); lo < first {
+		return nil, raft.ErrCompacted // perhaps only since locate
+	}
+	return nil, l.noteDamage(err)
+}
+
+// locate returns the entries that Entries should, except that the first few may
+// be nil; uncached has the slots of those.
+func (l *Log) locate(lo, hi, maxSize uint64) (uncached []slot, entries []*raftpb.Entry, err error) {
+	v := &l.view
+	v.Lock()
+	defer v.Unlock()
+	if lo <= v.base.index {
+		return nil, nil, raft.ErrCompacted
+	}
+	if hi > l.lastIndexLocked()+1 {
+		return nil, nil, raft.ErrUnavailable
+	}
+	var size uint64
+	for index := lo; index < hi; index++ {
+		s := v.slots[index-v.base.index-1]
+		if size += uint64(s.size) + entryOverheadBytes; size > maxSize && index > lo {
+			break
+		}
+		e := v.cache.get(index)
+		if e == nil {
+			uncached = append(uncached, s)
+		}
+		entries = append(entries, e)
+	}
+	return uncached, entries, nil
+}
+
+// readEntries fills in as many entries as one read of a segment yields, one at least.
+func (l *Log) readEntries(firstIndex uint64, slots []slot, entries []*raftpb.Entry) (int, error) {
+	const mostBytes = 4 << 20
+	first, n := slots[0], 1
+	for n < len(slots) && slots[n].segment == first.segment && slots[n].offset-first.offset < mostBytes {
+		n++
+	}
+	payload, err := l.dir.readPayload(first.segment, first.offset, slots[n-1].offset+int64(slots[n-1].size))
+	if err != nil {
+		return 0, err
+	}
+	for i, s := range slots[:n] {
+		entries[i] = &raftpb.Entry{Index: new(firstIndex + uint64(i)), Term: new(s.term)}
+		if s.kind != raftpb.EntryNormal {
+			entries[i].Type = s.kind.Enum()
+		}
+		if s.size > 0 {
+			entries[i].Data = payload[s.offset-first.offset:][:s.size:s.size]
+		}
+	}
+	return n, nil
+}
