@@ -27,12 +27,6 @@ func (f *flow[T]) len() int          { return len(f.waiters) - f.head }
 func (f *flow[T]) end() int64        { return f.start + f.cost }
 func (f *flow[T]) front() *waiter[T] { return &f.waiters[f.head] }
 
-func (f *flow[T]) refused(now time.Duration, stalled bool) {
-	if !stalled || now < f.floodingUntil {
-		f.floodingUntil = now + floodMemory
-	}
-}
-
 func (f *flow[T]) pushBack(w waiter[T]) {
 	if f.head > f.len() {
 		n := copy(f.waiters, f.waiters[f.head:])

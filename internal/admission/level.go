@@ -22,7 +22,7 @@ const (
 	shortCost  = 1 << 20
 
 	// burstCredit is the cost that a flow below its share may send ahead of all the busy ones.
-	burstCredit = 16 << 10
+	burstCredit = 8 << 10
 
 	// A level tracks maxFlows flows, each until it has been idle for flowMemory.
 	// Further ones are hashed into sharedFlows.
@@ -50,12 +50,16 @@ type level[T any] struct {
 	speedClock int64 // the clock at speedAt
 	speedAt    time.Duration
 
+	// For a while after the level has been full, no flow may get further ahead of the clock than the one that filled it.
+	ceiling      int64
+	ceilingUntil time.Duration
+
 	forgetAt, expireAt time.Duration // when the next sweeps are due
 	served             uint64
 	waited             time.Duration
 }
 
-func (l *level[T]) push(now time.Duration, t Ticket, item T, stalled bool) bool {
+func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool {
 	l.measureSpeed(now)
 	f := l.flow(now, t.Flow)
 	f.seenAt = now
@@ -65,7 +69,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, stalled bool) bool 
 	}
 	cost := int64(t.Cost)
 	if l.mustRefuse(now, f, cost) {
-		f.refused(now, stalled)
+		l.blame(now, f, excused)
 		return false
 	}
 	f.pushBack(waiter[T]{item: item, cost: cost, since: now})
@@ -86,6 +90,8 @@ func (l *level[T]) mustRefuse(now time.Duration, f *flow[T], cost int64) bool {
 		return false
 	case now < f.floodingUntil && f.end() > l.clock+l.reach:
 		return true
+	case now < l.ceilingUntil && f.end() > l.clock+l.ceiling:
+		return true
 	case l.items < maxItems && l.cost < maxCost:
 		return false
 	case l.items >= 2*maxItems || l.cost >= 2*maxCost:
@@ -93,6 +99,22 @@ func (l *level[T]) mustRefuse(now time.Duration, f *flow[T], cost int64) bool {
 	default: // A lighter flow gets in, and shed takes the room from the heaviest.
 		return f.end()+cost >= l.byEnd.flows[0].end()
 	}
+}
+
+// blame takes a flow that has been refused for a flooding one.
+func (l *level[T]) blame(now time.Duration, f *flow[T], excused bool) {
+	if now >= f.floodingUntil {
+		if excused {
+			return
+		}
+		// Without this, each of many flooding flows would have to fill the level by itself to be found out.
+		if f.len() > 0 && (l.items >= maxItems || l.cost >= maxCost) {
+			l.ceiling, l.ceilingUntil = max(f.end()-l.clock, 0), now+floodMemory
+		}
+		// Thousands of flows that spend their credit would be level with the quiet ones for seconds.
+		l.delay(f, max(l.clock-f.start, 0))
+	}
+	f.floodingUntil = now + floodMemory
 }
 
 func (l *level[T]) pop(now time.Duration) waiter[T] {
@@ -107,21 +129,23 @@ func (l *level[T]) pop(now time.Duration) waiter[T] {
 }
 
 func (l *level[T]) charge(t Ticket) {
-	f := l.flows[t.Flow]
-	if f == nil {
-		return
+	if f := l.flows[t.Flow]; f != nil {
+		l.delay(f, int64(t.Cost))
 	}
-	f.start += int64(t.Cost)
+}
+
+func (l *level[T]) delay(f *flow[T], cost int64) {
+	f.start += cost
 	if f.len() > 0 {
 		l.byStart.fix(f)
 		l.byEnd.fix(f)
 	}
 }
 
-func (l *level[T]) shed(now time.Duration, stalled bool, refuse func(T)) {
+func (l *level[T]) shed(now time.Duration, excused bool, refuse func(T)) {
 	drop := func(f *flow[T], w waiter[T]) {
 		l.removed(f, w)
-		f.refused(now, stalled)
+		l.blame(now, f, excused)
 		refuse(w.item)
 	}
 	for l.items > maxItems || l.cost > maxCost {

@@ -2,8 +2,10 @@ package admission
 
 import "time"
 
-// retryHint is the mean of the hints that a Queue gives.
-const retryHint = 500 * time.Millisecond
+const (
+	retryHint      = 500 * time.Millisecond // the mean of the hints that a Queue gives
+	stallAftermath = 2 * sweepInterval
+)
 
 // A Queue holds requests until a shard can take them, and sheds those that it cannot.
 //
@@ -17,9 +19,9 @@ const retryHint = 500 * time.Millisecond
 // without a refusal, it may queue only what will be served within floodDelay,
 // and Push refuses the rest at once.
 type Queue[T any] struct {
-	levels  [Levels]level[T]
-	turn    int64 // the greatest level turn served so far
-	stalled bool
+	levels       [Levels]level[T]
+	turn         int64         // the greatest level turn served so far
+	excusedUntil time.Duration // a backlog before this time is a stall's doing
 }
 
 // NewQueue returns an empty queue.
@@ -31,7 +33,7 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 	if l.items == 0 {
 		l.turn = max(l.turn, q.turn)
 	}
-	if !l.push(now, t, item, q.stalled) {
+	if !l.push(now, t, item, now < q.excusedUntil) {
 		return jitter(retryHint), false
 	}
 	return 0, true
@@ -54,7 +56,6 @@ func (q *Queue[T]) pop(now time.Duration, lowest Level) (item T, ok bool) {
 	if !ok {
 		return item, false
 	}
-	q.stalled = false
 	l := &q.levels[next]
 	w := l.pop(now)
 	if lowest == Bulk { // the reserve comes on top of a level's share
@@ -72,9 +73,11 @@ func (q *Queue[T]) Charge(t Ticket) { q.levels[t.Level].charge(t) }
 // queue is not empty. stalled says that the shard is answering nothing just now,
 // as in an election: that is no flow's fault, so none is taken for flooding.
 func (q *Queue[T]) Shed(now time.Duration, stalled bool, refuse func(item T, retryAfter time.Duration)) {
-	q.stalled = stalled
+	if stalled {
+		q.excusedUntil = now + stallAftermath
+	}
 	for i := range q.levels {
-		q.levels[i].shed(now, stalled, func(item T) { refuse(item, jitter(retryHint)) })
+		q.levels[i].shed(now, now < q.excusedUntil, func(item T) { refuse(item, jitter(retryHint)) })
 	}
 }
 

@@ -3,7 +3,8 @@ package admission
 import "time"
 
 const (
-	minWindow   = 128 << 10
+	minWindow   = 32 << 10
+	minReserve  = 128 << 10
 	firstWindow = 1 << 20
 	maxWindow   = 64 << 20
 
@@ -31,7 +32,8 @@ const (
 type Window struct {
 	size   float64
 	target time.Duration
-	idle   time.Duration // the least mean latency of a round since the shard was last nearly empty
+	recent time.Duration // latency, averaged over a few rounds
+	idle   time.Duration // the latency with next to nothing outstanding; only such a round can raise it
 
 	rounds     int // ended since the last probe of the idle latency
 	roundStart time.Duration
@@ -66,13 +68,17 @@ func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	probed := w.probing()
 	w.rounds++
-	if w.idle == 0 || latency < w.idle || w.size == minWindow || w.rounds == probeEvery+probeLength {
-		w.idle = latency
-	}
 	if probed {
-		w.rounds %= probeEvery + probeLength
+		if w.rounds %= probeEvery + probeLength; 3*latency < w.idle {
+			w.idle = latency
+		}
 		return
 	}
+	w.recent += (latency - w.recent) / 4
+	if w.size == minWindow || outstanding <= minWindow {
+		w.idle += min((latency-w.idle)/2, w.idle+time.Millisecond)
+	}
+	w.idle = min(w.idle, w.recent)
 	// Under steady load nothing would show that a slow disk has become fast, so
 	// a window that rests on the idle latency closes briefly to measure it again.
 	if idleLatencyFactor*w.idle <= w.target || outstanding < w.size/2 {
@@ -111,4 +117,4 @@ func Share(size, flows, allFlows, routers int) int {
 
 // Reserve returns the cost that a router may have outstanding beyond its share,
 // for the items of Queue.PopReserved alone.
-func Reserve(share int) int { return max(share/2, minWindow) }
+func Reserve(share int) int { return max(share/2, minReserve) }

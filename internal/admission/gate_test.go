@@ -1,0 +1,97 @@
+package admission
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func TestHugeReadsFinishWithinTheBound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const capacity, page, pages = 64, 1, 100
+		g := NewGate(capacity)
+		var held atomic.Int64
+		var lists sync.WaitGroup
+		for flow := range Flow(20) {
+			lists.Go(func() {
+				pass, err := g.Enter(t.Context(), Ticket{Normal, flow, 1}, page)
+				if err != nil {
+					t.Error(err)
+					return
+				}
+				for range pages {
+					if n := held.Add(page); n > capacity+pages*page {
+						t.Errorf("%d bytes are held", n)
+					}
+					time.Sleep(ms)
+					if err := pass.Grow(t.Context(), page); err != nil {
+						t.Error(err)
+					}
+				}
+				held.Add(-pages * page)
+				pass.Leave()
+			})
+		}
+		time.Sleep(50 * ms)
+		began := time.Now()
+		small, err := g.Enter(t.Context(), Ticket{Normal, 99, 1}, page)
+		if err != nil || time.Since(began) > 0 {
+			t.Fatalf("a small read waited %v: %v", time.Since(began), err)
+		}
+		small.Leave()
+		lists.Wait()
+		if g.held != 0 || g.unbounded != nil {
+			t.Errorf("%d bytes were never given back", g.held)
+		}
+	})
+}
+
+func TestGateBillsTheBytesRead(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(1)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		var read [2]atomic.Int64
+		var readers sync.WaitGroup
+		for i := range 16 {
+			flow, size := i%2, 10_000+90_000*(i%2)
+			readers.Go(func() {
+				for ctx.Err() == nil {
+					if pass, err := g.Enter(ctx, Ticket{Normal, Flow(flow), 1}, 1); err == nil {
+						pass.Hold(size)
+						time.Sleep(ms)
+						read[flow].Add(int64(size))
+						pass.Leave()
+					}
+				}
+			})
+		}
+		readers.Wait()
+		if small, large := read[0].Load(), read[1].Load(); large > small*11/10 || small > large*11/10 {
+			t.Errorf("small reads got %d bytes and large ones %d", small, large)
+		}
+	})
+}
+
+func TestWaitingAtAFullGateEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := NewGate(1)
+		stuck, _ := g.Enter(t.Context(), Ticket{Cost: 1}, 1)
+		var refused *RefusedError
+		if _, err := g.Enter(t.Context(), Ticket{Cost: 1}, 1); !errors.As(err, &refused) {
+			t.Errorf("got %v, want a refusal", err)
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), ms)
+		defer cancel()
+		if _, err := g.Enter(ctx, Ticket{Cost: 1}, 1); !errors.Is(err, context.DeadlineExceeded) {
+			t.Errorf("got %v, want the deadline", err)
+		}
+		if stuck.Leave(); g.held != 0 {
+			t.Errorf("a reader that gave up holds %d bytes", g.held)
+		}
+	})
+}

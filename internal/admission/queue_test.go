@@ -1,0 +1,232 @@
+package admission
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+)
+
+const (
+	eventCost = 1000
+	ms        = time.Millisecond
+)
+
+func TestQuietTenantPassesATenfoldFlood(t *testing.T) {
+	const capacity = 40_000
+	for _, heavyFlows := range []int{1, 100, 10_000} {
+		t.Run(fmt.Sprint(heavyFlows, " heavy flows"), func(t *testing.T) {
+			t.Parallel()
+			heavy := &source{level: Bulk, flows: heavyFlows, cost: eventCost, rate: 10 * capacity}
+			// Twenty quiet tenants, each at half of a fair share or less.
+			quiet := &source{level: Bulk, flows: 20, cost: eventCost, rate: 20 * min(50, capacity/2/float64(heavyFlows))}
+			s := newSimulation(1, capacity*eventCost, heavy, quiet)
+			// At first a quiet flow's one request looks like each heavy flow's first, and waits among them.
+			s.run(500 * ms)
+			onset := len(quiet.waits)
+			s.run(7500 * ms)
+			quiet.waits = quiet.waits[onset:]
+			stored := (heavy.totalCost() + quiet.totalCost()) / (8 * s.capacity)
+			t.Logf("stored %.3f of capacity; quiet p99 %v; heavy p99 %v; %d of %d refusals waited, p99 %v",
+				stored, p99(quiet.waits), p99(heavy.waits), len(heavy.refusals), heavy.refused, p99(heavy.refusals))
+			if quiet.refused > 0 || p99(quiet.waits) > 10*ms {
+				t.Errorf("quiet tenants: %d refused, p99 %v", quiet.refused, p99(quiet.waits))
+			}
+			if stored < 0.99 {
+				t.Errorf("stored %.2f of capacity", stored)
+			}
+			if late := slices.DeleteFunc(heavy.refusals, func(d time.Duration) bool { return d <= 100*ms }); len(late) > heavy.refused/100 {
+				t.Errorf("%d of %d refusals took over 100 ms", len(late), heavy.refused)
+			}
+			heavy.rate, quiet.rate = 1e-9, 1e-9
+			s.run(500 * ms)
+			if n := s.queue.Len(); n > 2 {
+				t.Errorf("%d items wait half a second after the flood", n)
+			}
+		})
+	}
+}
+
+func TestFloodKeepsAShortQueue(t *testing.T) {
+	for _, overload := range []float64{1.5, 10} {
+		heavy := &source{level: Bulk, flows: 1, cost: eventCost, rate: overload * 20_000}
+		s := newSimulation(2, 20_000*eventCost, heavy)
+		s.run(4 * time.Second)
+		s.resetCounts()
+		s.run(time.Second)
+		if p99(heavy.waits) > 2*floodDelay || len(heavy.refusals) > 0 || heavy.totalCost() < 0.99*s.capacity {
+			t.Errorf("%v times capacity: p99 %v, %d refused after waiting, %d served", overload, p99(heavy.waits), len(heavy.refusals), len(heavy.waits))
+		}
+	}
+}
+
+func TestGreedyFlowsGetEqualCost(t *testing.T) {
+	sources := []*source{
+		{level: Bulk, flows: 50, cost: eventCost, rate: 100_000},
+		{level: Bulk, flows: 1, cost: eventCost, rate: 50_000},
+		{level: Bulk, flows: 3, cost: 30 * eventCost, rate: 1000},
+		{level: Bulk, flows: 1, cost: eventCost, clients: 300},
+	}
+	s := newSimulation(3, 20_000*eventCost, sources...)
+	s.run(2 * time.Second)
+	s.resetCounts()
+	s.run(4 * time.Second)
+	var shares []int
+	for _, from := range sources {
+		shares = slices.AppendSeq(shares, maps.Values(from.servedCost))
+	}
+	if least, most := slices.Min(shares), slices.Max(shares); len(shares) != 55 || float64(most) > 1.05*float64(least) {
+		t.Errorf("%d flows got from %d to %d", len(shares), least, most)
+	}
+}
+
+func TestLevelsGetTheirShares(t *testing.T) {
+	var sources []*source
+	for level := range Level(Levels) {
+		sources = append(sources, &source{level: level, flows: 1 + 10*int(level), cost: eventCost, clients: 100})
+	}
+	newSimulation(4, 37_000*eventCost, sources...).run(time.Second)
+	for level, from := range sources {
+		if want := float64(1000 * levelShares[level]); math.Abs(float64(len(from.waits))-want) > want/50 {
+			t.Errorf("%v served %d, want %v", Level(level), len(from.waits), want)
+		}
+	}
+}
+
+func TestFailoverRefusesNoRenewal(t *testing.T) {
+	for _, floodLevel := range []Level{Critical, High} {
+		for _, before := range []time.Duration{0, 2 * time.Second} {
+			leases := &source{level: Critical, flows: 1, cost: eventCost, rate: 6000}
+			flood := &source{level: floodLevel, flows: 1, cost: eventCost, rate: 100_000}
+			s := newSimulation(5, 20_000*eventCost, leases, flood)
+			s.run(before)
+			s.stall(600 * ms)
+			s.run(2 * time.Second)
+			if leases.refused > 0 || p99(leases.waits) > 620*ms {
+				t.Errorf("flood at %v for %v: %d renewals refused, p99 %v", floodLevel, before, leases.refused, p99(leases.waits))
+			}
+		}
+	}
+}
+
+func TestLongStallDoesNotMakeAFlowAFlood(t *testing.T) {
+	leases := &source{level: Critical, flows: 1, cost: eventCost, rate: 6000}
+	s := newSimulation(6, 20_000*eventCost, leases)
+	s.stall(4 * time.Second)
+	if s.queue.Len() > maxItems || leases.refused == 0 {
+		t.Fatalf("%d wait and %d were refused", s.queue.Len(), leases.refused)
+	}
+	s.run(10 * ms)
+	s.resetCounts()
+	s.run(2 * time.Second)
+	if leases.refused > len(leases.refusals) {
+		t.Errorf("%d new renewals refused while the backlog drained", leases.refused-len(leases.refusals))
+	}
+}
+
+func TestClosedLoopClientsAreQueued(t *testing.T) {
+	for name, client := range map[string]*source{
+		"bulk load":    {level: Normal, flows: 1, cost: eventCost, clients: 5000},
+		"large values": {level: Normal, flows: 1, cost: 1 << 20, clients: 200},
+	} {
+		s := newSimulation(7, float64(client.clients*client.cost)/2, client) // each waits two seconds
+		s.run(8 * time.Second)
+		if client.refused > 0 {
+			t.Errorf("%s: %d refused", name, client.refused)
+		}
+	}
+}
+
+func TestStateIsBoundedAtAMillionFlows(t *testing.T) {
+	crowd := &source{level: Bulk, flows: 1_000_000, cost: eventCost, rate: 500_000}
+	leases := &source{level: Critical, flows: 1, cost: eventCost, rate: 6000}
+	s := newSimulation(8, 50_000*eventCost, crowd, leases)
+	s.run(2 * time.Second)
+	if n := len(s.queue.levels[Bulk].flows); n > maxFlows+sharedFlows || s.queue.Len() > maxItems+10 {
+		t.Errorf("%d flows are tracked and %d items wait", n, s.queue.Len())
+	}
+	if leases.refused > 0 || p99(leases.waits) > ms {
+		t.Errorf("leases: %d refused, p99 %v", leases.refused, p99(leases.waits))
+	}
+}
+
+func TestReserveIsNotLent(t *testing.T) {
+	q := NewQueue[Level]()
+	for level := range Level(Levels) {
+		q.Push(0, Ticket{Level: level, Cost: eventCost}, level)
+	}
+	var got []Level
+	for level, ok := q.PopReserved(0); ok; level, ok = q.PopReserved(0) {
+		got = append(got, level)
+	}
+	if !slices.Equal(got, []Level{System, Critical}) {
+		t.Errorf("the reserve served %v", got)
+	}
+}
+
+func TestEveryItemLeavesOnceAndInOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		q := NewQueue[int]()
+		var now time.Duration
+		var serial int
+		waiting := map[int]Ticket{}
+		lastServed := map[Ticket]int{}
+		leave := func(item int) Ticket {
+			ticket, ok := waiting[item]
+			if !ok {
+				t.Fatalf("item %d left twice", item)
+			}
+			delete(waiting, item)
+			return Ticket{Level: ticket.Level, Flow: ticket.Flow}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"push": func(t *rapid.T) {
+				ticket := Ticket{Level(rapid.IntRange(3, 4).Draw(t, "level")), Flow(rapid.IntRange(0, 4).Draw(t, "flow")), 1 << rapid.IntRange(0, 26).Draw(t, "cost")}
+				for range rapid.IntRange(1, 20).Draw(t, "items") {
+					serial++
+					if _, ok := q.Push(now, ticket, serial); ok {
+						waiting[serial] = ticket
+					}
+				}
+			},
+			"pop": func(t *rapid.T) {
+				if item, ok := q.Pop(now); ok {
+					flow := leave(item)
+					if item < lastServed[flow] {
+						t.Fatalf("item %d came after %d", item, lastServed[flow])
+					}
+					lastServed[flow] = item
+				}
+			},
+			"shed": func(t *rapid.T) {
+				now += time.Duration(rapid.IntRange(0, 2000).Draw(t, "ms")) * ms
+				q.Shed(now, rapid.Bool().Draw(t, "stalled"), func(item int, _ time.Duration) { leave(item) })
+			},
+			"": func(t *rapid.T) {
+				if q.Len() != len(waiting) {
+					t.Fatalf("Len is %d, but %d wait", q.Len(), len(waiting))
+				}
+			},
+		})
+	})
+}
+
+func BenchmarkQueue(b *testing.B) {
+	for _, flows := range []int{1, 10_000, 1_000_000} {
+		b.Run(fmt.Sprint("tenfold overload from ", flows), func(b *testing.B) {
+			q := NewQueue[int]()
+			for i := 0; b.Loop(); i++ {
+				now := time.Duration(i) * time.Microsecond
+				q.Push(now, Ticket{Bulk, Flow(i * 7919 % flows), eventCost}, i)
+				if i%10 == 0 {
+					q.Pop(now)
+					q.Shed(now, false, func(int, time.Duration) {})
+				}
+			}
+		})
+	}
+}

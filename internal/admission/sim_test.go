@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+)
+
+const tick = 100 * time.Microsecond
+
+// A source is a group of like flows in a simulation, and what became of their requests.
+type source struct {
+	level   Level
+	flows   int
+	cost    int
+	rate    float64 // Poisson arrivals a second over all its flows, or
+	clients int     // closed-loop clients, which send again as soon as they are answered
+
+	next       float64 // seconds
+	refused    int
+	servedCost map[Flow]int
+	waits      []time.Duration // of those served
+	refusals   []time.Duration // waits of those refused
+}
+
+type request struct {
+	from  *source
+	flow  Flow
+	since time.Duration
+}
+
+// A simulation drives a Queue in front of a shard of fixed capacity.
+type simulation struct {
+	queue    *Queue[request]
+	random   *rand.Rand
+	capacity float64 // cost a second
+	sources  []*source
+	now      time.Duration
+	credit   float64
+}
+
+func newSimulation(seed uint64, capacity float64, sources ...*source) *simulation {
+	s := &simulation{queue: NewQueue[request](), random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, sources: sources}
+	s.resetCounts()
+	return s
+}
+
+func (s *simulation) resetCounts() {
+	for _, from := range s.sources {
+		from.refused, from.waits, from.refusals, from.servedCost = 0, nil, nil, map[Flow]int{}
+	}
+}
+
+func (s *simulation) run(d time.Duration)   { s.advance(d, false) }
+func (s *simulation) stall(d time.Duration) { s.advance(d, true) }
+
+func (s *simulation) advance(d time.Duration, stalled bool) {
+	for end := s.now + d; s.now < end; s.now += tick {
+		for i, from := range s.sources {
+			for ; from.rate > 0 && from.next <= s.now.Seconds(); from.next += s.random.ExpFloat64() / from.rate {
+				s.send(i, from)
+			}
+			for n := from.clients; n > 0; n-- {
+				from.clients--
+				s.send(i, from)
+			}
+		}
+		if !stalled {
+			s.serve()
+		}
+		s.queue.Shed(s.now, stalled, func(r request, _ time.Duration) {
+			r.from.refusals = append(r.from.refusals, s.now-r.since)
+			r.from.answer(false)
+		})
+	}
+}
+
+func (s *simulation) send(index int, from *source) {
+	flow := Flow(index+1)<<32 | Flow(s.random.IntN(from.flows))
+	if _, ok := s.queue.Push(s.now, Ticket{from.level, flow, from.cost}, request{from, flow, s.now}); !ok {
+		from.answer(false)
+	}
+}
+
+func (s *simulation) serve() {
+	s.credit = min(s.credit, 0) + s.capacity*tick.Seconds()
+	for s.credit > 0 {
+		r, ok := s.queue.Pop(s.now)
+		if !ok {
+			return
+		}
+		s.credit -= float64(r.from.cost)
+		r.from.servedCost[r.flow] += r.from.cost
+		r.from.waits = append(r.from.waits, s.now-r.since)
+		r.from.answer(true)
+	}
+}
+
+func (from *source) answer(served bool) {
+	if !served {
+		from.refused++
+	}
+	if from.rate == 0 {
+		from.clients++
+	}
+}
+
+func (from *source) totalCost() float64 { return float64(len(from.waits) * from.cost) }
+
+func p99(waits []time.Duration) time.Duration {
+	if len(waits) == 0 {
+		return 0
+	}
+	slices.Sort(waits)
+	return waits[len(waits)*99/100]
+}

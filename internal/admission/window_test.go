@@ -1,0 +1,116 @@
+package admission
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// A pipeline models a saturated leader: a group commit, and then an apply loop of fixed speed.
+type pipeline struct {
+	window *Window
+	random *rand.Rand
+	sync   time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
+	speed  float64       // cost applied a second
+
+	now, syncedAt, appliedAt time.Duration
+	outstanding              int
+	waiting, syncing         []batch
+	applying                 []batch
+}
+
+type batch struct {
+	cost         int
+	since, until time.Duration
+}
+
+// run returns the fraction of the apply loop's speed that was reached, and the mean latency.
+func (p *pipeline) run(d time.Duration) (used float64, latency time.Duration) {
+	var cost, costTime float64
+	for end := p.now + d; p.now < end; p.now += tick {
+		for len(p.applying) > 0 && p.applying[0].until <= p.now {
+			b := p.applying[0]
+			p.applying = p.applying[1:]
+			p.outstanding -= b.cost
+			p.window.Observe(p.now, b.cost, p.now-b.since)
+			cost += float64(b.cost)
+			costTime += float64(b.cost) * float64(p.now-b.since)
+		}
+		for room := p.window.Size() - p.outstanding; room > 0; room -= 64 << 10 {
+			b := batch{cost: min(room, 64<<10), since: p.now}
+			p.outstanding += b.cost
+			p.waiting = append(p.waiting, b)
+		}
+		if p.now >= p.syncedAt {
+			p.startSync()
+		}
+	}
+	return cost / d.Seconds() / p.speed, time.Duration(costTime / cost)
+}
+
+func (p *pipeline) startSync() {
+	for _, b := range p.syncing {
+		p.appliedAt = max(p.appliedAt, p.now) + time.Duration(float64(b.cost)/p.speed*float64(time.Second))
+		b.until = p.appliedAt
+		p.applying = append(p.applying, b)
+	}
+	if p.syncing, p.waiting = p.waiting, nil; len(p.syncing) > 0 {
+		took := p.sync/2 + time.Duration(p.random.Int64N(int64(p.sync)))
+		if p.random.IntN(100) == 0 {
+			took *= 10
+		}
+		p.syncedAt = p.now + took
+	}
+}
+
+func newPipeline(critical bool, sync time.Duration, writesPerSecond float64) *pipeline {
+	return &pipeline{window: NewWindow(critical), random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
+}
+
+func TestWindowFillsTheShardAndNoMore(t *testing.T) {
+	for _, c := range []struct {
+		critical   bool
+		sync       time.Duration
+		rate       float64
+		maxLatency time.Duration
+	}{
+		{false, ms / 5, 600_000, 18 * ms},
+		{false, ms / 5, 15_000, 20 * ms},
+		{false, 2 * ms, 600_000, 18 * ms},
+		{false, 10 * ms, 150_000, 60 * ms},
+		{false, 50 * ms, 150_000, 300 * ms},
+		{true, ms / 5, 150_000, 4 * ms},
+		{true, 2 * ms, 150_000, 12 * ms},
+	} {
+		p := newPipeline(c.critical, c.sync, c.rate)
+		p.run(3 * time.Second)
+		used, latency := p.run(60 * time.Second)
+		t.Logf("%+v: %.2f of capacity at %v", c, used, latency)
+		if used < 0.85 || latency > c.maxLatency {
+			t.Errorf("%+v: %.2f of capacity at %v", c, used, latency)
+		}
+	}
+}
+
+func TestWindowFollowsAChangingDisk(t *testing.T) {
+	p := newPipeline(false, ms/5, 150_000)
+	p.run(5 * time.Second)
+	p.sync = 50 * ms
+	p.run(5 * time.Second)
+	if used, _ := p.run(20 * time.Second); used < 0.8 {
+		t.Errorf("%.2f of capacity after the disk slowed", used)
+	}
+	p.sync = ms / 5
+	p.run(25 * time.Second)
+	if _, latency := p.run(5 * time.Second); latency > 18*ms {
+		t.Errorf("latency is %v after the disk recovered", latency)
+	}
+}
+
+func TestShareFollowsBackloggedFlows(t *testing.T) {
+	for _, c := range []struct{ flows, allFlows, want int }{{0, 0, 400}, {0, 5, 400}, {5, 5, 800}, {3, 4, 600}, {1, 10_000, 100}} {
+		if got := Share(800, c.flows, c.allFlows, 2); got != c.want {
+			t.Errorf("%+v: got %d", c, got)
+		}
+	}
+}
