@@ -1,0 +1,71 @@
+package rpc
+
+import (
+	"context"
+	"io"
+
+	"golang.org/x/net/http2"
+	"google.golang.org/grpc/status"
+)
+
+// ClientStream is the client's side of a streaming call. It has no goroutine,
+// and holds about a megabyte of messages for a caller that stops receiving.
+type ClientStream struct {
+	duplex
+	stopWatching func() bool
+}
+
+// NewStream begins a streaming call, which is canceled when ctx ends.
+func (c *Conn) NewStream(ctx context.Context, method string) (*ClientStream, error) {
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	id, err := c.beginLocked(method, 0)
+	if err != nil {
+		return nil, err
+	}
+	s := new(ClientStream)
+	s.openLocked(&c.t, id, s)
+	s.stopWatching = s.abortWith(ctx)
+	return s, nil
+}
+
+// Send sends the concatenation of parts as one message. It blocks while the
+// server is not reading. The parts may be reused on return.
+func (s *ClientStream) Send(parts ...[]byte) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	if s.lastMessage {
+		return io.ErrClosedPipe
+	}
+	return s.sendLocked(parts)
+}
+
+// CloseSend tells the server that no more messages follow.
+func (s *ClientStream) CloseSend() {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	if !s.closed && !s.lastMessage {
+		s.lastMessage = true
+		s.dataFrameLocked(0, true)
+	}
+}
+
+// Close cancels the stream, unless it has ended.
+func (s *ClientStream) Close() {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.abortLocked(statusCanceled)
+}
+
+func (s *ClientStream) endedLocked() { s.abortLocked(statusNoTrailer) }
+
+func (s *ClientStream) abortLocked(why *status.Status) { s.resetLocked(http2.ErrCodeCancel, why) }
+
+func (s *ClientStream) closedLocked(why *status.Status) {
+	s.stopWatching()
+	s.duplex.closedLocked(why)
+}

@@ -1,0 +1,107 @@
+package rpc
+
+import (
+	"math"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	contentType = "application/grpc"
+	// maxStatusBytes cuts a status message short, so that trailers fit one frame.
+	maxStatusBytes = 2 << 10
+)
+
+// headers holds the fields of one header block that gRPC or etcd give a meaning.
+type headers struct {
+	method, path, timeout, encoding string
+	httpStatus, code, message       string
+	isGRPC, requiresLeader          bool
+}
+
+func (h *headers) set(f hpack.HeaderField) {
+	switch f.Name {
+	case ":method":
+		h.method = f.Value
+	case ":path":
+		h.path = f.Value
+	case ":status":
+		h.httpStatus = f.Value
+	case "content-type":
+		subtype, ok := strings.CutPrefix(f.Value, contentType)
+		h.isGRPC = ok && (subtype == "" || subtype[0] == '+' || subtype[0] == ';')
+	case "grpc-timeout":
+		h.timeout = f.Value
+	case "grpc-encoding":
+		h.encoding = f.Value
+	case "grpc-status":
+		h.code = f.Value
+	case "grpc-message":
+		h.message = f.Value
+	case "hasleader":
+		h.requiresLeader = f.Value == "true"
+	}
+}
+
+// A grpc-timeout is at most eight digits, and a letter for the unit.
+const (
+	timeoutLetters  = "numSMH"
+	maxTimeoutCount = 99_999_999
+)
+
+var timeoutUnits = [len(timeoutLetters)]time.Duration{
+	time.Nanosecond, time.Microsecond, time.Millisecond, time.Second, time.Minute, time.Hour,
+}
+
+func parseTimeout(s string) (timeout time.Duration, ok bool) {
+	if len(s) < 2 || len(s) > 9 {
+		return 0, false
+	}
+	i := strings.IndexByte(timeoutLetters, s[len(s)-1])
+	count, err := strconv.ParseUint(s[:len(s)-1], 10, 32)
+	if i < 0 || err != nil {
+		return 0, false
+	}
+	unit := timeoutUnits[i]
+	return min(time.Duration(count), math.MaxInt64/unit) * unit, true
+}
+
+// formatTimeout rounds a positive timeout up, so that the server never gives up first.
+func formatTimeout(timeout time.Duration) string {
+	i := 0
+	for (timeout-1)/timeoutUnits[i] >= maxTimeoutCount {
+		i++
+	}
+	return strconv.FormatInt(int64((timeout-1)/timeoutUnits[i]+1), 10) + timeoutLetters[i:i+1]
+}
+
+// escapeMessage percent-encodes a status message for the grpc-message field.
+func escapeMessage(message string) string {
+	message = message[:min(len(message), maxStatusBytes)]
+	special := func(c rune) bool { return c < ' ' || c > '~' || c == '%' }
+	if !strings.ContainsFunc(message, special) {
+		return message
+	}
+	const hex = "0123456789ABCDEF"
+	var escaped []byte
+	for _, c := range []byte(message) {
+		if special(rune(c)) {
+			escaped = append(escaped, '%', hex[c>>4], hex[c&15])
+		} else {
+			escaped = append(escaped, c)
+		}
+	}
+	return string(escaped)
+}
+
+// unescapeMessage undoes escapeMessage. gRPC wants a malformed message kept as it is.
+func unescapeMessage(field string) string {
+	if message, err := url.PathUnescape(field); err == nil {
+		return message
+	}
+	return field
+}

@@ -1,0 +1,181 @@
+package rpc
+
+import (
+	"errors"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// Fixed by HTTP/2.
+const (
+	frameHeaderBytes = 9
+	maxFrameBytes    = 16 << 10 // the default, which is never raised here
+	headerTableBytes = 4 << 10
+	defaultWindow    = 65535
+	maxWindow        = math.MaxInt32
+	maxStreamID      = math.MaxInt32
+)
+
+const (
+	// streamWindow bounds what a stream holds for a receiver that has stopped.
+	streamWindow = 1 << 20
+	// connWindow is given back on arrival, so that a stopped stream blocks no other.
+	connWindow = 16 << 20
+	// farewellTime is how long a peer has to read the last frames before the socket closes.
+	farewellTime = time.Second
+)
+
+var errDrained = errors.New("connection closed after GOAWAY")
+
+// side is what differs between the client's and the server's end of a connection.
+type side interface {
+	// greetedLocked reports the peer's first SETTINGS frame.
+	greetedLocked()
+	// headersLocked handles a whole header block. An error ends the connection.
+	headersLocked(id uint32, h *headers, endStream bool) error
+	// goAwayLocked reports that the peer will not process streams above lastID.
+	goAwayLocked(lastID uint32)
+}
+
+// transport is one HTTP/2 connection, at either end.
+//
+// One goroutine reads. Any goroutine adds frames to out, and a writer, which
+// exists only while there is something to write, sends all that has gathered
+// in one system call. Nobody holds mu during I/O or a user's callback.
+type transport struct {
+	conn   net.Conn // what is read and written
+	socket net.Conn // conn without TLS, whose Close never waits for the peer
+	side   side
+	// maxMessageBytes limits a received message.
+	maxMessageBytes int
+	// budget bounds memory. It is nil in a client, whose caller decides what it asks for.
+	budget *budget
+	// startWriter is t.write, bound once so that starting it allocates nothing.
+	startWriter func()
+
+	in inbound // the reading goroutine's alone
+	// corked holds the writer back while a batch of frames is being handled,
+	// so that the answers to all of them leave together.
+	corked atomic.Bool
+
+	mu      sync.Mutex // released with unlock, never directly
+	err     error      // once set, there are no streams and no new frames
+	streams map[uint32]*stream
+	// lastStreamID is the highest that the client has opened.
+	lastStreamID uint32
+	// lastAcceptedID is the highest that this end has acted on; 0 in a client.
+	lastAcceptedID uint32
+	// draining connections open no streams, and close when the last one ends.
+	draining, closing bool
+	// due lists the streams whose callbacks the holder of mu must run.
+	due, lastDue *stream
+
+	out      *frameBuffer // nil if empty
+	outTaken sync.Cond
+	encoder  *hpack.Encoder
+	writing  bool
+	// turns holds the streams that have unsent bytes and room in their own window.
+	turns       ring
+	unsentBytes int
+
+	sendWindow       int
+	peerStreamWindow int
+	peerMaxStreams   int
+	unackedBytes     int // received since the last connection WINDOW_UPDATE
+	// chatter counts the frames that carry no work since a message was last sent.
+	chatter int
+	// heldBytes is the memory in use for this connection's streams.
+	heldBytes int
+}
+
+func (t *transport) init(conn, socket net.Conn, end side, maxMessageBytes int) {
+	t.conn, t.socket, t.side = conn, socket, end
+	t.maxMessageBytes = maxMessageBytes
+	t.startWriter = t.write
+	t.streams = map[uint32]*stream{}
+	t.outTaken.L = &t.mu
+	t.encoder = hpack.NewEncoder((*headerWriter)(t))
+	t.in.decoder = hpack.NewDecoder(headerTableBytes, t.in.headers.set)
+	t.in.decoder.SetMaxStringLength(maxHeaderBytes)
+	t.sendWindow, t.peerStreamWindow, t.peerMaxStreams = defaultWindow, defaultWindow, math.MaxInt32
+}
+
+// greetLocked sends the frames that open a connection.
+func (t *transport) greetLocked(settings ...http2.Setting) {
+	t.settingsLocked(append(settings,
+		http2.Setting{ID: http2.SettingInitialWindowSize, Val: streamWindow},
+		http2.Setting{ID: http2.SettingMaxHeaderListSize, Val: maxHeaderBytes}))
+	t.wordsFrameLocked(http2.FrameWindowUpdate, 0, connWindow-defaultWindow)
+}
+
+// unlock releases mu, and then does what the changes made under it call for:
+// it starts the writer and runs the callbacks that fell due.
+func (t *transport) unlock() {
+	pending := t.out != nil || t.turns.first != nil && t.sendWindow > 0
+	start := pending && !t.writing && !t.corked.Load()
+	if start {
+		t.writing = true
+	}
+	if t.draining && !t.closing && !pending && !t.writing && len(t.streams) == 0 {
+		t.closing = true
+		time.AfterFunc(farewellTime, func() { t.fail(errDrained) })
+	}
+	due := t.due
+	t.due, t.lastDue = nil, nil
+	t.mu.Unlock()
+
+	if start {
+		go t.startWriter()
+	}
+	for due != nil {
+		s := due
+		due, s.nextDue = s.nextDue, nil
+		s.exchange.notify()
+	}
+}
+
+// notifyLocked has s notified once mu is released.
+func (t *transport) notifyLocked(s *stream) {
+	if t.due == nil {
+		t.due = s
+	} else {
+		t.lastDue.nextDue = s
+	}
+	t.lastDue = s
+}
+
+// fail ends the connection and its streams. A peer that broke the protocol is told so.
+func (t *transport) fail(err error) {
+	var violation http2.ConnectionError
+	explain := errors.As(err, &violation)
+
+	t.mu.Lock()
+	if t.err != nil {
+		t.unlock()
+		return
+	}
+	t.err = err
+	if explain {
+		t.wordsFrameLocked(http2.FrameGoAway, 0, t.lastAcceptedID, uint32(violation))
+	}
+	lost := status.New(codes.Unavailable, "connection lost: "+err.Error())
+	for _, s := range t.streams {
+		s.closeLocked(lost)
+	}
+	t.outTaken.Signal()
+	t.unlock()
+
+	if explain {
+		time.AfterFunc(farewellTime, func() { _ = t.socket.Close() })
+	} else {
+		_ = t.socket.Close()
+	}
+}

@@ -1,0 +1,137 @@
+package rpc
+
+import (
+	"encoding/binary"
+	"sync"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+)
+
+const (
+	// directBytes of waiting output make even small messages queue for a turn.
+	directBytes = 256 << 10
+	// turnBytes is how much queued data one write takes. It is all that a small
+	// message can find ahead of it in this process.
+	turnBytes = 128 << 10
+)
+
+// frameBuffer holds encoded frames. Connections borrow one only while they have output.
+type frameBuffer struct{ b []byte }
+
+var frameBuffers = sync.Pool{New: func() any { return &frameBuffer{b: make([]byte, 0, 1<<10)} }}
+
+func (f *frameBuffer) add(b []byte) { f.b = append(f.b, b...) }
+
+func (t *transport) outLocked() *frameBuffer {
+	if t.out == nil {
+		t.out = frameBuffers.Get().(*frameBuffer)
+	}
+	return t.out
+}
+
+func (t *transport) outBytesLocked() int {
+	if t.out == nil {
+		return 0
+	}
+	return len(t.out.b)
+}
+
+// frameLocked begins a frame. The caller adds length bytes of payload to the result.
+func (t *transport) frameLocked(kind http2.FrameType, flags http2.Flags, id uint32, length int) *frameBuffer {
+	out := t.outLocked()
+	out.b = append(out.b, byte(length>>16), byte(length>>8), byte(length), byte(kind), byte(flags),
+		byte(id>>24), byte(id>>16), byte(id>>8), byte(id))
+	return out
+}
+
+// wordsFrameLocked adds a WINDOW_UPDATE, RST_STREAM or GOAWAY frame.
+func (t *transport) wordsFrameLocked(kind http2.FrameType, id uint32, words ...uint32) {
+	out := t.frameLocked(kind, 0, id, 4*len(words))
+	for _, word := range words {
+		out.b = binary.BigEndian.AppendUint32(out.b, word)
+	}
+}
+
+func (t *transport) settingsLocked(settings []http2.Setting) {
+	out := t.frameLocked(http2.FrameSettings, 0, 0, settingBytes*len(settings))
+	for _, setting := range settings {
+		out.b = binary.BigEndian.AppendUint16(out.b, uint16(setting.ID))
+		out.b = binary.BigEndian.AppendUint32(out.b, setting.Val)
+	}
+}
+
+// headersFrameLocked adds a header block, which must fit one frame. Fields
+// with no value are left out.
+func (t *transport) headersFrameLocked(id uint32, flags http2.Flags, fields ...hpack.HeaderField) {
+	out := t.frameLocked(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, id, 0)
+	start := len(out.b)
+	for _, field := range fields {
+		if field.Value != "" {
+			_ = t.encoder.WriteField(field) // headerWriter never fails
+		}
+	}
+	binary.BigEndian.PutUint16(out.b[start-frameHeaderBytes+1:], uint16(len(out.b)-start))
+}
+
+// headerWriter takes the HPACK encoder's output.
+type headerWriter transport
+
+func (w *headerWriter) Write(b []byte) (int, error) {
+	w.out.add(b)
+	return len(b), nil
+}
+
+// write sends output until none is left.
+func (t *transport) write() {
+	for {
+		t.mu.Lock()
+		t.takeTurnsLocked()
+		out := t.out
+		t.out, t.writing = nil, out != nil
+		t.outTaken.Signal()
+		t.unlock()
+		if out == nil {
+			return
+		}
+		if _, err := t.conn.Write(out.b); err != nil {
+			t.fail(err)
+		}
+		if cap(out.b) <= maxUnreadBytes {
+			out.b = out.b[:0]
+			frameBuffers.Put(out)
+		}
+	}
+}
+
+// takeTurnsLocked lets the queued streams add a frame each, round and round.
+func (t *transport) takeTurnsLocked() {
+	for room := turnBytes; room > 0 && t.sendWindow > 0 && t.turns.first != nil; {
+		s := t.turns.first
+		t.turns.remove(s)
+		room -= s.takeTurnLocked()
+	}
+}
+
+// ring is a first-in, first-out queue of streams, linked through the streams.
+type ring struct{ first *stream }
+
+func (r *ring) push(s *stream) {
+	if r.first == nil {
+		r.first, s.next, s.prev = s, s, s
+		return
+	}
+	s.next, s.prev = r.first, r.first.prev
+	s.prev.next, s.next.prev = s, s
+}
+
+func (r *ring) remove(s *stream) {
+	switch {
+	case s.next == s:
+		r.first = nil
+	case r.first == s:
+		r.first = s.next
+	}
+	s.prev.next, s.next.prev = s.next, s.prev
+	s.next, s.prev = nil, nil
+}
