@@ -1,5 +1,16 @@
 package disk
 
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"unsafe"
+
+	"keyspace/internal/faults"
+)
+
 // Options describe the replica that ForReplica serves.
 type Options struct {
 	Dir      string // the replica's data directory
@@ -8,5 +19,56 @@ type Options struct {
 	Bulk     bool
 }
 
-// ForReplica returns the operating system's files for one replica.
-func ForReplica(Options) (FS, error) { return OS(), nil }
+// ForReplica returns the operating system's files for one replica, and makes its
+// directories. A critical replica's log is written at once and its syncs are
+// timed. All other writes follow the pace that those times set, which the
+// replicas with one RunDir and one file system share.
+func ForReplica(o Options) (FS, error) {
+	files := OS()
+	if err := errors.Join(files.MakeDir(o.Dir), files.MakeDir(o.RunDir)); err != nil {
+		return nil, err
+	}
+	info, err := os.Stat(o.Dir)
+	if err != nil {
+		return nil, err
+	}
+	shared, err := mapPace(o.RunDir, fmt.Sprint(info.Sys().(*syscall.Stat_t).Dev))
+	if err != nil {
+		return nil, fmt.Errorf("share the disk's pace: %w", err)
+	}
+	files = newPacedFS(files, shared, o)
+	if faults.Enabled {
+		// Outside the pacing, so that one replica's pretended stall slows no other.
+		files = faultyFS{files, faults.For(o.RunDir, o.Dir)}
+	}
+	return files, nil
+}
+
+// mapPace maps, for the life of the process, the pace of one file system.
+//
+// On Linux the file is in memory and only named after runDir: a store to a
+// mapped page of a file on disk can wait for the very disk that is busy.
+func mapPace(runDir string, device string) (*pace, error) {
+	path, err := filepath.Abs(filepath.Join(runDir, "disk-"+device+".pace"))
+	if err != nil {
+		return nil, err
+	}
+	if HasVolatile {
+		path = VolatilePath(path, ".pace")
+	}
+	f, err := OpenOwn(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	const size = int(unsafe.Sizeof(pace{}))
+	// One byte past the end gives the page its memory, and leaves a pace in use as it is.
+	if _, err := f.WriteAt([]byte{0}, int64(size)); err != nil {
+		return nil, err
+	}
+	page, err := syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	return (*pace)(unsafe.Pointer(&page[0])), nil
+}

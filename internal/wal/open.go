@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -235,10 +236,12 @@ func (l *Log) startAfresh(epoch uint64) error {
 	if err != nil {
 		return err
 	}
-	m := manifest{run: l.run, firstWrite: 1, epoch: epoch, lost: true}
-	if len(numbers) > 0 {
-		m.firstWrite = numbers[len(numbers)-1] + 1
+	seen, err := l.witness.Load()
+	if err != nil {
+		return err
 	}
+	// Past the witness too, so that a copy of the old log will be behind it.
+	m := manifest{run: l.run, firstWrite: slices.Max(append(numbers, seen.Write)) + 1, epoch: epoch, lost: true}
 	if err := l.dir.createLog(m); err != nil {
 		return err
 	}

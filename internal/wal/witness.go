@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"crypto/sha256"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -9,8 +8,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"runtime"
-	"syscall"
+
+	"keyspace/internal/disk"
 )
 
 // A Testimony names the last write that a replica may have acknowledged.
@@ -43,23 +42,16 @@ func (w *MemWitness) Store(t Testimony) error {
 // a file in /dev/shm. Other systems than Linux have no such place, so there the
 // witness ends with the process and every restart counts as a reboot.
 func MachineWitness(id Identity, dir string) (Witness, error) {
-	if runtime.GOOS != "linux" {
+	if !disk.HasVolatile {
 		return &MemWitness{}, nil
 	}
 	path, err := witnessPath(id, dir)
 	if err != nil {
 		return nil, err
 	}
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	f, err := disk.OpenOwn(path)
 	if err != nil {
 		return nil, fmt.Errorf("open the log's witness: %w", err)
-	}
-	info, err := f.Stat()
-	if err == nil && int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		err = fmt.Errorf("the log's witness %s belongs to another user", path)
-	}
-	if err != nil {
-		return nil, errors.Join(err, f.Close())
 	}
 	return fileWitness{f}, nil
 }
@@ -78,8 +70,7 @@ func RemoveMachineWitness(id Identity, dir string) error {
 
 func witnessPath(id Identity, dir string) (string, error) {
 	dir, err := filepath.Abs(dir)
-	sum := sha256.Sum256(fmt.Appendf(nil, "%v in %q", id, dir))
-	return fmt.Sprintf("/dev/shm/keyspace-%d-%x.witness", os.Geteuid(), sum[:12]), err
+	return disk.VolatilePath(fmt.Sprintf("%v in %q", id, dir), ".witness"), err
 }
 
 // A fileWitness stores with one small write, which a kill cannot split.
