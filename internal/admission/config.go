@@ -37,6 +37,7 @@ const (
 	Delete
 	Lease
 	Compact
+	Verbs = int(iota) // how many there are
 )
 
 var verbNames = []string{"get", "list", "watch", "put", "delete", "lease", "compact"}
