@@ -1,0 +1,172 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+const (
+	// A replica is unhealthy once it has applied nothing for this long, or has a job this old.
+	// An idle leader proposes probes far more often.
+	unhealthyTicks = 80
+
+	// A leader hands over when it takes stallTicks to apply what a follower has applied,
+	// or when it has taken over a heartbeat to do so for slowTicks on end.
+	stallTicks = 10
+	slowTicks  = 60
+
+	// Each handover within calmTicks of the last doubles those limits, up to maxDoublings times.
+	calmTicks    = 2400
+	maxDoublings = 3
+)
+
+type health struct {
+	disk, apply backlog
+	appliedAt   int
+	readableAt  uint64 // the state is too old to read until it has applied this index
+
+	stall                  stall
+	doublings, lastStallAt int
+	handoverTo             uint64
+	handoverAt             int
+}
+
+// A stall tracks how a leader keeps up with its followers.
+//
+// Measuring against them, not against a deadline, is what keeps leadership from
+// flapping: overload, or a stall that all share, leaves no follower ahead.
+type stall struct {
+	index     uint64 // a follower had applied this at tick since, and we had not; 0 if none had
+	since     int
+	slowTicks int
+}
+
+// A backlog holds the tick at which each unfinished job was given out, oldest first.
+type backlog []int
+
+func (b *backlog) push(now int) { *b = append(*b, now) }
+func (b *backlog) pop()         { *b = (*b)[1:] }
+
+func (b *backlog) age(now int) int {
+	if len(*b) == 0 {
+		return 0
+	}
+	return now - (*b)[0]
+}
+
+func (n *Node) backlogTicks() int { return max(n.health.disk.age(n.now), n.health.apply.age(n.now)) }
+
+func (n *Node) watchOwnProgress() {
+	h := &n.health
+	if h.handoverTo != 0 {
+		if n.now-h.handoverAt >= electionTicks {
+			n.log.Warn("the handover did not complete", "to", h.handoverTo)
+			n.raft.TransferLeader(n.id) // calls it off
+			h.handoverTo, h.stall = 0, stall{}
+		}
+		return
+	}
+	if n.applied.Index >= h.stall.index {
+		if n.now-h.stall.since <= heartbeatTicks {
+			h.stall.slowTicks = max(0, h.stall.slowTicks-stallTicks)
+		}
+		h.stall.index, h.stall.since = 0, n.now
+		if id := n.successor(); id != 0 && n.peers[id].applied > n.applied.Index {
+			h.stall.index = n.peers[id].applied
+		}
+		return
+	}
+	if n.now-h.lastStallAt > calmTicks {
+		h.doublings = 0
+	}
+	h.stall.slowTicks++
+	if n.now-h.stall.since >= stallTicks<<h.doublings || h.stall.slowTicks >= slowTicks<<h.doublings {
+		why := "applying has fallen behind a follower's"
+		if h.disk.age(n.now) > h.apply.age(n.now) {
+			why = "syncing the log has fallen behind a follower's"
+		}
+		if n.Handover(0, why) {
+			h.doublings, h.lastStallAt = min(h.doublings+1, maxDoublings), n.now
+		}
+	}
+}
+
+// successor returns the proven, responsive follower that has applied most, or 0.
+func (n *Node) successor() uint64 {
+	var best uint64
+	for _, id := range n.members {
+		if n.couldSucceed(id) && (best == 0 || n.peers[id].applied > n.peers[best].applied) {
+			best = id
+		}
+	}
+	return best
+}
+
+func (n *Node) couldSucceed(id uint64) bool {
+	p := n.peers[id]
+	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
+}
+
+// Handover starts passing leadership to a replica, or to the best one if to is 0.
+// It reports whether a handover is under way. One that does not complete is called off.
+func (n *Node) Handover(to uint64, why string) bool {
+	if n.health.handoverTo != 0 {
+		return true
+	}
+	if to == 0 {
+		to = n.successor()
+	}
+	if n.role != raft.StateLeader || !n.couldSucceed(to) {
+		return false
+	}
+	n.log.Info("handing over leadership", "to", to, "term", n.term, "why", why)
+	n.health.handoverTo, n.health.handoverAt = to, n.now
+	n.raft.TransferLeader(to)
+	n.flush()
+	return true
+}
+
+// Status is a Node's account of itself.
+type Status struct {
+	Epoch, Term, Leader uint64
+	Last, Applied       Position
+	Serving             bool
+	Proven              bool
+	Readable            bool   // proven, and the state is no older than it was before the restart
+	Healthy             bool   // readable, and applying new entries
+	ApplyTicks          int    // the age of the oldest unapplied job
+	Waiting             string // what keeps it from being proven
+}
+
+// Status returns the Node's state.
+func (n *Node) Status() Status {
+	s := Status{
+		Epoch: n.epoch, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
+		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
+		ApplyTicks: n.health.apply.age(n.now), Waiting: n.recovery.waiting,
+	}
+	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
+	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
+		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks
+	return s
+}
+
+// NeededFrom returns the first index that a responsive follower still needs from
+// this leader's log, so that it is kept. On any other replica it is past the log's end.
+func (n *Node) NeededFrom() uint64 {
+	from := n.last.Index + 1
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if n.role == raft.StateLeader && id != n.id && n.now-n.peers[id].heardAt < unhealthyTicks {
+			from = min(from, max(p.Match, p.PendingSnapshot, n.peers[id].applied)+1)
+		}
+	})
+	return from
+}
+
+// AppliedBy returns the index that a peer last said it had applied.
+func (n *Node) AppliedBy(id uint64) uint64 {
+	if p := n.peers[id]; p != nil {
+		return p.applied
+	}
+	return 0
+}

@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/codec"
+)
+
+// A Position is a place in a log.
+type Position struct{ Term, Index uint64 }
+
+func positionOf(e *raftpb.Entry) Position { return Position{Term: e.GetTerm(), Index: e.GetIndex()} }
+
+// Before reports whether a log that ends at p is less current than one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
+}
+
+// A Message goes from one replica to another. At most one of its last four fields is set.
+type Message struct {
+	From    uint64
+	Epoch   uint64 // raised by each forced recovery; replicas of different epochs do not mix
+	Applied uint64
+	Proven  bool
+
+	Raft     *raftpb.Message
+	Report   *Report
+	Welcome  *Welcome
+	Resigned uint64 // the term in which the sender has stopped leading
+}
+
+// A Report says what a replica holds. An unproven replica sends its own to ask for the others'.
+type Report struct {
+	Nonce   uint64 // names the sender's start
+	Answers uint64 // the asker's nonce, or 0 in a question
+	Term    uint64
+	Last    Position
+	Members []uint64
+
+	Silent, Proven, Lost, Forced, Leads bool
+}
+
+// A Welcome lets the replica that started with Nonce take entries from Term on.
+type Welcome struct{ Nonce, Term uint64 }
+
+const (
+	plainMessage = iota
+	raftMessage
+	reportMessage
+	welcomeMessage
+)
+
+// Append appends the message's encoding to b.
+func (m Message) Append(b []byte) []byte {
+	b = codec.AppendBool(appendUints(b, m.From, m.Epoch, m.Applied), m.Proven)
+	switch {
+	case m.Raft != nil:
+		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
+		return b
+	case m.Report != nil:
+		r := m.Report
+		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, r.Term, r.Last.Term, r.Last.Index)
+		for _, flag := range []bool{r.Silent, r.Proven, r.Lost, r.Forced, r.Leads} {
+			b = codec.AppendBool(b, flag)
+		}
+		return appendUints(codec.AppendUint(b, uint64(len(r.Members))), r.Members...)
+	case m.Welcome != nil:
+		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
+	default:
+		return codec.AppendUint(append(b, plainMessage), m.Resigned)
+	}
+}
+
+func appendUints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = codec.AppendUint(b, v)
+	}
+	return b
+}
+
+// ParseMessage decodes what Message.Append wrote. The result does not alias b.
+func ParseMessage(b []byte) (Message, error) {
+	r := codec.NewReader(b)
+	m := Message{From: r.Uint(), Epoch: r.Uint(), Applied: r.Uint(), Proven: r.Bool()}
+	switch kind := r.Byte(); kind {
+	case plainMessage:
+		m.Resigned = r.Uint()
+	case raftMessage:
+		m.Raft = &raftpb.Message{}
+		if err := proto.Unmarshal(r.Rest(), m.Raft); err != nil {
+			return Message{}, err
+		}
+	case reportMessage:
+		m.Report = &Report{
+			Nonce: r.Uint(), Answers: r.Uint(), Term: r.Uint(), Last: Position{Term: r.Uint(), Index: r.Uint()},
+			Silent: r.Bool(), Proven: r.Bool(), Lost: r.Bool(), Forced: r.Bool(), Leads: r.Bool(),
+		}
+		for range r.Count() {
+			m.Report.Members = append(m.Report.Members, r.Uint())
+		}
+	case welcomeMessage:
+		m.Welcome = &Welcome{Nonce: r.Uint(), Term: r.Uint()}
+	default:
+		return Message{}, fmt.Errorf("%w: kind %d", codec.ErrMalformed, kind)
+	}
+	return m, r.Err()
+}

@@ -1,0 +1,315 @@
+// Package consensus drives Raft for one replica, and adds what plain Raft
+// lacks: it distrusts a restarted disk until that is proven (recovery.go), and
+// replaces a leader that is alive but makes no progress (health.go).
+//
+// A Node is a state machine with no goroutines, clock or I/O. Its owner calls
+// Tick at a steady rate, feeds it messages and finished jobs, and carries out
+// its Outputs. Time is counted in ticks, so a process that was paused does not
+// blame its peers for the silence. The Raft library is never ticked: all timers
+// are ours, and a seed replays them.
+//
+// A Node is not safe for concurrent use, and Outputs must not call back into it.
+package consensus
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// Timers, in ticks.
+const (
+	heartbeatTicks = 2
+	electionTicks  = 12 // of silence, after which a leader or a quorum is taken to be gone
+)
+
+const (
+	maxMessageBytes  = 1 << 20
+	maxInflightBytes = 16 << 20 // to each follower
+	maxApplyingBytes = 16 << 20
+)
+
+// ErrNotServing is returned by Propose on a Node that takes no proposals just now. Nothing was appended.
+var ErrNotServing = errors.New("consensus: not serving as leader")
+
+// Outputs carry out a Node's decisions. None of them may block.
+type Outputs interface {
+	// Send delivers m to a peer, or loses it.
+	Send(to uint64, m Message)
+	// SendSnapshot copies the newest snapshot to a peer, which stages it and steps m with that
+	// snapshot's metadata. The owner then calls SnapshotSent.
+	SendSnapshot(to uint64, m Message)
+	// Persist queues a job for Write. The owner calls Persisted for each, in order.
+	Persist(DiskJob)
+	// Apply queues a job for the state. The owner calls Applied for each, in order.
+	Apply(ApplyJob)
+}
+
+// Config describes a Node.
+type Config struct {
+	ID      uint64
+	Members []uint64 // the shard's replicas, this one too; used until the log names them
+	Log     Log
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+	Outputs Outputs
+}
+
+// A Node is one replica's part in its shard's consensus.
+type Node struct {
+	id      uint64
+	members []uint64 // ascending
+	raft    *raft.RawNode
+	out     Outputs
+	rand    *rand.Rand
+	log     *slog.Logger
+	now     int // ticks
+
+	epoch   uint64
+	retired bool // superseded by a higher epoch; waits to be closed
+
+	role         raft.StateType
+	term, leader uint64
+	commit       uint64
+	last         Position // of the log, synced or not
+	applied      Position // of the state
+	peers        map[uint64]*peer
+
+	election election
+	recovery recovery
+	health   health
+	reads    reads
+}
+
+// A peer is what another replica last said of itself.
+type peer struct {
+	heardAt int // its last Raft message
+	applied uint64
+	proven  bool
+}
+
+// New returns a Node for the log's content. If the log has a snapshot, the Node's first output is a job to restore it.
+func New(c Config) (*Node, error) {
+	hard, conf, err := c.Log.InitialState()
+	if err != nil {
+		return nil, err
+	}
+	snapshot, err := c.Log.Snapshot()
+	if err != nil {
+		return nil, err
+	}
+	n := &Node{
+		id: c.ID, out: c.Outputs, rand: c.Rand, log: c.Logger,
+		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{},
+	}
+	n.setMembers(c.Members)
+	n.setMembers(conf.GetVoters())
+	if n.last.Index, err = c.Log.LastIndex(); err != nil {
+		return nil, err
+	}
+	if n.last.Term, err = c.Log.Term(n.last.Index); err != nil {
+		return nil, err
+	}
+	n.raft, err = raft.NewRawNode(&raft.Config{
+		ID: c.ID, Storage: c.Log, Applied: snapshot.GetMetadata().GetIndex(),
+		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
+		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
+		Logger: raftLogger{c.Logger},
+	})
+	if err != nil {
+		return nil, err
+	}
+	if !raft.IsEmptySnap(snapshot) {
+		n.apply(ApplyJob{Restore: true})
+	}
+	n.health.readableAt = n.commit
+	n.startRecovery(c.Log.Standing())
+	n.election.campaignAt = 2*heartbeatTicks + n.rand.IntN(electionTicks)
+	return n, nil
+}
+
+func (n *Node) setMembers(ids []uint64) {
+	if len(ids) == 0 {
+		return
+	}
+	n.members = slices.Sorted(slices.Values(ids))
+	for _, id := range ids {
+		if id != n.id && n.peers[id] == nil {
+			n.peers[id] = &peer{heardAt: -electionTicks}
+		}
+	}
+}
+
+func (n *Node) quorum() int { return len(n.members)/2 + 1 }
+
+// others returns the other members, in order.
+func (n *Node) others() []uint64 {
+	return slices.DeleteFunc(slices.Clone(n.members), func(id uint64) bool { return id == n.id })
+}
+
+// Tick advances the Node's timers.
+func (n *Node) Tick() {
+	if n.retired {
+		return
+	}
+	n.now++
+	n.tickRecovery()
+	if n.role == raft.StateLeader {
+		n.tickLeader()
+	} else {
+		n.tickFollower()
+	}
+	n.flush()
+}
+
+// Step takes a message from a peer.
+func (n *Node) Step(m Message) {
+	from := n.peers[m.From]
+	switch {
+	case from == nil || n.retired:
+		return
+	case m.Epoch > n.epoch:
+		n.retire(m)
+		return
+	case m.Epoch < n.epoch:
+		n.send(m.From, Message{}) // so that it learns of ours
+		return
+	}
+	from.applied, from.proven = m.Applied, m.Proven
+	switch {
+	case m.Raft != nil:
+		n.stepRaft(from, m.Raft)
+	case m.Report != nil:
+		n.hearReport(m.From, *m.Report)
+	case m.Welcome != nil:
+		n.hearWelcome(m.From, *m.Welcome)
+	case m.Resigned != 0 && m.Resigned == n.term:
+		n.leaderGone(m.From, "it resigned")
+	}
+	n.flush()
+}
+
+func (n *Node) stepRaft(from *peer, m *raftpb.Message) {
+	if !n.mayHear(m) {
+		return
+	}
+	from.heardAt = n.now
+	_ = n.raft.Step(m) // fails only for a message that Raft should ignore
+	n.flush()
+	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
+		n.heardLeader()
+	}
+}
+
+func isFromLeader(m *raftpb.Message) bool {
+	t := m.GetType()
+	return t == raftpb.MsgApp || t == raftpb.MsgHeartbeat || t == raftpb.MsgSnap
+}
+
+// stepLocal gives Raft a message that it would otherwise make for itself when ticked.
+func (n *Node) stepLocal(t raftpb.MessageType, term uint64) {
+	_ = n.raft.Step(&raftpb.Message{Type: t.Enum(), From: new(raft.LocalAppendThread), Term: &term}) // these never fail
+	n.flush()
+}
+
+// raiseTerm makes the Node a follower in term, if that is ahead of its own.
+func (n *Node) raiseTerm(term uint64) {
+	if term > n.term {
+		n.stepLocal(raftpb.MsgHeartbeatResp, term)
+	}
+}
+
+// Serving reports whether the Node leads and has applied all that earlier leaders committed.
+func (n *Node) Serving() bool { return n.role == raft.StateLeader && n.applied.Term == n.term }
+
+// Accepting reports whether Propose would succeed. It differs from Serving during a handover.
+func (n *Node) Accepting() bool { return n.Serving() && n.health.handoverTo == 0 }
+
+// Term returns the Node's current term.
+func (n *Node) Term() uint64 { return n.term }
+
+// Propose appends an entry and returns its index. The entry is applied at that
+// index or, once the Node has stopped Serving in this term, perhaps never.
+func (n *Node) Propose(data []byte) (uint64, error) {
+	if !n.Accepting() || n.raft.Propose(data) != nil {
+		return 0, ErrNotServing
+	}
+	n.flush()
+	return n.last.Index, nil
+}
+
+// PeerLost tells the Node that a connection from a peer has ended, as it does at once when the peer's process dies.
+func (n *Node) PeerLost(id uint64) {
+	if n.retired {
+		return
+	}
+	n.raft.ReportUnreachable(id)
+	n.leaderGone(id, "its connection closed")
+	n.flush()
+}
+
+// SnapshotSent ends what Outputs.SendSnapshot began.
+func (n *Node) SnapshotSent(to uint64, ok bool) {
+	status := raft.SnapshotFinish
+	if !ok {
+		status = raft.SnapshotFailure
+	}
+	n.raft.ReportSnapshot(to, status)
+	n.flush()
+}
+
+// flush hands out all that Raft has ready.
+func (n *Node) flush() {
+	for !n.retired && n.raft.HasReady() {
+		ready := n.raft.Ready()
+		role, term, leader := n.role, n.term, n.leader
+		if !raft.IsEmptyHardState(ready.HardState) {
+			n.term, n.commit = ready.HardState.GetTerm(), ready.HardState.GetCommit()
+		}
+		if ready.SoftState != nil {
+			n.role, n.leader = ready.RaftState, ready.Lead
+		}
+		if role != n.role || term != n.term || leader != n.leader {
+			n.leadershipChanged(term != n.term)
+		}
+		for _, m := range ready.Messages {
+			n.dispatch(m)
+		}
+		for range ready.ReadStates {
+			n.readRoundConfirmed()
+		}
+	}
+}
+
+func (n *Node) dispatch(m *raftpb.Message) {
+	switch m.GetType() {
+	case raftpb.MsgStorageAppend:
+		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 {
+			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
+			n.setMembers(meta.GetConfState().GetVoters())
+		}
+		if entries := m.GetEntries(); len(entries) > 0 {
+			n.last = positionOf(entries[len(entries)-1])
+		}
+		n.persist(DiskJob{append: m})
+	case raftpb.MsgStorageApply:
+		n.apply(ApplyJob{Entries: m.GetEntries(), responses: m.GetResponses()})
+	case raftpb.MsgSnap:
+		n.out.SendSnapshot(m.GetTo(), n.sign(Message{Raft: m}))
+	default:
+		n.send(m.GetTo(), Message{Raft: m})
+	}
+}
+
+func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
+
+func (n *Node) sign(m Message) Message {
+	m.From, m.Epoch, m.Applied, m.Proven = n.id, n.epoch, n.applied.Index, n.recovery.stage == proven
+	return m
+}

@@ -1,0 +1,297 @@
+package consensus
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/wal"
+)
+
+// A replica whose witness does not vouch for its disk may have forgotten votes
+// and acknowledged entries. It starts silent, and leaves that stage in one of two ways.
+//
+// With a leader: the leader hears its report, wins a later term, commits in that
+// term without it, and sends a Welcome. That commit dooms every candidacy and
+// leadership that the replica's former self took part in.
+//
+// Without one: every member answers, and fewer than a quorum are known to have
+// lost data. Each committed entry is then in the best log reported. The replica
+// takes a term above all of theirs and helps to elect only a log as good as that.
+//
+// Either way it is proven once it has applied an entry of the new term.
+type stage uint8
+
+const (
+	silent     stage = iota // takes no part in Raft
+	catchingUp              // takes entries, but does not vote
+	electing                // takes entries, and votes for logs at or above the floor
+	proven
+)
+
+const (
+	reportLifeTicks = 2 * electionTicks
+
+	// forcedTermJump puts a forced replica's term above any that an absent one can hold.
+	forcedTermJump = 1 << 20
+)
+
+type recovery struct {
+	stage   stage
+	nonce   uint64 // names this start
+	lost    bool
+	forced  bool     // an operator chose this log, and it has not led since
+	term    uint64   // an applied entry of this term or later is the proof
+	floor   Position // while electing
+	waiting string
+
+	reports map[uint64]heardReport // answers to our nonce
+	pleas   map[uint64]plea        // from peers that are silent
+}
+
+type heardReport struct {
+	Report
+	at int
+}
+
+// A plea is a silent peer's start, with our term when we first heard of it.
+type plea struct {
+	nonce, term uint64
+	heardAt     int
+}
+
+func (n *Node) startRecovery(s wal.Standing) {
+	n.epoch = s.Epoch
+	n.recovery = recovery{nonce: n.rand.Uint64() | 1, lost: s.Lost, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
+	if s.Proven {
+		n.recovery.stage = proven
+		return
+	}
+	n.log.Warn("not voting until this disk is proven current", "why", s.Why)
+	n.recovery.waiting = "asking the other replicas"
+}
+
+// mayHear reports whether a Raft message is safe to act on at this stage.
+func (n *Node) mayHear(m *raftpb.Message) bool {
+	r := &n.recovery
+	switch m.GetType() {
+	case raftpb.MsgVote, raftpb.MsgPreVote:
+		candidate := Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+		return r.stage == proven || (r.stage == electing && !candidate.Before(r.floor))
+	case raftpb.MsgTimeoutNow:
+		return n.mayLead()
+	default:
+		return r.stage != silent
+	}
+}
+
+func (n *Node) mayLead() bool {
+	r := &n.recovery
+	return r.stage == proven || (r.stage == electing && !n.last.Before(r.floor))
+}
+
+// Joined reports whether the Node takes part in Raft, and so could use a snapshot.
+func (n *Node) Joined() bool { return n.recovery.stage != silent && !n.retired }
+
+func (n *Node) report(answers uint64) *Report {
+	r := &n.recovery
+	return &Report{
+		Nonce: r.nonce, Answers: answers, Term: n.term, Last: n.last, Members: n.members,
+		Silent: r.stage == silent, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader,
+	}
+}
+
+func (n *Node) tickRecovery() {
+	if n.recovery.stage == proven || n.now%heartbeatTicks != 1 {
+		return
+	}
+	for _, id := range n.others() {
+		n.send(id, Message{Report: n.report(0)})
+	}
+	n.weighReports()
+}
+
+func (n *Node) hearReport(from uint64, report Report) {
+	r := &n.recovery
+	if report.Answers != 0 {
+		if report.Answers == r.nonce && r.stage != proven {
+			r.reports[from] = heardReport{report, n.now}
+			n.weighReports()
+		}
+		return
+	}
+	n.send(from, Message{Report: n.report(report.Nonce)})
+	if !report.Silent {
+		delete(r.pleas, from)
+		return
+	}
+	p := r.pleas[from]
+	if p.nonce != report.Nonce {
+		p = plea{nonce: report.Nonce, term: n.term}
+	}
+	p.heardAt = n.now
+	r.pleas[from] = p
+	n.peers[from].heardAt = n.now - electionTicks // its former self is no part of our quorum
+	if n.Serving() && p.term < n.term {
+		n.send(from, Message{Welcome: &Welcome{Nonce: p.nonce, Term: n.term}})
+	}
+}
+
+// renewTermForRecovery has the leader stand again if a silent peer needs a new term.
+// The term also resets Raft's record of what that peer holds, which it never lowers.
+func (n *Node) renewTermForRecovery() {
+	if !n.Accepting() || !n.quorumHeardWithin(2*heartbeatTicks) {
+		return
+	}
+	for _, id := range n.members {
+		if p, ok := n.recovery.pleas[id]; ok && p.term == n.term && n.now-p.heardAt <= heartbeatTicks {
+			n.log.Info("standing for a new term", "term", n.term, "why", "a replica must rejoin", "replica", id)
+			n.raiseTerm(n.term + 1)
+			n.stepLocal(raftpb.MsgTimeoutNow, 0)
+			return
+		}
+	}
+}
+
+func (n *Node) hearWelcome(from uint64, w Welcome) {
+	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce {
+		r.stage, r.term = catchingUp, w.Term
+		n.waitFor(fmt.Sprintf("catching up from replica %d", from))
+		n.raiseTerm(w.Term)
+	}
+}
+
+// weighReports decides whether the shard can restart without a leader's welcome.
+func (n *Node) weighReports() {
+	r := &n.recovery
+	reports := map[uint64]Report{n.id: *n.report(0)}
+	for id, heard := range r.reports {
+		if n.now-heard.at <= reportLifeTicks {
+			reports[id] = heard.Report
+		}
+	}
+	t := tallyReports(n.members, reports)
+	switch {
+	case r.forced:
+	case t.leader != 0:
+		if r.stage == silent {
+			n.waitFor(fmt.Sprintf("waiting for the leader, replica %d, to commit in a new term", t.leader))
+		}
+	case t.forced != nil:
+		n.joinElection(t.forced.Last, t.term)
+	case t.proven >= t.quorum:
+		n.waitFor("waiting for the proven replicas to elect a leader")
+	case t.lost >= t.quorum:
+		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.members)))
+	case len(t.absent) > 0:
+		n.waitFor(fmt.Sprintf("waiting for replicas %v, which may hold writes that this one lacks", t.absent))
+	default:
+		n.joinElection(t.best, t.term)
+	}
+}
+
+// A tally sums up the reports of the members that the best log names.
+type tally struct {
+	members, absent      []uint64
+	quorum, proven, lost int
+	term, leader         uint64
+	best                 Position
+	forced               *Report
+}
+
+func tallyReports(members []uint64, reports map[uint64]Report) tally {
+	t := tally{members: members}
+	for _, id := range members {
+		if report, ok := reports[id]; ok && t.best.Before(report.Last) {
+			t.best, t.members = report.Last, report.Members
+		}
+	}
+	t.quorum = len(t.members)/2 + 1
+	for _, id := range t.members {
+		report, ok := reports[id]
+		if !ok {
+			t.absent = append(t.absent, id)
+			continue
+		}
+		t.term = max(t.term, report.Term)
+		switch {
+		case report.Forced:
+			t.forced = &report
+		case report.Proven:
+			t.proven++
+		case report.Lost:
+			t.lost++
+		}
+		if report.Leads {
+			t.leader = id
+		}
+	}
+	return t
+}
+
+// joinElection starts voting above term. If that has begun already, it only
+// renews the floor: the best log may since have lost entries that it never synced.
+func (n *Node) joinElection(floor Position, term uint64) {
+	r := &n.recovery
+	r.floor = floor
+	if r.stage != electing {
+		r.stage, r.term = electing, max(term, n.term)+1
+		n.raiseTerm(r.term)
+	}
+	n.waitFor("electing a leader with the most current log")
+}
+
+func (n *Node) waitFor(what string) {
+	if what != n.recovery.waiting {
+		n.recovery.waiting = what
+		n.log.Info("recovering", "state", what)
+	}
+}
+
+func (n *Node) checkProof() {
+	r := &n.recovery
+	if r.stage == silent || r.stage == proven || n.applied.Term < r.term {
+		return
+	}
+	r.stage, r.lost, r.forced, r.waiting = proven, false, false, ""
+	clear(r.reports)
+	n.log.Info("proven current; voting again", "term", n.term, "index", n.applied.Index)
+	n.persist(DiskJob{change: Log.MarkProven})
+}
+
+// Force is the operator's override. It makes this replica's log the shard's, in
+// a new epoch, whatever the others may hold. They set their data aside when they
+// hear of it, and a quorum of them must be running to elect this one. The owner
+// has the state jump its revision before it serves in the new epoch.
+func (n *Node) Force(epoch uint64) error {
+	switch {
+	case n.leader != 0:
+		return errors.New("the shard has a leader")
+	case n.last.Index == 0 || !slices.Contains(n.members, n.id):
+		return errors.New("this replica holds no data")
+	case epoch <= n.epoch:
+		return fmt.Errorf("this replica is in epoch %d already", n.epoch)
+	}
+	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
+	n.persist(DiskJob{
+		change: func(log Log) error { return log.SetEpoch(epoch) },
+		then: func() {
+			n.epoch = epoch
+			n.recovery.stage, n.recovery.forced = silent, true
+			clear(n.recovery.reports)
+			n.joinElection(n.last, n.term+forcedTermJump)
+		},
+	})
+	return nil
+}
+
+// retire gives up this log for the one that an operator chose.
+func (n *Node) retire(m Message) {
+	n.log.Warn("the shard was recovered from another replica; setting this one's data aside", "epoch", m.Epoch, "told_by", m.From)
+	n.failReads()
+	n.retired, n.role, n.leader = true, raft.StateFollower, 0
+	n.persist(DiskJob{change: func(log Log) error { return errors.Join(log.Discard(m.Epoch), ErrSuperseded) }})
+}

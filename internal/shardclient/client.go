@@ -1,0 +1,204 @@
+// Package shardclient is a router's way into one shard. It follows the leader,
+// holds writes in a fair queue until the leader has room, and re-sends what a
+// leader change left unanswered, so that callers see a pause and no error.
+//
+// A write ends in one of three ways. With an outcome from the state, it ran
+// exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt was
+// appended to any log. With Unknown, it may have run, but cannot run after a
+// linearizable read that starts later.
+//
+// A Client is safe for concurrent use.
+package shardclient
+
+import (
+	"context"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+const (
+	// A replica that has sent nothing for this long is not used.
+	silentAfter = time.Second
+
+	// Requests wait this long for a leader, and after that fail at once until there
+	// is one. A flood gets less, since all that waits holds memory and callers' slots.
+	leaderGrace     = 3 * time.Second
+	bulkLeaderGrace = 1500 * time.Millisecond
+
+	busyTick = 5 * time.Millisecond
+	idleTick = 100 * time.Millisecond
+)
+
+// Options configure a Client.
+type Options struct {
+	Cluster *topology.Cluster
+	Shard   *topology.Shard
+	Trust   *trust.Store
+	Log     *slog.Logger
+	Queue   *admission.Queue[*Write] // the Client locks around it
+}
+
+// A View is what the Client last heard of its shard.
+type View struct {
+	Leader, Term, Index uint64 // Leader is 0 if there is none
+	Healthy             bool   // the leader is committing
+	LeaderlessFor       time.Duration
+	Revision            int64
+	Bytes, BudgetBytes  int64
+}
+
+// A Client talks to the replicas of one shard.
+type Client struct {
+	options  Options
+	started  time.Time
+	grace    time.Duration
+	replicas []*replica
+	routes   atomic.Pointer[routes]
+	busy     chan struct{} // tells the housekeeper that writes are waiting
+	turn     atomic.Uint64 // spreads bulk reads over followers
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+
+	mu     sync.Mutex // guards writer, and each replica's contact
+	writer writer
+}
+
+// New returns a Client and starts connecting to the shard's replicas.
+func New(o Options) *Client {
+	c := &Client{options: o, started: time.Now(), grace: leaderGrace, busy: make(chan struct{}, 1)}
+	if o.Shard.Class == topology.Bulk {
+		c.grace = bulkLeaderGrace
+	}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.writer = writer{queue: o.Queue, floor: 1}
+	c.routes.Store(&routes{replaced: make(chan struct{})})
+	for _, r := range o.Shard.Replicas {
+		c.replicas = append(c.replicas, &replica{id: r.RaftID, address: r.Address})
+	}
+	for _, r := range c.replicas {
+		c.running.Go(func() {
+			link.Maintain(c.ctx, r.address, o.Trust.ClientTLS(), c.hello(r, link.Writes), o.Log,
+				func(conn *link.Conn) { c.listen(r, conn) })
+		})
+	}
+	c.running.Go(c.keepHouse)
+	return c
+}
+
+// Close ends all connections and answers every write that is still waiting.
+func (c *Client) Close() {
+	c.stop()
+	c.running.Wait()
+	c.update(func(now time.Duration) { c.writer.close(now) })
+}
+
+// View returns the latest news of the shard. It never blocks.
+func (c *Client) View() View {
+	r := c.routes.Load()
+	v := View{
+		Term: r.news.Term, Index: r.news.Index,
+		Revision: r.news.Revision, Bytes: r.news.Bytes, BudgetBytes: r.news.BudgetBytes,
+	}
+	if r.leader == nil {
+		v.LeaderlessFor = c.now() - r.leaderLost
+	} else {
+		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
+	}
+	return v
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.started) }
+
+func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
+	return link.Hello{Cluster: c.options.Cluster.ID, Shard: c.options.Shard.Name, To: r.id, Purpose: purpose}
+}
+
+// update runs change under the lock, then tells callers of the writes that it ended.
+func (c *Client) update(change func(now time.Duration)) {
+	var few [4]ended
+	c.mu.Lock()
+	change(c.now())
+	done := append(few[:0], c.writer.ended...)
+	clear(c.writer.ended)
+	c.writer.ended = c.writer.ended[:0]
+	c.mu.Unlock()
+	for _, e := range done {
+		e.caller.Done(e.reply)
+	}
+}
+
+// keepHouse does what is due by time alone: it drops silent replicas, sheds, and times writes out.
+func (c *Client) keepHouse() {
+	timer := time.NewTimer(idleTick)
+	defer timer.Stop()
+	for last := c.now(); ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.busy:
+			timer.Reset(busyTick)
+			continue
+		case <-timer.C:
+		}
+		c.update(func(now time.Duration) {
+			if now-last > silentAfter/2 {
+				c.forgiveSilenceLocked(now) // this process was paused; the replicas' news is still unread
+			}
+			last = now
+			c.chooseRoutesLocked(now)
+			c.writer.tick(now)
+			if c.writer.ticking = c.writer.hasWork(); c.writer.ticking {
+				timer.Reset(busyTick)
+			} else {
+				timer.Reset(idleTick)
+			}
+		})
+	}
+}
+
+// listen takes beacons and answers from a replica until the connection ends.
+func (c *Client) listen(r *replica, conn *link.Conn) {
+	defer c.update(func(now time.Duration) {
+		r.contact = contact{}
+		c.chooseRoutesLocked(now)
+	})
+	for {
+		kind, payload, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		switch kind {
+		case shardapi.FrameBeacon:
+			beacon, err := shardapi.ParseBeacon(payload)
+			if err != nil {
+				return
+			}
+			c.update(func(now time.Duration) {
+				r.contact.hear(conn, beacon, now)
+				c.chooseRoutesLocked(now)
+				c.writer.pump(now)
+			})
+		case shardapi.FrameWriteAnswer:
+			answer, err := shardapi.ParseWriteAnswer(payload)
+			if err != nil {
+				return
+			}
+			c.update(func(now time.Duration) {
+				r.contact.heardAt = now
+				c.writer.answered(conn, answer, now)
+				if !conn.More() {
+					c.writer.pump(now)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,89 @@
+package shardclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+)
+
+const readRetryEvery = 10 * time.Millisecond
+
+// A Read is one read of the shard.
+type Read struct {
+	Op   shardapi.Op
+	Body []byte
+	// A Linearizable read sees every write that was acknowledged before it began.
+	// Any other may be answered by any proven replica that has reached MinRevision.
+	Linearizable bool
+	MinRevision  int64
+	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
+	Bulk bool
+}
+
+// Read waits for the answer to a read, moving it to another replica when need
+// be. It returns NoLeader if ctx ends or if no replica can answer in time. The
+// caller owns the reply's body.
+func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply {
+	began := c.now()
+	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
+	for ; ; offload = false {
+		routes := c.routes.Load()
+		target := routes.primary(q)
+		if offload && len(routes.followers) > 0 {
+			target = routes.followers[c.turn.Add(1)%uint64(len(routes.followers))]
+		}
+		if target != nil {
+			if reply := c.ask(ctx, target, routes, q, offload); reply.Code != shardapi.Resend {
+				return reply
+			}
+		}
+		if c.View().LeaderlessFor > c.grace || c.now()-began > maxWait {
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		select {
+		case <-routes.replaced:
+		case <-time.After(readRetryEvery):
+		case <-ctx.Done():
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		case <-c.ctx.Done():
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+	}
+}
+
+// primary returns the replica that should answer q unless it is offloaded, or nil.
+func (r *routes) primary(q Read) *replica {
+	if q.Linearizable {
+		return r.leader
+	}
+	return r.fallback
+}
+
+// ask puts q to one replica. It returns Resend if that replica is no longer the one to ask.
+func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Read, offload bool) shardapi.Reply {
+	line, purpose := &target.reads, link.Reads
+	switch {
+	case q.Bulk:
+		line, purpose = &target.bulk, link.Bulk
+	case q.Op == shardapi.OpChanges:
+		line, purpose = &target.feed, link.Feed
+	}
+	id, answer := line.send(c, target, purpose, q)
+	defer line.forget(id)
+	for {
+		select {
+		case reply := <-answer:
+			return reply
+		case <-ctx.Done():
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		case <-routes.replaced:
+			routes = c.routes.Load()
+			if target != routes.primary(q) && (!offload || !slices.Contains(routes.followers, target)) {
+				return shardapi.Reply{Code: shardapi.Resend}
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package shardclient
+
+import (
+	"bytes"
+	"context"
+	"sync"
+
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+)
+
+// A readLine is a connection that carries many reads at once. It is dialed on
+// first use, and answers Resend to all that are waiting when it breaks.
+type readLine struct {
+	mu      sync.Mutex
+	conn    *link.Conn
+	early   []shardapi.ReadRequest // asked while dialing
+	lastID  uint64
+	waiting map[uint64]chan<- shardapi.Reply // nil while neither dialing nor connected
+}
+
+func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read) (uint64, <-chan shardapi.Reply) {
+	answer := make(chan shardapi.Reply, 1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting == nil {
+		l.waiting = map[uint64]chan<- shardapi.Reply{}
+		go l.run(c, target, purpose)
+	}
+	l.lastID++
+	l.waiting[l.lastID] = answer
+	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Body: q.Body}
+	if l.conn != nil {
+		l.conn.Send(shardapi.FrameRead, request.Append)
+	} else {
+		early := request
+		early.Body = bytes.Clone(q.Body)
+		l.early = append(l.early, early)
+	}
+	return l.lastID, answer
+}
+
+// forget stops waiting for a read, and returns where its answer was to go, or nil.
+func (l *readLine) forget(id uint64) chan<- shardapi.Reply {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	answer := l.waiting[id]
+	delete(l.waiting, id)
+	return answer
+}
+
+func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
+	defer l.hangUp()
+	conn, err := link.Dial(c.ctx, target.address, c.options.Trust.ClientTLS(), c.hello(target, purpose))
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(c.ctx, conn.Close)()
+
+	l.mu.Lock()
+	for _, request := range l.early {
+		conn.Send(shardapi.FrameRead, request.Append)
+	}
+	l.conn, l.early = conn, nil
+	l.mu.Unlock()
+
+	for {
+		_, payload, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		a, err := shardapi.ParseReadAnswer(payload)
+		if err != nil {
+			return
+		}
+		if answer := l.forget(a.ID); answer != nil {
+			a.Reply.Body = bytes.Clone(a.Reply.Body)
+			answer <- a.Reply
+		}
+	}
+}
+
+func (l *readLine) hangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, answer := range l.waiting {
+		answer <- shardapi.Reply{Code: shardapi.Resend}
+	}
+	l.conn, l.early, l.waiting = nil, nil, nil
+}

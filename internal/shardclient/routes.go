@@ -1,0 +1,108 @@
+package shardclient
+
+import (
+	"slices"
+	"time"
+
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+)
+
+// A replica is one replica of the shard, as the Client knows it.
+type replica struct {
+	id      uint64
+	address string
+	contact contact
+
+	reads, bulk, feed readLine
+}
+
+// A contact is what has been heard on the current write connection to a replica.
+type contact struct {
+	conn    *link.Conn // nil until its first beacon
+	beacon  shardapi.Beacon
+	heardAt time.Duration
+
+	// ahead is a lower bound on the replica's clock less ours, as of aheadAt.
+	ahead, aheadAt time.Duration
+}
+
+// maxDrift is one part in how many that two clocks' rates are taken to differ by.
+const maxDrift = 1000
+
+func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {
+	// A beacon that was slow to arrive gives a looser bound than the one we have, which
+	// is kept for a while only: a suspended machine's clock stands still.
+	ahead, known := beacon.Clock-now, c.clockAt(now)-now
+	if c.conn == nil || ahead > known || now-c.aheadAt > silentAfter {
+		c.ahead, c.aheadAt = ahead, now
+	}
+	c.conn, c.beacon, c.heardAt = conn, beacon, now
+}
+
+// clockAt returns a reading that the replica's clock has reached when ours shows t.
+func (c *contact) clockAt(t time.Duration) time.Duration {
+	return t + c.ahead - (t-c.aheadAt)/maxDrift
+}
+
+// routes says where requests go. It is never changed once published.
+type routes struct {
+	leader     *replica
+	leaderLost time.Duration   // when there was last a leader, while there is none
+	news       shardapi.Beacon // the leader's, or else the most advanced replica's
+	followers  []*replica      // healthy and readable
+	fallback   *replica        // the most advanced readable replica, healthy or not
+	replaced   chan struct{}   // closed when requests should go elsewhere
+}
+
+func (c *Client) forgiveSilenceLocked(now time.Duration) {
+	for _, r := range c.replicas {
+		r.contact.heardAt = now
+	}
+	c.writer.leaderLost = now
+}
+
+// chooseRoutesLocked works out the routes from the latest beacons.
+func (c *Client) chooseRoutesLocked(now time.Duration) {
+	var epoch uint64
+	for _, r := range c.replicas {
+		epoch = max(epoch, r.contact.beacon.Epoch)
+	}
+	old := c.routes.Load()
+	next := &routes{news: old.news, replaced: old.replaced}
+	for _, r := range c.replicas {
+		b := r.contact.beacon
+		if !b.Readable || b.Epoch < epoch || now-r.contact.heardAt > silentAfter {
+			continue
+		}
+		if b.Serving && (next.leader == nil || b.Term > next.leader.contact.beacon.Term) {
+			next.leader = r
+		}
+		if !b.Serving && b.Healthy {
+			next.followers = append(next.followers, r)
+		}
+		if next.fallback == nil || b.Index > next.fallback.contact.beacon.Index {
+			next.fallback = r
+		}
+	}
+
+	var leader *contact
+	if next.leader != nil {
+		leader, next.fallback = &next.leader.contact, next.leader
+	}
+	if next.fallback != nil {
+		next.news = next.fallback.contact.beacon
+	}
+	c.writer.follow(leader, now, c.grace)
+	next.leaderLost = c.writer.leaderLost
+
+	moved := next.leader != old.leader || next.fallback != old.fallback ||
+		next.news.Term != old.news.Term || !slices.Equal(next.followers, old.followers)
+	if moved {
+		next.replaced = make(chan struct{})
+	}
+	c.routes.Store(next)
+	if moved {
+		close(old.replaced)
+	}
+}

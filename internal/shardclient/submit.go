@@ -1,0 +1,103 @@
+package shardclient
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+)
+
+const (
+	// maxWait is the longest that a write waits for its outcome, as in etcd.
+	maxWait = 7 * time.Second
+
+	// A caller's deadline reaches us late by the time its request travelled, so
+	// we stop offering a write a little before: a tenth of its time, up to this.
+	maxDeadlineMargin = 50 * time.Millisecond
+)
+
+// A Caller waits for a write.
+type Caller interface {
+	// Canceled reports whether the caller has gone. Such a write is not sent again.
+	Canceled() bool
+	// Done is called exactly once, and must not block. The reply's body is valid during the call only.
+	Done(shardapi.Reply)
+}
+
+// A Write is one write on its way to the shard. The Client is finished with it,
+// and with its Body, when it calls Done. It may then be submitted again.
+type Write struct {
+	Op       shardapi.Op
+	Body     []byte
+	Deadline time.Time // zero for none
+	Ticket   admission.Ticket
+	Caller   Caller
+
+	progress progress
+}
+
+// progress is how far a Write has got. Times are on the Client's clock.
+type progress struct {
+	sendBy, answerBy time.Duration
+	session, seq     uint64
+
+	// conn and term name the attempt that awaits its answer. conn is nil if there is none.
+	conn *link.Conn
+	term uint64
+
+	inDoubt bool // an earlier attempt was given up without an answer
+}
+
+// Submit starts a write. It never blocks, and may call Done before it returns.
+func (c *Client) Submit(w *Write) {
+	c.update(func(now time.Duration) {
+		wait := maxWait
+		if !w.Deadline.IsZero() {
+			wait = min(wait, w.Deadline.Sub(c.started)-now)
+		}
+		w.progress = progress{answerBy: now + wait, sendBy: now + wait - min(wait/10, maxDeadlineMargin)}
+		c.writer.submit(w, now)
+		if !c.writer.ticking && c.writer.needsPromptTick() {
+			c.writer.ticking = true
+			select {
+			case c.busy <- struct{}{}:
+			default:
+			}
+		}
+	})
+}
+
+// Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.
+func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
+	caller := waitingCaller{gone: ctx.Done(), reply: make(chan shardapi.Reply, 1)}
+	deadline, _ := ctx.Deadline()
+	c.Submit(&Write{Op: op, Body: bytes.Clone(body), Deadline: deadline, Ticket: ticket, Caller: caller})
+	select {
+	case reply := <-caller.reply:
+		return reply
+	case <-ctx.Done():
+		return shardapi.Reply{Code: shardapi.Unknown}
+	}
+}
+
+type waitingCaller struct {
+	gone  <-chan struct{}
+	reply chan shardapi.Reply
+}
+
+func (w waitingCaller) Canceled() bool {
+	select {
+	case <-w.gone:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w waitingCaller) Done(reply shardapi.Reply) {
+	reply.Body = bytes.Clone(reply.Body)
+	w.reply <- reply
+}

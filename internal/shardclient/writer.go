@@ -1,0 +1,273 @@
+package shardclient
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/codec"
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+)
+
+const (
+	// An attempt must be appended within this long of being sent. It bounds how
+	// late a write can land whose caller has gone without a deadline.
+	attemptLife = 500 * time.Millisecond
+
+	// With writes outstanding and no answer for this long, the shard is stalled, not overloaded.
+	stalledAfter = 50 * time.Millisecond
+
+	demandEvery = 50 * time.Millisecond
+	sweepEvery  = 25 * time.Millisecond
+)
+
+// A writer takes writes from the fair queue, numbers them in a session, and
+// sends them until each has an outcome. The Client's lock guards it.
+type writer struct {
+	queue *admission.Queue[*Write]
+	ended []ended // outcomes that the Client has yet to hand to callers
+
+	// The leader, and the connection and term in which writes were last sent to it.
+	leader     *contact
+	conn       *link.Conn
+	term       uint64
+	leaderLost time.Duration
+	failFast   bool // the grace without a leader is over, or the Client is closed
+
+	session uint64 // 0 until one is open
+	opening *Write
+
+	// numbered[i] has number floor+i, and is nil once ended. numbered[0] is never nil.
+	numbered    []*Write
+	floor       uint64
+	outstanding int  // the cost of numbered
+	unsent      bool // some of numbered have no attempt under way
+
+	progressAt, sweptAt, demandAt time.Duration
+	demand                        int
+	ticking                       bool // the housekeeper is on its busy tick
+}
+
+type ended struct {
+	caller Caller
+	reply  shardapi.Reply
+}
+
+func (w *writer) hasWork() bool { return w.queue.Len() > 0 || len(w.numbered) > 0 }
+
+func (w *writer) needsPromptTick() bool { return w.queue.Len() > 0 }
+
+func (w *writer) submit(write *Write, now time.Duration) {
+	if w.failFast {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
+		return
+	}
+	if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
+		w.refuse(write, retryAfter)
+		return
+	}
+	w.pump(now)
+}
+
+// follow notes the current leader, or nil, and moves unanswered writes to a new one.
+func (w *writer) follow(leader *contact, now, grace time.Duration) {
+	if w.leader != nil {
+		w.leaderLost = now
+	}
+	w.leader = leader
+	w.failFast = leader == nil && now-w.leaderLost > grace
+	if leader == nil || (leader.conn == w.conn && leader.beacon.Term == w.term) {
+		return
+	}
+	w.conn, w.term, w.demand = leader.conn, leader.beacon.Term, 0
+	for _, write := range w.numbered {
+		if write != nil && write.progress.conn != nil {
+			write.progress.conn, write.progress.inDoubt = nil, true
+		}
+	}
+	w.sweep(now)
+}
+
+// pump sends as many queued writes as the leader's window allows.
+func (w *writer) pump(now time.Duration) {
+	if w.leader == nil || w.queue.Len() == 0 {
+		return
+	}
+	defer w.conn.Flush()
+	if w.session == 0 {
+		w.openSession(now)
+		return
+	}
+	for write, ok := w.next(now); ok; write, ok = w.next(now) {
+		w.number(write, now)
+		w.attempt(write, now)
+	}
+}
+
+func (w *writer) next(now time.Duration) (*Write, bool) {
+	switch share := w.leader.beacon.Window; {
+	case w.outstanding == 0 || w.outstanding < share:
+		return w.queue.Pop(now)
+	case w.outstanding < share+admission.Reserve(share):
+		return w.queue.PopReserved(now)
+	default:
+		return nil, false
+	}
+}
+
+func (w *writer) openSession(now time.Duration) {
+	if w.opening != nil {
+		return
+	}
+	w.opening = &Write{Op: shardapi.OpOpenSession}
+	w.opening.progress = progress{session: rand.Uint64() | 1, sendBy: now + maxWait, answerBy: now + maxWait}
+	w.number(w.opening, now)
+	w.attempt(w.opening, now)
+}
+
+func (w *writer) number(write *Write, now time.Duration) {
+	if len(w.numbered) == 0 {
+		w.progressAt = now
+	}
+	write.progress.seq = w.floor + uint64(len(w.numbered))
+	w.numbered = append(w.numbered, write)
+	w.outstanding += write.Ticket.Cost
+}
+
+// attempt queues write on the leader's connection, or ends it if it is too late.
+func (w *writer) attempt(write *Write, now time.Duration) {
+	p := &write.progress
+	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
+		w.finish(write, shardapi.Reply{Code: shardapi.Refused})
+		return
+	}
+	if write != w.opening && !p.inDoubt {
+		// A write in doubt stays in its session, where its outcome is kept.
+		if p.session = w.session; p.session == 0 {
+			w.unsent = true
+			w.openSession(now)
+			return
+		}
+	}
+	p.conn, p.term = w.conn, w.term
+	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
+		Term:     w.term,
+		AppendBy: w.leader.clockAt(min(p.sendBy, now+attemptLife)),
+		Cost:     write.Ticket.Cost,
+		InDoubt:  p.inDoubt,
+		Command:  shardapi.Command{Session: p.session, Seq: p.seq, Floor: w.floor, Op: write.Op, Body: write.Body},
+	}.Append)
+}
+
+// answered takes a replica's answer to an attempt.
+func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Duration) {
+	write := w.find(a.Seq)
+	if write == nil {
+		return
+	}
+	p, code := &write.progress, a.Reply.Code
+	if code.DidNotRun() && (p.conn != conn || p.term != a.Term) {
+		return // says nothing about the attempt that is under way
+	}
+	p.conn = nil
+	if code == shardapi.NoSession && p.session == w.session {
+		w.session = 0
+	}
+	if code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
+		w.unsent = true
+		return
+	}
+	w.progressAt = now
+	if write == w.opening && code == shardapi.OK {
+		w.session = p.session
+	}
+	w.finish(write, a.Reply)
+}
+
+func (w *writer) find(seq uint64) *Write {
+	if i := seq - w.floor; i < uint64(len(w.numbered)) {
+		return w.numbered[i]
+	}
+	return nil
+}
+
+// finish ends a numbered write. It turns a claim that the write did not run
+// into Unknown while any attempt is unaccounted for.
+func (w *writer) finish(write *Write, reply shardapi.Reply) {
+	p := &write.progress
+	if reply.Code.DidNotRun() && (p.inDoubt || p.conn != nil) {
+		reply = shardapi.Reply{Code: shardapi.Unknown}
+	}
+	w.outstanding -= write.Ticket.Cost
+	w.numbered[p.seq-w.floor] = nil
+	for len(w.numbered) > 0 && w.numbered[0] == nil {
+		w.numbered = w.numbered[1:]
+		w.floor++
+	}
+	if write == w.opening {
+		w.opening = nil
+		return
+	}
+	w.end(write, reply)
+}
+
+func (w *writer) end(write *Write, reply shardapi.Reply) {
+	w.ended = append(w.ended, ended{write.Caller, reply})
+}
+
+func (w *writer) refuse(write *Write, retryAfter time.Duration) {
+	w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
+}
+
+// sweep times out numbered writes, and sends those that have no attempt under way.
+func (w *writer) sweep(now time.Duration) {
+	w.sweptAt, w.unsent = now, false
+	for seq, end := w.floor, w.floor+uint64(len(w.numbered)); seq < end; seq++ {
+		write := w.find(seq)
+		switch {
+		case write == nil:
+		case now >= write.progress.answerBy:
+			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader})
+		case write.progress.conn != nil:
+		case w.leader != nil:
+			w.attempt(write, now)
+		case w.failFast && !write.progress.inDoubt:
+			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader})
+		}
+	}
+	if w.conn != nil {
+		w.conn.Flush()
+	}
+}
+
+func (w *writer) tick(now time.Duration) {
+	if w.unsent || now-w.sweptAt >= sweepEvery {
+		w.sweep(now)
+	}
+	if w.failFast {
+		w.failQueued(now)
+	}
+	w.pump(now)
+	stalled := w.leader == nil || (len(w.numbered) > 0 && now-w.progressAt > stalledAfter)
+	w.queue.Shed(now, stalled, w.refuse)
+
+	if flows := w.queue.Flows(); w.leader != nil && flows != w.demand && now-w.demandAt >= demandEvery {
+		w.demand, w.demandAt = flows, now
+		w.conn.Send(shardapi.FrameDemand, func(b []byte) []byte { return codec.AppendUint(b, uint64(flows)) })
+	}
+}
+
+func (w *writer) failQueued(now time.Duration) {
+	for write, ok := w.queue.Pop(now); ok; write, ok = w.queue.Pop(now) {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
+	}
+}
+
+func (w *writer) close(now time.Duration) {
+	w.leader, w.failFast = nil, true
+	w.failQueued(now)
+	for len(w.numbered) > 0 {
+		w.finish(w.numbered[0], shardapi.Reply{Code: shardapi.NoLeader})
+	}
+}
