@@ -1,0 +1,120 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+const (
+	// catchUpReaders is how many catch-up reads, of a page each, a hub has in flight.
+	catchUpReaders = 2
+	// maxRound is how many watchers one read serves. Its request names their
+	// ranges exactly, so the replica scans once and sends only what they want.
+	maxRound = 2048
+)
+
+// A loan is what one catch-up read found for one interest: a trail that is
+// complete through a fixed revision, until its page is dropped.
+type loan struct {
+	trail
+	through int64
+	lost    int64 // as in changes
+}
+
+// catchUp serves a round of lagging watchers with one read. It reports false if there are none.
+func (h *Hub) catchUp(ctx context.Context) bool {
+	r := h.beginRound()
+	if len(r.watchers) == 0 {
+		return false
+	}
+
+	loans := make(map[*interest]*loan)
+	request := shardapi.ChangesRequest{From: r.from}
+	var spans []span
+	var wanted index[*loan]
+	for _, w := range r.watchers {
+		if in := w.interest; loans[in] == nil {
+			loans[in] = &loan{trail: trail{since: r.from}}
+			request.PrevKV = request.PrevKV || in.name.prevKV()
+			for s := range in.name.spans() {
+				spans = append(spans, s)
+				wanted.insert(s, loans[in])
+			}
+		}
+	}
+	request.Ranges = coverOf(spans).ranges()
+	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: r.head, Bulk: true}, request)
+
+	for _, l := range loans {
+		l.through, l.lost = c.through, c.lost
+	}
+	var found []*loan
+	for i, key := range c.keys {
+		found = wanted.find(key, found[:0])
+		for _, l := range found {
+			l.extend(c.page, int32(i))
+		}
+	}
+	wake(h.endRound(r, c, loans))
+	return true
+}
+
+type round struct {
+	watchers   []*watcher
+	from, head int64
+}
+
+// beginRound takes the watchers that have waited longest, and starts at the
+// least of their cursors. If that did nothing for the oldest last time, it starts
+// at the oldest's, so that watchers far behind cannot starve it.
+func (h *Hub) beginRound() round {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r := round{head: h.head}
+	var later []*watcher
+	seen := 0
+	for ; seen < len(h.lagging) && len(r.watchers)+len(later) < maxRound; seen++ {
+		switch w := h.lagging[seen]; {
+		case w.place == closed:
+		case len(r.watchers) == 0:
+			r.watchers, r.from = append(r.watchers, w), w.next
+		case h.passed && w.next < r.from:
+			later = append(later, w)
+		default:
+			r.watchers, r.from = append(r.watchers, w), min(r.from, w.next)
+		}
+	}
+	h.lagging = slices.Replace(h.lagging, 0, seen, later...)
+	if len(h.lagging) > 0 {
+		h.catchUpWork.send()
+	}
+	return r
+}
+
+// endRound returns the watchers that the read has served. The rest keep their place in the queue.
+func (h *Hub) endRound(r round, c changes, loans map[*interest]*loan) (served []*watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var unserved []*watcher
+	for _, w := range r.watchers {
+		switch {
+		case w.place == closed:
+		case w.next <= c.through || w.next < c.lost:
+			w.place, w.loan = active, loans[w.interest]
+			served = append(served, w)
+		default:
+			unserved = append(unserved, w)
+		}
+	}
+	h.passed = r.watchers[0].place == lagging
+	h.lagging = slices.Insert(h.lagging, 0, unserved...)
+	if c.page != nil && len(served) > 0 {
+		h.stats.CatchUpReads++
+		h.stats.CatchUpBytes += int64(len(c.page.events))
+		h.lent.add(c.page)
+	}
+	return served
+}

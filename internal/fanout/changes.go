@@ -1,0 +1,59 @@
+package fanout
+
+import (
+	"context"
+	"fmt"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+// pageBytes is the size at which a replica is asked to cut a reply.
+const pageBytes = 4 << 20
+
+// changes is a replica's answer to a request for history.
+type changes struct {
+	page    *page
+	keys    [][]byte // of the page's events
+	through int64
+	// lost, if not zero, is the only answer: history before this revision, which
+	// includes the start of the request, is gone.
+	lost int64
+}
+
+// readChanges reports false, after a pause unless ctx has ended, if it got no answer.
+func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request shardapi.ChangesRequest) (changes, bool) {
+	request.MaxBytes = int(min(pageBytes, h.options.HistoryBytes/4+1))
+	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
+	reply := h.options.Source.Read(ctx, read)
+	if reply.Code != shardapi.NoLeader && reply.Code != shardapi.Refused {
+		c, err := parseChanges(reply)
+		if err == nil {
+			return c, true
+		}
+		if ctx.Err() == nil {
+			h.options.Log.Error("cannot read changes for watches", "from", request.From, "error", err)
+			sleep(ctx, tickInterval)
+		}
+	}
+	sleep(ctx, max(retryPause, reply.RetryAfter))
+	return changes{}, false
+}
+
+func parseChanges(reply shardapi.Reply) (changes, error) {
+	switch reply.Code {
+	case shardapi.OK:
+		body, err := shardapi.ParseChanges(reply.Body)
+		if err != nil {
+			return changes{}, err
+		}
+		p, keys, err := newPage(reply, body.Events)
+		return changes{page: p, keys: keys, through: body.Through}, err
+	case shardapi.Compacted:
+		r := codec.NewReader(reply.Body)
+		return changes{lost: r.Int()}, r.Err()
+	default:
+		return changes{}, fmt.Errorf("the replica answered with code %d", reply.Code)
+	}
+}

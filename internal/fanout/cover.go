@@ -1,0 +1,92 @@
+package fanout
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+
+	"keyspace/internal/shardapi"
+)
+
+// A span is the keys from start up to, but not including, end. An empty end has no bound.
+type span struct{ start, end string }
+
+func laterEnd(a, b string) string {
+	if a == "" || b == "" {
+		return ""
+	}
+	return max(a, b)
+}
+
+// A cover is a set of keys, as ascending spans that do not touch. It is never changed in place.
+type cover []span
+
+// coverOf returns the union of spans, whose memory it reuses.
+func coverOf(spans []span) cover {
+	slices.SortFunc(spans, func(a, b span) int { return cmp.Compare(a.start, b.start) })
+	c := spans[:0]
+	for _, s := range spans {
+		if last := len(c) - 1; last >= 0 && (c[last].end == "" || s.start <= c[last].end) {
+			c[last].end = laterEnd(c[last].end, s.end)
+		} else {
+			c = append(c, s)
+		}
+	}
+	return c
+}
+
+func (c cover) holds(name interestName) bool {
+	for s := range name.spans() {
+		i := sort.Search(len(c), func(i int) bool { return c[i].start > s.start }) - 1
+		if i < 0 || laterEnd(c[i].end, s.end) != c[i].end {
+			return false
+		}
+	}
+	return true
+}
+
+// including returns a cover of c and the interest's ranges that has at most
+// limit spans. To get there it replaces the closest neighbours with all the keys
+// that share their prefix, so a crowd of similar watches soon needs no change.
+func (c cover) including(name interestName, limit int) cover {
+	if c.holds(name) {
+		return c
+	}
+	c = coverOf(slices.AppendSeq(slices.Clone(c), name.spans()))
+	for len(c) > limit {
+		var longest string
+		for i := 1; i < len(c); i++ {
+			if p := commonPrefix(c[i-1].start, c[i].start); len(p) > len(longest) {
+				longest = p
+			}
+		}
+		c = coverOf(append(c, span{longest, prefixEnd(longest)}))
+	}
+	return c
+}
+
+func (c cover) ranges() []shardapi.KeyRange {
+	ranges := make([]shardapi.KeyRange, len(c))
+	for i, s := range c {
+		ranges[i] = shardapi.KeyRange{Start: []byte(s.start), End: []byte(s.end)}
+	}
+	return ranges
+}
+
+func commonPrefix(a, b string) string {
+	n := 0
+	for n < len(a) && n < len(b) && a[n] == b[n] {
+		n++
+	}
+	return a[:n]
+}
+
+// prefixEnd returns the end of the span of keys that begin with prefix.
+func prefixEnd(prefix string) string {
+	for end := []byte(prefix); len(end) > 0; end = end[:len(end)-1] {
+		if end[len(end)-1]++; end[len(end)-1] != 0 {
+			return string(end)
+		}
+	}
+	return ""
+}

@@ -1,0 +1,24 @@
+// Package fanout serves etcd's Watch call in a router.
+//
+// A Hub stands for one shard. While it has watchers, its feed long-polls a
+// replica for changes to the ranges that cover them, and keeps the replies as
+// pages of a shared, byte-bounded history. Watchers of the same ranges share an
+// interest, which an interval index finds for each event. An interest's trail
+// says where in the pages its events lie, and from which revision on that is
+// all of them.
+//
+// A watcher is a cursor: the next revision that it is owed. Serve moves it with
+// one step, deliver, whatever its lag. A cursor that the trail does not reach
+// joins a queue, and one catch-up read serves many queued cursors by lending
+// each a trail of its own, or the news that its revision is compacted.
+//
+// Every read names the revision that it starts from and says which one it ran
+// through, so a change of replica, or one that lags, can only cost time.
+//
+// # Concurrency
+//
+// Hub.mu guards the index, the trails and every cursor. It is never held across
+// I/O or while a stream is woken. Pages are immutable, so streams encode and send
+// from them with no lock. Each stream has one goroutine that sends and one that
+// receives; stream.inbox is all that they and the hubs share.
+package fanout

@@ -1,0 +1,169 @@
+package fanout
+
+import (
+	"context"
+	"time"
+
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+const (
+	// pollWait bounds how stale head can be when nothing matches, and how long
+	// the feed stays with a replica that has been cut off from its leader.
+	pollWait = 250 * time.Millisecond
+	// maxFeedSpans keeps a poll's request small however many ranges are watched.
+	maxFeedSpans = 32
+	// narrowLimit is the most interests for which the cover is worked out afresh when some have gone.
+	narrowLimit = 4096
+)
+
+type feedState struct {
+	cover         cover // holds every interest
+	loose         bool  // interests have gone since cover was worked out
+	prevInterests int   // those that want prev_kv
+	hurried       bool  // the last poll was
+	inFlight      *poll
+}
+
+// A poll is the feed's one request in flight. Its answer counts only while it is Hub.feed.inFlight.
+type poll struct {
+	cover    cover
+	prevKV   bool
+	waits    bool
+	hurried  bool
+	cancel   context.CancelFunc
+	unpolled []*interest
+}
+
+// hurry ends a poll that may be waiting. The next will not wait and so cannot be
+// hurried, which keeps the feed moving however often watchers come and go.
+func (p *poll) hurry() {
+	if p != nil && p.waits {
+		p.hurried = true
+		p.cancel()
+	}
+}
+
+func (h *Hub) widenFeedLocked(in *interest) {
+	f := &h.feed
+	f.cover = f.cover.including(in.name, maxFeedSpans)
+	if in.name.prevKV() {
+		f.prevInterests++
+	}
+	if p := f.inFlight; p == nil {
+		h.feedWork.send()
+	} else if !p.cover.holds(in.name) || in.name.prevKV() && !p.prevKV {
+		in.unpolled = true
+		p.unpolled = append(p.unpolled, in)
+		p.hurry()
+	}
+}
+
+func (h *Hub) dropFromFeedLocked(in *interest) {
+	f := &h.feed
+	f.loose = true
+	if in.name.prevKV() {
+		f.prevInterests--
+	}
+	if len(h.interests) == 0 {
+		if f.inFlight != nil {
+			f.inFlight.cancel()
+		}
+		*f = feedState{}
+		h.recent.clear()
+		h.lent.clear()
+	}
+}
+
+func (h *Hub) narrowCoverLocked() {
+	if f := &h.feed; f.loose && len(h.interests) <= narrowLimit {
+		f.cover, f.loose = nil, false
+		for name := range h.interests {
+			f.cover = f.cover.including(name, maxFeedSpans)
+		}
+	}
+}
+
+// poll reads and dispatches the changes after head. It reports false if there is nobody to read for.
+func (h *Hub) poll(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	// Asking for a revision that the shard is known to have steers the poll away from a replica left behind.
+	read := shardclient.Read{MinRevision: h.revision()}
+
+	h.mu.Lock()
+	if len(h.interests) == 0 {
+		fed := h.takeFedLocked()
+		h.mu.Unlock()
+		announceFed(fed)
+		return false
+	}
+	f := &h.feed
+	p := &poll{cover: f.cover, prevKV: f.prevInterests > 0, cancel: cancel}
+	p.waits = len(h.unfed) == 0 && !f.hurried
+	f.inFlight = p
+	request := shardapi.ChangesRequest{From: h.head + 1, PrevKV: p.prevKV}
+	h.mu.Unlock()
+
+	request.Ranges = p.cover.ranges()
+	if p.waits {
+		request.Wait = pollWait
+	}
+	c, ok := h.readChanges(ctx, read, request)
+
+	var woken []*watcher
+	h.mu.Lock()
+	if f.inFlight == p {
+		f.inFlight, f.hurried = nil, p.hurried
+		if ok {
+			woken = h.advanceLocked(p, c)
+		}
+		for _, in := range p.unpolled {
+			in.unpolled = false
+		}
+	}
+	fed := h.takeFedLocked()
+	h.mu.Unlock()
+	wake(woken)
+	announceFed(fed)
+	return true
+}
+
+// advanceLocked moves head over a poll's answer, and returns the watchers that have something to do.
+func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
+	from := h.head + 1
+	// skip leaves an interest's watchers to find out by catch-up what lies between from and head.
+	skip := func(in *interest) {
+		in.trail = trail{since: h.head + 1}
+		woken = in.rouse(from, woken)
+	}
+	if c.lost > from {
+		h.options.Log.Warn("history was compacted before it reached the watches", "from", from, "compacted", c.lost)
+		h.head = c.lost - 1
+		h.recent.clear()
+		for _, in := range h.interests {
+			skip(in)
+		}
+	}
+	if c.through < from {
+		return woken
+	}
+	h.head = c.through
+	h.stats.FeedBytes += int64(len(c.page.events))
+	for _, in := range p.unpolled {
+		skip(in)
+	}
+	var found []*interest
+	for i, key := range c.keys {
+		found = h.index.find(key, found[:0])
+		for _, in := range found {
+			if !in.unpolled {
+				in.extend(c.page, int32(i))
+				woken = in.rouse(c.page.marks[i].revision, woken)
+			}
+		}
+	}
+	h.recent.add(c.page)
+	return woken
+}

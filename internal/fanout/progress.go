@@ -1,0 +1,84 @@
+package fanout
+
+import (
+	"math/rand/v2"
+	"time"
+)
+
+// A client resumes from the revision after a progress notice's, even backwards.
+// So a notice always names the watcher's own cursor, never the shard's revision.
+// As in etcd, a watch gets none until the shard has reached its start.
+
+// scheduleNotices arranges the next round of notices, with jitter so that
+// streams opened together drift apart.
+func (s *stream) scheduleNotices(h *Hub) {
+	if s.notifyTimer == nil {
+		interval := h.options.ProgressInterval
+		s.notifyTimer = time.AfterFunc(interval-rand.N(interval/10+1), func() { s.raise(notifyDue) })
+	}
+}
+
+// notifyIdle sends a notice to each watch that wants them and has had no event since the last round.
+func (s *stream) notifyIdle() {
+	s.notifyTimer = nil
+	for _, w := range s.watchers {
+		if !w.notify {
+			continue
+		}
+		s.scheduleNotices(w.hub)
+		if !w.heard {
+			if st := s.deliver(w); !w.heard && st.place == parked && st.through >= w.start {
+				s.send(response{hub: w.hub, id: w.id, revision: st.through})
+			}
+		}
+		w.heard = false
+	}
+}
+
+func (s *stream) requestProgress() {
+	for _, u := range s.hubs {
+		if u.watchers == 0 {
+			continue
+		}
+		if b := u.hub.awaitFeed(s); len(u.progress) == 0 || u.progress[len(u.progress)-1] != b {
+			u.progress = append(u.progress, b)
+		}
+	}
+}
+
+func (s *stream) answerProgressRequests() {
+	for _, u := range s.hubs {
+		for len(u.progress) > 0 && u.progress[0].fed.reached.Load() {
+			s.answerProgress(u, u.progress[0].revision)
+			u.progress = u.progress[1:]
+		}
+	}
+}
+
+// answerProgress tells the hub's watches that they have everything through at
+// least revision. If all the stream's watches stand at one revision of one shard,
+// a single notice says so, as in etcd. Otherwise each gets its own, when it is true.
+func (s *stream) answerProgress(u *hubUse, revision int64) {
+	var notices []response
+	level := true
+	for _, w := range s.watchers {
+		if w.hub != u.hub || w.start > revision {
+			continue
+		}
+		switch st := s.deliver(w); {
+		case st.place == closed:
+		case st.through < revision:
+			w.owed = revision
+		default:
+			notices = append(notices, response{hub: w.hub, id: w.id, revision: st.through})
+			level = level && st.through == notices[0].revision
+		}
+	}
+	if len(notices) > 0 && len(notices) == len(s.watchers) && level {
+		notices = notices[:1]
+		notices[0].id = noWatchID
+	}
+	for _, notice := range notices {
+		s.send(notice)
+	}
+}

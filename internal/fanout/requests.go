@@ -1,0 +1,184 @@
+package fanout
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"io"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+)
+
+// MaxStreamWatches is the most watches that one stream may have.
+const MaxStreamWatches = 1_000_000
+
+// A stream reads no further while this many requests wait to be handled.
+const maxWaitingRequests = 128
+
+// The first two are etcd's words.
+var (
+	errEmptyRange    = errors.New("mvcc: watcher range is empty")
+	errDuplicateID   = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+	errStreamIsFull  = errors.New("keyspace: too many watches on this stream")
+	errMalformedCall = status.Error(codes.InvalidArgument, "keyspace: malformed watch request")
+)
+
+// A request waits in a stream's inbox. The other fields are for creations.
+type request struct {
+	message pb.WatchRequest
+	hub     *Hub // nil if the key has none
+	name    interestName
+	barrier *barrier
+	refusal error
+}
+
+// receive queues the client's requests. It starts each creation's barrier, so
+// that creations sent together share one.
+func (s *stream) receive(resolve Resolver) {
+	for {
+		r, err := s.readRequest(resolve)
+		if err != nil {
+			if !errors.Is(err, io.EOF) { // a client that has finished sending still gets events
+				s.end(err)
+			}
+			return
+		}
+		in := &s.inbox
+		in.Lock()
+		for len(in.requests) >= maxWaitingRequests && s.ctx.Err() == nil {
+			in.room.Wait()
+		}
+		in.requests = append(in.requests, r)
+		in.Unlock()
+		s.work.send()
+	}
+}
+
+func (s *stream) readRequest(resolve Resolver) (*request, error) {
+	body, err := s.conn.Recv()
+	if err != nil {
+		return nil, err
+	}
+	if err := s.ctx.Err(); err != nil {
+		return nil, err
+	}
+	r := new(request)
+	if proto.Unmarshal(body, &r.message) != nil {
+		return nil, errMalformedCall
+	}
+	if create := r.message.GetCreateRequest(); create != nil {
+		r.route(create, resolve)
+	}
+	if r.hub != nil {
+		r.barrier = r.hub.awaitRevision(s)
+	}
+	return r, nil
+}
+
+func (r *request) route(create *pb.WatchCreateRequest, resolve Resolver) {
+	key, end := create.Key, create.RangeEnd
+	if len(key) == 0 {
+		key = []byte{0}
+	}
+	switch {
+	case create.StartRevision < 0:
+		r.refusal = rpctypes.ErrCompacted
+	case len(end) > 0 && string(end) != "\x00" && bytes.Compare(key, end) >= 0:
+		r.refusal = errEmptyRange
+	}
+	if r.refusal != nil {
+		end = nil // the key's hub supplies the refusal's header
+	}
+	hub, ranges, err := resolve(key, end)
+	if err == nil {
+		r.hub, r.name = hub, nameInterest(ranges, create.PrevKv)
+	} else if r.refusal == nil {
+		r.refusal = err
+	}
+}
+
+// handle reports false if the request must wait. Like etcd, it ignores one of an unknown kind.
+func (s *stream) handle(r *request) bool {
+	switch m := &r.message; {
+	case m.GetCreateRequest() != nil:
+		reply := response{hub: r.hub, created: true}
+		if r.hub != nil {
+			s.use(r.hub)
+			if !r.barrier.read.reached.Load() {
+				return false
+			}
+			reply.revision = r.barrier.revision
+		}
+		s.create(r, reply)
+	case m.GetCancelRequest() != nil:
+		if w := s.watchers[m.GetCancelRequest().WatchId]; w != nil {
+			s.drop(w)
+			s.send(response{hub: w.hub, revision: w.hub.revision(), id: w.id, canceled: true})
+		}
+	case m.GetProgressRequest() != nil:
+		s.requestProgress()
+	}
+	return true
+}
+
+func (s *stream) create(r *request, reply response) {
+	w, err := s.newWatcher(r)
+	if err != nil {
+		reply.id, reply.canceled, reply.reason = noWatchID, true, status.Convert(err).Message()
+		s.send(reply)
+		return
+	}
+	reply.id = w.id
+	s.send(reply)
+	// History may outlast a compaction for the sake of watches under way, but no new one may start in it.
+	if compacted := r.barrier.compacted; w.start != 0 && w.start < compacted {
+		s.drop(w)
+		s.send(response{hub: w.hub, id: w.id, canceled: true, compacted: compacted})
+		return
+	}
+	if w.notify {
+		s.scheduleNotices(w.hub)
+	}
+	s.deliver(w)
+}
+
+func (s *stream) newWatcher(r *request) (*watcher, error) {
+	create := r.message.GetCreateRequest()
+	switch {
+	case r.refusal != nil:
+		return nil, r.refusal
+	case create.WatchId != 0 && s.watchers[create.WatchId] != nil:
+		return nil, errDuplicateID
+	case len(s.watchers) >= MaxStreamWatches:
+		return nil, errStreamIsFull
+	}
+	w := &watcher{
+		id:       create.WatchId,
+		start:    create.StartRevision,
+		stream:   s,
+		hub:      r.hub,
+		next:     cmp.Or(create.StartRevision, r.barrier.revision+1),
+		noPut:    slices.Contains(create.Filters, pb.WatchCreateRequest_NOPUT),
+		noDelete: slices.Contains(create.Filters, pb.WatchCreateRequest_NODELETE),
+		fragment: create.Fragment,
+		notify:   create.ProgressNotify,
+	}
+	if err := r.hub.add(w, r.name); err != nil {
+		return nil, err
+	}
+	if w.id == 0 {
+		for s.watchers[s.nextID] != nil {
+			s.nextID++
+		}
+		w.id = s.nextID
+		s.nextID++
+	}
+	s.watchers[w.id] = w
+	s.use(w.hub).watchers++
+	return w, nil
+}

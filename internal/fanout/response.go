@@ -1,0 +1,151 @@
+package fanout
+
+import (
+	"sync"
+
+	"keyspace/internal/etcdwire"
+)
+
+const (
+	// noWatchID marks a refusal, or a progress notice for every watch of the stream.
+	noWatchID = -1
+	// fragmentBytes of events leave room for the other fields under etcd's 2 MiB.
+	fragmentBytes = 2<<20 - 128
+	// minSharedBytes is the least that is sent straight from a page instead of copied.
+	minSharedBytes = 16 << 10
+)
+
+// A response is a WatchResponse but for its events.
+type response struct {
+	hub                         *Hub // supplies the header; without one it is empty
+	revision, id, compacted     int64
+	created, canceled, fragment bool
+	reason                      string
+}
+
+func (r response) append(b []byte) []byte {
+	if r.hub != nil {
+		b = r.hub.options.Header(b, r.revision)
+	} else {
+		b = etcdwire.AppendLength(b, 1, 0)
+	}
+	b = etcdwire.AppendInt(b, 2, r.id)
+	b = appendFlag(b, 3, r.created)
+	b = appendFlag(b, 4, r.canceled)
+	b = etcdwire.AppendInt(b, 5, r.compacted)
+	b = etcdwire.AppendBytes(b, 6, []byte(r.reason))
+	return appendFlag(b, 7, r.fragment)
+}
+
+func appendFlag(b []byte, field byte, set bool) []byte {
+	if set {
+		return etcdwire.AppendInt(b, field, 1)
+	}
+	return b
+}
+
+// send sends a response that has no events.
+func (s *stream) send(r response) {
+	e := encoders.Get().(*encoder)
+	defer e.release()
+	e.flush(s, r)
+}
+
+// An encoder gathers one message as parts: slices of pages, and of its own copies.
+// Streams borrow one for each message, so an idle stream has no buffer.
+type encoder struct {
+	runs   []run
+	parts  [][]byte // parts[0] is for the fields before the events
+	fields []byte
+	copies []byte
+	sealed int // copies up to here are in parts
+	size   int // of the events gathered
+}
+
+var encoders = sync.Pool{New: func() any { return &encoder{parts: make([][]byte, 1)} }}
+
+func (e *encoder) release() {
+	clear(e.runs)
+	e.runs = e.runs[:0]
+	if cap(e.copies) > 4*responseBytes {
+		e.copies = nil
+	}
+	encoders.Put(e)
+}
+
+// sendEvents sends the events of e.runs that pass the watcher's filters, and reports whether there were any.
+func (e *encoder) sendEvents(w *watcher, through int64) bool {
+	r := response{hub: w.hub, id: w.id, revision: through}
+	prevKV := w.interest.name.prevKV()
+	for _, run := range e.runs {
+		p := run.page
+		// Events from offset kept up to the current one go out as they are.
+		kept := p.offset(run.lo)
+		for i := run.lo; i < run.hi; i++ {
+			m, start, end := p.marks[i], p.offset(i), p.offset(i+1)
+			if m.deleted && w.noDelete || !m.deleted && w.noPut {
+				e.add(p, kept, start)
+				kept = end
+				continue
+			}
+			if gathered := e.size + start - kept; w.fragment && gathered > 0 && gathered+end-start > fragmentBytes {
+				e.add(p, kept, start)
+				kept = start
+				fragment := r
+				fragment.fragment = true
+				e.flush(w.stream, fragment)
+			}
+			if m.hasPrev && !prevKV {
+				e.add(p, kept, start)
+				kept = end
+				e.addWithoutPrev(p.events[start:end])
+			}
+		}
+		e.add(p, kept, p.offset(run.hi))
+	}
+	// A send may block for as long as the client likes, and must not keep pages alive that it does not use.
+	clear(e.runs)
+	if e.size == 0 {
+		return false
+	}
+	e.flush(w.stream, r)
+	return true
+}
+
+// add gathers part of a page. It copies a small share, which would otherwise keep the whole page alive.
+func (e *encoder) add(p *page, start, end int) {
+	e.size += end - start
+	if end-start < max(minSharedBytes, len(p.events)/8) {
+		e.copies = append(e.copies, p.events[start:end]...)
+		return
+	}
+	e.seal()
+	e.parts = append(e.parts, p.events[start:end])
+}
+
+func (e *encoder) addWithoutPrev(raw []byte) {
+	event, _, _ := etcdwire.NextEvent(raw) // newPage has parsed it once
+	before := len(e.copies)
+	e.copies = event.AppendWithoutPrev(e.copies)
+	e.size += len(e.copies) - before
+}
+
+func (e *encoder) seal() {
+	if len(e.copies) > e.sealed {
+		e.parts, e.sealed = append(e.parts, e.copies[e.sealed:]), len(e.copies)
+	}
+}
+
+// flush sends r with the events gathered. A failure ends the stream, and nothing is sent after it.
+func (e *encoder) flush(s *stream, r response) {
+	e.seal()
+	e.fields = r.append(e.fields[:0])
+	e.parts[0] = e.fields
+	if s.ctx.Err() == nil {
+		if err := s.conn.Send(e.parts...); err != nil {
+			s.end(err)
+		}
+	}
+	clear(e.parts)
+	e.parts, e.copies, e.sealed, e.size = e.parts[:1], e.copies[:0], 0, 0
+}

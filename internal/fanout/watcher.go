@@ -1,0 +1,94 @@
+package fanout
+
+// A watcher is one watch of one stream.
+type watcher struct {
+	// Fixed at creation.
+	id       int64
+	start    int64 // the revision asked for; 0 for "now"
+	stream   *stream
+	hub      *Hub
+	interest *interest
+
+	// Guarded by Hub.mu.
+	next  int64 // nothing before this revision is owed; it stands still while parked
+	loan  *loan
+	slot  int32 // in interest.parked
+	place place
+
+	// Fixed at creation.
+	noPut, noDelete, fragment, notify bool
+
+	// The sending goroutine's.
+	heard bool  // it was sent events since the last round of progress notices
+	owed  int64 // a progress request awaits its reaching this revision; 0 if none
+
+	ready bool // in stream.inbox.ready, whose lock guards this
+}
+
+// A place says who is to move a watcher next.
+type place uint8
+
+const (
+	active  place = iota // its stream, which has been or is being woken
+	parked               // the feed, at the next event
+	lagging              // a catch-up read
+	closed               // nobody
+)
+
+// responseBytes is the size at which a response ends with the current revision.
+// It bounds what a blocked stream holds, and the wait of its other watches.
+const responseBytes = 1 << 20
+
+// A step is a move of a watcher's cursor.
+type step struct {
+	runs      []run // the events that it passed
+	through   int64 // with those, the watcher has everything through this revision
+	place     place // where it left the watcher
+	compacted int64 // if not zero, the watch cannot go on
+}
+
+// advance moves the cursor over the next response's worth of events, whose runs it
+// appends. The watcher's stream may call it at any time, and must again if it
+// leaves the watcher active.
+func (h *Hub) advance(w *watcher, runs []run) step {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if w.place == closed || w.place == lagging {
+		return step{runs: runs, through: w.next - 1, place: w.place}
+	}
+	in := w.interest
+	in.unpark(w)
+
+	t, through := &in.trail, h.head
+	switch l := w.loan; {
+	case w.next >= in.since:
+		w.loan = nil
+	case l != nil && w.next < l.lost:
+		return step{runs: runs, compacted: l.lost}
+	case l != nil && l.since <= w.next && w.next <= l.through:
+		t, through = &l.trail, l.through
+	default:
+		w.place, w.loan = lagging, nil
+		h.lagging = append(h.lagging, w)
+		h.catchUpWork.send()
+		return step{runs: runs, through: w.next - 1, place: lagging}
+	}
+
+	runs, rest := t.read(w.next, responseBytes, runs)
+	if rest != 0 {
+		through = rest - 1
+	}
+	w.next = max(w.next, through+1)
+	if rest == 0 && w.next > h.head {
+		w.loan = nil
+		in.park(w)
+	}
+	return step{runs: runs, through: w.next - 1, place: w.place}
+}
+
+// wake hands active watchers to their streams.
+func wake(watchers []*watcher) {
+	for _, w := range watchers {
+		w.stream.schedule(w)
+	}
+}
