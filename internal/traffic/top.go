@@ -28,11 +28,13 @@ func WriteTop(w io.Writer, routers []Snapshot, rows int) error {
 	}
 	shards := Merge(reports)
 	table := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
-	_, _ = io.WriteString(table, shardRows(shards, rows)+"\n"+tenantRows(shards, rows)+capRows(routers))
+	writeShards(table, shards, rows)
+	writeTenants(table, shards, rows)
+	writeCaps(table, routers)
 	return table.Flush()
 }
 
-func shardRows(shards []Report, rows int) string {
+func writeShards(w io.Writer, shards []Report, rows int) {
 	var more string
 	if len(shards) > rows {
 		more = fmt.Sprintf("and %d quieter shards\n", len(shards)-rows)
@@ -40,14 +42,14 @@ func shardRows(shards []Report, rows int) string {
 			return cmp.Compare(b.Rates[OK]+b.Shed()+b.failed(), a.Rates[OK]+a.Shed()+a.failed())
 		})[:rows]
 	}
-	text := "SHARD\tOK/s\tREFUSED/s\tNO SPACE/s\tCAPPED/s\tFAILED/s\tWRITE P99\tREAD P99\tQUEUED\tQUEUE DELAY\n"
+	fmt.Fprint(w, "SHARD\tOK/s\tREFUSED/s\tNO SPACE/s\tCAPPED/s\tFAILED/s\tWRITE P99\tREAD P99\tQUEUED\tQUEUE DELAY\n")
 	for _, r := range shards {
 		delay := r.Waited / time.Duration(max(r.Served, 1))
-		text += fmt.Sprintf("%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%d\t%v\n", r.Shard,
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%d\t%v\n", r.Shard,
 			r.Rates[OK], r.Rates[Refused], r.Rates[NoSpace], r.Rates[Capped], r.failed(),
 			p99Cell(r.Writes), p99Cell(r.Reads), r.Waiting, delay.Round(100*time.Microsecond))
 	}
-	return text + more
+	fmt.Fprintln(w, more)
 }
 
 func (r Report) failed() float64 { return r.Rates[Unavailable] + r.Rates[Unknown] }
@@ -59,7 +61,7 @@ func p99Cell(h Histogram) string {
 	return h.P99().String()
 }
 
-func tenantRows(shards []Report, rows int) string {
+func writeTenants(w io.Writer, shards []Report, rows int) {
 	byRow := map[string]*Tenant{}
 	for _, r := range shards {
 		for _, t := range r.Heaviest {
@@ -68,14 +70,13 @@ func tenantRows(shards []Report, rows int) string {
 			byRow[row.Name] = &row
 		}
 	}
-	text := "HEAVIEST TENANTS\tSHARD\tOFFERED/s\tSHED/s\tOFFERED MB/s\n"
+	fmt.Fprint(w, "HEAVIEST TENANTS\tSHARD\tOFFERED/s\tSHED/s\tOFFERED MB/s\n")
 	for _, t := range heaviest(byRow, rows) {
-		text += fmt.Sprintf("%s\t%.0f\t%.0f\t%.1f\n", t.Name, t.Requests, t.Shed, t.Cost/1e6)
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.1f\n", t.Name, t.Requests, t.Shed, t.Cost/1e6)
 	}
-	return text
 }
 
-func capRows(routers []Snapshot) string {
+func writeCaps(w io.Writer, routers []Snapshot) {
 	var caps []admission.Cap // with no time
 	left, holders := map[admission.Cap]time.Duration{}, map[admission.Cap]int{}
 	for _, router := range routers {
@@ -89,14 +90,13 @@ func capRows(routers []Snapshot) string {
 		}
 	}
 	if len(caps) == 0 {
-		return ""
+		return
 	}
-	text := "\nCAPPED NAMESPACE\tSHARD\tPUTS/s\tENDS IN\tROUTERS\n"
+	fmt.Fprint(w, "\nCAPPED NAMESPACE\tSHARD\tPUTS/s\tENDS IN\tROUTERS\n")
 	for _, c := range caps {
-		text += fmt.Sprintf("%s\t%s\t%d\t%v\t%d of %d\n", printable(c.Namespace), printable(cmp.Or(c.Shard, "all")),
+		fmt.Fprintf(w, "%s\t%s\t%d\t%v\t%d of %d\n", printable(c.Namespace), printable(cmp.Or(c.Shard, "all")),
 			c.PerSecond, left[c].Round(time.Second), holders[c], len(routers))
 	}
-	return text
 }
 
 // printable escapes whatever in a client's text could act on a terminal or a table.
