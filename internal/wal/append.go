@@ -77,8 +77,9 @@ func (l *Log) write(c change) error {
 	if err := l.failed(); err != nil {
 		return err
 	}
+	c.priorRun, c.run = c.run, l.run
 	// A snapshot ends the segment too, so that a quiet log can be truncated.
-	c.run, c.sealed = l.run, l.tail.offset >= l.segmentBytes || c.file != nil
+	c.sealed = l.tail.offset >= l.segmentBytes || c.file != nil
 	slots, size, err := l.store(c)
 	if err != nil {
 		err = fmt.Errorf("write to the log: %w", err)

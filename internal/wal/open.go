@@ -168,15 +168,16 @@ const (
 )
 
 func (h history) against(seen Testimony) verdict {
-	// A process can die between a sync and its testimony. A log that is further
-	// ahead than that was written where this witness could not see.
-	if seen.Write == 0 || h.lastWrite() > seen.Write+1 {
+	records := h.lastWritten().records
+	switch last, m := h.lastWrite(), records[len(records)-1].manifest; {
+	case seen.Write == 0, last > seen.Write+1: // written where this witness could not see
 		return unwitnessed
-	}
-	if rec := h.record(seen.Write); rec != nil && rec.run == seen.Run {
+	case last == seen.Write && m.run == seen.Run,
+		last == seen.Write+1 && m.priorRun == seen.Run: // died between a sync and its testimony
 		return current
+	default:
+		return behind
 	}
-	return behind
 }
 
 // resume makes durable what load has read, and cuts off what follows it.

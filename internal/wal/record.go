@@ -12,6 +12,7 @@ type entryID struct{ index, term uint64 }
 // A manifest is all that the log knows besides its entries. Every write repeats it.
 type manifest struct {
 	run        uint64 // drawn by each Open, so that two histories never share a write
+	priorRun   uint64 // of the write before this one
 	term       uint64
 	vote       uint64
 	commit     uint64
@@ -23,9 +24,9 @@ type manifest struct {
 	sealed     bool // this write ends its segment, and the next segment exists
 }
 
-func (m *manifest) numbers() [10]*uint64 {
+func (m *manifest) numbers() [11]*uint64 {
 	return [...]*uint64{
-		&m.run, &m.term, &m.vote, &m.commit, &m.snapshot.index, &m.snapshot.term,
+		&m.run, &m.priorRun, &m.term, &m.vote, &m.commit, &m.snapshot.index, &m.snapshot.term,
 		&m.base.index, &m.base.term, &m.firstWrite, &m.epoch,
 	}
 }

@@ -19,16 +19,6 @@ func (h history) lastWritten() *scan {
 
 func (h history) lastWrite() uint64 { return h[len(h)-1].nextWrite() - 1 }
 
-// record returns the record of a write, or nil if it is not there.
-func (h history) record(write uint64) *record {
-	for _, s := range h {
-		if s.number <= write && write < s.nextWrite() {
-			return &s.records[write-s.number]
-		}
-	}
-	return nil
-}
-
 // readHistory scans the given segments from the newest back, as far as the
 // newest manifest asks. It returns that manifest, if it got so far, even with an error.
 func (d directory) readHistory(numbers []uint64) (history, manifest, error) {
