@@ -11,6 +11,7 @@
 package link
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -91,10 +92,8 @@ func (c *Conn) Flush() {
 	}
 }
 
-// Drain waits until the frames sent so far are being written. A sender that
-// calls it after each frame goes at the pace of the receiver.
-func (c *Conn) Drain() error {
-	c.Flush()
+// drain waits until the frames sent so far are being written.
+func (c *Conn) drain() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.mu.pending) > 0 && c.mu.err == nil {
@@ -126,6 +125,15 @@ func (c *Conn) Closed() <-chan struct{} { return c.closed }
 
 // Close closes the connection and drops what is unwritten.
 func (c *Conn) Close() { c.fail(net.ErrClosed) }
+
+// CloseWith closes the connection when ctx ends, or when the returned function is called.
+func (c *Conn) CloseWith(ctx context.Context) func() {
+	stop := context.AfterFunc(ctx, c.Close)
+	return func() {
+		stop()
+		c.Close()
+	}
+}
 
 func (c *Conn) fail(err error) {
 	c.mu.Lock()

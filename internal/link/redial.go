@@ -20,10 +20,9 @@ func Maintain(ctx context.Context, address string, config *tls.Config, hello Hel
 		var badCertificate *tls.CertificateVerificationError
 		switch {
 		case err == nil:
-			stop := context.AfterFunc(ctx, conn.Close)
+			hangUp := conn.CloseWith(ctx)
 			use(conn)
-			stop()
-			conn.Close()
+			hangUp()
 			failures, lastRefusal = 0, ""
 		case (errors.Is(err, ErrRefused) || errors.As(err, &badCertificate)) && err.Error() != lastRefusal:
 			lastRefusal = err.Error()

@@ -116,6 +116,13 @@ func (c *Client) View() View {
 	return v
 }
 
+// QueueStats describes the writes that are waiting for room at the leader.
+func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writer.queue.Stats()
+}
+
 func (c *Client) now() time.Duration { return time.Since(c.started) }
 
 func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {

@@ -2,7 +2,6 @@ package shardclient
 
 import (
 	"bytes"
-	"context"
 	"sync"
 
 	"keyspace/internal/link"
@@ -55,8 +54,7 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	if err != nil {
 		return
 	}
-	defer conn.Close()
-	defer context.AfterFunc(c.ctx, conn.Close)()
+	defer conn.CloseWith(c.ctx)()
 
 	l.mu.Lock()
 	for _, request := range l.early {
