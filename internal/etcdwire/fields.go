@@ -73,17 +73,6 @@ func AppendBytes(b []byte, field byte, v []byte) []byte {
 	return append(AppendLength(b, field, len(v)), v...)
 }
 
-// Enclose makes b[start:] the content of a message field.
-func Enclose(b []byte, start int, field byte) []byte {
-	var room [1 + 10]byte
-	n := len(b) - start
-	prefix := AppendLength(room[:0], field, n)
-	b = append(b, prefix...)
-	copy(b[start+len(prefix):], b[start:start+n])
-	copy(b[start:], prefix)
-	return b
-}
-
 // Int returns the integer field of a message, and false if the message is malformed.
 func Int(message []byte, field byte) (v int64, ok bool) {
 	f := fields{rest: message}

@@ -1,5 +1,7 @@
 package etcdwire
 
+import "slices"
+
 // AppendHeader appends the header field of any response.
 func AppendHeader(b []byte, clusterID, memberID uint64, revision int64, term uint64) []byte {
 	b = AppendLength(b, 1, 0) // four integers always fit a one-byte length
@@ -8,6 +10,14 @@ func AppendHeader(b []byte, clusterID, memberID uint64, revision int64, term uin
 	b = AppendInt(AppendInt(b, 3, revision), 4, int64(term))
 	b[start-1] = byte(len(b) - start)
 	return b
+}
+
+// WrapResponse makes b[start:], a response without its header, one of a TxnResponse's responses.
+func WrapResponse(b []byte, start int, kind Kind, revision int64) []byte {
+	var room [48]byte
+	size := len(b) - start + 2 + sizeInt(revision)
+	prefix := AppendLength(AppendLength(room[:0], 3, sizeBytes(size)), byte(kind), size)
+	return slices.Insert(b, start, AppendHeader(prefix, 0, 0, revision, 0)...)
 }
 
 // A KeyValue is etcd's message of that name. A deletion has only Key and Mod.

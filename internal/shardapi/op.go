@@ -43,6 +43,7 @@ const (
 	OpRevisionAge                    // a varint revision; replies with an Age
 	OpEndedLeases                    // no body; replies with the LeaseCopies that the owner wants ended
 	OpChanges                        // ChangesRequest; replies with Changes
+	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
 )
 
 // IsWrite reports whether the operation goes through the log.

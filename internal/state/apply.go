@@ -1,0 +1,214 @@
+package state
+
+import (
+	"errors"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/shardapi"
+)
+
+// ErrClosed is returned for work on a store after Close.
+var ErrClosed = errors.New("store is closed")
+
+const (
+	// The writer lets readers in after this many commands or bytes of replies.
+	stepCommands   = 256
+	stepReplyBytes = 1 << 20
+
+	// Each entry may expire this many keys and spend as many microseconds on
+	// freeing memory, plus a share for each of its commands, so that both keep up with any load.
+	choresPerEntry   = 512
+	choresPerCommand = 2
+)
+
+// writer is the memory that Apply reuses.
+type writer struct {
+	entry   decodedEntry
+	run     execution
+	replies []pendingReply
+}
+
+// A pendingReply's body ends at this offset of the execution's output.
+type pendingReply struct {
+	code     shardapi.Code
+	revision int64
+	bodyEnd  int
+}
+
+// Apply runs an entry's commands, and then a bounded step of expiry and of
+// freeing memory. Unless answer is nil, it is called for each command in turn,
+// once reads see its effect and with no lock held; the reply's body is valid
+// only during the call. An entry that cannot be decoded changes nothing.
+func (s *Store) Apply(entry []byte, answer func(i int, r shardapi.Reply)) error {
+	w := &s.writer
+	if err := w.entry.decode(entry); err != nil {
+		return err
+	}
+	commands := w.entry.commands
+	for done := 0; done < len(commands); done += len(w.replies) {
+		if !s.write(func() { s.runStep(commands[done:], answer == nil) }) {
+			return ErrClosed
+		}
+		for i, start := 0, 0; answer != nil && i < len(w.replies); i++ {
+			r := w.replies[i]
+			answer(done+i, shardapi.Reply{Code: r.code, Revision: r.revision, Body: w.run.out[start:r.bodyEnd:r.bodyEnd]})
+			start = r.bodyEnd
+		}
+	}
+	if cap(w.run.out) > 4*stepReplyBytes {
+		w.run.out = nil
+	}
+	if !s.write(func() { s.doChores(choresPerEntry + choresPerCommand*len(commands)) }) {
+		return ErrClosed
+	}
+	return nil
+}
+
+// write runs change under the lock at the entry's time, unless the store is closed.
+func (s *Store) write(change func()) bool {
+	s.mu.Lock()
+	if s.closed {
+		s.mu.Unlock()
+		return false
+	}
+	s.clock = max(s.clock, s.writer.entry.clock)
+	change()
+	stats := s.statsLocked()
+	s.mu.Unlock()
+	s.publish(stats)
+	return true
+}
+
+func (s *Store) runStep(commands []shardapi.Command, quiet bool) {
+	w := &s.writer
+	x := &w.run
+	x.reset(s, x.out)
+	x.quiet = quiet
+	w.replies = w.replies[:0]
+	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
+		o := s.runOnce(&commands[i])
+		w.replies = append(w.replies, pendingReply{o.code, o.revision, len(x.out)})
+	}
+}
+
+func (s *Store) doChores(budget int) {
+	s.expireLeases(budget)
+	s.leases.forgetEndedCopies(s.clock)
+	s.sessions.forgetIdle(s.clock)
+	s.kept = s.timeline.settle(s.clock, s.kept)
+	unfinished := s.db.Reclaim(s.pins.horizon(s.kept), budget)
+	s.behind.Store(unfinished || s.leases.anyDue(s.clock))
+}
+
+// An outcome is what a session remembers of a command. With the command itself
+// and history, it is enough to rebuild the reply.
+type outcome struct {
+	code     shardapi.Code
+	revision int64 // the store's, afterwards
+	detail   int64 // its meaning depends on the operation
+}
+
+// runOnce runs a command unless its session has run it before, and appends its reply's body to the output.
+func (s *Store) runOnce(c *shardapi.Command) outcome {
+	if c.Session == 0 {
+		return s.run(c)
+	}
+	if c.Op == shardapi.OpOpenSession {
+		s.sessions.open(c.Session, s.clock).raiseFloor(c)
+		return outcome{revision: s.revision}
+	}
+	session := s.sessions.use(c.Session, s.clock)
+	if session == nil {
+		return outcome{code: shardapi.NoSession, revision: s.revision}
+	}
+	if session.raiseFloor(c); c.Seq < session.floor {
+		return outcome{code: shardapi.Unknown, revision: s.revision}
+	}
+	at, ran := session.find(c.Seq)
+	if ran {
+		return s.rebuild(c, session.outcomes[at].outcome)
+	}
+	o := s.run(c)
+	session.remember(at, c.Seq, o)
+	return o
+}
+
+func isKeyValueWrite(op shardapi.Op) bool {
+	return op == shardapi.OpPut || op == shardapi.OpDeleteRange || op == shardapi.OpTxn
+}
+
+func (s *Store) run(c *shardapi.Command) (o outcome) {
+	switch c.Op {
+	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
+		o.code, o.detail = s.writer.run.write(c)
+	case shardapi.OpCompact:
+		o.code = s.compact(c.Body)
+	case shardapi.OpCompactByAge:
+		o.code = s.compactByAge(c.Body)
+	case shardapi.OpNewEpoch:
+		o.code = s.newEpoch(c.Body)
+	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
+		o.code, o.detail = s.changeLease(c)
+	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget:
+		o.code, o.detail = s.changeLeaseCopy(c)
+	default:
+		o.code = shardapi.Malformed
+	}
+	o.revision = s.revision
+	s.appendPlainBody(c, o)
+	return o
+}
+
+// rebuild appends the body that a command's first run had, or gives up if history no longer tells.
+func (s *Store) rebuild(c *shardapi.Command, o outcome) outcome {
+	x := &s.writer.run
+	if !x.quiet && o.code == shardapi.OK && isKeyValueWrite(c.Op) && !x.replay(c, o) {
+		return outcome{code: shardapi.Unknown, revision: s.revision}
+	}
+	s.appendPlainBody(c, o)
+	return o
+}
+
+// appendPlainBody appends the body of any reply that needs no history.
+func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
+	x := &s.writer.run
+	switch {
+	case o.code == shardapi.Compacted:
+		x.out = codec.AppendInt(x.out, max(s.compacted, 0))
+	case o.code == shardapi.OK:
+		x.out = appendLeaseReply(x.out, c, o.detail)
+	}
+}
+
+// advance takes the next revision, whose changes have been written.
+func (s *Store) advance() {
+	s.revision++
+	s.timeline.record(s.clock, s.revision, s.db.RetiredBytes)
+}
+
+// An epoch begins at revision epoch<<epochShift, whatever state it begins from,
+// so it is past every revision of any earlier epoch that has issued fewer than
+// 1<<epochShift for each unit by which the two differ. With Unix seconds for
+// epochs, that is a billion writes a second.
+const (
+	epochShift  = 30
+	maxEpoch    = 1 << 32
+	maxRevision = 3 << 61 // beyond any that epochs and writes can reach
+)
+
+func (s *Store) newEpoch(body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	epoch := r.Uint()
+	if r.Err() != nil || epoch > maxEpoch {
+		return shardapi.Malformed
+	}
+	if epoch > s.epoch {
+		s.epoch = epoch
+		s.revision = max(s.revision+1<<epochShift, int64(epoch)<<epochShift)
+		s.compacted, s.kept = s.revision, s.revision
+		s.timeline = timeline{retired: s.db.RetiredBytes}
+		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
+		s.sessions = sessions{}
+	}
+	return shardapi.OK
+}

@@ -1,0 +1,209 @@
+// Package mvcc holds every retained version of every key, outside the Go heap.
+//
+// A version is one block: a header, the key and the value. Three structures lead to it:
+//
+//   - the index, a counted B+tree from each key to its newest version;
+//   - the chain from each version to the one that it replaced;
+//   - the log, which lists the versions from the compaction revision on in the
+//     order in which they were written.
+//
+// Revisions only have to rise; they need not be dense. What a Reader returns
+// depends on the writes and on the compaction revision that its caller names,
+// never on how far Reclaim has got.
+//
+// A DB has no lock. Readers may run beside each other but not beside a change,
+// and they pause between short steps so that their caller can let the writer in.
+package mvcc
+
+import (
+	"bytes"
+	"slices"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/arena"
+)
+
+// Totals are the sizes of a DB. Bytes are those of keys and values alone.
+type Totals struct {
+	Keys, LiveBytes int64
+	HistoryBytes    int64 // of replaced versions and deletions that are still held
+	// RetiredBytes is the memory, headers included, of every version that was ever
+	// replaced and every deletion. Compaction does not lower it.
+	RetiredBytes int64
+}
+
+// A DB is a multi-version map from keys to values.
+type DB struct {
+	Totals
+
+	versions versions
+	index    index
+	log      changeLog
+	leased   map[int64]*[]arena.Ref // each lease's live versions, in no order; never an empty list
+	trimmed  int64                  // see Reclaim
+	cursor   cursor                 // the writer's
+	doomed   []arena.Ref
+	resized  func(key []byte, delta int64)
+}
+
+// New returns an empty DB, which calls resized whenever a key's live bytes change.
+func New(resized func(key []byte, delta int64)) *DB {
+	db := &DB{leased: map[int64]*[]arena.Ref{}, resized: resized}
+	db.index.init(&db.versions)
+	return db
+}
+
+// Close frees the DB's memory. Nothing may use it afterwards.
+func (db *DB) Close() {
+	db.versions.Close()
+	db.index.leaves.Close()
+	db.log.memory.Close()
+}
+
+// MemoryBytes returns the memory that the DB holds outside the Go heap.
+func (db *DB) MemoryBytes() int64 {
+	return db.versions.Resident() + db.index.leaves.Resident() + db.log.memory.Resident()
+}
+
+// Latest returns a key's live version, or nil. Only the writer may call it.
+func (db *DB) Latest(key []byte) *Version {
+	db.index.seek(&db.cursor, key)
+	if e := db.cursor.entry(); e.live() {
+		return db.versions.at(e.ref())
+	}
+	return nil
+}
+
+// Write adds a version, which is a deletion if its Version is 0. Its Mod must be
+// no lower than any before, and a deletion's key must be live.
+func (db *DB) Write(kv *etcdwire.KeyValue) {
+	ref, v := db.versions.add(kv)
+	db.log.push(ref, v)
+	db.install(ref, v)
+}
+
+// install makes v its key's newest version.
+func (db *DB) install(ref arena.Ref, v *Version) {
+	db.index.seek(&db.cursor, v.Key())
+	var grown int64
+	if e := db.cursor.entry(); e != 0 {
+		old := db.versions.at(e.ref())
+		if e.live() {
+			db.retire(old)
+			grown -= old.Size()
+		}
+		db.chain(e.ref(), old, v)
+	}
+	if v.Deleted() {
+		db.addHistory(v)
+	} else {
+		db.Keys++
+		db.attach(ref, v)
+		grown += v.Size()
+	}
+	db.index.set(&db.cursor, entryOf(ref, v), v.Mod)
+	if grown != 0 {
+		db.LiveBytes += grown
+		db.resized(v.Key(), grown)
+	}
+}
+
+func (db *DB) retire(v *Version) {
+	db.Keys--
+	db.addHistory(v)
+	db.detach(v)
+}
+
+func (db *DB) addHistory(v *Version) {
+	db.HistoryBytes += v.Size()
+	db.RetiredBytes += v.Size() + int64(headerBytes)
+}
+
+// chain records that v, which is in the log, replaces old.
+func (db *DB) chain(oldRef arena.Ref, old, v *Version) {
+	v.prev = oldRef
+	old.replaced, old.link = true, v.position
+	if !old.logged {
+		return
+	}
+	if distance := v.position - old.position; v.position/skipSpan != old.position/skipSpan {
+		v.skip = distance
+	} else if old.skip != 0 {
+		v.skip = distance + old.skip
+	}
+}
+
+// DeleteRange deletes the live keys of a range, in order, and returns their number.
+func (db *DB) DeleteRange(keys shardapi.KeyRange, revision int64) int64 {
+	db.index.root.each(&db.index, keys, 0, func(e entry) bool {
+		if e.live() {
+			db.doomed = append(db.doomed, e.ref())
+		}
+		return true
+	})
+	return db.deleteDoomed(revision)
+}
+
+// DeleteLeased deletes the keys of a lease, in order, and returns their number.
+func (db *DB) DeleteLeased(lease, revision int64) int64 {
+	if members := db.leased[lease]; members != nil {
+		db.doomed = append(db.doomed, *members...)
+	}
+	slices.SortFunc(db.doomed, func(a, b arena.Ref) int {
+		return bytes.Compare(db.versions.at(a).Key(), db.versions.at(b).Key())
+	})
+	return db.deleteDoomed(revision)
+}
+
+func (db *DB) deleteDoomed(revision int64) int64 {
+	const keptCapacity = 1 << 14
+	n := len(db.doomed)
+	for _, ref := range db.doomed {
+		db.Write(&etcdwire.KeyValue{Key: db.versions.at(ref).Key(), Mod: revision})
+	}
+	if db.doomed = db.doomed[:0]; n > keptCapacity {
+		db.doomed = nil
+	}
+	return int64(n)
+}
+
+// HasKeys reports whether any live key has the lease.
+func (db *DB) HasKeys(lease int64) bool { return db.leased[lease] != nil }
+
+// LeasedKeys calls yield with each key of a lease, in no order, until it returns false.
+func (db *DB) LeasedKeys(lease int64, yield func(key []byte) bool) {
+	if members := db.leased[lease]; members != nil {
+		for _, ref := range *members {
+			if !yield(db.versions.at(ref).Key()) {
+				return
+			}
+		}
+	}
+}
+
+func (db *DB) attach(ref arena.Ref, v *Version) {
+	if v.Lease == 0 {
+		return
+	}
+	members := db.leased[v.Lease]
+	if members == nil {
+		members = new([]arena.Ref)
+		db.leased[v.Lease] = members
+	}
+	v.link = uint32(len(*members))
+	*members = append(*members, ref)
+}
+
+func (db *DB) detach(v *Version) {
+	if v.Lease == 0 {
+		return
+	}
+	members := db.leased[v.Lease]
+	last := len(*members) - 1
+	moved := (*members)[last]
+	(*members)[v.link], db.versions.at(moved).link = moved, v.link
+	if *members = (*members)[:last]; last == 0 {
+		delete(db.leased, v.Lease)
+	}
+}

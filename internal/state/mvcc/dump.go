@@ -1,0 +1,148 @@
+package mvcc
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/arena"
+)
+
+// Dump yields all that a DB compacted at one revision holds as of a later one:
+// keys in order, and each key's versions from the newest to the oldest. A version's
+// rank is its place, from 1, among those written since the compaction revision
+// began, or 0 if it is older. DBs that had the same writes yield the same.
+func (r *Reader) Dump(compacted, revision int64, yield func(v *Version, rank int64)) {
+	if !r.proceed() {
+		return
+	}
+	db := r.db
+	origin := db.positionOf(compacted) - 1
+	var keys shardapi.KeyRange
+	// chain yields v and the versions before it. If a step ends on the way, it
+	// returns the position of the last one that it yielded, and otherwise -1.
+	chain := func(v *Version) int64 {
+		for ; v != nil && v.Mod >= compacted; v = db.before(v, compacted) {
+			position := db.log.widen(v.position)
+			yield(v, position-origin)
+			if r.work += visitCost; r.tired() {
+				return position
+			}
+		}
+		if v != nil && !v.Deleted() {
+			yield(v, 0)
+		}
+		return -1
+	}
+	for {
+		position := int64(-1)
+		r.entries(keys, 0, func(e entry) bool {
+			position = chain(r.back(db.versions.at(e.ref()), At(revision)))
+			return position < 0
+		})
+		if position < 0 {
+			return
+		}
+		keys.Start = append(bytes.Clone(db.logged(position).Key()), 0)
+		for position >= 0 && r.proceed() {
+			position = chain(db.before(db.logged(position), compacted))
+		}
+	}
+}
+
+// before returns the version that v replaced, unless compaction lets Reclaim free it.
+func (db *DB) before(v *Version, compacted int64) *Version {
+	if old := db.versions.at(v.prev); old != nil && (v.Mod > compacted || old.Mod >= compacted) {
+		return old
+	}
+	return nil
+}
+
+// ErrInconsistent is returned by a Loader for versions that Dump cannot have yielded.
+var ErrInconsistent = errors.New("versions are inconsistent")
+
+// A Loader fills an empty DB from a Dump. After an error the DB is fit only for Close.
+type Loader struct {
+	db                  *DB
+	compacted, revision int64
+	chain               []arena.Ref // the versions so far of the last key
+	ranked              int64       // how many versions had a rank
+}
+
+// NewLoader returns a Loader for a Dump with these arguments.
+func NewLoader(db *DB, compacted, revision int64) *Loader {
+	return &Loader{db: db, compacted: compacted, revision: revision}
+}
+
+// maxRank keeps positions within the 32 bits that a Version stores.
+const maxRank = 1 << 31
+
+// Add takes the next version.
+func (l *Loader) Add(kv *etcdwire.KeyValue, rank int64) error {
+	db := l.db
+	if len(kv.Key) == 0 || len(kv.Key) > MaxKeyBytes || kv.Mod < 1 || kv.Mod > l.revision ||
+		rank < 0 || rank > maxRank || (rank > 0) != (kv.Mod >= l.compacted) ||
+		kv.Version == 0 && (rank == 0 || kv.Lease != 0) {
+		return ErrInconsistent
+	}
+	if len(l.chain) > 0 {
+		newer := db.versions.at(l.chain[len(l.chain)-1])
+		switch order := bytes.Compare(kv.Key, newer.Key()); {
+		case order > 0:
+			l.installChain()
+		case order < 0 || !newer.logged || rank > int64(newer.position):
+			return ErrInconsistent
+		}
+	}
+	ref, v := db.versions.add(kv)
+	l.chain = append(l.chain, ref)
+	if rank > 0 {
+		v.position, v.logged = uint32(rank-1), true
+		l.ranked++
+	}
+	return nil
+}
+
+func (l *Loader) installChain() {
+	for _, ref := range slices.Backward(l.chain) {
+		l.db.install(ref, l.db.versions.at(ref))
+	}
+	l.chain = l.chain[:0]
+}
+
+// Finish rebuilds the log, whose length is known only now.
+func (l *Loader) Finish() error {
+	db := l.db
+	l.installChain()
+	for db.log.end < l.ranked {
+		db.log.grow()
+	}
+	consistent := db.index.root.each(&db.index, shardapi.KeyRange{}, l.compacted, func(e entry) bool {
+		for ref := e.ref(); ref != 0 && db.versions.at(ref).logged; ref = db.versions.at(ref).prev {
+			position := int64(db.versions.at(ref).position)
+			if position >= l.ranked || *db.log.slot(position) != 0 {
+				return false
+			}
+			*db.log.slot(position) = ref
+		}
+		return true
+	})
+	for p := int64(1); consistent && p < l.ranked; p++ {
+		consistent = db.logged(p-1).Mod <= db.logged(p).Mod
+	}
+	if !consistent {
+		return ErrInconsistent
+	}
+	return nil
+}
+
+// Leases yields each lease that a live key has, in no order.
+func (db *DB) Leases(yield func(lease int64) bool) {
+	for lease := range db.leased {
+		if !yield(lease) {
+			return
+		}
+	}
+}

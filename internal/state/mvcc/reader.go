@@ -1,0 +1,193 @@
+package mvcc
+
+import "keyspace/internal/shardapi"
+
+// A step of a Reader is this much work, where a byte copied counts as one.
+// It takes in the order of 100 µs.
+const (
+	StepBytes = 512 << 10
+	visitCost = 256 // of looking at one version
+)
+
+// A View is a moment in history.
+type View struct {
+	revision int64
+	// If partial, the versions of that revision from this position on are hidden.
+	partial bool
+	end     int64
+}
+
+// At returns the view after a revision.
+func At(revision int64) View { return View{revision: revision} }
+
+// During returns the view after the first changes of a revision that is still in the log.
+func (db *DB) During(revision, changes int64) View {
+	return View{revision: revision, partial: true, end: db.positionOf(revision) + changes}
+}
+
+func (db *DB) hidden(v *Version, view View) bool {
+	return v.Mod > view.revision || view.partial && v.Mod == view.revision && db.log.widen(v.position) >= view.end
+}
+
+// A Reader reads a DB in steps. The revisions that it reads must stay at or
+// after Reclaim's horizon until it is done.
+type Reader struct {
+	// Pause is called between steps, and the DB may change during it. Only the
+	// writer may leave it nil, and then reads in one long step.
+	Pause func()
+
+	db      *DB
+	work    int
+	stopped bool
+	cursor  cursor
+	resume  []byte
+}
+
+// Reset begins a series of reads of db.
+func (r *Reader) Reset(db *DB) {
+	if r.db != db {
+		r.cursor.shape = 0
+	}
+	r.db, r.work, r.stopped = db, 0, false
+}
+
+// Stop ends all reads until Reset, with incomplete results and without another look at the DB.
+// It may be called from Pause or between reads.
+func (r *Reader) Stop() { r.stopped = true }
+
+// Copied counts bytes that the caller has handled toward the present step.
+func (r *Reader) Copied(n int) { r.work += n }
+
+func (r *Reader) tired() bool { return r.work >= StepBytes && r.Pause != nil }
+
+// proceed pauses if a step is over, and reports whether the DB is still there.
+func (r *Reader) proceed() bool {
+	if r.tired() && !r.stopped {
+		r.work = 0
+		r.Pause()
+	}
+	return !r.stopped
+}
+
+// back returns the newest version in the view, a deletion too, from v down its chain.
+func (r *Reader) back(v *Version, view View) *Version {
+	db := r.db
+	for r.work += visitCost; v != nil && db.hidden(v, view); r.work += visitCost {
+		if far := db.log.widen(v.position) - int64(v.skip); v.skip != 0 && far >= db.log.first && db.hidden(db.logged(far), view) {
+			v = db.logged(far)
+		} else {
+			v = db.versions.at(v.prev)
+		}
+	}
+	return v
+}
+
+func (r *Reader) visible(e entry, view View) *Version {
+	if v := r.back(r.db.versions.at(e.ref()), view); v != nil && !v.Deleted() {
+		return v
+	}
+	return nil
+}
+
+// Get returns a key's version in the view, or nil.
+func (r *Reader) Get(key []byte, view View) *Version {
+	if !r.proceed() {
+		return nil
+	}
+	c := &r.cursor
+	if r.Pause == nil {
+		c = &r.db.cursor // the writer is about to need this place
+	}
+	if r.db.index.seek(c, key); !c.found {
+		r.work += visitCost
+		return nil
+	}
+	return r.visible(c.entry(), view)
+}
+
+// entries is node.each in steps. It reports whether it came to the end of the range.
+func (r *Reader) entries(keys shardapi.KeyRange, since int64, yield func(entry) bool) bool {
+	x := &r.db.index
+	for r.proceed() {
+		interrupted := false
+		finished := x.root.each(x, keys, since, func(e entry) bool {
+			if interrupted = r.tired(); interrupted {
+				r.resume = append(r.resume[:0], x.keyOf(e)...)
+				return false
+			}
+			return yield(e)
+		})
+		if !interrupted {
+			return finished
+		}
+		keys.Start = r.resume
+	}
+	return false
+}
+
+// Scan yields the versions of a range's keys in the view, in order, until yield returns false.
+func (r *Reader) Scan(keys shardapi.KeyRange, view View, yield func(*Version) bool) {
+	r.entries(keys, 0, func(e entry) bool {
+		v := r.visible(e, view)
+		return v == nil || yield(v)
+	})
+}
+
+// Count returns the number of a range's keys in the view.
+//
+// A subtree that has not changed since the view is counted by its total. One
+// that has is counted key by key, once: the later pages of a list find the result.
+func (r *Reader) Count(keys shardapi.KeyRange, view View) (total int64) {
+	for r.proceed() {
+		n, finished := r.countIn(r.db.index.root, keys, view)
+		if total += n; finished {
+			break
+		}
+		keys.Start = r.resume
+	}
+	return total
+}
+
+func (r *Reader) countIn(n *node, keys shardapi.KeyRange, view View) (total int64, finished bool) {
+	// Only the root is entered when its view's revision may still be being written.
+	reusable := n != r.db.index.root && len(keys.Start) == 0 && len(keys.End) == 0 && !view.partial
+	memo := &n.pastCounts[view.revision%int64(len(n.pastCounts))]
+	if past := memo.Load(); reusable && past != nil && past.revision == view.revision {
+		return past.keys, true
+	}
+	first, last := n.overlap(keys)
+	for i := first; i <= last; i++ {
+		count, finished := r.countChild(&n.children[i], within(keys, i, first, last), view)
+		if total += count; !finished {
+			return total, false
+		}
+	}
+	if reusable {
+		memo.Store(&pastCount{view.revision, total})
+	}
+	return total, true
+}
+
+func (r *Reader) countChild(ch *child, keys shardapi.KeyRange, view View) (total int64, finished bool) {
+	current := ch.changed < view.revision || ch.changed == view.revision && !view.partial
+	switch {
+	case current && len(keys.Start) == 0 && len(keys.End) == 0:
+		return ch.live, true
+	case ch.node != nil:
+		return r.countIn(ch.node, keys, view)
+	}
+	entries := r.db.index.entriesIn(ch.leaf, keys)
+	if current {
+		return countLive(entries), true
+	}
+	for _, e := range entries {
+		if r.tired() {
+			r.resume = append(r.resume[:0], r.db.index.keyOf(e)...)
+			return total, false
+		}
+		if r.visible(e, view) != nil {
+			total++
+		}
+	}
+	return total, true
+}

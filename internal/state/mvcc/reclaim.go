@@ -1,0 +1,75 @@
+package mvcc
+
+import "keyspace/internal/state/arena"
+
+// Reclaim does about budget microseconds of work to free what no read at the
+// horizon revision or later can see, and to give memory back to the system.
+// It reports whether work is left.
+//
+// Versions before the horizon leave the log, and free the versions that they
+// replaced. Those at the horizon must stay, for a watch that starts there, but
+// free theirs too: db.trimmed is the position up to which that has been done.
+func (db *DB) Reclaim(horizon int64, budget int) bool {
+	steps := 2 * budget
+	for ; steps > 0 && db.log.first < db.log.end && db.logged(db.log.first).Mod < horizon; steps-- {
+		db.dropOldest()
+	}
+	db.trimmed = max(db.trimmed, db.log.first)
+	for ; steps > 0 && db.trimmed < db.log.end && db.logged(db.trimmed).Mod <= horizon; steps-- {
+		db.freeReplaced(db.logged(db.trimmed))
+		db.trimmed++
+	}
+	if steps == 0 {
+		return true // moving blocks that are about to be freed would be wasted work
+	}
+	db.versions.Tidy(budget, db.versionMoved)
+	db.index.leaves.Tidy(budget/4, db.index.leafMoved)
+	db.log.memory.Tidy(budget/4, db.log.chunkMoved)
+	return db.versions.Untidy() || db.index.leaves.Untidy() || db.log.memory.Untidy()
+}
+
+func (db *DB) dropOldest() {
+	ref := *db.log.slot(db.log.first)
+	v := db.versions.at(ref)
+	db.freeReplaced(v)
+	db.log.dropFirst(v)
+	if !v.Deleted() {
+		return
+	}
+	if v.replaced {
+		db.logged(db.log.widen(v.link)).prev = 0
+	} else {
+		db.index.seek(&db.cursor, v.Key())
+		db.index.remove(&db.cursor)
+	}
+	db.free(ref)
+}
+
+// freeReplaced leaves a version that is still logged, which is one of the same revision.
+func (db *DB) freeReplaced(v *Version) {
+	if v.prev != 0 && !db.versions.at(v.prev).logged {
+		db.free(v.prev)
+		v.prev = 0
+	}
+}
+
+func (db *DB) free(ref arena.Ref) {
+	db.HistoryBytes -= db.versions.at(ref).Size()
+	db.versions.Free(ref)
+}
+
+func (db *DB) versionMoved(_, to arena.Ref) {
+	v := db.versions.at(to)
+	if v.logged {
+		*db.log.slot(db.log.widen(v.position)) = to
+	}
+	if v.replaced {
+		db.logged(db.log.widen(v.link)).prev = to
+		return
+	}
+	if v.Lease != 0 {
+		(*db.leased[v.Lease])[v.link] = to
+	}
+	db.index.seek(&db.cursor, v.Key())
+	db.cursor.leaf.entries[db.cursor.slot] = entryOf(to, v)
+}

@@ -1,0 +1,69 @@
+package mvcc
+
+import (
+	"unsafe"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/state/arena"
+)
+
+// A Version is a key's state from revision Mod on. A pointer to one, and the
+// slices that it returns, are good until the next Reclaim or Reader's pause.
+type Version struct {
+	Mod, Create, Version, Lease int64 // as in etcd; a deletion has only Mod
+
+	prev             arena.Ref // the version that this one replaced, while that is held
+	keyLen, valueLen uint32
+	position         uint32 // the low bits of its place in the log, while logged
+	// link finds what points here. Once replaced, it is the position of the next
+	// version, which stays in the log for longer than this one is held. Until
+	// then, it is the index in the lease's list.
+	link uint32
+	// skip is the distance in the log back to the key's last version before this
+	// one's span of skipSpan positions, or 0. It shortens walks down a hot key's chain.
+	skip             uint32
+	logged, replaced bool
+}
+
+const (
+	headerBytes = int(unsafe.Sizeof(Version{}))
+	skipSpan    = 2048
+)
+
+func (v *Version) data() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(v), headerBytes)), v.keyLen+v.valueLen)
+}
+
+// Key returns the version's key.
+func (v *Version) Key() []byte { return v.data()[:v.keyLen:v.keyLen] }
+
+// Value returns the version's value.
+func (v *Version) Value() []byte { return v.data()[v.keyLen:] }
+
+// Size returns the length of the key and the value together.
+func (v *Version) Size() int64 { return int64(v.keyLen + v.valueLen) }
+
+// Deleted reports whether the version is a deletion.
+func (v *Version) Deleted() bool { return v.Version == 0 }
+
+// KeyValue returns the version in etcd's form.
+func (v *Version) KeyValue() etcdwire.KeyValue {
+	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create, Mod: v.Mod, Version: v.Version, Lease: v.Lease}
+}
+
+type versions struct{ arena.Arena }
+
+// at returns nil for the zero Ref.
+func (vs *versions) at(ref arena.Ref) *Version { return (*Version)(vs.At(ref)) }
+
+func (vs *versions) add(kv *etcdwire.KeyValue) (arena.Ref, *Version) {
+	ref := vs.Alloc(headerBytes + len(kv.Key) + len(kv.Value))
+	v := vs.at(ref)
+	*v = Version{
+		Mod: kv.Mod, Create: kv.Create, Version: kv.Version, Lease: kv.Lease,
+		keyLen: uint32(len(kv.Key)), valueLen: uint32(len(kv.Value)),
+	}
+	data := v.data()
+	copy(data[copy(data, kv.Key):], kv.Value)
+	return ref, v
+}

@@ -1,0 +1,203 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
+)
+
+// keyValueOverhead is about what encoding adds to a key and its value.
+const keyValueOverhead = 32
+
+// span converts a range from etcd's convention. end must not be empty.
+func span(key, end []byte) shardapi.KeyRange {
+	if string(end) == "\x00" {
+		end = nil
+	}
+	return shardapi.KeyRange{Start: key, End: end}
+}
+
+// scan yields the versions of a key or range, named in etcd's convention.
+func (x *execution) scan(key, end []byte, view mvcc.View, yield func(*mvcc.Version) bool) {
+	if len(end) > 0 {
+		x.reader.Scan(span(key, end), view, yield)
+	} else if v := x.reader.Get(key, view); v != nil {
+		yield(v)
+	}
+}
+
+func (x *execution) count(key, end []byte, view mvcc.View) int64 {
+	switch {
+	case len(end) > 0:
+		return x.reader.Count(span(key, end), view)
+	case x.reader.Get(key, view) != nil:
+		return 1
+	}
+	return 0
+}
+
+func (x *execution) viewOf(op *etcdwire.Op) mvcc.View {
+	if op.Revision > 0 {
+		return mvcc.At(op.Revision)
+	}
+	return x.view()
+}
+
+func limitOf(op *etcdwire.Op) int64 {
+	if op.Limit > 0 {
+		return min(op.Limit, math.MaxInt64/4)
+	}
+	return math.MaxInt64 / 4
+}
+
+func passesFilters(op *etcdwire.Op, v *mvcc.Version) bool {
+	return v.Mod >= op.MinMod && (op.MaxMod == 0 || v.Mod <= op.MaxMod) &&
+		v.Create >= op.MinCreate && (op.MaxCreate == 0 || v.Create <= op.MaxCreate)
+}
+
+func replySize(op *etcdwire.Op, v *mvcc.Version) int64 {
+	if op.KeysOnly {
+		return int64(len(v.Key())) + keyValueOverhead
+	}
+	return v.Size() + keyValueOverhead
+}
+
+// measure returns about the size of the key-values that an operation would
+// reply with now, or some size above most if they are larger than that.
+func (x *execution) measure(op *etcdwire.Op, most int64) (size int64) {
+	var items, largest int64
+	limit := limitOf(op)
+	x.scan(op.Key, op.End, x.viewOf(op), func(v *mvcc.Version) bool {
+		if !passesFilters(op, v) {
+			return true
+		}
+		items, size, largest = items+1, size+replySize(op, v), max(largest, replySize(op, v))
+		if op.InKeyOrder() {
+			return items < limit && size <= most
+		}
+		size = min(size, min(items, limit)*largest) // the sort may choose any of them
+		return size <= most
+	})
+	return size
+}
+
+func (x *execution) appendKeyValue(op *etcdwire.Op, v *mvcc.Version) {
+	kv := v.KeyValue()
+	if op.KeysOnly {
+		kv.Value = nil
+		if op.SortTarget != pb.RangeRequest_VALUE {
+			kv.Lease = 0 // etcd answers from its index, which does not know leases
+		}
+	}
+	x.out = kv.Append(x.out, 2)
+	x.reader.Copied(len(kv.Key) + len(kv.Value))
+}
+
+// list appends a Range's key-values, and describes them. In key order, it cuts the page at pageBytes.
+func (x *execution) list(op *etcdwire.Op, pageBytes int, counted bool) (page shardapi.Page) {
+	view := x.viewOf(op)
+	switch {
+	case op.CountOnly:
+	case op.InKeyOrder():
+		start, limit := len(x.out), limitOf(op)
+		x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
+			switch {
+			case !passesFilters(op, v):
+			case page.Items == limit:
+				page.More = true
+			case len(x.out)-start >= pageBytes:
+				page.Next = bytes.Clone(v.Key())
+			default:
+				x.appendKeyValue(op, v)
+				page.Items++
+			}
+			return !page.More && page.Next == nil
+		})
+	default:
+		page = x.listSorted(op, view)
+	}
+	switch {
+	case !counted:
+	case op.CountOnly || page.More || page.Next != nil || op.Filtered():
+		page.Count = x.count(op.Key, op.End, view)
+	default:
+		page.Count = page.Items
+	}
+	return page
+}
+
+func (x *execution) rangeInTxn(op *etcdwire.Op) {
+	page := x.list(op, math.MaxInt, true)
+	if page.More {
+		x.out = etcdwire.AppendInt(x.out, 3, 1)
+	}
+	x.out = etcdwire.AppendInt(x.out, 4, page.Count)
+}
+
+// A candidate is a key of a sorted Range, and what it is sorted by.
+type candidate struct {
+	key, text []byte
+	number    int64
+}
+
+func candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Version) candidate {
+	c := candidate{key: bytes.Clone(v.Key())}
+	switch target {
+	case pb.RangeRequest_KEY:
+		c.text = c.key
+	case pb.RangeRequest_VALUE:
+		c.text = bytes.Clone(v.Value())
+	case pb.RangeRequest_VERSION:
+		c.number = v.Version
+	case pb.RangeRequest_CREATE:
+		c.number = v.Create
+	case pb.RangeRequest_MOD:
+		c.number = v.Mod
+	}
+	return c
+}
+
+// listSorted holds little more than the limit's worth of candidates, however large the range.
+func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.Page) {
+	const spareCandidates = 1024
+	limit := limitOf(op)
+	var best []candidate
+	keepBest := func() {
+		slices.SortFunc(best, func(a, b candidate) int {
+			if op.SortOrder == pb.RangeRequest_DESCEND {
+				a, b = b, a
+			}
+			return cmp.Or(cmp.Compare(a.number, b.number), bytes.Compare(a.text, b.text))
+		})
+		if int64(len(best)) > limit {
+			best, page.More = best[:limit], true
+		}
+	}
+	// Given a target but no order, etcd applies the limit, plus one, before it sorts.
+	limitFirst := op.SortOrder == pb.RangeRequest_NONE && !op.Filtered()
+	x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
+		if passesFilters(op, v) {
+			c := candidateOf(op.SortTarget, v)
+			x.reader.Copied(len(c.key) + len(c.text))
+			if best = append(best, c); int64(len(best)) > 2*limit+spareCandidates {
+				keepBest()
+			}
+		}
+		return !limitFirst || int64(len(best)) <= limit
+	})
+	x.unlocked(keepBest)
+	for _, c := range best {
+		if v := x.reader.Get(c.key, view); v != nil {
+			x.appendKeyValue(op, v)
+		}
+	}
+	page.Items = int64(len(best))
+	return page
+}

@@ -1,0 +1,243 @@
+package state
+
+import (
+	"hash/crc32"
+	"slices"
+	"sync"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
+)
+
+var readExecutions = sync.Pool{New: func() any {
+	x := new(execution)
+	x.reader.Pause = x.pause
+	return x
+}}
+
+// Read answers a read from the state as it is when the call begins. The reply's
+// body is built in buf if it fits. OpChanges does not wait.
+func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
+	x := s.beginRead(buf)
+	if x == nil {
+		return shardapi.Reply{Code: shardapi.Resend}
+	}
+	defer x.endRead()
+	code := x.read(op, body)
+	switch {
+	case s.closed:
+		return shardapi.Reply{Code: shardapi.Resend}
+	case code == shardapi.Compacted:
+		x.out = codec.AppendInt(x.out[:0], max(x.compacted, 0))
+	case code != shardapi.OK:
+		x.out = x.out[:0]
+	}
+	return shardapi.Reply{Code: code, Revision: x.revision, Body: x.out}
+}
+
+// beginRead returns with the store's lock held, or returns nil if the store is closed.
+func (s *Store) beginRead(buf []byte) *execution {
+	s.mu.RLock()
+	if s.closed {
+		s.mu.RUnlock()
+		return nil
+	}
+	x := readExecutions.Get().(*execution)
+	x.reset(s, buf)
+	return x
+}
+
+func (x *execution) endRead() {
+	x.store.mu.RUnlock()
+	if x.pinned {
+		x.store.pins.remove(x.kept)
+	}
+	x.out, x.pinned = nil, false
+	readExecutions.Put(x)
+}
+
+// unlocked lets the writer in while a read does work that does not touch the store.
+func (x *execution) unlocked(work func()) {
+	s := x.store
+	if x == &s.writer.run {
+		work()
+		return
+	}
+	if !x.pinned {
+		x.pinned = true
+		s.pins.add(x.kept)
+	}
+	s.mu.RUnlock()
+	work()
+	s.mu.RLock()
+	if s.closed {
+		x.reader.Stop()
+	}
+}
+
+// pause lets the writer in between two steps of a read, and grows the output
+// meanwhile, so that a long reply is not copied under the lock.
+func (x *execution) pause() {
+	x.unlocked(func() {
+		if len(x.out) >= mvcc.StepBytes/2 {
+			x.out = slices.Grow(x.out, mvcc.StepBytes+mvcc.StepBytes/4)
+		}
+	})
+}
+
+func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
+	switch op {
+	case shardapi.OpRevision:
+		return shardapi.OK
+	case shardapi.OpRange, shardapi.OpRangeMore:
+		return x.readPage(op, body)
+	case shardapi.OpReadTxn:
+		return x.readTxn(body)
+	case shardapi.OpChanges:
+		return x.readChanges(body)
+	case shardapi.OpHashKV:
+		return x.hash(body)
+	case shardapi.OpLeaseTimeToLive:
+		return x.timeToLive(body)
+	case shardapi.OpLeaseLeases:
+		return x.listLeases()
+	case shardapi.OpEndedLeases:
+		x.out = x.store.leases.appendOrphans(x.out)
+		return shardapi.OK
+	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies:
+		return x.readByNumber(op, body)
+	default:
+		return shardapi.Malformed
+	}
+}
+
+func (x *execution) readByNumber(op shardapi.Op, body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	number := r.Int()
+	if r.Err() != nil {
+		return shardapi.Malformed
+	}
+	if op == shardapi.OpRevisionAge {
+		return x.revisionAge(number)
+	}
+	for _, c := range x.store.leases.copiesOf(number) {
+		x.out = c.Append(x.out)
+	}
+	return shardapi.OK
+}
+
+func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
+	if x.request.Parse(op, body) != nil {
+		return shardapi.Malformed
+	}
+	request := &x.request.Ops[0]
+	if request.Revision > 0 {
+		if code := x.checkRevision(request.Revision, x.compacted); code != shardapi.OK {
+			return code
+		}
+	}
+	if !request.InKeyOrder() && x.tooLarge() {
+		return shardapi.ResponseTooLarge
+	}
+	var room [64]byte
+	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange)
+	x.prepend(page.Append(room[:0]))
+	return shardapi.OK
+}
+
+// prepend puts a reply's own fields before its content, which had to be read first.
+func (x *execution) prepend(fields []byte) {
+	const shortCopyBytes = 64 << 10
+	if insert := func() { x.out = slices.Insert(x.out, 0, fields...) }; len(x.out) < shortCopyBytes {
+		insert()
+	} else {
+		x.unlocked(insert)
+	}
+}
+
+func (x *execution) readTxn(body []byte) shardapi.Code {
+	if x.request.Parse(shardapi.OpReadTxn, body) != nil {
+		return shardapi.Malformed
+	}
+	code := x.prepare()
+	if code == shardapi.OK {
+		x.perform(0)
+	}
+	return code
+}
+
+func (x *execution) readChanges(body []byte) shardapi.Code {
+	request, err := shardapi.ParseChangesRequest(body)
+	if err != nil {
+		return shardapi.Malformed
+	}
+	if request.From < x.kept {
+		return shardapi.Compacted
+	}
+	reply := shardapi.Changes{Through: x.revision, Compacted: max(x.compacted, 0)}
+	if request.From <= x.revision {
+		var ok bool
+		if reply.Through, ok = x.appendEvents(request); !ok {
+			return shardapi.ResponseTooLarge
+		}
+	}
+	var room [32]byte
+	x.prepend(reply.Append(room[:0]))
+	return shardapi.OK
+}
+
+// appendEvents ends before a revision whose events are too large, and reports
+// false if that is the first that was asked for.
+func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
+	var revision int64 // of the last event
+	revisionStart := 0
+	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
+		if len(x.out) > MaxResponseBytes {
+			return false
+		}
+		if v.Mod != revision {
+			revision, revisionStart = v.Mod, len(x.out)
+		}
+		start, kv := len(x.out), v.KeyValue()
+		var prev *etcdwire.KeyValue
+		if request.PrevKV && v.Create != v.Mod && v.Mod > x.kept {
+			if old := x.reader.Replaced(v); old != nil {
+				prev = new(old.KeyValue())
+			}
+		}
+		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
+		x.reader.Copied(len(x.out) - start)
+		return len(x.out) < min(request.MaxBytes, MaxResponseBytes)
+	})
+	if len(x.out) <= MaxResponseBytes {
+		return through, true
+	}
+	x.out = x.out[:revisionStart]
+	return revision - 1, revision > request.From
+}
+
+// hash answers HashKV. The hash is not etcd's, and like etcd's it is equal only
+// between replicas with the same compaction revision.
+func (x *execution) hash(body []byte) shardapi.Code {
+	revision, ok := etcdwire.Int(body, 1)
+	if !ok {
+		return shardapi.Malformed
+	}
+	if revision <= 0 {
+		revision = x.revision
+	}
+	if code := x.checkRevision(revision, x.compacted); code != shardapi.OK {
+		return code
+	}
+	var sum uint32
+	table := crc32.MakeTable(crc32.Castagnoli)
+	x.reader.Dump(x.compacted, revision, func(v *mvcc.Version, rank int64) {
+		x.out = appendVersion(x.out[:0], v, rank)
+		sum = crc32.Update(sum, table, x.out)
+		x.reader.Copied(len(x.out))
+	})
+	x.out = etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(x.out[:0], 2, int64(sum)), 3, x.compacted), 4, revision)
+	return shardapi.OK
+}

@@ -1,0 +1,170 @@
+package state
+
+import (
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
+)
+
+// A snapshot is snapshotMagic, a byte of snapshotFormat, and blocks. A block is
+// a length of four bytes, little-endian, and whole records. A record is a byte
+// of its kind and then fields in the forms of package codec, as the function
+// that writes it shows. The kinds come in the order below. Stores that have
+// applied the same entries write the same records.
+const (
+	snapshotMagic  = "keyspace state\n"
+	snapshotFormat = 1
+
+	blockLengthBytes = 4
+	blockBytes       = mvcc.StepBytes
+	maxBlockBytes    = 64 << 20
+)
+
+const (
+	headRecord byte = iota + 1
+	periodRecord
+	compactionRecord
+	sessionRecord
+	outcomeRecord // of the last session
+	leaseRecord
+	sharedCopyRecord
+	endedCopyRecord
+	versionRecord // in the order of mvcc's Dump
+	endRecord
+)
+
+// A Snapshot is the whole state at one moment. Until Close, it keeps the
+// store from freeing the history of that moment.
+type Snapshot struct {
+	store *Store
+	position
+	timeline   timeline
+	sessions   sessions
+	lastSerial uint64
+	leases     *btree.BTreeG[lease]
+	shared     *btree.BTreeG[shardapi.LeaseCopy]
+	ended      []endedCopy
+	release    sync.Once
+}
+
+// Snapshot must be called between calls of Apply. It copies no keys or leases.
+func (s *Store) Snapshot() *Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins.add(s.kept)
+	return &Snapshot{
+		store: s, position: s.position, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
+		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
+	}
+}
+
+// Close lets the store free what only the snapshot needed. It must not run beside WriteTo.
+func (p *Snapshot) Close() { p.release.Do(func() { p.store.pins.remove(p.kept) }) }
+
+// WriteTo writes the snapshot while the store goes on applying. It holds no lock while it waits for w.
+func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	n, err := w.Write(append([]byte(snapshotMagic), snapshotFormat))
+	out := blockWriter{w: w, written: int64(n), err: err, block: make([]byte, blockLengthBytes)}
+	p.writeBookkeeping(&out)
+	p.writeVersions(&out)
+	out.record(endRecord)
+	out.flush()
+	return out.written, out.err
+}
+
+func (p *Snapshot) writeBookkeeping(out *blockWriter) {
+	out.record(headRecord, int64(p.epoch), int64(p.clock), p.revision, p.compacted, p.kept,
+		p.timeline.retired, int64(p.sessions.sweptAt), int64(p.lastSerial))
+	for _, t := range p.timeline.periods {
+		out.record(periodRecord, int64(t.from), int64(t.to), t.revision, t.retiredFrom, t.retiredTo)
+	}
+	for _, c := range p.timeline.compactions {
+		out.record(compactionRecord, int64(c.at), c.revision)
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.sessions.byID)) {
+		s := p.sessions.byID[id]
+		out.record(sessionRecord, int64(id), int64(s.usedAt), int64(s.floor))
+		for _, o := range s.outcomes {
+			out.record(outcomeRecord, int64(o.seq), int64(o.code), o.revision, o.detail)
+		}
+	}
+	for l := range p.leases.Scan {
+		out.record(leaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline))
+	}
+	for c := range p.shared.Scan {
+		out.record(sharedCopyRecord)
+		out.block = c.Append(out.block)
+	}
+	for _, e := range p.ended {
+		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
+	}
+}
+
+func (p *Snapshot) writeVersions(out *blockWriter) {
+	s := p.store
+	var reader mvcc.Reader
+	stopIfUseless := func() {
+		if s.closed && out.err == nil {
+			out.err = ErrClosed
+		}
+		if out.err != nil {
+			reader.Stop()
+		}
+	}
+	reader.Pause = func() {
+		s.mu.RUnlock()
+		out.flush()
+		s.mu.RLock()
+		stopIfUseless()
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	reader.Reset(s.db)
+	stopIfUseless()
+	reader.Dump(p.kept, p.revision, func(v *mvcc.Version, rank int64) {
+		out.block = appendVersion(out.block, v, rank)
+		reader.Copied(int(v.Size()))
+	})
+}
+
+func appendVersion(b []byte, v *mvcc.Version, rank int64) []byte {
+	b = codec.AppendInt(codec.AppendInt(append(b, versionRecord), rank), v.Mod)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.Mod-v.Create), v.Version), v.Lease)
+	return codec.AppendBytes(codec.AppendBytes(b, v.Key()), v.Value())
+}
+
+// A blockWriter does nothing more once it has an error.
+type blockWriter struct {
+	w       io.Writer
+	block   []byte // begins with room for its length
+	written int64
+	err     error
+}
+
+func (out *blockWriter) record(kind byte, fields ...int64) {
+	if len(out.block) >= blockBytes {
+		out.flush()
+	}
+	out.block = append(out.block, kind)
+	for _, field := range fields {
+		out.block = codec.AppendInt(out.block, field)
+	}
+}
+
+func (out *blockWriter) flush() {
+	if out.err == nil && len(out.block) > blockLengthBytes {
+		binary.LittleEndian.PutUint32(out.block, uint32(len(out.block)-blockLengthBytes))
+		var n int
+		n, out.err = out.w.Write(out.block)
+		out.written += int64(n)
+	}
+	out.block = out.block[:blockLengthBytes]
+}

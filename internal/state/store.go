@@ -1,0 +1,108 @@
+// Package state is the replicated state of one shard: keys and their history,
+// TTL leases, sessions and the shard's clock, with etcd's semantics.
+//
+// It is deterministic. It has no goroutines, reads no clock and does no I/O, and
+// two stores that have applied the same entries give the same replies, whatever
+// snapshots were taken or restored and whatever reads ran in between.
+//
+// One goroutine calls Apply and Snapshot. Any may call the rest. A read holds a
+// shared lock for steps of about 100 µs, and pins the history that it needs
+// in between, so that it neither holds up the writer nor sees its changes.
+//
+// entry.go and snapshot.go give the byte formats.
+package state
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyspace/internal/state/mvcc"
+)
+
+// MaxResponseBytes bounds a reply that cannot be paged: a Txn, a sorted Range,
+// the previous values of a DeleteRange, or the events of one revision.
+const MaxResponseBytes = 128 << 20
+
+// Stats describe a store after some Apply.
+type Stats struct {
+	Revision        int64
+	CompactRevision int64 // 0 before the first compaction
+	Keys            int64
+	LiveBytes       int64 // of keys and values
+	HistoryBytes    int64 // of keys and values that were replaced or deleted and are still held
+	MemoryBytes     int64 // what holds both, with headers, index and free space
+	Leases          int64
+	Clock           time.Duration
+	Epoch           uint64
+}
+
+// A Store is the state of one shard. It holds memory that only Close frees.
+type Store struct {
+	mu     sync.RWMutex // guards the fields down to the next blank line
+	closed bool
+	position
+	db       *mvcc.DB
+	timeline timeline
+	leases   leases
+	sessions sessions
+
+	writer  writer
+	pins    pins
+	tenants tenants
+	waiters waiters
+	stats   atomic.Pointer[Stats]
+	behind  atomic.Bool
+}
+
+// A position is how far a store has come.
+type position struct {
+	epoch    uint64
+	clock    time.Duration
+	revision int64
+	// Reads below compacted fail. History is kept from an earlier revision for a
+	// few seconds more, for watches and duplicates that were under way. Both are -1 at first.
+	compacted, kept int64
+}
+
+// New returns an empty store at revision 1.
+func New() *Store {
+	s := &Store{position: position{revision: 1, compacted: -1, kept: -1}, leases: newLeases()}
+	s.tenants.init()
+	s.db = mvcc.New(s.tenants.note)
+	s.publish(s.statsLocked())
+	return s
+}
+
+// Close frees the store's memory. Afterwards Read answers Resend, and Apply and
+// the writing of a snapshot fail.
+func (s *Store) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.closed {
+		s.closed = true
+		s.db.Close()
+		s.waiters.releaseAll()
+	}
+}
+
+// Stats never blocks. It reflects every command that has been answered.
+func (s *Store) Stats() Stats { return *s.stats.Load() }
+
+// Behind reports whether leases are due or memory can be freed. Each entry does
+// a bounded share of that work, so the leader should then propose empty ones.
+func (s *Store) Behind() bool { return s.behind.Load() }
+
+func (s *Store) statsLocked() *Stats {
+	return &Stats{
+		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
+		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
+		Leases: int64(s.leases.byID.Len()),
+	}
+}
+
+func (s *Store) publish(stats *Stats) {
+	s.tenants.publish()
+	s.stats.Store(stats)
+	s.waiters.release(stats.Revision)
+}
