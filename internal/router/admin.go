@@ -1,0 +1,45 @@
+package router
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+
+	"keyspace/internal/topology"
+)
+
+// Status is what a router's /status says.
+type Status struct {
+	ID     string        `json:"id"`
+	Shards []ShardStatus `json:"shards"`
+}
+
+// ShardStatus is a router's view of a shard that it serves.
+type ShardStatus struct {
+	Name     string `json:"name"`
+	Healthy  bool   `json:"healthy"` // it is committing
+	Term     uint64 `json:"term"`
+	Revision int64  `json:"revision"`
+}
+
+func (r *router) handleAdmin(mux *http.ServeMux) {
+	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+		status := Status{ID: r.self.ID}
+		for _, s := range r.servedShards() {
+			view := r.shards[s].client.View()
+			status.Shards = append(status.Shards, ShardStatus{s.Name, view.Healthy, view.Term, view.Revision})
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(status)
+	})
+	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
+	// One shard that is down must not take the router away from the others.
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if !slices.ContainsFunc(r.servedShards(), func(s *topology.Shard) bool { return r.shards[s].client.View().Healthy }) {
+			http.Error(w, "none of this router's shards is committing", http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ok")
+	})
+}

@@ -1,0 +1,92 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"google.golang.org/grpc/status"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+)
+
+const (
+	// maxWaiting bounds a shard's lists in progress, and apart from them its other calls that hold a goroutine.
+	maxWaiting = 1 << 15
+	// crowdedRetryAfter is the hint for a call past that bound.
+	crowdedRetryAfter = time.Second
+)
+
+// A response is an etcd message in parts.
+type response struct {
+	parts [][]byte
+	sent  func() // if set, the parts are not copied, and it is called once they are no longer needed
+}
+
+// reject answers a call that was not admitted. err is a gRPC status or a refusal.
+func reject(call *rpc.Call, err error) {
+	st, ok := status.FromError(err)
+	if !ok {
+		st = outcomeOf(err).GRPCStatus()
+	}
+	call.Fail(st, outcomeOf(err).retryAfter)
+}
+
+// fail counts and answers an admitted call.
+func (c *claim) fail(call *rpc.Call, o outcome) {
+	c.count(o.code)
+	call.Fail(statusOf(o.code), o.retryAfter)
+}
+
+// serve answers an admitted call from a new goroutine. The call's body stays valid while work runs.
+func (c claim) serve(call *rpc.Call, work func(context.Context) (response, error)) {
+	waiting := &c.shard.waiting[0]
+	if c.verb == admission.List {
+		waiting = &c.shard.waiting[1]
+	}
+	if waiting.Add(1) > maxWaiting && c.ticket.Level != admission.System {
+		waiting.Add(-1)
+		c.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
+		return
+	}
+	go func() {
+		defer waiting.Add(-1)
+		r, err := work(call.Context())
+		if err != nil {
+			c.fail(call, outcomeOf(err))
+			return
+		}
+		c.count(shardapi.OK)
+		if r.sent != nil {
+			call.ReplyOwned(r.parts, r.sent)
+		} else {
+			call.Reply(r.parts...)
+		}
+	}()
+}
+
+// admitKeyless admits a call for the port's home shard, and returns the first
+// two integer fields of its request. If not ok, the call has been answered.
+func (p *port) admitKeyless(call *rpc.Call, verb admission.Verb) (c claim, fields [2]int64, ok bool) {
+	fields[0], ok = etcdwire.Int(call.Body(), 1)
+	fields[1], _ = etcdwire.Int(call.Body(), 2)
+	if !ok {
+		reject(call, etcdwire.ErrMalformed)
+		return c, fields, false
+	}
+	c, err := p.admit(call.Peer(), p.home, verb, nil, len(call.Body()))
+	if err != nil {
+		reject(call, err)
+	}
+	return c, fields, err == nil
+}
+
+// encodeInts makes a message of integer fields numbered from 1.
+func encodeInts(fields ...int64) (message []byte) {
+	for i, v := range fields {
+		message = etcdwire.AppendInt(message, byte(i+1), v)
+	}
+	return message
+}

@@ -1,0 +1,72 @@
+package router
+
+import (
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+)
+
+// statuses are what clients are told. They know an error by its exact text.
+// None is DeadlineExceeded or Canceled, on which clientv3 sends a write again.
+var statuses = map[shardapi.Code]*status.Status{
+	shardapi.Malformed:        status.Convert(etcdwire.ErrMalformed),
+	shardapi.Compacted:        status.Convert(rpctypes.ErrGRPCCompacted),
+	shardapi.FutureRevision:   status.Convert(rpctypes.ErrGRPCFutureRev),
+	shardapi.KeyNotFound:      status.Convert(rpctypes.ErrGRPCKeyNotFound),
+	shardapi.LeaseNotFound:    status.Convert(rpctypes.ErrGRPCLeaseNotFound),
+	shardapi.LeaseExists:      status.Convert(rpctypes.ErrGRPCLeaseExist),
+	shardapi.LeaseTTLTooLarge: status.Convert(rpctypes.ErrGRPCLeaseTTLTooLarge),
+	shardapi.Unknown:          status.Convert(rpctypes.ErrGRPCTimeout),
+	shardapi.Refused:          status.Convert(rpctypes.ErrGRPCRequestTooManyRequests),
+	shardapi.NoSpace:          status.Convert(rpctypes.ErrGRPCNoSpace),
+	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
+	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
+		"keyspace: the response would be too large: set a limit, or use RangeStream"),
+	shardapi.WrongKey: status.New(codes.FailedPrecondition,
+		"keyspace: the router and the shard disagree on who owns a key: give them the same cluster file"),
+}
+
+// statusOf returns the status for any code but OK. One that is not known leaves the outcome in doubt.
+func statusOf(code shardapi.Code) *status.Status {
+	if st := statuses[code]; st != nil {
+		return st
+	}
+	return statuses[shardapi.Unknown]
+}
+
+// An outcome is how an admitted request ended. As an error it is never OK.
+type outcome struct {
+	code       shardapi.Code
+	retryAfter time.Duration
+}
+
+func (o outcome) Error() string              { return statusOf(o.code).Message() }
+func (o outcome) GRPCStatus() *status.Status { return statusOf(o.code) }
+
+func errorOf(reply shardapi.Reply) error {
+	if reply.Code == shardapi.OK {
+		return nil
+	}
+	return outcome{reply.Code, reply.RetryAfter}
+}
+
+// outcomeOf sorts out the errors that arise once a request is admitted.
+func outcomeOf(err error) outcome {
+	if err == nil {
+		return outcome{code: shardapi.OK}
+	}
+	if o, ok := errors.AsType[outcome](err); ok {
+		return o
+	}
+	if refused, ok := errors.AsType[*admission.RefusedError](err); ok {
+		return outcome{shardapi.Refused, refused.RetryAfter}
+	}
+	return outcome{code: shardapi.Unknown}
+}

@@ -1,0 +1,79 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
+
+// keyValue serves Range, Put, DeleteRange and Txn.
+func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
+	request := parsers.Get().(*etcdwire.Request)
+	err := request.Parse(op, call.Body())
+	switch {
+	case err != nil:
+	case op == shardapi.OpRange:
+		err = p.startRange(call, request)
+	default:
+		err = p.startOnOneShard(call, op, request)
+	}
+	if err != nil {
+		reject(call, err)
+	}
+	parsers.Put(request)
+}
+
+// startOnOneShard sends a Put, DeleteRange or Txn on its way, or returns why not.
+func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire.Request) error {
+	what := "transaction"
+	if op == shardapi.OpDeleteRange {
+		what = "delete"
+	}
+	spans := request.Spans()
+	s, err := p.route(what, spans)
+	if err != nil {
+		return err
+	}
+	c, err := p.admit(call.Peer(), s, heaviestVerb(spans), spans, len(call.Body()))
+	if err != nil {
+		return err
+	}
+	if !request.ReadOnly() {
+		mayAdopt := s != p.home && slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return s.Lease != 0 })
+		submit(call, c, op, call.Body(), mayAdopt)
+		return nil
+	}
+	c.readTxn(call, shardclient.Read{
+		Op: shardapi.OpReadTxn, Body: call.Body(), Linearizable: !request.Serializable(), Bulk: c.verb == admission.List,
+	})
+	return nil
+}
+
+func (c claim) readTxn(call *rpc.Call, read shardclient.Read) {
+	c.serve(call, func(ctx context.Context) (response, error) {
+		if !read.Bulk {
+			return c.shard.respond(c.shard.read(ctx, read))
+		}
+		pass, err := c.shard.lists.Enter(ctx, c.ticket, shardapi.PageBytes)
+		if err != nil {
+			return response{}, err
+		}
+		reply := c.shard.read(ctx, read)
+		r, err := c.shard.respond(reply)
+		if err != nil {
+			pass.Leave()
+			return r, err
+		}
+		pass.Hold(len(reply.Body))
+		r.sent = pass.Leave
+		return r, nil
+	})
+}

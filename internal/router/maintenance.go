@@ -1,0 +1,104 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+)
+
+// statusReadTime is how long Status waits for the current revision. kube-apiserver gives it 1 s in all.
+const statusReadTime = 250 * time.Millisecond
+
+// replyEmpty answers with a header alone, without asking the shard.
+func (p *port) replyEmpty(call *rpc.Call) { call.Reply(p.home.header(p.home.lastRevision())) }
+
+func (p *port) replyMessage(call *rpc.Call, revision int64, m proto.Message) {
+	body, err := proto.Marshal(m)
+	if err != nil {
+		reject(call, err)
+		return
+	}
+	call.Reply(p.home.header(revision), body)
+}
+
+// members are the routers that serve the same port as this one, so that a
+// client that follows the list stays with its shard.
+func (p *port) members() (members []*pb.Member) {
+	served := p.home.Shard
+	if p.unified {
+		served = nil
+	}
+	for _, r := range p.cluster.Routers {
+		if i := slices.IndexFunc(r.Ports, func(port topology.Port) bool { return port.Shard == served }); i >= 0 {
+			members = append(members, &pb.Member{
+				ID: memberID(p.cluster, r), Name: r.ID, ClientURLs: []string{p.scheme + r.Ports[i].Address},
+			})
+		}
+	}
+	return members
+}
+
+func (p *port) memberList(call *rpc.Call) {
+	p.replyMessage(call, 0, &pb.MemberListResponse{Members: p.members()})
+}
+
+// status succeeds whatever the shard's state. If it failed as a kube-apiserver
+// started, that apiserver would stop serving consistent lists from its cache.
+func (p *port) status(call *rpc.Call) {
+	go func() {
+		view, revision := p.home.client.View(), p.home.lastRevision()
+		if view.Healthy {
+			ctx, cancel := context.WithTimeout(call.Context(), statusReadTime)
+			defer cancel()
+			revision = max(revision, p.home.readLatest(ctx, shardapi.OpRevision, nil).Revision)
+		}
+		s := &pb.StatusResponse{
+			Version: version.Version, StorageVersion: version.APIVersion + ".0", DowngradeInfo: &pb.DowngradeInfo{},
+			RaftTerm: view.Term, RaftIndex: view.Index, RaftAppliedIndex: view.Index,
+		}
+		if view.Healthy {
+			s.Leader = p.members()[0].ID // routers are equal, but tools expect one member to lead
+		} else {
+			s.Errors = []string{rpctypes.ErrNoLeader.Error()}
+		}
+		for _, shard := range p.shards {
+			if view := shard.client.View(); p.unified || shard == p.home {
+				s.DbSize += view.Bytes
+				s.DbSizeQuota += view.BudgetBytes
+			}
+		}
+		s.DbSizeInUse = s.DbSize
+		p.replyMessage(call, revision, s)
+	}()
+}
+
+// alarm lists none: a full shard refuses writes for only as long as it is full.
+func (p *port) alarm(call *rpc.Call) {
+	switch action, ok := etcdwire.Int(call.Body(), 1); {
+	case !ok:
+		reject(call, etcdwire.ErrMalformed)
+	case action == int64(pb.AlarmRequest_ACTIVATE):
+		reject(call, unsupported("raising an alarm"))
+	default:
+		p.replyEmpty(call)
+	}
+}
+
+func (p *port) hashKV(call *rpc.Call) {
+	if c, _, ok := p.admitKeyless(call, admission.List); ok {
+		c.serve(call, func(ctx context.Context) (response, error) {
+			return p.home.respond(p.home.readLatest(ctx, shardapi.OpHashKV, call.Body()))
+		})
+	}
+}

@@ -1,0 +1,145 @@
+package router
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+)
+
+// A merge scans a range that spans shards, reading each shard at one revision.
+//
+// A shard is asked only for the pieces that it owns, which leaves out its own
+// copies of the keys that every shard keeps. In key order the pieces are read
+// one after another, and only the partitions of one piece are interleaved. In
+// any other order each shard sorts its pieces, and all are interleaved at once.
+type merge struct {
+	*query
+	unread    []topology.Piece
+	heads     []*head // the open cursors that have a key-value left, in order
+	revisions map[*shard]int64
+	taken     int64
+	sum       totals
+}
+
+// A head is a cursor and its next key-value.
+type head struct {
+	cursor
+	kv   etcdwire.KeyValue
+	rest []byte
+}
+
+func newMerge(q *query) *merge {
+	return &merge{query: q, unread: q.pieces, revisions: map[*shard]int64{}}
+}
+
+func (m *merge) totals() totals { return m.sum }
+
+func (m *merge) stepBytes() int {
+	widest, all := 0, 0
+	for _, piece := range m.pieces {
+		widest, all = max(widest, len(piece.Shards)), all+len(piece.Shards)
+	}
+	if !m.op.InKeyOrder() {
+		widest = all
+	}
+	return (1 + widest) * shardapi.PageBytes
+}
+
+func (m *merge) next(ctx context.Context) (kvs []byte, err error) {
+	for len(kvs) < shardapi.PageBytes && err == nil {
+		switch {
+		case len(m.unread) > 0 && (len(m.heads) == 0 || !m.op.InKeyOrder()):
+			err = m.open(ctx, m.unread[0])
+			m.unread = m.unread[1:]
+		case len(m.heads) == 0:
+			m.sum.revision, m.sum.done = m.revisions[m.shard], true
+			return kvs, nil
+		case m.op.Limit > 0 && m.taken == m.op.Limit:
+			m.sum.more, m.heads = true, nil // later pieces are still opened, for their counts
+		default:
+			first := m.heads[0]
+			if m.op.KeysOnly {
+				first.kv.Value = nil
+			}
+			kvs = first.kv.Append(kvs, 2)
+			m.taken++
+			m.heads = slices.Delete(m.heads, 0, 1)
+			err = m.advance(ctx, first)
+		}
+	}
+	return kvs, err
+}
+
+func (m *merge) open(ctx context.Context, piece topology.Piece) error {
+	op := m.op
+	op.Key, op.End = piece.Start, piece.End
+	if len(op.End) == 0 {
+		op.End = []byte{0}
+	}
+	if op.Limit > 0 {
+		op.Limit = max(op.Limit-m.taken, 1) // one past the limit shows that there are more
+	}
+	op.KeysOnly = op.KeysOnly && op.SortTarget != pb.RangeRequest_VALUE
+	for _, owner := range piece.Shards {
+		s := m.shard.router.shards[owner]
+		op.Revision = m.revisions[s]
+		h := &head{cursor: cursor{shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
+		if err := m.advance(ctx, h); err != nil {
+			return err
+		}
+		m.revisions[s] = h.op.Revision
+		m.sum.count += h.sum.count
+	}
+	return nil
+}
+
+// advance moves h to its next key-value, if it has one, and puts it in its place among the heads.
+func (m *merge) advance(ctx context.Context, h *head) (err error) {
+	for len(h.rest) == 0 {
+		if h.sum.done {
+			m.sum.more = m.sum.more || h.sum.more
+			return nil
+		}
+		if h.rest, err = h.next(ctx); err != nil {
+			return err
+		}
+	}
+	message, n := protowire.ConsumeBytes(h.rest[1:]) // after the one-byte tag
+	if n < 0 {
+		return protowire.ParseError(n)
+	}
+	h.rest = h.rest[1+n:]
+	if err := h.kv.Parse(message); err != nil {
+		return err
+	}
+	at, _ := slices.BinarySearchFunc(m.heads, h, func(a, b *head) int { return m.compare(&a.kv, &b.kv) })
+	m.heads = slices.Insert(m.heads, at, h)
+	return nil
+}
+
+func (m *merge) compare(a, b *etcdwire.KeyValue) (order int) {
+	switch m.op.SortTarget {
+	case pb.RangeRequest_KEY:
+		order = bytes.Compare(a.Key, b.Key)
+	case pb.RangeRequest_VERSION:
+		order = cmp.Compare(a.Version, b.Version)
+	case pb.RangeRequest_CREATE:
+		order = cmp.Compare(a.Create, b.Create)
+	case pb.RangeRequest_MOD:
+		order = cmp.Compare(a.Mod, b.Mod)
+	case pb.RangeRequest_VALUE:
+		order = bytes.Compare(a.Value, b.Value)
+	}
+	if m.op.SortOrder == pb.RangeRequest_DESCEND {
+		order = -order
+	}
+	return cmp.Or(order, bytes.Compare(a.Key, b.Key))
+}

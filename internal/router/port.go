@@ -1,0 +1,81 @@
+package router
+
+import (
+	"path"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+)
+
+// A port is one etcd endpoint.
+type port struct {
+	*router
+	home    *shard // the port's shard; on the unified port, the default one, which takes the calls with no key
+	unified bool
+}
+
+func (r *router) newPort(of *topology.Shard) *port {
+	if of == nil {
+		return &port{router: r, home: r.shards[r.cluster.Default()], unified: true}
+	}
+	return &port{router: r, home: r.shards[of]}
+}
+
+func (p *port) register(server *rpc.Server) {
+	unary := map[string]func(*rpc.Call){
+		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },
+		pb.KV_Put_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpPut) },
+		pb.KV_DeleteRange_FullMethodName:         func(c *rpc.Call) { p.keyValue(c, shardapi.OpDeleteRange) },
+		pb.KV_Txn_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpTxn) },
+		pb.KV_Compact_FullMethodName:             p.compact,
+		pb.Lease_LeaseGrant_FullMethodName:       p.leaseGrant,
+		pb.Lease_LeaseRevoke_FullMethodName:      p.leaseRevoke,
+		pb.Lease_LeaseTimeToLive_FullMethodName:  p.leaseTimeToLive,
+		pb.Lease_LeaseLeases_FullMethodName:      p.leaseLeases,
+		pb.Cluster_MemberList_FullMethodName:     p.memberList,
+		pb.Maintenance_Status_FullMethodName:     p.status,
+		pb.Maintenance_Alarm_FullMethodName:      p.alarm,
+		pb.Maintenance_HashKV_FullMethodName:     p.hashKV,
+		pb.Maintenance_Defragment_FullMethodName: p.replyEmpty, // space returns by itself
+	}
+	streams := map[string]func(*rpc.Stream) error{
+		pb.KV_RangeStream_FullMethodName:       p.rangeStream,
+		pb.Watch_Watch_FullMethodName:          p.watch,
+		pb.Lease_LeaseKeepAlive_FullMethodName: p.leaseKeepAlive,
+	}
+	for _, method := range etcdMethods() {
+		switch {
+		case unary[method] != nil:
+			server.Unary(method, unary[method])
+		case streams[method] != nil:
+			server.Stream(method, streams[method])
+		default:
+			server.Stream(method, func(*rpc.Stream) error { return unsupported(path.Base(method)) })
+		}
+	}
+}
+
+func etcdMethods() (methods []string) {
+	for _, service := range []grpc.ServiceDesc{
+		pb.KV_ServiceDesc, pb.Watch_ServiceDesc, pb.Lease_ServiceDesc,
+		pb.Cluster_ServiceDesc, pb.Maintenance_ServiceDesc, pb.Auth_ServiceDesc,
+	} {
+		for _, m := range service.Methods {
+			methods = append(methods, "/"+service.ServiceName+"/"+m.MethodName)
+		}
+		for _, s := range service.Streams {
+			methods = append(methods, "/"+service.ServiceName+"/"+s.StreamName)
+		}
+	}
+	return methods
+}
+
+func unsupported(what string) error {
+	return status.Errorf(codes.Unimplemented, "keyspace: %s is not supported", what)
+}

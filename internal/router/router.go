@@ -1,0 +1,130 @@
+// Package router serves the etcd v3 API: a port for each of some shards, and
+// perhaps the unified port, which routes by key. It stores nothing.
+//
+// Every request takes the same steps: parse, route (route.go), admit
+// (admit.go), ask the shard, count the outcome (admit.go again) and answer.
+//
+// Unary handlers run on a connection's read loop and must not block. A write
+// is handed to the shard's client there, as the bytes that came in, and is
+// answered from that client's goroutine (write.go). Whatever has to wait gets
+// a goroutine of its own (call.go).
+package router
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/rpc"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+// drainTime is how long a stopping router waits for the calls in progress.
+const drainTime = time.Second
+
+// Options configure a router.
+type Options struct {
+	Cluster *topology.Cluster
+	ID      string
+	RunDir  string       // for files that outlive the process
+	Trust   *trust.Store // nil for plaintext
+	Log     *slog.Logger
+	Admin   *http.ServeMux // gets /status, /readyz and /livez
+	Metrics prometheus.Registerer
+}
+
+// router is what the ports of one process share.
+type router struct {
+	cluster             *topology.Cluster
+	self                *topology.Router
+	log                 *slog.Logger
+	clusterID, memberID uint64
+	scheme              string // of the client URLs
+
+	shards    map[*topology.Shard]*shard // only those that some port serves
+	rules     *admission.Rules
+	merges    *admission.Gate // for ranges over several shards, so that a dead one holds no other's room
+	adoptions singleflight.Group
+}
+
+// Run serves the router's ports, whatever the state of their shards, until ctx ends.
+func Run(ctx context.Context, o Options) error {
+	r, err := newRouter(o)
+	if err != nil {
+		return err
+	}
+	listeners := make([]net.Listener, len(r.self.Ports))
+	for i, p := range r.self.Ports {
+		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", p.Address); err != nil {
+			return fmt.Errorf("router %s: %w", o.ID, err)
+		}
+		defer listeners[i].Close()
+	}
+	for _, s := range r.servedShards() {
+		r.shards[s] = r.connect(s, o.Trust)
+		defer r.shards[s].close()
+	}
+	r.handleAdmin(o.Admin)
+
+	group, ctx := errgroup.WithContext(ctx)
+	for i, p := range r.self.Ports {
+		server := rpc.NewServer(rpc.ServerOptions{TLS: o.Trust.ServerTLS(trust.Client), Log: o.Log})
+		r.newPort(p.Shard).register(server)
+		group.Go(func() error { return server.Serve(listeners[i]) })
+		group.Go(func() error {
+			<-ctx.Done()
+			drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)
+			defer cancel()
+			server.Shutdown(drain)
+			return nil
+		})
+		if p.Shard == nil {
+			group.Go(func() error { r.sweepLeaseCopies(ctx); return nil })
+		}
+	}
+	return group.Wait()
+}
+
+func newRouter(o Options) (*router, error) {
+	self := o.Cluster.Router(o.ID)
+	if self == nil {
+		return nil, fmt.Errorf("the cluster has no router named %q", o.ID)
+	}
+	rules, err := admission.NewRules(o.Cluster.Admission)
+	if err != nil {
+		return nil, err
+	}
+	r := &router{
+		cluster: o.Cluster, self: self, log: o.Log, scheme: "http://",
+		clusterID: xxhash.Sum64String(o.Cluster.ID), memberID: memberID(o.Cluster, self),
+		shards: map[*topology.Shard]*shard{}, rules: rules, merges: admission.NewGate(listBytes),
+	}
+	if o.Trust != nil {
+		r.scheme = "https://"
+	}
+	return r, nil
+}
+
+func (r *router) servedShards() (served []*topology.Shard) {
+	for _, p := range r.self.Ports {
+		if p.Shard == nil {
+			return r.cluster.Shards
+		}
+		served = append(served, p.Shard)
+	}
+	return served
+}
+
+func memberID(c *topology.Cluster, r *topology.Router) uint64 {
+	return xxhash.Sum64String(c.ID + "/" + r.ID)
+}

@@ -1,0 +1,87 @@
+package router
+
+import (
+	"context"
+	"sync/atomic"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/fanout"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+// listBytes is the memory that the lists of one shard may hold, apart from one response of any size.
+const listBytes = 256 << 20
+
+// headerBytes is room for any response header.
+const headerBytes = 48
+
+// A shard is a router's side of one shard. Nothing in it is shared with another.
+type shard struct {
+	*topology.Shard
+	router  *router
+	client  *shardclient.Client
+	hub     *fanout.Hub
+	lists   *admission.Gate
+	waiting [2]atomic.Int64 // calls that hold a goroutine: lists, and all others
+}
+
+func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
+	log := r.log.With("shard", of.Name)
+	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes)}
+	s.client = shardclient.New(shardclient.Options{
+		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
+	})
+	s.hub = fanout.NewHub(fanout.Options{
+		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, Log: log,
+	})
+	return s
+}
+
+func (s *shard) close() {
+	s.hub.Close()
+	s.client.Close()
+}
+
+func (s *shard) appendHeader(b []byte, revision int64) []byte {
+	return etcdwire.AppendHeader(b, s.router.clusterID, s.router.memberID, revision, s.client.View().Term)
+}
+
+func (s *shard) header(revision int64) []byte {
+	return s.appendHeader(make([]byte, 0, headerBytes), revision)
+}
+
+// lastRevision is the newest revision that the router has heard of. An empty etcd is at 1.
+func (s *shard) lastRevision() int64 { return max(s.client.View().Revision, 1) }
+
+// respond makes an etcd response of a reply.
+func (s *shard) respond(reply shardapi.Reply) (response, error) {
+	if err := errorOf(reply); err != nil {
+		return response{}, err
+	}
+	return response{parts: [][]byte{s.header(reply.Revision), reply.Body}}, nil
+}
+
+// readLatest is a linearizable read.
+func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) shardapi.Reply {
+	return s.client.Read(ctx, shardclient.Read{Op: op, Body: body, Linearizable: true})
+}
+
+// read serves a client's read. A serializable one goes to the leader after all
+// if it names a revision that the replica has not reached.
+func (s *shard) read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+	reply := s.client.Read(ctx, read)
+	if reply.Code == shardapi.FutureRevision && !read.Linearizable {
+		read.Linearizable = true
+		reply = s.client.Read(ctx, read)
+	}
+	return reply
+}
+
+// housekeeping is the ticket of a write that Keyspace makes for itself.
+func housekeeping() admission.Ticket {
+	return admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
+}

@@ -1,0 +1,54 @@
+package router
+
+import (
+	"sync"
+
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+// A write is a client's call on its way through a shard's log. It has no
+// goroutine and is recycled, so that a write allocates nothing here.
+type write struct {
+	shardclient.Write
+	claim    claim
+	call     *rpc.Call
+	mayAdopt bool // it names a TTL lease that the default shard may own
+	header   [headerBytes]byte
+	parts    [2][]byte
+}
+
+var writes = sync.Pool{New: func() any { return new(write) }}
+
+func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, mayAdopt bool) {
+	w := writes.Get().(*write)
+	w.claim, w.call, w.mayAdopt = c, call, mayAdopt
+	w.send(op, body)
+}
+
+func (w *write) send(op shardapi.Op, body []byte) {
+	w.Write = shardclient.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Ticket: w.claim.ticket, Caller: w}
+	w.claim.shard.client.Submit(&w.Write)
+}
+
+// Canceled reports whether the client has given up.
+func (w *write) Canceled() bool { return w.call.Canceled() }
+
+// Done answers the client.
+func (w *write) Done(reply shardapi.Reply) {
+	switch {
+	case reply.Code == shardapi.OK:
+		w.claim.count(shardapi.OK)
+		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
+		w.call.Reply(w.parts[:]...)
+	case reply.Code == shardapi.LeaseNotFound && w.mayAdopt:
+		w.mayAdopt = false
+		go w.adoptAndResend()
+		return
+	default:
+		w.claim.fail(w.call, outcome{reply.Code, reply.RetryAfter})
+	}
+	w.call, w.Body, w.claim.key, w.parts[1] = nil, nil, nil, nil
+	writes.Put(w)
+}
