@@ -54,7 +54,12 @@ func (v *Version) KeyValue() etcdwire.KeyValue {
 type versions struct{ arena.Arena }
 
 // at returns nil for the zero Ref.
-func (vs *versions) at(ref arena.Ref) *Version { return (*Version)(vs.At(ref)) }
+func (vs *versions) at(ref arena.Ref) *Version {
+	if ref == 0 {
+		return nil
+	}
+	return (*Version)(vs.At(ref))
+}
 
 func (vs *versions) add(kv *etcdwire.KeyValue) (arena.Ref, *Version) {
 	ref := vs.Alloc(headerBytes + len(kv.Key) + len(kv.Value))
