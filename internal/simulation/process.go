@@ -1,0 +1,202 @@
+package simulation
+
+import (
+	"errors"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
+	"keyspace/internal/wal"
+)
+
+// A process is one run of a replica. It implements consensus.Outputs.
+type process struct {
+	*machine
+	log     *wal.Log
+	node    *consensus.Node
+	store   *state.Store
+	applied consensus.Position
+	saving  *state.Snapshot // on its way to disk, or nil
+
+	deferred  []func() // steps that came due during a pause
+	diskJobs  []consensus.DiskJob
+	applyJobs []consensus.ApplyJob
+	proposer
+}
+
+func startProcess(m *machine, log *wal.Log) {
+	p := &process{machine: m, log: log, store: state.New()}
+	p.waiting = map[consensus.Position][]request{}
+	m.process = p
+	var err error
+	p.node, err = consensus.New(consensus.Config{
+		ID: m.id, Members: m.members(), Log: log, Outputs: p,
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id),
+	})
+	must(err)
+	p.later(m.between(0, m.tickEvery), p.tick)
+	p.planSnapshot()
+}
+
+func (p *process) end() {
+	p.process = nil
+	p.abandonSnapshot()
+	p.store.Close()
+}
+
+// run takes a step now, after the pause if there is one, or never if the process has ended.
+func (p *process) run(step func()) {
+	switch {
+	case p.process != p:
+	case p.paused > 0:
+		p.deferred = append(p.deferred, step)
+	default:
+		p.attempt(step)
+		if p.process == p {
+			p.history.checkStatus(p.id, p.node.Status())
+			p.planProposal()
+		}
+	}
+}
+
+func (p *process) later(delay time.Duration, step func()) { p.after(delay, func() { p.run(step) }) }
+
+// once takes a step after a delay, and not while a fault stalls it.
+func (p *process) once(stalled *int, delay time.Duration, step func()) {
+	p.later(delay, func() {
+		if *stalled > 0 {
+			p.once(stalled, 20*time.Millisecond, step)
+		} else {
+			step()
+		}
+	})
+}
+
+// wake takes the steps that a pause held up, in any order.
+func (p *process) wake() {
+	for _, step := range p.deferred {
+		p.later(p.between(0, 2*time.Millisecond), step)
+	}
+	p.deferred = nil
+}
+
+func (p *process) readClock() time.Duration { return p.now + p.clockOffset }
+
+func (p *process) tick() {
+	p.later(p.tickEvery, p.tick)
+	p.node.Tick()
+}
+
+// overWire returns m as a peer would decode it.
+func overWire(m consensus.Message) func() consensus.Message {
+	encoded := m.Append(nil)
+	return func() consensus.Message {
+		m, err := consensus.ParseMessage(encoded)
+		must(err)
+		return m
+	}
+}
+
+func (p *process) Send(to uint64, m consensus.Message) {
+	decode := overWire(m)
+	p.sendTo(p.machines[to-1], func(peer *process) { peer.node.Step(decode()) })
+}
+
+func (p *process) Persist(job consensus.DiskJob) {
+	if p.diskJobs = append(p.diskJobs, job); len(p.diskJobs) == 1 {
+		p.planWrite()
+	}
+}
+
+// planWrite writes the jobs that are queued now. The Node hears of it a moment later.
+func (p *process) planWrite() {
+	jobs := p.diskJobs
+	p.once(&p.diskStalled, p.diskDelay(), func() {
+		if err := consensus.Write(p.log, jobs); errors.Is(err, consensus.ErrSuperseded) {
+			p.amnesiac = true
+			p.kill()
+			p.startAfter(time.Millisecond)
+			return
+		} else if err != nil {
+			p.fail(err)
+			return
+		}
+		p.amnesiac = p.amnesiac && !p.log.Standing().Proven
+		p.later(p.upTo(time.Millisecond), func() {
+			if p.diskJobs = p.diskJobs[len(jobs):]; len(p.diskJobs) > 0 {
+				p.planWrite()
+			}
+			p.node.Persisted(jobs...)
+		})
+	})
+}
+
+func (p *process) Apply(job consensus.ApplyJob) {
+	if p.applyJobs = append(p.applyJobs, job); len(p.applyJobs) == 1 {
+		p.planApply()
+	}
+}
+
+// planApply applies the oldest job. The Node hears of it a moment later.
+func (p *process) planApply() {
+	job := p.applyJobs[0]
+	p.once(&p.applyStalled, p.upTo(2*time.Millisecond), func() {
+		stamped := job.Restore
+		if job.Restore {
+			p.restore()
+		}
+		for _, e := range job.Entries {
+			p.applyEntry(e)
+			stamped = stamped || len(e.Data) > 0
+		}
+		p.later(p.upTo(time.Millisecond), func() {
+			if stamped && !p.node.Serving() {
+				p.clock.Follow(p.store.Stats().Clock, p.readClock())
+			}
+			if p.applyJobs = p.applyJobs[1:]; len(p.applyJobs) > 0 {
+				p.planApply()
+			}
+			p.node.Applied(job, p.applied)
+		})
+	})
+}
+
+func (p *process) applyEntry(e *raftpb.Entry) {
+	if e.GetIndex() <= p.applied.Index {
+		return // a snapshot has covered it
+	}
+	if e.GetIndex() != p.applied.Index+1 {
+		violated("replica %d applies entry %d after %d", p.id, e.GetIndex(), p.applied.Index)
+	}
+	p.applied = consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
+	if len(e.Data) > 0 {
+		requests := p.waiting[p.applied]
+		delete(p.waiting, p.applied)
+		must(p.store.Apply(e.Data, func(i int, r shardapi.Reply) {
+			if i < len(requests) {
+				requests[i].answer(r)
+			}
+		}))
+	}
+	p.history.checkApplied(p)
+}
+
+func (p *process) restore() {
+	p.abandonSnapshot()
+	meta, err := p.log.ReadSnapshot(func(r io.Reader) error {
+		store, err := state.Restore(r)
+		if err == nil {
+			p.store.Close()
+			p.store = store
+		}
+		return err
+	})
+	must(err)
+	p.applied = consensus.Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
+	p.history.checkApplied(p)
+}

@@ -1,0 +1,46 @@
+#!/bin/sh
+# Shows that the simulation's checks can fail. Each line at the end removes one
+# safeguard from a scratch copy of one file, and the simulation must object.
+#
+# Usage: internal/simulation/sabotage.sh [SEEDS]   (the most to try for each)
+set -eu
+cd "$(dirname "$0")/../.."
+seeds=${1:-20000}
+scratch=$(mktemp -d)
+trap 'rm -rf "$scratch"' EXIT
+missed=0
+
+# without WHAT FILE SED-SCRIPT
+without() {
+	sed "$3" "$2" >"$scratch/patched.go"
+	if cmp -s "$2" "$scratch/patched.go"; then
+		echo "the patch that removes $1 no longer fits $2" >&2
+		exit 2
+	fi
+	printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/patched.go" >"$scratch/overlay.json"
+	go test -vet=off -overlay "$scratch/overlay.json" -c -o "$scratch/simulation" ./internal/simulation
+	"$scratch/simulation" -test.run Seeds -test.timeout 0 -seeds "$seeds" -failures 1 >"$scratch/output" 2>&1 || true
+	if caught=$(grep -m 1 -o 'seed [0-9]* at .*' "$scratch/output"); then
+		printf 'without %s: caught by %.150s\n' "$1" "$caught"
+	else
+		echo "without $1: NOT CAUGHT in $seeds seeds"
+		missed=1
+	fi
+}
+
+without "the log's sync" internal/wal/append.go 's/t\.file\.Sync()/error(nil)/'
+without "the recovery rule" internal/consensus/recovery.go 's/if s\.Proven {/if true {/'
+without "the read barrier" internal/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
+without "the duplicate check" internal/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
+
+without "the quorum round of a read" internal/consensus/reads.go 's/n\.raft\.ReadIndex(nil)/n.readRoundConfirmed()/'
+without "the directory's sync" internal/wal/files.go 's/return d\.fs\.SyncDir(d\.path)/return nil/'
+without "the rewrite after a failed sync" internal/wal/open.go 's/WriteAt(sectors, /ReadAt(sectors, /'
+without "the witness's comparison" internal/wal/open.go 's/return behind/return current/'
+without "the new term before a welcome" internal/consensus/recovery.go 's/p\.term < n\.term/true/'
+without "the wait for absent replicas" internal/consensus/recovery.go 's/case len(t\.absent) > 0:/case len(t.absent) >= t.quorum:/'
+without "the refusal when most are lost" internal/consensus/recovery.go 's/case t\.lost >= t\.quorum:/case false:/'
+without "the floor of an election" internal/consensus/recovery.go 's/r\.floor = floor//'
+without "the stalled leader's handover" internal/consensus/election.go 's/n\.watchOwnProgress()//'
+without "the lease clock's restart" internal/consensus/clock.go 's/c\.value, c\.at = stamp, now/c.value = stamp/'
+exit $missed

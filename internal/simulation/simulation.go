@@ -1,0 +1,230 @@
+// Package simulation runs one shard on a simulated clock, network and disk,
+// breaks it at random, and checks what it promises. A seed decides everything,
+// so a failure can be replayed.
+//
+// Packages consensus, wal and state run as they do in the product. What drives
+// them there, the goroutines of package replica and the router's sessions, is
+// played here by process and client, which keep to the same rules with any
+// delay between two steps.
+//
+// A run has three acts:
+//
+//  1. Clients work while faults come and go (faults.go).
+//  2. The faults end, and every replica must come back, agree, and let the
+//     leases expire.
+//  3. A minority with the leader in it fails for good, and the rest must carry on.
+//
+// All along, a history checks each applied entry and each answer (history.go).
+// A run uses one goroutine and shares nothing with another.
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+)
+
+// How long the shard may take, in simulated time.
+const (
+	recoveryLimit = 30 * time.Second
+	failoverLimit = 10 * time.Second
+)
+
+// A Result says what happened in a run.
+type Result struct {
+	Counts      map[string]int // of faults, answers and rare paths, by name
+	Fingerprint uint64         // of the times of all events
+}
+
+// A world is one run.
+type world struct {
+	scheduler
+	rand     *rand.Rand
+	trace    *slog.Logger
+	counts   map[string]int
+	network  network
+	history  history
+	machines []*machine
+	clients  []*client
+	undos    []func() // end the faults so far
+	calm     bool     // faults have ended
+}
+
+// A violation is a broken promise. It unwinds the run as a panic.
+type violation struct{ error }
+
+func violated(format string, args ...any) { panic(violation{fmt.Errorf(format, args...)}) }
+
+// must ends the run on an error that no fault explains.
+func must(err error) {
+	if err != nil {
+		violated("unexpected error: %w", err)
+	}
+}
+
+// Run plays the run that seed stands for, and returns the first broken promise.
+// If trace is not nil it gets the faults, the answers and the replicas' logs.
+func Run(seed uint64, trace io.Writer) (result Result, err error) {
+	w := newWorld(seed, trace)
+	defer func() {
+		switch cause := recover().(type) {
+		case nil:
+		case violation:
+			err = fmt.Errorf("seed %d at %v: %w", seed, w.now, cause.error)
+		default:
+			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
+		}
+		for _, m := range w.machines {
+			if m.process != nil {
+				m.process.end()
+			}
+		}
+		result = Result{w.counts, w.fingerprint}
+	}()
+	w.start()
+	w.planFaults()
+	w.runUntil(w.between(2*time.Second, 8*time.Second), func() bool { return false })
+	w.endFaults()
+	// After a disaster, and only then, the operator may step in.
+	if w.countAmnesiacs() > w.minority() && !w.runUntil(recoveryLimit/3, w.writesSince(w.now)) && !w.forceRecovery() {
+		return result, nil
+	}
+	w.awaitRecovery()
+	w.awaitFailover()
+	return result, nil
+}
+
+func newWorld(seed uint64, trace io.Writer) *world {
+	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), counts: map[string]int{}, trace: slog.New(slog.DiscardHandler)}
+	if trace != nil {
+		w.trace = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
+			if a.Key == slog.TimeKey {
+				return slog.Duration(a.Key, w.now.Round(time.Microsecond))
+			}
+			return a
+		}}))
+	}
+	w.network, w.history = newNetwork(w), newHistory(w)
+	return w
+}
+
+func (w *world) start() {
+	for id := range pick(w, uint64(1), 3, 3, 3, 3, 5, 5, 5) {
+		w.machines = append(w.machines, newMachine(w, id+1))
+	}
+	for _, m := range w.machines {
+		m.found()
+		m.startAfter(w.between(0, 100*time.Millisecond))
+	}
+	for id := range uint64(3) {
+		w.clients = append(w.clients, startClient(w, id))
+	}
+}
+
+// awaitRecovery is the second act.
+func (w *world) awaitRecovery() {
+	w.require(recoveryLimit, "no write succeeds after the faults", w.writesSince(w.now))
+	for _, c := range w.clients {
+		c.leasing = false
+	}
+	w.require(recoveryLimit, "a replica does not come back", func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+			return m.process == nil || m.amnesiac || !m.process.node.Status().Healthy
+		})
+	})
+	w.require(recoveryLimit, "a lease does not expire", w.history.leasesEnded)
+	target := w.history.lastIndex
+	w.require(recoveryLimit, "a replica does not catch up", func() bool {
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil || m.process.applied.Index < target })
+	})
+}
+
+// forceRecovery plays the operator, who chooses the most current log. It
+// reports false if no replica has one.
+func (w *world) forceRecovery() bool {
+	best := w.machines[0].process
+	for _, m := range w.machines {
+		if best.node.Status().Last.Before(m.process.node.Status().Last) {
+			best = m.process
+		}
+	}
+	if best.node.Status().Last.Index == 0 {
+		return false
+	}
+	w.note("forced recovery", "replica", best.id)
+	w.history.beginEpoch()
+	for _, c := range w.clients {
+		c.restart()
+	}
+	must(best.node.Force(w.history.epoch))
+	return true
+}
+
+// awaitFailover is the third act.
+func (w *world) awaitFailover() {
+	if w.minority() == 0 {
+		return
+	}
+	var leader *machine
+	w.require(recoveryLimit, "no replica leads", func() bool {
+		leader = w.leader()
+		return leader != nil
+	})
+	w.failForGood(leader)
+	if w.minority() > 1 {
+		w.failForGood(pick(w, w.machines...))
+	}
+	w.require(failoverLimit, "no write succeeds with a minority down", w.writesSince(w.now))
+}
+
+// writesSince reports whether a write begun after start has been acknowledged.
+func (w *world) writesSince(start time.Duration) func() bool {
+	return func() bool { return w.history.newestAckedBegan > start }
+}
+
+func (w *world) require(limit time.Duration, otherwise string, done func() bool) {
+	if w.runUntil(limit, done) {
+		return
+	}
+	err := fmt.Errorf("no progress: %s in %v", otherwise, limit)
+	for _, m := range w.machines {
+		if m.process != nil {
+			err = errors.Join(err, fmt.Errorf("replica %d: %+v", m.id, m.process.node.Status()))
+		}
+	}
+	panic(violation{err})
+}
+
+func (w *world) minority() int { return (len(w.machines) - 1) / 2 }
+
+// leader returns a machine that believes it leads, or nil.
+func (w *world) leader() *machine {
+	for _, m := range w.machines {
+		if m.process != nil && m.process.node.Serving() {
+			return m
+		}
+	}
+	return nil
+}
+
+// note counts and traces an occurrence.
+func (w *world) note(what string, args ...any) {
+	w.counts[what]++
+	w.trace.Info(what, args...)
+}
+
+func (w *world) chance(p float64) bool { return w.rand.Float64() < p }
+
+func (w *world) between(lo, hi time.Duration) time.Duration {
+	return lo + time.Duration(w.rand.Int64N(int64(hi-lo)+1))
+}
+
+// upTo draws a span of any order of magnitude from a thousandth of most to most.
+func (w *world) upTo(most time.Duration) time.Duration { return w.between(0, most>>w.rand.IntN(10)) }
+
+func pick[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
