@@ -1,0 +1,156 @@
+package replica
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"keyspace/internal/consensus"
+)
+
+// A replica whose ticks or applying have stood still for this long needs a restart.
+const (
+	stuckTicksAfter = 10 * time.Second
+	stuckApplyAfter = 5 * time.Minute
+)
+
+// The roles that a Status names.
+const (
+	RoleLeader     = "leader"
+	RoleFollower   = "follower"
+	RoleRecovering = "recovering"
+)
+
+// Status is what GET /status answers.
+type Status struct {
+	ID      string `json:"id"`
+	Role    string `json:"role"`
+	Leader  string `json:"leader,omitempty"`
+	Waiting string `json:"waiting,omitempty"` // why it is recovering
+	Healthy bool   `json:"healthy"`           // it is applying new entries
+
+	Epoch     uint64 `json:"epoch"`
+	Term      uint64 `json:"term"`
+	LastTerm  uint64 `json:"last_term"`
+	LastIndex uint64 `json:"last_index"`
+	Applied   uint64 `json:"applied"`
+
+	Revision    int64 `json:"revision"`
+	Keys        int64 `json:"keys"`
+	Bytes       int64 `json:"bytes"`
+	BudgetBytes int64 `json:"budget_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+}
+
+func (p *process) addAdminRoutes() {
+	p.Admin.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(p.status()) // fails only if the asker has gone
+	})
+	p.Admin.HandleFunc("GET /readyz", p.verb((*core).ready))
+	p.Admin.HandleFunc("GET /livez", func(w http.ResponseWriter, r *http.Request) {
+		if p.core.Load() != nil { // a restart would not mend the disk of one that has none
+			p.verb((*core).live)(w, r)
+		}
+	})
+	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
+	p.Admin.HandleFunc("POST /force", p.verb((*core).force))
+}
+
+// verb makes a handler that answers "ok", or 503 and the error.
+func (p *process) verb(do func(*core, *http.Request) error) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		err := errors.New(*p.trouble.Load())
+		if c := p.core.Load(); c != nil {
+			err = do(c, r)
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		_, _ = fmt.Fprintln(w, "ok")
+	}
+}
+
+func (p *process) status() Status {
+	s := Status{ID: p.ID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.BudgetBytes}
+	c := p.core.Load()
+	if c == nil {
+		return s
+	}
+	c.mu.Lock()
+	node, role := c.node.Status(), c.role
+	c.mu.Unlock()
+	stats := c.store.Load().Stats()
+
+	s.Waiting, s.Healthy = node.Waiting, role.healthy
+	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = node.Epoch, node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
+	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.LiveBytes+stats.HistoryBytes, c.log.Sizes().Total
+	switch {
+	case role.serving:
+		s.Role = RoleLeader
+	case role.readable:
+		s.Role = RoleFollower
+	case s.Waiting == "":
+		s.Waiting = "loading its data"
+	}
+	for _, r := range p.self.Shard.Replicas {
+		if r.RaftID == node.Leader {
+			s.Leader = r.ID
+		}
+	}
+	return s
+}
+
+func (c *core) ready(*http.Request) error {
+	switch s := c.status(); {
+	case s.Healthy:
+		return nil
+	case s.Waiting != "":
+		return errors.New(s.Waiting)
+	case s.Leader == "":
+		return errors.New("the shard has no leader")
+	default:
+		return errors.New("entries are not being committed and applied")
+	}
+}
+
+func (c *core) live(*http.Request) error {
+	if c.now()-time.Duration(c.tickedAt.Load()) > stuckTicksAfter {
+		return errors.New("the replica's timers have stopped")
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if time.Duration(c.node.Status().ApplyTicks)*c.tickEvery() > stuckApplyAfter {
+		return errors.New("applying has stopped")
+	}
+	return nil
+}
+
+// handOverTo passes leadership to the replica that "to" names, or to the best one.
+func (c *core) handOverTo(r *http.Request) error {
+	var to uint64
+	if name := r.FormValue("to"); name != "" {
+		target := c.Cluster.Replica(name)
+		if target == nil || target.Shard != c.self.Shard {
+			return fmt.Errorf("shard %s has no replica %q", c.self.Shard.Name, name)
+		}
+		to = target.RaftID
+	}
+	if to != c.self.RaftID && !c.handOver(to, "an operator asked") {
+		return errors.New("no replica that was asked for is ready to lead")
+	}
+	return nil
+}
+
+func (c *core) force(r *http.Request) error {
+	epoch, err := strconv.ParseUint(r.FormValue("epoch"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("epoch: %w", err)
+	}
+	c.drive(func(n *consensus.Node) { err = n.Force(epoch) })
+	return err
+}

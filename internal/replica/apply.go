@@ -1,0 +1,117 @@
+package replica
+
+import (
+	"fmt"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/faults"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
+)
+
+const compactEvery = time.Second
+
+// An applyJob is committed entries, each with the batch that awaits it on the leader that proposed it.
+type applyJob struct {
+	consensus.ApplyJob
+	batches []*batch
+}
+
+// An applier is the state's one writer.
+type applier struct {
+	*core
+	at        consensus.Position
+	checkedAt time.Duration // for history to compact
+}
+
+func (c *core) applyLoop() {
+	a, switches := applier{core: c}, faults.For(c.RunDir, c.DataDir)
+	for jobs := range c.applyJobs.batches(c.ctx) {
+		switches.Wait(faults.HangApply)
+		for _, job := range jobs {
+			if err := a.run(job); err != nil {
+				c.fail(err)
+			}
+			if c.ctx.Err() != nil {
+				return
+			}
+		}
+		c.snapshots.offer(c.store.Load(), a.at)
+		a.planCompaction()
+	}
+}
+
+func (a *applier) run(job applyJob) error {
+	stamped := job.Restore
+	if job.Restore {
+		if err := a.restore(); err != nil {
+			return err
+		}
+	}
+	for i, entry := range job.Entries {
+		if err := a.apply(entry, job.batches[i]); err != nil {
+			return fmt.Errorf("applying entry %d: %w", entry.GetIndex(), err)
+		}
+		stamped = stamped || len(entry.GetData()) > 0
+	}
+	a.drive(func(n *consensus.Node) {
+		if stamped && !n.Serving() {
+			a.proposer.clock.Follow(a.store.Load().Stats().Clock, a.now())
+		}
+		for _, b := range job.batches {
+			if b != nil {
+				a.appliedLocked(b)
+			}
+		}
+		n.Applied(job.ApplyJob, a.at)
+	})
+	return nil
+}
+
+func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
+	if entry.GetIndex() <= a.at.Index {
+		return nil // a snapshot has covered it
+	}
+	a.at = consensus.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	if len(entry.GetData()) == 0 {
+		return nil
+	}
+	var answer func(int, shardapi.Reply)
+	if b != nil {
+		answer = b.answer
+		defer b.flush()
+	}
+	return a.store.Load().Apply(entry.GetData(), answer)
+}
+
+// restore replaces the state with the log's newest snapshot. The old one goes first: two might not fit.
+func (a *applier) restore() error {
+	began := a.now()
+	a.snapshots.abandon()
+	a.store.Load().Close()
+	meta, err := a.log.ReadSnapshot(func(r io.Reader) error {
+		store, err := state.Restore(r)
+		if err == nil {
+			a.store.Store(store)
+		}
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("restoring a snapshot: %w", err)
+	}
+	a.at = consensus.Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
+	a.Log.Info("restored a snapshot", "index", a.at.Index, "keys", a.store.Load().Stats().Keys, "took", a.now()-began)
+	return nil
+}
+
+// planCompaction notes how far history should be compacted, in case this replica leads.
+func (a *applier) planCompaction() {
+	if now := a.now(); now-a.checkedAt >= compactEvery {
+		a.checkedAt = now
+		a.compactTo.Store(a.store.Load().CompactionDue(a.self.Shard.HistoryAge, a.HistoryBytes))
+	}
+}

@@ -1,0 +1,253 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/link"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+	"keyspace/internal/wal"
+)
+
+const (
+	// With consensus's timers, a tick of 25 ms means a heartbeat each 50 ms and an election after
+	// 300 ms. Bulk shards wait longer, since their processes are the first to go short of CPU.
+	tickEvery     = 25 * time.Millisecond
+	bulkTickEvery = 50 * time.Millisecond
+
+	handoverWithin = time.Second
+)
+
+var errStopping = errors.New("stopping")
+
+// A core is the replica during one opening of its log.
+type core struct {
+	*process
+	log   *wal.Log
+	store atomic.Pointer[state.Store]
+	peers map[uint64]*peer
+
+	diskJobs  *mailbox[consensus.DiskJob]
+	applyJobs *mailbox[applyJob]
+	snapshots snapshotter
+	bulkReads chan struct{} // a slot for each that is running
+	readable  atomic.Bool
+	tickedAt  atomic.Int64
+	compactTo atomic.Int64 // a revision for the next entry to compact to, or 0
+
+	ctx     context.Context // ends when the core must close; its cause says why
+	fail    context.CancelCauseFunc
+	workers sync.WaitGroup
+
+	mu       sync.Mutex // guards all below
+	node     *consensus.Node
+	role     role
+	proposer proposer
+	routers  map[*router]struct{}
+}
+
+// A role is the part of the Node's status that routers must hear of at once.
+type role struct {
+	term              uint64
+	serving, readable bool
+	healthy           bool
+}
+
+func newCore(p *process, log *wal.Log) (*core, error) {
+	c := &core{
+		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
+		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](),
+		snapshots: newSnapshotter(), bulkReads: make(chan struct{}, bulkReaders()),
+	}
+	c.ctx, c.fail = context.WithCancelCause(context.Background())
+	c.store.Store(state.New())
+	c.tickedAt.Store(int64(p.now()))
+	c.proposer.wake = make(chan struct{}, 1)
+	for _, r := range p.self.Shard.Replicas {
+		if r != p.self {
+			c.peers[r.RaftID] = &peer{Replica: r}
+		}
+	}
+	var err error
+	c.node, err = consensus.New(consensus.Config{
+		ID: p.self.RaftID, Members: members(p.self.Shard), Log: log,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
+	})
+	return c, err
+}
+
+// run serves until ctx ends or something fails, and returns once nothing uses the log.
+func (c *core) run(ctx context.Context) error {
+	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.balanceLoop} {
+		c.spawn(loop)
+	}
+	for _, p := range c.peers {
+		c.spawn(func() { c.keepConnected(p) })
+	}
+	select {
+	case <-ctx.Done():
+		c.handOver(0, "this replica is stopping")
+		c.fail(errStopping)
+	case <-c.ctx.Done():
+	}
+	c.core.Store(nil)
+	c.mu.Lock() // after this, spawn sees that ctx has ended
+	c.readable.Store(false)
+	c.mu.Unlock()
+	c.workers.Wait()
+	c.store.Load().Close()
+	return context.Cause(c.ctx)
+}
+
+// spawn runs work on a goroutine that run waits for, unless the core is closing.
+func (c *core) spawn(work func()) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.spawnLocked(work)
+}
+
+func (c *core) spawnLocked(work func()) bool {
+	if c.ctx.Err() != nil {
+		return false
+	}
+	c.workers.Go(work)
+	return true
+}
+
+// drive runs step under the lock, then acts on any change that it made to the replica's role.
+func (c *core) drive(step func(*consensus.Node)) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	step(c.node)
+
+	status := c.node.Status()
+	inEpoch := c.store.Load().Stats().Epoch >= status.Epoch
+	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && inEpoch, healthy: status.Healthy && inEpoch}
+	if now != c.role {
+		if now.serving != c.role.serving || now.term != c.role.term {
+			c.resetProposerLocked()
+		}
+		c.role = now
+		c.readable.Store(now.readable)
+		c.sendBeaconsLocked(true)
+	}
+	c.wakeProposerLocked()
+}
+
+// handOver passes leadership on, if this replica has it, and reports whether it no longer leads.
+func (c *core) handOver(to uint64, why string) bool {
+	for deadline := c.now() + handoverWithin; c.now() < deadline; time.Sleep(time.Millisecond) {
+		var leader uint64
+		var begun bool
+		c.drive(func(n *consensus.Node) { leader, begun = n.Status().Leader, n.Handover(to, why) })
+		if !begun {
+			return leader != c.self.RaftID
+		}
+	}
+	return false
+}
+
+func (c *core) tickEvery() time.Duration {
+	if c.self.Shard.Class == topology.Bulk {
+		return bulkTickEvery
+	}
+	return tickEvery
+}
+
+func (c *core) tickLoop() {
+	ticker := time.NewTicker(c.tickEvery())
+	defer ticker.Stop()
+	for c.await(ticker.C) {
+		c.tickedAt.Store(int64(c.now()))
+		c.drive(func(n *consensus.Node) {
+			n.Tick()
+			c.sendBeaconsLocked(false)
+		})
+	}
+}
+
+// await waits for a timer, and returns false if the core closes first.
+func (c *core) await(timer <-chan time.Time) bool {
+	select {
+	case <-timer:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+func (c *core) diskLoop() {
+	for jobs := range c.diskJobs.batches(c.ctx) {
+		if err := consensus.Write(c.log, jobs); err != nil {
+			c.fail(err)
+			return
+		}
+		c.drive(func(n *consensus.Node) { n.Persisted(jobs...) })
+	}
+}
+
+// serveConnection does the handshake and serves the connection according to its purpose.
+func (c *core) serveConnection(socket net.Conn) {
+	defer context.AfterFunc(c.ctx, func() { _ = socket.Close() })()
+	conn, hello, err := link.Accept(socket, c.Trust.ServerTLS(trust.Peer), c.checkHello)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	switch hello.Purpose {
+	case link.Writes:
+		c.serveRouter(conn)
+	case link.Reads, link.Bulk, link.Feed:
+		c.serveReads(conn, hello.Purpose)
+	case link.Raft:
+		c.servePeer(conn, hello.From)
+	case link.Snapshots:
+		c.receiveSnapshot(conn)
+	}
+}
+
+func (c *core) checkHello(h link.Hello) error {
+	switch {
+	case h.Cluster != c.Cluster.ID:
+		return fmt.Errorf("this replica belongs to cluster %s", c.Cluster.ID)
+	case h.Shard != c.self.Shard.Name || h.To != c.self.RaftID:
+		return fmt.Errorf("this is replica %s", c.self.ID)
+	default:
+		return nil
+	}
+}
+
+// outputs carries out the Node's decisions. Its methods run under the core's lock.
+type outputs struct{ *core }
+
+func (o outputs) Persist(job consensus.DiskJob) { o.diskJobs.put(job) }
+
+func (o outputs) Apply(job consensus.ApplyJob) {
+	o.applyJobs.put(applyJob{ApplyJob: job, batches: o.proposer.committed(job.Entries)})
+}
+
+func (o outputs) Send(to uint64, m consensus.Message) {
+	if p := o.peers[to]; p != nil && p.conn != nil {
+		p.conn.Send(frameMessage, m.Append)
+	}
+}
+
+func (o outputs) SendSnapshot(to uint64, m consensus.Message) {
+	o.spawnLocked(func() {
+		err := o.sendSnapshot(o.peers[to], m)
+		if err != nil {
+			o.Log.Warn("could not send a snapshot", "to", to, "error", err)
+			o.await(time.After(reopenEvery))
+		}
+		o.drive(func(n *consensus.Node) { n.SnapshotSent(to, err == nil) })
+	})
+}

@@ -1,0 +1,122 @@
+package replica
+
+import (
+	"errors"
+	"io"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/link"
+	"keyspace/internal/topology"
+)
+
+// The kinds of frame between replicas. A snapshot's connection carries chunks,
+// then the message that announces them, and then a receipt comes back.
+const (
+	frameMessage = iota + 1
+	frameChunk
+	frameReceipt
+)
+
+const chunkBytes = 256 << 10
+
+// A peer is another replica of the shard. Each of a pair dials the other, and sends on what it dialed.
+type peer struct {
+	*topology.Replica
+	conn *link.Conn // nil while there is none; the core's lock guards it
+}
+
+func (c *core) hello(p *peer, purpose link.Purpose) link.Hello {
+	return link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: p.RaftID, From: c.self.RaftID, Purpose: purpose}
+}
+
+func (c *core) keepConnected(p *peer) {
+	link.Maintain(c.ctx, p.Address, c.Trust.ClientTLS(), c.hello(p, link.Raft), c.Log, func(conn *link.Conn) {
+		c.mu.Lock()
+		p.conn = conn
+		c.mu.Unlock()
+		_, _, _ = conn.Receive() // nothing comes back but pings, so this waits for the end
+		c.mu.Lock()
+		p.conn = nil
+		c.mu.Unlock()
+	})
+}
+
+func (c *core) servePeer(conn *link.Conn, from uint64) {
+	defer c.drive(func(n *consensus.Node) {
+		if c.ctx.Err() == nil {
+			n.PeerLost(from)
+		}
+	})
+	for {
+		m, err := receiveMessage(conn)
+		if err != nil || m.From != from {
+			return
+		}
+		c.drive(func(n *consensus.Node) { n.Step(m) })
+	}
+}
+
+func receiveMessage(conn *link.Conn) (consensus.Message, error) {
+	_, payload, err := conn.Receive()
+	if err != nil {
+		return consensus.Message{}, err
+	}
+	return consensus.ParseMessage(payload)
+}
+
+// sendSnapshot copies the newest snapshot file to a peer, and waits until the peer has stepped m.
+func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
+	conn, err := link.Dial(c.ctx, p.Address, c.Trust.ClientTLS(), c.hello(p, link.Snapshots))
+	if err != nil {
+		return err
+	}
+	defer conn.CloseWith(c.ctx)()
+	meta, file, err := c.log.OpenSnapshot()
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+
+	began, receipt := c.now(), make(chan error, 1)
+	go func() { // receiving also notices a peer that has gone silent
+		_, _, err := conn.Receive()
+		receipt <- err
+	}()
+	size, err := io.CopyBuffer(conn.Writer(frameChunk), file, make([]byte, chunkBytes))
+	if err != nil {
+		return err
+	}
+	conn.Send(frameMessage, m.Append)
+	if err := <-receipt; err != nil {
+		return err
+	}
+	c.Log.Info("sent a snapshot", "to", p.ID, "index", meta.GetIndex(), "bytes", size, "took", (c.now() - began).Round(time.Millisecond))
+	return nil
+}
+
+func (c *core) receiveSnapshot(conn *link.Conn) {
+	var joined bool
+	c.drive(func(n *consensus.Node) { joined = n.Joined() })
+	if !joined {
+		return
+	}
+	var m consensus.Message
+	meta, err := c.log.ReceiveSnapshot(conn.Reader(frameChunk))
+	if err == nil {
+		m, err = receiveMessage(conn)
+	}
+	if err == nil && m.Raft.GetType() != raftpb.MsgSnap {
+		err = errors.New("no snapshot message followed it")
+	}
+	if err != nil {
+		c.Log.Warn("could not receive a snapshot", "error", err)
+		return
+	}
+	m.Raft.Snapshot = &raftpb.Snapshot{Metadata: meta}
+	c.drive(func(n *consensus.Node) { n.Step(m) })
+	conn.Send(frameReceipt, func(b []byte) []byte { return b })
+	_, _, _ = conn.Receive() // until the sender has read the receipt and hung up
+}

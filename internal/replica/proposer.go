@@ -1,0 +1,201 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/codec"
+	"keyspace/internal/consensus"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+)
+
+const (
+	// A batch is proposed at once while fewer than eagerEntries are unapplied. Past
+	// that it grows until it is full, so batches follow the load and need no timer.
+	eagerEntries   = 2
+	maxEntries     = 64
+	fullBatchBytes = 256 << 10
+
+	// Routers' windows keep the queue far shorter than this.
+	maxQueuedBatches = 256
+	queueFullRetry   = 100 * time.Millisecond
+
+	// An idle leader proposes an empty entry this often. It shows that the shard can commit, and moves its clock.
+	probeEvery = 250 * time.Millisecond
+)
+
+// The proposer is a leader's queue of writes. The core's lock guards it.
+type proposer struct {
+	wake   chan struct{}
+	clock  consensus.ShardClock
+	window *admission.Window
+
+	queue     []*batch // received, oldest first
+	encoding  *batch   // taken from queue, and not yet proposed
+	proposed  []*batch // in the log, and not yet committed
+	unapplied int      // entries proposed in this term
+
+	proposedAt time.Duration
+}
+
+// resetProposerLocked empties the queue when leadership begins or ends. Writes that are
+// already in the log get no answer: their routers will put them to the next leader.
+func (c *core) resetProposerLocked() {
+	p := &c.proposer
+	for _, b := range p.queue {
+		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
+	}
+	p.queue, p.proposed, p.unapplied = nil, nil, 0
+	p.window = admission.NewWindow(c.self.Shard.Class == topology.Critical)
+}
+
+// enqueue copies the writes that a router has just sent into the queue.
+func (c *core) enqueue(from *router, received *batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	p := &c.proposer
+	switch {
+	case !c.role.serving || received.term != c.role.term:
+		received.turnAway(shardapi.Reply{Code: shardapi.Resend})
+		return
+	case len(p.queue) >= maxQueuedBatches:
+		received.turnAway(shardapi.Reply{Code: shardapi.Refused, RetryAfter: queueFullRetry})
+		return
+	}
+	from.wroteAt = c.now()
+	if len(p.queue) == 0 || len(p.queue[len(p.queue)-1].commands) >= fullBatchBytes {
+		b := newBatch()
+		b.term, b.receivedAt = received.term, from.wroteAt
+		p.queue = append(p.queue, b)
+	}
+	p.queue[len(p.queue)-1].absorb(received)
+	c.wakeProposerLocked()
+}
+
+// readAfterWrites calls done(true) once the state shows the outcome of every
+// write received so far. Done runs under the core's lock.
+func (c *core) readAfterWrites(done func(ok bool)) {
+	c.drive(func(n *consensus.Node) {
+		switch p := &c.proposer; {
+		case !c.role.serving || !c.role.healthy:
+			done(false)
+		case len(p.queue) > 0:
+			last := p.queue[len(p.queue)-1]
+			last.reads = append(last.reads, done)
+		case p.encoding != nil:
+			p.encoding.reads = append(p.encoding.reads, done)
+		default:
+			n.Read(done)
+		}
+	})
+}
+
+func (c *core) wakeProposerLocked() {
+	if c.proposer.encoding == nil && c.proposalDueLocked() {
+		signal(c.proposer.wake)
+	}
+}
+
+func (c *core) proposalDueLocked() bool {
+	switch p := &c.proposer; {
+	case !c.node.Accepting():
+		return false
+	case len(p.queue) > 0:
+		return p.unapplied < eagerEntries || (p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes)
+	default:
+		return p.unapplied == 0 && (!c.role.serving || c.now()-p.proposedAt >= probeEvery || c.store.Load().Behind())
+	}
+}
+
+func (c *core) proposeLoop() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.proposer.wake:
+			c.proposeNext()
+		}
+	}
+}
+
+// proposeNext proposes one batch. It compresses outside the lock.
+func (c *core) proposeNext() {
+	b, stamp, own := c.takeBatch()
+	if b == nil {
+		return
+	}
+	b.dropAbandoned(c.now())
+	if own.Op != 0 {
+		b.add(nil, shardapi.WriteRequest{Term: b.term, Command: own})
+	}
+	entry := state.EncodeEntry(stamp, b.commands)
+
+	c.drive(func(n *consensus.Node) {
+		p := &c.proposer
+		p.encoding = nil
+		if !n.Serving() || n.Term() != b.term {
+			b.turnAway(shardapi.Reply{Code: shardapi.Resend})
+			return
+		}
+		var err error
+		if b.index, err = n.Propose(entry); err != nil {
+			p.queue = slices.Insert(p.queue, 0, b) // a handover has begun, and may yet be called off
+			return
+		}
+		p.proposed = append(p.proposed, b)
+		p.unapplied++
+		for _, done := range b.reads {
+			n.Read(done)
+		}
+	})
+}
+
+// takeBatch returns the batch that is due, or nil, with its time and any command that the leader adds to it.
+func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.proposalDueLocked() {
+		return nil, 0, own
+	}
+	p, now := &c.proposer, c.now()
+	if len(p.queue) > 0 {
+		b, p.queue = p.queue[0], slices.Delete(p.queue, 0, 1)
+	} else {
+		b = newBatch()
+		b.term, b.receivedAt = c.node.Term(), now
+	}
+	p.encoding, p.proposedAt = b, now
+
+	if !c.role.serving {
+		own = shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, c.node.Status().Epoch)}
+	} else if revision := c.compactTo.Swap(0); revision != 0 {
+		own = shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
+	}
+	return b, p.clock.Stamp(now), own
+}
+
+// committed returns, for each entry, the batch that awaits its answers, or nil.
+func (p *proposer) committed(entries []*raftpb.Entry) []*batch {
+	batches := make([]*batch, len(entries))
+	for i, e := range entries {
+		if len(p.proposed) > 0 && p.proposed[0].index == e.GetIndex() && p.proposed[0].term == e.GetTerm() {
+			batches[i], p.proposed = p.proposed[0], slices.Delete(p.proposed, 0, 1)
+		}
+	}
+	return batches
+}
+
+// appliedLocked makes room for another entry, and lets the window learn from this one.
+func (c *core) appliedLocked(b *batch) {
+	if p, now := &c.proposer, c.now(); b.term == c.role.term && p.unapplied > 0 {
+		p.unapplied--
+		p.window.Observe(now, b.cost, now-b.receivedAt)
+	}
+	b.release()
+}

@@ -1,0 +1,160 @@
+package replica
+
+import (
+	"bytes"
+	"runtime"
+	"sync"
+	"time"
+
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+)
+
+// catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.
+const catchUpWithin = 100 * time.Millisecond
+
+var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// bulkReaders returns how many large reads run at once. The other cores are left to writes.
+func bulkReaders() int { return max(1, runtime.GOMAXPROCS(0)/2) }
+
+// A reader serves the reads of one connection.
+type reader struct {
+	*core
+	conn *link.Conn
+	bulk bool
+}
+
+func (c *core) serveReads(conn *link.Conn, purpose link.Purpose) {
+	r := reader{core: c, conn: conn, bulk: purpose == link.Bulk}
+	var linearizable []shardapi.ReadRequest // those that came together share one barrier
+	for {
+		_, payload, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		q, err := shardapi.ParseReadRequest(payload)
+		if err != nil {
+			return
+		}
+		if q.Linearizable {
+			q.Body = bytes.Clone(q.Body)
+			linearizable = append(linearizable, q)
+		} else {
+			r.start(q, c.readable.Load())
+		}
+		if !conn.More() {
+			r.startAfterWrites(linearizable)
+			linearizable = nil
+			conn.Flush()
+		}
+	}
+}
+
+func (r reader) startAfterWrites(group []shardapi.ReadRequest) {
+	if len(group) == 0 {
+		return
+	}
+	r.readAfterWrites(func(ok bool) {
+		go func() {
+			for _, q := range group {
+				r.start(q, ok)
+			}
+			r.conn.Flush()
+		}()
+	})
+}
+
+// start answers a quick read in place, leaving the caller to flush, and gives any other a goroutine.
+func (r reader) start(q shardapi.ReadRequest, allowed bool) {
+	switch {
+	case !allowed:
+		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
+	case !r.bulk && isQuick(q.Op) && q.MinRevision <= r.store.Load().Stats().Revision:
+		r.answer(q)
+	default:
+		q.Body = bytes.Clone(q.Body)
+		go func() {
+			r.answerInTime(q)
+			r.conn.Flush()
+		}()
+	}
+}
+
+func isQuick(op shardapi.Op) bool { return op == shardapi.OpRange || op == shardapi.OpRevision }
+
+func (r reader) answerInTime(q shardapi.ReadRequest) {
+	if !r.awaitRevision(q.MinRevision, catchUpWithin) {
+		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
+		return
+	}
+	if r.bulk {
+		r.bulkReads <- struct{}{}
+		defer func() { <-r.bulkReads }()
+	}
+	if q.Op == shardapi.OpChanges {
+		r.answerChanges(q)
+	} else {
+		r.answer(q)
+	}
+}
+
+func (r reader) answer(q shardapi.ReadRequest) {
+	r.read(q.Op, q.Body, func(reply shardapi.Reply) { r.reply(q, reply) })
+}
+
+// read lends use the state's reply.
+func (r reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) {
+	buf := readBuffers.Get().(*[]byte)
+	defer readBuffers.Put(buf)
+	reply := r.store.Load().Read(op, body, *buf)
+	use(reply)
+	if size := cap(reply.Body); size > cap(*buf) && size <= 8*shardapi.PageBytes {
+		*buf = reply.Body
+	}
+}
+
+func (r reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {
+	r.conn.Queue(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append)
+}
+
+// answerChanges holds the request, up to its Wait, until there is an event for it.
+func (r reader) answerChanges(q shardapi.ReadRequest) {
+	request, err := shardapi.ParseChangesRequest(q.Body)
+	if err != nil {
+		r.reply(q, shardapi.Reply{Code: shardapi.Malformed})
+		return
+	}
+	deadline := r.now() + request.Wait
+	for body, answered := q.Body, false; ; body = request.Append(nil) {
+		r.read(q.Op, body, func(reply shardapi.Reply) {
+			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
+			if answered = reply.Code != shardapi.OK || len(changes.Events) > 0 || r.now() >= deadline; answered {
+				r.reply(q, reply)
+			}
+			request.From = max(request.From, changes.Through+1)
+		})
+		if answered {
+			return
+		}
+		if !r.awaitRevision(request.From, deadline-r.now()) {
+			deadline = 0
+		}
+	}
+}
+
+// awaitRevision reports whether the state has reached a revision, waiting up to limit for that.
+func (r reader) awaitRevision(revision int64, limit time.Duration) bool {
+	store := r.store.Load()
+	if store.Stats().Revision >= revision {
+		return true
+	}
+	timeout := time.NewTimer(limit)
+	defer timeout.Stop()
+	select {
+	case <-store.Changed(revision - 1):
+	case <-timeout.C:
+	case <-r.conn.Closed():
+	}
+	return store.Stats().Revision >= revision
+}

@@ -1,0 +1,204 @@
+// Package replica assembles one replica of one shard, and serves its peers and routers.
+//
+// A write passes through routers.go, which reads it; proposer.go, which makes one
+// entry of many; the consensus.Node, which has core.go sync it and peers.go
+// replicate it; and apply.go, which runs and answers it. Reads are in reads.go.
+//
+// One mutex guards the Node and the leader's queue, and is never held across a
+// sync, an apply or a network write. So a stuck disk or state stops neither the
+// ticks nor the heartbeats, and the Node can see the stall and act on it.
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"keyspace/internal/disk"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+	"keyspace/internal/wal"
+)
+
+const (
+	reopenEvery = 500 * time.Millisecond
+	// stopWithin bounds the wait for a disk that may never answer.
+	stopWithin = 3 * time.Second
+)
+
+// Options describe a replica's process.
+type Options struct {
+	Cluster         *topology.Cluster
+	ID              string
+	DataDir, RunDir string
+	BudgetBytes     int64 // of keys and values
+	HistoryBytes    int64 // of superseded versions
+	Trust           *trust.Store
+	Log             *slog.Logger
+	Admin           *http.ServeMux
+	Metrics         prometheus.Registerer
+}
+
+// A process is what outlasts any one opening of the log.
+type process struct {
+	Options
+	self    *topology.Replica
+	files   disk.FS
+	witness wal.Witness
+	started time.Time
+
+	core    atomic.Pointer[core]   // nil while the log is closed
+	trouble atomic.Pointer[string] // why it is closed
+}
+
+// Run serves until ctx ends, then hands over leadership and returns. When the
+// disk fails or fills, the replica drops out and keeps trying to open its log again.
+func Run(ctx context.Context, o Options) error {
+	p, err := newProcess(o)
+	if err != nil {
+		return err
+	}
+	p.addAdminRoutes()
+	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", p.self.Address)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = listener.Close() }()
+	go p.accept(listener)
+
+	stopped := make(chan error, 1)
+	go func() { stopped <- p.keepOpen(ctx) }()
+	select {
+	case err := <-stopped:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-stopped:
+		return err
+	case <-time.After(stopWithin):
+		o.Log.Warn("stopping without waiting for the disk")
+		return nil
+	}
+}
+
+func newProcess(o Options) (*process, error) {
+	self, err := find(o.Cluster, o.ID)
+	if err != nil {
+		return nil, err
+	}
+	p := &process{Options: o, self: self, started: time.Now()}
+	p.trouble.Store(new("reading the log"))
+	class := self.Shard.Class
+	p.files, err = disk.ForReplica(disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class == topology.Critical, Bulk: class == topology.Bulk})
+	if err != nil {
+		return nil, err
+	}
+	p.witness, err = wal.MachineWitness(identity(o.Cluster, self), o.DataDir)
+	return p, err
+}
+
+func find(cluster *topology.Cluster, id string) (*topology.Replica, error) {
+	if self := cluster.Replica(id); self != nil {
+		return self, nil
+	}
+	return nil, fmt.Errorf("the cluster has no replica %q", id)
+}
+
+func identity(cluster *topology.Cluster, self *topology.Replica) wal.Identity {
+	return wal.Identity{Cluster: cluster.ID, Shard: self.Shard.Name, Replica: self.RaftID}
+}
+
+func members(shard *topology.Shard) []uint64 {
+	ids := make([]uint64, len(shard.Replicas))
+	for i, r := range shard.Replicas {
+		ids[i] = r.RaftID
+	}
+	return ids
+}
+
+// now reads the process's monotonic clock.
+func (p *process) now() time.Duration { return time.Since(p.started) }
+
+func (p *process) keepOpen(ctx context.Context) error {
+	for {
+		log, err := wal.Open(wal.Options{FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log})
+		if _, diskFailed := errors.AsType[syscall.Errno](err); err != nil && !diskFailed {
+			return err // the files are not ours to use, and waiting will not change that
+		}
+		if err == nil {
+			err = errors.Join(p.serve(ctx, log), log.Close())
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		if why := err.Error(); why != *p.trouble.Swap(&why) {
+			p.Log.Error("out of service until the log opens again", "error", err)
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenEvery):
+		}
+	}
+}
+
+// serve serves from an open log until that fails or ctx ends.
+func (p *process) serve(ctx context.Context, log *wal.Log) error {
+	c, err := newCore(p, log)
+	if err != nil {
+		return err
+	}
+	p.core.Store(c)
+	return c.run(ctx)
+}
+
+// accept hands each connection to the current core, or closes it if there is none.
+func (p *process) accept(listener net.Listener) {
+	for {
+		socket, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			p.Log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(reopenEvery)
+			continue
+		}
+		if c := p.core.Load(); c == nil || !c.spawn(func() { c.serveConnection(socket) }) {
+			_ = socket.Close()
+		}
+	}
+}
+
+// Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.
+func Found(cluster *topology.Cluster, id, dataDir string) error {
+	store := state.New()
+	defer store.Close()
+	return FoundFrom(cluster, id, dataDir, func(w io.Writer) error {
+		snapshot := store.Snapshot()
+		defer snapshot.Close()
+		_, err := snapshot.WriteTo(w)
+		return err
+	})
+}
+
+// FoundFrom is Found for a shard that starts with the state that writeState writes.
+// All its replicas must be given the same.
+func FoundFrom(cluster *topology.Cluster, id, dataDir string, writeState func(io.Writer) error) error {
+	self, err := find(cluster, id)
+	if err != nil {
+		return err
+	}
+	return wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), writeState)
+}

@@ -1,0 +1,152 @@
+package replica
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/state"
+)
+
+const (
+	// spareLogBytes of log are never worth a snapshot.
+	spareLogBytes = 32 << 20
+
+	snapshotCheckEvery = time.Second
+	snapshotRetryAfter = 10 * time.Second
+
+	// The log keeps this much recent history, so that a peer that restarts needs no snapshot.
+	keepLogFor = 10 * time.Second
+)
+
+// A snapshotter passes a view of the state from the applier to the goroutine that saves it.
+type snapshotter struct {
+	wanted chan snapshotOrder
+
+	cancel context.CancelFunc // of the save under way
+	saving sync.WaitGroup
+}
+
+type snapshotOrder struct {
+	cancel context.CancelFunc
+	taken  chan takenSnapshot
+}
+
+type takenSnapshot struct {
+	*state.Snapshot
+	at consensus.Position
+}
+
+func newSnapshotter() snapshotter { return snapshotter{wanted: make(chan snapshotOrder)} }
+
+// offer takes a snapshot if one is wanted. The applier calls it between entries.
+func (s *snapshotter) offer(store *state.Store, at consensus.Position) {
+	select {
+	case order := <-s.wanted:
+		s.cancel = order.cancel
+		s.saving.Add(1)
+		order.taken <- takenSnapshot{store.Snapshot(), at}
+	default:
+	}
+}
+
+// abandon stops the save under way, and waits until it has let go of the state. The applier calls it.
+func (s *snapshotter) abandon() {
+	if s.cancel != nil {
+		s.cancel()
+	}
+	s.saving.Wait()
+}
+
+func (c *core) snapshotLoop() {
+	ticker := time.NewTicker(snapshotCheckEvery)
+	defer ticker.Stop()
+	var mark uint64 // the applied index at markedAt
+	var markedAt time.Duration
+	for c.await(ticker.C) {
+		if c.readable.Load() && c.snapshotDue() {
+			if err := c.saveSnapshot(); err != nil && c.ctx.Err() == nil {
+				c.Log.Warn("could not save a snapshot", "error", err)
+				c.await(time.After(snapshotRetryAfter))
+			}
+		}
+		if c.now()-markedAt >= keepLogFor {
+			mark, markedAt = c.truncateLog(mark), c.now()
+		}
+	}
+}
+
+// diskAllowance is the size that the files may reach before a snapshot is due.
+// It differs between replicas, so that they do not all save at once.
+func (c *core) diskAllowance() int64 {
+	stats := c.store.Load().Stats()
+	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes
+	return allowance + allowance/8*int64(c.self.RaftID%4)
+}
+
+// snapshotDue reports whether a snapshot would free enough to be worth writing.
+// A log of keys that are all still there is as small as their snapshot would be.
+func (c *core) snapshotDue() bool {
+	sizes, allowance := c.log.Sizes(), c.diskAllowance()
+	return sizes.Snapshot+sizes.SinceSnapshot > allowance &&
+		(sizes.SinceSnapshot > sizes.Snapshot/2 || sizes.Snapshot > 2*allowance)
+}
+
+func (c *core) saveSnapshot() error {
+	ctx, cancel := context.WithCancel(c.ctx)
+	defer cancel()
+	order := snapshotOrder{cancel: cancel, taken: make(chan takenSnapshot, 1)}
+	select {
+	case c.snapshots.wanted <- order:
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+	snapshot, began := <-order.taken, c.now()
+	defer c.snapshots.saving.Done()
+	defer snapshot.Close()
+
+	_, conf, err := c.log.InitialState()
+	if err != nil {
+		return err
+	}
+	meta := &raftpb.SnapshotMetadata{Index: &snapshot.at.Index, Term: &snapshot.at.Term, ConfState: conf}
+	err = c.log.SaveSnapshot(meta, func(w io.Writer) error {
+		_, err := snapshot.WriteTo(cancelableWriter{ctx, w})
+		return err
+	})
+	if err == nil {
+		c.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", c.log.Sizes().Snapshot, "took", (c.now() - began).Round(time.Millisecond))
+	}
+	return err
+}
+
+// truncateLog drops what the snapshot covers below keepFrom, and returns the applied index.
+// It spares what a follower still needs, unless that has made the log far too large.
+func (c *core) truncateLog(keepFrom uint64) (applied uint64) {
+	spare := c.log.Sizes().Total < 4*c.diskAllowance()
+	c.drive(func(n *consensus.Node) {
+		if applied = n.Status().Applied.Index; spare {
+			keepFrom = min(keepFrom, n.NeededFrom())
+		}
+	})
+	if err := c.log.Truncate(keepFrom); err != nil {
+		c.Log.Warn("could not truncate the log", "error", err)
+	}
+	return applied
+}
+
+type cancelableWriter struct {
+	ctx context.Context
+	io.Writer
+}
+
+func (w cancelableWriter) Write(p []byte) (int, error) {
+	if err := w.ctx.Err(); err != nil {
+		return 0, err
+	}
+	return w.Writer.Write(p)
+}
