@@ -73,13 +73,15 @@ func (b *builder) checkSettings() error {
 	case c.WatchProgressInterval < 10*time.Millisecond:
 		return b.errorf(path{"watch_progress_interval"}, "the watch progress interval %v is below 10ms", c.WatchProgressInterval)
 	}
-	var rule *admission.RuleError
-	if err := c.Admission.Validate(); errors.As(err, &rule) {
-		return b.errorf(path{"admission", "rules", rule.Index}, "%w", err)
-	} else if err != nil {
-		return b.errorf(path{"admission"}, "%w", err)
+	return cmp.Or(b.checkAdmission(), b.checkCount(path{"port"}, b.Port, maxPort))
+}
+
+func (s *source) checkAdmission() error {
+	err := s.Admission.Validate()
+	if rule, ok := errors.AsType[*admission.RuleError](err); ok {
+		return s.errorf(path{"admission", "rules", rule.Index}, "%w", err)
 	}
-	return b.checkCount(path{"port"}, b.Port, maxPort)
+	return err
 }
 
 // checkCount accepts a number from 1 to most, or one that was left out.

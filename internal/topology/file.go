@@ -130,6 +130,9 @@ func decode(text []byte) (*source, error) {
 	if err == nil {
 		err = errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder))
 	}
+	if err == nil {
+		err = checkEntries(&s.root)
+	}
 	if err != nil {
 		message := err.Error()
 		for _, words := range decoderWords {
@@ -138,6 +141,19 @@ func decode(text []byte) (*source, error) {
 		return nil, errors.New(message)
 	}
 	return &s, nil
+}
+
+// checkEntries refuses an empty list entry, which the decoder would drop or leave blank.
+func checkEntries(node *yaml.Node) error {
+	for _, entry := range node.Content {
+		if node.Kind == yaml.SequenceNode && entry.Tag == "!!null" {
+			return fmt.Errorf("line %d: an entry is empty", entry.Line)
+		}
+		if err := checkEntries(entry); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func expectEnd(decoder *yaml.Decoder) error {

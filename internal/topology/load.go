@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"go.yaml.in/yaml/v3"
+
+	"keyspace/internal/admission"
 )
 
 // DefaultPort is the first port of every machine unless the file says otherwise.
@@ -85,10 +87,19 @@ func (l *Local) override(f *file) {
 // ID and every process's place written out.
 func (c *Cluster) Encode() ([]byte, error) { return encode(c.file) }
 
-// WithAdmissionOf returns c with other's admission rules.
-func (c *Cluster) WithAdmissionOf(other *Cluster) *Cluster {
+// ParseAdmission returns the checked admission section of a cluster file.
+func ParseAdmission(text []byte) (admission.Config, error) {
+	s, err := decode(text)
+	if err != nil {
+		return admission.Config{}, err
+	}
+	return s.Admission, s.checkAdmission()
+}
+
+// WithAdmission returns a copy of c with other admission rules.
+func (c *Cluster) WithAdmission(rules admission.Config) *Cluster {
 	changed := *c
-	changed.Admission, changed.file.Admission = other.Admission, other.Admission
+	changed.Admission, changed.file.Admission = rules, rules
 	return &changed
 }
 

@@ -44,7 +44,11 @@ type Config struct {
 	Monitors []string `yaml:"monitors,omitempty,flow"`
 }
 
-const machinePlaceholder = "{machine}"
+const (
+	machinePlaceholder = "{machine}"
+	authorityFile      = "ca.crt"
+	certificateBlock   = "CERTIFICATE"
+)
 
 // Resolve checks c, and turns its files into absolute paths that start at base.
 func (c *Config) Resolve(base string) error {
@@ -83,7 +87,7 @@ func (c *Config) ForMachine(name string) *Config {
 // Files returns where `keyspace certs` keeps a certificate in dir.
 func Files(dir string, role Role, name string) Config {
 	stem := filepath.Join(dir, role.String()+"-"+name)
-	return Config{CA: filepath.Join(dir, "ca.crt"), Cert: stem + ".crt", Key: stem + ".key"}
+	return Config{CA: filepath.Join(dir, authorityFile), Cert: stem + ".crt", Key: stem + ".key"}
 }
 
 func (c *Config) roleOf(cert *x509.Certificate) Role {

@@ -212,5 +212,3 @@ func parseCertificates(text []byte) ([]*x509.Certificate, error) {
 	}
 	return x509.ParseCertificates(der)
 }
-
-const certificateBlock = "CERTIFICATE"

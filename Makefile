@@ -1,0 +1,46 @@
+# Needs only Go and make. `make test` also needs the C compiler that Go's race detector uses.
+
+MODULES := . $(patsubst %/go.mod,%,$(wildcard conformance/go.mod conformance/*/go.mod))
+VERSION ?= $(shell git describe --tags --always --dirty)
+PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
+LINT_VERSION := v2.15.0
+LINT ?= $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
+
+# $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
+each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
+
+.PHONY: build test vet lint cross dist clean
+
+build:
+	go build -o bin/keyspace ./cmd/keyspace
+
+# The conformance tests run the program as a subprocess, whose changes go test's cache cannot see.
+test:
+	@$(call each,go test -race -count=1 -timeout 30m ./...)
+
+vet:
+	@$(call each,go vet ./... && go vet -tags faults ./...)
+
+lint: $(LINT)
+	@$(call each,$(LINT) run ./...)
+
+$(LINT):
+	GOBIN=$(@D) go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
+
+cross:
+	GOOS=darwin GOARCH=arm64 go vet ./...
+
+dist: $(PLATFORMS:%=dist/%)
+	cd dist && shasum -a 256 keyspace-$(VERSION)-*.tar.gz > keyspace-$(VERSION).sha256
+
+dist/%: NAME = keyspace-$(VERSION)-$*
+dist/%:
+	mkdir -p dist/$(NAME)
+	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
+		go build -trimpath -ldflags '-X main.release=$(VERSION)' -o dist/$(NAME)/keyspace ./cmd/keyspace
+	cp -R LICENSE $(wildcard README.md docs) deploy dist/$(NAME)
+	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
+	rm -r dist/$(NAME)
+
+clean:
+	rm -rf bin dist

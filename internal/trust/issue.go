@@ -1,0 +1,120 @@
+package trust
+
+import (
+	"crypto"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"crypto/x509/pkix"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"regexp"
+	"time"
+
+	"github.com/google/renameio/v2"
+)
+
+const (
+	authorityLife   = 10 * 365 * 24 * time.Hour
+	certificateLife = 2 * 365 * 24 * time.Hour
+	clockSkew       = time.Hour // certificates are dated back by this much
+)
+
+// namePattern keeps a certificate's name usable as part of a file's.
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9._:@-]{0,199}$`)
+
+// An Authority issues certificates into its directory, as Files lays them out.
+type Authority struct {
+	dir  string
+	cert *x509.Certificate
+	key  crypto.PrivateKey
+}
+
+// OpenAuthority uses the ca.crt and ca.key in dir, and makes them if neither
+// exists. The certificate for the key must come first in ca.crt.
+func OpenAuthority(dir string) (a *Authority, created bool, err error) {
+	certFile, keyFile := filepath.Join(dir, authorityFile), filepath.Join(dir, "ca.key")
+	if created = missing(certFile) && missing(keyFile); created {
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return nil, false, err
+		}
+		template := &x509.Certificate{
+			// A name of its own lets an old and a new authority share a bundle.
+			Subject:  pkix.Name{CommonName: "Keyspace CA " + rand.Text()[:8]},
+			NotAfter: time.Now().Add(authorityLife), KeyUsage: x509.KeyUsageCertSign,
+			BasicConstraintsValid: true, IsCA: true, MaxPathLenZero: true,
+		}
+		if err := write(template, nil, certFile, keyFile); err != nil {
+			return nil, false, err
+		}
+	}
+	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	if err != nil {
+		return nil, false, fmt.Errorf("the authority in %s cannot issue certificates: %w", dir, err)
+	}
+	return &Authority{dir, pair.Leaf, pair.PrivateKey}, created, nil
+}
+
+// Has reports whether the directory holds a certificate of that role and name.
+func (a *Authority) Has(role Role, name string) bool { return !missing(Files(a.dir, role, name).Cert) }
+
+// Issue writes a certificate and a new key, over any earlier ones. A peer's is
+// also a server's, for the given host names and addresses.
+func (a *Authority) Issue(role Role, name string, hosts ...string) (Config, error) {
+	if !namePattern.MatchString(name) {
+		return Config{}, fmt.Errorf("the name %q may hold only letters, digits and . _ : @ -", name)
+	}
+	template := &x509.Certificate{
+		Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{role.unit()}},
+		NotAfter: time.Now().Add(certificateLife), KeyUsage: x509.KeyUsageDigitalSignature,
+		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
+	}
+	if role == Peer {
+		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+	}
+	for _, host := range hosts {
+		if ip := net.ParseIP(host); ip != nil {
+			template.IPAddresses = append(template.IPAddresses, ip)
+		} else {
+			template.DNSNames = append(template.DNSNames, host)
+		}
+	}
+	files := Files(a.dir, role, name)
+	return files, write(template, a, files.Cert, files.Key)
+}
+
+// write makes a key and its certificate, which signs itself if issuer is nil.
+func write(template *x509.Certificate, issuer *Authority, certFile, keyFile string) error {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return err
+	}
+	if issuer == nil {
+		issuer = &Authority{cert: template, key: key}
+	}
+	template.NotBefore = time.Now().Add(-clockSkew)
+	certDER, err := x509.CreateCertificate(rand.Reader, template, issuer.cert, key.Public(), issuer.key)
+	if err != nil {
+		return err
+	}
+	keyDER, err := x509.MarshalPKCS8PrivateKey(key)
+	if err != nil {
+		return err
+	}
+	if err := renameio.WriteFile(keyFile, pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: keyDER}), 0o600); err != nil {
+		return err
+	}
+	return renameio.WriteFile(certFile, pem.EncodeToMemory(&pem.Block{Type: certificateBlock, Bytes: certDER}), 0o644)
+}
+
+func missing(name string) bool {
+	_, err := os.Stat(name)
+	return errors.Is(err, fs.ErrNotExist)
+}
