@@ -32,7 +32,7 @@ type client struct {
 	calls   []*call // under way, oldest first
 }
 
-// A call is one operation, over all its attempts.
+// A call is one write, over all its attempts.
 type call struct {
 	shardapi.Command
 	giveUpAt time.Duration
@@ -68,13 +68,26 @@ func (c *client) work() {
 	case n < 18:
 		c.put(key, 0, func() {})
 	case n < 37:
-		check := c.history.beginRead(key)
-		c.call(shardapi.OpRange, &etcdserverpb.RangeRequest{Key: []byte(key)}, check)
+		c.read(key)
 	case n == 37:
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: c.history.revision}, func(shardapi.Reply) {})
 	case c.leasing:
 		c.holdLease()
 	}
+}
+
+// read asks every replica, since one that wrongly believes it leads would answer too.
+func (c *client) read(key string) {
+	body, err := proto.Marshal(&etcdserverpb.RangeRequest{Key: []byte(key)})
+	must(err)
+	r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: body}, reply: c.history.beginRead(key)}
+	for _, m := range c.machines {
+		c.send(m, r)
+	}
+}
+
+func (c *client) send(to *machine, r request) {
+	c.network.send(clientSide, to.id, func() { to.receive(func(p *process) { p.serve(r) }) })
 }
 
 // put writes a value that no other write has, and calls then if that succeeds.
@@ -155,7 +168,7 @@ func (c *client) attempt(k *call) {
 			}
 		})
 	}}
-	c.network.send(clientSide, target.id, func() { target.receive(func(p *process) { p.serve(r) }) })
+	c.send(target, r)
 	c.after(c.between(50*time.Millisecond, 500*time.Millisecond), retry)
 }
 

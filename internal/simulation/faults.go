@@ -40,6 +40,7 @@ var faultKinds = []faultKind{
 	{"damaged disk", (*plan).damage},
 	{"old copy of a disk", (*plan).rollBack},
 	{"pause", (*plan).pause},
+	{"pause and partition", func(p *plan, m *machine) { p.pause(m); p.partition(m) }},
 	{"partition", (*plan).partition},
 	{"bad network", (*plan).spoilNetwork},
 	{"connection reset", func(p *plan, m *machine) {

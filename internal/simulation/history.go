@@ -194,7 +194,7 @@ func (h *history) beginPut(key, value string) func(shardapi.Reply) {
 func (h *history) beginRead(key string) func(shardapi.Reply) {
 	floor := h.revision
 	return func(r shardapi.Reply) {
-		if r.Code == shardapi.Unknown {
+		if r.Code == shardapi.Resend {
 			return
 		}
 		var got version
