@@ -11,6 +11,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"keyspace/internal/host"
 )
 
 func main() {
@@ -32,6 +34,13 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.AddCommand(
+		upCommand(),
+		hostCommand(),
+		planCommand(),
+		certsCommand(),
+		statusCommand(),
+		processCommand(host.Replica, runReplica),
+		processCommand(host.Router, runRouter),
 		versionCommand(),
 	)
 	return root

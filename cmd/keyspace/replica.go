@@ -1,0 +1,16 @@
+package main
+
+import (
+	"context"
+
+	"keyspace/internal/host"
+	"keyspace/internal/replica"
+)
+
+func runReplica(ctx context.Context, p host.Process) error {
+	return replica.Run(ctx, replica.Options{
+		Cluster: p.Cluster, ID: p.ID, DataDir: p.DataDir, RunDir: p.RunDir,
+		BudgetBytes: p.Share.BudgetBytes, HistoryBytes: p.Share.HistoryBytes,
+		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
+	})
+}

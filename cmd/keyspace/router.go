@@ -1,0 +1,15 @@
+package main
+
+import (
+	"context"
+
+	"keyspace/internal/host"
+	"keyspace/internal/router"
+)
+
+func runRouter(ctx context.Context, p host.Process) error {
+	return router.Run(ctx, router.Options{
+		Cluster: p.Cluster, ID: p.ID, RunDir: p.RunDir,
+		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
+	})
+}

@@ -1,0 +1,64 @@
+package harness
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+)
+
+var (
+	plainBinary  = sync.OnceValues(func() (string, error) { return build("") })
+	faultsBinary = sync.OnceValues(func() (string, error) { return build("faults") })
+)
+
+// Binary returns the keyspace program, built from this checkout, with its
+// fault switches if faults is set. KEYSPACE_BINARY names another build to test.
+func Binary(t testing.TB, faults bool) string {
+	t.Helper()
+	if name := os.Getenv("KEYSPACE_BINARY"); name != "" {
+		return name
+	}
+	binary := plainBinary
+	if faults {
+		binary = faultsBinary
+	}
+	name, err := binary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return name
+}
+
+// build keeps the program in the checkout's bin, where the go command leaves
+// it alone while it is current. The lock is for test packages that run at once.
+func build(tags string) (string, error) {
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "keyspace").Output()
+	if err != nil {
+		return "", fmt.Errorf("find the keyspace module: %w", err)
+	}
+	root := strings.TrimSpace(string(out))
+	dir := filepath.Join(root, "bin", "test", tags)
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return "", err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return "", err
+	}
+	defer lock.Close()
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX); err != nil {
+		return "", err
+	}
+	name := filepath.Join(dir, "keyspace")
+	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", name, "./cmd/keyspace")
+	cmd.Dir = root
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build keyspace: %w\n%s", err, out)
+	}
+	return name, nil
+}

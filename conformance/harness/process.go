@@ -1,0 +1,144 @@
+package harness
+
+import (
+	"errors"
+	"os"
+	"os/exec"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"keyspace/internal/host"
+)
+
+// A Process is a program that the test started. It is killed when the test ends.
+type Process struct {
+	cmd      *exec.Cmd
+	done     chan struct{}
+	err      error       // set before done is closed
+	signaled atomic.Bool // the test meant it to end
+}
+
+// Spawn starts a program in the background.
+func (c *Cluster) Spawn(argv ...string) *Process {
+	c.t.Helper()
+	output, err := os.OpenFile(c.output, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	c.must(err)
+	defer output.Close()
+	p := &Process{cmd: exec.Command(argv[0], argv[1:]...), done: make(chan struct{})}
+	p.cmd.Stdout, p.cmd.Stderr = output, output
+	c.must(p.cmd.Start())
+	go func() {
+		p.err = p.cmd.Wait()
+		close(p.done)
+	}()
+	c.t.Cleanup(p.kill)
+	return p
+}
+
+// Signal sends a signal, unless the process has ended.
+func (p *Process) Signal(sig syscall.Signal) {
+	p.signaled.Store(true)
+	_ = p.cmd.Process.Signal(sig) // fails only if it has ended
+}
+
+// Wait returns the result of the process's exit.
+func (p *Process) Wait() error {
+	select {
+	case <-p.done:
+		return p.err
+	case <-time.After(Patience):
+		return errors.New(p.cmd.String() + " does not exit")
+	}
+}
+
+func (p *Process) kill() {
+	p.Signal(syscall.SIGKILL)
+	<-p.done
+}
+
+func (p *Process) failed() bool {
+	select {
+	case <-p.done:
+		return !p.signaled.Load()
+	default:
+		return false
+	}
+}
+
+// Processes lists the replicas and routers of a status.
+func Processes(status host.Status) []host.ProcessStatus {
+	var all []host.ProcessStatus
+	for _, shard := range status.Shards {
+		for _, r := range shard.Replicas {
+			all = append(all, r.ProcessStatus)
+		}
+	}
+	for _, r := range status.Routers {
+		all = append(all, r.ProcessStatus)
+	}
+	return all
+}
+
+// Find returns a replica or router of a status. It panics if there is none with that ID.
+func Find(status host.Status, id string) host.ProcessStatus {
+	for _, p := range Processes(status) {
+		if p.ID == id {
+			return p
+		}
+	}
+	panic("the cluster has no process named " + id)
+}
+
+// Kill sends SIGKILL to replicas or routers, all at once, and waits until they are gone.
+func (c *Cluster) Kill(ids ...string) {
+	c.t.Helper()
+	before := c.Signal(syscall.SIGKILL, ids...)
+	c.WaitFor("killed processes to go", func(now host.Status) bool {
+		for _, id := range ids {
+			if Find(now, id).PID == Find(before, id).PID {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// Pause freezes replicas or routers.
+func (c *Cluster) Pause(ids ...string) {
+	c.t.Helper()
+	c.Signal(syscall.SIGSTOP, ids...)
+}
+
+// Resume wakes paused replicas or routers.
+func (c *Cluster) Resume(ids ...string) {
+	c.t.Helper()
+	c.Signal(syscall.SIGCONT, ids...)
+}
+
+// Signal sends a signal to running replicas or routers, and returns the status from just before.
+func (c *Cluster) Signal(sig syscall.Signal, ids ...string) host.Status {
+	c.t.Helper()
+	status := c.Status()
+	for _, id := range ids {
+		pid := Find(status, id).PID
+		if pid == 0 {
+			c.t.Fatalf("%s is not running", id)
+		}
+		c.must(syscall.Kill(pid, sig))
+	}
+	return status
+}
+
+// Restart runs the argv of dead replicas or routers, as under --no-restart, and
+// waits until they have a pid. It does not wait for them to recover.
+func (c *Cluster) Restart(ids ...string) {
+	c.t.Helper()
+	status := c.Status()
+	for _, id := range ids {
+		c.Spawn(Find(status, id).Argv...)
+	}
+	for _, id := range ids {
+		c.WaitFor(id+" to start", func(now host.Status) bool { return Find(now, id).PID != 0 })
+	}
+}

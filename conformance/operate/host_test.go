@@ -1,0 +1,105 @@
+package operate
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"keyspace/conformance/harness"
+	"keyspace/internal/host"
+)
+
+// A fleet is several `keyspace host` on loopback. Its Cluster only lends ports and runs commands.
+type fleet struct {
+	*harness.Cluster
+	t     *testing.T
+	hosts map[string]*harness.Process
+}
+
+func newFleet(t *testing.T) *fleet {
+	f := &fleet{harness.New(t, harness.Options{Config: small}), t, map[string]*harness.Process{}}
+	text := fmt.Sprintf("port: %d\n%smachines:\n", f.Port, small)
+	for _, name := range []string{"a", "b", "c"} {
+		text += machine(name)
+	}
+	write(t, f.ConfigFile, text)
+	return f
+}
+
+func machine(name string) string { return "  - {name: " + name + ", address: 127.0.0.1}\n" }
+
+func (f *fleet) args(name string, more ...string) []string {
+	return append([]string{"host", "--config", f.ConfigFile, "--machine", name, "--dir", filepath.Join(f.Dir, name)}, more...)
+}
+
+func (f *fleet) start(name string, more ...string) {
+	p := f.Spawn(append([]string{f.Executable}, f.args(name, more...)...)...)
+	f.hosts[name] = p
+	f.t.Cleanup(func() { // before the harness kills it, which would leave its processes behind
+		p.Signal(syscall.SIGTERM)
+		check(f.t, p.Wait())
+	})
+}
+
+func (f *fleet) stop(name string) {
+	f.hosts[name].Signal(syscall.SIGTERM)
+	check(f.t, f.hosts[name].Wait())
+}
+
+func (f *fleet) waitReady() (status host.Status) {
+	f.t.Helper()
+	for ctx := patient(f.t); ; time.Sleep(50 * time.Millisecond) {
+		check(f.t, json.Unmarshal([]byte(run(f.t, f.Cluster, "status", "--config", f.ConfigFile, "--json")), &status))
+		if status.Ready() {
+			return status
+		}
+		if ctx.Err() != nil {
+			f.t.Fatal(run(f.t, f.Cluster, "status", "--config", f.ConfigFile))
+		}
+	}
+}
+
+func TestMachines(t *testing.T) {
+	const key = "/registry/leases/a"
+	f := newFleet(t)
+	refused(t, f.Cluster, "run `keyspace plan", f.args("a", "--init")...)
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	refused(t, f.Cluster, `no machine named "z"`, f.args("z")...)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	put(t, client, key, "1")
+
+	// A machine that has lost its disk must not be founded again. It rebuilds.
+	f.stop("c")
+	refused(t, f.Cluster, "leave out --init", f.args("c", "--init")...)
+	check(t, os.RemoveAll(filepath.Join(f.Dir, "c")))
+	refused(t, f.Cluster, "is already running on", f.args("c", "--init")...)
+	f.start("c")
+	f.waitReady()
+
+	// With a gone, the rebuilt machine is part of every quorum.
+	f.stop("a")
+	put(t, client, key+"2", "2")
+	expect(t, client, key, "1")
+
+	// A new machine takes over from a, at the same address.
+	write(t, f.ConfigFile, strings.NewReplacer("name: a,", "name: d,", ": a:", ": d:").Replace(read(t, f.ConfigFile)))
+	f.start("d")
+	f.waitReady()
+	f.stop("b")
+	f.start("b")
+	expect(t, f.Dial(nil, f.waitReady().Endpoints...), key+"2", "2")
+}
+
+func TestPlaintextStaysOnLoopback(t *testing.T) {
+	f := newFleet(t)
+	write(t, f.ConfigFile, "id: x\nmachines: [{name: a, address: 192.0.2.1}]") // refused before any socket is opened
+	refused(t, f.Cluster, "--insecure", f.args("a")...)
+}

@@ -1,0 +1,160 @@
+package operate
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"net/http"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keyspace/conformance/harness"
+	"keyspace/internal/host"
+	"keyspace/internal/topology"
+)
+
+// credentials is what any TLS client would make of the files: it checks the server's name too.
+func credentials(t *testing.T, dir, name string, authorities ...string) *tls.Config {
+	t.Helper()
+	pair, err := tls.LoadX509KeyPair(filepath.Join(dir, name+".crt"), filepath.Join(dir, name+".key"))
+	check(t, err)
+	roots := x509.NewCertPool()
+	for _, dir := range append(authorities, dir) {
+		roots.AppendCertsFromPEM([]byte(read(t, filepath.Join(dir, "ca.crt"))))
+	}
+	return &tls.Config{Certificates: []tls.Certificate{pair}, RootCAs: roots}
+}
+
+func startTLS(t *testing.T) (c *harness.Cluster, certs string) {
+	c = harness.New(t, harness.Options{Config: small + "tls: {dir: certs}\n"})
+	certs = filepath.Join(filepath.Dir(c.ConfigFile), "certs")
+	refused(t, c, "certs/ca.crt", c.UpArgs()...)
+	run(t, c, "certs", "--config", c.ConfigFile, "--out", certs)
+	c.Up()
+	return c, certs
+}
+
+// get returns an admin path's HTTP status, or 0 if the connection was refused.
+func get(config *tls.Config, address, path string) int {
+	transport := &http.Transport{TLSClientConfig: config, DisableKeepAlives: true}
+	response, err := (&http.Client{Transport: transport}).Get("https://" + address + path)
+	if err != nil {
+		return 0
+	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+// accepts reports whether a port lets a client past the handshake. TLS 1.2 has
+// the server's verdict inside the handshake, where 1.3 sends it later.
+func accepts(config *tls.Config, address string) bool {
+	config = config.Clone()
+	config.MaxVersion = tls.VersionTLS12
+	conn, err := tls.Dial("tcp", address, config)
+	return err == nil && conn.Close() == nil
+}
+
+func TestEachCertificateOpensOnlyItsOwnDoors(t *testing.T) {
+	c, certs := startTLS(t)
+	cluster, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
+	check(t, err)
+	replica, endpoint := cluster.Replica("leases-1"), c.Endpoints("")[0]
+	type doors struct {
+		etcd, link      bool
+		metrics, status int
+	}
+	for name, want := range map[string]doors{
+		"client-kube-apiserver": {true, false, 0, 0},
+		"monitor-prometheus":    {false, false, 200, 403},
+		"admin-operator":        {true, false, 200, 200},
+		"peer-local":            {true, true, 200, 200},
+	} {
+		config := credentials(t, certs, name)
+		for _, admin := range []string{replica.AdminAddress, cluster.Routers[0].AdminAddress} {
+			got := doors{accepts(config, endpoint), accepts(config, replica.Address), get(config, admin, "/metrics"), get(config, admin, "/status")}
+			if got != want {
+				t.Errorf("%s: got %+v, want %+v", name, got, want)
+			}
+		}
+	}
+	config := credentials(t, certs, "client-kube-apiserver")
+	put(t, c.Dial(config, endpoint), "/registry/leases/a", "1")
+	expect(t, c.Dial(config, c.Endpoints("leases")...), "/registry/leases/a", "1")
+
+	for name, config := range map[string]*tls.Config{"plaintext": nil, "no certificate": {RootCAs: config.RootCAs}} {
+		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+		if _, err := c.Dial(config, endpoint).Get(ctx, "/registry/leases/a"); err == nil {
+			t.Errorf("a client with %s was served", name)
+		}
+		cancel()
+	}
+	remote := func(name string) []string {
+		stem := filepath.Join(certs, name)
+		return []string{"status", "--config", cluster.Path, "--cert", stem + ".crt", "--key", stem + ".key"}
+	}
+	refused(t, c, "needs an administrator's", remote("client-kube-apiserver")...)
+	if table := run(t, c, remote("admin-operator")...); !strings.Contains(table, "healthy") {
+		t.Errorf("an administrator sees\n%s", table)
+	}
+}
+
+func TestAuthorityRotatesUnderWrites(t *testing.T) {
+	c, live := startTLS(t)
+	next := filepath.Join(t.TempDir(), "next")
+	run(t, c, "certs", "--out", next)
+	oldClient, newClient := credentials(t, live, "client-kube-apiserver", next), credentials(t, next, "client-kube-apiserver", live)
+	before, endpoint := c.Status(), c.Endpoints("")[0]
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	writer, failure := c.Dial(oldClient, c.Endpoints("leases")...), make(chan error)
+	go func() {
+		var err error
+		for ; ctx.Err() == nil && err == nil; time.Sleep(5 * time.Millisecond) {
+			_, err = writer.Put(t.Context(), "/registry/leases/a", "1")
+		}
+		failure <- err
+	}()
+
+	// step replaces a file, and waits until every process has said what it thinks of it.
+	step := func(name, text, words string) {
+		t.Helper()
+		seen := map[string]int{}
+		for _, p := range harness.Processes(before) {
+			seen[p.ID] = len(c.Log(p.ID))
+		}
+		write(t, filepath.Join(live, name), text)
+		for id, offset := range seen {
+			for ctx := patient(t); !strings.Contains(c.Log(id)[offset:], words); time.Sleep(50 * time.Millisecond) {
+				check(t, ctx.Err())
+			}
+		}
+	}
+	fromNext := func(name string) string { return read(t, filepath.Join(next, name)) }
+	if accepts(newClient, endpoint) {
+		t.Error("the new authority is trusted too soon")
+	}
+	step("ca.crt", read(t, filepath.Join(live, "ca.crt"))+fromNext("ca.crt"), "TLS files loaded")
+	step("peer-local.crt", fromNext("peer-local.crt"), "the last good ones stay in use")
+	if !accepts(oldClient, endpoint) || !accepts(newClient, endpoint) {
+		t.Error("a mismatched pair, with both authorities trusted, shut a client out")
+	}
+	step("peer-local.key", fromNext("peer-local.key"), "TLS files loaded")
+	step("ca.crt", fromNext("ca.crt"), "TLS files loaded")
+	if accepts(oldClient, endpoint) {
+		t.Error("the old authority is still trusted")
+	}
+	for _, p := range harness.Processes(c.WaitFor("the cluster to be ready", host.Status.Ready)) {
+		if p.PID != harness.Find(before, p.ID).PID {
+			t.Errorf("%s restarted", p.ID)
+		}
+	}
+	stop()
+	check(t, <-failure)
+
+	c.Kill(c.Leader("leases")) // its peers and the routers must connect anew
+	c.WaitReady()
+	put(t, c.Dial(credentials(t, next, "client-kube-apiserver"), endpoint), "/registry/leases/a", "2")
+}

@@ -1,0 +1,77 @@
+package host
+
+import (
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"keyspace/internal/trust"
+)
+
+// serveAdmin starts a process's admin server, and sets p.Admin and p.Metrics.
+func serveAdmin(address string, p *Process) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	if p.Trust != nil {
+		listener = tls.NewListener(listener, p.Trust.ServerTLS(trust.Monitor))
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "keyspace_certificate_expiry_timestamp_seconds",
+			Help: "When the certificate in use expires.",
+		}, func() float64 { return float64(p.Trust.Expiry().Unix()) }))
+	}
+	p.Admin, p.Metrics = http.NewServeMux(), registry
+	p.Admin.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	p.Admin.HandleFunc("/debug/pprof/", pprof.Index)
+	p.Admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	p.Admin.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	p.Admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{
+		// A plaintext port on loopback is within reach of any web page in a local browser.
+		Handler:           http.NewCrossOriginProtection().Handler(guard(p.Trust, p.Admin)),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			p.Log.Error("the admin server stopped", "error", err)
+		}
+	}()
+	return server, nil
+}
+
+// guard keeps monitors to metrics and health, and profiles, which show memory's content, to this machine.
+func guard(store *trust.Store, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case path != "/metrics" && path != "/readyz" && path != "/livez" && !store.Allows(r.TLS, trust.Admin):
+			http.Error(w, "this needs an administrator's certificate", http.StatusForbidden)
+		case strings.HasPrefix(path, "/debug/") && !fromThisMachine(r):
+			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
+		default:
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// fromThisMachine reports whether a request came over the loopback interface,
+// as one from the server's own address does.
+func fromThisMachine(r *http.Request) bool {
+	remote, err := netip.ParseAddrPort(r.RemoteAddr)
+	local, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && (remote.Addr().IsLoopback() || ok && remote.Addr() == local.AddrPort().Addr().Unmap())
+}

@@ -1,0 +1,120 @@
+package host
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+// A Client talks to the admin servers of a cluster's processes. It is safe for concurrent use.
+type Client struct {
+	Cluster *topology.Cluster
+	Trust   *trust.Store // nil in a plaintext cluster; its ClientTLS suits the etcd ports too
+
+	site *site // what runs on this machine; it has no machines if the client came from a cluster file
+	http *http.Client
+}
+
+// OpenDir returns a client for the cluster that runs from a machine's
+// directory. It uses that machine's certificate.
+func OpenDir(path string) (*Client, error) {
+	s, err := openSite(path)
+	if err != nil {
+		return nil, err
+	}
+	return s.client()
+}
+
+func (s *site) client() (*Client, error) { return newClient(s, s.cluster.Machine(s.Machines[0]).TLS) }
+
+// OpenFile returns a client for the cluster that a cluster file describes. If
+// the cluster has TLS, it presents cert and key, which must be an administrator's.
+func OpenFile(name, cert, key string) (*Client, error) {
+	cluster, err := topology.Load(name)
+	if err != nil {
+		return nil, err
+	}
+	config := cluster.Machines[0].TLS
+	if config != nil {
+		if cert == "" || key == "" {
+			return nil, fmt.Errorf("the cluster in %s uses TLS: give an administrator's --cert and --key", name)
+		}
+		own := *config
+		own.Cert, own.Key = cert, key
+		config = &own
+	}
+	c, err := newClient(&site{cluster: cluster}, config)
+	if err == nil && c.Trust != nil && c.Trust.Role() < trust.Admin {
+		return nil, fmt.Errorf("%s has the role %s, and this needs an administrator's certificate", cert, c.Trust.Role())
+	}
+	return c, err
+}
+
+func newClient(s *site, config *trust.Config) (*Client, error) {
+	store, err := trust.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
+	return &Client{Cluster: s.cluster, Trust: store, site: s, http: &http.Client{Transport: transport}}, nil
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Do sends a request to an admin address. Any status but success is an error
+// that holds the server's explanation. The caller closes the body.
+func (c *Client) Do(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, error) {
+	scheme := "http://"
+	if c.Trust != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // as much as arrived
+		return nil, fmt.Errorf("%s%s: %s: %s", address, path, response.Status, strings.TrimSpace(string(text)))
+	}
+	return response.Body, nil
+}
+
+// Get decodes the JSON at a path into reply, unless that is nil.
+func (c *Client) Get(ctx context.Context, address, path string, reply any) error {
+	return c.call(ctx, http.MethodGet, address, path, nil, reply)
+}
+
+// Post sends request as JSON, and decodes the answer into reply unless that is nil.
+func (c *Client) Post(ctx context.Context, address, path string, request, reply any) error {
+	text, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	return c.call(ctx, http.MethodPost, address, path, bytes.NewReader(text), reply)
+}
+
+func (c *Client) call(ctx context.Context, method, address, path string, request io.Reader, reply any) error {
+	body, err := c.Do(ctx, method, address, path, request)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	if reply == nil {
+		_, err = io.Copy(io.Discard, body)
+		return err
+	}
+	return json.NewDecoder(body).Decode(reply)
+}

@@ -1,0 +1,40 @@
+package host
+
+import (
+	"os"
+	"runtime"
+
+	"keyspace/internal/topology"
+)
+
+// A cpuShare is how a class competes for cores. Only root may raise a
+// priority, so critical processes keep theirs and the others step back.
+type cpuShare struct {
+	nice     int // added to the niceness that the process started with
+	maxProcs int
+}
+
+func cpuShareOf(class topology.Class) cpuShare {
+	switch class {
+	case topology.Critical:
+		return cpuShare{nice: 0, maxProcs: 4}
+	case topology.Bulk:
+		return cpuShare{nice: 10, maxProcs: 8}
+	default:
+		return cpuShare{nice: 5, maxProcs: 8}
+	}
+}
+
+// takeCPUShare applies a class's share to the calling process. A machine runs
+// many processes, and each would otherwise spin and collect on every core. A
+// GOMAXPROCS in the environment wins.
+func takeCPUShare(class topology.Class) error {
+	share := cpuShareOf(class)
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), share.maxProcs)))
+	}
+	if share.nice == 0 {
+		return nil
+	}
+	return lowerPriority(share.nice)
+}

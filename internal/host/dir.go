@@ -1,0 +1,179 @@
+// Package host runs a machine's part of a cluster: it founds replicas, starts
+// and restarts processes, gives each its share of the machine, and describes
+// what is running.
+//
+// Everything that a machine keeps is in one directory:
+//
+//	cluster.yaml   the cluster as last started, with nothing left to choose
+//	host.json      which machines run here, and from which program
+//	data/ID/       one replica's files
+//	logs/ID.log    one process's log; ID.stderr has what it printed as it died
+//	run/           locks, and files that the processes share
+//
+// A process needs only this directory and its ID, and holds a lock on
+// run/ID.lock for as long as it lives. The kernel says who holds a lock, so no
+// record of a pid can go stale, and it does not matter who started the process.
+package host
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/google/renameio/v2"
+
+	"keyspace/internal/topology"
+)
+
+const (
+	privateDir  = 0o700
+	privateFile = 0o600
+)
+
+// A dir is the absolute path of a machine's directory.
+type dir string
+
+func newDir(path string) (dir, error) {
+	absolute, err := filepath.Abs(path)
+	return dir(absolute), err
+}
+
+func (d dir) path(names ...string) string {
+	return filepath.Join(string(d), filepath.Join(names...))
+}
+
+func (d dir) clusterFile() string       { return d.path("cluster.yaml") }
+func (d dir) dataDir(id string) string  { return d.path("data", id) }
+func (d dir) lockFile(id string) string { return d.path("run", id+".lock") }
+
+func (d dir) create() error {
+	return errors.Join(
+		os.MkdirAll(d.path("data"), privateDir),
+		os.MkdirAll(d.path("logs"), privateDir),
+		os.MkdirAll(d.path("run"), privateDir),
+	)
+}
+
+// writeFile replaces a file atomically and durably.
+func (d dir) writeFile(name string, content []byte) error {
+	if err := renameio.WriteFile(name, content, privateFile, renameio.WithTempDir(string(d))); err != nil {
+		return err
+	}
+	return d.sync()
+}
+
+func (d dir) sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+// A site is the part of a cluster that runs from one directory.
+type site struct {
+	dir     dir
+	cluster *topology.Cluster
+
+	Executable string   `json:"executable"`
+	Machines   []string `json:"machines"`
+}
+
+func openSite(path string) (*site, error) {
+	d, err := newDir(path)
+	if err != nil {
+		return nil, err
+	}
+	s := &site{dir: d}
+	s.cluster, err = topology.Load(d.clusterFile())
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("there is no cluster in %s: name its directory with --dir", d)
+	} else if err != nil {
+		return nil, err
+	}
+	text, err := os.ReadFile(d.path("host.json"))
+	if err != nil {
+		return nil, err
+	}
+	if err := json.Unmarshal(text, s); err != nil || len(s.Machines) == 0 || s.cluster.Machine(s.Machines[0]) == nil {
+		return nil, errors.Join(fmt.Errorf("%s names no machine of the cluster", d.path("host.json")), err)
+	}
+	return s, nil
+}
+
+// save writes cluster.yaml last, since its presence means that the directory is complete.
+func (s *site) save() error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	if err := s.dir.writeFile(s.dir.path("host.json"), text); err != nil {
+		return err
+	}
+	return s.dir.saveCluster(s.cluster)
+}
+
+func (d dir) saveCluster(c *topology.Cluster) error {
+	text, err := c.Encode()
+	if err != nil {
+		return err
+	}
+	const notice = "# The cluster as last started here. Edit your own cluster file, not this copy.\n"
+	return d.writeFile(d.clusterFile(), append([]byte(notice), text...))
+}
+
+func (s *site) runs(m *topology.Machine) bool { return slices.Contains(s.Machines, m.Name) }
+
+// A Kind is a kind of process, and the name of the command that runs it.
+type Kind string
+
+// The kinds of process.
+const (
+	Replica Kind = "replica"
+	Router  Kind = "router"
+)
+
+// A member is what replicas and routers have in common.
+type member struct {
+	kind    Kind
+	id      string
+	class   topology.Class
+	machine *topology.Machine
+	admin   string
+	shard   *topology.Shard // nil for a router
+}
+
+func routerMember(r *topology.Router) member {
+	return member{Router, r.ID, r.Class, r.Machine, r.AdminAddress, nil}
+}
+
+func replicaMember(r *topology.Replica) member {
+	return member{Replica, r.ID, r.Shard.Class, r.Machine, r.AdminAddress, r.Shard}
+}
+
+// members lists every process of a cluster, routers first.
+func members(c *topology.Cluster) []member {
+	var all []member
+	for _, r := range c.Routers {
+		all = append(all, routerMember(r))
+	}
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			all = append(all, replicaMember(r))
+		}
+	}
+	return all
+}
+
+// members lists the processes that run from the site.
+func (s *site) members() []member {
+	return slices.DeleteFunc(members(s.cluster), func(m member) bool { return !s.runs(m.machine) })
+}
+
+func (s *site) argv(m member) []string {
+	return []string{s.Executable, string(m.kind), "--dir", string(s.dir), "--id", m.id}
+}

@@ -1,0 +1,129 @@
+package host
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"syscall"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+
+	"keyspace/internal/topology"
+)
+
+// A Share is what each replica of a shard may hold in memory.
+type Share struct {
+	BudgetBytes  int64 // current keys and values
+	HistoryBytes int64 // superseded versions
+}
+
+const (
+	usableMemory = 0.92      // the rest is the kernel's
+	processBytes = 256 << 20 // for each process's buffers and queues
+	// memoryPerByte and diskPerByte are what a stored byte costs: in memory with its
+	// index and the collector's headroom, and on disk with two snapshots and a log.
+	memoryPerByte = 1.3
+	diskPerByte   = 2.5
+	bulkDisk      = 0.75 // bulk shards leave the rest of a disk to the others
+
+	leastBudget         = 32 << 20
+	leastCriticalBudget = 128 << 20 // three times the leases of 60,000 nodes
+	leastHistory        = 16 << 20
+)
+
+// A weight is a process's claim on memory, relative to the others on its machine.
+type weight struct{ live, history float64 }
+
+// weightOf follows the sizes in a Kubernetes cluster, where pods and a flood of events dwarf the rest.
+func weightOf(m member) weight {
+	switch {
+	case m.kind == Router:
+		return weight{history: 2}
+	case m.class == topology.Critical:
+		return weight{3, 1.5}
+	case m.class == topology.Bulk:
+		return weight{34, 2}
+	case slices.Contains(m.shard.Prefixes, "/registry/pods/"):
+		return weight{41, 4}
+	case slices.Contains(m.shard.Prefixes, "/registry/minions/"):
+		return weight{3, 1.5}
+	}
+	return weight{9, 1.5}
+}
+
+// capacity is the size of a machine.
+type capacity struct{ memoryBytes, diskBytes float64 }
+
+// MachineMemory returns the bytes of memory that this machine or container has.
+func MachineMemory() (int64, error) {
+	memory, err := memlimit.FromSystem()
+	if limit, err := memlimit.FromCgroup(); err == nil { // an error means that there is no limit
+		memory = min(memory, limit)
+	}
+	return int64(memory), err
+}
+
+func measureMachine(d dir) (capacity, error) {
+	memory, err := MachineMemory()
+	if err != nil {
+		return capacity{}, err
+	}
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(string(d), &disk); err != nil {
+		return capacity{}, err
+	}
+	return capacity{float64(memory), float64(disk.Blocks) * float64(disk.Bsize)}, nil
+}
+
+// shardShare returns what the most crowded of a shard's machines can give it,
+// since every replica must hold what the leader admits. A machine whose memory
+// is not in the cluster file is taken to be like this one.
+func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) Share {
+	w := weightOf(replicaMember(shard.Replicas[0]))
+	budget := float64(shard.BudgetBytes)
+	if budget == 0 {
+		budget = math.Inf(1)
+		for _, r := range shard.Replicas {
+			budget = min(budget, replicaBudget(neighbours(c, r.Machine), w, shard.Class, capacity{
+				cmp.Or(float64(r.Machine.MemoryBytes), here.memoryBytes), here.diskBytes,
+			}))
+		}
+		budget = max(budget, leastBudget)
+		if shard.Class == topology.Critical {
+			budget = max(budget, leastCriticalBudget)
+		}
+	}
+	return Share{int64(budget), int64(max(budget*w.history/w.live, leastHistory))}
+}
+
+// neighbours lists the processes that draw on a machine's memory. Machines at
+// one address are one computer, unless the file gives each its own part.
+func neighbours(c *topology.Cluster, machine *topology.Machine) []member {
+	return slices.DeleteFunc(members(c), func(m member) bool {
+		return m.machine != machine && (machine.MemoryBytes > 0 || m.machine.Host != machine.Host)
+	})
+}
+
+// replicaBudget divides what is left of a machine, after its processes' fixed
+// needs and the budgets set in the file, by weight.
+func replicaBudget(processes []member, own weight, class topology.Class, size capacity) float64 {
+	usable := size.memoryBytes * usableMemory
+	free := (usable - min(float64(len(processes))*processBytes, usable/2)) / memoryPerByte
+	var total, bulk float64
+	for _, m := range processes {
+		w := weightOf(m)
+		if m.kind == Replica && m.shard.BudgetBytes > 0 {
+			free -= float64(m.shard.BudgetBytes) * (w.live + w.history) / w.live
+		} else {
+			total += w.live + w.history
+		}
+		if m.kind == Replica && m.class == topology.Bulk {
+			bulk++
+		}
+	}
+	budget := free * own.live / total
+	if class == topology.Bulk {
+		return min(budget, size.diskBytes*bulkDisk/diskPerByte/bulk)
+	}
+	return budget
+}

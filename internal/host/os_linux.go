@@ -1,0 +1,59 @@
+package host
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const maxNice = 19
+
+func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
+
+// lowerPriority makes the whole process nicer. On Linux niceness belongs to a
+// thread, and a new thread inherits its creator's, so it goes over the threads
+// until it finds no new one.
+func lowerPriority(by int) error {
+	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // the system call returns 20 - nice
+	if err != nil {
+		return err
+	}
+	nice := min(20-priority+by, maxNice)
+	done := map[string]bool{}
+	for before := -1; before < len(done); {
+		before = len(done)
+		threads, err := os.ReadDir("/proc/self/task")
+		if err != nil {
+			return err
+		}
+		for _, thread := range threads {
+			id, _ := strconv.Atoi(thread.Name()) // the kernel's own numbers
+			if err := unix.Setpriority(unix.PRIO_PROCESS, id, nice); err != nil && !errors.Is(err, unix.ESRCH) {
+				return err
+			}
+			done[thread.Name()] = true
+		}
+	}
+	return lowerAutogroup(nice)
+}
+
+// lowerAutogroup covers a process that was started in a session of its own.
+// With autogroups the kernel shares cores between sessions first, and a
+// thread's niceness counts only inside its session. A supervisor's children
+// share one session for that reason.
+func lowerAutogroup(nice int) (err error) {
+	if session, err := unix.Getsid(0); err != nil || session != os.Getpid() {
+		return err
+	}
+	for range 10 { // without root, the whole machine gets one change in 100 ms
+		if err = os.WriteFile("/proc/self/autogroup", []byte(strconv.Itoa(nice)), 0); !errors.Is(err, unix.EAGAIN) {
+			break
+		}
+		time.Sleep(110 * time.Millisecond)
+	}
+	return err
+}

@@ -1,0 +1,200 @@
+package host
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"time"
+
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+// LocalOptions describe a whole cluster on loopback.
+type LocalOptions struct {
+	Executable string // the keyspace program; by default, this one
+	Dir        string
+	Port       int    // the first port; 0 finds a free range
+	Config     string // by default, the layout that Dir last ran with, or else the standard one
+	NoRestart  bool
+	// Outlive lets the processes go on if the caller dies without stopping them.
+	Outlive               bool
+	WatchProgressInterval time.Duration
+	Output                io.Writer // starts and exits are reported here; may be nil
+}
+
+// StartLocal starts a cluster, and founds it first if the directory is new.
+// It does not wait for the shards to have leaders: see WaitReady.
+func StartLocal(ctx context.Context, o LocalOptions) (*Local, error) {
+	l, before, err := newLocal(o.Dir, o.Output)
+	if err != nil {
+		return nil, err
+	}
+	l.restart, l.outlive, l.config = !o.NoRestart, o.Outlive, o.Config
+	if err := l.startLocal(ctx, o, before); err != nil {
+		l.Stop()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (err error) {
+	local := topology.Local{Port: o.Port, ID: topology.NewID(), WatchProgressInterval: o.WatchProgressInterval}
+	if o.Port == 0 {
+		var reservation io.Closer
+		if local.Port, reservation, err = ReservePorts(); err != nil {
+			return err
+		}
+		l.held = append(l.held, reservation)
+	}
+	if before != nil {
+		if len(before.Machines) < len(before.cluster.Machines) {
+			return fmt.Errorf("%s belongs to one machine of a larger cluster: run it with `keyspace host`", l.dir)
+		}
+		local.ID, o.Config = before.cluster.ID, cmp.Or(o.Config, l.dir.clusterFile())
+	}
+	if l.cluster, err = topology.LoadLocal(o.Config, local); err != nil {
+		return err
+	}
+	if ports := len(l.cluster.Addresses()); ports >= localPorts {
+		return fmt.Errorf("the layout needs %d ports and `keyspace up` has fewer than %d: run it with `keyspace host`", ports, localPorts)
+	}
+	for _, m := range l.cluster.Machines {
+		l.Machines = append(l.Machines, m.Name)
+	}
+	l.Executable = o.Executable
+	return l.start(ctx, before, before == nil)
+}
+
+// MachineOptions describe one machine's part of a cluster.
+type MachineOptions struct {
+	Executable string // the keyspace program; by default, this one
+	Dir        string
+	Config     string
+	Machine    string
+	Init       bool // found this machine's replicas; only for the cluster's first start
+	Insecure   bool // allow plaintext beyond loopback
+	NoRestart  bool
+	Output     io.Writer
+}
+
+// StartMachine starts the processes that the cluster file places on a machine.
+func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
+	cluster, err := topology.Load(o.Config)
+	if err != nil {
+		return nil, err
+	}
+	switch machine := cluster.Machine(o.Machine); {
+	case machine == nil:
+		return nil, fmt.Errorf("%s has no machine named %q: choose one with --machine", o.Config, o.Machine)
+	case cluster.ID == "":
+		return nil, fmt.Errorf("%s has no id: run `keyspace plan %[1]s` once, and copy the result to every machine", o.Config)
+	case machine.TLS == nil && !machine.Loopback() && !o.Insecure:
+		return nil, fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, o.Config)
+	}
+	l, before, err := newLocal(o.Dir, o.Output)
+	if err != nil {
+		return nil, err
+	}
+	l.restart, l.outlive, l.config = !o.NoRestart, true, o.Config
+	l.cluster, l.Executable, l.Machines = cluster, o.Executable, []string{o.Machine}
+	if err = l.checkMachine(ctx, o, before); err == nil {
+		err = l.start(ctx, before, o.Init)
+	}
+	if err != nil {
+		l.Stop()
+		return nil, err
+	}
+	return l, nil
+}
+
+func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site) error {
+	switch {
+	case before == nil && o.Init:
+		return l.checkUnfounded(ctx)
+	case before == nil:
+		l.log.Warn("the directory is new, so its replicas wait to copy their data from peers; a new cluster needs --init")
+		return nil
+	case o.Init:
+		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
+	case !before.runs(l.cluster.Machine(o.Machine)):
+		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, before.Machines[0], o.Machine)
+	}
+	return l.cluster.CheckMoves(before.cluster)
+}
+
+// newLocal takes over a directory. It returns what last ran there, or nil.
+func newLocal(path string, output io.Writer) (l *Local, before *site, err error) {
+	l = &Local{log: slog.New(slog.NewTextHandler(cmp.Or(output, io.Discard), nil))}
+	if l.dir, err = newDir(path); err != nil {
+		return nil, nil, err
+	}
+	if err := l.dir.create(); err != nil {
+		return nil, nil, err
+	}
+	lock, err := l.dir.lockSupervisor()
+	if err != nil {
+		return nil, nil, err
+	}
+	l.held = append(l.held, lock)
+	if _, err := os.Stat(l.dir.clusterFile()); errors.Is(err, fs.ErrNotExist) {
+		return l, nil, nil
+	}
+	if before, err = openSite(path); err != nil {
+		return nil, nil, errors.Join(err, lock.Close())
+	}
+	return l, before, nil
+}
+
+// start makes every check that it can before it stops or changes anything.
+func (l *Local) start(ctx context.Context, before *site, found bool) (err error) {
+	if l.Executable == "" {
+		if l.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+	}
+	if err := l.checkCertificates(); err != nil {
+		return err
+	}
+	if before != nil {
+		if err := l.cluster.CheckChange(before.cluster); err != nil {
+			return fmt.Errorf("%s does not fit the data in %s: %w", l.cluster.Path, l.dir, err)
+		}
+		before.stopMembers(l.log, nil) // those that outlived their supervisor
+	}
+	if err := l.checkPortsFree(); err != nil {
+		return err
+	}
+	if found {
+		if err := l.found(); err != nil {
+			return err
+		}
+	}
+	if err := l.save(); err != nil {
+		return err
+	}
+	if err := cmp.Or(l.dir.endFounding(), ctx.Err()); err != nil {
+		return err
+	}
+	l.supervise()
+	return nil
+}
+
+func (s *site) checkCertificates() error {
+	for _, name := range s.Machines {
+		config := s.cluster.Machine(name).TLS
+		store, err := trust.Open(config)
+		if err != nil {
+			return err
+		}
+		if store != nil && store.Role() != trust.Peer {
+			return fmt.Errorf("%s has the role %s, and a machine needs a peer's certificate: list its common name under tls.peers", config.Cert, store.Role())
+		}
+	}
+	return nil
+}

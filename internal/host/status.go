@@ -1,0 +1,214 @@
+package host
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"keyspace/internal/replica"
+	"keyspace/internal/topology"
+)
+
+// statusTimeout leaves the rest of a second for starting and printing.
+const statusTimeout = 600 * time.Millisecond
+
+// The roles that this package tells apart. A replica may also be "recovering".
+const (
+	roleLeader   = "leader"
+	roleFollower = "follower"
+	roleDown     = "down" // dead, paused or out of reach
+)
+
+// Status describes a cluster. Scripts rely on its JSON form: add to it, but change nothing.
+type Status struct {
+	Endpoints []string       `json:"endpoints"` // the unified ports
+	Shards    []ShardStatus  `json:"shards"`
+	Routers   []RouterStatus `json:"routers"`
+}
+
+// ShardStatus describes a shard.
+type ShardStatus struct {
+	Name      string         `json:"name"`
+	Class     topology.Class `json:"class"`
+	Prefixes  []string       `json:"prefixes"`
+	Endpoints []string       `json:"endpoints"`
+	// Healthy means that a leader is making commit progress, and a majority answers.
+	Healthy  bool            `json:"healthy"`
+	Replicas []ReplicaStatus `json:"replicas"`
+}
+
+// ProcessStatus is what replicas and routers have in common. PID and Argv are
+// known only on the process's own machine, and PID is 0 if it is not running.
+type ProcessStatus struct {
+	ID      string   `json:"id"`
+	Machine string   `json:"machine"`
+	PID     int      `json:"pid"`
+	Argv    []string `json:"argv"`
+	Admin   string   `json:"admin"`
+	// Problem says why the process is down, or what it waits for.
+	Problem string `json:"problem,omitempty"`
+}
+
+// ReplicaStatus describes a replica.
+type ReplicaStatus struct {
+	ProcessStatus
+	Role        string `json:"role"`
+	DataDir     string `json:"data_dir"`
+	Term        uint64 `json:"term"`
+	Applied     uint64 `json:"applied"`
+	Revision    int64  `json:"revision"`
+	Keys        int64  `json:"keys"`
+	Bytes       int64  `json:"bytes"`
+	BudgetBytes int64  `json:"budget_bytes"`
+
+	progressing bool
+}
+
+// RouterStatus describes a router.
+type RouterStatus struct {
+	ProcessStatus
+	Up        bool     `json:"up"`
+	Endpoints []string `json:"endpoints"`
+}
+
+// Describe returns the status of the cluster that runs from a machine's directory.
+func Describe(ctx context.Context, path string) (Status, error) {
+	client, err := OpenDir(path)
+	if err != nil {
+		return Status{}, err
+	}
+	defer client.Close()
+	return client.Describe(ctx), nil
+}
+
+// Describe asks every process at once, and takes one that is slow to answer for down.
+func (c *Client) Describe(ctx context.Context) Status {
+	status := Status{
+		Endpoints: c.Cluster.Endpoints(nil),
+		Shards:    make([]ShardStatus, len(c.Cluster.Shards)),
+		Routers:   make([]RouterStatus, len(c.Cluster.Routers)),
+	}
+	var asking sync.WaitGroup
+	for i, shard := range c.Cluster.Shards {
+		asking.Go(func() { status.Shards[i] = c.describeShard(ctx, shard) })
+	}
+	for i, router := range c.Cluster.Routers {
+		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
+	}
+	asking.Wait()
+	return status
+}
+
+func (c *Client) describeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
+	status := ShardStatus{
+		Name: shard.Name, Class: shard.Class, Prefixes: append([]string{}, shard.Prefixes...),
+		Endpoints: c.Cluster.Endpoints(shard), Replicas: make([]ReplicaStatus, len(shard.Replicas)),
+	}
+	var asking sync.WaitGroup
+	for i, r := range shard.Replicas {
+		asking.Go(func() { status.Replicas[i] = c.describeReplica(ctx, r) })
+	}
+	asking.Wait()
+	status.judge()
+	return status
+}
+
+// judge settles who leads, since a deposed leader may not know yet, and whether the shard is healthy.
+func (s *ShardStatus) judge() {
+	var leader *ReplicaStatus
+	voters := 0
+	for i := range s.Replicas {
+		r := &s.Replicas[i]
+		if r.Role == roleLeader {
+			r.Role = roleFollower
+			if leader == nil || r.Term > leader.Term {
+				leader = r
+			}
+		}
+		if r.Role == roleFollower {
+			voters++
+		}
+	}
+	if leader != nil {
+		leader.Role = roleLeader
+		s.Healthy = leader.progressing && voters > len(s.Replicas)/2
+	}
+}
+
+func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
+	var own replica.Status
+	status := ReplicaStatus{Role: roleDown}
+	status.ProcessStatus = c.ask(ctx, replicaMember(r), "/status", &own)
+	if c.site.runs(r.Machine) {
+		status.DataDir = c.site.dir.dataDir(r.ID)
+	}
+	if status.Problem == "" && own.ID != r.ID {
+		status.Problem = fmt.Sprintf("its address is answered by %q", own.ID)
+	}
+	if status.Problem == "" {
+		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
+		status.Term, status.Applied, status.Revision = own.Term, own.Applied, own.Revision
+		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
+	}
+	return status
+}
+
+func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterStatus {
+	status := RouterStatus{ProcessStatus: c.ask(ctx, routerMember(r), "/livez", nil)}
+	status.Up = status.Problem == ""
+	for _, port := range r.Ports {
+		status.Endpoints = append(status.Endpoints, port.Address)
+	}
+	return status
+}
+
+// ask gets a path from a process. The status has a Problem if that fails.
+func (c *Client) ask(ctx context.Context, m member, path string, reply any) ProcessStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	status := ProcessStatus{ID: m.id, Machine: m.machine.Name, Admin: m.admin, Argv: []string{}}
+	switch err := c.Get(ctx, m.admin, path, reply); {
+	case errors.Is(err, context.DeadlineExceeded):
+		status.Problem = "does not answer"
+	case errors.Is(err, syscall.ECONNREFUSED):
+		status.Problem = "not listening"
+	case err != nil:
+		status.Problem = err.Error()
+	}
+	if c.site.runs(m.machine) {
+		status.Argv = c.site.argv(m)
+		if status.PID = c.site.dir.pid(m.id); status.PID == 0 {
+			status.Problem = "not running"
+		}
+	}
+	return status
+}
+
+// Ready reports whether every shard is healthy, and every process is up and has recovered.
+func (s Status) Ready() bool {
+	unready := func(r ReplicaStatus) bool { return r.Role != roleLeader && r.Role != roleFollower }
+	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return !r.Up }) &&
+		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool { return !s.Healthy || slices.ContainsFunc(s.Replicas, unready) })
+}
+
+// WaitReady returns the first status that is Ready, or the last one and an error if ctx ends.
+func (l *Local) WaitReady(ctx context.Context) (Status, error) {
+	client, err := l.client()
+	if err != nil {
+		return Status{}, err
+	}
+	defer client.Close()
+	for {
+		status := client.Describe(context.WithoutCancel(ctx))
+		if status.Ready() {
+			return status, nil
+		}
+		if !sleep(ctx, 50*time.Millisecond) {
+			return status, fmt.Errorf("the cluster is not ready, and its logs are in %s: %w", l.dir.path("logs"), ctx.Err())
+		}
+	}
+}

@@ -1,0 +1,113 @@
+package host
+
+import (
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/dustin/go-humanize"
+)
+
+// tableRows is the most shards or routers that a table lists while they are well.
+const tableRows = 20
+
+// WriteTable prints the status for a person: a row for each shard, then every
+// process that has a problem. In a large cluster it counts the healthy rows
+// that it leaves out, unless all is set.
+func (s Status) WriteTable(out io.Writer, all bool) error {
+	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "SHARD\tCLASS\tHEALTH\tLEADER\tREPLICAS\tREVISION\tKEYS\tUSED\tBUDGET\tENDPOINTS")
+	var problems []ProcessStatus
+	hidden := 0
+	for i, shard := range s.Shards {
+		if shard.Healthy && i >= tableRows && !all {
+			hidden++
+		} else {
+			shard.writeRow(w)
+		}
+		for _, r := range shard.Replicas {
+			if r.Problem != "" {
+				problems = append(problems, r.ProcessStatus)
+			}
+		}
+	}
+	if hidden > 0 {
+		fmt.Fprintf(w, "and %d more healthy shards (--all lists them)\n", hidden)
+	}
+	up := 0
+	for _, r := range s.Routers {
+		if r.Up {
+			up++
+		} else {
+			problems = append(problems, r.ProcessStatus)
+		}
+	}
+	fmt.Fprintf(w, "\nRouters up: %d of %d. Unified port: %s\n", up, len(s.Routers), abridge(s.Endpoints, all))
+	writeProblems(w, problems, all)
+	return w.Flush()
+}
+
+func (s ShardStatus) writeRow(w io.Writer) {
+	health, leader, voting := "DOWN", "-", 0
+	var newest ReplicaStatus
+	for _, r := range s.Replicas {
+		if r.Role == roleLeader || r.Role == roleFollower {
+			voting++
+		}
+		if r.Role == roleLeader {
+			leader = r.ID
+		}
+		if r.Role != roleDown && r.Applied >= newest.Applied {
+			newest = r
+		}
+	}
+	if s.Healthy && voting < len(s.Replicas) {
+		health = "degraded"
+	} else if s.Healthy {
+		health = "healthy"
+	}
+	figures := "-\t-\t-\t-"
+	if newest.ID != "" {
+		figures = fmt.Sprintf("%d\t%s\t%s\t%s", newest.Revision, humanize.Comma(newest.Keys),
+			humanize.IBytes(uint64(newest.Bytes)), humanize.IBytes(uint64(newest.BudgetBytes)))
+	}
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\n", s.Name, s.Class, health, leader, voting, len(s.Replicas), figures, abridge(s.Endpoints, false))
+}
+
+func writeProblems(w io.Writer, problems []ProcessStatus, all bool) {
+	if len(problems) > 0 {
+		fmt.Fprintln(w, "\nPROCESS\tMACHINE\tPID\tPROBLEM")
+	}
+	for i, p := range problems {
+		if i == tableRows+1 && !all {
+			fmt.Fprintf(w, "and %d more (--all lists them)\n", len(problems)-i)
+			break
+		}
+		pid := "-"
+		if p.PID != 0 {
+			pid = strconv.Itoa(p.PID)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", p.ID, p.Machine, pid, printable(p.Problem))
+	}
+}
+
+func abridge(addresses []string, all bool) string {
+	const most = 3
+	if len(addresses) > most && !all {
+		addresses = append(slices.Clip(addresses[:most-1]), fmt.Sprintf("+%d more", len(addresses)-most+1))
+	}
+	return strings.Join(addresses, ",")
+}
+
+// printable keeps another process's words from steering the terminal.
+func printable(text string) string {
+	return strings.Map(func(r rune) rune {
+		if !strconv.IsPrint(r) {
+			return ' '
+		}
+		return r
+	}, text)
+}
