@@ -42,7 +42,8 @@ func Write(log Log, jobs []DiskJob) error {
 		if run != nil {
 			err = log.Append(run)
 		} else {
-			err, jobs = jobs[0].change(log), jobs[1:]
+			err = jobs[0].change(log)
+			jobs = jobs[1:]
 		}
 		if err != nil {
 			return err

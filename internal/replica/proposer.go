@@ -165,7 +165,8 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 	}
 	p, now := &c.proposer, c.now()
 	if len(p.queue) > 0 {
-		b, p.queue = p.queue[0], slices.Delete(p.queue, 0, 1)
+		b = p.queue[0]
+		p.queue = slices.Delete(p.queue, 0, 1)
 	} else {
 		b = newBatch()
 		b.term, b.receivedAt = c.node.Term(), now
@@ -185,7 +186,8 @@ func (p *proposer) committed(entries []*raftpb.Entry) []*batch {
 	batches := make([]*batch, len(entries))
 	for i, e := range entries {
 		if len(p.proposed) > 0 && p.proposed[0].index == e.GetIndex() && p.proposed[0].term == e.GetTerm() {
-			batches[i], p.proposed = p.proposed[0], slices.Delete(p.proposed, 0, 1)
+			batches[i] = p.proposed[0]
+			p.proposed = slices.Delete(p.proposed, 0, 1)
 		}
 	}
 	return batches
