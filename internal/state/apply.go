@@ -172,10 +172,10 @@ func (s *Store) rebuild(c *shardapi.Command, o outcome) outcome {
 // appendPlainBody appends the body of any reply that needs no history.
 func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
 	x := &s.writer.run
-	switch {
-	case o.code == shardapi.Compacted:
+	switch o.code {
+	case shardapi.Compacted:
 		x.out = codec.AppendInt(x.out, max(s.compacted, 0))
-	case o.code == shardapi.OK:
+	case shardapi.OK:
 		x.out = appendLeaseReply(x.out, c, o.detail)
 	}
 }
