@@ -1,0 +1,68 @@
+package objects
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
+)
+
+func kinds() map[string]Kind {
+	return map[string]Kind{"lease": Lease(), "event": Event(), "pod": Pod(), "node": Node()}
+}
+
+func TestValuesAreBoundToTheirKeyAndContent(t *testing.T) {
+	key, stamp := []byte("/registry/events/a/b"), Stamp{Sequence: 9, Due: 1234, Tag: 5}
+	for name, kind := range kinds() {
+		value := NewMaker(kind, 1).Append(nil, key, stamp)
+		if len(value) < kind.minBytes || len(value) > kind.maxBytes {
+			t.Errorf("%s has %d bytes", name, len(value))
+		}
+		if got, ok := Verify(key, value); !ok || got != stamp {
+			t.Errorf("%s: got %+v, %t", name, got, ok)
+		}
+		if _, ok := Verify([]byte("/registry/events/a/c"), value); ok {
+			t.Errorf("%s is accepted under another key", name)
+		}
+		if bytes.Equal(value, NewMaker(kind, 2).Append(nil, key, stamp)) {
+			t.Errorf("%s does not depend on the seed", name)
+		}
+		for i := range value {
+			value[i] ^= 1
+			if _, ok := Verify(key, value); ok {
+				t.Fatalf("%s is accepted with byte %d changed", name, i)
+			}
+			value[i] ^= 1
+		}
+	}
+}
+
+// A store that compresses its batches must not get an easier load from the drill than from Kubernetes.
+func TestBatchesCompressLittle(t *testing.T) {
+	encoder, err := zstd.NewWriter(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, kind := range kinds() {
+		maker := NewMaker(kind, 1)
+		var batch []byte
+		for i := range uint64(200) {
+			batch = maker.Append(batch, []byte("key"), Stamp{Sequence: i, Due: 1.8e18 + int64(i)*6667})
+		}
+		fast := float64(len(batch)) / float64(len(s2.Encode(nil, batch)))
+		best := float64(len(batch)) / float64(len(encoder.EncodeAll(batch, nil)))
+		t.Logf("%s: %.1f times with s2, %.1f with zstd", name, fast, best)
+		if fast > 3 || best > 4.5 {
+			t.Errorf("%s compresses too well", name)
+		}
+	}
+}
+
+func BenchmarkEvent(b *testing.B) {
+	maker, key := NewMaker(Event(), 1), []byte("/registry/events/namespace/pod.0123456789abcdef")
+	var value []byte
+	for i := uint64(0); b.Loop(); i++ {
+		value = maker.Append(value[:0], key, Stamp{Sequence: i})
+	}
+}

@@ -1,0 +1,41 @@
+package plan
+
+import "fmt"
+
+// podNamespaces is the number of namespaces that hold pods. A node's pods are all in one.
+const podNamespaces = 100
+
+// Prefix selects the drill's own objects of a resource, node leases excepted.
+func (p *Plan) Prefix(r Resource) string { return p.Root + "/" + string(r) + "/" + p.Run + "-" }
+
+// NamespacePrefix selects the objects in one of the drill's namespaces.
+func (p *Plan) NamespacePrefix(r Resource, namespace string) string {
+	return p.Prefix(r) + namespace + "/"
+}
+
+// NodeLeasePrefix selects the leases of the drill's nodes.
+func (p *Plan) NodeLeasePrefix() string { return p.Root + "/leases/kube-node-lease/" + p.Run + "-" }
+
+// OwnPrefixes together select every key of a resource that the drill may write, and no other.
+func (p *Plan) OwnPrefixes(r Resource) []string {
+	if r == Leases {
+		return []string{p.Prefix(r), p.NodeLeasePrefix()}
+	}
+	return []string{p.Prefix(r)}
+}
+
+// LeaseKey is the key of a node's lease.
+func (p *Plan) LeaseKey(node int) string { return fmt.Sprintf("%snode%07d", p.NodeLeasePrefix(), node) }
+
+// NodeKey is the key of a node's status.
+func (p *Plan) NodeKey(node int) string { return fmt.Sprintf("%snode%07d", p.Prefix(Nodes), node) }
+
+// PodPrefix selects the pods of one node.
+func (p *Plan) PodPrefix(node int) string {
+	return fmt.Sprintf("%sapp%02d/%s-node%07d-", p.Prefix(Pods), node%podNamespaces, p.Run, node)
+}
+
+// PodKey is the key of a pod. Pods are numbered node by node.
+func (p *Plan) PodKey(pod int) string {
+	return fmt.Sprintf("%s%d", p.PodPrefix(pod/p.PodsPerNode), pod%p.PodsPerNode)
+}

@@ -1,0 +1,158 @@
+// Package plan describes one run of the drill: where the store is, how much
+// load it gets and for how long. Every process of a drill works from the same
+// Plan, which is read-only once the run has begun.
+package plan
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// A Resource is a kind of object, named as it is in keys.
+type Resource string
+
+// The resources that a drill writes. ConfigMaps stands for all that the default shard holds.
+const (
+	Leases     Resource = "leases"
+	Events     Resource = "events"
+	Pods       Resource = "pods"
+	Nodes      Resource = "minions"
+	ConfigMaps Resource = "configmaps"
+)
+
+// Resources lists every Resource.
+func Resources() []Resource { return []Resource{Leases, Events, Pods, Nodes, ConfigMaps} }
+
+// Kubernetes' own periods, and how long a client waits for a write.
+const (
+	RenewInterval  = 10 * time.Second
+	StatusInterval = 5 * time.Minute
+	DeadAfter      = 40 * time.Second
+	EventTTL       = 3660 * time.Second
+	WriteTimeout   = 5 * time.Second
+)
+
+// The size of the cluster that Keyspace is built for. Other loads are fractions of it.
+const (
+	FullNodes     = 60_000
+	FullEventRate = 150_000
+	fullPodRate   = 1_000
+)
+
+// The lease gate's limit on latency: on one machine, and across machines or on a throttled disk.
+const (
+	LocalGateP99  = 10 * time.Millisecond
+	RemoteGateP99 = 25 * time.Millisecond
+)
+
+// A Plan is everything that the processes of one drill must agree on.
+type Plan struct {
+	Scenario string `json:"scenario"`
+	Seed     uint64 `json:"seed"` // decides the content of values and the choice of keys
+	// Run is in the name of every key that the drill writes. It is random, so no such key exists before.
+	Run  string `json:"run"`
+	Root string `json:"root"` // what precedes the resource in a key, such as /registry
+
+	Endpoints   map[Resource][]string `json:"endpoints"`
+	TLS         TLSFiles              `json:"tls,omitzero"`
+	Connections int                   `json:"connections"` // from each process to each set of endpoints
+	// Partitioned says that events are spread over shards by namespace, so no one watch sees them all.
+	Partitioned bool `json:"partitioned,omitempty"`
+	Keep        bool `json:"keep,omitempty"` // leave the drill's keys in the store
+
+	Load
+
+	// A run is Calm, then Flood, then Recovery. Nodes renew their leases throughout.
+	Calm     time.Duration `json:"calm_ns"`
+	Flood    time.Duration `json:"flood_ns"`
+	Recovery time.Duration `json:"recovery_ns"`
+
+	GateP99 time.Duration `json:"gate_p99_ns"` // LocalGateP99 or RemoteGateP99
+}
+
+// New returns the plan of a bad rollout at a fraction of the full size, with no endpoints yet.
+func New(fraction float64) *Plan {
+	return &Plan{
+		Seed: 1, Run: "drill-" + strings.ToLower(rand.Text()[:8]), Root: "/registry", Connections: 8,
+		Load: scaled(fraction), Calm: 5 * time.Second, Flood: 45 * time.Second, Recovery: 3 * time.Second, GateP99: LocalGateP99,
+	}
+}
+
+// Load is the size of the simulated cluster. Rates are per second.
+type Load struct {
+	Nodes       int     `json:"nodes"`
+	PodsPerNode int     `json:"pods_per_node"`
+	Namespaces  int     `json:"namespaces"` // that the flood is spread over
+	EventRate   float64 `json:"event_rate"`
+	QuietRate   float64 `json:"quiet_rate"` // events of the tenant that has no part in the flood
+	PodRate     float64 `json:"pod_rate"`
+}
+
+func scaled(fraction float64) Load {
+	return Load{
+		Nodes:       max(1, int(FullNodes*fraction)),
+		PodsPerNode: 2,
+		Namespaces:  200,
+		EventRate:   FullEventRate * fraction,
+		QuietRate:   max(10, 100*fraction),
+		PodRate:     fullPodRate * fraction,
+	}
+}
+
+// Plus returns the load of two drills side by side.
+func (l Load) Plus(other Load) Load {
+	l.Nodes += other.Nodes
+	l.Namespaces += other.Namespaces
+	l.EventRate += other.EventRate
+	l.QuietRate += other.QuietRate
+	l.PodRate += other.PodRate
+	return l
+}
+
+// FractionFor returns the share of the full load that one machine can carry
+// while it runs both the store and the drill. It is a whole percentage.
+func FractionFor(cores int, memoryBytes int64) float64 {
+	const (
+		fullCores  = 32
+		spareCores = 0.75     // for the idle work of some twenty processes
+		fullMemory = 96 << 30 // three copies of a minute's flood, within the event shard's budget
+	)
+	fraction := min(1, (float64(cores)-spareCores)/(fullCores-spareCores), float64(memoryBytes)/fullMemory)
+	return max(1, float64(int(fraction*100))) / 100
+}
+
+// FloodEnd is the time from the start of the run to the end of the flood.
+func (p *Plan) FloodEnd() time.Duration { return p.Calm + p.Flood }
+
+// Length is the time for which load is offered.
+func (p *Plan) Length() time.Duration { return p.FloodEnd() + p.Recovery }
+
+// Validate reports the first figure that no drill can run with.
+func (p *Plan) Validate() error {
+	for _, limit := range []struct {
+		name             string
+		value, low, high float64
+	}{
+		{"nodes", float64(p.Nodes), 1, 5_000_000},
+		{"pods per node", float64(p.PodsPerNode), 0, 250},
+		{"namespaces", float64(p.Namespaces), 1, 1_000_000},
+		{"events per second", p.EventRate, 0, 10_000_000},
+		{"pod writes per second", p.PodRate, 0, 1_000_000},
+		{"connections", float64(p.Connections), 1, 10_000},
+		{"seconds of flood", p.Flood.Seconds(), 1, 6 * 3600},
+	} {
+		if !(limit.value >= limit.low && limit.value <= limit.high) {
+			return fmt.Errorf("%s must be from %.0f to %.0f, not %g", limit.name, limit.low, limit.high, limit.value)
+		}
+	}
+	if p.Flood%time.Second != 0 {
+		return errors.New("the flood must last a whole number of seconds")
+	}
+	if len(p.Root) < 2 || p.Root[0] != '/' || p.Root[len(p.Root)-1] == '/' {
+		return errors.New("the key prefix must begin with a slash and not end with one")
+	}
+	return nil
+}

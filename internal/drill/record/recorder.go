@@ -1,0 +1,155 @@
+package record
+
+import (
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// An Outcome is how a request ended.
+type Outcome int
+
+// The outcomes, as Tally counts them.
+const (
+	Stored Outcome = iota
+	Refused
+	Unknown
+	Unsent
+)
+
+// A Recorder collects one process's measurements until they are taken. The zero value is ready.
+type Recorder struct {
+	mu     sync.Mutex
+	flows  map[string]*Flow
+	counts map[string]int64
+	wrong  []string
+}
+
+// Flow returns the flow with that name, which it makes at first use.
+func (r *Recorder) Flow(name string) *Flow {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.flows == nil {
+		r.flows = map[string]*Flow{}
+	}
+	if r.flows[name] == nil {
+		r.flows[name] = &Flow{period: newPeriod()}
+	}
+	return r.flows[name]
+}
+
+// Count adds n to a named count.
+func (r *Recorder) Count(name string, n int64) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.counts == nil {
+		r.counts = map[string]int64{}
+	}
+	r.counts[name] += n
+}
+
+// Wrong records a wrong answer, which fails the drill.
+func (r *Recorder) Wrong(format string, args ...any) {
+	r.Count(WrongAnswers, 1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.wrong) < maxExamples {
+		r.wrong = append(r.wrong, fmt.Sprintf(format, args...))
+	}
+}
+
+// Take returns all that was recorded since the last call.
+func (r *Recorder) Take() Sample {
+	r.mu.Lock()
+	s := Sample{Flows: map[string]Tally{}, Errors: map[string]int64{}, Counts: r.counts, Wrong: r.wrong}
+	r.counts, r.wrong = nil, nil
+	flows := maps.Clone(r.flows)
+	r.mu.Unlock()
+
+	for name, f := range flows {
+		p := f.swap(newPeriod())
+		p.Write, p.Refusal = freeze(p.write), freeze(p.refusal)
+		p.Delivery, p.Lateness = freeze(p.delivery), freeze(p.lateness)
+		s.Flows[name] = p.Tally
+		for message, n := range p.errors {
+			s.Errors[name+": "+message] = n
+		}
+	}
+	return s
+}
+
+// A Flow records one stream of like requests.
+type Flow struct {
+	mu         sync.Mutex
+	period     *period
+	lastStored time.Time
+}
+
+// period is a Tally in the making.
+type period struct {
+	Tally
+	write, refusal, delivery, lateness *hdrhistogram.Histogram
+	errors                             map[string]int64
+}
+
+func newPeriod() *period {
+	return &period{write: newCounts(), refusal: newCounts(), delivery: newCounts(), lateness: newCounts(), errors: map[string]int64{}}
+}
+
+func (f *Flow) swap(next *period) *period {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	last := f.period
+	f.period = next
+	return last
+}
+
+// Offer counts n requests that have fallen due, the first of them that long ago.
+func (f *Flow) Offer(n int64, late time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.period.Offered += n
+	observe(f.period.lateness, late, n)
+}
+
+// Finish records how an offered request ended and, unless it was stored, why.
+func (f *Flow) Finish(due time.Time, outcome Outcome, why string) {
+	latency := time.Since(due)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	p := f.period
+	switch outcome {
+	case Stored:
+		p.Stored++
+		observe(p.write, latency, 1)
+		if now := due.Add(latency); now.After(f.lastStored) {
+			if !f.lastStored.IsZero() {
+				p.LongestGap = max(p.LongestGap, now.Sub(f.lastStored))
+			}
+			f.lastStored = now
+		}
+		return
+	case Refused:
+		p.Refused++
+		observe(p.refusal, latency, 1)
+	case Unknown:
+		p.Unknown++
+		observe(p.write, latency, 1)
+	case Unsent:
+		p.Unsent++
+	}
+	if len(p.errors) < maxExamples || p.errors[why] > 0 {
+		p.errors[why]++
+	}
+}
+
+// Deliver records that a watcher got a write that long after it was due.
+func (f *Flow) Deliver(latency time.Duration) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.period.Delivered++
+	observe(f.period.delivery, latency, 1)
+}
