@@ -1,0 +1,145 @@
+package actor
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"keyspace/internal/drill/client"
+	"keyspace/internal/drill/objects"
+	"keyspace/internal/drill/plan"
+	"keyspace/internal/drill/record"
+)
+
+const (
+	// senderRate is the most requests per second that one goroutine is given to send.
+	senderRate = 100_000
+	// loopingPods is the number of pods in a namespace that events are about.
+	loopingPods = 1000
+)
+
+// A Flood creates new keys, as crash-looping pods do events, and watches them
+// arrive. With one namespace and a low rate it is a quiet tenant. Set the exported fields only.
+type Flood struct {
+	Flow     string
+	Resource plan.Resource
+	Kind     objects.Kind
+	// Tenant begins the names of its namespaces. It must not begin another Flood's, nor be "app" or "node".
+	Tenant     string
+	Namespaces int
+	Skew       float64       // Zipf's exponent over the namespaces; 0 for equal shares
+	TTL        time.Duration // 0 for keys without a TTL lease
+	Schedule   Schedule
+	PeakRate   float64 // the schedule's highest, which decides the goroutines and the writes in flight
+
+	RetryAtOnce bool // offer another write for each one refused, until the schedule ends
+	Purged      bool // someone else deletes the keys, so that is no wrong answer
+
+	*audit
+	env      *Env
+	pool     *client.Pool
+	values   *objects.Maker
+	leases   *ttlLeases
+	prefixes []string  // by namespace
+	shares   []float64 // by namespace, cumulative up to 1
+	watches  []*client.Watch
+	unwatch  context.CancelFunc
+
+	stored, inDoubt atomic.Int64
+}
+
+// Prepare implements Actor.
+func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
+	f.env, f.audit, f.values = env, newAudit(env, f.Flow), objects.NewMaker(f.Kind, env.Plan.Seed)
+	var total float64
+	for i := range f.Namespaces {
+		total += math.Pow(float64(i+1), -f.Skew)
+		f.shares = append(f.shares, total)
+		f.prefixes = append(f.prefixes, env.Plan.NamespacePrefix(f.Resource, fmt.Sprintf("%s%05d", f.Tenant, i)))
+	}
+	for i := range f.shares {
+		f.shares[i] /= total
+	}
+	if f.pool, err = env.Pool(ctx, f.Resource); err != nil {
+		return err
+	}
+	if f.TTL > 0 {
+		if f.leases, err = newTTLLeases(ctx, f.pool, f.TTL); err != nil {
+			return err
+		}
+		go f.leases.keepFresh(ctx)
+	}
+	return f.watch(ctx)
+}
+
+// Stored returns the number of writes acknowledged so far. A schedule's Rate may call it.
+func (f *Flood) Stored() int64 { return f.stored.Load() }
+
+// Run implements Actor.
+func (f *Flood) Run(ctx context.Context) {
+	senders := make([]func(), max(1, int(math.Ceil(f.PeakRate/senderRate))))
+	share := f.Schedule
+	share.Rate = func(at time.Duration) float64 { return f.Schedule.Rate(at) / float64(len(senders)) }
+	for i := range senders {
+		senders[i] = func() {
+			random, key := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(i))), make([]byte, 0, 256)
+			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
+				namespace, _ := slices.BinarySearch(f.shares, random.Float64())
+				f.create(ctx, key, namespace, due)
+			})
+		}
+	}
+	Together(senders...)
+}
+
+// create sends one write, unless a third of a second's worth are in flight:
+// apiservers too have a limit. It builds the key in the buffer.
+func (f *Flood) create(ctx context.Context, buffer []byte, namespace int, due time.Time) {
+	if float64(f.inFlight.Load()) >= max(1000, f.PeakRate/3) {
+		f.flow.Finish(due, record.Unsent, "too many writes were in flight")
+		return
+	}
+	f.inFlight.Add(1)
+	w := client.Write{Values: f.values, Stamp: f.stamp(namespace, due)}
+	sequence := w.Stamp.Sequence
+	w.Key = appendEventName(append(buffer, f.prefixes[namespace]...), sequence)
+	if f.leases != nil {
+		w.Lease = f.leases.next(ctx)
+	}
+	f.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
+		f.answered(sequence, a)
+		switch {
+		case a.Succeeded:
+			f.stored.Add(1)
+		case a.Outcome == record.Stored:
+			f.recorder.Wrong("%s: the create of a new key, write %d, found it there", f.Flow, sequence)
+			a.Outcome, a.Why = record.Unknown, "the key existed"
+			fallthrough
+		case a.Outcome == record.Unknown:
+			f.inDoubt.Add(1)
+		}
+		f.flow.Finish(due, a.Outcome, a.Why)
+		if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {
+			f.flow.Offer(1, 0)
+			f.create(ctx, nil, namespace, time.Now())
+		}
+		f.inFlight.Add(-1)
+	})
+}
+
+// appendEventName appends <pod>.<hex>, with a pod that is as good as random.
+func appendEventName(b []byte, sequence uint64) []byte {
+	const scatter = 0x9e3779b97f4a7c15
+	var raw [16]byte
+	binary.BigEndian.PutUint64(raw[:], (sequence*scatter>>32%loopingPods+1)*scatter)
+	binary.BigEndian.PutUint64(raw[8:], sequence)
+	b = hex.AppendEncode(append(b, "web-"...), raw[:5])
+	b = hex.AppendEncode(append(b, '-'), raw[5:8])
+	return hex.AppendEncode(append(b, '.'), raw[8:])
+}

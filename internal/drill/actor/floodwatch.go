@@ -1,0 +1,63 @@
+package actor
+
+import (
+	"context"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"keyspace/internal/drill/client"
+	"keyspace/internal/drill/record"
+)
+
+// watch opens one watch of the whole flood, or one for each namespace if those may be in different shards.
+func (f *Flood) watch(ctx context.Context) error {
+	prefixes := []string{f.env.Plan.Prefix(f.Resource) + f.Tenant}
+	if f.env.Plan.Partitioned {
+		prefixes = f.prefixes
+	}
+	ctx, f.unwatch = context.WithCancel(ctx)
+	f.watches = make([]*client.Watch, len(prefixes))
+	return Each(len(prefixes), watchesAtOnce, func(i int) error {
+		// A watcher of events that has fallen behind carries on from the present.
+		present := func(ctx context.Context) (int64, error) {
+			response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(prefixes[i]), Limit: 1})
+			return response.GetHeader().GetRevision(), err
+		}
+		f.watches[i] = &client.Watch{Pool: f.pool, Prefix: prefixes[i], Recorder: f.recorder, List: present, Handle: func(c *client.Change) {
+			if ctx.Err() == nil { // afterwards, Settle is deleting the keys
+				f.changed(c)
+			}
+		}}
+		return f.watches[i].Start(ctx)
+	})
+}
+
+func (f *Flood) changed(c *client.Change) {
+	if c.Deleted {
+		if !f.Purged && (f.leases == nil || !f.leases.mayHaveExpired(c.Prev.Lease, c.Arrived)) {
+			f.recorder.Wrong("%s: %q was deleted before its time", f.Flow, c.KV.Key)
+		}
+	} else if stamp, ok := f.verify(c.KV.Key, c.KV.Value); ok {
+		f.delivered(c, stamp)
+	}
+}
+
+// Settle implements Actor. Unless keys may have gone, it also counts them.
+func (f *Flood) Settle(ctx context.Context) {
+	f.settle(ctx, func(namespace uint32) *client.Watch { return f.watches[int(namespace)%len(f.watches)] })
+	f.unwatch()
+	count, err := f.pool.Count(ctx, f.env.Plan.Prefix(f.Resource)+f.Tenant)
+	least, most := f.stored.Load(), f.stored.Load()+f.inDoubt.Load()
+	if f.Purged || f.leases != nil && time.Since(f.leases.began) >= f.TTL {
+		least = 0
+	}
+	if err != nil {
+		f.recorder.Count(record.Unchecked, 1)
+	} else if count < least || count > most {
+		f.recorder.Wrong("%s: the store holds %d keys, where there must be from %d to %d", f.Flow, count, least, most)
+	}
+	if f.leases != nil && !f.env.Plan.Keep {
+		_ = f.leases.revokeAll(ctx) // a lease that is left ends by itself
+	}
+}

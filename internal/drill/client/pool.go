@@ -1,0 +1,150 @@
+// Package client is the drill's etcd v3 client. It uses the public API alone,
+// costs a few microseconds a write, and never retries a write by itself, so
+// that what the drill counts is what the store did.
+//
+// A Pool is safe for concurrent use. Callbacks run on a connection's goroutine
+// and must not block.
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/rpc"
+)
+
+const (
+	dialTimeout   = 3 * time.Second
+	redialPause   = 50 * time.Millisecond
+	callTimeout   = time.Minute // kube-apiserver's, for reads
+	longestPause  = time.Second // between attempts at a call
+	noConnection  = "no connection"
+	giveUpRetries = 30 * time.Second
+)
+
+// A Pool spreads requests over connections to some endpoints, and replaces those that break.
+type Pool struct {
+	conns  []atomic.Pointer[rpc.Conn] // nil while being dialed
+	turn   atomic.Uint32
+	stop   context.CancelFunc
+	keeper sync.WaitGroup
+}
+
+// Dial opens n connections, and at least one to each endpoint. It fails if no endpoint answers.
+func Dial(ctx context.Context, endpoints []string, n int, config *tls.Config) (*Pool, error) {
+	p := &Pool{conns: make([]atomic.Pointer[rpc.Conn], max(n, len(endpoints)))}
+	ctx, p.stop = context.WithCancel(ctx)
+	first := make(chan error, len(p.conns))
+	for i := range p.conns {
+		dial := func() error {
+			ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+			defer cancel()
+			conn, err := rpc.Dial(ctx, endpoints[i%len(endpoints)], config)
+			if err == nil {
+				p.conns[i].Store(conn)
+			}
+			return err
+		}
+		p.keeper.Go(func() {
+			first <- dial()
+			keepOpen(ctx, &p.conns[i], dial)
+		})
+	}
+	var failure error
+	for range p.conns {
+		if err := <-first; err != nil {
+			failure = err
+		}
+	}
+	if p.conn() == nil {
+		p.Close()
+		return nil, fmt.Errorf("reach the store at %v: %w", endpoints, failure)
+	}
+	return p, nil
+}
+
+func keepOpen(ctx context.Context, slot *atomic.Pointer[rpc.Conn], dial func() error) {
+	for Sleep(ctx, redialPause) {
+		if conn := slot.Load(); conn != nil && conn.Err() != nil {
+			slot.Store(nil)
+			time.AfterFunc(callTimeout, conn.Close) // a server that is going away still finishes its calls
+		}
+		if slot.Load() == nil {
+			_ = dial() // it is tried again, and meanwhile requests take the other connections
+		}
+	}
+	if conn := slot.Swap(nil); conn != nil {
+		conn.Close()
+	}
+}
+
+// Close ends every connection, call and stream.
+func (p *Pool) Close() {
+	p.stop()
+	p.keeper.Wait()
+}
+
+// conn returns the next connection that works, or nil.
+func (p *Pool) conn() *rpc.Conn {
+	turn := int(p.turn.Add(1))
+	for i := range p.conns {
+		if conn := p.conns[(turn+i)%len(p.conns)].Load(); conn != nil && conn.Err() == nil {
+			return conn
+		}
+	}
+	return nil
+}
+
+// Call makes a request that is safe to repeat. While the store is busy or away, it tries again for a while.
+func (p *Pool) Call(ctx context.Context, method string, request, response proto.Message) error {
+	body, err := proto.Marshal(request)
+	if err != nil {
+		return err
+	}
+	began := time.Now()
+	for pause := 10 * time.Millisecond; ; pause = min(2*pause, longestPause) {
+		err := p.callOnce(ctx, method, body, response)
+		if st := status.Convert(err); st.Code() != codes.Unavailable && !refusal(st) || time.Since(began) > giveUpRetries || !Sleep(ctx, pause) {
+			return err
+		}
+	}
+}
+
+func (p *Pool) callOnce(ctx context.Context, method string, body []byte, response proto.Message) error {
+	type answer struct {
+		reply []byte
+		err   error
+	}
+	answered := make(chan answer, 1)
+	done := func(reply []byte, st *status.Status) { answered <- answer{append([]byte(nil), reply...), st.Err()} }
+	if conn := p.conn(); conn == nil || !conn.Go(method, body, callTimeout, done) {
+		return status.Error(codes.Unavailable, noConnection)
+	}
+	select {
+	case a := <-answered:
+		if a.err != nil {
+			return a.err
+		}
+		return proto.Unmarshal(a.reply, response)
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Sleep waits for d, and returns false at once if ctx ends first.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}
