@@ -41,6 +41,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(),
 		processCommand(host.Replica, runReplica),
 		processCommand(host.Router, runRouter),
+		drillCommand(),
 		versionCommand(),
 	)
 	return root

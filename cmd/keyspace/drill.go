@@ -1,0 +1,217 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"keyspace/internal/drill"
+	"keyspace/internal/drill/plan"
+	"keyspace/internal/drill/report"
+	"keyspace/internal/drill/scenario"
+	"keyspace/internal/host"
+)
+
+func drillCommand() *cobra.Command {
+	var (
+		options                drill.Options
+		files                  reportFiles
+		name                   string
+		scale                  float64
+		endpoints, perResource []string
+	)
+	cmd := &cobra.Command{
+		Use:   "drill",
+		Short: "Play a bad rollout, and check that the promises hold",
+		Long: `Play a bad rollout, and check that the promises hold.
+
+With no flags it starts a cluster, sizes the load to this machine, and removes
+the cluster afterwards. With --endpoints or --dir it floods a store that is
+already running; there it writes and deletes only keys of its own, and never
+compacts. It exits with 0 only if every promise was kept.`,
+		Args: cobra.NoArgs,
+	}
+	flags := cmd.Flags()
+	flags.SortFlags = false
+	flags.StringVar(&name, "scenario", scenario.All()[0].Name, "what to play; see 'keyspace drill scenarios'")
+	flags.Float64Var(&scale, "scale", 0, "the load, as a fraction of 60,000 nodes and 150,000 events/s (default: to suit this machine)")
+	flags.StringSliceVar(&endpoints, "endpoints", nil, "drill the store at these addresses")
+	flags.StringArrayVar(&perResource, "shard-endpoints", nil, "where one resource is, as leases|events|pods|nodes=ADDRESS,...; may be repeated")
+	flags.IntSliceVar(&options.StorePIDs, "store-pids", nil, "with --endpoints, the store's processes, to record their CPU and memory")
+	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
+	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
+	flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this time (RFC 3339), together with drills on other machines")
+	planFlags(flags, plan.New(1))
+	files.addFlags(flags)
+	cmd.MarkFlagsMutuallyExclusive("endpoints", "dir", "config")
+
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if !flags.Changed("scale") {
+			memory, err := host.MachineMemory()
+			if err != nil {
+				return err
+			}
+			scale = plan.FractionFor(runtime.GOMAXPROCS(0), memory)
+		} else if !(scale > 0 && scale <= 50) {
+			return errors.New("--scale must be above 0 and at most 50")
+		}
+		if options.Plan, err = drillPlan(name, scale, flags); err != nil {
+			return err
+		}
+		if options.Plan.Endpoints, err = plan.ParseEndpoints(endpoints, perResource); err != nil {
+			return err
+		}
+		if options.Executable, err = os.Executable(); err != nil {
+			return err
+		}
+		if err := files.check(); err != nil {
+			return err
+		}
+		options.Progress = cmd.OutOrStdout()
+		if files.json == "-" {
+			options.Progress = cmd.ErrOrStderr()
+		}
+		r, err := drill.Run(cmd.Context(), options)
+		if err != nil {
+			return err
+		}
+		return files.write(cmd, r)
+	}
+	cmd.AddCommand(drillScenariosCommand(), drillMergeCommand(), &cobra.Command{
+		Use: "part NAME", Hidden: true, Args: cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return drill.PlayPart(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
+		},
+	})
+	return cmd
+}
+
+// planFlags adds the flags that each set one field of a plan.
+func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
+	flags.DurationVar(&p.Flood, "duration", p.Flood, "how long the flood lasts")
+	flags.IntVar(&p.Nodes, "nodes", p.Nodes, "node agents, in place of the scale's share")
+	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
+	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
+	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
+	flags.IntVar(&p.Namespaces, "namespaces", p.Namespaces, "namespaces that the flood is spread over")
+	flags.IntVar(&p.Connections, "connections", p.Connections, "connections from each of the drill's processes to each shard")
+	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the values and the order of writes")
+	flags.StringVar(&p.Root, "prefix", p.Root, "what precedes the resource in every key")
+	flags.BoolVar(&p.Partitioned, "partitioned", p.Partitioned, "watch events namespace by namespace, as a store that partitions them needs")
+	flags.BoolVar(&p.Keep, "keep", p.Keep, "leave the drill's keys in the store")
+	flags.DurationVar(&p.GateP99, "gate", p.GateP99, "the lease gate's p99; 25ms across machines or on a throttled disk")
+	flags.StringVar(&p.TLS.CA, "cacert", "", "trust the store by this CA file")
+	flags.StringVar(&p.TLS.Cert, "cert", "", "client certificate file")
+	flags.StringVar(&p.TLS.Key, "key", "", "client key file")
+}
+
+// drillPlan sizes a plan, lets the scenario shape it, and then applies the flags that were given.
+func drillPlan(name string, scale float64, given *pflag.FlagSet) (*plan.Plan, error) {
+	s, err := scenario.Named(name)
+	if err != nil {
+		return nil, err
+	}
+	p := plan.New(scale)
+	p.Scenario = name
+	s.Shape(p)
+	fields := pflag.NewFlagSet("plan", pflag.ContinueOnError)
+	planFlags(fields, p)
+	given.Visit(func(f *pflag.Flag) {
+		if fields.Lookup(f.Name) != nil {
+			err = errors.Join(err, fields.Set(f.Name, f.Value.String()))
+		}
+	})
+	return p, err
+}
+
+func drillScenariosCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: "scenarios", Short: "List the drills that can be played", Args: cobra.NoArgs,
+		Run: func(cmd *cobra.Command, _ []string) {
+			for _, s := range scenario.All() {
+				fmt.Fprintf(cmd.OutOrStdout(), "%-24s %s\n", s.Name, s.About)
+			}
+		},
+	}
+}
+
+func drillMergeCommand() *cobra.Command {
+	var files reportFiles
+	cmd := &cobra.Command{
+		Use: "merge REPORT.json...", Short: "Make one report of drills that shared a --start-at", Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			runs := make([]report.Run, len(paths))
+			for i, path := range paths {
+				text, err := os.ReadFile(path)
+				if err == nil {
+					err = json.Unmarshal(text, &runs[i])
+				}
+				if err != nil {
+					return fmt.Errorf("read the report %s: %w", path, err)
+				}
+			}
+			run, err := report.Merge(runs)
+			if err != nil {
+				return err
+			}
+			r, err := drill.Judge(run)
+			if err != nil {
+				return err
+			}
+			return files.write(cmd, r)
+		},
+	}
+	files.addFlags(cmd.Flags())
+	return cmd
+}
+
+// reportFiles is where a report goes, besides the terminal.
+type reportFiles struct{ json, html string }
+
+func (f *reportFiles) addFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&f.json, "json", "", "write the report to this file as JSON; - for standard output")
+	flags.StringVar(&f.html, "html", "", "write the report to this file as a page with charts")
+}
+
+// check finds a mistyped directory before the drill, not after it.
+func (f *reportFiles) check() error {
+	for _, path := range []string{f.json, f.html} {
+		if _, err := os.Stat(filepath.Dir(path)); err != nil {
+			return fmt.Errorf("the report cannot be written to %s: %w", path, err)
+		}
+	}
+	return nil
+}
+
+// write gives out the report, and returns an error if a promise was broken.
+func (f *reportFiles) write(cmd *cobra.Command, r *report.Report) error {
+	save := func(path string, write func(io.Writer) error) error {
+		if path == "" {
+			return nil
+		}
+		var content bytes.Buffer
+		if err := write(&content); err != nil {
+			return err
+		}
+		return os.WriteFile(path, content.Bytes(), 0o644)
+	}
+	var err error
+	if f.json == "-" {
+		err = errors.Join(r.WriteText(cmd.ErrOrStderr()), r.WriteJSON(cmd.OutOrStdout()))
+	} else {
+		err = errors.Join(r.WriteText(cmd.OutOrStdout()), save(f.json, r.WriteJSON))
+	}
+	if !r.Passed {
+		err = errors.Join(err, errors.New("the drill failed"))
+	}
+	return errors.Join(err, save(f.html, r.WriteHTML))
+}

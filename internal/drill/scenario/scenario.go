@@ -1,0 +1,68 @@
+// Package scenario holds the drills that can be played, one in each file.
+//
+// To add one, write a function that returns a Scenario and list it in All.
+// Every field but the name and description may be left out, and then is as in
+// the bad rollout. Each process of a drill builds the Scenario for itself, so
+// its functions share no memory: they meet only in what they record.
+package scenario
+
+import (
+	"context"
+	"fmt"
+
+	"keyspace/internal/drill/actor"
+	"keyspace/internal/drill/plan"
+	"keyspace/internal/drill/report"
+)
+
+// A Scenario is a load, what befalls the store meanwhile, and what must hold.
+type Scenario struct {
+	Name, About string
+	// Cluster is the text of a cluster file, for a drill that starts its own cluster.
+	Cluster string
+	// Shape changes the plan, which has been sized for the machine. The user's flags come after it.
+	Shape func(*plan.Plan)
+	// Parts divides the actors among processes.
+	Parts func(*plan.Plan) []Part
+	// Script runs from the start of the load, and must end by the end of it. It needs a cluster on this machine.
+	Script func(context.Context, *Stage) error
+	// Judge adds checks to those of the promises and the lease gate.
+	Judge func(*report.Report)
+}
+
+// A Part is the actors of one process, which share its heap, run queue and connections.
+type Part struct {
+	Name   string
+	Actors []actor.Actor
+}
+
+// All lists the scenarios. The first is the default.
+func All() []Scenario {
+	return []Scenario{
+		badRollout(),
+		leaseShardPaused(),
+		leaderKilled(),
+		leaderPaused(),
+		leaderStopped(),
+	}
+}
+
+// Named returns a scenario with every function set but Script, which is nil if it has none.
+func Named(name string) (Scenario, error) {
+	for _, s := range All() {
+		if s.Name != name {
+			continue
+		}
+		if s.Shape == nil {
+			s.Shape = func(*plan.Plan) {}
+		}
+		if s.Parts == nil {
+			s.Parts = rolloutParts
+		}
+		if s.Judge == nil {
+			s.Judge = func(*report.Report) {}
+		}
+		return s, nil
+	}
+	return Scenario{}, fmt.Errorf("there is no scenario %q; `keyspace drill scenarios` lists them", name)
+}
