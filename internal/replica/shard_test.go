@@ -1,0 +1,172 @@
+package replica_test
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/replica"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+	"keyspace/internal/topology"
+	"keyspace/internal/wal"
+)
+
+// A testShard runs the default shard's replicas in this process, on real sockets and files.
+type testShard struct {
+	t       *testing.T
+	cluster *topology.Cluster
+	dir     string
+	budget  int64
+	client  *shardclient.Client
+	running map[*topology.Replica]*testReplica
+}
+
+type testReplica struct {
+	admin *http.ServeMux
+	stop  func()
+}
+
+func startShard(t *testing.T, budget int64) *testShard {
+	t.Helper()
+	s := &testShard{t: t, cluster: topology.Default(2379), dir: t.TempDir(), budget: budget, running: map[*topology.Replica]*testReplica{}}
+	for _, r := range s.replicas() {
+		r.Address = freeAddress(t)
+		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))
+	}
+	t.Cleanup(func() {
+		s.client.Close()
+		for _, r := range s.replicas() {
+			s.stop(r)
+			s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
+		}
+	})
+	for _, r := range s.replicas() {
+		s.start(r)
+	}
+	s.client = shardclient.New(shardclient.Options{
+		Cluster: s.cluster, Shard: s.cluster.Default(), Log: s.logger("client"), Queue: admission.NewQueue[*shardclient.Write](),
+	})
+	s.awaitReady(s.replicas()...)
+	return s
+}
+
+// freeAddress returns a port on a loopback address of its own, which no other
+// test's connection can take while a replica is stopped.
+func freeAddress(t *testing.T) string {
+	t.Helper()
+	l, err := (&net.ListenConfig{}).Listen(t.Context(), "tcp", "127.0.0.2:0")
+	if err != nil {
+		t.Skipf("needs a second loopback address: %v", err)
+	}
+	t.Cleanup(func() { _ = l.Close() })
+	_, port, _ := net.SplitHostPort(l.Addr().String())
+	return net.JoinHostPort("127.0.0.3", port)
+}
+
+func (s *testShard) must(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *testShard) replicas() []*topology.Replica      { return s.cluster.Default().Replicas }
+func (s *testShard) dataDir(r *topology.Replica) string { return filepath.Join(s.dir, r.ID) }
+
+func (s *testShard) logger(name string) *slog.Logger {
+	return slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("in", name)
+}
+
+func (s *testShard) start(r *topology.Replica) {
+	ctx, cancel := context.WithCancel(context.Background())
+	admin, stopped := http.NewServeMux(), make(chan struct{})
+	go func() {
+		defer close(stopped)
+		err := replica.Run(ctx, replica.Options{
+			Cluster: s.cluster, ID: r.ID, DataDir: s.dataDir(r), RunDir: s.dir, BudgetBytes: s.budget, HistoryBytes: 1 << 20,
+			Log: s.logger(r.ID), Admin: admin, Metrics: prometheus.NewRegistry(),
+		})
+		if err != nil {
+			s.t.Error(err)
+		}
+	}()
+	s.running[r] = &testReplica{admin: admin, stop: func() { cancel(); <-stopped }}
+}
+
+func (s *testShard) stop(r *topology.Replica) {
+	if running := s.running[r]; running != nil {
+		running.stop()
+		delete(s.running, r)
+	}
+}
+
+func (s *testShard) wipe(r *topology.Replica) {
+	s.stop(r)
+	s.must(os.RemoveAll(s.dataDir(r)))
+}
+
+func (s *testShard) admin(r *topology.Replica, method, target string) *httptest.ResponseRecorder {
+	w := httptest.NewRecorder()
+	s.running[r].admin.ServeHTTP(w, httptest.NewRequestWithContext(s.t.Context(), method, target, nil))
+	return w
+}
+
+func (s *testShard) await(what string, holds func() bool) {
+	s.t.Helper()
+	for deadline := time.Now().Add(time.Minute); !holds(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			s.t.Fatalf("timed out waiting for %s", what)
+		}
+	}
+}
+
+func (s *testShard) awaitReady(replicas ...*topology.Replica) {
+	s.t.Helper()
+	for _, r := range replicas {
+		s.await(r.ID+" to be ready", func() bool { return s.admin(r, http.MethodGet, "/readyz").Code == http.StatusOK })
+	}
+	s.leader()
+}
+
+func (s *testShard) leader() (leader *topology.Replica) {
+	s.t.Helper()
+	s.await("a leader", func() bool {
+		if view := s.client.View(); view.Healthy {
+			leader = s.replicas()[view.Leader-1]
+		}
+		return s.running[leader] != nil
+	})
+	return leader
+}
+
+func (s *testShard) put(key string, value []byte) shardapi.Reply {
+	body, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: []byte(key), Value: value})
+	return s.client.Do(s.t.Context(), shardapi.OpPut, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
+}
+
+// get returns a linearizable read of key.
+func (s *testShard) get(key string) *etcdserverpb.RangeResponse {
+	s.t.Helper()
+	body, _ := proto.Marshal(&etcdserverpb.RangeRequest{Key: []byte(key)})
+	reply := s.client.Read(s.t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: body, Linearizable: true})
+	if reply.Code != shardapi.OK {
+		s.t.Fatalf("reading %s: code %d", key, reply.Code)
+	}
+	page, err := shardapi.ParsePage(reply.Body)
+	s.must(err)
+	response := &etcdserverpb.RangeResponse{Header: &etcdserverpb.ResponseHeader{Revision: reply.Revision}}
+	s.must(proto.UnmarshalOptions{Merge: true}.Unmarshal(page.KVs, response))
+	return response
+}
