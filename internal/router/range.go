@@ -3,6 +3,8 @@ package router
 import (
 	"context"
 	"math"
+	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
@@ -20,6 +22,8 @@ const (
 	maxResponseBytes = math.MaxInt32 - 1<<10
 	// maxRangeAttempts bounds how often compaction can make a range start again.
 	maxRangeAttempts = 4
+	// maxStall is how long a client may leave a page unread, and so keep other lists waiting.
+	maxStall = 30 * time.Second
 )
 
 // A query is an admitted Range or RangeStream.
@@ -50,10 +54,8 @@ func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*q
 
 // firstAmong chooses the shard whose revision heads a merged range.
 func firstAmong(owners []*topology.Shard, preferred *topology.Shard) *topology.Shard {
-	for _, s := range owners {
-		if s == preferred {
-			return s
-		}
+	if slices.Contains(owners, preferred) {
+		return preferred
 	}
 	return owners[0]
 }
@@ -182,10 +184,22 @@ func (q *query) stream(stream *rpc.Stream) error {
 			summary = q.summary(t)
 		}
 		if size := len(summary) + len(kvs); size > 0 {
-			if err := stream.Send(etcdwire.AppendLength(nil, 1, size), summary, kvs); err != nil {
+			if err := sendPromptly(stream, etcdwire.AppendLength(nil, 1, size), summary, kvs); err != nil {
 				return err
 			}
 		}
 	}
 	return nil
+}
+
+// sendPromptly gives up on a client that has stopped reading. The Send ends with the stream.
+func sendPromptly(stream *rpc.Stream, parts ...[]byte) error {
+	sent := make(chan error, 1)
+	go func() { sent <- stream.Send(parts...) }()
+	select {
+	case err := <-sent:
+		return err
+	case <-time.After(maxStall):
+		return context.DeadlineExceeded
+	}
 }
