@@ -42,6 +42,7 @@ func rootCommand() *cobra.Command {
 		processCommand(host.Replica, runReplica),
 		processCommand(host.Router, runRouter),
 		drillCommand(),
+		kubeFlagsCommand(),
 		versionCommand(),
 	)
 	return root

@@ -78,6 +78,7 @@ func (p *port) status(call *rpc.Call) {
 				s.DbSizeQuota += view.BudgetBytes
 			}
 		}
+		s.DbSize = max(s.DbSize, 1) // etcdctl divides by it
 		s.DbSizeInUse = s.DbSize
 		p.replyMessage(call, revision, s)
 	}()
