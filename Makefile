@@ -4,7 +4,7 @@ MODULES := . $(patsubst %/go.mod,%,$(wildcard conformance/go.mod conformance/*/g
 VERSION ?= $(shell git describe --tags --always --dirty)
 PLATFORMS := linux-amd64 linux-arm64 darwin-amd64 darwin-arm64
 LINT_VERSION := v2.15.0
-LINT ?= $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
+LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status

@@ -13,8 +13,12 @@ import (
 	"keyspace/internal/topology"
 )
 
-// statusTimeout leaves the rest of a second for starting and printing.
-const statusTimeout = 600 * time.Millisecond
+const (
+	// statusTimeout leaves the rest of a second for starting and printing.
+	statusTimeout = 600 * time.Millisecond
+	// startTime lets a process that was started just before the status take its lock.
+	startTime = 50 * time.Millisecond
+)
 
 // The roles that this package tells apart. A replica may also be "recovering".
 const (
@@ -181,6 +185,9 @@ func (c *Client) ask(ctx context.Context, m member, path string, reply any) Proc
 	}
 	if c.site.runs(m.machine) {
 		status.Argv = c.site.argv(m)
+		if c.site.dir.pid(m.id) == 0 {
+			sleep(ctx, startTime)
+		}
 		if status.PID = c.site.dir.pid(m.id); status.PID == 0 {
 			status.Problem = "not running"
 		}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -101,7 +102,7 @@ type source struct {
 // A path leads to a value: mapping keys as strings, list indexes as ints.
 type path []any
 
-func (p path) to(steps ...any) path { return append(p[:len(p):len(p)], steps...) }
+func (p path) to(steps ...any) path { return append(slices.Clip(p), steps...) }
 
 // decoderWords puts the YAML library's messages, which name Go types, in the file's terms.
 var decoderWords = []struct {
@@ -109,6 +110,10 @@ var decoderWords = []struct {
 	with    string
 }{
 	{regexp.MustCompile(`^yaml: (unmarshal errors:\s+)?`), ""},
+	{regexp.MustCompile(`^([^l])`), "line 1: $1"}, // the scanner leaves the first line's number out
+	{regexp.MustCompile(`found character that cannot start any token`), "found a tab or a stray symbol: indent with spaces, and quote odd text"},
+	{regexp.MustCompile(`mapping values are not allowed in this context`), "unexpected colon: check the indentation, and that a plain space follows each colon, here and on the line before"},
+	{regexp.MustCompile("cannot unmarshal !!str (`\\d+`) into u?int\\d*"), "the number $1 must not be in quotes"},
 	{regexp.MustCompile(`field (.+) not found in type \S+`), `unknown setting "$1"`},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into time\.Duration`), "found ${1}where a duration such as 30s belongs"},
 	{regexp.MustCompile(`cannot unmarshal !!\w+ (.*)into u?int\d*`), "found ${1}where a whole number belongs"},

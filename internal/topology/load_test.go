@@ -31,6 +31,8 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		"shards:\n- name: pods\n  replica: 3":    `line 3: unknown setting "replica"`,
 		"name: a\nname: b":                       `line 2: mapping key "name" already defined`,
 		"name: a\n---\nname: b":                  "line 2: a second YAML document",
+		"name: a\nport: '80'":                    "line 2: the number `80` must not be in quotes",
+		"\tname: a":                              "line 1: found a tab",
 		"name: a\nport: many":                    "line 2: found `many` where a whole number belongs",
 		"name: a\nport: 65530":                   "line 2: the ports of local would pass 65535",
 		"name: a\nmachines: a, b":                "line 2: found `a, b` where a list",
