@@ -9,10 +9,16 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build test vet lint cross dist clean
+.PHONY: build compare test vet lint cross dist clean
 
 build:
 	go build -o bin/keyspace ./cmd/keyspace
+
+# Times Keyspace beside etcd. COMPARE takes flags, such as -tls or -only peak.
+compare: build
+	go -C conformance build -o ../bin/etcd go.etcd.io/etcd/server/v3
+	go -C conformance build -o ../bin/compare ./compare
+	bin/compare $(COMPARE)
 
 # The conformance tests run the program as a subprocess, whose changes go test's cache cannot see.
 test:

@@ -1,0 +1,216 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/rpc"
+)
+
+const (
+	peakName       = "peak"
+	peakKeys       = 1 << 17
+	peakValueBytes = 256
+	peakConns      = 12 // divides among two routers or three members
+)
+
+// peakInFlight spans the best setting of both stores.
+var peakInFlight = []int{256, 2048, 8192}
+
+// A peak is a closed loop of compare-and-swaps, with a fixed number in flight.
+// It uses the cheap client, since the stock one would be what is measured.
+type peak struct {
+	inFlight  int
+	perSecond float64
+	p99       time.Duration
+	cpu       time.Duration // per stored write, in all the store's processes
+	refused   int
+}
+
+// A swapKey is what the store must hold for a key. Only one swapper writes it.
+type swapKey struct {
+	name     []byte
+	revision int64
+	value    int
+}
+
+func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
+	client, err := s.connect(t.endpoints)
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	conns := make([]*rpc.Conn, peakConns)
+	for i := range conns {
+		if conns[i], err = rpc.Dial(ctx, t.endpoints[i%len(t.endpoints)], s.clientTLS()); err != nil {
+			return nil, err
+		}
+		defer conns[i].Close()
+	}
+
+	var peaks []peak
+	for _, inFlight := range peakInFlight {
+		fmt.Fprintln(os.Stderr, t.name+":", peakName, inFlight)
+		f := newFixture(peakValueBytes)
+		keys := make([]swapKey, peakKeys)
+		for i := range keys {
+			keys[i].name = []byte(f.key(i))
+		}
+		p, err := swapFlatOut(s, f, conns, keys, inFlight)
+		if err == nil {
+			err = readBack(ctx, client, f, keys)
+		}
+		if err == nil {
+			err = f.clear(ctx, client)
+		}
+		if err != nil {
+			return nil, err
+		}
+		peaks = append(peaks, p)
+	}
+	return peaks, nil
+}
+
+func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, inFlight int) (peak, error) {
+	var stop atomic.Bool
+	var running sync.WaitGroup
+	swappers := make([]*swapper, inFlight)
+	for i := range swappers {
+		own := keys[i*len(keys)/inFlight : (i+1)*len(keys)/inFlight]
+		swappers[i] = &swapper{
+			fixture: f, conn: conns[i%len(conns)], keys: own, pick: skewed(len(own)),
+			nextValue: i << 32, stop: &stop, stopped: running.Done,
+		}
+	}
+	cpuBefore, err := s.cpu()
+	if err != nil {
+		return peak{}, err
+	}
+	start := time.Now()
+	time.AfterFunc(3*s.duration, func() { stop.Store(true) })
+	running.Add(inFlight)
+	for _, w := range swappers {
+		w.start()
+	}
+	running.Wait()
+	elapsed := time.Since(start)
+	cpuAfter, err := s.cpu()
+
+	p := peak{inFlight: inFlight}
+	var latencies []time.Duration
+	for _, w := range swappers {
+		if w.err != nil {
+			return p, w.err
+		}
+		latencies, p.refused = append(latencies, w.latencies...), p.refused+w.refused
+	}
+	if len(latencies) == 0 {
+		return p, errors.New("every write was refused")
+	}
+	p.perSecond, p.p99 = float64(len(latencies))/elapsed.Seconds(), quantile(latencies, 0.99)
+	p.cpu = (cpuAfter - cpuBefore) / time.Duration(len(latencies))
+	return p, err
+}
+
+// A swapper keeps one compare-and-swap in flight.
+type swapper struct {
+	*fixture
+	conn    *rpc.Conn
+	keys    []swapKey
+	pick    func() int
+	stop    *atomic.Bool
+	stopped func()
+	done    func([]byte, *status.Status) // answered, bound once
+
+	key       *swapKey
+	nextValue int
+	began     time.Time
+	request   []byte
+
+	// txn is made of the fields after it, which each swap fills in.
+	txn      pb.TxnRequest
+	compare  pb.Compare
+	revision pb.Compare_ModRevision
+	put      pb.PutRequest
+	get      pb.RangeRequest
+
+	latencies []time.Duration
+	refused   int
+	err       error
+}
+
+// start prepares kube-apiserver's update (if the key's revision is as expected, put, else get) and sends the first.
+func (w *swapper) start() {
+	w.done = w.answered
+	w.compare.Target, w.compare.TargetUnion = pb.Compare_MOD, &w.revision
+	w.txn.Compare = []*pb.Compare{&w.compare}
+	w.txn.Success = []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &w.put}}}
+	w.txn.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &w.get}}}
+	w.swap()
+}
+
+func (w *swapper) swap() {
+	w.key, w.began = &w.keys[w.pick()], time.Now()
+	w.nextValue++
+
+	w.compare.Key, w.revision.ModRevision = w.key.name, w.key.revision
+	w.put.Key, w.put.Value = w.key.name, append(w.put.Value[:0], w.value(w.nextValue)...)
+	w.get.Key = w.key.name
+	w.request, w.err = proto.MarshalOptions{}.MarshalAppend(w.request[:0], &w.txn)
+	if w.err != nil {
+		w.stopped()
+	} else if !w.conn.Go(pb.KV_Txn_FullMethodName, w.request, callTimeout, w.done) {
+		w.err = errors.Join(errors.New("could not send"), w.conn.Err())
+		w.stopped()
+	}
+}
+
+func (w *swapper) answered(reply []byte, st *status.Status) {
+	var r pb.TxnResponse
+	switch {
+	case st.Message() == rpctypes.ErrTooManyRequests.Error(): // etcd gives it more than one code
+		w.refused++
+	case st != nil:
+		w.err = st.Err()
+	case proto.Unmarshal(reply, &r) != nil || !r.Succeeded || r.GetHeader().GetRevision() <= w.key.revision:
+		w.err = fmt.Errorf("%w: swap of %s at revision %d: %v", errWrong, w.key.name, w.key.revision, &r)
+	default:
+		w.key.revision, w.key.value = r.Header.Revision, w.nextValue
+		w.latencies = append(w.latencies, time.Since(w.began))
+	}
+	if w.err != nil || w.stop.Load() {
+		w.stopped()
+	} else {
+		w.swap()
+	}
+}
+
+// readBack checks that the store holds each key's last acknowledged write, and nothing else.
+func readBack(ctx context.Context, client *clientv3.Client, f *fixture, keys []swapKey) error {
+	r, err := client.Get(ctx, f.prefix, clientv3.WithPrefix())
+	if err != nil {
+		return err
+	}
+	written := slices.DeleteFunc(keys, func(k swapKey) bool { return k.revision == 0 })
+	if len(r.Kvs) != len(written) {
+		return fmt.Errorf("%w: %d keys were written and %d are stored", errWrong, len(written), len(r.Kvs))
+	}
+	for i, kv := range r.Kvs {
+		if k := written[i]; string(kv.Key) != string(k.name) || kv.ModRevision != k.revision || string(kv.Value) != f.value(k.value) {
+			return fmt.Errorf("%w: %s at revision %d is not what was acknowledged", errWrong, kv.Key, kv.ModRevision)
+		}
+	}
+	return nil
+}
