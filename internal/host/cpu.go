@@ -3,6 +3,7 @@ package host
 import (
 	"os"
 	"runtime"
+	"time"
 
 	"keyspace/internal/topology"
 )
@@ -12,14 +13,18 @@ import (
 type cpuShare struct {
 	nice     int // added to the niceness that the process started with
 	maxProcs int
+	// slice is how long a thread asks to run at a time; 0 is the kernel's choice.
+	// From Linux 6.12 on, a waking thread with a shorter slice preempts one with a longer.
+	slice time.Duration
+	batch bool // a waking thread never preempts another
 }
 
 func cpuShareOf(class topology.Class) cpuShare {
 	switch class {
 	case topology.Critical:
-		return cpuShare{nice: 0, maxProcs: 4}
+		return cpuShare{nice: 0, maxProcs: 4, slice: 100 * time.Microsecond}
 	case topology.Bulk:
-		return cpuShare{nice: 10, maxProcs: 8}
+		return cpuShare{nice: 10, maxProcs: 8, batch: false}
 	default:
 		return cpuShare{nice: 5, maxProcs: 8}
 	}
@@ -33,8 +38,5 @@ func takeCPUShare(class topology.Class) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), share.maxProcs)))
 	}
-	if share.nice == 0 {
-		return nil
-	}
-	return lowerPriority(share.nice)
+	return setPriority(share)
 }

@@ -1,0 +1,93 @@
+package main
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+// mayImport says which package under internal may import which. A package may
+// also import what those may, and a directory's subpackages count as it.
+var mayImport = map[string]string{
+	// Parts that know nothing of the store.
+	"codec":  "",
+	"faults": "",
+	"rpc":    "",
+	"trust":  "",
+	"disk":   "faults",
+	"link":   "codec",
+
+	// What routers and replicas agree on.
+	"shardapi":  "codec",
+	"etcdwire":  "shardapi",
+	"admission": "etcdwire",
+	"traffic":   "admission",
+	"topology":  "admission trust",
+
+	// The replica's side and the router's side, which never import each other.
+	"wal":         "codec disk",
+	"consensus":   "wal",
+	"state":       "etcdwire",
+	"replica":     "consensus link state topology traffic",
+	"shardclient": "link topology",
+	"fanout":      "shardclient",
+	"router":      "fanout rpc traffic",
+
+	// Running and operating a cluster.
+	"host":      "replica",
+	"kubeflags": "topology",
+	"drill":     "host rpc",
+
+	// For tests.
+	"randomreq":  "",
+	"simulation": "consensus state",
+}
+
+// replayable packages take time and I/O as inputs, so that a seed replays them.
+var replayable = []string{"admission", "consensus", "state"}
+
+func allowed(from, to string) bool {
+	return from == to || slices.ContainsFunc(strings.Fields(mayImport[from]), func(next string) bool { return allowed(next, to) })
+}
+
+func internalName(path string) (name string, ok bool) {
+	rest, ok := strings.CutPrefix(path, "keyspace/internal/")
+	name, _, _ = strings.Cut(rest, "/")
+	return name, ok
+}
+
+func goList(t *testing.T, args ...string) string {
+	t.Helper()
+	out, err := exec.Command("go", append([]string{"list", "-buildvcs=false"}, args...)...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return string(out)
+}
+
+func TestImportsFollowTheLayers(t *testing.T) {
+	for line := range strings.Lines(goList(t, "-f", `{{.ImportPath}} {{join .Imports " "}}`, "../../internal/...")) {
+		paths := strings.Fields(line)
+		from, _ := internalName(paths[0])
+		if _, listed := mayImport[from]; !listed {
+			t.Errorf("%s has no entry in mayImport", from)
+			continue
+		}
+		for _, path := range paths[1:] {
+			to, internal := internalName(path)
+			if internal && !allowed(from, to) || slices.Contains(replayable, from) && (path == "os" || path == "net") {
+				t.Errorf("%s must not import %s", paths[0], path)
+			}
+		}
+	}
+}
+
+func TestTheProgramLinksNoEtcdServerAndNoTestCode(t *testing.T) {
+	for path := range strings.FieldsSeq(goList(t, "-deps", ".")) {
+		name, internal := internalName(path)
+		if strings.HasPrefix(path, "go.etcd.io/etcd/server/") || internal && (name == "simulation" || name == "randomreq") {
+			t.Errorf("the program links %s", path)
+		}
+	}
+}
