@@ -4,7 +4,9 @@ import (
 	"errors"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
 )
 
 // ErrClosed is returned for work on a store after Close.
@@ -23,9 +25,11 @@ const (
 
 // writer is the memory that Apply reuses.
 type writer struct {
-	entry   decodedEntry
-	run     execution
-	replies []pendingReply
+	entry    decodedEntry
+	run      execution
+	requests [mvcc.AheadKeys]etcdwire.Request
+	parsed   [mvcc.AheadKeys]*etcdwire.Request // nil for a command that is no valid key-value write
+	replies  []pendingReply
 }
 
 // A pendingReply's body ends at this offset of the execution's output.
@@ -86,9 +90,31 @@ func (s *Store) runStep(commands []shardapi.Command, quiet bool) {
 	x.quiet = quiet
 	w.replies = w.replies[:0]
 	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
+		inGroup := i % mvcc.AheadKeys
+		if inGroup == 0 {
+			s.parseAhead(commands[i:min(i+mvcc.AheadKeys, len(commands))])
+		}
+		x.request = w.parsed[inGroup]
+		s.db.Expect(inGroup)
 		o := s.runOnce(&commands[i])
 		w.replies = append(w.replies, pendingReply{o.code, o.revision, len(x.out)})
 	}
+}
+
+// parseAhead parses a group of commands, and finds the first key of each.
+func (s *Store) parseAhead(commands []shardapi.Command) {
+	w := &s.writer
+	var keys [mvcc.AheadKeys][]byte
+	for i, c := range commands {
+		r := &w.requests[i]
+		if w.parsed[i] = nil; isKeyValueWrite(c.Op) && r.Parse(c.Op, c.Body) == nil {
+			w.parsed[i], keys[i] = r, r.Ops[0].Key
+			if len(r.Compares) > 0 {
+				keys[i] = r.Compares[0].Key
+			}
+		}
+	}
+	s.db.SeekAhead(keys[:len(commands)])
 }
 
 func (s *Store) doChores(budget int) {
@@ -140,7 +166,7 @@ func isKeyValueWrite(op shardapi.Op) bool {
 func (s *Store) run(c *shardapi.Command) (o outcome) {
 	switch c.Op {
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
-		o.code, o.detail = s.writer.run.write(c)
+		o.code, o.detail = s.writer.run.write()
 	case shardapi.OpCompact:
 		o.code = s.compact(c.Body)
 	case shardapi.OpCompactByAge:
@@ -162,7 +188,7 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 // rebuild appends the body that a command's first run had, or gives up if history no longer tells.
 func (s *Store) rebuild(c *shardapi.Command, o outcome) outcome {
 	x := &s.writer.run
-	if !x.quiet && o.code == shardapi.OK && isKeyValueWrite(c.Op) && !x.replay(c, o) {
+	if !x.quiet && o.code == shardapi.OK && isKeyValueWrite(c.Op) && !x.replay(o) {
 		return outcome{code: shardapi.Unknown, revision: s.revision}
 	}
 	s.appendPlainBody(c, o)

@@ -46,7 +46,7 @@ type workload struct {
 }
 
 func newWorkload(b *testing.B, keys int) *workload {
-	w := &workload{shard: newShard(b), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 16<<20)}
+	w := &workload{shard: newShard(b), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 64<<20)}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.noise) // never fails
 	w.apply(shardapi.Command{Session: 1, Op: shardapi.OpOpenSession})
 	for range keys {

@@ -19,7 +19,7 @@ type execution struct {
 	// position is the store's when the request began. In a replay, its revision
 	// is the one that the first run began from.
 	position
-	request etcdwire.Request
+	request *etcdwire.Request
 	reader  mvcc.Reader
 	out     []byte
 	quiet   bool // nobody wants the reply
@@ -45,10 +45,10 @@ const (
 	tookSuccessBranch
 )
 
-// write runs a Put, DeleteRange or Txn.
-func (x *execution) write(c *shardapi.Command) (code shardapi.Code, detail int64) {
+// write runs x.request, which is nil if it could not be parsed.
+func (x *execution) write() (code shardapi.Code, detail int64) {
 	x.begin()
-	if x.request.Parse(c.Op, c.Body) != nil {
+	if x.request == nil {
 		return shardapi.Malformed, 0
 	}
 	if code := x.prepare(); code != shardapi.OK {
@@ -67,10 +67,10 @@ func (x *execution) write(c *shardapi.Command) (code shardapi.Code, detail int64
 
 // replay builds the reply of a write that has succeeded before, and changes
 // nothing. It reports false if that needs history which is no longer kept.
-func (x *execution) replay(c *shardapi.Command, o outcome) bool {
+func (x *execution) replay(o outcome) bool {
 	x.begin()
 	x.replaying, x.revision = true, o.revision-o.detail&tookRevision
-	if x.request.Parse(c.Op, c.Body) != nil {
+	if x.request == nil {
 		return false
 	}
 	x.succeeded = slices.Grow(x.succeeded[:0], len(x.request.Ops))[:len(x.request.Ops)]

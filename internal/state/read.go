@@ -12,7 +12,7 @@ import (
 )
 
 var readExecutions = sync.Pool{New: func() any {
-	x := new(execution)
+	x := &execution{request: new(etcdwire.Request)}
 	x.reader.Pause = x.pause
 	return x
 }}

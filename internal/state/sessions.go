@@ -74,7 +74,10 @@ func (ss *sessions) clone() sessions {
 
 func (s *session) raiseFloor(c *shardapi.Command) {
 	if c.Floor > s.floor {
-		at, _ := s.find(c.Floor)
+		at := 0
+		for at < len(s.outcomes) && s.outcomes[at].seq < c.Floor {
+			at++
+		}
 		s.floor = c.Floor
 		if at < len(s.outcomes) {
 			s.outcomes = s.outcomes[at:]

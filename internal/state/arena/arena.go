@@ -5,7 +5,8 @@
 // class has too many free slots, and gives that slab back to the system.
 //
 // Blocks must not hold Go pointers. An Arena has no lock: At may run beside
-// itself, and nothing else may run beside anything.
+// itself, and nothing else may run beside anything. Short-lived goroutines make
+// new slabs resident before a large arena needs them.
 package arena
 
 import (
@@ -58,6 +59,9 @@ type Arena struct {
 	spareIDs []uint32
 	classes  []*class // by classOf; nil until used
 	resident int64
+
+	reserve chan unsafe.Pointer // slabs that are ready for use
+	ordered int                 // those in reserve, or being made ready
 
 	emptying *slab
 	wasteful []*class // classes that Free has pushed past the tolerable waste
@@ -192,7 +196,7 @@ func (a *Arena) evacuate(s *slab, budget int, moved func(from, to Ref)) int {
 }
 
 // Resident returns the bytes of all slots that have been used and not yet given back.
-func (a *Arena) Resident() int64 { return a.resident }
+func (a *Arena) Resident() int64 { return a.resident + int64(a.ordered)*slabBytes }
 
 // Close gives back all memory. Every Ref is void afterwards.
 func (a *Arena) Close() {

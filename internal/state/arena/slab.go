@@ -7,25 +7,19 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// The first touch of a huge page takes 100 µs, or 7 ms in a virtual machine
+// whose host has taken the memory back. So a large arena keeps some slabs ready:
+// one for this many that it has, up to a limit.
+const (
+	slabsPerReserve = 16
+	maxReserve      = 16
+)
+
 func (c *class) mappedBytes() uintptr {
 	return uintptr((c.slotBytes + slabBytes - 1) / slabBytes * slabBytes)
 }
 
 func (a *Arena) mapSlab(c *class) *slab {
-	// A huge page must be aligned: map one more than is needed, and trim both ends.
-	size := c.mappedBytes()
-	raw, err := unix.MmapPtr(-1, 0, nil, size+slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("arena: cannot map %d bytes: %v", size, err))
-	}
-	lead := -uintptr(raw) % slabBytes
-	base := unsafe.Add(raw, lead)
-	if lead > 0 {
-		unmap(raw, lead)
-	}
-	unmap(unsafe.Add(base, size), slabBytes-lead)
-	advisePageSize(unsafe.Slice((*byte)(base), size), c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes)
-
 	s := &slab{class: c, inUse: make([]uint64, (c.slabSlots+63)/64)}
 	if n := len(a.spareIDs); n > 0 {
 		s.id, a.spareIDs = a.spareIDs[n-1], a.spareIDs[:n-1]
@@ -35,9 +29,36 @@ func (a *Arena) mapSlab(c *class) *slab {
 			a.slabs, a.bases = append(a.slabs, nil), append(a.bases, nil)
 		}
 	}
-	a.slabs[s.id], a.bases[s.id] = s, base
+	a.slabs[s.id] = s
+	if c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes && a.reserveWanted() > 0 {
+		a.bases[s.id] = a.takeReserve()
+	} else {
+		a.bases[s.id] = mapAligned(c.mappedBytes(), false)
+	}
 	c.slabs++
 	return s
+}
+
+func (a *Arena) reserveWanted() int {
+	return min((len(a.slabs)-len(a.spareIDs))/slabsPerReserve, maxReserve)
+}
+
+// takeReserve returns a slab that is resident, and orders its replacement.
+func (a *Arena) takeReserve() unsafe.Pointer {
+	if a.reserve == nil {
+		a.reserve = make(chan unsafe.Pointer, maxReserve+1)
+	}
+	for ; a.ordered <= a.reserveWanted(); a.ordered++ {
+		go func(reserve chan<- unsafe.Pointer) {
+			base := mapAligned(slabBytes, true)
+			for offset := 0; offset < slabBytes; offset += unix.Getpagesize() {
+				*(*byte)(unsafe.Add(base, offset)) = 0
+			}
+			reserve <- base
+		}(a.reserve)
+	}
+	a.ordered--
+	return <-a.reserve
 }
 
 func (a *Arena) unmapSlab(s *slab) {
@@ -48,6 +69,26 @@ func (a *Arena) unmapSlab(s *slab) {
 	a.resident -= int64(s.touched * c.slotBytes)
 	c.touched -= s.touched
 	c.slabs--
+	for ; a.ordered > a.reserveWanted(); a.ordered-- {
+		unmap(<-a.reserve, slabBytes)
+	}
+}
+
+// mapAligned maps a huge page more than it needs, and trims both ends. It keeps
+// the higher part, which touches the last mapping, so that the system counts them as one.
+func mapAligned(size uintptr, huge bool) unsafe.Pointer {
+	raw, err := unix.MmapPtr(-1, 0, nil, size+slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
+	if err != nil {
+		panic(fmt.Sprintf("arena: cannot map %d bytes: %v", size, err))
+	}
+	tail := uintptr(raw) % slabBytes
+	base := unsafe.Add(raw, slabBytes-tail)
+	unmap(raw, slabBytes-tail)
+	if tail > 0 {
+		unmap(unsafe.Add(base, size), tail)
+	}
+	advisePageSize(unsafe.Slice((*byte)(base), size), huge)
+	return base
 }
 
 func unmap(p unsafe.Pointer, size uintptr) {

@@ -42,7 +42,9 @@ type DB struct {
 	log      changeLog
 	leased   map[int64]*[]arena.Ref // each lease's live versions, in no order; never an empty list
 	trimmed  int64                  // see Reclaim
-	cursor   cursor                 // the writer's
+	cursor   *cursor                // the writer's, which is one of ahead
+	ahead    [AheadKeys]cursor
+	fetched  byte // see fetch
 	doomed   []arena.Ref
 	resized  func(key []byte, delta int64)
 }
@@ -51,6 +53,7 @@ type DB struct {
 func New(resized func(key []byte, delta int64)) *DB {
 	db := &DB{leased: map[int64]*[]arena.Ref{}, resized: resized}
 	db.index.init(&db.versions)
+	db.Expect(0)
 	return db
 }
 
@@ -68,7 +71,7 @@ func (db *DB) MemoryBytes() int64 {
 
 // Latest returns a key's live version, or nil. Only the writer may call it.
 func (db *DB) Latest(key []byte) *Version {
-	db.index.seek(&db.cursor, key)
+	db.index.seek(db.cursor, key)
 	if e := db.cursor.entry(); e.live() {
 		return db.versions.at(e.ref())
 	}
@@ -85,7 +88,7 @@ func (db *DB) Write(kv *etcdwire.KeyValue) {
 
 // install makes v its key's newest version.
 func (db *DB) install(ref arena.Ref, v *Version) {
-	db.index.seek(&db.cursor, v.Key())
+	db.index.seek(db.cursor, v.Key())
 	var grown int64
 	if e := db.cursor.entry(); e != 0 {
 		old := db.versions.at(e.ref())
@@ -102,7 +105,7 @@ func (db *DB) install(ref arena.Ref, v *Version) {
 		db.attach(ref, v)
 		grown += v.Size()
 	}
-	db.index.set(&db.cursor, entryOf(ref, v), v.Mod)
+	db.index.set(db.cursor, entryOf(ref, v), v.Mod)
 	if grown != 0 {
 		db.LiveBytes += grown
 		db.resized(v.Key(), grown)
@@ -150,6 +153,9 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 	if members := db.leased[lease]; members != nil {
 		db.doomed = append(db.doomed, *members...)
 	}
+	for _, ref := range db.doomed {
+		db.fetched += db.versions.fetch(ref)
+	}
 	slices.SortFunc(db.doomed, func(a, b arena.Ref) int {
 		return bytes.Compare(db.versions.at(a).Key(), db.versions.at(b).Key())
 	})
@@ -159,9 +165,7 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 func (db *DB) deleteDoomed(revision int64) int64 {
 	const keptCapacity = 1 << 14
 	n := len(db.doomed)
-	for _, ref := range db.doomed {
-		db.Write(&etcdwire.KeyValue{Key: db.versions.at(ref).Key(), Mod: revision})
-	}
+	db.eachAhead(db.doomed, func(_ arena.Ref, v *Version) { db.Write(&etcdwire.KeyValue{Key: v.Key(), Mod: revision}) })
 	if db.doomed = db.doomed[:0]; n > keptCapacity {
 		db.doomed = nil
 	}

@@ -18,7 +18,7 @@ type index struct {
 	versions *versions
 	leaves   arena.Arena
 	root     *node
-	shape    uint64 // changes whenever a key's place does
+	shape    uint64 // changes whenever keys move between leaves, or a leaf comes, goes or moves
 }
 
 type node struct {
@@ -45,8 +45,15 @@ type cursor struct {
 	shape uint64
 	path  []step // from the root to the leaf's parent
 	leaf  *leaf
+	edits uint16 // the leaf's, when place was found
 	place
 }
+
+func (c *cursor) restart(x *index, key []byte) {
+	c.key, c.shape, c.path = append(c.key[:0], key...), x.shape, c.path[:0]
+}
+
+func (c *cursor) last() *child { return c.path[len(c.path)-1].child() }
 
 type step struct {
 	node  *node
@@ -80,17 +87,16 @@ func (x *index) keyOf(e entry) []byte { return x.versions.at(e.ref()).Key() }
 
 // seek points c at key. It costs nothing if c is already there, as it is when a Txn puts the key that it compared.
 func (x *index) seek(c *cursor, key []byte) {
-	if c.shape == x.shape && bytes.Equal(c.key, key) {
+	if c.shape != x.shape || !bytes.Equal(c.key, key) {
+		c.restart(x, key)
+		for n := x.root; n != nil; n = c.last().node {
+			c.path = append(c.path, step{n, n.bounds.rank(key)})
+		}
+		c.leaf = x.leafAt(c.last().leaf)
+	} else if c.edits == c.leaf.edits {
 		return
 	}
-	c.key, c.shape, c.path = append(c.key[:0], key...), x.shape, c.path[:0]
-	for n := x.root; n != nil; {
-		at := step{n, n.bounds.rank(key)}
-		c.path = append(c.path, at)
-		n = at.child().node
-	}
-	c.leaf = x.leafAt(c.path[len(c.path)-1].child().leaf)
-	c.place = c.leaf.search(x.versions, key)
+	c.place, c.edits = c.leaf.search(x.versions, key), c.leaf.edits
 }
 
 // set stores the entry of the key at c.
@@ -110,7 +116,14 @@ func (x *index) set(c *cursor, e entry, revision int64) {
 		return
 	}
 	c.leaf.insert(c.place, e)
-	x.shape++
+	x.edited(c.leaf)
+}
+
+// edited tells the cursors in a leaf that their places may be wrong.
+func (x *index) edited(l *leaf) {
+	if l.edits++; l.edits == 0 {
+		x.shape++ // so that an old count cannot look new
+	}
 }
 
 func (x *index) splitLeaf(c *cursor) {
@@ -119,7 +132,7 @@ func (x *index) splitLeaf(c *cursor) {
 	if c.slot == leafKeys && !slices.ContainsFunc(c.path, func(at step) bool { return at.index < len(at.node.children)-1 }) {
 		keep = leafKeys * 7 / 8 // keys are arriving in order, as they do from a snapshot
 	}
-	left := c.path[len(c.path)-1].child()
+	left := c.last()
 	right := child{leaf: x.newLeaf(), live: countLive(c.leaf.entries[keep:]), changed: left.changed}
 	left.live -= right.live
 	bound := x.keyOf(c.leaf.entries[keep])[:c.leaf.forks[keep].depth()+1]
@@ -168,8 +181,8 @@ func (n *node) forgetCounts() {
 
 // remove drops the key at c, which must not be live.
 func (x *index) remove(c *cursor) {
-	x.shape++
 	c.leaf.remove(c.slot)
+	x.edited(c.leaf)
 	for _, at := range slices.Backward(c.path) {
 		x.shrink(at)
 	}
@@ -178,6 +191,7 @@ func (x *index) remove(c *cursor) {
 	}
 	for len(x.root.children) == 1 && x.root.children[0].node != nil {
 		x.root = x.root.children[0].node
+		x.shape++
 	}
 }
 
@@ -219,6 +233,7 @@ func (x *index) join(n *node, i int) {
 }
 
 func (x *index) dropChild(n *node, i int) {
+	x.shape++
 	if n.children[i].node == nil {
 		x.leaves.Free(n.children[i].leaf)
 	}
@@ -235,7 +250,7 @@ func (x *index) leafMoved(_, to arena.Ref) {
 	}
 	var c cursor
 	x.seek(&c, key)
-	c.path[len(c.path)-1].child().leaf = to
+	c.last().leaf = to
 	x.shape++
 }
 

@@ -39,7 +39,8 @@ const leafKeys = 63
 // search to one candidate. So a search reads one key, however long the prefixes
 // that keys share, and a key costs 12 bytes.
 type leaf struct {
-	n       int32
+	n       int16
+	edits   uint16         // changes with each insertion and removal
 	forks   [leafKeys]fork // forks[0] means nothing
 	entries [leafKeys]entry
 }
@@ -55,13 +56,17 @@ type place struct {
 }
 
 func (l *leaf) search(vs *versions, key []byte) place {
-	n := int(l.n)
-	if n == 0 {
+	if l.n == 0 {
 		return place{ownFork: true}
 	}
-	// Follow each fork that the key agrees with, and pass over the forks below one that it does not.
+	return l.locate(vs, key, l.candidate(key))
+}
+
+// candidate returns the slot of a key that shares the longest prefix with key.
+// It follows each fork that key agrees with, and passes over the forks below one that it does not.
+func (l *leaf) candidate(key []byte) int {
 	slot, below := 0, fork(math.MaxUint32)
-	for i, f := range l.forks[1:n] {
+	for i, f := range l.forks[1:l.n] {
 		if f > below {
 			continue
 		}
@@ -71,6 +76,10 @@ func (l *leaf) search(vs *versions, key []byte) place {
 			below = f | 0xff
 		}
 	}
+	return slot
+}
+
+func (l *leaf) locate(vs *versions, key []byte, slot int) place {
 	similar := vs.at(l.entries[slot].ref()).Key()
 	depth := commonPrefix(key, similar)
 	switch {
@@ -84,7 +93,7 @@ func (l *leaf) search(vs *versions, key []byte) place {
 	default:
 		own := forkAt(key, depth)
 		slot++
-		for slot < n && (l.forks[slot].depth() > depth || l.forks[slot].depth() == depth && l.forks[slot] < own) {
+		for slot < int(l.n) && (l.forks[slot].depth() > depth || l.forks[slot].depth() == depth && l.forks[slot] < own) {
 			slot++
 		}
 		return place{slot: slot, fork: own, ownFork: true}
@@ -116,8 +125,8 @@ func (l *leaf) remove(slot int) {
 func (l *leaf) take(vs *versions, other *leaf, from int) {
 	seam := l.n
 	copy(l.forks[seam:], other.forks[from:other.n])
-	l.n += int32(copy(l.entries[seam:], other.entries[from:other.n]))
-	other.n = int32(from)
+	l.n += int16(copy(l.entries[seam:], other.entries[from:other.n]))
+	other.n = int16(from)
 	if 0 < seam && seam < l.n {
 		key := vs.at(l.entries[seam].ref()).Key()
 		l.forks[seam] = forkAt(key, commonPrefix(key, vs.at(l.entries[seam-1].ref()).Key()))

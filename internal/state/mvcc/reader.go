@@ -96,7 +96,7 @@ func (r *Reader) Get(key []byte, view View) *Version {
 	}
 	c := &r.cursor
 	if r.Pause == nil {
-		c = &r.db.cursor // the writer is about to need this place
+		c = r.db.cursor // the writer is about to need this place
 	}
 	if r.db.index.seek(c, key); !c.found {
 		r.work += visitCost

@@ -11,15 +11,15 @@ import "keyspace/internal/state/arena"
 // free theirs too: db.trimmed is the position up to which that has been done.
 func (db *DB) Reclaim(horizon int64, budget int) bool {
 	steps := 2 * budget
-	for ; steps > 0 && db.log.first < db.log.end && db.logged(db.log.first).Mod < horizon; steps-- {
-		db.dropOldest()
+	for steps > 0 && db.log.first < db.log.end && db.logged(db.log.first).Mod < horizon {
+		steps -= db.dropOldest(horizon)
 	}
 	db.trimmed = max(db.trimmed, db.log.first)
 	for ; steps > 0 && db.trimmed < db.log.end && db.logged(db.trimmed).Mod <= horizon; steps-- {
 		db.freeReplaced(db.logged(db.trimmed))
 		db.trimmed++
 	}
-	if steps == 0 {
+	if steps <= 0 {
 		return true // moving blocks that are about to be freed would be wasted work
 	}
 	db.versions.Tidy(budget, db.versionMoved)
@@ -28,21 +28,41 @@ func (db *DB) Reclaim(horizon int64, budget int) bool {
 	return db.versions.Untidy() || db.index.leaves.Untidy() || db.log.memory.Untidy()
 }
 
-func (db *DB) dropOldest() {
-	ref := *db.log.slot(db.log.first)
-	v := db.versions.at(ref)
-	db.freeReplaced(v)
-	db.log.dropFirst(v)
-	if !v.Deleted() {
-		return
+// dropOldest drops a few versions before the horizon from the log, and returns their number.
+func (db *DB) dropOldest(horizon int64) (dropped int) {
+	var group, gone [2 * AheadKeys]arena.Ref
+	refs := group[:min(int64(len(group)), db.log.end-db.log.first)]
+	for i := range refs {
+		refs[i] = *db.log.slot(db.log.first + int64(i))
+		db.fetched += db.versions.fetch(refs[i])
 	}
-	if v.replaced {
-		db.logged(db.log.widen(v.link)).prev = 0
-	} else {
-		db.index.seek(&db.cursor, v.Key())
-		db.index.remove(&db.cursor)
+	for _, ref := range refs {
+		if prev := db.versions.at(ref).prev; prev != 0 {
+			db.fetched += db.versions.fetch(prev)
+		}
 	}
-	db.free(ref)
+	deletedKeys := gone[:0]
+	for _, ref := range refs {
+		v := db.versions.at(ref)
+		if v.Mod >= horizon {
+			break
+		}
+		db.freeReplaced(v)
+		db.log.dropFirst(v)
+		dropped++
+		if v.Deleted() && v.replaced {
+			db.logged(db.log.widen(v.link)).prev = 0
+			db.free(ref)
+		} else if v.Deleted() {
+			deletedKeys = append(deletedKeys, ref)
+		}
+	}
+	db.eachAhead(deletedKeys, func(ref arena.Ref, v *Version) {
+		db.index.seek(db.cursor, v.Key())
+		db.index.remove(db.cursor)
+		db.free(ref)
+	})
+	return dropped
 }
 
 // freeReplaced leaves a version that is still logged, which is one of the same revision.
@@ -70,6 +90,6 @@ func (db *DB) versionMoved(_, to arena.Ref) {
 	if v.Lease != 0 {
 		(*db.leased[v.Lease])[v.link] = to
 	}
-	db.index.seek(&db.cursor, v.Key())
+	db.index.seek(db.cursor, v.Key())
 	db.cursor.leaf.entries[db.cursor.slot] = entryOf(to, v)
 }

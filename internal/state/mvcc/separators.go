@@ -54,6 +54,8 @@ func (s *separators) rank(key []byte) int {
 	return low
 }
 
+func (s *separators) fetch() byte { return fetch(s.heads) + fetch(s.ends) + fetch(s.data[:s.shared]) }
+
 func (s *separators) insert(i int, key []byte) {
 	start := s.start(i)
 	s.data = slices.Insert(s.data, start, key...)
