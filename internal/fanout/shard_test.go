@@ -1,0 +1,176 @@
+package fanout
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+	"keyspace/internal/state"
+)
+
+// A testShard is a leader and a follower, both real stores, behind a Source.
+type testShard struct {
+	tb               testing.TB
+	hub              *Hub
+	leader, follower *state.Store
+	born             time.Time
+
+	mu         sync.Mutex
+	backlog    [][]byte   // entries that the follower has not applied
+	chaos      *rand.Rand // if set, reads are delayed, fail, and go to the follower however far behind it is
+	leaderLost time.Time
+	requests   []shardapi.ChangesRequest // but for barriers
+}
+
+func newTestShard(tb testing.TB, o Options) *testShard {
+	s := &testShard{tb: tb, leader: state.New(), follower: state.New(), born: time.Now()}
+	o.Source, o.Log = s, slog.New(slog.DiscardHandler)
+	o.Header = func(b []byte, revision int64) []byte { return etcdwire.AppendHeader(b, 1, 2, revision, 3) }
+	s.hub = NewHub(o)
+	tb.Cleanup(func() {
+		s.hub.Close()
+		s.leader.Close()
+		s.follower.Close()
+	})
+	return s
+}
+
+func (s *testShard) resolve(key, end []byte) (*Hub, []shardapi.KeyRange, error) {
+	switch string(end) {
+	case "":
+		end = []byte(string(key) + "\x00")
+	case "\x00":
+		end = nil
+	}
+	return s.hub, []shardapi.KeyRange{{Start: key, End: end}}, nil
+}
+
+// apply commits one entry and returns the leader's revision.
+func (s *testShard) apply(commands []byte) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry := state.EncodeEntry(time.Since(s.born), commands)
+	if err := s.leader.Apply(entry, nil); err != nil {
+		s.tb.Error(err)
+	}
+	if s.chaos != nil {
+		s.backlog = append(s.backlog, entry)
+	}
+	return s.leader.Stats().Revision
+}
+
+func (s *testShard) write(op shardapi.Op, m proto.Message) int64 { return s.apply(command(nil, op, m)) }
+
+func (s *testShard) put(key, value string) int64 {
+	return s.write(shardapi.OpPut, &pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+}
+
+func (s *testShard) deleteRange(key, end string) int64 {
+	return s.write(shardapi.OpDeleteRange, &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)})
+}
+
+func (s *testShard) compact(revision int64) {
+	s.write(shardapi.OpCompact, &pb.CompactionRequest{Revision: revision})
+}
+
+// forget lets the time pass for which stores keep compacted history.
+func (s *testShard) forget() {
+	for range 20 {
+		time.Sleep(time.Second)
+		s.apply(nil)
+	}
+}
+
+func (s *testShard) replicate(entries int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; entries > 0 && len(s.backlog) > 0; entries-- {
+		if err := s.follower.Apply(s.backlog[0], nil); err != nil {
+			s.tb.Error(err)
+		}
+		s.backlog = s.backlog[1:]
+	}
+}
+
+func (s *testShard) setLeader(present bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leaderLost = (time.Time{}); !present {
+		s.leaderLost = time.Now()
+	}
+}
+
+func (s *testShard) takeRequests() []shardapi.ChangesRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	requests := s.requests
+	s.requests = nil
+	return requests
+}
+
+func (s *testShard) View() shardclient.View {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leaderLost.IsZero() {
+		return shardclient.View{}
+	}
+	return shardclient.View{LeaderlessFor: time.Since(s.leaderLost)}
+}
+
+func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+	request, err := shardapi.ParseChangesRequest(read.Body)
+	if err != nil {
+		s.tb.Error(err)
+	}
+	store, delay := s.leader, time.Millisecond
+	s.mu.Lock()
+	fail := read.Linearizable && !s.leaderLost.IsZero()
+	if s.chaos != nil {
+		delay += time.Duration(s.chaos.IntN(5)) * time.Millisecond
+		fail = fail || s.chaos.IntN(20) == 0
+		if !read.Linearizable && s.chaos.IntN(2) == 0 {
+			store = s.follower
+		}
+	}
+	if !read.Linearizable {
+		s.requests = append(s.requests, request)
+	}
+	s.mu.Unlock()
+
+	for timeout := time.After(request.Wait); ; {
+		reply := store.Read(shardapi.OpChanges, read.Body, nil)
+		if c, _ := shardapi.ParseChanges(reply.Body); reply.Code == shardapi.OK && len(c.Events) == 0 && request.Wait > 0 {
+			select {
+			case <-store.Changed(reply.Revision):
+				continue
+			case <-timeout:
+			case <-ctx.Done():
+			}
+		}
+		if !sleep(ctx, delay) || fail {
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		return reply
+	}
+}
+
+func command(b []byte, op shardapi.Op, m proto.Message) []byte {
+	return shardapi.Command{Op: op, Body: marshal(m)}.Append(b)
+}
+
+func marshal(m proto.Message) []byte {
+	b, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}
