@@ -22,7 +22,7 @@ func (tap) View() shardclient.View { return shardclient.View{} }
 
 func (t tap) Read(ctx context.Context, read shardclient.Read) shardapi.Reply {
 	c := shardapi.Changes{Through: 1}
-	if !read.Linearizable {
+	if request, _ := shardapi.ParseChangesRequest(read.Body); request.Wait > 0 {
 		select {
 		case c = <-t:
 		case <-ctx.Done():

@@ -30,7 +30,11 @@ func (h *Hub) catchUp(ctx context.Context) bool {
 	if len(r.watchers) == 0 {
 		return false
 	}
+	h.readRound(ctx, r)
+	return true
+}
 
+func (h *Hub) readRound(ctx context.Context, r round) {
 	loans := make(map[*interest]*loan)
 	request := shardapi.ChangesRequest{From: r.from}
 	var spans []span
@@ -47,6 +51,13 @@ func (h *Hub) catchUp(ctx context.Context) bool {
 	}
 	request.Ranges = coverOf(spans).ranges()
 	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: r.head, Bulk: true}, request)
+	if c.tooLarge && len(loans) > 1 {
+		// Only a watcher for which the revision is too large by itself may be ended.
+		half := len(r.watchers) / 2
+		h.readRound(ctx, round{r.watchers[:half], r.from, r.head})
+		h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
+		return
+	}
 
 	for _, l := range loans {
 		l.through, l.lost = c.through, c.lost
@@ -59,7 +70,6 @@ func (h *Hub) catchUp(ctx context.Context) bool {
 		}
 	}
 	wake(h.endRound(r, c, loans))
-	return true
 }
 
 type round struct {

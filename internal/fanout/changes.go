@@ -18,8 +18,9 @@ type changes struct {
 	keys    [][]byte // of the page's events
 	through int64
 	// lost, if not zero, is the only answer: history before this revision, which
-	// includes the start of the request, is gone.
-	lost int64
+	// includes the start of the request, is gone or is too large to send.
+	lost     int64
+	tooLarge bool
 }
 
 // readChanges reports false, after a pause unless ctx has ended, if it got no answer.
@@ -28,7 +29,7 @@ func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request sh
 	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
 	reply := h.options.Source.Read(ctx, read)
 	if reply.Code != shardapi.NoLeader && reply.Code != shardapi.Refused {
-		c, err := parseChanges(reply)
+		c, err := parseChanges(reply, request.From)
 		if err == nil {
 			return c, true
 		}
@@ -41,7 +42,7 @@ func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request sh
 	return changes{}, false
 }
 
-func parseChanges(reply shardapi.Reply) (changes, error) {
+func parseChanges(reply shardapi.Reply, from int64) (changes, error) {
 	switch reply.Code {
 	case shardapi.OK:
 		body, err := shardapi.ParseChanges(reply.Body)
@@ -53,6 +54,8 @@ func parseChanges(reply shardapi.Reply) (changes, error) {
 	case shardapi.Compacted:
 		r := codec.NewReader(reply.Body)
 		return changes{lost: r.Int()}, r.Err()
+	case shardapi.ResponseTooLarge:
+		return changes{lost: from + 1, tooLarge: true}, nil
 	default:
 		return changes{}, fmt.Errorf("the replica answered with code %d", reply.Code)
 	}

@@ -139,7 +139,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 		woken = in.rouse(from, woken)
 	}
 	if c.lost > from {
-		h.options.Log.Warn("history was compacted before it reached the watches", "from", from, "compacted", c.lost)
+		h.options.Log.Warn("the watch feed skips history", "from", from, "to", c.lost, "too_large", c.tooLarge)
 		h.head = c.lost - 1
 		h.recent.clear()
 		for _, in := range h.interests {

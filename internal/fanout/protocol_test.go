@@ -210,3 +210,22 @@ func TestOnlyFragmentsSplitARevision(t *testing.T) {
 		}
 	})
 }
+
+func TestOversizedRevisionEndsOnlyThoseThatWantItAll(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, narrow *testClient) {
+		for i := range 10 {
+			s.put(fmt.Sprint("a", i), strings.Repeat("v", 1000))
+		}
+		s.mu.Lock()
+		s.maxReply = 5000
+		s.mu.Unlock()
+		wide := dial(t, s.resolve, false)
+		for c, r := range map[*testClient]*pb.WatchCreateRequest{narrow: prefix("a3", 0), wide: prefix("a", 0)} {
+			r.PrevKv = true
+			c.watch(r)
+		}
+		s.deleteRange("a", "b")
+		narrow.expect("0@12 a3")
+		wide.expect("0@0 canceled compacted 13")
+	})
+}

@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"math/rand/v2"
@@ -28,6 +29,7 @@ type testShard struct {
 	backlog    [][]byte   // entries that the follower has not applied
 	chaos      *rand.Rand // if set, reads are delayed, fail, and go to the follower however far behind it is
 	leaderLost time.Time
+	maxReply   int                       // if set, stands in for the store's far larger limit
 	requests   []shardapi.ChangesRequest // but for barriers
 }
 
@@ -133,6 +135,7 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 	}
 	store, delay := s.leader, time.Millisecond
 	s.mu.Lock()
+	maxReply := cmp.Or(s.maxReply, state.MaxResponseBytes)
 	fail := read.Linearizable && !s.leaderLost.IsZero()
 	if s.chaos != nil {
 		delay += time.Duration(s.chaos.IntN(5)) * time.Millisecond
@@ -158,6 +161,9 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 		}
 		if !sleep(ctx, delay) || fail {
 			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		if len(reply.Body) > maxReply {
+			return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 		}
 		return reply
 	}
