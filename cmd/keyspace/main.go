@@ -43,6 +43,9 @@ func rootCommand() *cobra.Command {
 		processCommand(host.Router, runRouter),
 		drillCommand(),
 		kubeFlagsCommand(),
+		topCommand(),
+		capCommand(),
+		purgeCommand(),
 		versionCommand(),
 	)
 	return root

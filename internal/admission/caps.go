@@ -30,12 +30,18 @@ type Cap struct {
 // Validate says what is wrong with c.
 func (c Cap) Validate() error {
 	switch {
-	case c.Namespace == "" || len(c.Namespace) > 253 || strings.Contains(c.Namespace, "/"):
-		return errors.New("a namespace has 1 to 253 characters, and no slash")
 	case c.PerSecond < 0:
 		return errors.New("a cap's rate cannot be negative")
 	case c.For < 0 || c.For > maxCapLength:
 		return errors.New("a cap lasts a week at most, and not a negative time")
+	}
+	return CheckNamespace(c.Namespace)
+}
+
+// CheckNamespace says why a name cannot be the namespace in any key.
+func CheckNamespace(name string) error {
+	if name == "" || len(name) > 253 || strings.Contains(name, "/") {
+		return errors.New("a namespace has 1 to 253 characters, and no slash")
 	}
 	return nil
 }

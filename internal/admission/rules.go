@@ -49,10 +49,8 @@ func (r *Rules) Reload(c Config) error {
 func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, size int) (t Ticket, allowed bool) {
 	chosen := firstMatch(builtIn, identity, verb, key)
 	level, flowBy := chosen.level, chosen.flowBy
-	if own := firstMatch(*r.configured.Load(), identity, verb, key); own != nil {
-		if own.deny {
-			return Ticket{}, false
-		}
+	own := firstMatch(*r.configured.Load(), identity, verb, key)
+	if own != nil {
 		if own.level != unset {
 			level = own.level
 		}
@@ -69,7 +67,10 @@ func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, si
 	case byConnection:
 		t.Flow = Flow(maphash.Comparable(r.seed, conn))
 	}
-	return t, true
+	if verb == Delete {
+		t.Flow++ // so that a tenant's flood does not shed the deletes that clear up after it
+	}
+	return t, own == nil || !own.deny
 }
 
 // Permits reports whether no key from key to end is denied. As in etcd, an empty

@@ -9,6 +9,7 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/traffic"
 	"keyspace/internal/trust"
 )
 
@@ -17,7 +18,6 @@ type claim struct {
 	shard  *shard
 	verb   admission.Verb
 	key    []byte // the one that it was classified by; part of the request, so valid until that is answered
-	size   int
 	ticket admission.Ticket
 	start  time.Time
 }
@@ -27,28 +27,61 @@ type claim struct {
 func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcdwire.Span, size int) (claim, error) {
 	identity := trust.Identity(peer.TLS)
 	var key []byte
+	permitted := true
 	for i := range spans {
 		span := &spans[i]
 		spanVerb := verbOf(span)
 		if verb == admission.Watch {
 			spanVerb = verb
 		}
-		if !p.rules.Permits(identity, spanVerb, span.Key, span.End) {
-			return claim{}, rpctypes.ErrGRPCPermissionDenied
-		}
+		permitted = permitted && p.rules.Permits(identity, spanVerb, span.Key, span.End)
 		if key == nil && spanVerb == verb {
 			key = span.Key
 		}
 	}
 	ticket, allowed := p.rules.Classify(identity, peer.ID, verb, key, size)
-	if !allowed {
+	c := claim{shard: s, verb: verb, key: key, ticket: ticket, start: time.Now()}
+	if !allowed || !permitted {
+		c.record(traffic.Denied)
 		return claim{}, rpctypes.ErrGRPCPermissionDenied
 	}
-	return claim{shard: s, verb: verb, key: key, size: size, ticket: ticket, start: time.Now()}, nil
+	for i := range spans {
+		if !spans[i].Put {
+			continue
+		}
+		if retryAfter, ok := p.caps.Allow(s.Resource, ticket.Level, spans[i].Key); !ok {
+			c.record(traffic.Capped)
+			return claim{}, outcome{shardapi.Refused, retryAfter}
+		}
+	}
+	return c, nil
 }
 
 // count records how an admitted request ended.
-func (c *claim) count(shardapi.Code) {}
+func (c *claim) count(code shardapi.Code) {
+	switch code {
+	case shardapi.OK:
+		c.record(traffic.OK)
+	case shardapi.Refused:
+		c.record(traffic.Refused)
+	case shardapi.NoSpace:
+		c.record(traffic.NoSpace)
+	case shardapi.NoLeader:
+		c.record(traffic.Unavailable)
+	case shardapi.Unknown:
+		c.record(traffic.Unknown)
+	default:
+		c.record(traffic.Invalid)
+	}
+}
+
+func (c *claim) record(o traffic.Outcome) {
+	r := traffic.Request{Verb: c.verb, Ticket: c.ticket, Key: c.key, Outcome: o}
+	if o == traffic.OK {
+		r.Took = time.Since(c.start)
+	}
+	c.shard.meter.Record(r)
+}
 
 func verbOf(span *etcdwire.Span) admission.Verb {
 	switch {

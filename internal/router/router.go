@@ -53,6 +53,7 @@ type router struct {
 
 	shards    map[*topology.Shard]*shard // only those that some port serves
 	rules     *admission.Rules
+	caps      *admission.Caps
 	merges    *admission.Gate // for ranges over several shards, so that a dead one holds no other's room
 	adoptions singleflight.Group
 }
@@ -73,6 +74,9 @@ func Run(ctx context.Context, o Options) error {
 	for _, s := range r.servedShards() {
 		r.shards[s] = r.connect(s, o.Trust)
 		defer r.shards[s].close()
+	}
+	if err := r.startControls(ctx, o); err != nil {
+		return err
 	}
 	r.handleAdmin(o.Admin)
 

@@ -10,6 +10,7 @@ import (
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
+	"keyspace/internal/traffic"
 	"keyspace/internal/trust"
 )
 
@@ -25,6 +26,7 @@ type shard struct {
 	router  *router
 	client  *shardclient.Client
 	hub     *fanout.Hub
+	meter   *traffic.Meter
 	lists   *admission.Gate
 	waiting [2]atomic.Int64 // calls that hold a goroutine: lists, and all others
 }
@@ -35,6 +37,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
 	})
+	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
 		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, Log: log,
 	})

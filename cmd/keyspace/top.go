@@ -1,0 +1,65 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"keyspace/internal/host"
+	"keyspace/internal/throttle"
+	"keyspace/internal/traffic"
+)
+
+func topCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "top",
+		Short: "Show live rates, latency, refusals and the heaviest tenants",
+		Long:  "Show live rates, latency, refusals and the heaviest tenants.\nWhen the output is not a terminal, print them once.",
+		Args:  cobra.NoArgs,
+	}
+	cluster := addClusterFlags(cmd)
+	rows := cmd.Flags().Uint16("rows", 10, "the most shards, and tenants, to show")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+		client, err := cluster.open()
+		if err != nil {
+			return err
+		}
+		defer client.Close()
+		if !term.IsTerminal(int(os.Stdout.Fd())) {
+			return writeTop(cmd.Context(), cmd.OutOrStdout(), client, int(*rows))
+		}
+		for {
+			screen := bytes.NewBufferString("\x1b[H\x1b[2J") // clears it
+			if err := writeTop(cmd.Context(), screen, client, int(*rows)); err != nil {
+				fmt.Fprintln(screen, err)
+			}
+			if _, err := screen.WriteTo(cmd.OutOrStdout()); err != nil {
+				return err
+			}
+			select {
+			case <-cmd.Context().Done():
+				return nil
+			case <-time.After(time.Second):
+			}
+		}
+	}
+	return cmd
+}
+
+func writeTop(ctx context.Context, w io.Writer, client *host.Client, rows int) error {
+	snapshots := throttle.Traffic(ctx, client)
+	if len(snapshots) == 0 {
+		return errors.New("no router answers: see `keyspace status`")
+	}
+	if silent := len(client.Cluster.Routers) - len(snapshots); silent > 0 {
+		fmt.Fprintf(w, "%d of %d routers did not answer, and are left out.\n\n", silent, len(client.Cluster.Routers))
+	}
+	return traffic.WriteTop(w, snapshots, rows)
+}
