@@ -187,7 +187,10 @@ func (c *core) await(timer <-chan time.Time) bool {
 
 func (c *core) diskLoop() {
 	for jobs := range c.diskJobs.batches(c.ctx) {
-		if err := consensus.Write(c.log, jobs); err != nil {
+		began := time.Now()
+		err := consensus.Write(c.log, jobs)
+		c.metrics.sync.Observe(time.Since(began).Seconds())
+		if err != nil {
 			c.fail(err)
 			return
 		}

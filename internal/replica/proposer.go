@@ -198,6 +198,7 @@ func (c *core) appliedLocked(b *batch) {
 	if p, now := &c.proposer, c.now(); b.term == c.role.term && p.unapplied > 0 {
 		p.unapplied--
 		p.window.Observe(now, b.cost, now-b.receivedAt)
+		c.metrics.commit.Observe((now - b.receivedAt).Seconds())
 	}
 	b.release()
 }

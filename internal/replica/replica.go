@@ -56,6 +56,7 @@ type process struct {
 	files   disk.FS
 	witness wal.Witness
 	started time.Time
+	metrics metrics
 
 	core    atomic.Pointer[core]   // nil while the log is closed
 	trouble atomic.Pointer[string] // why it is closed
@@ -99,6 +100,7 @@ func newProcess(o Options) (*process, error) {
 	}
 	p := &process{Options: o, self: self, started: time.Now()}
 	p.trouble.Store(new("reading the log"))
+	p.metrics = p.registerMetrics()
 	class := self.Shard.Class
 	p.files, err = disk.ForReplica(disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class == topology.Critical, Bulk: class == topology.Bulk})
 	if err != nil {

@@ -9,6 +9,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/plan"
@@ -38,13 +39,13 @@ type Part struct {
 
 // All lists the scenarios. The first is the default.
 func All() []Scenario {
-	return []Scenario{
+	return slices.Concat([]Scenario{
 		badRollout(),
 		leaseShardPaused(),
 		leaderKilled(),
 		leaderPaused(),
 		leaderStopped(),
-	}
+	}, overloads(), eventTroubles(), otherFloods())
 }
 
 // Named returns a scenario with every function set but Script, which is nil if it has none.

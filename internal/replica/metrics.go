@@ -1,0 +1,68 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyspace/internal/state"
+)
+
+// metrics are those that the replica updates as it works. The rest are read when scraped.
+type metrics struct{ sync, commit prometheus.Histogram }
+
+func (p *process) registerMetrics() metrics {
+	labels := prometheus.Labels{"shard": p.self.Shard.Name, "class": string(p.self.Shard.Class), "replica": p.ID}
+	factory := promauto.With(prometheus.WrapRegistererWithPrefix("keyspace_replica_", prometheus.WrapRegistererWith(labels, p.Metrics)))
+	gauge := func(name, help string, value func() int64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
+	}
+	flag := func(name, help string, value func(Status) bool) {
+		gauge(name, help, func() int64 {
+			if value(p.status()) {
+				return 1
+			}
+			return 0
+		})
+	}
+	flag("healthy", "1 if the replica is applying new entries.", func(s Status) bool { return s.Healthy })
+	flag("leader", "1 if the replica leads its shard.", func(s Status) bool { return s.Role == RoleLeader })
+	flag("recovering", "1 while the replica neither votes nor answers.", func(s Status) bool { return s.Role == RoleRecovering })
+	gauge("term", "The Raft term, which rises with each election.", func() int64 { return int64(p.status().Term) })
+	gauge("applied_index", "The last log entry applied.", func() int64 { return int64(p.status().Applied) })
+	gauge("revision", "The shard's revision here.", func() int64 { return p.storeStats().Revision })
+	gauge("keys", "Keys stored.", func() int64 { return p.storeStats().Keys })
+	gauge("ttl_leases", "TTL leases that have not ended.", func() int64 { return p.storeStats().Leases })
+	gauge("live_bytes", "Current keys and values, which count against the budget.", func() int64 { return p.storeStats().LiveBytes })
+	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
+	gauge("budget_bytes", "The most live bytes that the shard may hold.", func() int64 { return p.BudgetBytes })
+	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
+	gauge("window_bytes", "The cost that routers may have outstanding at this leader; 0 on a follower.", p.windowSize)
+
+	histogram := func(name, help string) prometheus.Histogram {
+		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
+	}
+	return metrics{
+		sync:   histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),
+		commit: histogram("commit_seconds", "Time from a batch of writes reaching the leader to its answers."),
+	}
+}
+
+func (p *process) storeStats() state.Stats {
+	if c := p.core.Load(); c != nil {
+		return c.store.Load().Stats()
+	}
+	return state.Stats{}
+}
+
+func (p *process) windowSize() int64 {
+	c := p.core.Load()
+	if c == nil {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.role.serving {
+		return 0
+	}
+	return int64(c.proposer.window.Size())
+}
