@@ -24,29 +24,28 @@ const (
 var statusTooManyRequests = status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)
 
 // budget bounds the memory that a server holds for its clients: open calls,
-// their requests, and replies that wait to be sent. Once it is spent, only the
-// connections that hold less than an equal share of it get more. So the total
-// stays near twice the limit at worst, and a greedy client starves no modest one.
+// their requests, and replies that wait to be sent.
 type budget struct {
-	limitBytes  int64
 	heldUnits   atomic.Int64
 	connections atomic.Int64
+	// Requests are refused past one limit, and replies dropped past a higher
+	// one, since a dropped reply leaves its client in doubt.
+	refuseBytes, dropBytes int64
 }
 
-func (b *budget) allows(heldBytes int) bool {
-	return b.heldUnits.Load()*budgetUnitBytes < b.limitBytes || int64(heldBytes)*b.connections.Load() < b.limitBytes
+// allows reports whether a connection that holds heldBytes may have more. Past
+// the limit, only those below an equal share of it may. So the total stays near
+// twice the limit at worst, and a greedy client starves no modest one.
+func (b *budget) allows(heldBytes int, limitBytes int64) bool {
+	return b.heldUnits.Load()*budgetUnitBytes < limitBytes || int64(heldBytes)*b.connections.Load() < limitBytes
 }
 
-// holdLocked counts n bytes against the budget, if it allows any more.
-func (s *stream) holdLocked(n int) bool {
-	if s.t.budget == nil {
-		return true
-	}
-	if !s.t.budget.allows(s.t.heldBytes) {
-		return false
-	}
-	s.accountLocked(n)
-	return true
+func (t *transport) takesRequestsLocked() bool {
+	return t.budget.allows(t.heldBytes, t.budget.refuseBytes)
+}
+
+func (t *transport) keepsRepliesLocked() bool {
+	return t.budget.allows(t.heldBytes, t.budget.dropBytes)
 }
 
 // releaseLocked gives back n bytes, or all that the stream holds if that is less.

@@ -54,26 +54,23 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 	if err != nil {
 		return nil, err
 	}
-	c := &Conn{scheme: "http", authority: address, greeted: make(chan struct{})}
-	conn := socket
+	scheme, conn := "http", socket
 	if config != nil {
 		config = config.Clone()
 		config.NextProtos = []string{http2.NextProtoTLS}
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address) // valid, since it was dialled
 		}
-		c.scheme, conn = "https", tls.Client(socket, config)
+		scheme, conn = "https", tls.Client(socket, config)
 	}
-	c.t.init(conn, socket, c, math.MaxInt32)
-	c.timer = time.AfterFunc(math.MaxInt64, c.expireCalls)
-
+	c := newConn(conn, socket, scheme, address)
 	c.t.mu.Lock()
 	c.t.outLocked().add([]byte(http2.ClientPreface))
 	c.t.greetLocked(http2.Setting{ID: http2.SettingEnablePush, Val: 0})
 	c.t.unlock()
 	ended := make(chan struct{})
 	go func() {
-		c.t.read()
+		_ = c.t.read() // Err has it
 		c.timer.Stop()
 		close(ended)
 	}()
@@ -88,6 +85,13 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 		c.Close()
 	}
 	return nil, fmt.Errorf("greet %s: %w", address, err)
+}
+
+func newConn(conn, socket net.Conn, scheme, authority string) *Conn {
+	c := &Conn{scheme: scheme, authority: authority, greeted: make(chan struct{})}
+	c.t.init(conn, socket, c, math.MaxInt32)
+	c.timer = time.AfterFunc(math.MaxInt64, c.expireCalls)
+	return c
 }
 
 // Err returns nil while the connection takes new calls, and afterwards the reason.

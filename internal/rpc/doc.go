@@ -1,7 +1,26 @@
-// Package rpc speaks gRPC over raw message bytes, so that a router can forward
-// a request without decoding it.
+// Package rpc speaks gRPC over raw message bytes, directly on HTTP/2 frames. It
+// has the routers' Server, and the Conn with which the drill generates load.
 //
-// A unary handler must not block. It answers its Call exactly once, at once or
-// later from any goroutine, and must not touch the Call or its Body afterwards.
-// A stream handler runs on a goroutine of its own.
+// A general gRPC library spends a goroutine, several wake-ups and dozens of
+// allocations on a call, which is more than the rest of a write costs. Here a
+// unary call has none of its own. Its handler runs on the goroutine that reads
+// the connection, must not block, and answers at once or later from any
+// goroutine. A stream handler has its own goroutine, and may block.
+//
+// Both ends share one transport:
+//
+//	read.go, frames.go   bytes -> frames -> streams, on one goroutine per connection
+//	messages.go          DATA frames <-> gRPC messages, within the flow-control windows
+//	write.go             gathers everyone's frames into few writes
+//	budget.go            bounds the memory that clients can make a server hold
+//
+// A message that fits one frame is copied straight to the output. Others queue
+// on their stream, and streams take turns a frame at a time. So neither a large
+// reply nor a stream whose reader has stopped holds up the rest of a connection.
+//
+// One mutex guards a connection and all its streams, and methods that need it
+// end in Locked. Users' callbacks fall due under it and run after it is released.
+//
+// The formats are those of RFC 9113 and gRPC's PROTOCOL-HTTP2. Compression,
+// status details and metadata other than etcd's "hasleader" are not supported.
 package rpc

@@ -86,11 +86,10 @@ func (d *duplex) endErrorLocked() error {
 	return d.failure.Err()
 }
 
-func (d *duplex) messageLocked(message []byte) (spare []byte) {
+func (d *duplex) messageLocked(message []byte) {
 	d.inbox = append(d.inbox, message)
 	d.inboxBytes += prefixBytes + len(message)
 	d.changed.Broadcast()
-	return nil
 }
 
 func (d *duplex) sentLocked() { d.changed.Broadcast() }

@@ -66,8 +66,8 @@ func parseTimeout(s string) (timeout time.Duration, ok bool) {
 	if i < 0 || err != nil {
 		return 0, false
 	}
-	unit := timeoutUnits[i]
-	return min(time.Duration(count), math.MaxInt64/unit) * unit, true
+	unit := uint64(timeoutUnits[i])
+	return time.Duration(min(count, math.MaxInt64/unit) * unit), true
 }
 
 // formatTimeout rounds a positive timeout up, so that the server never gives up first.

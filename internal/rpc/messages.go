@@ -21,8 +21,8 @@ var (
 
 // exchange is what a stream is used for: a unary or streaming call, at either end.
 type exchange interface {
-	// messageLocked takes a whole received message. It returns a buffer for the next, or nil.
-	messageLocked(message []byte) (spare []byte)
+	// messageLocked takes a whole received message, and owns it.
+	messageLocked(message []byte)
 	// endedLocked reports that the peer has finished sending, between messages.
 	endedLocked()
 	// sentLocked reports that a queued message has been copied out in full.
@@ -147,8 +147,8 @@ func (s *stream) assembleLocked(data []byte) (rest []byte) {
 	}
 	s.message = append(s.message, data[:n]...)
 	if s.missingBytes -= n; s.missingBytes == 0 {
-		s.prefixFilled = 0
-		s.message = s.exchange.messageLocked(s.message)
+		s.exchange.messageLocked(s.message)
+		s.message, s.prefixFilled = nil, 0
 	}
 	return data[n:]
 }
@@ -160,7 +160,10 @@ func (s *stream) beginMessageLocked() (refusal *status.Status) {
 		return status.Newf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, s.t.maxMessageBytes)
 	case s.prefix[0] != 0:
 		return statusCompressed
-	case !s.holdLocked(size + messageOverheadBytes):
+	case s.t.budget == nil:
+	case s.t.takesRequestsLocked():
+		s.accountLocked(size + messageOverheadBytes)
+	default:
 		return statusTooManyRequests
 	}
 	s.missingBytes = size
@@ -261,13 +264,12 @@ type unary struct {
 	hasBody bool
 }
 
-func (u *unary) messageLocked(message []byte) (spare []byte) {
+func (u *unary) messageLocked(message []byte) {
 	if u.hasBody {
 		u.exchange.abortLocked(statusNotOne)
 	} else {
 		u.body, u.hasBody = message, true
 	}
-	return nil
 }
 
 // recycled returns a fresh unary that has u's buffer, unless that is large.

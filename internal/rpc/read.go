@@ -42,8 +42,8 @@ type inbound struct {
 	}
 }
 
-// read handles frames until the connection ends.
-func (t *transport) read() {
+// read handles frames until the connection ends, and returns what stopped it.
+func (t *transport) read() error {
 	small := make([]byte, smallReadBytes)
 	buffer, filled := small, 0
 	for {
@@ -56,7 +56,7 @@ func (t *transport) read() {
 		loanOver := len(buffer) == largeReadBytes && errors.Is(err, os.ErrDeadlineExceeded)
 		if err != nil && !loanOver {
 			t.fail(err)
-			return
+			return err
 		}
 
 		// A deadline can fail only on a closed socket, which the next Read reports.

@@ -3,24 +3,44 @@ package rpc
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
-	"runtime"
+	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/mem"
-	"google.golang.org/grpc/peer"
-	"google.golang.org/grpc/stats"
-	"google.golang.org/grpc/status"
+	"golang.org/x/net/http2"
 )
 
 // DefaultMaxRequestBytes is etcd's limit on one gRPC message.
 const DefaultMaxRequestBytes = 2 << 20
+
+// limits bounds what clients can take from one Server. Tests lower them.
+type limits struct {
+	// connections beyond this are closed at once.
+	connections int64
+	// streamsPerConn counts calls of both kinds until their handlers finish,
+	// so a client gains nothing by resetting them.
+	streamsPerConn int
+	// heldBytes of calls, requests and waiting replies make the server refuse
+	// the connections that hold the most. Twice as many make it drop their replies.
+	heldBytes int64
+	// handshake is the time allowed for TLS and the HTTP/2 greeting.
+	handshake time.Duration
+	// stall is the time, or up to twice that, after which a unary reply that
+	// the client does not read is dropped. Streams may stall for ever.
+	stall time.Duration
+}
+
+var defaultLimits = limits{
+	connections:    200_000,
+	streamsPerConn: 250_000,
+	heldBytes:      1 << 30,
+	handshake:      30 * time.Second,
+	stall:          15 * time.Second,
+}
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
@@ -28,7 +48,10 @@ type ServerOptions struct {
 	TLS *tls.Config
 	// MaxRequestBytes limits one received message. Zero means DefaultMaxRequestBytes.
 	MaxRequestBytes int
-	Log             *slog.Logger
+	// HTTP, if not nil, serves the HTTP/1 requests that arrive on the same port.
+	HTTP http.Handler
+	// Log is nil to log nothing.
+	Log *slog.Logger
 }
 
 // Peer describes one client connection.
@@ -39,98 +62,120 @@ type Peer struct {
 	TLS *tls.ConnectionState
 }
 
+// handler serves one method. One of its fields is set.
+type handler struct {
+	unary  func(*Call)
+	stream func(*Stream) error
+}
+
 // Server serves gRPC methods. Register them all before the first Serve.
 type Server struct {
-	grpc    *grpc.Server
-	unary   map[string]func(*Call)
-	streams map[string]func(*Stream) error
+	options  ServerOptions
+	limits   limits
+	budget   budget
+	handlers map[string]handler
+
+	// Connections drain when draining ends, and are closed when stopping ends.
+	draining, stopping context.Context
+	drain, stop        context.CancelFunc
+	// running counts accept loops, connections and stream handlers.
+	running sync.WaitGroup
+	// starting keeps Serve from adding to running once Shutdown waits for it.
+	starting sync.Mutex
+
+	lastWarning atomic.Int64 // Unix seconds
 }
 
 // NewServer returns a server with no methods.
-func NewServer(o ServerOptions) *Server {
+func NewServer(o ServerOptions) *Server { return newServer(o, defaultLimits) }
+
+func newServer(o ServerOptions, l limits) *Server {
 	if o.MaxRequestBytes == 0 {
 		o.MaxRequestBytes = DefaultMaxRequestBytes
 	}
-	s := &Server{unary: map[string]func(*Call){}, streams: map[string]func(*Stream) error{}}
-	options := []grpc.ServerOption{
-		grpc.ForceServerCodecV2(rawCodec{}),
-		grpc.UnknownServiceHandler(s.dispatch),
-		grpc.StatsHandler(peerTagger{}),
-		grpc.NumStreamWorkers(uint32(64 * runtime.GOMAXPROCS(0))),
-		grpc.StaticStreamWindowSize(4 << 20),
-		grpc.StaticConnWindowSize(16 << 20),
-		grpc.MaxRecvMsgSize(o.MaxRequestBytes),
-		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: 5 * time.Second, PermitWithoutStream: true}),
+	if o.Log == nil {
+		o.Log = slog.New(slog.DiscardHandler)
 	}
 	if o.TLS != nil {
-		options = append(options, grpc.Creds(credentials.NewTLS(o.TLS)))
+		o.TLS = o.TLS.Clone()
+		o.TLS.NextProtos = []string{http2.NextProtoTLS}
+		if o.HTTP != nil {
+			// curl and probes offer both protocols, and gRPC clients only the second.
+			o.TLS.NextProtos = []string{"http/1.1", http2.NextProtoTLS}
+		}
 	}
-	s.grpc = grpc.NewServer(options...)
+	s := &Server{options: o, limits: l, handlers: map[string]handler{}}
+	s.budget.refuseBytes, s.budget.dropBytes = l.heldBytes, 2*l.heldBytes
+	s.draining, s.drain = context.WithCancel(context.Background())
+	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s
 }
 
-// Unary registers a method such as "/etcdserverpb.KV/Range". h must not block.
-func (s *Server) Unary(method string, h func(*Call)) { s.unary[method] = h }
+// Unary registers a method such as "/etcdserverpb.KV/Range". h runs on the
+// goroutine that reads the connection, so it must not block.
+func (s *Server) Unary(method string, h func(*Call)) { s.handlers[method] = handler{unary: h} }
 
 // Stream registers a streaming method. h runs on its own goroutine, and its
 // error becomes the status of the stream.
-func (s *Server) Stream(method string, h func(*Stream) error) { s.streams[method] = h }
-
-// Serve accepts connections until Shutdown, and then returns nil.
-func (s *Server) Serve(l net.Listener) error { return s.grpc.Serve(l) }
-
-// Shutdown tells clients to go elsewhere, waits for open calls and streams
-// until ctx ends, and closes every connection.
-func (s *Server) Shutdown(ctx context.Context) {
-	defer context.AfterFunc(ctx, s.grpc.Stop)()
-	s.grpc.GracefulStop()
+func (s *Server) Stream(method string, h func(*Stream) error) {
+	s.handlers[method] = handler{stream: h}
 }
 
-func (s *Server) dispatch(_ any, stream grpc.ServerStream) error {
-	method, _ := grpc.MethodFromServerStream(stream)
-	if h := s.unary[method]; h != nil {
-		return serveCall(stream, h)
+// Serve accepts connections until Shutdown, and then closes l and returns nil.
+// It may be called for several listeners.
+func (s *Server) Serve(l net.Listener) error {
+	s.starting.Lock()
+	if s.draining.Err() == nil {
+		s.running.Add(1)
+		defer s.running.Done()
 	}
-	if h := s.streams[method]; h != nil {
-		return h(&Stream{stream})
+	s.starting.Unlock()
+	defer context.AfterFunc(s.draining, func() { _ = l.Close() })()
+	defer func() { _ = l.Close() }()
+
+	for s.draining.Err() == nil {
+		socket, err := l.Accept()
+		switch {
+		case err == nil:
+			s.admit(socket)
+		case s.draining.Err() != nil:
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default: // Most likely out of file descriptors, which passes.
+			s.warn("cannot accept a connection", "error", err)
+			time.Sleep(10 * time.Millisecond)
+		}
 	}
-	return status.Errorf(codes.Unimplemented, "unknown method %s", method)
-}
-
-// rawCodec passes message bytes through.
-type rawCodec struct{}
-
-func (rawCodec) Name() string { return "proto" }
-
-func (rawCodec) Marshal(v any) (mem.BufferSlice, error) {
-	return mem.BufferSlice{mem.SliceBuffer(v.([]byte))}, nil
-}
-
-func (rawCodec) Unmarshal(data mem.BufferSlice, v any) error {
-	*v.(*[]byte) = data.Materialize()
 	return nil
 }
 
-var lastPeerID atomic.Uint64
-
-type peerIDKey struct{}
-
-// peerTagger numbers connections.
-type peerTagger struct{}
-
-func (peerTagger) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, peerIDKey{}, lastPeerID.Add(1))
-}
-func (peerTagger) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
-func (peerTagger) HandleRPC(context.Context, stats.RPCStats)                       {}
-func (peerTagger) HandleConn(context.Context, stats.ConnStats)                     {}
-
-func peerOf(ctx context.Context) *Peer {
-	p := &Peer{ID: ctx.Value(peerIDKey{}).(uint64)}
-	if remote, ok := peer.FromContext(ctx); ok {
-		if info, ok := remote.AuthInfo.(credentials.TLSInfo); ok {
-			p.TLS = &info.State
-		}
+func (s *Server) admit(socket net.Conn) {
+	if s.budget.connections.Add(1) > s.limits.connections {
+		s.budget.connections.Add(-1)
+		s.warn("refused a connection: too many are open", "client", socket.RemoteAddr(), "limit", s.limits.connections)
+		_ = socket.Close()
+		return
 	}
-	return p
+	s.running.Go(func() {
+		defer s.budget.connections.Add(-1)
+		s.serveSocket(socket)
+	})
+}
+
+// Shutdown tells clients to go elsewhere, and lets open calls and streams
+// finish until ctx ends. It returns when every connection is closed and every
+// stream handler has returned.
+func (s *Server) Shutdown(ctx context.Context) {
+	s.starting.Lock()
+	s.drain()
+	s.starting.Unlock()
+	defer context.AfterFunc(ctx, s.stop)()
+	s.running.Wait()
+}
+
+// warn logs at most once a second, since clients decide how often it is called.
+func (s *Server) warn(message string, attributes ...any) {
+	if now := time.Now().Unix(); s.lastWarning.Swap(now) != now {
+		s.options.Log.Warn(message, attributes...)
+	}
 }

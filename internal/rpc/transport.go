@@ -154,8 +154,7 @@ func (t *transport) notifyLocked(s *stream) {
 
 // fail ends the connection and its streams. A peer that broke the protocol is told so.
 func (t *transport) fail(err error) {
-	var violation http2.ConnectionError
-	explain := errors.As(err, &violation)
+	violation, explain := errors.AsType[http2.ConnectionError](err)
 
 	t.mu.Lock()
 	if t.err != nil {

@@ -1,0 +1,225 @@
+package rpc
+
+import (
+	"context"
+	"errors"
+	"net"
+	"strconv"
+	"time"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+)
+
+// statusNotRead is Unavailable, never a refusal, because the call has run.
+var statusNotRead = status.New(codes.Unavailable, "the reply was dropped because the client is not reading")
+
+// serverConn is the server's end of a connection.
+type serverConn struct {
+	t      transport
+	server *Server
+	peer   Peer
+	// impatience closes the socket unless the client greets first.
+	impatience *time.Timer
+
+	// The rest is guarded by t.mu.
+	// unfinished counts streams that are open, or whose handlers are still at work.
+	unfinished int
+	// watchingStalls says that dropStalledReplies is going to run.
+	watchingStalls bool
+}
+
+func (s *Server) newConn(conn, socket net.Conn, peer Peer, impatience *time.Timer) *serverConn {
+	c := &serverConn{server: s, peer: peer, impatience: impatience}
+	c.t.init(conn, socket, c, s.options.MaxRequestBytes)
+	c.t.budget = &s.budget
+	return c
+}
+
+// serve handles a connection whose preface has been read, until it ends.
+func (c *serverConn) serve() {
+	s := c.server
+	c.t.mu.Lock()
+	c.t.greetLocked(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.streamsPerConn)})
+	c.t.unlock()
+
+	defer context.AfterFunc(s.draining, c.drain)()
+	if violation, ok := errors.AsType[http2.ConnectionError](c.t.read()); ok {
+		s.warn("closed a connection that broke HTTP/2's rules or a limit", "client", c.t.socket.RemoteAddr(), "code", http2.ErrCode(violation).String())
+	}
+}
+
+// drain tells the client which streams will be served. It may send the others elsewhere.
+func (c *serverConn) drain() {
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	if c.t.err == nil {
+		c.t.draining = true
+		c.t.wordsFrameLocked(http2.FrameGoAway, 0, c.t.lastAcceptedID, uint32(http2.ErrCodeNo))
+	}
+}
+
+func (c *serverConn) greetedLocked() { c.impatience.Stop() }
+
+// goAwayLocked has nothing to do, since a server opens no streams.
+func (c *serverConn) goAwayLocked(uint32) {}
+
+func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error {
+	t := &c.t
+	if id <= t.lastStreamID {
+		if s := t.streams[id]; s != nil {
+			s.resetLocked(http2.ErrCodeProtocol, nil) // gRPC requests have no trailers.
+		}
+		return nil
+	}
+	t.lastStreamID = id
+	if t.draining {
+		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeRefusedStream))
+		return nil
+	}
+	t.lastAcceptedID = id
+
+	r, handler, refusal := c.admitLocked(h)
+	if refusal != nil {
+		httpStatus := "200"
+		if !h.isGRPC {
+			httpStatus = "415"
+		}
+		t.trailersLocked(id, httpStatus, refusal, 0, endStream)
+		return nil
+	}
+	c.unfinished++
+	var s *stream
+	if handler.unary != nil {
+		s = openCallLocked(r, id, handler.unary)
+	} else {
+		s = openStreamLocked(r, id, handler.stream)
+	}
+	if endStream {
+		s.receiveLocked(nil, 0, true)
+	}
+	return nil
+}
+
+// admitLocked finds a request's handler, or the reason to refuse it.
+func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal *status.Status) {
+	r = request{conn: c, requiresLeader: h.requiresLeader}
+	found, known := c.server.handlers[h.path]
+	switch {
+	case !h.isGRPC || h.method != "POST":
+		refusal = status.New(codes.InvalidArgument, "not a gRPC request: it must be a POST of "+contentType)
+	case !known:
+		refusal = status.Newf(codes.Unimplemented, "unknown method %.200s", h.path)
+	case h.encoding != "" && h.encoding != "identity":
+		refusal = status.Newf(codes.Unimplemented, "grpc: Decompressor is not installed for grpc-encoding %.200q", h.encoding)
+	case c.unfinished >= c.server.limits.streamsPerConn || !c.t.takesRequestsLocked():
+		refusal = statusTooManyRequests
+	case h.timeout != "":
+		timeout, ok := parseTimeout(h.timeout)
+		if !ok {
+			refusal = status.Newf(codes.Internal, "malformed grpc-timeout %.200q", h.timeout)
+		}
+		r.deadline = c.t.in.now.Add(timeout)
+	}
+	return r, found, refusal
+}
+
+// request is what unary and streaming calls learn from their headers.
+type request struct {
+	conn           *serverConn
+	deadline       time.Time
+	requiresLeader bool
+}
+
+// Peer returns the connection that the call came on.
+func (r *request) Peer() *Peer { return &r.conn.peer }
+
+// RequiresLeader reports whether the client sent etcd's "hasleader" header.
+func (r *request) RequiresLeader() bool { return r.requiresLeader }
+
+// Deadline returns the client's deadline, or the zero time if it set none.
+func (r *request) Deadline() time.Time { return r.deadline }
+
+func (r *request) newContext() (context.Context, context.CancelFunc) {
+	if r.deadline.IsZero() {
+		return context.WithCancel(context.Background())
+	}
+	return context.WithDeadline(context.Background(), r.deadline)
+}
+
+// retireLocked gives back what a closed stream held, once its handler is done.
+func (c *serverConn) retireLocked(s *stream) {
+	c.unfinished--
+	s.releaseLocked(s.heldBytes)
+}
+
+// respondLocked sends the response's headers, if they have not been sent.
+func (s *stream) respondLocked() {
+	if !s.responding && !s.closed {
+		s.responding = true
+		s.t.headersFrameLocked(s.id, 0,
+			hpack.HeaderField{Name: ":status", Value: "200"},
+			hpack.HeaderField{Name: "content-type", Value: contentType})
+	}
+}
+
+// finishLocked closes a server's stream with a status, which is nil for success.
+func (s *stream) finishLocked(st *status.Status, retryAfter time.Duration) {
+	if s.closed {
+		return
+	}
+	httpStatus := "200"
+	if s.responding {
+		httpStatus = ""
+	}
+	s.t.trailersLocked(s.id, httpStatus, st, retryAfter, s.peerEnded)
+	s.closeLocked(st)
+}
+
+// trailersLocked ends a response. With an httpStatus, it is the whole response.
+func (t *transport) trailersLocked(id uint32, httpStatus string, st *status.Status, retryAfter time.Duration, peerEnded bool) {
+	var responseType, retryAfterMs string
+	if httpStatus != "" {
+		responseType = contentType
+	}
+	if retryAfter > 0 {
+		retryAfterMs = strconv.FormatInt((retryAfter + time.Millisecond - 1).Milliseconds(), 10)
+	}
+	t.headersFrameLocked(id, http2.FlagHeadersEndStream,
+		hpack.HeaderField{Name: ":status", Value: httpStatus},
+		hpack.HeaderField{Name: "content-type", Value: responseType},
+		hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(st.Code()))},
+		hpack.HeaderField{Name: "grpc-message", Value: escapeMessage(st.Message())},
+		// Sensitive keeps a value that never repeats from evicting those that do.
+		hpack.HeaderField{Name: "retry-after-ms", Value: retryAfterMs, Sensitive: true})
+	if !peerEnded {
+		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeNo))
+	}
+}
+
+func (c *serverConn) watchStallsLocked() {
+	if !c.watchingStalls {
+		c.watchingStalls = true
+		time.AfterFunc(c.server.limits.stall, c.dropStalledReplies)
+	}
+}
+
+// dropStalledReplies ends the unary calls whose replies have not moved since it last ran.
+func (c *serverConn) dropStalledReplies() {
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	c.watchingStalls = false
+	for _, s := range c.t.streams {
+		call, ok := s.exchange.(*Call)
+		switch {
+		case !ok || s.unsentBytes == 0:
+		case s.unsentBytes == call.lastUnsentBytes:
+			call.abortLocked(statusNotRead)
+		default:
+			call.lastUnsentBytes = s.unsentBytes
+			c.watchStallsLocked()
+		}
+	}
+}

@@ -1,0 +1,66 @@
+package rpc
+
+import (
+	"context"
+
+	"google.golang.org/grpc/status"
+)
+
+// Stream is the server's side of a streaming call. Its methods are safe for
+// concurrent use, and fail once its handler has returned.
+type Stream struct {
+	duplex
+	request
+	ctx    context.Context
+	cancel context.CancelFunc
+}
+
+func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream {
+	s := &Stream{request: r}
+	s.ctx, s.cancel = r.newContext()
+	s.openLocked(&r.conn.t, id, s)
+	s.accountLocked(streamOverheadBytes)
+	if !r.deadline.IsZero() {
+		s.abortWith(s.ctx)
+	}
+	r.conn.server.running.Go(func() { s.end(handle(s)) })
+	return &s.stream
+}
+
+// Context ends with the stream.
+func (s *Stream) Context() context.Context { return s.ctx }
+
+// Send sends the concatenation of parts as one message. It blocks while the
+// client is not reading, and keeps no copy meanwhile. The parts may be reused on return.
+func (s *Stream) Send(parts ...[]byte) error {
+	s.sending.Lock()
+	defer s.sending.Unlock()
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.respondLocked()
+	return s.sendLocked(parts)
+}
+
+// end gives the client the handler's result.
+func (s *Stream) end(err error) {
+	st, ok := status.FromError(err)
+	if !ok {
+		st = status.FromContextError(err)
+	}
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	if st == nil && s.unsentBytes > 0 {
+		st = statusTruncated // The handler left another goroutine in Send.
+	}
+	s.finishLocked(st, 0)
+	s.conn.retireLocked(&s.stream)
+}
+
+func (s *Stream) endedLocked() { s.changed.Broadcast() }
+
+func (s *Stream) abortLocked(why *status.Status) { s.finishLocked(why, 0) }
+
+func (s *Stream) closedLocked(why *status.Status) {
+	s.cancel()
+	s.duplex.closedLocked(why)
+}
