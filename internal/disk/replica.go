@@ -28,11 +28,7 @@ func ForReplica(o Options) (FS, error) {
 	if err := errors.Join(files.MakeDir(o.Dir), files.MakeDir(o.RunDir)); err != nil {
 		return nil, err
 	}
-	info, err := os.Stat(o.Dir)
-	if err != nil {
-		return nil, err
-	}
-	shared, err := mapPace(o.RunDir, fmt.Sprint(info.Sys().(*syscall.Stat_t).Dev))
+	shared, err := mapPace(o.RunDir, o.Dir)
 	if err != nil {
 		return nil, fmt.Errorf("share the disk's pace: %w", err)
 	}
@@ -44,17 +40,36 @@ func ForReplica(o Options) (FS, error) {
 	return files, nil
 }
 
-// mapPace maps, for the life of the process, the pace of one file system.
+// pacePath names the pace of the file system that holds dir.
 //
-// On Linux the file is in memory and only named after runDir: a store to a
-// mapped page of a file on disk can wait for the very disk that is busy.
-func mapPace(runDir string, device string) (*pace, error) {
-	path, err := filepath.Abs(filepath.Join(runDir, "disk-"+device+".pace"))
+// Where it can be, the file is in memory and only named after runDir: a store to
+// a mapped page of a file on disk can wait for the very disk that is busy.
+func pacePath(runDir, dir string) (string, error) {
+	info, err := os.Stat(dir)
 	if err != nil {
-		return nil, err
+		return "", err
 	}
+	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x.pace", info.Sys().(*syscall.Stat_t).Dev)))
 	if HasVolatile {
 		path = VolatilePath(path, ".pace")
+	}
+	return path, err
+}
+
+// RemovePace frees what ForReplica shares. Call it once every replica with that runDir has stopped.
+func RemovePace(runDir, dir string) error {
+	path, err := pacePath(runDir, dir)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(path) // which, unlike Remove, lets it be gone already
+}
+
+// mapPace maps a pace for the life of the process.
+func mapPace(runDir, dir string) (*pace, error) {
+	path, err := pacePath(runDir, dir)
+	if err != nil {
+		return nil, err
 	}
 	f, err := OpenOwn(path)
 	if err != nil {

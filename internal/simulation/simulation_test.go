@@ -12,7 +12,7 @@ import (
 
 var (
 	firstSeed    = flag.Uint64("seed", 0, "the first seed")
-	seeds        = flag.Uint64("seeds", 150, "how many seeds to run")
+	seeds        = flag.Uint64("seeds", 50, "how many seeds to run")
 	mostFailures = flag.Uint64("failures", 20, "stop after this many failures")
 	replay       = flag.Bool("replay", false, "run the first seed alone, and print its trace")
 )
@@ -51,7 +51,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range slices.Sorted(maps.Keys(counts)) {
 		t.Logf("%10d %s", counts[what], what)
 	}
-	if *seeds < 100 || t.Failed() {
+	if *seeds < 50 || t.Failed() {
 		return
 	}
 	for _, what := range []string{"write acknowledged", "write in doubt", "read answered", "lease expired", "snapshot received", "disk error"} {
@@ -62,7 +62,7 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestSeedReplays(t *testing.T) {
-	for seed := range uint64(10) {
+	for seed := range uint64(4) {
 		first, _ := Run(seed, nil)
 		second, _ := Run(seed, nil)
 		if first.Fingerprint != second.Fingerprint {

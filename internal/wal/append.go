@@ -135,7 +135,7 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 // the disk shares. Overwriting does not, so small writes lay down room for the
 // next ones. For large writes that would only double the bytes.
 func blankAhead(offset, writeBytes int64) int64 {
-	const smallWriteBytes, mostBytes = 32 << 10, 256 << 10
+	const smallWriteBytes, mostBytes = 16 << 10, 256 << 10
 	if writeBytes > smallWriteBytes {
 		return 0
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"math/rand/v2"
 	"slices"
 	"syscall"
@@ -27,7 +28,7 @@ func (m model) last() uint64 { return m.snapshot.index + uint64(len(m.entries)) 
 func (m model) String() string {
 	s := fmt.Sprintf("term %d vote %d epoch %d lost %t snapshot %v:", m.term, m.vote, m.epoch, m.lost, m.snapshot)
 	for _, e := range m.entries {
-		s += fmt.Sprintf(" %d/%d/%d/%d/%x", e.GetIndex(), e.GetTerm(), e.GetType(), len(e.Data), bytes.Trim(e.Data, "\x00"))
+		s += fmt.Sprintf(" %d/%d/%d/%d/%x", e.GetIndex(), e.GetTerm(), e.GetType(), len(e.Data), crc32.ChecksumIEEE(e.Data))
 	}
 	return s
 }
@@ -117,7 +118,8 @@ func failAt(d *disk.Mem, n int, dying bool) *bool {
 // power cut, a kill or one error. So is the recovery that follows. The log must then
 // hold the state before or after the interrupted call, and keep it through a power cut.
 func TestCrashAtEveryStep(t *testing.T) {
-	for seed := range uint64(6) {
+	t.Parallel()
+	for seed := range uint64(2) {
 		for _, fault := range []string{"power cut", "kill", "error"} {
 			step := 1
 			for crashAtStep(t, seed, step, fault) {

@@ -30,6 +30,7 @@ func wantEmptyAndLost(t *testing.T, m *machine, naming string) {
 
 // Every sector that was synced counts, the last write's too, with or without a witness.
 func TestFlippedBitIsDamage(t *testing.T) {
+	t.Parallel()
 	original, _ := busyMachine(t)
 	r := rand.New(rand.NewPCG(1, 1))
 	for _, path := range original.paths(t, "") {
@@ -145,6 +146,7 @@ func TestOldCopyIsLost(t *testing.T) {
 
 // A copy takes each file, and each part of a file, at a different moment.
 func TestCopyTakenWhileRunning(t *testing.T) {
+	t.Parallel()
 	outcomes := map[bool]int{}
 	for seed := range uint64(300) {
 		r, m := rand.New(rand.NewPCG(seed, 2)), foundedMachine(t, seed)
@@ -250,7 +252,7 @@ func TestForeignFilesAreRefusedAndKept(t *testing.T) {
 	} {
 		m := foundedMachine(t, 1)
 		path := m.paths(t, segmentSuffix)[0]
-		contents := append(header, m.disk.Contents(path)[headerBytes:]...)
+		contents := slices.Concat(header, m.disk.Contents(path)[headerBytes:])
 		m.disk.SetContents(path, contents)
 		if _, err := m.tryOpen(); err == nil || !strings.Contains(err.Error(), naming) {
 			t.Errorf("want an error naming %s, got %v", naming, err)

@@ -139,6 +139,7 @@ func TestReceiveRefusesPartialSnapshots(t *testing.T) {
 }
 
 func TestReadsBesideAppendsAndTruncation(t *testing.T) {
+	t.Parallel()
 	_, l := busyMachine(t)
 	done := make(chan struct{})
 	var others sync.WaitGroup

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -62,10 +61,7 @@ func RemoveMachineWitness(id Identity, dir string) error {
 	if err != nil {
 		return err
 	}
-	if err := os.Remove(path); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return nil
+	return os.RemoveAll(path) // which, unlike Remove, lets it be gone already
 }
 
 func witnessPath(id Identity, dir string) (string, error) {
