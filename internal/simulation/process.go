@@ -88,6 +88,10 @@ func (p *process) wake() {
 func (p *process) readClock() time.Duration { return p.now + p.clockOffset }
 
 func (p *process) tick() {
+	if err := p.log.Err(); err != nil {
+		p.fail(err)
+		return
+	}
 	p.later(p.tickEvery, p.tick)
 	p.node.Tick()
 }

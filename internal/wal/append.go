@@ -74,7 +74,7 @@ func (l *Log) fold(c *change, m *raftpb.Message) error {
 
 // write makes a change durable, then witnessed, then visible. It needs the tail's lock.
 func (l *Log) write(c change) error {
-	if err := l.failed(); err != nil {
+	if err := l.Err(); err != nil {
 		return err
 	}
 	c.priorRun, c.run = c.run, l.run

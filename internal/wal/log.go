@@ -113,7 +113,7 @@ func (l *Log) amend(edit func(*change)) error {
 func (l *Log) Discard(epoch uint64) error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
-	if err := l.failed(); err != nil {
+	if err := l.Err(); err != nil {
 		return err
 	}
 	l.fail(ErrClosed)
@@ -146,7 +146,7 @@ func (l *Log) Close() error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
 	var err error
-	if l.failed() == nil && l.view.commit > l.tail.commit {
+	if l.Err() == nil && l.view.commit > l.tail.commit {
 		err = l.write(change{manifest: l.view.manifest})
 	}
 	l.fail(ErrClosed)
@@ -168,7 +168,9 @@ func (l *Log) fail(err error) {
 	l.view.failure = cmp.Or(l.view.failure, err)
 }
 
-func (l *Log) failed() error {
+// Err returns why the log takes no more changes, or nil. A failure in SaveSnapshot,
+// Truncate or a read may come when no Append is due, so the owner must look here too.
+func (l *Log) Err() error {
 	l.view.Lock()
 	defer l.view.Unlock()
 	return l.view.failure

@@ -96,7 +96,7 @@ func (l *Log) SaveSnapshot(meta *raftpb.SnapshotMetadata, writeState func(io.Wri
 // ReceiveSnapshot checks and stores what a peer's OpenSnapshot yields, and reads
 // nothing past its end. The snapshot takes effect when Append is given it.
 func (l *Log) ReceiveSnapshot(r io.Reader) (*raftpb.SnapshotMetadata, error) {
-	if err := l.failed(); err != nil {
+	if err := l.Err(); err != nil {
 		return nil, err
 	}
 	blocks, err := newBlockReader(r, "a peer's snapshot", l.dir.id)

@@ -37,7 +37,7 @@ func (l *Log) advanceBase(keepFrom uint64) (uint64, error) {
 		firstSegment = v.slots[keepFrom-c.base.index-1].segment
 	}
 	if firstSegment <= v.segments[0].number {
-		return firstSegment, l.failed()
+		return firstSegment, l.Err()
 	}
 	if dropped := sort.Search(len(v.slots), func(i int) bool { return v.slots[i].segment >= firstSegment }); dropped > 0 {
 		c.base = entryID{index: c.base.index + uint64(dropped), term: v.slots[dropped-1].term}
