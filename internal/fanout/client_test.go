@@ -105,15 +105,13 @@ func (c *testClient) next() *pb.WatchResponse {
 	return r
 }
 
-// watch creates a watch and returns the response that says so.
-func (c *testClient) watch(r *pb.WatchCreateRequest) *pb.WatchResponse {
+// watch creates a watch and reads the response that says so.
+func (c *testClient) watch(r *pb.WatchCreateRequest) {
 	c.tb.Helper()
 	c.create(r)
-	created := c.next()
-	if !created.Created {
+	if created := c.next(); !created.Created {
 		c.tb.Fatalf("got %v before the creation", created)
 	}
-	return created
 }
 
 func (c *testClient) expectSilence(d time.Duration) {

@@ -22,7 +22,7 @@ type feedState struct {
 	cover         cover // holds every interest
 	loose         bool  // interests have gone since cover was worked out
 	prevInterests int   // those that want prev_kv
-	hurried       bool  // the last poll was
+	hurried       bool  // the next poll must not wait
 	inFlight      *poll
 }
 
@@ -116,7 +116,9 @@ func (h *Hub) poll(ctx context.Context) bool {
 	h.mu.Lock()
 	if f.inFlight == p {
 		f.inFlight, f.hurried = nil, p.hurried
-		if ok {
+		if c.tooLarge && p.waits {
+			f.hurried = true // the replica moved on as it waited, so ask again to learn which revision it was
+		} else if ok {
 			woken = h.advanceLocked(p, c)
 		}
 		for _, in := range p.unpolled {

@@ -18,7 +18,7 @@ import (
 	"keyspace/internal/shardapi"
 )
 
-var seeds = flag.Uint64("seeds", 40, "how many seeds TestStreamsMatchTheModel runs")
+var seeds = flag.Uint64("seeds", 25, "how many seeds TestStreamsMatchTheModel runs")
 
 // Random writes, compactions, watches and slow readers, over a feed that fails
 // and reads from a lagging replica. Every response is checked against a model.

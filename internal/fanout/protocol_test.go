@@ -136,7 +136,7 @@ func TestProgressIsNeverBroadcastAcrossShards(t *testing.T) {
 }
 
 func TestCompaction(t *testing.T) {
-	withShard(t, Options{}, func(_ *testing.T, s *testShard, c *testClient) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
 		c.watch(prefix("a", 0))
 		// The feed has not heard of these when the compaction passes it, yet the watch goes on.
 		s.put("x", "")
@@ -147,8 +147,12 @@ func TestCompaction(t *testing.T) {
 
 		c.create(prefix("a", 3))
 		c.expect("1@5 created", "1@0 canceled compacted 4")
-		c.create(prefix("x", 4))
-		c.expect("2@5 created", "2@5 x")
+		edge := prefix("x", 4)
+		edge.PrevKv = true
+		c.watch(edge)
+		if events := c.next().Events; len(events) != 1 || events[0].PrevKv != nil {
+			t.Errorf("at the compaction revision, got %v", events)
+		}
 	})
 }
 

@@ -167,6 +167,8 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		noDelete: slices.Contains(create.Filters, pb.WatchCreateRequest_NODELETE),
 		fragment: create.Fragment,
 		notify:   create.ProgressNotify,
+
+		startsAtCompaction: create.StartRevision == r.barrier.compacted,
 	}
 	if err := r.hub.add(w, r.name); err != nil {
 		return nil, err

@@ -95,7 +95,7 @@ func (e *encoder) sendEvents(w *watcher, through int64) bool {
 				fragment.fragment = true
 				e.flush(w.stream, fragment)
 			}
-			if m.hasPrev && !prevKV {
+			if m.hasPrev && (!prevKV || w.startsAtCompaction && m.revision == w.start) {
 				e.add(p, kept, start)
 				kept = end
 				e.addWithoutPrev(p.events[start:end])

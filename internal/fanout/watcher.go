@@ -17,6 +17,7 @@ type watcher struct {
 
 	// Fixed at creation.
 	noPut, noDelete, fragment, notify bool
+	startsAtCompaction                bool // so the versions that its first revision replaced are gone
 
 	// The sending goroutine's.
 	heard bool  // it was sent events since the last round of progress notices
