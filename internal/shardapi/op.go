@@ -44,6 +44,7 @@ const (
 	OpEndedLeases                    // no body; replies with the LeaseCopies that the owner wants ended
 	OpChanges                        // ChangesRequest; replies with Changes
 	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
+	OpHeldCopies                     // a varint lease ID, to a holder; replies with some of its LeaseCopies from that ID up, without Shard; none at the end
 )
 
 // IsWrite reports whether the operation goes through the log.

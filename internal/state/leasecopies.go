@@ -85,6 +85,16 @@ func (cr *copyRecords) appendOrphans(b []byte) []byte {
 	return b
 }
 
+func (x *execution) listHeldCopies(from int64) {
+	const pageBytes = 16 << 10
+	x.eachLease(from, func(l lease) bool {
+		if l.isCopy() {
+			x.out = shardapi.LeaseCopy{ID: l.id, Serial: l.serial}.Append(x.out)
+		}
+		return len(x.out) < pageBytes
+	})
+}
+
 func (cr *copyRecords) rememberEnded(e endedCopy) {
 	if !cr.endedSet[e.grantID] {
 		cr.endedSet[e.grantID] = true

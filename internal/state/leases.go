@@ -205,23 +205,31 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-// listLeases lists the leases that the shard owns, by deadline. One that is
-// renewed while a long list pauses is listed once all the same.
-func (x *execution) listLeases() shardapi.Code {
+// eachLease yields leases in steps, from an ID up, until yield returns false.
+func (x *execution) eachLease(from int64, yield func(lease) bool) {
 	const stepLeases = 4096
-	var owned []lease
-	for from, more := (lease{id: math.MinInt64}), true; more && !x.store.closed; x.pause() {
+	for more := true; more && !x.store.closed; x.pause() {
 		seen := 0
 		more = false
-		x.store.leases.byID.Ascend(from, func(l lease) bool {
+		x.store.leases.byID.Ascend(lease{id: from}, func(l lease) bool {
 			if seen++; seen > stepLeases {
-				from, more = l, true
-			} else if !l.isCopy() {
-				owned = append(owned, l)
+				from, more = l.id, true
+				return false
 			}
-			return !more
+			return yield(l)
 		})
 	}
+}
+
+// listLeases lists the leases that the shard owns, by deadline.
+func (x *execution) listLeases() shardapi.Code {
+	var owned []lease
+	x.eachLease(math.MinInt64, func(l lease) bool {
+		if !l.isCopy() {
+			owned = append(owned, l)
+		}
+		return true
+	})
 	x.unlocked(func() {
 		slices.SortStableFunc(owned, func(a, b lease) int { return cmp.Compare(a.deadline, b.deadline) })
 		for _, l := range owned {

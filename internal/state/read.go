@@ -106,7 +106,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpEndedLeases:
 		x.out = x.store.leases.appendOrphans(x.out)
 		return shardapi.OK
-	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies:
+	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies:
 		return x.readByNumber(op, body)
 	default:
 		return shardapi.Malformed
@@ -119,11 +119,15 @@ func (x *execution) readByNumber(op shardapi.Op, body []byte) shardapi.Code {
 	if r.Err() != nil {
 		return shardapi.Malformed
 	}
-	if op == shardapi.OpRevisionAge {
+	switch op {
+	case shardapi.OpRevisionAge:
 		return x.revisionAge(number)
-	}
-	for _, c := range x.store.leases.copiesOf(number) {
-		x.out = c.Append(x.out)
+	case shardapi.OpHeldCopies:
+		x.listHeldCopies(number)
+	default:
+		for _, c := range x.store.leases.copiesOf(number) {
+			x.out = c.Append(x.out)
+		}
 	}
 	return shardapi.OK
 }

@@ -103,6 +103,8 @@ func TestSharedLeaseFromGrantToForget(t *testing.T) {
 	holder.do(shardapi.OpLeaseAdopt, shared, shardapi.OK)
 	holder.do(shardapi.OpLeaseAdopt, shared, shardapi.OK)
 	holder.put("k", nil, 5)
+	holder.grant(6, 1e6, shardapi.OK)
+	same(t, "held", holder.Read(shardapi.OpHeldCopies, codec.AppendInt(nil, -9), nil).Body, shardapi.LeaseCopy{ID: 5, Serial: 1}.Append(nil))
 	holder.pass(time.Hour)
 	same(t, "keys of a copy, which has no timer", holder.Stats().Keys, int64(1))
 
@@ -120,7 +122,7 @@ func TestSharedLeaseFromGrantToForget(t *testing.T) {
 	owner.grant(5, 3, shardapi.OK)
 	holder.do(shardapi.OpLeaseAdopt, owner.do(shardapi.OpLeaseShare, share, shardapi.OK).Body, shardapi.OK)
 	holder.do(shardapi.OpLeaseEndCopy, shared, shardapi.OK)
-	same(t, "leases after a late order for the first grant", holder.Stats().Leases, int64(1))
+	same(t, "leases after a late order for the first grant", holder.Stats().Leases, int64(2))
 }
 
 func TestOneShardsEndedLeasesHideNoOthers(t *testing.T) {
