@@ -138,7 +138,11 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	}
 	request := &x.request.Ops[0]
 	if request.Revision > 0 {
-		if code := x.checkRevision(request.Revision, x.compacted); code != shardapi.OK {
+		oldest := x.compacted
+		if op == shardapi.OpRangeMore {
+			oldest = x.kept // a list that has begun may finish in the grace
+		}
+		if code := x.checkRevision(request.Revision, oldest); code != shardapi.OK {
 			return code
 		}
 	}

@@ -61,7 +61,7 @@ type position struct {
 	clock    time.Duration
 	revision int64
 	// Reads below compacted fail. History is kept from an earlier revision for a
-	// few seconds more, for watches and duplicates that were under way. Both are -1 at first.
+	// few seconds more, for lists, watches and duplicates that were under way. Both are -1 at first.
 	compacted, kept int64
 }
 

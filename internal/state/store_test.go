@@ -147,6 +147,8 @@ func TestHistoryOutlastsCompactionBriefly(t *testing.T) {
 	last := s.do(shardapi.OpDeleteRange, encode(&pb.DeleteRangeRequest{Key: []byte("k")}), shardapi.OK).Revision
 	s.compact(last)
 	s.expect(s.Read(shardapi.OpRange, encode(&pb.RangeRequest{Key: []byte("k"), Revision: first}), nil), shardapi.Compacted)
+	_, kvs := s.page(shardapi.OpRangeMore, &pb.RangeRequest{Key: []byte("k"), Revision: first})
+	same(t, "a later page in the grace", len(kvs[0].Value), 1000)
 	same(t, "events in the grace", len(s.events(first)), 3)
 	s.pass(compactionGrace)
 	s.expect(s.Read(shardapi.OpChanges, allChanges(last-1), nil), shardapi.Compacted)
