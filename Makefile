@@ -50,3 +50,8 @@ dist/%:
 
 clean:
 	rm -rf bin dist
+
+# The full-size drill against Keyspace and against etcd, three runs each. See docs/performance.md.
+.PHONY: compare-drill
+compare-drill: build bin/etcd
+	ETCD=bin/etcd scripts/compare-drill.sh

@@ -9,8 +9,9 @@ import (
 )
 
 const (
-	// shortestNap keeps a fast schedule from spinning. What it delays counts as latency.
-	shortestNap = 200 * time.Microsecond
+	// A schedule of more than floodRate requests a second wakes once in floodNap, since waking costs more
+	// than a request does. What that delays counts as latency.
+	floodRate, floodNap = 20_000, time.Millisecond
 	// longestNap is how soon a schedule notices a new rate.
 	longestNap = 10 * time.Millisecond
 	// tooLate is how far behind the generator may be and still send a request.
@@ -36,13 +37,17 @@ func Steady(from, to time.Duration, rate float64) Schedule {
 // finished. One that the generator is too late for is finished as unsent.
 func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func(due time.Time)) {
 	next := float64(s.From) // nanoseconds, with the fractions that a high rate needs
+	var rate float64
 	for next < float64(s.To) && ctx.Err() == nil {
 		now := time.Since(e.Start)
 		if wait := time.Duration(next) - now; wait > 0 {
-			time.Sleep(min(max(wait, shortestNap), longestNap))
+			if rate > floodRate {
+				wait = max(wait, floodNap)
+			}
+			time.Sleep(min(wait, longestNap))
 			continue
 		}
-		rate := s.Rate(time.Duration(next))
+		rate = s.Rate(time.Duration(next))
 		if rate <= 0 {
 			next += float64(longestNap)
 			continue
