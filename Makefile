@@ -15,8 +15,7 @@ build:
 	go build -o bin/keyspace ./cmd/keyspace
 
 # Times Keyspace beside etcd. COMPARE takes flags, such as -tls or -only peak.
-compare: build
-	go -C conformance build -o ../bin/etcd go.etcd.io/etcd/server/v3
+compare: build bin/etcd
 	go -C conformance build -o ../bin/compare ./compare
 	bin/compare $(COMPARE)
 
@@ -55,3 +54,6 @@ clean:
 .PHONY: compare-drill
 compare-drill: build bin/etcd
 	ETCD=bin/etcd scripts/compare-drill.sh
+
+bin/etcd: conformance/go.mod
+	go -C conformance build -o ../bin/etcd go.etcd.io/etcd/server/v3
