@@ -1,0 +1,86 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/harness"
+)
+
+func TestEventShardDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	unified, events := cluster.Client(""), cluster.Client("events")
+	id := grant(t, unified, 600)
+	revision := put(t, unified, eventKey, "", clientv3.WithLease(id))
+	put(t, unified, podKey, "", clientv3.WithLease(id))
+	deletion := events.Watch(within(t), eventKey, clientv3.WithRev(revision+1), clientv3.WithCreatedNotify())
+	<-deletion
+
+	replicas := []string{"events-1", "events-2", "events-3"}
+	cluster.Pause(replicas...)
+	eventually(t, "writes to be refused", func() bool {
+		_, err := events.Put(within(t), eventKey+"-in-doubt", "")
+		if !errors.Is(err, rpctypes.ErrNoLeader) && !errors.Is(err, rpctypes.ErrTimeout) {
+			t.Fatalf("a write to a paused shard: %v", err)
+		}
+		return errors.Is(err, rpctypes.ErrNoLeader)
+	})
+	cluster.Kill("events-a") // it must open its port again with no shard to talk to
+	for _, endpoint := range events.Endpoints() {
+		client := cluster.Dial(nil, endpoint)
+		if get(t, client, "/registry/health").Header.Revision < 1 {
+			t.Error("the health key has no revision")
+		}
+		eventually(t, "status to show the outage", func() bool {
+			status, err := client.Status(within(t), endpoint)
+			must(t, err)
+			return status.Leader == 0 && len(status.Errors) == 1
+		})
+		_, err := pb.NewKVClient(client.ActiveConnection()).Range(within(t), &pb.RangeRequest{Key: []byte("health")})
+		if !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
+			t.Errorf("etcdctl's health key: %v", err)
+		}
+	}
+
+	put(t, unified, leaseKey, "", clientv3.WithLease(grant(t, unified, 600)))
+	_, err := unified.Compact(within(t), put(t, unified, defaultKey, ""))
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := unified.Revoke(ctx, id); err == nil {
+		t.Error("a revoke succeeded while one of its keys could not be deleted")
+	}
+	eventually(t, "the lease's pod to go", func() bool { return get(t, unified, podKey).Count == 0 })
+
+	cluster.Resume(replicas...)
+	if got := <-deletion; len(got.Events) != 1 || got.Events[0].Type != clientv3.EventTypeDelete {
+		t.Errorf("after the outage the watch gave %v, %v", got.Events, got.Err())
+	}
+}
+
+func TestDefaultShardDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	unified, events := cluster.Client(""), cluster.Client("events")
+	used, unused := grant(t, unified, 600), grant(t, unified, 600)
+	put(t, unified, eventKey, "", clientv3.WithLease(used))
+	cluster.Pause("default-1", "default-2", "default-3")
+
+	put(t, events, eventKey, "", clientv3.WithLease(grant(t, events, 600)))
+	put(t, unified, leaseKey, "")
+	put(t, unified, eventKey, "", clientv3.WithLease(used))
+	if _, err := unified.Put(within(t), podKey, "", clientv3.WithLease(unused)); !errors.Is(err, rpctypes.ErrNoLeader) {
+		t.Errorf("the first use of a lease whose owner is down: %v", err)
+	}
+	cluster.Resume("default-1", "default-2", "default-3")
+	if get(t, unified, podKey).Count != 0 {
+		t.Error("the refused write was applied")
+	}
+}

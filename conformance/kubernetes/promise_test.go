@@ -1,0 +1,195 @@
+package kubernetes
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	coordination "k8s.io/api/coordination/v1"
+	core "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+
+	"keyspace/conformance/harness"
+)
+
+var (
+	full    = flag.Bool("full", false, "TestPromise: use a load for 32 idle cores, and check latency too")
+	against = flag.String("against", "keyspace", "TestPromise: keyspace, unified, or etcd with Events in a second cluster")
+)
+
+// A load is the size of TestPromise.
+type load struct {
+	nodes        int
+	renewEvery   time.Duration
+	eventWriters int // through the apiservers, each as fast as it is answered
+	directRate   int // writes a second straight to the event store, which two apiservers cannot overload
+	phase        time.Duration
+}
+
+// nodeGrace is a fifth of Kubernetes' default, so that a phase is long enough to lose a node in.
+const nodeGrace = 10 * time.Second
+
+// A backend is what the apiservers store in.
+type backend struct {
+	flags          []string
+	eventEndpoints []string
+	loseQuorum     func() // of the event store
+}
+
+func keyspaceBackend(t *testing.T, args ...string) backend {
+	store := harness.Start(t, harness.Options{})
+	return backend{kubeFlags(t, store, args...), store.Endpoints("events"), func() {
+		leader := store.Leader("events")
+		others := slices.DeleteFunc([]string{"events-1", "events-2", "events-3"}, func(id string) bool { return id == leader })
+		store.Pause(leader, others[0])
+	}}
+}
+
+// TestPromise renews node Leases through real apiservers while Events flood
+// their shard, and then while that shard has no quorum.
+func TestPromise(t *testing.T) {
+	needKubernetes(t)
+	size := load{nodes: 20, renewEvery: time.Second, eventWriters: 2, directRate: 2000, phase: 15 * time.Second}
+	if *full {
+		size = load{nodes: 1000, renewEvery: 2 * time.Second, eventWriters: 64, directRate: 600_000, phase: 30 * time.Second}
+	}
+	var store backend
+	switch *against {
+	case "keyspace":
+		store = keyspaceBackend(t)
+	case "unified":
+		store = keyspaceBackend(t, "--unified")
+	case "etcd":
+		store = etcdBackend(t)
+	default:
+		t.Fatalf("-against=%s is not known", *against)
+	}
+	plane := startControlPlane(t, store.flags...)
+	admin := plane.client(0, adminToken)
+	createNamespace(t, admin, shop)
+	createNode(t, admin, "silent") // shows that the controller is watching
+	var leases []*coordination.Lease
+	for i := range size.nodes {
+		leases = append(leases, createNode(t, admin, fmt.Sprint("node-", i)))
+	}
+	plane.start("kube-controller-manager", "--node-monitor-period=1s", "--node-monitor-grace-period="+nodeGrace.String())
+
+	t.Run("EventFlood", func(t *testing.T) { playPhase(t, plane, store, size, leases) })
+	store.loseQuorum()
+	size.eventWriters *= 32 // callers pile up behind a store that is slow to answer
+	t.Run("NoQuorum", func(t *testing.T) { playPhase(t, plane, store, size, leases) })
+
+	nodes, err := admin.CoreV1().Nodes().List(t.Context(), metav1.ListOptions{})
+	must(t, err)
+	var lost []string
+	for _, node := range nodes.Items {
+		if node.Status.Conditions[0].Status != core.ConditionTrue { // nothing here would set it back
+			lost = append(lost, node.Name)
+		}
+	}
+	if !slices.Equal(lost, []string{"silent"}) {
+		t.Errorf("%d nodes are marked as lost, starting with %v; want only the silent one", len(lost), lost[:min(len(lost), 3)])
+	}
+}
+
+func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) {
+	ctx, cancel := context.WithTimeout(t.Context(), size.phase)
+	defer cancel()
+	var renewals, events, probes tally
+	var direct floodCounts
+	var running sync.WaitGroup
+	running.Go(func() { direct.flood(ctx, t, store.eventEndpoints, size.directRate) })
+	for server := range plane.apiservers {
+		kubelet, reporter := plane.client(server, kubeletToken), plane.client(server, kubeletToken)
+		for i := server; i < len(leases); i += len(plane.apiservers) {
+			running.Go(func() {
+				client := kubelet.CoordinationV1().Leases(core.NamespaceNodeLease)
+				renewals.repeat(ctx, size.renewEvery*time.Duration(i)/time.Duration(len(leases)), size.renewEvery, func(ctx context.Context) error {
+					leases[i].Spec.RenewTime = &metav1.MicroTime{Time: time.Now()}
+					renewed, err := client.Update(ctx, leases[i], metav1.UpdateOptions{})
+					if err == nil {
+						leases[i] = renewed
+					} else if current, err := client.Get(t.Context(), leases[i].Name, metav1.GetOptions{}); err == nil {
+						leases[i] = current
+					}
+					return err
+				})
+			})
+		}
+		for range size.eventWriters / len(plane.apiservers) {
+			running.Go(func() {
+				for ctx.Err() == nil {
+					began := time.Now()
+					_, err := reporter.CoreV1().Events(shop).Create(ctx, newEvent(shop), metav1.CreateOptions{})
+					if events.add(began, err); err != nil {
+						time.Sleep(time.Second) // until the pod's next crash
+					}
+				}
+			})
+		}
+		for _, path := range []string{"/livez", "/readyz"} {
+			running.Go(func() {
+				probes.repeat(ctx, 0, 3*time.Second, func(context.Context) error { return plane.probe(server, path) })
+			})
+		}
+	}
+	running.Wait()
+
+	t.Logf("lease updates: %v", &renewals)
+	t.Logf("probes: %v", &probes)
+	t.Logf("events through apiservers: %v", &events)
+	t.Logf("events written directly: %v", &direct)
+	if renewals.success() < 0.999 {
+		t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)
+	}
+	if probes.success() < 1 {
+		t.Errorf("a probe failed: %v", probes.lastError)
+	}
+	if *full && renewals.p99() >= 100*time.Millisecond {
+		t.Error("lease updates were too slow")
+	}
+}
+
+// A tally records calls. Read it only once they have all ended.
+type tally struct {
+	mu        sync.Mutex
+	latencies []time.Duration
+	failed    int
+	lastError error
+}
+
+// repeat makes a call on a fixed schedule until ctx ends. Latency runs from the scheduled time.
+func (c *tally) repeat(ctx context.Context, offset, every time.Duration, call func(context.Context) error) {
+	end, _ := ctx.Deadline()
+	for due := time.Now().Add(offset); due.Before(end); due = due.Add(every) {
+		time.Sleep(time.Until(due))
+		attempt, cancel := context.WithDeadline(context.WithoutCancel(ctx), due.Add(nodeGrace))
+		c.add(due, call(attempt))
+		cancel()
+	}
+}
+
+func (c *tally) add(began time.Time, err error) {
+	took := time.Since(began)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.latencies = append(c.latencies, took)
+	if err != nil {
+		c.failed, c.lastError = c.failed+1, err
+	}
+}
+
+func (c *tally) success() float64 { return 1 - float64(c.failed)/float64(len(c.latencies)) }
+
+func (c *tally) p99() time.Duration {
+	slices.Sort(c.latencies)
+	return c.latencies[len(c.latencies)*99/100]
+}
+
+func (c *tally) String() string {
+	return fmt.Sprintf("%d calls, %.3f%% succeeded, p99 %v", len(c.latencies), 100*c.success(), c.p99().Round(100*time.Microsecond))
+}
