@@ -22,8 +22,8 @@ func (n *Node) heardLeader() {
 
 // turn returns this replica's place, from 0, in the order of succession to the leader.
 func (n *Node) turn() int {
-	size := len(n.members)
-	return (slices.Index(n.members, n.id) - slices.Index(n.members, n.leader) - 1 + size) % size
+	size := len(n.voters)
+	return (slices.Index(n.voters, n.id) - slices.Index(n.voters, n.leader) - 1 + size) % size
 }
 
 // leaderGone skips the wait for silence when id, if it leads, is known to have stopped.
@@ -79,7 +79,7 @@ func (n *Node) tickLeader() {
 
 func (n *Node) quorumHeardWithin(ticks int) bool {
 	heard := 0
-	for _, id := range n.members {
+	for _, id := range n.voters {
 		if id == n.id || n.now-n.peers[id].heardAt < ticks {
 			heard++
 		}
@@ -90,7 +90,7 @@ func (n *Node) quorumHeardWithin(ticks int) bool {
 // resign steps down and says so, since the followers may still be hearing us.
 func (n *Node) resign(why string) {
 	n.log.Warn("giving up leadership", "term", n.term, "why", why)
-	for _, id := range n.others() {
+	for _, id := range n.others {
 		n.send(id, Message{Resigned: n.term})
 	}
 	// The first check marks every follower inactive, and the second acts on that.

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 )
@@ -94,7 +96,7 @@ func (n *Node) watchOwnProgress() {
 // successor returns the proven, responsive follower that has applied most, or 0.
 func (n *Node) successor() uint64 {
 	var best uint64
-	for _, id := range n.members {
+	for _, id := range n.voters {
 		if n.couldSucceed(id) && (best == 0 || n.peers[id].applied > n.peers[best].applied) {
 			best = id
 		}
@@ -102,10 +104,7 @@ func (n *Node) successor() uint64 {
 	return best
 }
 
-func (n *Node) couldSucceed(id uint64) bool {
-	p := n.peers[id]
-	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
-}
+func (n *Node) couldSucceed(id uint64) bool { return n.isFit(id) && slices.Contains(n.voters, id) }
 
 // Handover starts passing leadership to a replica, or to the best one if to is 0.
 // It reports whether a handover is under way. One that does not complete is called off.

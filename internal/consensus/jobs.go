@@ -89,6 +89,7 @@ type ApplyJob struct {
 	// Entries are committed and on this replica's disk. One without data changes nothing.
 	Entries []*raftpb.Entry
 
+	changes   []*raftpb.Entry // to the membership; blank in Entries
 	responses []*raftpb.Message
 }
 
@@ -104,6 +105,9 @@ func (n *Node) Applied(job ApplyJob, at Position) {
 	}
 	n.health.apply.pop()
 	n.applied, n.health.appliedAt = at, n.now
+	for _, change := range job.changes {
+		n.applyChange(change)
+	}
 	for _, m := range job.responses {
 		_ = n.raft.Step(m) // Raft's own message
 	}

@@ -52,7 +52,7 @@ type Outputs interface {
 // Config describes a Node.
 type Config struct {
 	ID      uint64
-	Members []uint64 // the shard's replicas, this one too; used until the log names them
+	Members []uint64 // the replicas that the shard is meant to have, this one too
 	Log     Log
 	Rand    *rand.Rand
 	Logger  *slog.Logger
@@ -61,13 +61,12 @@ type Config struct {
 
 // A Node is one replica's part in its shard's consensus.
 type Node struct {
-	id      uint64
-	members []uint64 // ascending
-	raft    *raft.RawNode
-	out     Outputs
-	rand    *rand.Rand
-	log     *slog.Logger
-	now     int // ticks
+	id   uint64
+	raft *raft.RawNode
+	out  Outputs
+	rand *rand.Rand
+	log  *slog.Logger
+	now  int // ticks
 
 	epoch   uint64
 	retired bool // superseded by a higher epoch; waits to be closed
@@ -79,6 +78,7 @@ type Node struct {
 	applied      Position // of the state
 	peers        map[uint64]*peer
 
+	membership
 	election election
 	recovery recovery
 	health   health
@@ -106,8 +106,8 @@ func New(c Config) (*Node, error) {
 		id: c.ID, out: c.Outputs, rand: c.Rand, log: c.Logger,
 		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{},
 	}
-	n.setMembers(c.Members)
-	n.setMembers(conf.GetVoters())
+	n.configured = slices.Sorted(slices.Values(c.Members))
+	n.setConf(conf, snapshot.GetMetadata().GetIndex())
 	if n.last.Index, err = c.Log.LastIndex(); err != nil {
 		return nil, err
 	}
@@ -132,25 +132,6 @@ func New(c Config) (*Node, error) {
 	n.startRecovery(c.Log.Standing())
 	n.election.campaignAt = 2*heartbeatTicks + n.rand.IntN(electionTicks)
 	return n, nil
-}
-
-func (n *Node) setMembers(ids []uint64) {
-	if len(ids) == 0 {
-		return
-	}
-	n.members = slices.Sorted(slices.Values(ids))
-	for _, id := range ids {
-		if id != n.id && n.peers[id] == nil {
-			n.peers[id] = &peer{heardAt: -electionTicks}
-		}
-	}
-}
-
-func (n *Node) quorum() int { return len(n.members)/2 + 1 }
-
-// others returns the other members, in order.
-func (n *Node) others() []uint64 {
-	return slices.DeleteFunc(slices.Clone(n.members), func(id uint64) bool { return id == n.id })
 }
 
 // Tick advances the Node's timers.
@@ -200,6 +181,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message) {
 		return
 	}
 	from.heardAt = n.now
+	n.admitSelf(m)
 	_ = n.raft.Step(m) // fails only for a message that Raft should ignore
 	n.flush()
 	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
@@ -292,14 +274,15 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 {
 			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
-			n.setMembers(meta.GetConfState().GetVoters())
+			n.setConf(meta.GetConfState(), meta.GetIndex())
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])
 		}
 		n.persist(DiskJob{append: m})
 	case raftpb.MsgStorageApply:
-		n.apply(ApplyJob{Entries: m.GetEntries(), responses: m.GetResponses()})
+		entries, changes := splitChanges(m.GetEntries())
+		n.apply(ApplyJob{Entries: entries, changes: changes, responses: m.GetResponses()})
 	case raftpb.MsgSnap:
 		n.out.SendSnapshot(m.GetTo(), n.sign(Message{Raft: m}))
 	default:

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -99,7 +100,7 @@ func (n *Node) Joined() bool { return n.recovery.stage != silent && !n.retired }
 func (n *Node) report(answers uint64) *Report {
 	r := &n.recovery
 	return &Report{
-		Nonce: r.nonce, Answers: answers, Term: n.term, Last: n.last, Members: n.members,
+		Nonce: r.nonce, Answers: answers, Term: n.term, Last: n.last, Members: n.voters,
 		Silent: r.stage == silent, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader,
 	}
 }
@@ -108,7 +109,7 @@ func (n *Node) tickRecovery() {
 	if n.recovery.stage == proven || n.now%heartbeatTicks != 1 {
 		return
 	}
-	for _, id := range n.others() {
+	for _, id := range n.others {
 		n.send(id, Message{Report: n.report(0)})
 	}
 	n.weighReports()
@@ -146,7 +147,7 @@ func (n *Node) renewTermForRecovery() {
 	if !n.Accepting() || !n.quorumHeardWithin(2*heartbeatTicks) {
 		return
 	}
-	for _, id := range n.members {
+	for _, id := range n.others {
 		if p, ok := n.recovery.pleas[id]; ok && p.term == n.term && n.now-p.heardAt <= heartbeatTicks {
 			n.log.Info("standing for a new term", "term", n.term, "why", "a replica must rejoin", "replica", id)
 			n.raiseTerm(n.term + 1)
@@ -173,7 +174,7 @@ func (n *Node) weighReports() {
 			reports[id] = heard.Report
 		}
 	}
-	t := tallyReports(n.members, reports)
+	t := n.tally(reports)
 	switch {
 	case r.forced:
 	case t.leader != 0:
@@ -185,7 +186,7 @@ func (n *Node) weighReports() {
 	case t.proven >= t.quorum:
 		n.waitFor("waiting for the proven replicas to elect a leader")
 	case t.lost >= t.quorum:
-		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.members)))
+		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
 	case len(t.absent) > 0:
 		n.waitFor(fmt.Sprintf("waiting for replicas %v, which may hold writes that this one lacks", t.absent))
 	default:
@@ -193,40 +194,41 @@ func (n *Node) weighReports() {
 	}
 }
 
-// A tally sums up the reports of the members that the best log names.
+// A tally sums up the reports. Every replica that any of them names must answer,
+// since a log's idea of the members may be behind its entries.
 type tally struct {
-	members, absent      []uint64
-	quorum, proven, lost int
+	voters, absent       []uint64 // voters are those that the best log names
+	quorum, proven, lost int      // among voters
 	term, leader         uint64
 	best                 Position
 	forced               *Report
 }
 
-func tallyReports(members []uint64, reports map[uint64]Report) tally {
-	t := tally{members: members}
-	for _, id := range members {
-		if report, ok := reports[id]; ok && t.best.Before(report.Last) {
-			t.best, t.members = report.Last, report.Members
-		}
-	}
-	t.quorum = len(t.members)/2 + 1
-	for _, id := range t.members {
-		report, ok := reports[id]
-		if !ok {
-			t.absent = append(t.absent, id)
-			continue
-		}
+func (n *Node) tally(reports map[uint64]Report) tally {
+	t := tally{voters: n.voters}
+	named := append(slices.Clone(n.others), n.id)
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		report := reports[id]
+		named = append(named, report.Members...)
 		t.term = max(t.term, report.Term)
-		switch {
-		case report.Forced:
+		if t.best.Before(report.Last) {
+			t.best, t.voters = report.Last, report.Members
+		}
+		if report.Forced {
 			t.forced = &report
-		case report.Proven:
-			t.proven++
-		case report.Lost:
-			t.lost++
 		}
 		if report.Leads {
 			t.leader = id
+		}
+	}
+	slices.Sort(named)
+	t.absent = slices.DeleteFunc(slices.Compact(named), func(id uint64) bool { return reports[id].Nonce != 0 })
+	t.quorum = len(t.voters)/2 + 1
+	for _, id := range t.voters {
+		if reports[id].Proven {
+			t.proven++
+		} else if reports[id].Lost {
+			t.lost++
 		}
 	}
 	return t
@@ -270,7 +272,7 @@ func (n *Node) Force(epoch uint64) error {
 	switch {
 	case n.leader != 0:
 		return errors.New("the shard has a leader")
-	case n.last.Index == 0 || !slices.Contains(n.members, n.id):
+	case n.last.Index == 0 || !slices.Contains(n.voters, n.id):
 		return errors.New("this replica holds no data")
 	case epoch <= n.epoch:
 		return fmt.Errorf("this replica is in epoch %d already", n.epoch)

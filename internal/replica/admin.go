@@ -1,12 +1,15 @@
 package replica
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"time"
+
+	"github.com/klauspost/compress/s2"
 
 	"keyspace/internal/consensus"
 )
@@ -16,6 +19,9 @@ const (
 	stuckTicksAfter = 10 * time.Second
 	stuckApplyAfter = 5 * time.Minute
 )
+
+// stateWithin bounds the wait for a backup to begin.
+const stateWithin = 5 * time.Second
 
 // The roles that a Status names.
 const (
@@ -31,6 +37,8 @@ type Status struct {
 	Leader  string `json:"leader,omitempty"`
 	Waiting string `json:"waiting,omitempty"` // why it is recovering
 	Healthy bool   `json:"healthy"`           // it is applying new entries
+	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
+	Differing []string `json:"differing,omitempty"`
 
 	Epoch     uint64 `json:"epoch"`
 	Term      uint64 `json:"term"`
@@ -57,22 +65,34 @@ func (p *process) addAdminRoutes() {
 		}
 	})
 	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
+	p.Admin.HandleFunc("POST /members", p.verb((*core).changeMembers))
+	p.Admin.HandleFunc("POST /check", p.withCore((*core).serveCheck))
+	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
 	p.Admin.HandleFunc("POST /force", p.verb((*core).force))
 }
 
-// verb makes a handler that answers "ok", or 503 and the error.
-func (p *process) verb(do func(*core, *http.Request) error) http.HandlerFunc {
+// withCore makes a handler that answers 503 and the reason if the log is closed or serve fails.
+func (p *process) withCore(serve func(*core, http.ResponseWriter, *http.Request) error) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		err := errors.New(*p.trouble.Load())
 		if c := p.core.Load(); c != nil {
-			err = do(c, r)
+			err = serve(c, w, r)
 		}
 		if err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
 		}
-		_, _ = fmt.Fprintln(w, "ok")
 	}
+}
+
+// verb is withCore for a request whose only other answer is "ok".
+func (p *process) verb(do func(*core, *http.Request) error) http.HandlerFunc {
+	return p.withCore(func(c *core, w http.ResponseWriter, r *http.Request) error {
+		err := do(c, r)
+		if err == nil {
+			_, _ = fmt.Fprintln(w, "ok")
+		}
+		return err
+	})
 }
 
 func (p *process) status() Status {
@@ -87,8 +107,11 @@ func (p *process) status() Status {
 	stats := c.store.Load().Stats()
 
 	s.Waiting, s.Healthy = node.Waiting, role.healthy
-	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = node.Epoch, node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
+	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.LiveBytes+stats.HistoryBytes, c.log.Sizes().Total
+	if check := c.lastCheck.Load(); check != nil && role.serving {
+		s.Differing = check.Differing
+	}
 	switch {
 	case role.serving:
 		s.Role = RoleLeader
@@ -153,4 +176,39 @@ func (c *core) force(r *http.Request) error {
 	}
 	c.drive(func(n *consensus.Node) { err = n.Force(epoch) })
 	return err
+}
+
+// changeMembers takes one step towards the replicas that the cluster file lists, and succeeds once there.
+func (c *core) changeMembers(*http.Request) error {
+	var waiting string
+	c.drive(func(n *consensus.Node) { waiting = n.ChangeMembers() })
+	if waiting != "" {
+		return errors.New(waiting)
+	}
+	return nil
+}
+
+// serveState streams the whole state, compressed, for a backup. It holds every write up to the revision "since".
+func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
+	since, err := strconv.ParseInt(r.FormValue("since"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("since: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
+	defer cancel()
+	if !c.readable.Load() || !c.awaitRevision(since, stateWithin, ctx.Done()) {
+		return errors.New("this replica is behind")
+	}
+	snapshot, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return errors.New("this replica is applying nothing")
+	}
+	defer snapshot.Close()
+	compressed := s2.NewWriter(w, s2.WriterConcurrency(1))
+	_, err = snapshot.WriteTo(compressed)
+	if err = errors.Join(err, compressed.Close()); err != nil {
+		c.Log.Warn("could not send the state for a backup", "error", err)
+		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
+	}
+	return nil
 }

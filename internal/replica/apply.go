@@ -25,7 +25,8 @@ type applyJob struct {
 type applier struct {
 	*core
 	at        consensus.Position
-	checkedAt time.Duration // for history to compact
+	conf      *raftpb.ConfState // at at, or nil if unknown
+	checkedAt time.Duration     // for history to compact
 }
 
 func (c *core) applyLoop() {
@@ -40,7 +41,7 @@ func (c *core) applyLoop() {
 				return
 			}
 		}
-		c.snapshots.offer(c.store.Load(), a.at)
+		a.offerSnapshot()
 		a.planCompaction()
 	}
 }
@@ -68,6 +69,7 @@ func (a *applier) run(job applyJob) error {
 			}
 		}
 		n.Applied(job.ApplyJob, a.at)
+		a.conf = n.Conf()
 	})
 	return nil
 }
@@ -91,7 +93,6 @@ func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
 // restore replaces the state with the log's newest snapshot. The old one goes first: two might not fit.
 func (a *applier) restore() error {
 	began := a.now()
-	a.snapshots.abandon()
 	a.store.Load().Close()
 	meta, err := a.log.ReadSnapshot(func(r io.Reader) error {
 		store, err := state.Restore(r)
@@ -106,6 +107,17 @@ func (a *applier) restore() error {
 	a.at = consensus.Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
 	a.Log.Info("restored a snapshot", "index", a.at.Index, "keys", a.store.Load().Stats().Keys, "took", a.now()-began)
 	return nil
+}
+
+func (a *applier) offerSnapshot() {
+	if a.conf == nil {
+		return
+	}
+	select {
+	case taken := <-a.snapshotOrders:
+		taken <- takenSnapshot{a.store.Load().Snapshot(), a.at, a.conf}
+	default:
+	}
 }
 
 // planCompaction notes how far history should be compacted, in case this replica leads.

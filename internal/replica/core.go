@@ -36,13 +36,14 @@ type core struct {
 	store atomic.Pointer[state.Store]
 	peers map[uint64]*peer
 
-	diskJobs  *mailbox[consensus.DiskJob]
-	applyJobs *mailbox[applyJob]
-	snapshots snapshotter
-	bulkReads chan struct{} // a slot for each that is running
-	readable  atomic.Bool
-	tickedAt  atomic.Int64
-	compactTo atomic.Int64 // a revision for the next entry to compact to, or 0
+	diskJobs       *mailbox[consensus.DiskJob]
+	applyJobs      *mailbox[applyJob]
+	snapshotOrders chan chan<- takenSnapshot // for the applier
+	bulkReads      chan struct{}             // a slot for each that is running
+	readable       atomic.Bool
+	lastCheck      atomic.Pointer[Check]
+	tickedAt       atomic.Int64
+	compactTo      atomic.Int64 // a revision for the next entry to compact to, or 0
 
 	ctx     context.Context // ends when the core must close; its cause says why
 	fail    context.CancelCauseFunc
@@ -66,7 +67,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c := &core{
 		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](),
-		snapshots: newSnapshotter(), bulkReads: make(chan struct{}, bulkReaders()),
+		snapshotOrders: make(chan chan<- takenSnapshot), bulkReads: make(chan struct{}, bulkReaders()),
 	}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
@@ -87,7 +88,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
-	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.balanceLoop} {
+	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.balanceLoop, c.checkLoop} {
 		c.spawn(loop)
 	}
 	for _, p := range c.peers {
@@ -245,6 +246,9 @@ func (o outputs) Send(to uint64, m consensus.Message) {
 }
 
 func (o outputs) SendSnapshot(to uint64, m consensus.Message) {
+	if o.peers[to] == nil {
+		return // a member that the cluster file no longer lists
+	}
 	o.spawnLocked(func() {
 		err := o.sendSnapshot(o.peers[to], m)
 		if err != nil {

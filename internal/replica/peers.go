@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"io"
 	"time"
@@ -28,12 +29,16 @@ type peer struct {
 	conn *link.Conn // nil while there is none; the core's lock guards it
 }
 
-func (c *core) hello(p *peer, purpose link.Purpose) link.Hello {
-	return link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: p.RaftID, From: c.self.RaftID, Purpose: purpose}
+func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
+	return link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, Purpose: purpose}
+}
+
+func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purpose) (*link.Conn, error) {
+	return link.Dial(ctx, to.Address, c.Trust.ClientTLS(), c.hello(to, purpose))
 }
 
 func (c *core) keepConnected(p *peer) {
-	link.Maintain(c.ctx, p.Address, c.Trust.ClientTLS(), c.hello(p, link.Raft), c.Log, func(conn *link.Conn) {
+	link.Maintain(c.ctx, p.Address, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
 		c.mu.Lock()
 		p.conn = conn
 		c.mu.Unlock()
@@ -69,7 +74,7 @@ func receiveMessage(conn *link.Conn) (consensus.Message, error) {
 
 // sendSnapshot copies the newest snapshot file to a peer, and waits until the peer has stepped m.
 func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
-	conn, err := link.Dial(c.ctx, p.Address, c.Trust.ClientTLS(), c.hello(p, link.Snapshots))
+	conn, err := c.dial(c.ctx, p.Replica, link.Snapshots)
 	if err != nil {
 		return err
 	}

@@ -174,7 +174,8 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 	p.encoding, p.proposedAt = b, now
 
 	if !c.role.serving {
-		own = shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, c.node.Status().Epoch)}
+		// The time puts the new revisions past those of an earlier restore from the same backup.
+		own = shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, max(c.node.Status().Epoch, uint64(time.Now().Unix())))}
 	} else if revision := c.compactTo.Swap(0); revision != 0 {
 		own = shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
 	}

@@ -84,7 +84,7 @@ func (r reader) start(q shardapi.ReadRequest, allowed bool) {
 func isQuick(op shardapi.Op) bool { return op == shardapi.OpRange || op == shardapi.OpRevision }
 
 func (r reader) answerInTime(q shardapi.ReadRequest) {
-	if !r.awaitRevision(q.MinRevision, catchUpWithin) {
+	if !r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed()) {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 		return
 	}
@@ -137,15 +137,15 @@ func (r reader) answerChanges(q shardapi.ReadRequest) {
 		if answered {
 			return
 		}
-		if !r.awaitRevision(request.From, deadline-r.now()) {
+		if !r.awaitRevision(request.From, deadline-r.now(), r.conn.Closed()) {
 			deadline = 0
 		}
 	}
 }
 
 // awaitRevision reports whether the state has reached a revision, waiting up to limit for that.
-func (r reader) awaitRevision(revision int64, limit time.Duration) bool {
-	store := r.store.Load()
+func (c *core) awaitRevision(revision int64, limit time.Duration, cancel <-chan struct{}) bool {
+	store := c.store.Load()
 	if store.Stats().Revision >= revision {
 		return true
 	}
@@ -154,7 +154,7 @@ func (r reader) awaitRevision(revision int64, limit time.Duration) bool {
 	select {
 	case <-store.Changed(revision - 1):
 	case <-timeout.C:
-	case <-r.conn.Closed():
+	case <-cancel:
 	}
 	return store.Stats().Revision >= revision
 }

@@ -13,7 +13,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -24,7 +23,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keyspace/internal/disk"
-	"keyspace/internal/state"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 	"keyspace/internal/wal"
@@ -181,26 +179,4 @@ func (p *process) accept(listener net.Listener) {
 			_ = socket.Close()
 		}
 	}
-}
-
-// Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.
-func Found(cluster *topology.Cluster, id, dataDir string) error {
-	store := state.New()
-	defer store.Close()
-	return FoundFrom(cluster, id, dataDir, func(w io.Writer) error {
-		snapshot := store.Snapshot()
-		defer snapshot.Close()
-		_, err := snapshot.WriteTo(w)
-		return err
-	})
-}
-
-// FoundFrom is Found for a shard that starts with the state that writeState writes.
-// All its replicas must be given the same.
-func FoundFrom(cluster *topology.Cluster, id, dataDir string, writeState func(io.Writer) error) error {
-	self, err := find(cluster, id)
-	if err != nil {
-		return err
-	}
-	return wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), writeState)
 }

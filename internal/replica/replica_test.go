@@ -2,16 +2,20 @@ package replica_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	"keyspace/internal/replica"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
 )
 
 const roomy = 1 << 30
@@ -136,5 +140,31 @@ func TestLeaderRefusesForeignKeysAndWritesPastItsBudget(t *testing.T) {
 		if reply := s.put(key, []byte("1")); reply.Code != shardapi.OK {
 			t.Errorf("%s got code %d", key, reply.Code)
 		}
+	}
+}
+
+func TestShardGrowsToFiveReplicasAndSurvivesLosingTwo(t *testing.T) {
+	s := startShard(t, roomy)
+	s.put("key", []byte("kept"))
+	s.relist(5)
+	founders := s.replicas()[:3]
+	s.await("five voters", func() bool {
+		return slices.ContainsFunc(s.replicas(), func(r *topology.Replica) bool {
+			return s.admin(r, http.MethodPost, "/members").Code == http.StatusOK
+		})
+	})
+	s.awaitReady(s.replicas()...)
+
+	var check replica.Check
+	s.must(json.Unmarshal(s.admin(founders[0], http.MethodPost, "/check").Body.Bytes(), &check))
+	if len(check.Replicas) != 5 || len(check.Differing) != 0 || check.Replicas[4].Hash != check.Replicas[0].Hash {
+		t.Errorf("the check found %+v", check)
+	}
+
+	s.stop(founders[0])
+	s.stop(founders[1])
+	s.leader()
+	if reply := s.put("other", nil); reply.Code != shardapi.OK || string(s.get("key").GetKvs()[0].GetValue()) != "kept" {
+		t.Errorf("with three of five, a write got code %d", reply.Code)
 	}
 }

@@ -2,6 +2,7 @@ package replica_test
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -55,11 +56,36 @@ func startShard(t *testing.T, budget int64) *testShard {
 	for _, r := range s.replicas() {
 		s.start(r)
 	}
+	s.connect()
+	s.awaitReady(s.replicas()...)
+	return s
+}
+
+func (s *testShard) connect() {
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: s.cluster, Shard: s.cluster.Default(), Log: s.logger("client"), Queue: admission.NewQueue[*shardclient.Write](),
 	})
-	s.awaitReady(s.replicas()...)
-	return s
+}
+
+// relist restarts everything from a cluster file that lists more replicas.
+func (s *testShard) relist(count int) {
+	old := s.replicas()
+	for _, r := range old {
+		s.stop(r)
+	}
+	s.client.Close()
+	var err error
+	s.cluster, err = topology.Parse(fmt.Appendf(nil, "id: %q\nshards: [{name: default, replicas: %d}]", s.cluster.ID, count))
+	s.must(err)
+	for i, r := range s.replicas() {
+		if r.Address = freeAddress(s.t); i < len(old) {
+			r.Address = old[i].Address
+		}
+	}
+	for _, r := range s.replicas() {
+		s.start(r)
+	}
+	s.connect()
 }
 
 // freeAddress returns a port on a loopback address of its own, which no other

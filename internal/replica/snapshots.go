@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"io"
-	"sync"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -23,43 +22,22 @@ const (
 	keepLogFor = 10 * time.Second
 )
 
-// A snapshotter passes a view of the state from the applier to the goroutine that saves it.
-type snapshotter struct {
-	wanted chan snapshotOrder
-
-	cancel context.CancelFunc // of the save under way
-	saving sync.WaitGroup
-}
-
-type snapshotOrder struct {
-	cancel context.CancelFunc
-	taken  chan takenSnapshot
-}
-
+// A takenSnapshot is the state at one position. Writing it fails if the state is replaced meanwhile.
 type takenSnapshot struct {
 	*state.Snapshot
-	at consensus.Position
+	at   consensus.Position
+	conf *raftpb.ConfState
 }
 
-func newSnapshotter() snapshotter { return snapshotter{wanted: make(chan snapshotOrder)} }
-
-// offer takes a snapshot if one is wanted. The applier calls it between entries.
-func (s *snapshotter) offer(store *state.Store, at consensus.Position) {
+// takeSnapshot asks the applier for the state as it is after the next entry. The caller closes it.
+func (c *core) takeSnapshot(ctx context.Context) (takenSnapshot, error) {
+	taken := make(chan takenSnapshot, 1)
 	select {
-	case order := <-s.wanted:
-		s.cancel = order.cancel
-		s.saving.Add(1)
-		order.taken <- takenSnapshot{store.Snapshot(), at}
-	default:
+	case c.snapshotOrders <- taken:
+		return <-taken, nil
+	case <-ctx.Done():
+		return takenSnapshot{}, ctx.Err()
 	}
-}
-
-// abandon stops the save under way, and waits until it has let go of the state. The applier calls it.
-func (s *snapshotter) abandon() {
-	if s.cancel != nil {
-		s.cancel()
-	}
-	s.saving.Wait()
 }
 
 func (c *core) snapshotLoop() {
@@ -97,25 +75,15 @@ func (c *core) snapshotDue() bool {
 }
 
 func (c *core) saveSnapshot() error {
-	ctx, cancel := context.WithCancel(c.ctx)
-	defer cancel()
-	order := snapshotOrder{cancel: cancel, taken: make(chan takenSnapshot, 1)}
-	select {
-	case c.snapshots.wanted <- order:
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-	snapshot, began := <-order.taken, c.now()
-	defer c.snapshots.saving.Done()
-	defer snapshot.Close()
-
-	_, conf, err := c.log.InitialState()
+	snapshot, err := c.takeSnapshot(c.ctx)
 	if err != nil {
 		return err
 	}
-	meta := &raftpb.SnapshotMetadata{Index: &snapshot.at.Index, Term: &snapshot.at.Term, ConfState: conf}
+	defer snapshot.Close()
+	began := c.now()
+	meta := &raftpb.SnapshotMetadata{Index: &snapshot.at.Index, Term: &snapshot.at.Term, ConfState: snapshot.conf}
 	err = c.log.SaveSnapshot(meta, func(w io.Writer) error {
-		_, err := snapshot.WriteTo(cancelableWriter{ctx, w})
+		_, err := snapshot.WriteTo(cancelableWriter{c.ctx, w})
 		return err
 	})
 	if err == nil {

@@ -1,0 +1,149 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// A learner is made a voter once it is within this many entries of the leader.
+const caughtUpEntries = 256
+
+// membership is who belongs to the shard. The log decides that; the
+// configuration only says whom ChangeMembers should bring in or drop.
+type membership struct {
+	configured []uint64
+	conf       *raftpb.ConfState
+	confAt     uint64 // conf holds from this index on
+	proposedAt uint64 // the index of the last change that this replica proposed
+
+	voters []uint64 // ascending; those configured, while the log is empty
+	others []uint64 // ascending; every other replica that is a member or configured as one
+}
+
+func (n *Node) setConf(conf *raftpb.ConfState, index uint64) {
+	n.conf, n.confAt = conf, index
+	if n.voters = slices.Sorted(slices.Values(conf.GetVoters())); len(n.voters) == 0 {
+		n.voters = n.configured
+	}
+	all := slices.Concat(n.configured, n.voters, conf.GetLearners())
+	slices.Sort(all)
+	n.others = slices.DeleteFunc(slices.Compact(all), func(id uint64) bool { return id == n.id })
+	for _, id := range n.others {
+		if n.peers[id] == nil {
+			n.peers[id] = &peer{heardAt: -electionTicks}
+		}
+	}
+}
+
+func (n *Node) quorum() int { return len(n.voters)/2 + 1 }
+
+// Conf returns the membership to store with a snapshot of the state as last
+// Applied. It returns nil while a newer snapshot is being installed.
+func (n *Node) Conf() *raftpb.ConfState {
+	if n.applied.Index < n.confAt {
+		return nil
+	}
+	return n.conf
+}
+
+// splitChanges returns entries with each membership change blanked, and the changes.
+func splitChanges(entries []*raftpb.Entry) (forState, changes []*raftpb.Entry) {
+	forState = entries
+	for i, e := range entries {
+		if e.GetType() != raftpb.EntryConfChange {
+			continue
+		}
+		if changes == nil {
+			forState = slices.Clone(entries)
+		}
+		forState[i], changes = &raftpb.Entry{Term: e.Term, Index: e.Index}, append(changes, e)
+	}
+	return forState, changes
+}
+
+func (n *Node) applyChange(e *raftpb.Entry) {
+	if e.GetIndex() <= n.confAt {
+		return // a snapshot has overtaken it
+	}
+	change := &raftpb.ConfChange{}
+	if err := proto.Unmarshal(e.GetData(), change); err != nil {
+		panic(fmt.Sprintf("consensus: committed entry %d is no membership change: %v", e.GetIndex(), err))
+	}
+	n.setConf(n.raft.ApplyConfChange(change), e.GetIndex())
+	n.log.Info("the members changed", "voters", n.voters, "learners", n.conf.GetLearners())
+}
+
+// admitSelf lets Raft take a snapshot that is older than this replica's own joining.
+// The entries that follow it make the same change.
+func (n *Node) admitSelf(m *raftpb.Message) {
+	conf := m.GetSnapshot().GetMetadata().GetConfState()
+	if conf != nil && !slices.Contains(conf.GetVoters(), n.id) && !slices.Contains(conf.GetLearners(), n.id) {
+		conf.Learners = append(conf.Learners, n.id)
+	}
+}
+
+// ChangeMembers takes one step from the shard's members towards those
+// configured. It returns "" once they are the same, and otherwise what it waits
+// for. A newcomer is a learner, with no vote, until it is proven and has caught up.
+func (n *Node) ChangeMembers() (waiting string) {
+	if !n.Accepting() {
+		return "this replica does not lead"
+	}
+	if n.applied.Index < n.proposedAt && n.proposedAt <= n.last.Index {
+		return "committing a change"
+	}
+	learners := n.conf.GetLearners()
+	for _, id := range n.others {
+		wanted, votes := slices.Contains(n.configured, id), slices.Contains(n.voters, id)
+		if wanted && !votes && !slices.Contains(learners, id) {
+			return n.proposeChange(raftpb.ConfChangeAddLearnerNode, id, "adding replica %d as a learner")
+		}
+	}
+	for _, id := range learners {
+		if !slices.Contains(n.configured, id) {
+			return n.proposeChange(raftpb.ConfChangeRemoveNode, id, "removing replica %d")
+		}
+		if !n.isFit(id) || n.peers[id].applied+caughtUpEntries < n.applied.Index {
+			return fmt.Sprintf("waiting for replica %d to catch up", id)
+		}
+		return n.proposeChange(raftpb.ConfChangeAddNode, id, "making replica %d a voter")
+	}
+	for _, id := range n.voters {
+		if slices.Contains(n.configured, id) {
+			continue
+		}
+		if staying := slices.DeleteFunc(slices.Clone(n.voters), func(v uint64) bool { return v == id }); !n.mostAreFit(staying) {
+			return fmt.Sprintf("too few replicas are up to do without replica %d", id)
+		}
+		return n.proposeChange(raftpb.ConfChangeRemoveNode, id, "removing replica %d")
+	}
+	return ""
+}
+
+// isFit reports whether a peer is proven and is answering.
+func (n *Node) isFit(id uint64) bool {
+	p := n.peers[id]
+	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
+}
+
+func (n *Node) mostAreFit(ids []uint64) bool {
+	fit := 0
+	for _, id := range ids {
+		if id == n.id || n.isFit(id) {
+			fit++
+		}
+	}
+	return fit > len(ids)/2
+}
+
+func (n *Node) proposeChange(kind raftpb.ConfChangeType, id uint64, doing string) string {
+	if err := n.raft.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &id}); err != nil {
+		return err.Error()
+	}
+	n.flush()
+	n.proposedAt = n.last.Index
+	return fmt.Sprintf(doing, id)
+}

@@ -1,0 +1,136 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/link"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+)
+
+const (
+	checkEvery  = 30 * time.Minute // on average
+	checkWithin = 5 * time.Minute
+	// A compaction that reaches some replicas before they hash, and others after, spoils a try.
+	checkTries = 5
+)
+
+// A Check compares the replicas' keys and history at one revision. POST /check answers one.
+type Check struct {
+	Revision int64  `json:"revision"`
+	Replicas []Hash `json:"replicas"`
+	// Differing names those whose hash is not the most common, or all that answered if none is.
+	Differing []string `json:"differing,omitempty"`
+}
+
+// A Hash is one replica's part of a Check.
+type Hash struct {
+	ID        string `json:"id"`
+	Hash      uint32 `json:"hash"`
+	Problem   string `json:"problem,omitempty"` // why there is no hash
+	compacted int64
+}
+
+func (c *core) checkLoop() {
+	for c.await(time.After(checkEvery/2 + rand.N(checkEvery))) {
+		if c.status().Role != RoleLeader {
+			continue
+		}
+		if _, err := c.check(c.ctx); err != nil && c.ctx.Err() == nil {
+			c.Log.Warn("could not compare the replicas", "error", err)
+		}
+	}
+}
+
+func (c *core) serveCheck(w http.ResponseWriter, r *http.Request) error {
+	check, err := c.check(r.Context())
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(w).Encode(check)
+}
+
+func (c *core) check(ctx context.Context) (*Check, error) {
+	ctx, cancel := context.WithTimeout(ctx, checkWithin)
+	defer cancel()
+	for range checkTries {
+		check := &Check{Revision: c.store.Load().Stats().Revision, Replicas: make([]Hash, len(c.self.Shard.Replicas))}
+		var hashing sync.WaitGroup
+		for i, r := range c.self.Shard.Replicas {
+			hashing.Go(func() {
+				response, err := c.askHash(ctx, r, check.Revision)
+				check.Replicas[i] = Hash{ID: r.ID, Hash: response.GetHash(), compacted: response.GetCompactRevision()}
+				if err != nil {
+					check.Replicas[i].Problem = err.Error()
+				}
+			})
+		}
+		hashing.Wait()
+		if check.judge() {
+			if c.lastCheck.Store(check); len(check.Differing) > 0 {
+				c.Log.Error("replicas differ", "revision", check.Revision, "differing", check.Differing)
+			}
+			return check, nil
+		}
+	}
+	return nil, errors.New("the shard kept compacting while its replicas were hashed")
+}
+
+// judge fills in Differing, and reports whether the hashes could be compared.
+func (k *Check) judge() bool {
+	votes, compactions := map[uint32]int{}, map[int64]bool{}
+	for _, r := range k.Replicas {
+		if r.Problem == "" {
+			votes[r.Hash]++
+			compactions[r.compacted] = true
+		}
+	}
+	for _, r := range k.Replicas {
+		for hash, n := range votes {
+			if r.Problem == "" && hash != r.Hash && n >= votes[r.Hash] {
+				k.Differing = append(k.Differing, r.ID)
+				break
+			}
+		}
+	}
+	return len(compactions) <= 1
+}
+
+// askHash puts etcd's HashKV to a replica, this one included, as a router would.
+func (c *core) askHash(ctx context.Context, r *topology.Replica, revision int64) (*etcdserverpb.HashKVResponse, error) {
+	conn, err := c.dial(ctx, r, link.Bulk)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.CloseWith(ctx)()
+	request := shardapi.ReadRequest{Op: shardapi.OpHashKV, MinRevision: revision, Body: etcdwire.AppendInt(nil, 1, revision)}
+	for range 10 { // each waits catchUpWithin
+		conn.Send(shardapi.FrameRead, request.Append)
+		_, payload, err := conn.Receive()
+		if err != nil {
+			return nil, err
+		}
+		answer, err := shardapi.ParseReadAnswer(payload)
+		switch code := answer.Reply.Code; {
+		case err != nil:
+			return nil, err
+		case code == shardapi.OK:
+			response := &etcdserverpb.HashKVResponse{}
+			return response, proto.Unmarshal(answer.Reply.Body, response)
+		case code != shardapi.Resend:
+			return nil, fmt.Errorf("it no longer holds revision %d", revision)
+		}
+	}
+	return nil, fmt.Errorf("it has not reached revision %d", revision)
+}

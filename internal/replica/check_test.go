@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestCheckNamesTheOddOneOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		hashes     []Hash
+		differing  []string
+		comparable bool
+	}{
+		"all alike":        {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}}, nil, true},
+		"one differs":      {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}}, []string{"b"}, true},
+		"a tie":            {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Problem: "down"}}, []string{"a", "b"}, true},
+		"one is down":      {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Problem: "down"}}, nil, true},
+		"compacted midway": {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 1, compacted: 9}}, nil, false},
+	} {
+		check := Check{Replicas: c.hashes}
+		if ok := check.judge(); ok != c.comparable || !slices.Equal(check.Differing, c.differing) {
+			t.Errorf("%s: comparable %v, differing %v", name, ok, check.Differing)
+		}
+	}
+}

@@ -1,0 +1,43 @@
+package replica
+
+import (
+	"errors"
+	"io"
+
+	"keyspace/internal/disk"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+	"keyspace/internal/wal"
+)
+
+// Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.
+func Found(cluster *topology.Cluster, id, dataDir string) error {
+	store := state.New()
+	defer store.Close()
+	return FoundFrom(cluster, id, dataDir, 0, func(w io.Writer) error {
+		snapshot := store.Snapshot()
+		defer snapshot.Close()
+		_, err := snapshot.WriteTo(w)
+		return err
+	})
+}
+
+// FoundFrom is Found for a shard that starts with the state that writeState writes.
+//
+// If epoch is above that state's own, the first leader jumps the revision before it
+// serves. Replicas founded in one epoch must be given the same state; those of a
+// lower epoch drop theirs and copy it from the highest.
+func FoundFrom(cluster *topology.Cluster, id, dataDir string, epoch uint64, writeState func(io.Writer) error) error {
+	self, err := find(cluster, id)
+	if err != nil {
+		return err
+	}
+	if err := wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), writeState); err != nil || epoch == 0 {
+		return err
+	}
+	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, self)})
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.SetEpoch(epoch), log.Close())
+}
