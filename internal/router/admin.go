@@ -1,7 +1,6 @@
 package router
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
@@ -30,8 +29,7 @@ func (r *router) handleAdmin(mux *http.ServeMux) {
 			view := r.shards[s].client.View()
 			status.Shards = append(status.Shards, ShardStatus{s.Name, view.Healthy, view.Term, view.Revision})
 		}
-		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(status)
+		writeJSON(w, http.StatusOK, status)
 	})
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	// One shard that is down must not take the router away from the others.

@@ -75,6 +75,11 @@ func (s *shard) adopt(id int64, flow admission.Flow) error {
 
 func (r *router) leaseOwner() *shard { return r.shards[r.cluster.Default()] }
 
+// copiesOf returns the copies that the owner has on record for a lease, whether or not it has ended.
+func (r *router) copiesOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
+	return parseCopies(r.leaseOwner().readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id)))
+}
+
 // revokeEverywhere answers once the lease's keys are gone from every shard. If
 // it cannot, the outcome is in doubt, and a client's retry waits for them again.
 func (p *port) revokeEverywhere(ctx context.Context, id int64, ticket admission.Ticket) (response, error) {
@@ -95,7 +100,7 @@ func (p *port) revokeEverywhere(ctx context.Context, id int64, ticket admission.
 
 // orphansOf returns the copies that are left of a lease that has ended.
 func (p *port) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
-	copies, err := parseCopies(p.home.readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id)))
+	copies, err := p.copiesOf(ctx, id)
 	if len(copies) == 0 {
 		return nil, err
 	}
@@ -109,7 +114,7 @@ func (p *port) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, e
 
 // keysOfCopies returns, as LeaseTimeToLiveResponse's keys field, the lease's keys in other shards.
 func (p *port) keysOfCopies(ctx context.Context, id int64) (keys []byte, err error) {
-	copies, err := parseCopies(p.home.readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id)))
+	copies, err := p.copiesOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}

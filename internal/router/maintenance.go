@@ -64,7 +64,7 @@ func (p *port) status(call *rpc.Call) {
 			revision = max(revision, p.home.readLatest(ctx, shardapi.OpRevision, nil).Revision)
 		}
 		s := &pb.StatusResponse{
-			Version: version.Version, StorageVersion: version.APIVersion + ".0", DowngradeInfo: &pb.DowngradeInfo{},
+			Version: version.Version, StorageVersion: clusterVersion(), DowngradeInfo: &pb.DowngradeInfo{},
 			RaftTerm: view.Term, RaftIndex: view.Index, RaftAppliedIndex: view.Index,
 		}
 		if view.Healthy {

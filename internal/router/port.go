@@ -1,6 +1,7 @@
 package router
 
 import (
+	"crypto/tls"
 	"path"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -27,7 +28,8 @@ func (r *router) newPort(of *topology.Shard) *port {
 	return &port{router: r, home: r.shards[of]}
 }
 
-func (p *port) register(server *rpc.Server) {
+func (p *port) newServer(config *tls.Config) *rpc.Server {
+	server := rpc.NewServer(rpc.ServerOptions{TLS: config, HTTP: p.httpHandler(), Log: p.log})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },
 		pb.KV_Put_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpPut) },
@@ -59,6 +61,7 @@ func (p *port) register(server *rpc.Server) {
 			server.Stream(method, func(*rpc.Stream) error { return unsupported(path.Base(method)) })
 		}
 	}
+	return server
 }
 
 func etcdMethods() (methods []string) {

@@ -24,7 +24,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/rpc"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -82,8 +81,7 @@ func Run(ctx context.Context, o Options) error {
 
 	group, ctx := errgroup.WithContext(ctx)
 	for i, p := range r.self.Ports {
-		server := rpc.NewServer(rpc.ServerOptions{TLS: o.Trust.ServerTLS(trust.Client), Log: o.Log})
-		r.newPort(p.Shard).register(server)
+		server := r.newPort(p.Shard).newServer(o.Trust.ServerTLS(trust.Client))
 		group.Go(func() error { return server.Serve(listeners[i]) })
 		group.Go(func() error {
 			<-ctx.Done()
@@ -95,6 +93,9 @@ func Run(ctx context.Context, o Options) error {
 		if p.Shard == nil {
 			group.Go(func() error { r.sweepLeaseCopies(ctx); return nil })
 		}
+	}
+	if r.isAuditor() {
+		group.Go(func() error { r.auditLeaseCopies(ctx); return nil })
 	}
 	return group.Wait()
 }
