@@ -18,6 +18,9 @@ type flow[T any] struct {
 	cost    int64 // of the waiters
 	start   int64 // the virtual time at which the first waiter may start
 
+	sweptCost int64 // cost at the last sweep
+	grewAt    int   // successive sweeps
+
 	seenAt        time.Duration
 	floodingUntil time.Duration
 	position      [2]int // in the heap of each order, while it has waiters
@@ -26,6 +29,15 @@ type flow[T any] struct {
 func (f *flow[T]) len() int          { return len(f.waiters) - f.head }
 func (f *flow[T]) end() int64        { return f.start + f.cost }
 func (f *flow[T]) front() *waiter[T] { return &f.waiters[f.head] }
+
+// keepsGrowing is called at each sweep of a backlogged flow.
+func (f *flow[T]) keepsGrowing() bool {
+	if f.grewAt++; f.cost < f.sweptCost+f.sweptCost/20 {
+		f.grewAt = 0
+	}
+	f.sweptCost = f.cost
+	return f.grewAt >= growingSweeps
+}
 
 func (f *flow[T]) pushBack(w waiter[T]) {
 	if f.head > f.len() {

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"container/heap"
+	"slices"
 	"time"
 )
 
@@ -11,6 +12,11 @@ const (
 	maxItems = 16384
 	maxCost  = 256 << 20
 	maxDelay = 3 * time.Second
+
+	// A closed-loop client's backlog stops growing. An impatient level takes one that is this old,
+	// and has grown at each of so many sweeps, for a flood too mild to reach the limits soon.
+	growingDelay  = 400 * time.Millisecond
+	growingSweeps = 4
 
 	// A flooding flow may queue what will be served within floodDelay. It counts
 	// as flooding for floodMemory after a refusal.
@@ -38,6 +44,8 @@ const (
 // to a flow that is always backlogged. Each flow has the virtual time at which
 // its next item may start, and the earliest goes first.
 type level[T any] struct {
+	impatient bool
+
 	flows   map[Flow]*flow[T]
 	byStart flowHeap[T] // backlogged flows, the next to be served on top
 	byEnd   flowHeap[T] // the same flows, the one whose backlog would end last on top
@@ -65,7 +73,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 	f.seenAt = now
 	idle := f.len() == 0
 	if idle {
-		f.start = max(f.start, l.clock-burstCredit)
+		f.start, f.grewAt = max(f.start, l.clock-burstCredit), 0
 	}
 	cost := int64(t.Cost)
 	if l.mustRefuse(now, f, cost) {
@@ -156,7 +164,10 @@ func (l *level[T]) shed(now time.Duration, excused bool, refuse func(T)) {
 		return
 	}
 	l.expireAt = now + sweepInterval
-	for _, f := range append([]*flow[T](nil), l.byStart.flows...) {
+	for _, f := range slices.Clone(l.byStart.flows) {
+		if f.keepsGrowing() && l.impatient && now-f.front().since > growingDelay {
+			l.blame(now, f, excused)
+		}
 		for f.len() > 0 && now-f.front().since > maxDelay {
 			drop(f, f.popFront())
 		}

@@ -25,7 +25,11 @@ type Queue[T any] struct {
 }
 
 // NewQueue returns an empty queue.
-func NewQueue[T any]() *Queue[T] { return &Queue[T]{} }
+func NewQueue[T any]() *Queue[T] {
+	q := &Queue[T]{}
+	q.levels[Bulk].impatient = true
+	return q
+}
 
 // Push adds an item, or refuses it in constant time and says when to try again.
 func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Duration, ok bool) {

@@ -64,6 +64,15 @@ func TestFloodKeepsAShortQueue(t *testing.T) {
 	}
 }
 
+func TestMildFloodOfEventsIsRefusedWithoutWaiting(t *testing.T) {
+	heavy := &source{level: Bulk, flows: 1, cost: eventCost, rate: 1.3 * 5000}
+	s := newSimulation(9, 5000*eventCost, heavy)
+	s.run(20 * time.Second)
+	if worst := slices.Max(heavy.waits); worst > 700*ms || len(heavy.refusals) > 0 {
+		t.Errorf("the longest wait was %v, and %d were refused after waiting", worst, len(heavy.refusals))
+	}
+}
+
 func TestGreedyFlowsGetEqualCost(t *testing.T) {
 	sources := []*source{
 		{level: Bulk, flows: 50, cost: eventCost, rate: 100_000},
@@ -130,8 +139,9 @@ func TestLongStallDoesNotMakeAFlowAFlood(t *testing.T) {
 
 func TestClosedLoopClientsAreQueued(t *testing.T) {
 	for name, client := range map[string]*source{
-		"bulk load":    {level: Normal, flows: 1, cost: eventCost, clients: 5000},
-		"large values": {level: Normal, flows: 1, cost: 1 << 20, clients: 200},
+		"bulk load":           {level: Normal, flows: 1, cost: eventCost, clients: 5000},
+		"bulk load of events": {level: Bulk, flows: 1, cost: eventCost, clients: 5000},
+		"large values":        {level: Normal, flows: 1, cost: 1 << 20, clients: 200},
 	} {
 		s := newSimulation(7, float64(client.clients*client.cost)/2, client) // each waits two seconds
 		s.run(8 * time.Second)

@@ -65,7 +65,7 @@ func clusterEndpoints(ctx context.Context, dir, root string) (map[plan.Resource]
 			}
 		}
 		endpoints[r] = status.Endpoints
-		if len(owners) == 1 {
+		if len(owners) == 1 && len(owners[0]) > 0 {
 			endpoints[r] = owners[0]
 		}
 	}

@@ -136,7 +136,7 @@ func eventBudget() Scenario {
 		Name:    "events-full",
 		About:   "the flood fills the event shard's byte budget, and goes on as its events expire",
 		Cluster: "shards: [leases, {name: events, budget: 128MiB}, pods, nodes, default]",
-		Shape:   func(p *plan.Plan) { p.Flood = 100 * time.Second },
+		Shape:   func(p *plan.Plan) { p.Flood, p.Namespaces = 100*time.Second, 10 },
 		Parts:   floodParts(func(p *plan.Plan, f *actor.Flood) { f.TTL = ttl(p) }),
 		Script: func(ctx context.Context, s *Stage) error {
 			pids := map[string]int{}
