@@ -85,7 +85,12 @@ func (f *fixture) grantLeases(ctx context.Context, c *clientv3.Client, n int) er
 }
 
 // clear deletes the keys and their history.
-func (f *fixture) clear(ctx context.Context, c *clientv3.Client) error {
+func (f *fixture) clear(ctx context.Context, s *store) error {
+	c, err := s.connect(s.targets[0].endpoints) // The unified port would compact another shard.
+	if err != nil {
+		return err
+	}
+	defer c.Close()
 	deleted, err := c.Delete(ctx, f.prefix, clientv3.WithPrefix())
 	if err == nil && deleted.Deleted > 0 {
 		_, err = c.Compact(ctx, deleted.Header.Revision, clientv3.WithCompactPhysical())

@@ -73,7 +73,7 @@ func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
 			err = readBack(ctx, client, f, keys)
 		}
 		if err == nil {
-			err = f.clear(ctx, client)
+			err = f.clear(ctx, s)
 		}
 		if err != nil {
 			return nil, err

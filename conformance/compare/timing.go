@@ -111,7 +111,7 @@ func repeat(ctx context.Context, s *store, endpoints []string, c call, callers i
 	if err != nil {
 		return result, err
 	}
-	return result, f.clear(ctx, clients[0])
+	return result, f.clear(ctx, s)
 }
 
 // persist takes a step again for as long as the store refuses it.
