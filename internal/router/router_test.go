@@ -1,0 +1,148 @@
+package router
+
+// These tests reach what a client cannot. The API itself is tested from outside, in conformance/etcdapi.
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"math"
+	"net/http"
+	"path/filepath"
+	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/host"
+	"keyspace/internal/replica"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+	"keyspace/internal/wal"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newTestRouter returns a router that does not listen, for shards that are not running yet.
+func newTestRouter(t *testing.T, id string) *router {
+	port, reservation, err := host.ReservePorts()
+	must(t, err)
+	t.Cleanup(func() { _ = reservation.Close() })
+	cluster, err := topology.Parse(fmt.Appendf(nil,
+		"{port: %d, id: test, shards: [{name: events, replicas: 1}, {name: default, replicas: 1}]}", port))
+	must(t, err)
+	o := Options{
+		Cluster: cluster, ID: id, RunDir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Admin: http.NewServeMux(), Metrics: prometheus.NewRegistry(),
+	}
+	r, err := newRouter(o)
+	must(t, err)
+	for _, s := range r.servedShards() {
+		r.shards[s] = r.connect(s, nil)
+		t.Cleanup(r.shards[s].close)
+	}
+	must(t, r.startControls(t.Context(), o))
+	return r
+}
+
+func startShards(t *testing.T, cluster *topology.Cluster) {
+	for _, s := range cluster.Shards {
+		id, runDir := s.Replicas[0].ID, t.TempDir()
+		dataDir := filepath.Join(t.TempDir(), id)
+		must(t, replica.Found(cluster, id, dataDir))
+		stopped := make(chan error)
+		go func() {
+			stopped <- replica.Run(t.Context(), replica.Options{
+				Cluster: cluster, ID: id, DataDir: dataDir, RunDir: runDir, BudgetBytes: 1 << 26, HistoryBytes: 1 << 26,
+				Log: slog.New(slog.DiscardHandler), Admin: http.NewServeMux(), Metrics: prometheus.NewRegistry(),
+			})
+		}()
+		t.Cleanup(func() {
+			must(t, <-stopped)
+			must(t, wal.RemoveMachineWitness(wal.Identity{Cluster: cluster.ID, Shard: s.Name, Replica: 1}, dataDir))
+		})
+	}
+}
+
+func TestConnectsOnlyToItsShards(t *testing.T) {
+	if r := newTestRouter(t, "events-a"); len(r.shards) != 1 || r.isAuditor() {
+		t.Errorf("the event lane talks to %d shards, auditor: %v", len(r.shards), r.isAuditor())
+	}
+}
+
+func TestNoStatusMakesAClientRepeatAWrite(t *testing.T) {
+	outcomes := []outcome{outcomeOf(context.Canceled), outcomeOf(context.DeadlineExceeded)}
+	for code := range shardapi.Code(math.MaxUint8) {
+		outcomes = append(outcomes, outcome{code: code + 1})
+	}
+	for _, o := range outcomes {
+		if code := o.GRPCStatus().Code(); code == codes.OK || code == codes.Canceled || code == codes.DeadlineExceeded {
+			t.Errorf("outcome %d becomes %v", o.code, code)
+		}
+	}
+}
+
+func TestAdmittingAWriteAllocatesNothing(t *testing.T) {
+	r, key := newTestRouter(t, "main-a"), []byte("/registry/events/shop/web.1")
+	body, err := proto.Marshal(&pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 1}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+	})
+	must(t, err)
+	var request etcdwire.Request
+	var header [headerBytes]byte
+	peer := &rpc.Peer{}
+	for _, p := range []*port{r.newPort(nil), r.newPort(r.cluster.Shard("events"))} {
+		allocations := testing.AllocsPerRun(1000, func() {
+			must(t, request.Parse(shardapi.OpTxn, body))
+			spans := request.Spans()
+			s, err := p.route("transaction", spans)
+			must(t, err)
+			c, err := p.admit(peer, s, heaviestVerb(spans), spans, len(body))
+			must(t, err)
+			c.count(shardapi.OK)
+			s.appendHeader(header[:0], math.MaxInt64)
+		})
+		if allocations > 0 {
+			t.Errorf("unified %v: %v allocations", p.unified, allocations)
+		}
+	}
+}
+
+func TestAuditEndsOnlyUnrecordedCopies(t *testing.T) {
+	r, ctx := newTestRouter(t, "main-a"), t.Context()
+	startShards(t, r.cluster)
+	events := r.shards[r.cluster.Shard("events")]
+	do := func(s *shard, op shardapi.Op, body []byte) {
+		reply := s.client.Do(ctx, op, body, housekeeping())
+		for reply.Code == shardapi.NoLeader { // it is still starting
+			reply = s.client.Do(ctx, op, body, housekeeping())
+		}
+		must(t, errorOf(reply))
+	}
+	const recorded = 7
+	for _, lost := range []int64{math.MinInt64, 3, math.MaxInt64} {
+		do(events, shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: lost, Serial: 99}.Append(nil))
+	}
+	do(r.leaseOwner(), shardapi.OpLeaseGrant, encodeInts(600, recorded))
+	must(t, events.adopt(recorded, 0))
+
+	must(t, events.endUnrecordedCopies(ctx))
+
+	held, err := parseCopies(events.readLatest(ctx, shardapi.OpHeldCopies, codec.AppendInt(nil, math.MinInt64)))
+	must(t, err)
+	if len(held) != 1 || held[0].ID != recorded {
+		t.Errorf("the shard holds %v, want only lease %d", held, recorded)
+	}
+}
