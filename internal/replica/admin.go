@@ -1,15 +1,12 @@
 package replica
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
 	"time"
-
-	"github.com/klauspost/compress/s2"
 
 	"keyspace/internal/consensus"
 )
@@ -19,9 +16,6 @@ const (
 	stuckTicksAfter = 10 * time.Second
 	stuckApplyAfter = 5 * time.Minute
 )
-
-// stateWithin bounds the wait for a backup to begin.
-const stateWithin = 5 * time.Second
 
 // The roles that a Status names.
 const (
@@ -184,31 +178,6 @@ func (c *core) changeMembers(*http.Request) error {
 	c.drive(func(n *consensus.Node) { waiting = n.ChangeMembers() })
 	if waiting != "" {
 		return errors.New(waiting)
-	}
-	return nil
-}
-
-// serveState streams the whole state, compressed, for a backup. It holds every write up to the revision "since".
-func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
-	since, err := strconv.ParseInt(r.FormValue("since"), 10, 64)
-	if err != nil {
-		return fmt.Errorf("since: %w", err)
-	}
-	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
-	defer cancel()
-	if !c.readable.Load() || !c.awaitRevision(since, stateWithin, ctx.Done()) {
-		return errors.New("this replica is behind")
-	}
-	snapshot, err := c.takeSnapshot(ctx)
-	if err != nil {
-		return errors.New("this replica is applying nothing")
-	}
-	defer snapshot.Close()
-	compressed := s2.NewWriter(w, s2.WriterConcurrency(1))
-	_, err = snapshot.WriteTo(compressed)
-	if err = errors.Join(err, compressed.Close()); err != nil {
-		c.Log.Warn("could not send the state for a backup", "error", err)
-		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil
 }

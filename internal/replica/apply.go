@@ -115,7 +115,8 @@ func (a *applier) offerSnapshot() {
 	}
 	select {
 	case taken := <-a.snapshotOrders:
-		taken <- takenSnapshot{a.store.Load().Snapshot(), a.at, a.conf}
+		store := a.store.Load()
+		taken <- takenSnapshot{store.Snapshot(), a.at, a.conf, store.Stats()}
 	default:
 	}
 }

@@ -168,6 +168,9 @@ func (c *core) tickLoop() {
 	ticker := time.NewTicker(c.tickEvery())
 	defer ticker.Stop()
 	for c.await(ticker.C) {
+		if err := c.log.Err(); err != nil {
+			c.fail(err) // it failed outside an append, and might not be appended to again
+		}
 		c.tickedAt.Store(int64(c.now()))
 		c.drive(func(n *consensus.Node) {
 			n.Tick()

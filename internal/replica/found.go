@@ -32,6 +32,10 @@ func FoundFrom(cluster *topology.Cluster, id, dataDir string, epoch uint64, writ
 	if err != nil {
 		return err
 	}
+	// A witness left by an earlier life of this directory would take the new log for an old copy.
+	if err := wal.RemoveMachineWitness(identity(cluster, self), dataDir); err != nil {
+		return err
+	}
 	if err := wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), writeState); err != nil || epoch == 0 {
 		return err
 	}

@@ -13,7 +13,7 @@ import (
 
 const (
 	// spareLogBytes of log are never worth a snapshot.
-	spareLogBytes = 32 << 20
+	spareLogBytes = 8 << 20
 
 	snapshotCheckEvery = time.Second
 	snapshotRetryAfter = 10 * time.Second
@@ -25,8 +25,9 @@ const (
 // A takenSnapshot is the state at one position. Writing it fails if the state is replaced meanwhile.
 type takenSnapshot struct {
 	*state.Snapshot
-	at   consensus.Position
-	conf *raftpb.ConfState
+	at    consensus.Position
+	conf  *raftpb.ConfState
+	stats state.Stats
 }
 
 // takeSnapshot asks the applier for the state as it is after the next entry. The caller closes it.

@@ -1,0 +1,58 @@
+package replica
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"keyspace/internal/state"
+)
+
+// stateWithin bounds the wait for a backup to begin.
+const stateWithin = 5 * time.Second
+
+// A StateSummary is the line of JSON that GET /state sends ahead of the state.
+type StateSummary struct {
+	Revision int64  `json:"revision"`
+	Keys     int64  `json:"keys"`
+	Epoch    uint64 `json:"epoch"`
+}
+
+// Summarize returns the summary of a state.
+func Summarize(s state.Stats) StateSummary {
+	return StateSummary{Revision: s.Revision, Keys: s.Keys, Epoch: s.Epoch}
+}
+
+// serveState streams the whole state, compressed, for a backup. It holds every write up to the revision "since".
+func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
+	since, err := strconv.ParseInt(r.FormValue("since"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("since: %w", err)
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
+	defer cancel()
+	if !c.readable.Load() || !c.awaitRevision(since, stateWithin, ctx.Done()) {
+		return errors.New("this replica is behind")
+	}
+	snapshot, err := c.takeSnapshot(ctx)
+	if err != nil {
+		return errors.New("this replica is applying nothing")
+	}
+	defer snapshot.Close()
+	if err := json.NewEncoder(w).Encode(Summarize(snapshot.stats)); err != nil {
+		return err
+	}
+	compressed := s2.NewWriter(w, s2.WriterConcurrency(1))
+	_, err = snapshot.WriteTo(compressed)
+	if err = errors.Join(err, compressed.Close()); err != nil {
+		c.Log.Warn("could not send the state for a backup", "error", err)
+		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
+	}
+	return nil
+}
