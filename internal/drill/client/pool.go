@@ -71,6 +71,17 @@ func Dial(ctx context.Context, endpoints []string, n int, config *tls.Config) (*
 	return p, nil
 }
 
+// DialOnce opens one connection, which costs nothing while idle and is not replaced if it breaks.
+func DialOnce(ctx context.Context, endpoint string, config *tls.Config) (*Pool, error) {
+	conn, err := rpc.Dial(ctx, endpoint, config)
+	if err != nil {
+		return nil, err
+	}
+	p := &Pool{conns: make([]atomic.Pointer[rpc.Conn], 1), stop: conn.Close}
+	p.conns[0].Store(conn)
+	return p, nil
+}
+
 func keepOpen(ctx context.Context, slot *atomic.Pointer[rpc.Conn], dial func() error) {
 	for Sleep(ctx, redialPause) {
 		if conn := slot.Load(); conn != nil && conn.Err() != nil {

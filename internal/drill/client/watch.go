@@ -127,7 +127,8 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 			err = w.receive(stream)
 		}
 		stream.Close()
-		if ctx.Err() == nil && !errors.Is(err, errCompacted) {
+		ended, broken := time.Now(), ctx.Err() == nil && !errors.Is(err, errCompacted)
+		if broken {
 			w.Recorder.Count(record.WatchBreaks, 1)
 		}
 		for err != nil {
@@ -137,6 +138,9 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 				return
 			}
 			stream, err = w.open(ctx)
+		}
+		if broken {
+			w.Recorder.Flow(record.Resumes).Time(ended)
 		}
 	}
 }

@@ -17,6 +17,7 @@ const (
 	Quiet      = "quiet tenant"
 	Pods       = "pods"
 	NodeStatus = "node status"
+	Resumes    = "watch resumes" // from the break to the new watch's creation
 )
 
 // What every drill counts. Scenarios may add more.

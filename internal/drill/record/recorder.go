@@ -146,6 +146,12 @@ func (f *Flow) Finish(due time.Time, outcome Outcome, why string) {
 	}
 }
 
+// Time records one thing that began then, outside any schedule, and has just succeeded.
+func (f *Flow) Time(began time.Time) {
+	f.Offer(1, 0)
+	f.Finish(began, Stored, "")
+}
+
 // Deliver records that a watcher got a write that long after it was due.
 func (f *Flow) Deliver(latency time.Duration) {
 	f.mu.Lock()

@@ -1,0 +1,83 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"regexp"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"keyspace/internal/host"
+)
+
+// The counts of countReplicaMemory.
+const (
+	replicaResident = "pod replica's resident bytes"
+	replicaHeld     = "pod replica's keys, values and history, bytes"
+)
+
+// countReplicaMemory records the figures of the pod replica that is resident in the most memory.
+func countReplicaMemory(ctx context.Context, s *Stage, at time.Duration) error {
+	shard, err := podShardAt(ctx, s, at)
+	var resident, held int64
+	for _, r := range shard.Replicas {
+		process, err := procfs.NewProc(r.PID)
+		if err != nil {
+			continue // it is not running here, or there is no /proc
+		}
+		if stat, err := process.Stat(); err == nil && int64(stat.ResidentMemory()) > resident {
+			resident, held = int64(stat.ResidentMemory()), r.Bytes
+		}
+	}
+	s.Recorder.Count(replicaResident, resident)
+	s.Recorder.Count(replicaHeld, held)
+	return err
+}
+
+// countRouterGrowth records how much more the pod shard's routers hold at one time than at another.
+func countRouterGrowth(ctx context.Context, s *Stage, count string, from, to time.Duration) error {
+	before, err := routerBytes(ctx, s, from)
+	if err != nil {
+		return err
+	}
+	after, err := routerBytes(ctx, s, to)
+	s.Recorder.Count(count, after-before)
+	return err
+}
+
+var heldMemory = regexp.MustCompile(`(?m)^# (?:HeapAlloc|Stack) = (\d+)`)
+
+// routerBytes adds up heaps and stacks after a collection, since resident sizes swing with the garbage.
+func routerBytes(ctx context.Context, s *Stage, at time.Duration) (total int64, err error) {
+	status, err := s.DescribeAt(ctx, at)
+	if err != nil {
+		return 0, err
+	}
+	admin, err := host.OpenDir(s.Dir)
+	if err != nil {
+		return 0, err
+	}
+	defer admin.Close()
+	for _, r := range status.Routers {
+		if !servesPods(s, r) {
+			continue
+		}
+		body, err := admin.Do(ctx, http.MethodGet, r.Admin, "/debug/pprof/heap?gc=1&debug=1", nil)
+		if err != nil {
+			return 0, fmt.Errorf("measure the memory of %s: %w", r.ID, err)
+		}
+		profile, err := io.ReadAll(body)
+		if _ = body.Close(); err != nil {
+			return 0, fmt.Errorf("measure the memory of %s: %w", r.ID, err)
+		}
+		for _, match := range heldMemory.FindAllSubmatch(profile, -1) {
+			n, _ := strconv.ParseInt(string(match[1]), 10, 64) // digits, by the pattern
+			total += n
+		}
+	}
+	return total, nil
+}
