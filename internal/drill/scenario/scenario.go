@@ -45,7 +45,7 @@ func All() []Scenario {
 		leaderKilled(),
 		leaderPaused(),
 		leaderStopped(),
-	}, overloads(), eventTroubles(), otherFloods())
+	}, overloads(), eventTroubles(), otherFloods(), fullSizeScenarios())
 }
 
 // Named returns a scenario with every function set but Script, which is nil if it has none.
