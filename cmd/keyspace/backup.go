@@ -1,0 +1,30 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"keyspace/internal/backup"
+	"keyspace/internal/host"
+)
+
+func backupCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy a running cluster's data into a new directory", Args: cobra.ExactArgs(1)}
+	return onCluster(cmd, func(client *host.Client, args []string) error {
+		files, err := client.BulkFiles(args[0])
+		if err != nil {
+			return err
+		}
+		return backup.Take(cmd.Context(), client, files, args[0], cmd.OutOrStdout())
+	})
+}
+
+func verifyCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "verify DIRECTORY",
+		Short: "Check that a backup is whole and can be loaded",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return backup.Verify(cmd.Context(), args[0], cmd.OutOrStdout())
+		},
+	}
+}

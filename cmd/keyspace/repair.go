@@ -1,0 +1,65 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"keyspace/internal/host"
+	"keyspace/internal/operate"
+	"keyspace/internal/topology"
+)
+
+func moveLeaderCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "move-leader REPLICA", Short: "Make a replica the leader of its shard", Args: cobra.ExactArgs(1)}
+	return onCluster(cmd, func(client *host.Client, args []string) error {
+		to := client.Cluster.Replica(args[0])
+		if to == nil {
+			return fmt.Errorf("the cluster has no replica %q", args[0])
+		}
+		return operate.MoveLeader(cmd.Context(), client, to, cmd.OutOrStdout())
+	})
+}
+
+func recoverCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "recover --shard NAME",
+		Short: "Restart a shard that is down from the best log that is left, which may lose writes",
+		Args:  cobra.NoArgs,
+	}
+	name := cmd.Flags().String("shard", "", "the shard")
+	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead; without this, only say what would be done")
+	cobra.CheckErr(cmd.MarkFlagRequired("shard"))
+	return onCluster(cmd, func(client *host.Client, _ []string) error {
+		shards, err := namedShards(client.Cluster, []string{*name})
+		if err != nil {
+			return err
+		}
+		return operate.Recover(cmd.Context(), client, shards[0], *acceptLoss, cmd.OutOrStdout())
+	})
+}
+
+func checkCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "check [SHARD...]", Short: "Compare the replicas' hashes, and name any that differs"}
+	return onCluster(cmd, func(client *host.Client, args []string) error {
+		shards, err := namedShards(client.Cluster, args)
+		if err != nil {
+			return err
+		}
+		return operate.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
+	})
+}
+
+// namedShards returns the shards with those names, or all of them for none.
+func namedShards(cluster *topology.Cluster, names []string) ([]*topology.Shard, error) {
+	if len(names) == 0 {
+		return cluster.Shards, nil
+	}
+	shards := make([]*topology.Shard, len(names))
+	for i, name := range names {
+		if shards[i] = cluster.Shard(name); shards[i] == nil {
+			return nil, fmt.Errorf("the cluster has no shard %q", name)
+		}
+	}
+	return shards, nil
+}

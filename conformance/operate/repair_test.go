@@ -1,0 +1,86 @@
+package operate
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/harness"
+)
+
+const (
+	twoShards = "shards: [leases, default]"
+	leaseKey  = "/registry/leases/kube-node-lease/n"
+)
+
+func TestMoveLeaderAndCheck(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--no-restart"}})
+	put(t, c.Client(""), leaseKey, "v")
+	for _, id := range []string{"leases-1", "leases-2", "leases-2"} {
+		run(t, c, "move-leader", id, "--dir", c.Dir)
+		if leader := c.Leader("leases"); leader != id {
+			t.Errorf("%s leads, and should be %s", leader, id)
+		}
+	}
+	if out := run(t, c, "check", "--dir", c.Dir); strings.Count(out, ": hash ") != 6 {
+		t.Errorf("check printed:\n%s", out)
+	}
+	c.Kill("leases-3")
+	refused(t, c, "leases-3 could not be hashed", "check", "leases", "--dir", c.Dir)
+	refused(t, c, "is ready to lead", "move-leader", "leases-3", "--dir", c.Dir)
+}
+
+func TestRecoverIsExplicitAndMakesClientsRelist(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--no-restart"}})
+	client := c.Client("leases")
+	run(t, c, "move-leader", "leases-1", "--dir", c.Dir)
+	put(t, client, leaseKey, "kept")
+	if out := run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir); !strings.Contains(out, "nothing to recover") {
+		t.Fatalf("recover on a healthy shard printed:\n%s", out)
+	}
+
+	// The last write reaches leases-1 and leases-2 only. One of them then stays away, and the other is wiped.
+	run(t, c, "move-leader", "leases-3", "--dir", c.Dir)
+	expect(t, client, leaseKey, "kept")
+	c.Kill("leases-3")
+	lost, err := client.Put(patient(t), leaseKey, "lost")
+	check(t, err)
+	c.Kill("leases-1", "leases-2")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-2")))
+	c.Restart("leases-2", "leases-3")
+
+	refused(t, c, "--accept-data-loss", "recover", "--shard", "leases", "--dir", c.Dir)
+	if harness.Shard(c.Status(), "leases").Healthy {
+		t.Fatal("the shard came back without the write that it acknowledged")
+	}
+	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	expect(t, client, leaseKey, "kept")
+	mustRelist(t, client, lost.Header.Revision)
+
+	// The absent replica returns with the abandoned history, and gives it up.
+	c.Restart("leases-1")
+	c.WaitReady()
+	run(t, c, "check", "--dir", c.Dir)
+	run(t, c, "move-leader", "leases-1", "--dir", c.Dir)
+	expect(t, client, leaseKey, "kept")
+}
+
+// mustRelist checks that a client that had seen a revision can neither resume from it nor meet it again.
+func mustRelist(t *testing.T, client *clientv3.Client, seen int64) {
+	t.Helper()
+	if got := <-client.Watch(patient(t), leaseKey, clientv3.WithRev(seen+1)); !errors.Is(got.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a resumed watch got %v, %v", got.Events, got.Err())
+	}
+	now, err := client.Get(patient(t), leaseKey)
+	check(t, err)
+	if now.Header.Revision < seen+1_000_000_000 {
+		t.Errorf("the revision went from %d to only %d", seen, now.Header.Revision)
+	}
+}

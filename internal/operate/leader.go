@@ -1,0 +1,80 @@
+// Package operate carries out an operator's orders to a running shard, through
+// its replicas' admin servers. Each order is safe to interrupt and to repeat.
+package operate
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/url"
+	"sync"
+	"time"
+
+	"keyspace/internal/host"
+	"keyspace/internal/replica"
+	"keyspace/internal/topology"
+)
+
+const (
+	askWithin    = time.Second
+	leaderWithin = 10 * time.Second
+	pollEvery    = 20 * time.Millisecond
+)
+
+// survey returns each replica's status, or nil for one that does not answer.
+func survey(ctx context.Context, client *host.Client, shard *topology.Shard) []*replica.Status {
+	ctx, cancel := context.WithTimeout(ctx, askWithin)
+	defer cancel()
+	statuses := make([]*replica.Status, len(shard.Replicas))
+	var asking sync.WaitGroup
+	for i, r := range shard.Replicas {
+		asking.Go(func() {
+			var status replica.Status
+			if client.Get(ctx, r.AdminAddress, "/status", &status) == nil && status.ID == r.ID {
+				statuses[i] = &status
+			}
+		})
+	}
+	asking.Wait()
+	return statuses
+}
+
+// AwaitLeader waits briefly for a shard to have a healthy leader, and returns it with its status.
+func AwaitLeader(ctx context.Context, client *host.Client, shard *topology.Shard) (*topology.Replica, *replica.Status, error) {
+	for deadline := time.Now().Add(leaderWithin); time.Now().Before(deadline); time.Sleep(pollEvery) {
+		statuses, leader := survey(ctx, client, shard), -1
+		for i, s := range statuses {
+			if s != nil && s.Role == replica.RoleLeader && s.Healthy && (leader < 0 || s.Term > statuses[leader].Term) {
+				leader = i
+			}
+		}
+		if leader >= 0 {
+			return shard.Replicas[leader], statuses[leader], nil
+		}
+		if err := ctx.Err(); err != nil {
+			return nil, nil, err
+		}
+	}
+	return nil, nil, fmt.Errorf("the shard %s has no healthy leader: `keyspace status` says why", shard.Name)
+}
+
+// MoveLeader makes a replica the leader of its shard.
+func MoveLeader(ctx context.Context, client *host.Client, to *topology.Replica, progress io.Writer) error {
+	leader, _, err := AwaitLeader(ctx, client, to.Shard)
+	if err != nil {
+		return err
+	}
+	if leader != to {
+		if err := client.Post(ctx, leader.AdminAddress, "/handover?to="+url.QueryEscape(to.ID), nil, nil); err != nil {
+			return err
+		}
+		if leader, _, err = AwaitLeader(ctx, client, to.Shard); err != nil {
+			return err
+		}
+	}
+	if leader != to {
+		return fmt.Errorf("%s leads instead of %s", leader.ID, to.ID)
+	}
+	_, err = fmt.Fprintf(progress, "%s leads %s\n", to.ID, to.Shard.Name)
+	return err
+}
