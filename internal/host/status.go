@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,7 @@ type ReplicaStatus struct {
 	BudgetBytes int64  `json:"budget_bytes"`
 
 	progressing bool
+	epoch       uint64
 }
 
 // RouterStatus describes a router.
@@ -125,8 +127,12 @@ func (c *Client) describeShard(ctx context.Context, shard *topology.Shard) Shard
 func (s *ShardStatus) judge() {
 	var leader *ReplicaStatus
 	voters := 0
+	newest := slices.MaxFunc(s.Replicas, func(a, b ReplicaStatus) int { return cmp.Compare(a.epoch, b.epoch) }).epoch
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
+		if r.epoch < newest && (r.Role == roleLeader || r.Role == roleFollower) {
+			r.Role, r.Problem = replica.RoleRecovering, "holds history from before the shard was recovered"
+		}
 		if r.Role == roleLeader {
 			r.Role = roleFollower
 			if leader == nil || r.Term > leader.Term {
@@ -155,7 +161,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 	}
 	if status.Problem == "" {
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
-		status.Term, status.Applied, status.Revision = own.Term, own.Applied, own.Revision
+		status.Term, status.Applied, status.Revision, status.epoch = own.Term, own.Applied, own.Revision, own.Epoch
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 	}
 	return status
