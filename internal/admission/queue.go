@@ -4,6 +4,7 @@ import "time"
 
 const (
 	retryHint      = 500 * time.Millisecond // the mean of the hints that a Queue gives
+	shortestStall  = 150 * time.Millisecond // a slow shard pauses for less than this all the time
 	stallAftermath = 2 * sweepInterval
 )
 
@@ -21,6 +22,7 @@ const (
 type Queue[T any] struct {
 	levels       [Levels]level[T]
 	turn         int64         // the greatest level turn served so far
+	answeredAt   time.Duration // when the shard was last not stalled
 	excusedUntil time.Duration // a backlog before this time is a stall's doing
 }
 
@@ -77,7 +79,9 @@ func (q *Queue[T]) Charge(t Ticket) { q.levels[t.Level].charge(t) }
 // queue is not empty. stalled says that the shard is answering nothing just now,
 // as in an election: that is no flow's fault, so none is taken for flooding.
 func (q *Queue[T]) Shed(now time.Duration, stalled bool, refuse func(item T, retryAfter time.Duration)) {
-	if stalled {
+	if !stalled {
+		q.answeredAt = now
+	} else if now-q.answeredAt >= shortestStall {
 		q.excusedUntil = now + stallAftermath
 	}
 	for i := range q.levels {

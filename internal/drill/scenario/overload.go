@@ -41,7 +41,7 @@ func overload(name, by string, namespaces int, adjust func(*actor.Flood)) Scenar
 		},
 		Parts: func(p *plan.Plan) []Part {
 			flood := eventFlood(p)
-			flood.Skew, flood.PeakRate = 0, 4*p.EventRate
+			flood.Skew, flood.PeakRate = 0, 10*p.EventRate
 			flood.Schedule.Rate = (&capacitySearch{plan: p, stored: flood.Stored}).rate
 			if adjust != nil {
 				adjust(flood)
