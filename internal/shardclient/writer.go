@@ -227,13 +227,10 @@ func (w *writer) sweep(now time.Duration) {
 		write := w.find(seq)
 		switch {
 		case write == nil:
-		case now >= write.progress.answerBy:
+		case now >= write.progress.answerBy || w.failFast:
 			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader})
-		case write.progress.conn != nil:
-		case w.leader != nil:
+		case write.progress.conn == nil && w.leader != nil:
 			w.attempt(write, now)
-		case w.failFast && !write.progress.inDoubt:
-			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader})
 		}
 	}
 	if w.conn != nil {
@@ -267,7 +264,5 @@ func (w *writer) failQueued(now time.Duration) {
 func (w *writer) close(now time.Duration) {
 	w.leader, w.failFast = nil, true
 	w.failQueued(now)
-	for len(w.numbered) > 0 {
-		w.finish(w.numbered[0], shardapi.Reply{Code: shardapi.NoLeader})
-	}
+	w.sweep(now)
 }
