@@ -5,42 +5,26 @@ import (
 	"time"
 )
 
-// A pace is the rate at which all the processes on a disk together write bulk
-// bytes. It lies in shared memory, so it is nothing but atomic words, any values
-// of which are harmless: a process may die between two stores, and the clock may jump.
-//
-// Critical replicas report how late their syncs are. Once in each window a bulk
-// writer lowers the rate by the share of the window that the worst sync lost, or
-// raises it if writers had to wait. The two balance when about 1% of the time
-// is lost, which is what a p99 can bear.
+// A pace spaces out the bulk bytes of all the processes on a disk. It lies in
+// shared memory, so it is nothing but atomic words, and it recovers from a
+// process that dies between two stores or a clock that jumps.
 type pace struct {
-	rate       atomic.Int64 // bytes a second; zero until the first window ends
+	governor
 	next       atomic.Int64 // Unix nanoseconds at which the bytes granted so far are paid for
 	lastReport atomic.Int64 // Unix nanoseconds
-	caution    atomic.Int64 // how many more times the rate is to rise only a little
+	usual      atomic.Int64 // nanoseconds that a critical sync takes on a quiet disk
 
 	windowStart atomic.Int64 // Unix nanoseconds; the rest is since then
 	worstDelay  atomic.Int64 // nanoseconds by which a critical sync was late
 	bytes       atomic.Int64 // granted to bulk writers
-	busy        atomic.Int64 // nanoseconds that they spent in syncs
 	waits       atomic.Int64 // times that one had to wait
 }
 
 const (
 	paceWindow = 100 * time.Millisecond
 
-	startRate = 64 << 20
-	minRate   = 4 << 20 // bulk work goes on however the critical syncs fare
-	maxRate   = 64 << 30
-
-	// After it has fallen the rate creeps up, and leaps if that does no harm.
-	cautiousWindows = 40
-	cautiousGrowth  = 1.02
-	boldGrowth      = 1.25
-
-	// A disk on which bulk writers spend less than this share of the time is not
-	// slow because of them, and holding them back further would buy nothing.
-	harmlessBusyShare = 0.25
+	// A sync is late if it takes this much more than twice the usual time.
+	syncSlack = 3 * time.Millisecond
 
 	// With no report for this long there is no critical replica to protect. An idle one syncs more often.
 	reportLifetime = 2 * time.Second
@@ -49,9 +33,21 @@ const (
 	longestWait = 5 * time.Second
 )
 
-// report notes a critical sync that took delay longer than it should.
-func (p *pace) report(now time.Time, delay time.Duration) {
+// report notes a critical sync that has just ended.
+func (p *pace) report(now time.Time, took time.Duration) {
+	// The usual time falls quickly and rises slowly, so it stays near the quiet disk's.
+	usual := time.Duration(p.usual.Load())
+	switch {
+	case usual == 0:
+		usual = took
+	case took < usual:
+		usual -= (usual - took) / 8
+	default:
+		usual += min(took-usual, usual) / 16384
+	}
+	p.usual.Store(int64(usual))
 	p.lastReport.Store(now.UnixNano())
+	delay := took - 2*usual - syncSlack
 	for {
 		worst := p.worstDelay.Load()
 		if int64(delay) <= worst || p.worstDelay.CompareAndSwap(worst, int64(delay)) {
@@ -60,15 +56,21 @@ func (p *pace) report(now time.Time, delay time.Duration) {
 	}
 }
 
-func (p *pace) currentRate() int64 {
-	if rate := p.rate.Load(); rate >= minRate {
-		return min(rate, maxRate)
-	}
-	return startRate
+// protecting reports whether a critical replica uses the disk.
+func (p *pace) protecting(now time.Time) bool {
+	return time.Duration(now.UnixNano()-p.lastReport.Load()).Abs() <= reportLifetime
 }
 
-// stepBytes returns how much a writer may hand the disk at once: what takes about 2 ms.
-func (p *pace) stepBytes() int { return int(min(max(p.currentRate()/500, 128<<10), 4<<20)) }
+// stepBytes returns how much a writer may hand the disk at once: little enough that a
+// critical sync behind it is not late, and enough that the syncs of steps do not slow the writer.
+func (p *pace) stepBytes(now time.Time) int {
+	const least, most = 128 << 10, 4 << 20
+	if !p.protecting(now) {
+		return most
+	}
+	span := 500*time.Microsecond + time.Duration(p.usual.Load())
+	return int(min(max(scale(p.achieved.Load(), span.Seconds()), least), most))
+}
 
 // reserve grants bytes, and returns how long until they are due. Grants are due
 // in the order they were made, so no writer starves.
@@ -76,8 +78,7 @@ func (p *pace) reserve(now time.Time, bytes int) time.Duration {
 	at := now.UnixNano()
 	p.endWindow(at)
 	p.bytes.Add(int64(bytes))
-	if time.Duration(at-p.lastReport.Load()).Abs() > reportLifetime {
-		p.waits.Add(1) // lets the steps grow
+	if !p.protecting(now) {
 		return 0
 	}
 	cost := int64(bytes) * int64(time.Second) / p.currentRate()
@@ -103,23 +104,12 @@ func (p *pace) endWindow(at int64) {
 	if length.Abs() < paceWindow || !p.windowStart.CompareAndSwap(start, at) {
 		return
 	}
-	delay, bytes := time.Duration(p.worstDelay.Swap(0)), float64(p.bytes.Swap(0))
-	busy, waited := time.Duration(p.busy.Swap(0)), p.waits.Swap(0) > 0
-	if length < 0 {
-		return
+	w := window{
+		achieved: int64(float64(p.bytes.Swap(0)) / length.Seconds()),
+		lateness: time.Duration(p.worstDelay.Swap(0)),
+		waited:   p.waits.Swap(0) > 0,
 	}
-	rate, achieved := float64(p.currentRate()), bytes/length.Seconds()
-	switch {
-	case delay > 0 && busy.Seconds() > harmlessBusyShare*length.Seconds():
-		lost := min(delay.Seconds()/length.Seconds(), 0.25)
-		rate = min(rate, max(achieved*(1-2*lost), harmlessBusyShare*bytes/busy.Seconds()))
-		p.caution.Store(cautiousWindows)
-	case waited && rate < 4*achieved: // no use in a rate far above what writers ask for
-		if p.caution.Add(-1) >= 0 {
-			rate *= cautiousGrowth
-		} else {
-			rate *= boldGrowth
-		}
+	if length > 0 {
+		p.step(w)
 	}
-	p.rate.Store(int64(max(rate, minRate)))
 }

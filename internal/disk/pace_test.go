@@ -3,6 +3,7 @@ package disk
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,11 +17,20 @@ import (
 // A device stores the bytes of one sync at a time, in order of arrival.
 type device struct {
 	FS
-	rate    int64
-	latency func() time.Duration
+	mibs int64
 
-	mu   sync.Mutex
-	free time.Time
+	// With a burst the device is a cloud's: fast until it is that far ahead of its
+	// rate, and then stopped for a time.
+	burst, stop time.Duration
+
+	// Everything stops for up to noise, at random times about noiseEvery apart.
+	noise, noiseEvery time.Duration
+
+	latency time.Duration // of every sync
+
+	mu                      sync.Mutex
+	rand                    *rand.Rand
+	free, paidAt, nextNoise time.Time
 }
 
 type deviceFile struct {
@@ -38,11 +48,23 @@ func (f *deviceFile) WriteAt(b []byte, _ int64) (int, error) {
 
 func (f *deviceFile) Close() error { return nil }
 
+func latest(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
+
 func (f *deviceFile) Sync() error {
 	d := f.device
 	d.mu.Lock()
-	d.free = time.Now().Add(max(time.Until(d.free), 0) + time.Duration(f.unsynced*int64(time.Second)/d.rate))
-	wait := time.Until(d.free) + d.latency()
+	cost := time.Duration(f.unsynced * int64(time.Second) / (d.mibs << 20))
+	d.free = latest(time.Now(), d.free)
+	if d.noise > 0 && d.free.After(d.nextNoise) {
+		d.free = d.free.Add(time.Duration(d.rand.Int64N(int64(d.noise))))
+		d.nextNoise = d.free.Add(time.Duration(d.rand.ExpFloat64() * float64(d.noiseEvery)))
+	}
+	if d.burst == 0 {
+		d.free = d.free.Add(cost)
+	} else if d.paidAt = latest(d.free, d.paidAt).Add(cost); d.paidAt.Sub(d.free) > d.burst {
+		d.free = d.free.Add(d.stop)
+	}
+	wait := time.Until(d.free) + d.latency
 	d.mu.Unlock()
 	f.unsynced = 0
 	time.Sleep(wait)
@@ -79,10 +101,10 @@ func contend(t testing.TB, dir string, critical, bulk FS, length time.Duration) 
 	must(t, err)
 	defer f.Close()
 	var latencies []time.Duration
-	start := time.Now()
+	page, start := make([]byte, 4096), time.Now()
 	for arrival := start; ctx.Err() == nil; time.Sleep(time.Until(arrival)) {
 		batchEnd := time.Now()
-		_, err := f.WriteAt(make([]byte, 4096), int64(len(latencies)%64)*4096)
+		_, err := f.WriteAt(page, int64(len(latencies)%64)*4096)
 		must(t, err)
 		must(t, f.Sync())
 		for ; !arrival.After(batchEnd); arrival = arrival.Add(time.Millisecond) {
@@ -102,30 +124,27 @@ func must(t testing.TB, err error) {
 }
 
 func TestPace(t *testing.T) {
-	steady := func(d time.Duration) func() time.Duration { return func() time.Duration { return d } }
-	syncs := 0
+	const ms = time.Millisecond
 	for _, c := range []struct {
-		name            string
-		mibs            int64
-		criticalLatency func() time.Duration
-		maxP99          time.Duration
-		minMiBs         float64
+		name    string
+		disk    *device
+		maxP99  time.Duration
+		minMiBs float64
 	}{
-		{"a slow disk is shared", 125, steady(200 * time.Microsecond), 10 * time.Millisecond, 70},
-		{"a fast disk is not held back", 2000, steady(100 * time.Microsecond), 10 * time.Millisecond, 1000},
-		{"syncs that are always slow are not blamed on bulk", 500, steady(15 * time.Millisecond), 60 * time.Millisecond, 350},
-		{"stalls from elsewhere do not starve bulk", 2000, func() time.Duration {
-			if syncs++; syncs%20 == 0 {
-				return 50 * time.Millisecond
-			}
-			return 100 * time.Microsecond
-		}, time.Second, 250},
+		{"a slow disk is shared", &device{mibs: 125}, 10 * ms, 85},
+		{"a capped disk is shared", &device{mibs: 125, burst: 100 * ms, stop: 10 * ms}, 10 * ms, 85},
+		{"a capped disk with long stops is shared", &device{mibs: 125, burst: time.Second, stop: 100 * ms}, 25 * ms, 85},
+		{"a fast disk is not held back", &device{mibs: 2000}, 10 * ms, 1500},
+		{"syncs that are always slow are not blamed on bulk", &device{mibs: 500, latency: 5 * ms}, 30 * ms, 350},
+		{"nor are frequent stalls", &device{mibs: 2000, noise: 20 * ms, noiseEvery: 50 * ms}, 50 * ms, 1200},
+		{"nor rare ones", &device{mibs: 2000, noise: 30 * ms, noiseEvery: 500 * ms}, 50 * ms, 1200},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
-				shared, d := &pace{}, &device{rate: c.mibs << 20, latency: steady(100 * time.Microsecond)}
-				critical := newPacedFS(slowed{d, c.criticalLatency}, shared, Options{Critical: true})
-				p99, mibs := contend(t, "", critical, newPacedFS(d, shared, Options{Bulk: true}), 15*time.Second)
+				shared, d := &pace{}, c.disk
+				d.rand, d.latency = rand.New(rand.NewPCG(1, 1)), d.latency+200*time.Microsecond
+				critical, bulk := newPacedFS(d, shared, Options{Critical: true}), newPacedFS(d, shared, Options{Bulk: true})
+				p99, mibs := contend(t, "", critical, bulk, 2*time.Minute)
 				t.Logf("critical p99 %v, bulk %.0f MiB/s", p99, mibs)
 				if p99 > c.maxP99 || mibs < c.minMiBs {
 					t.Errorf("want a p99 of at most %v and at least %.0f MiB/s", c.maxP99, c.minMiBs)
@@ -133,27 +152,6 @@ func TestPace(t *testing.T) {
 			})
 		})
 	}
-}
-
-// slowed adds to the syncs of one user of a device.
-type slowed struct {
-	FS
-	extra func() time.Duration
-}
-
-type slowedFile struct {
-	File
-	extra func() time.Duration
-}
-
-func (s slowed) Create(path string, use Use) (File, error) {
-	f, err := s.FS.Create(path, use)
-	return slowedFile{f, s.extra}, err
-}
-
-func (f slowedFile) Sync() error {
-	time.Sleep(f.extra())
-	return f.File.Sync()
 }
 
 func TestPaceSurvivesClockJumps(t *testing.T) {

@@ -12,7 +12,6 @@ type pacedFS struct {
 	pace     *pace
 	critical bool
 	logLead  time.Duration // how long before they are due the log's bytes may go
-	usual    atomic.Int64  // nanoseconds that a critical sync takes on a quiet disk
 }
 
 func newPacedFS(files FS, p *pace, o Options) *pacedFS {
@@ -45,7 +44,7 @@ func (p *pacedFS) wrap(f File, use Use) File {
 	case use == Background:
 		return &pacedFile{File: f, pace: p.pace}
 	case p.critical:
-		return timedFile{f, p}
+		return timedFile{f, p.pace}
 	default:
 		return &pacedFile{File: f, pace: p.pace, lead: p.logLead}
 	}
@@ -61,7 +60,7 @@ func (p *pacedFS) Remove(path string) error {
 	}
 	size, err := f.Size()
 	for err == nil && size > freedPerStep {
-		time.Sleep(p.pace.reserve(time.Now(), p.pace.stepBytes()))
+		time.Sleep(p.pace.reserve(time.Now(), p.pace.stepBytes(time.Now())))
 		size -= freedPerStep
 		if err = f.Truncate(size); err == nil {
 			err = f.Sync()
@@ -74,31 +73,16 @@ func (p *pacedFS) Remove(path string) error {
 	return f.Close()
 }
 
-// A timedFile reports its late syncs.
+// A timedFile reports how long its syncs take.
 type timedFile struct {
 	File
-	fs *pacedFS
+	pace *pace
 }
 
 func (f timedFile) Sync() error {
-	// A sync is late if it takes this much more than twice the usual time.
-	const slack = 3 * time.Millisecond
 	start := time.Now()
-	err := f.File.Sync()
-	took := time.Since(start)
-	// The usual time falls quickly and rises slowly, so it stays near the quiet disk's.
-	usual := time.Duration(f.fs.usual.Load())
-	switch {
-	case usual == 0:
-		usual = took
-	case took < usual:
-		usual -= (usual - took) / 8
-	default:
-		usual += min(took-usual, usual) / 256
-	}
-	f.fs.usual.Store(int64(usual))
-	f.fs.pace.report(start.Add(took), took-2*usual-slack)
-	return err
+	defer func() { f.pace.report(time.Now(), time.Since(start)) }()
+	return f.File.Sync()
 }
 
 // A pacedFile waits for each step of a write, and syncs it before the next, so
@@ -113,13 +97,15 @@ type pacedFile struct {
 func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 	written := 0
 	for written < len(b) {
-		step := f.pace.stepBytes()
-		if f.unsynced.Load() >= int64(step) {
+		step := f.pace.stepBytes(time.Now())
+		room := step - int(f.unsynced.Load())
+		if room <= 0 {
 			if err := f.Sync(); err != nil {
 				return written, err
 			}
+			room = step
 		}
-		piece := b[written:min(len(b), written+step)]
+		piece := b[written:min(len(b), written+room)]
 		time.Sleep(f.pace.reserve(time.Now(), len(piece)) - f.lead)
 		n, err := f.File.WriteAt(piece, offset+int64(written))
 		written += n
@@ -132,13 +118,6 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func (f *pacedFile) Sync() error {
-	start := time.Now()
-	err := f.File.Sync()
-	// Small syncs cost the same however slowly they are paced, so only steps count as busy.
-	if f.unsynced.Swap(0) >= smallSyncBytes {
-		f.pace.busy.Add(int64(time.Since(start)))
-	}
-	return err
+	f.unsynced.Store(0)
+	return f.File.Sync()
 }
-
-const smallSyncBytes = 16 << 10
