@@ -31,7 +31,7 @@ var (
 const benchBatch = 200
 
 // A workload sends Kubernetes' requests through one session, at 150,000 a second
-// of the shard's clock, and times Apply alone. Values are random, so no entry is compressed.
+// of the shard's clock, and times Apply alone. Values are random; the keys alone make some entries worth compressing.
 type workload struct {
 	*shard
 	random  *rand.Rand
@@ -209,6 +209,7 @@ func BenchmarkScale(b *testing.B) {
 	memory := func(name string) {
 		stats := w.Stats()
 		b.ReportMetric((residentBytes(b)-before)/float64(stats.LiveBytes+stats.HistoryBytes), "resident/data-"+name)
+		runtime.KeepAlive(w) // its buffers are part of the baseline
 	}
 	timed := func(name string, work func()) {
 		start := time.Now()

@@ -12,6 +12,7 @@ import (
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
 )
 
 // The bounds of a TTL, in seconds, are those of etcd with default settings.
@@ -169,6 +170,8 @@ func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 	}
 }
 
+const maxKeysInOneStep = 2048
+
 // timeToLive answers as etcd does, with a TTL of -1 for a lease that is gone. A copy has a TTL of 0.
 func (x *execution) timeToLive(body []byte) shardapi.Code {
 	id, ok := etcdwire.Int(body, 1)
@@ -187,21 +190,23 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	if wantKeys, _ := etcdwire.Int(body, 2); wantKeys == 0 {
 		return shardapi.OK
 	}
-	var keys [][]byte
-	size := 0
-	x.store.db.LeasedKeys(id, func(key []byte) bool {
-		keys, size = append(keys, bytes.Clone(key)), size+len(key)
-		return size <= MaxResponseBytes
-	})
-	if size > MaxResponseBytes {
+	keys, few := x.store.db.LeasedKeys(id, maxKeysInOneStep)
+	slices.SortFunc(keys, bytes.Compare)
+	for _, key := range keys {
+		x.out = etcdwire.AppendBytes(x.out, 5, key)
+	}
+	if !few {
+		// A lease's list cannot be read across a pause, but all keys at one revision can.
+		x.reader.Scan(shardapi.KeyRange{}, x.view(), func(v *mvcc.Version) bool {
+			if v.Lease == id {
+				x.out = etcdwire.AppendBytes(x.out, 5, v.Key())
+			}
+			return len(x.out) <= MaxResponseBytes
+		})
+	}
+	if len(x.out) > MaxResponseBytes {
 		return shardapi.ResponseTooLarge
 	}
-	x.unlocked(func() {
-		slices.SortFunc(keys, bytes.Compare)
-		for _, key := range keys {
-			x.out = etcdwire.AppendBytes(x.out, 5, key)
-		}
-	})
 	return shardapi.OK
 }
 

@@ -70,6 +70,19 @@ func TestLeaseEndsOnTimeInOneRevision(t *testing.T) {
 	same(t, "deletions", deleted, []string{"a1 1", "b1 1", "c1 1"})
 }
 
+func TestTimeToLiveListsALargeLease(t *testing.T) {
+	s := newShard(t)
+	s.grant(1, 10, shardapi.OK)
+	var puts []shardapi.Command
+	for i := range 2 * (maxKeysInOneStep + 1) {
+		puts = append(puts, putCommand(fmt.Sprintf("k%05d", i), nil, int64(i%2)))
+	}
+	s.apply(puts...)
+	var response pb.LeaseTimeToLiveResponse
+	s.decode(s.Read(shardapi.OpLeaseTimeToLive, encode(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}), nil).Body, &response)
+	same(t, "reply", []any{response.TTL, len(response.Keys), string(response.Keys[1])}, []any{int64(9), maxKeysInOneStep + 1, "k00003"})
+}
+
 func TestExpiryIsPacedAndOutrunsWrites(t *testing.T) {
 	const leases, keysEach = 100, 100
 	s := newShard(t)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"runtime"
 	"unsafe"
 
 	"keyspace/internal/state/arena"
@@ -33,6 +34,14 @@ func (vs *versions) fetch(ref arena.Ref) byte {
 	const minSlotBytes = headerBytes + 16
 	b := (*[minSlotBytes]byte)(vs.At(ref))
 	return b[0] + b[headerBytes/2] + b[minSlotBytes-1]
+}
+
+func (vs *versions) fetchAll(entries []entry) {
+	var sum byte
+	for _, e := range entries {
+		sum += vs.fetch(e.ref())
+	}
+	runtime.KeepAlive(sum)
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.

@@ -175,15 +175,16 @@ func (db *DB) deleteDoomed(revision int64) int64 {
 // HasKeys reports whether any live key has the lease.
 func (db *DB) HasKeys(lease int64) bool { return db.leased[lease] != nil }
 
-// LeasedKeys calls yield with each key of a lease, in no order, until it returns false.
-func (db *DB) LeasedKeys(lease int64, yield func(key []byte) bool) {
-	if members := db.leased[lease]; members != nil {
-		for _, ref := range *members {
-			if !yield(db.versions.at(ref).Key()) {
-				return
-			}
-		}
+// LeasedKeys returns copies of a lease's keys, in no order, unless it has more than most.
+func (db *DB) LeasedKeys(lease int64, most int) (keys [][]byte, ok bool) {
+	members := db.leased[lease]
+	if members == nil || len(*members) > most {
+		return nil, members == nil
 	}
+	for _, ref := range *members {
+		keys = append(keys, bytes.Clone(db.versions.at(ref).Key()))
+	}
+	return keys, true
 }
 
 func (db *DB) attach(ref arena.Ref, v *Version) {

@@ -263,8 +263,8 @@ func (n *node) overlap(keys shardapi.KeyRange) (first, last int) {
 }
 
 // within drops the bounds of a range that cannot cut child i. A range with no bounds is the whole child.
-func within(keys shardapi.KeyRange, i, first, last int) shardapi.KeyRange {
-	if i > first {
+func (n *node) within(keys shardapi.KeyRange, i, first, last int) shardapi.KeyRange {
+	if i > first || i > 0 && bytes.Equal(keys.Start, n.bounds.at(i-1)) {
 		keys.Start = nil
 	}
 	if i < last {
@@ -293,15 +293,25 @@ func (n *node) each(x *index, keys shardapi.KeyRange, since int64, yield func(en
 		switch ch := &n.children[i]; {
 		case ch.changed < since:
 		case ch.node != nil:
-			if !ch.node.each(x, within(keys, i, first, last), since, yield) {
+			if !ch.node.each(x, n.within(keys, i, first, last), since, yield) {
 				return false
 			}
 		default:
-			for _, e := range x.entriesIn(ch.leaf, within(keys, i, first, last)) {
-				if !yield(e) {
-					return false
-				}
+			if !x.eachEntry(x.entriesIn(ch.leaf, n.within(keys, i, first, last)), yield) {
+				return false
 			}
+		}
+	}
+	return true
+}
+
+func (x *index) eachEntry(entries []entry, yield func(entry) bool) bool {
+	for i, e := range entries {
+		if i%AheadKeys == 0 {
+			x.versions.fetchAll(entries[i:min(i+AheadKeys, len(entries))])
+		}
+		if !yield(e) {
+			return false
 		}
 	}
 	return true

@@ -271,7 +271,9 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 		}
 	}
 	costs("a count now", 0, func() { r.Count(shardapi.KeyRange{Start: []byte("/pods/01")}, At(keys+rewrites)) })
+	r.Pause = func() {} // the first page counts in steps
 	r.Count(shardapi.KeyRange{Start: []byte("/pods/")}, At(keys/2))
+	r.Pause = nil
 	costs("a later page's count", nodeChildren*leafKeys, func() { r.Count(shardapi.KeyRange{Start: []byte("/pods/01")}, At(keys/2)) })
 	costs("an old version of a hot key", skipSpan+rewrites/skipSpan+2, func() { r.Get([]byte("/hot"), At(keys+1)) })
 	costs("the changes of ten keys", probeVersions+100, func() {

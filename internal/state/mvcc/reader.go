@@ -157,7 +157,12 @@ func (r *Reader) countIn(n *node, keys shardapi.KeyRange, view View) (total int6
 	}
 	first, last := n.overlap(keys)
 	for i := first; i <= last; i++ {
-		count, finished := r.countChild(&n.children[i], within(keys, i, first, last), view)
+		// A step ends only between nodes, so that each is counted whole and can be remembered.
+		if i > first && n.children[i].node != nil && r.tired() {
+			r.resume = append(r.resume[:0], n.bounds.at(i-1)...)
+			return total, false
+		}
+		count, finished := r.countChild(&n.children[i], n.within(keys, i, first, last), view)
 		if total += count; !finished {
 			return total, false
 		}
@@ -180,14 +185,11 @@ func (r *Reader) countChild(ch *child, keys shardapi.KeyRange, view View) (total
 	if current {
 		return countLive(entries), true
 	}
-	for _, e := range entries {
-		if r.tired() {
-			r.resume = append(r.resume[:0], r.db.index.keyOf(e)...)
-			return total, false
-		}
+	r.db.index.eachEntry(entries, func(e entry) bool {
 		if r.visible(e, view) != nil {
 			total++
 		}
-	}
+		return true
+	})
 	return total, true
 }
