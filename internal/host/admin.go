@@ -2,6 +2,7 @@ package host
 
 import (
 	"crypto/tls"
+	"encoding/json"
 	"errors"
 	"log/slog"
 	"net"
@@ -18,16 +19,11 @@ import (
 	"keyspace/internal/trust"
 )
 
-// serveAdmin starts a process's admin server, and sets p.Admin and p.Metrics.
-func serveAdmin(address string, p *Process) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
-	if err != nil {
-		return nil, err
-	}
+// addCommonRoutes sets p.Admin and p.Metrics, with what every process serves.
+func (p *Process) addCommonRoutes() {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	if p.Trust != nil {
-		listener = tls.NewListener(listener, p.Trust.ServerTLS(trust.Monitor))
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keyspace_certificate_expiry_timestamp_seconds",
 			Help: "When the certificate in use expires.",
@@ -39,19 +35,43 @@ func serveAdmin(address string, p *Process) (*http.Server, error) {
 	p.Admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
 	p.Admin.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
 	p.Admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
+}
+
+// serveAdmin starts an admin server.
+func serveAdmin(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if store != nil {
+		listener = tls.NewListener(listener, store.ServerTLS(trust.Monitor))
+	}
 	server := &http.Server{
 		// A plaintext port on loopback is within reach of any web page in a local browser.
-		Handler:           http.NewCrossOriginProtection().Handler(guard(p.Trust, p.Admin)),
+		Handler:           http.NewCrossOriginProtection().Handler(guard(store, routes)),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
-		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelWarn),
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
-			p.Log.Error("the admin server stopped", "error", err)
+			log.Error("the admin server stopped", "error", err)
 		}
 	}()
 	return server, nil
+}
+
+// answer makes a handler that replies with JSON, or with 409 and the error.
+func answer(do func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		reply, err := do(r)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply) // fails only if the asker has gone
+	}
 }
 
 // guard keeps monitors to metrics and health, and profiles, which show memory's content, to this machine.

@@ -7,6 +7,7 @@
 //	cluster.yaml   the cluster as last started, with nothing left to choose
 //	host.json      which machines run here, and from which program
 //	data/ID/       one replica's files
+//	moved/ID/      the files of a replica that has left, until its shard is whole again
 //	logs/ID.log    one process's log; ID.stderr has what it printed as it died
 //	run/           locks, and files that the processes share
 //
@@ -26,6 +27,7 @@ import (
 
 	"github.com/google/renameio/v2"
 
+	"keyspace/internal/disk"
 	"keyspace/internal/topology"
 )
 
@@ -53,6 +55,7 @@ func (d dir) lockFile(id string) string { return d.path("run", id+".lock") }
 func (d dir) create() error {
 	return errors.Join(
 		os.MkdirAll(d.path("data"), privateDir),
+		os.MkdirAll(d.path("moved"), privateDir),
 		os.MkdirAll(d.path("logs"), privateDir),
 		os.MkdirAll(d.path("run"), privateDir),
 	)
@@ -63,15 +66,7 @@ func (d dir) writeFile(name string, content []byte) error {
 	if err := renameio.WriteFile(name, content, privateFile, renameio.WithTempDir(string(d))); err != nil {
 		return err
 	}
-	return d.sync()
-}
-
-func (d dir) sync() error {
-	f, err := os.Open(string(d))
-	if err != nil {
-		return err
-	}
-	return errors.Join(f.Sync(), f.Close())
+	return disk.OS().SyncDir(string(d))
 }
 
 // A site is the part of a cluster that runs from one directory.

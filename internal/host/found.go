@@ -7,7 +7,8 @@ import (
 	"io/fs"
 	"os"
 
-	"keyspace/internal/replica"
+	"keyspace/internal/disk"
+	"keyspace/internal/topology"
 )
 
 // foundingMark is present from before the first replica is founded until
@@ -15,8 +16,11 @@ import (
 // alone, so an interrupted founding can be thrown away and done again.
 const foundingMark = "founding"
 
+// A Founder makes the files of one replica of a new cluster, as replica.Found does.
+type Founder func(c *topology.Cluster, id, dataDir string) error
+
 // found creates the site's replicas. It is for a directory with no cluster.yaml.
-func (s *site) found() error {
+func (s *site) found(founder Founder) error {
 	mark := s.dir.path(foundingMark)
 	if _, err := os.Stat(mark); errors.Is(err, fs.ErrNotExist) {
 		if entries, err := os.ReadDir(s.dir.path("data")); err != nil || len(entries) > 0 {
@@ -33,7 +37,7 @@ func (s *site) found() error {
 		if m.kind != Replica {
 			continue
 		}
-		if err := replica.Found(s.cluster, m.id, s.dir.dataDir(m.id)); err != nil {
+		if err := founder(s.cluster, m.id, s.dir.dataDir(m.id)); err != nil {
 			return fmt.Errorf("found %s: %w", m.id, err)
 		}
 	}
@@ -42,7 +46,7 @@ func (s *site) found() error {
 
 // endFounding must come after cluster.yaml is durable, and before any process starts.
 func (d dir) endFounding() error {
-	return errors.Join(os.RemoveAll(d.path(foundingMark)), d.sync())
+	return errors.Join(os.RemoveAll(d.path(foundingMark)), disk.OS().SyncDir(string(d)))
 }
 
 // checkUnfounded refuses to found a replica whose shard has already had a
@@ -58,7 +62,7 @@ func (s *site) checkUnfounded(ctx context.Context) error {
 		if m.kind != Replica {
 			continue
 		}
-		for _, peer := range client.describeShard(ctx, m.shard).Replicas {
+		for _, peer := range client.DescribeShard(ctx, m.shard).Replicas {
 			if peer.Applied > 1 {
 				return fmt.Errorf("the shard %s is already running on %s: leave out --init, and %s will copy its data from its peers", m.shard.Name, peer.Machine, m.id)
 			}

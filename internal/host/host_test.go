@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
@@ -65,12 +66,12 @@ func TestTheTightestResourceSetsTheBudget(t *testing.T) {
 
 func TestOnlyTheNewestLeaderCounts(t *testing.T) {
 	shard := ShardStatus{Replicas: []ReplicaStatus{
-		{Role: roleLeader, Term: 2, progressing: true}, {Role: roleLeader, Term: 3}, {Role: roleFollower, Term: 3},
+		{Role: replica.RoleLeader, Term: 2, progressing: true}, {Role: replica.RoleLeader, Term: 3}, {Role: replica.RoleFollower, Term: 3},
 	}}
-	if shard.judge(); shard.Healthy || shard.Replicas[0].Role != roleFollower || shard.Replicas[1].Role != roleLeader {
+	if shard.judge(); shard.Healthy || shard.Replicas[0].Role != replica.RoleFollower || shard.Replicas[1].Role != replica.RoleLeader {
 		t.Errorf("a deposed leader was believed: %+v", shard)
 	}
-	shard = ShardStatus{Replicas: []ReplicaStatus{{Role: roleLeader, progressing: true}, {Role: roleDown}, {Role: "recovering"}}}
+	shard = ShardStatus{Replicas: []ReplicaStatus{{Role: replica.RoleLeader, progressing: true}, {Role: RoleDown}, {Role: "recovering"}}}
 	if shard.judge(); shard.Healthy {
 		t.Error("a leader with no majority is healthy")
 	}
@@ -82,7 +83,7 @@ func TestALargeTableShowsWhatIsWrong(t *testing.T) {
 		status.Shards = append(status.Shards, ShardStatus{Name: "fine", Healthy: true})
 	}
 	status.Shards[700] = ShardStatus{Name: "broken", Replicas: []ReplicaStatus{
-		{Role: roleDown, ProcessStatus: ProcessStatus{ID: "broken-1", Problem: "odd\x1b[2J\nwords"}},
+		{Role: RoleDown, ProcessStatus: ProcessStatus{ID: "broken-1", Problem: "odd\x1b[2J\nwords"}},
 	}}
 	var table strings.Builder
 	if err := status.WriteTable(&table, false); err != nil {

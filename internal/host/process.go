@@ -70,18 +70,19 @@ func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run fu
 		log.Warn("the CPU priority could not be set", "error", err)
 	}
 	tuneCollector(m)
-	if m.kind == Replica {
-		machine, err := measureMachine(s.dir)
-		if err != nil {
-			return err
-		}
-		p.Share = shardShare(s.cluster, m.shard, machine)
+	follower, err := newFollower(s, m, log)
+	if err != nil {
+		return err
 	}
+	p.Share = follower.share(s.cluster)
+	go follower.run(ctx)
 	if p.Trust, err = trust.Open(m.machine.TLS); err != nil {
 		return err
 	}
 	go p.Trust.Watch(ctx, log)
-	server, err := serveAdmin(m.admin, &p)
+	p.addCommonRoutes()
+	p.Admin.Handle("GET /process", answer(func(*http.Request) (any, error) { return follower.report() }))
+	server, err := serveAdmin(m.admin, p.Admin, p.Trust, log)
 	if err != nil {
 		return err
 	}

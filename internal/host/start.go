@@ -11,6 +11,7 @@ import (
 	"os"
 	"time"
 
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -22,6 +23,7 @@ type LocalOptions struct {
 	Port       int    // the first port; 0 finds a free range
 	Config     string // by default, the layout that Dir last ran with, or else the standard one
 	NoRestart  bool
+	Found      Founder // if set, it founds the replicas, and Dir must be new
 	// Outlive lets the processes go on if the caller dies without stopping them.
 	Outlive               bool
 	WatchProgressInterval time.Duration
@@ -35,7 +37,7 @@ func StartLocal(ctx context.Context, o LocalOptions) (*Local, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.restart, l.outlive, l.config = !o.NoRestart, o.Outlive, o.Config
+	l.restart, l.outlive, l.config, l.whole = !o.NoRestart, o.Outlive, o.Config, true
 	if err := l.startLocal(ctx, o, before); err != nil {
 		l.Stop()
 		return nil, err
@@ -53,6 +55,9 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 		l.held = append(l.held, reservation)
 	}
 	if before != nil {
+		if o.Found != nil {
+			return fmt.Errorf("%s already holds a cluster: use a new directory", l.dir)
+		}
 		if len(before.Machines) < len(before.cluster.Machines) {
 			return fmt.Errorf("%s belongs to one machine of a larger cluster: run it with `keyspace host`", l.dir)
 		}
@@ -68,7 +73,10 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 		l.Machines = append(l.Machines, m.Name)
 	}
 	l.Executable = o.Executable
-	return l.start(ctx, before, before == nil)
+	if before == nil && o.Found == nil {
+		o.Found = replica.Found
+	}
+	return l.start(ctx, before, o.Found)
 }
 
 // MachineOptions describe one machine's part of a cluster.
@@ -77,8 +85,9 @@ type MachineOptions struct {
 	Dir        string
 	Config     string
 	Machine    string
-	Init       bool // found this machine's replicas; only for the cluster's first start
-	Insecure   bool // allow plaintext beyond loopback
+	Init       bool    // found this machine's replicas; only for the cluster's first start
+	Found      Founder // if set, it implies Init and founds the replicas
+	Insecure   bool    // allow plaintext beyond loopback
 	NoRestart  bool
 	Output     io.Writer
 }
@@ -94,8 +103,9 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 		return nil, fmt.Errorf("%s has no machine named %q: choose one with --machine", o.Config, o.Machine)
 	case cluster.ID == "":
 		return nil, fmt.Errorf("%s has no id: run `keyspace plan %[1]s` once, and copy the result to every machine", o.Config)
-	case machine.TLS == nil && !machine.Loopback() && !o.Insecure:
-		return nil, fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, o.Config)
+	}
+	if o.Init && o.Found == nil {
+		o.Found = replica.Found
 	}
 	l, before, err := newLocal(o.Dir, o.Output)
 	if err != nil {
@@ -104,7 +114,7 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	l.restart, l.outlive, l.config = !o.NoRestart, true, o.Config
 	l.cluster, l.Executable, l.Machines = cluster, o.Executable, []string{o.Machine}
 	if err = l.checkMachine(ctx, o, before); err == nil {
-		err = l.start(ctx, before, o.Init)
+		err = l.start(ctx, before, o.Found)
 	}
 	if err != nil {
 		l.Stop()
@@ -114,23 +124,29 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 }
 
 func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site) error {
-	switch {
-	case before == nil && o.Init:
+	if before != nil && before.cluster.ID == l.cluster.ID && before.cluster.Generation > l.cluster.Generation {
+		l.log.Warn("the cluster has been changed since this file was written, so it runs as last changed", "file", o.Config)
+		l.cluster = before.cluster
+	}
+	switch machine := l.cluster.Machine(o.Machine); {
+	case before != nil && before.Machines[0] != o.Machine:
+		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, before.Machines[0], o.Machine)
+	case machine.TLS == nil && !machine.Loopback() && !o.Insecure:
+		return fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, o.Config)
+	case before == nil && o.Found != nil:
 		return l.checkUnfounded(ctx)
 	case before == nil:
 		l.log.Warn("the directory is new, so its replicas wait to copy their data from peers; a new cluster needs --init")
 		return nil
-	case o.Init:
+	case o.Found != nil:
 		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
-	case !before.runs(l.cluster.Machine(o.Machine)):
-		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, before.Machines[0], o.Machine)
 	}
 	return l.cluster.CheckMoves(before.cluster)
 }
 
 // newLocal takes over a directory. It returns what last ran there, or nil.
 func newLocal(path string, output io.Writer) (l *Local, before *site, err error) {
-	l = &Local{log: slog.New(slog.NewTextHandler(cmp.Or(output, io.Discard), nil))}
+	l = &Local{log: slog.New(slog.NewTextHandler(cmp.Or(output, io.Discard), nil)), workers: map[string]*worker{}}
 	if l.dir, err = newDir(path); err != nil {
 		return nil, nil, err
 	}
@@ -151,8 +167,8 @@ func newLocal(path string, output io.Writer) (l *Local, before *site, err error)
 	return l, before, nil
 }
 
-// start makes every check that it can before it stops or changes anything.
-func (l *Local) start(ctx context.Context, before *site, found bool) (err error) {
+// start makes every check that it can before it stops or changes anything. With no founder, it founds nothing.
+func (l *Local) start(ctx context.Context, before *site, founder Founder) (err error) {
 	if l.Executable == "" {
 		if l.Executable, err = os.Executable(); err != nil {
 			return err
@@ -161,19 +177,25 @@ func (l *Local) start(ctx context.Context, before *site, found bool) (err error)
 	if err := l.checkCertificates(); err != nil {
 		return err
 	}
+	generation := 0 // only a change that was pushed here counts, never a file that may be ahead of the cluster
 	if before != nil {
+		generation = before.cluster.Generation
 		if err := l.cluster.CheckChange(before.cluster); err != nil {
 			return fmt.Errorf("%s does not fit the data in %s: %w", l.cluster.Path, l.dir, err)
 		}
-		before.stopMembers(l.log, nil) // those that outlived their supervisor
+		l.stopInOrder(before.members()) // those that outlived their supervisor
 	}
+	l.cluster = l.cluster.WithGeneration(generation)
 	if err := l.checkPortsFree(); err != nil {
 		return err
 	}
-	if found {
-		if err := l.found(); err != nil {
+	if founder != nil {
+		if err := l.found(founder); err != nil {
 			return err
 		}
+	}
+	if err := l.setAsideLeavers(); err != nil {
+		return err
 	}
 	if err := l.save(); err != nil {
 		return err
@@ -181,8 +203,7 @@ func (l *Local) start(ctx context.Context, before *site, found bool) (err error)
 	if err := cmp.Or(l.dir.endFounding(), ctx.Err()); err != nil {
 		return err
 	}
-	l.supervise()
-	return nil
+	return l.supervise()
 }
 
 func (s *site) checkCertificates() error {

@@ -21,12 +21,8 @@ const (
 	startTime = 50 * time.Millisecond
 )
 
-// The roles that this package tells apart. A replica may also be "recovering".
-const (
-	roleLeader   = "leader"
-	roleFollower = "follower"
-	roleDown     = "down" // dead, paused or out of reach
-)
+// RoleDown is the role of a replica that is dead, paused or out of reach. The others are package replica's.
+const RoleDown = "down"
 
 // Status describes a cluster. Scripts rely on its JSON form: add to it, but change nothing.
 type Status struct {
@@ -74,6 +70,11 @@ type ReplicaStatus struct {
 	epoch       uint64
 }
 
+// Voting reports whether the replica is up and has recovered.
+func (r ReplicaStatus) Voting() bool {
+	return r.Role == replica.RoleLeader || r.Role == replica.RoleFollower
+}
+
 // RouterStatus describes a router.
 type RouterStatus struct {
 	ProcessStatus
@@ -100,7 +101,7 @@ func (c *Client) Describe(ctx context.Context) Status {
 	}
 	var asking sync.WaitGroup
 	for i, shard := range c.Cluster.Shards {
-		asking.Go(func() { status.Shards[i] = c.describeShard(ctx, shard) })
+		asking.Go(func() { status.Shards[i] = c.DescribeShard(ctx, shard) })
 	}
 	for i, router := range c.Cluster.Routers {
 		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
@@ -109,7 +110,8 @@ func (c *Client) Describe(ctx context.Context) Status {
 	return status
 }
 
-func (c *Client) describeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
+// DescribeShard is Describe for one shard, which may come from another file of the same cluster.
+func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
 	status := ShardStatus{
 		Name: shard.Name, Class: shard.Class, Prefixes: append([]string{}, shard.Prefixes...),
 		Endpoints: c.Cluster.Endpoints(shard), Replicas: make([]ReplicaStatus, len(shard.Replicas)),
@@ -130,28 +132,28 @@ func (s *ShardStatus) judge() {
 	newest := slices.MaxFunc(s.Replicas, func(a, b ReplicaStatus) int { return cmp.Compare(a.epoch, b.epoch) }).epoch
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
-		if r.epoch < newest && (r.Role == roleLeader || r.Role == roleFollower) {
+		if r.epoch < newest && (r.Role == replica.RoleLeader || r.Role == replica.RoleFollower) {
 			r.Role, r.Problem = replica.RoleRecovering, "holds history from before the shard was recovered"
 		}
-		if r.Role == roleLeader {
-			r.Role = roleFollower
+		if r.Role == replica.RoleLeader {
+			r.Role = replica.RoleFollower
 			if leader == nil || r.Term > leader.Term {
 				leader = r
 			}
 		}
-		if r.Role == roleFollower {
+		if r.Voting() {
 			voters++
 		}
 	}
 	if leader != nil {
-		leader.Role = roleLeader
+		leader.Role = replica.RoleLeader
 		s.Healthy = leader.progressing && voters > len(s.Replicas)/2
 	}
 }
 
 func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
 	var own replica.Status
-	status := ReplicaStatus{Role: roleDown}
+	status := ReplicaStatus{Role: RoleDown}
 	status.ProcessStatus = c.ask(ctx, replicaMember(r), "/status", &own)
 	if c.site.runs(r.Machine) {
 		status.DataDir = c.site.dir.dataDir(r.ID)
@@ -203,14 +205,14 @@ func (c *Client) ask(ctx context.Context, m member, path string, reply any) Proc
 
 // Ready reports whether every shard is healthy, and every process is up and has recovered.
 func (s Status) Ready() bool {
-	unready := func(r ReplicaStatus) bool { return r.Role != roleLeader && r.Role != roleFollower }
+	unready := func(r ReplicaStatus) bool { return !r.Voting() }
 	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return !r.Up }) &&
 		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool { return !s.Healthy || slices.ContainsFunc(s.Replicas, unready) })
 }
 
 // WaitReady returns the first status that is Ready, or the last one and an error if ctx ends.
 func (l *Local) WaitReady(ctx context.Context) (Status, error) {
-	client, err := l.client()
+	client, err := OpenDir(string(l.dir))
 	if err != nil {
 		return Status{}, err
 	}

@@ -9,7 +9,9 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,58 +30,89 @@ const (
 
 // Local is the running processes of one directory.
 type Local struct {
-	site
 	log     *slog.Logger
 	config  string // the user's cluster file, if any
 	restart bool
 	outlive bool
+	whole   bool // the whole cluster runs here, so its layout is fixed
 
-	held     []io.Closer        // locks and reservations, kept until Stop
-	cancel   context.CancelFunc // nil until processes have started
-	children sync.Map           // ID to the *os.Process last started
+	changing atomic.Bool // an operator's command holds the cluster's lock here
 	tasks    sync.WaitGroup
-	starting sync.RWMutex // Stop takes it to wait for starts that are under way
-	stopOnce sync.Once
+
+	// mu is held across each whole start, stop or change. It guards site.cluster and the fields below.
+	mu sync.Mutex
+	site
+	workers map[string]*worker
+	held    []io.Closer        // locks, reservations and servers, kept until Stop
+	cancel  context.CancelFunc // ends the tasks; nil unless processes are running
+}
+
+// A worker keeps one process running.
+type worker struct {
+	cancel context.CancelFunc // no more starts
+	done   chan struct{}      // its last child has ended
+	child  atomic.Pointer[os.Process]
 }
 
 // Cluster returns the cluster that is running.
-func (l *Local) Cluster() *topology.Cluster { return l.cluster }
+func (l *Local) Cluster() *topology.Cluster {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.cluster
+}
 
 // Stop ends every process of the directory, paused ones and those that were
 // started by hand included, and waits for them. It may be called again.
 func (l *Local) Stop() {
-	l.stopOnce.Do(func() {
-		if l.cancel != nil {
-			l.starting.Lock()
-			l.cancel()
-			l.starting.Unlock()
-			l.stopMembers(l.log, &l.children)
-			l.tasks.Wait()
-		}
-		for _, closer := range l.held {
-			_ = closer.Close() // a lock or an idle listener: nothing to lose
-		}
-	})
+	defer l.tasks.Wait()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cancel != nil {
+		l.cancel()
+		l.stopInOrder(l.members())
+	}
+	for _, closer := range slices.Backward(l.held) {
+		_ = closer.Close() // a lock or a listener: nothing to lose
+	}
+	l.cancel, l.held = nil, nil
 }
 
-func (l *Local) supervise() {
+func (l *Local) supervise() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
 	var ctx context.Context
 	ctx, l.cancel = context.WithCancel(context.Background())
-	for _, m := range l.members() {
-		l.tasks.Go(func() { l.keepRunning(ctx, m) })
+	if err := l.serveControl(ctx); err != nil {
+		return err
 	}
+	l.startMissing()
 	if l.config != "" {
-		l.tasks.Go(func() { l.followAdmissionRules(ctx) })
+		text, _ := os.ReadFile(l.config) // if it has gone, its return is an edit
+		l.tasks.Go(func() { l.followAdmissionRules(ctx, text) })
+	}
+	return nil
+}
+
+// startMissing gives every process of the site a worker.
+func (l *Local) startMissing() {
+	for _, m := range l.members() {
+		if l.workers[m.id] == nil {
+			ctx, cancel := context.WithCancel(context.Background())
+			w := &worker{cancel: cancel, done: make(chan struct{})}
+			l.workers[m.id] = w
+			go l.keepRunning(ctx, w, m)
+		}
 	}
 }
 
-func (l *Local) keepRunning(ctx context.Context, m member) {
+func (l *Local) keepRunning(ctx context.Context, w *worker, m member) {
+	defer close(w.done)
 	// Linux ties a child's parent-death signal to the thread that started it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	for delay := shortestRestart; ; {
 		started := time.Now()
-		err := l.runOnce(ctx, m)
+		err := l.runOnce(w, m)
 		if ctx.Err() != nil {
 			return
 		}
@@ -98,7 +131,7 @@ func (l *Local) keepRunning(ctx context.Context, m member) {
 	}
 }
 
-func (l *Local) runOnce(ctx context.Context, m member) error {
+func (l *Local) runOnce(w *worker, m member) error {
 	stderr, err := l.dir.openStderr(m.id)
 	if err != nil {
 		return err
@@ -110,16 +143,10 @@ func (l *Local) runOnce(ctx context.Context, m member) error {
 	if !l.outlive {
 		cmd.SysProcAttr = dieWithParent()
 	}
-	l.starting.RLock()
-	if err = ctx.Err(); err == nil {
-		if err = cmd.Start(); err == nil {
-			l.children.Store(m.id, cmd.Process)
-		}
-	}
-	l.starting.RUnlock()
-	if err != nil {
+	if err := cmd.Start(); err != nil {
 		return err
 	}
+	w.child.Store(cmd.Process)
 	return cmd.Wait()
 }
 
@@ -144,40 +171,62 @@ func (d dir) lastWords(id string) string {
 	return string(line)
 }
 
-// stopMembers ends the site's processes: routers first, so that the requests
-// which they have accepted can finish. children, which may be nil, has those
-// that might be too young to hold their lock.
-func (s *site) stopMembers(log *slog.Logger, children *sync.Map) {
+// stopInOrder ends processes and their workers: routers first, so that the
+// requests which they have accepted can finish.
+func (l *Local) stopInOrder(members []member) {
+	for _, m := range members {
+		if w := l.workers[m.id]; w != nil {
+			w.cancel()
+		}
+	}
 	for _, kind := range []Kind{Router, Replica} {
 		var stopping sync.WaitGroup
-		for _, m := range s.members() {
-			if m.kind == kind {
-				stopping.Go(func() { s.dir.stop(log, m.id, children) })
+		for _, m := range members {
+			if w := l.workers[m.id]; m.kind == kind {
+				delete(l.workers, m.id)
+				stopping.Go(func() { l.stopProcess(m.id, w) })
 			}
 		}
 		stopping.Wait()
 	}
 }
 
-func (d dir) stop(log *slog.Logger, id string, children *sync.Map) {
-	signal := func(sig syscall.Signal) (alive bool) {
-		if pid := d.pid(id); pid != 0 {
-			return syscall.Kill(pid, sig) == nil
+// stopProcess returns once nothing holds the ID's lock, and its worker, if there is one, has ended.
+func (l *Local) stopProcess(id string, w *worker) {
+	asked := map[int]bool{}
+	for start := time.Now(); ; time.Sleep(lockPoll) {
+		pid, working := l.dir.pid(id), w.working()
+		var target *os.Process
+		switch {
+		case pid != 0:
+			target, _ = os.FindProcess(pid) // always succeeds on Unix
+		case working:
+			target = w.child.Load() // it may be too young to hold the lock
+		default:
+			return
 		}
-		if children == nil {
-			return false
+		// A signal fails only if the process has gone.
+		switch {
+		case target == nil:
+		case !asked[target.Pid]:
+			asked[target.Pid] = true
+			_, _ = target.Signal(syscall.SIGTERM), target.Signal(syscall.SIGCONT)
+		case time.Since(start) > stopGrace:
+			l.log.Warn("process did not stop in time, and is killed", "id", id)
+			start, _ = time.Now(), target.Kill()
 		}
-		child, ok := children.Load(id)
-		return ok && child.(*os.Process).Signal(sig) == nil
 	}
-	signal(syscall.SIGTERM)
-	for start := time.Now(); signal(syscall.SIGCONT); time.Sleep(lockPoll) {
-		if time.Since(start) > stopGrace {
-			log.Warn("process did not stop in time, and is killed", "id", id)
-			for signal(syscall.SIGKILL) {
-				time.Sleep(lockPoll)
-			}
-		}
+}
+
+func (w *worker) working() bool {
+	if w == nil {
+		return false
+	}
+	select {
+	case <-w.done:
+		return false
+	default:
+		return true
 	}
 }
 

@@ -9,6 +9,8 @@ import (
 	"text/tabwriter"
 
 	"github.com/dustin/go-humanize"
+
+	"keyspace/internal/replica"
 )
 
 // tableRows is the most shards or routers that a table lists while they are well.
@@ -47,6 +49,7 @@ func (s Status) WriteTable(out io.Writer, all bool) error {
 	}
 	fmt.Fprintf(w, "\nRouters up: %d of %d. Unified port: %s\n", up, len(s.Routers), abridge(s.Endpoints, all))
 	writeProblems(w, problems, all)
+	s.writeAdvice(w)
 	return w.Flush()
 }
 
@@ -54,13 +57,13 @@ func (s ShardStatus) writeRow(w io.Writer) {
 	health, leader, voting := "DOWN", "-", 0
 	var newest ReplicaStatus
 	for _, r := range s.Replicas {
-		if r.Role == roleLeader || r.Role == roleFollower {
+		if r.Voting() {
 			voting++
 		}
-		if r.Role == roleLeader {
+		if r.Role == replica.RoleLeader {
 			leader = r.ID
 		}
-		if r.Role != roleDown && r.Applied >= newest.Applied {
+		if r.Role != RoleDown && r.Applied >= newest.Applied {
 			newest = r
 		}
 	}
@@ -91,6 +94,17 @@ func writeProblems(w io.Writer, problems []ProcessStatus, all bool) {
 			pid = strconv.Itoa(p.PID)
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", p.ID, p.Machine, pid, printable(p.Problem))
+	}
+}
+
+// writeAdvice names the override for the first shard that is down while a replica waits to recover.
+func (s Status) writeAdvice(w io.Writer) {
+	for _, shard := range s.Shards {
+		if !shard.Healthy && slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
+			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If their data is gone for good, `keyspace recover --shard %[1]s`\n"+
+				"goes on without them, and may lose acknowledged writes.\n", shard.Name)
+			return
+		}
 	}
 }
 

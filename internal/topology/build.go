@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net/netip"
 	"regexp"
+	"slices"
 	"time"
 
 	"keyspace/internal/admission"
@@ -17,6 +18,7 @@ const (
 
 	runsReplicas = "replicas"
 	runsRouters  = "routers"
+	runsNothing  = "nothing"
 )
 
 var (
@@ -48,6 +50,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 	b := builder{source: s, resources: map[string][]*Shard{}, cluster: &Cluster{
 		Name:                  cmp.Or(s.Name, "keyspace"),
 		ID:                    s.ID,
+		Generation:            s.Generation,
 		WatchProgressInterval: cmp.Or(s.WatchProgressInterval, defaultProgress),
 		Admission:             s.Admission,
 		shards:                map[string]*Shard{},
@@ -141,8 +144,8 @@ func (b *builder) checkMachine(at path, m *Machine) error {
 		return b.errorf(at.to("address"), "%q is not a host name or IP address (a port goes in `port`)", m.Host)
 	case ip.IsUnspecified():
 		return b.errorf(at.to("address"), "other machines cannot connect to %s: give this machine's own address", m.Host)
-	case m.runs != "" && m.runs != runsReplicas && m.runs != runsRouters:
-		return b.errorf(at.to("runs"), "runs is %q, and must be replicas or routers, or left out for both", m.runs)
+	case !slices.Contains([]string{"", runsReplicas, runsRouters, runsNothing}, m.runs):
+		return b.errorf(at.to("runs"), "runs is %q, and must be replicas, routers or nothing, or left out for both", m.runs)
 	case (m.Zone == "") != (first.Zone == ""):
 		return b.errorf(at.to("zone"), "only one of %s and %s has a zone: give one to every machine or to none", first.Name, m.Name)
 	case m.Loopback() != first.Loopback():
@@ -161,7 +164,9 @@ func (b *builder) candidates(at path, names []string, kind string) ([]*Machine, 
 			return nil, b.errorf(at.to("machines", i), "the machine %q is not in the top-level machines, or is named twice here", name)
 		}
 		seen[name] = true
-		machines = append(machines, b.cluster.machines[name])
+		if m := b.cluster.machines[name]; m.runs != runsNothing {
+			machines = append(machines, m)
+		}
 	}
 	for _, m := range b.cluster.Machines {
 		if len(names) == 0 && (m.runs == "" || m.runs == kind) {

@@ -17,8 +17,12 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 		if shard == nil {
 			return fmt.Errorf("the shard %s is gone or partitioned differently, which would strand its keys", old.Name)
 		}
-		if err := shard.checkChange(old); err != nil {
+		if err := shard.checkKeys(old); err != nil {
 			return err
+		}
+		// Only `keyspace apply` can add members, and it raises the generation.
+		if n, was := len(shard.Replicas), len(old.Replicas); n < was || n > was && c.Generation <= before.Generation {
+			return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d` (`keyspace apply` can add replicas, and nothing removes them)", old.Resource, was, n)
 		}
 	}
 	for _, shard := range c.Shards {
@@ -30,15 +34,13 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 	return nil
 }
 
-func (s *Shard) checkChange(old *Shard) error {
+func (s *Shard) checkKeys(old *Shard) error {
 	sorted := func(prefixes []string) []string { return slices.Sorted(slices.Values(prefixes)) }
 	switch {
 	case !slices.Equal(sorted(s.Prefixes), sorted(old.Prefixes)):
 		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Resource, old.Prefixes, s.Prefixes)
 	case s.Partitions != old.Partitions || s.Partitions > 1 && s.PartitionBy != old.PartitionBy:
 		return fmt.Errorf("%s has %d partitions by %s, and changing that would strand stored keys", s.Resource, old.Partitions, old.PartitionBy)
-	case len(s.Replicas) != len(old.Replicas):
-		return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d`", s.Resource, len(old.Replicas), len(s.Replicas))
 	}
 	return nil
 }
@@ -50,8 +52,8 @@ func (c *Cluster) CheckMoves(before *Cluster) error {
 		for _, r := range shard.Replicas {
 			old := before.Replica(r.ID)
 			if old != nil && old.Machine.Name != r.Machine.Name && c.pins[r.ID].machine == nil {
-				return fmt.Errorf("%s would move from %s to %s: copy `placement` from %s into the file to keep every replica where it is",
-					r.ID, old.Machine.Name, r.Machine.Name, before.Path)
+				return fmt.Errorf("%s would move from %s to %s: copy `placement` from cluster.yaml in a machine's directory to keep every replica where it is",
+					r.ID, old.Machine.Name, r.Machine.Name)
 			}
 		}
 	}

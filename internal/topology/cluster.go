@@ -3,8 +3,8 @@
 //
 // A Cluster is built from a YAML cluster file (docs/cluster-file.md) in three
 // steps: decode, check and expand the defaults, then place. The result depends
-// on the file alone, so every machine that reads it agrees. A Cluster is never
-// changed once built, and is safe for concurrent use.
+// on the file alone, so every machine that reads it agrees. A Cluster is safe
+// for concurrent use. Once built it changes only in what Replica.Locate answers.
 package topology
 
 import (
@@ -33,6 +33,8 @@ type Cluster struct {
 	// ID tells this cluster from any other, an earlier one of the same name
 	// included. It is empty until the cluster has been planned or founded.
 	ID string
+	// Generation counts the changes that have been applied to the running cluster.
+	Generation int
 	// Path is the file that the cluster was loaded from, if any.
 	Path                  string
 	Shards                []*Shard
@@ -55,6 +57,8 @@ type Machine struct {
 	Name string
 	Host string // DNS name or IP address, without a port
 	Zone string
+	// AdminAddress is where its host process takes a new cluster file.
+	AdminAddress string
 	// MemoryBytes is what the machine's processes may use together; 0 means all that it has.
 	MemoryBytes int64
 	// TLS names the machine's certificate files. It is nil in a plaintext cluster.
@@ -100,6 +104,8 @@ type Replica struct {
 	Machine      *Machine
 	Address      string // for peers and routers
 	AdminAddress string
+
+	location location
 }
 
 // A Router is one process that serves the etcd API.

@@ -29,6 +29,7 @@ type file struct {
 	TLS                   *trust.Config     `yaml:"tls,omitempty"`
 	Admission             admission.Config  `yaml:"admission,omitempty"`
 	ID                    string            `yaml:"id,omitempty"`
+	Generation            int               `yaml:"generation,omitempty"`
 	Placement             map[string]string `yaml:"placement,omitempty"`
 }
 
@@ -97,6 +98,8 @@ func (s *size) UnmarshalYAML(node *yaml.Node) error {
 type source struct {
 	file
 	root yaml.Node
+	// reserved addresses are given only to a process that is pinned to them.
+	reserved []string
 }
 
 // A path leads to a value: mapping keys as strings, list indexes as ints.

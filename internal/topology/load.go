@@ -1,15 +1,15 @@
 package topology
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
 	"time"
-
-	"go.yaml.in/yaml/v3"
 
 	"keyspace/internal/admission"
 )
@@ -76,7 +76,7 @@ func parse(text []byte, dir string, local *Local) (*Cluster, error) {
 }
 
 func (l *Local) override(f *file) {
-	f.Port, f.ID, f.Placement = l.Port, l.ID, nil
+	f.Port, f.ID, f.Generation, f.Placement = l.Port, l.ID, 0, nil
 	f.WatchProgressInterval = cmp.Or(l.WatchProgressInterval, f.WatchProgressInterval)
 	for i := range f.Machines {
 		f.Machines[i].Address, f.Machines[i].Port = loopback, 0
@@ -103,34 +103,36 @@ func (c *Cluster) WithAdmission(rules admission.Config) *Cluster {
 	return &changed
 }
 
-// Plan returns the cluster file's text with an ID and the place of every
-// process written into it, so that later edits move nothing by accident. It
-// keeps the settings, the comments, and any ID and places already there.
-func Plan(text []byte) ([]byte, error) {
+// WithGeneration returns a copy of c with another generation.
+func (c *Cluster) WithGeneration(generation int) *Cluster {
+	changed := *c
+	changed.Generation, changed.file.Generation = generation, generation
+	return &changed
+}
+
+// ParseSuccessor reads a file that is to take the place of c's. It keeps c's
+// tls section, whose paths mean something only on the machine that read them.
+func (c *Cluster) ParseSuccessor(text []byte) (*Cluster, error) {
 	s, err := decode(text)
 	if err != nil {
 		return nil, err
 	}
-	c, err := build(s, "", nil)
+	if (s.TLS == nil) != (c.file.TLS == nil) {
+		return nil, errors.New("TLS cannot be turned on or off while the cluster runs")
+	}
+	s.TLS = c.file.TLS
+	next, err := build(s, "", nil)
 	if err != nil {
 		return nil, err
 	}
-	top := s.root.Content[0]
-	top.Kind, top.Tag, top.Style = yaml.MappingNode, "", 0
-	if err := set(top, "id", cmp.Or(c.ID, NewID()), "Written by `keyspace plan`. The ID belongs to this cluster's data: never reuse it."); err != nil {
-		return nil, err
-	}
-	if err := set(top, "placement", c.file.Placement, "The machine and port of every process. A replica also uses the next port."); err != nil {
-		return nil, err
-	}
-	return encode(&s.root)
+	return next, next.CheckChange(c)
 }
 
-func set(mapping *yaml.Node, key string, value any, comment string) error {
-	_, node := child(mapping, key)
-	if node == nil {
-		node = &yaml.Node{}
-		mapping.Content = append(mapping.Content, &yaml.Node{Kind: yaml.ScalarNode, Value: key, HeadComment: comment}, node)
-	}
-	return node.Encode(value)
+// SameLayout reports whether two files agree on all but their generation and TLS paths.
+func (c *Cluster) SameLayout(other *Cluster) bool {
+	theirs := other.file
+	theirs.Generation, theirs.TLS = c.file.Generation, c.file.TLS
+	a, errA := c.Encode()
+	b, errB := encode(theirs)
+	return errA == nil && errB == nil && bytes.Equal(a, b)
 }

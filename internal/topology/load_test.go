@@ -19,7 +19,7 @@ func TestDefaultLayout(t *testing.T) {
 	if got, want := strings.Join(lanes, " "), "leases-a:critical leases-b:critical events-a:bulk events-b:bulk main-a:normal main-b:normal"; got != want {
 		t.Errorf("routers are %s, want %s", got, want)
 	}
-	if len(c.Shards) != 5 || len(c.replicas) != 15 || len(c.Addresses()) != 48 {
+	if len(c.Shards) != 5 || len(c.replicas) != 15 || len(c.Addresses()) != 49 {
 		t.Errorf("%d shards, %d replicas, %d ports", len(c.Shards), len(c.replicas), len(c.Addresses()))
 	}
 }

@@ -43,7 +43,7 @@ func (b *builder) place() error {
 	stores := 0
 	for _, m := range b.cluster.Machines {
 		p.on[m] = &tenancy{classes: map[Class]int{}}
-		if m.runs != runsRouters {
+		if m.runs == "" || m.runs == runsReplicas {
 			stores++
 		}
 	}

@@ -37,7 +37,9 @@ func (b *builder) readPins() (map[string]pin, error) {
 			}
 			p.port = int(n)
 		}
-		pins[name] = p
+		if p.machine.runs != runsNothing || name == hostListener(machine) {
+			pins[name] = p
+		}
 	}
 	return pins, nil
 }
@@ -62,8 +64,13 @@ func (c *Cluster) listeners() []listener {
 			internal = append(internal, listener{r.ID, r.Machine, []*string{&r.Address, &r.AdminAddress}})
 		}
 	}
+	for _, m := range c.Machines {
+		internal = append(internal, listener{hostListener(m.Name), m, []*string{&m.AdminAddress}})
+	}
 	return slices.Concat(unified, shardPorts, internal)
 }
+
+func hostListener(machine string) string { return "host/" + machine }
 
 // Addresses returns every address on which the cluster's processes listen.
 func (c *Cluster) Addresses() []string {
@@ -96,15 +103,19 @@ func (b *builder) assignPorts(pins map[string]pin) error {
 	slices.SortStableFunc(listeners, func(x, y listener) int { // pinned ports first
 		return cmp.Compare(min(pins[y.name].port, 1), min(pins[x.name].port, 1))
 	})
+	reserved := portBook{}
+	for _, address := range b.reserved {
+		reserved[address] = "reserved"
+	}
 	next := map[*Machine]int{}
 	for _, l := range listeners {
 		at, p := path{"placement", l.name}, pins[l.name]
 		if p.machine != nil && p.machine != l.machine {
-			return b.errorf(at, "%s is on %s, but its router is on %s", l.name, p.machine.Name, l.machine.Name)
+			return b.errorf(at, "%s is on %s, and belongs on %s", l.name, p.machine.Name, l.machine.Name)
 		}
 		if p.port == 0 {
 			at = path{"port"}
-			for p.port = max(next[l.machine], l.machine.firstPort); book.holder(l, p.port) != ""; {
+			for p.port = max(next[l.machine], l.machine.firstPort); book.holder(l, p.port)+reserved.holder(l, p.port) != ""; {
 				p.port++
 			}
 			next[l.machine] = p.port

@@ -1,0 +1,126 @@
+package host
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+
+	"keyspace/internal/trust"
+)
+
+const maxClusterFileBytes = 16 << 20
+
+// ClusterFile is what a supervisor's GET /cluster answers, and its POST /cluster takes.
+type ClusterFile struct {
+	Text string `json:"text"`
+}
+
+// serveControl starts the supervisor's admin server, through which a running cluster is changed:
+//
+//	GET  /cluster     the cluster file that this machine runs
+//	POST /cluster     stop what a new file takes away, save it, and start what it adds
+//	POST /restart?id= stop one process and start it again
+//	POST /tidy        delete the files of replicas that have left
+//	POST /lock        keep other commands out for as long as the reply is being read
+func (l *Local) serveControl(ctx context.Context) error {
+	routes := http.NewServeMux()
+	routes.Handle("GET /cluster", l.control(l.showCluster))
+	routes.Handle("POST /cluster", l.control(l.changeCluster))
+	routes.Handle("POST /restart", l.control(l.restartProcess))
+	routes.Handle("POST /tidy", answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
+	routes.HandleFunc("POST /lock", l.holdLock)
+	for _, name := range l.Machines {
+		machine := l.cluster.Machine(name)
+		store, err := trust.Open(machine.TLS)
+		if err != nil {
+			return err
+		}
+		l.tasks.Go(func() { store.Watch(ctx, l.log) })
+		server, err := serveAdmin(machine.AdminAddress, routes, store, l.log)
+		if err != nil {
+			return err
+		}
+		l.held = append(l.held, server)
+	}
+	return nil
+}
+
+// control runs a request under the supervisor's lock.
+func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
+	return answer(func(r *http.Request) (any, error) {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.cancel == nil {
+			return nil, errors.New("this machine is stopping")
+		}
+		return do(r)
+	})
+}
+
+func (l *Local) showCluster(*http.Request) (any, error) {
+	text, err := l.cluster.Encode()
+	return ClusterFile{string(text)}, err
+}
+
+func (l *Local) changeCluster(r *http.Request) (any, error) {
+	if l.whole {
+		return nil, errors.New("`keyspace up` takes a new cluster file only when it starts")
+	}
+	var file ClusterFile
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&file); err != nil {
+		return nil, err
+	}
+	cluster, err := l.cluster.ParseSuccessor([]byte(file.Text))
+	if err != nil {
+		return nil, err
+	}
+	name := l.Machines[0]
+	switch machine := cluster.Machine(name); {
+	case cluster.Generation <= l.cluster.Generation:
+		return nil, fmt.Errorf("%s already runs generation %d", name, l.cluster.Generation)
+	case machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress:
+		return nil, fmt.Errorf("the file moves the supervisor of %s: restart `keyspace host` there with it", name)
+	}
+	next := l.site
+	next.cluster = cluster
+	defer l.startMissing() // after an error too, which leaves the old file in force
+	l.stopInOrder(slices.DeleteFunc(l.members(), func(m member) bool {
+		return slices.ContainsFunc(next.members(), func(staying member) bool { return staying.id == m.id })
+	}))
+	if err := next.setAsideLeavers(); err != nil {
+		return nil, err
+	}
+	if err := l.dir.saveCluster(cluster); err != nil {
+		return nil, err
+	}
+	l.cluster = cluster
+	l.log.Info("the cluster changed", "generation", cluster.Generation)
+	return nil, nil
+}
+
+func (l *Local) restartProcess(r *http.Request) (any, error) {
+	id := r.FormValue("id")
+	chosen := slices.DeleteFunc(l.members(), func(m member) bool { return m.id != id })
+	if len(chosen) == 0 {
+		return nil, fmt.Errorf("%q does not run here", id)
+	}
+	l.log.Info("restarting a process on request", "id", id)
+	l.stopInOrder(chosen)
+	l.startMissing()
+	return nil, nil
+}
+
+func (l *Local) holdLock(w http.ResponseWriter, r *http.Request) {
+	if !l.changing.CompareAndSwap(false, true) {
+		http.Error(w, "another command is changing the cluster", http.StatusConflict)
+		return
+	}
+	defer l.changing.Store(false)
+	if http.NewResponseController(w).Flush() == nil {
+		<-r.Context().Done()
+	}
+}

@@ -1,0 +1,127 @@
+package host
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"sync"
+	"time"
+
+	"keyspace/internal/topology"
+)
+
+const followPoll = time.Second
+
+// ProcessReport is what a replica's or router's GET /process answers.
+type ProcessReport struct {
+	ID string `json:"id"`
+	// Peers has the address at which a replica accepts each member of its shard, and at no other.
+	Peers map[string]string `json:"peers,omitempty"`
+	// OldSettings and OldProgram say that a restart would change something.
+	OldSettings bool `json:"old_settings"`
+	OldProgram  bool `json:"old_program"`
+}
+
+// A follower keeps a process in step with cluster.yaml. Replicas' moves take
+// effect at once; for anything else it can only say that a restart is due.
+type follower struct {
+	site    *site // as the process started
+	self    member
+	machine capacity
+	program os.FileInfo
+	log     *slog.Logger
+
+	mu     sync.Mutex
+	seen   os.FileInfo // of the file that latest came from
+	latest *topology.Cluster
+}
+
+func newFollower(s *site, self member, log *slog.Logger) (f *follower, err error) {
+	f = &follower{site: s, self: self, log: log}
+	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
+	f.machine, err = measureMachine(s.dir)
+	return f, err
+}
+
+func (f *follower) run(ctx context.Context) {
+	for failing := false; sleep(ctx, followPoll); {
+		_, err := f.refresh()
+		if err != nil && !failing {
+			f.log.Warn("cannot follow the cluster file", "error", err)
+		}
+		failing = err != nil
+	}
+}
+
+func sameFile(a, b os.FileInfo) bool {
+	return os.SameFile(a, b) && a.ModTime().Equal(b.ModTime()) && a.Size() == b.Size()
+}
+
+func (f *follower) refresh() (*topology.Cluster, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	info, err := os.Stat(f.site.dir.clusterFile())
+	if err != nil || sameFile(info, f.seen) {
+		return f.latest, err
+	}
+	latest, err := topology.Load(f.site.dir.clusterFile())
+	if err != nil {
+		return nil, err
+	}
+	for _, id := range f.site.cluster.Follow(latest) {
+		f.log.Info("a replica moved", "replica", id, "to", latest.Replica(id).Address)
+	}
+	f.seen, f.latest = info, latest
+	return latest, nil
+}
+
+func (f *follower) report() (ProcessReport, error) {
+	latest, err := f.refresh()
+	if err != nil {
+		return ProcessReport{}, err
+	}
+	program, _ := os.Stat(f.site.Executable) // nil if it has gone
+	started := f.site.cluster
+	report := ProcessReport{
+		ID:         f.self.id,
+		OldProgram: !sameFile(program, f.program),
+		// A machine that has gained replicas has less memory for each.
+		OldSettings: settings(latest, f.self.id) != settings(started, f.self.id) || f.share(latest).BudgetBytes < f.share(started).BudgetBytes*9/10,
+	}
+	if f.self.kind == Replica {
+		report.Peers = map[string]string{}
+		for _, r := range f.self.shard.Replicas {
+			report.Peers[r.ID] = latest.Replica(r.ID).Address
+		}
+	}
+	return report, nil
+}
+
+func (f *follower) share(c *topology.Cluster) Share {
+	if f.self.kind != Replica {
+		return Share{}
+	}
+	return shardShare(c, c.Shard(f.self.shard.Name), f.machine)
+}
+
+// settings spells out what a process reads only when it starts.
+func settings(c *topology.Cluster, id string) string {
+	if r := c.Replica(id); r != nil {
+		return fmt.Sprintln(r.Address, r.Shard.Class, r.Shard.HistoryAge, r.Shard.BudgetBytes, len(r.Shard.Replicas))
+	}
+	r := c.Router(id)
+	if r == nil {
+		return ""
+	}
+	text := fmt.Sprintln(r.AdminAddress, r.Class, c.WatchProgressInterval)
+	for _, port := range r.Ports {
+		text += port.Address
+		for _, shard := range c.Shards {
+			if port.Shard == nil || port.Shard == shard {
+				text += fmt.Sprintln("", shard.Name, shard.Class, len(shard.Replicas))
+			}
+		}
+	}
+	return text
+}
