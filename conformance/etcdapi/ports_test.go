@@ -15,141 +15,158 @@ import (
 	"keyspace/conformance/harness"
 )
 
+var homes = map[string]string{"leases": leaseKey, "events": eventKey, "pods": podKey, "nodes": nodeKey, "default": defaultKey}
+
+// ports is a default cluster, with clients of some of its ports.
+type ports struct {
+	*harness.Cluster
+	unified, pods, events *clientv3.Client
+}
+
 func TestPorts(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
-	unified, pods, events := cluster.Client(""), cluster.Client("pods"), cluster.Client("events")
-	homes := map[string]string{"leases": leaseKey, "events": eventKey, "pods": podKey, "nodes": nodeKey, "default": defaultKey}
+	p := ports{cluster, cluster.Client(""), cluster.Client("pods"), cluster.Client("events")}
+	t.Run("each key has one home, with its own revisions", p.oneHome)
+	t.Run("a prefix without its slash gives that shard's revision", p.prefixWithoutSlash)
+	t.Run("a shard's port names the home of a foreign key", p.foreignKey)
+	t.Run("the unified port refuses what needs one order across shards", p.crossShardRefusals)
+	t.Run("one watch stream can follow several shards", p.watchSeveralShards)
+	t.Run("each shard keeps its own compaction mark", p.compactionMark)
+	t.Run("the member list keeps a client with its shard", p.memberList)
+	t.Run("status has the latest revision", p.status)
+	t.Run("bad requests get etcd's errors and change nothing", p.badRequests)
+	t.Run("what is not supported says so", p.unsupported)
+}
 
-	t.Run("each key has one home, with its own revisions", func(t *testing.T) {
-		for shard, key := range homes {
-			if revision := put(t, unified, key, shard); revision != 2 {
-				t.Errorf("the first write to %s has revision %d", shard, revision)
+func (p ports) oneHome(t *testing.T) {
+	for shard, key := range homes {
+		if revision := put(t, p.unified, key, shard); revision != 2 {
+			t.Errorf("the first write to %s has revision %d", shard, revision)
+		}
+	}
+	for shard, key := range homes {
+		if keys := keysOf(get(t, p.Client(shard), "/", clientv3.WithPrefix())); !slices.Equal(keys, []string{key}) {
+			t.Errorf("the port of %s shows %v", shard, keys)
+		}
+	}
+}
+
+func (p ports) prefixWithoutSlash(t *testing.T) {
+	want := put(t, p.pods, podKey, "again")
+	if got := get(t, p.unified, "/registry/pods").Header.Revision; got != want {
+		t.Errorf("got revision %d, want %d", got, want)
+	}
+}
+
+func (p ports) foreignKey(t *testing.T) {
+	for _, op := range []clientv3.Op{
+		clientv3.OpPut(eventKey, "lost"),
+		clientv3.OpGet(eventKey),
+		clientv3.OpDelete("/registry/events/", clientv3.WithPrefix()),
+		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, "lost")}, []clientv3.Op{clientv3.OpGet(eventKey)}),
+	} {
+		_, err := p.pods.Do(within(t), op)
+		expectStatus(t, err, codes.InvalidArgument, "shard events", p.events.Endpoints()[0])
+	}
+	refusal := <-p.pods.Watch(within(t), eventKey)
+	expectWords(t, refusal.Err().Error(), "shard events")
+}
+
+func (p ports) crossShardRefusals(t *testing.T) {
+	for _, op := range []clientv3.Op{
+		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, "lost"), clientv3.OpPut(eventKey, "lost")}, nil),
+		clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(podKey), ">", 0)}, []clientv3.Op{clientv3.OpGet(eventKey)}, nil),
+		clientv3.OpDelete("/registry/", clientv3.WithPrefix()),
+		clientv3.OpGet("/registry/", clientv3.WithPrefix(), clientv3.WithRev(1)),
+	} {
+		_, err := p.unified.Do(within(t), op)
+		expectStatus(t, err, codes.InvalidArgument, "pods", "events")
+	}
+	refusal := <-p.unified.Watch(within(t), "/registry/", clientv3.WithPrefix())
+	expectWords(t, refusal.Err().Error(), "pods", "events")
+	for _, kv := range get(t, p.unified, "/", clientv3.WithPrefix()).Kvs {
+		if string(kv.Value) == "lost" {
+			t.Errorf("a refused write changed %s", kv.Key)
+		}
+	}
+}
+
+func (p ports) watchSeveralShards(t *testing.T) {
+	ctx := within(t)
+	for _, key := range homes {
+		changes := p.unified.Watch(ctx, key, clientv3.WithCreatedNotify())
+		<-changes
+		want := put(t, p.unified, key, "watched")
+		if got := (<-changes).Events; len(got) != 1 || got[0].Kv.ModRevision != want {
+			t.Errorf("the watch of %s gave %v, want revision %d", key, got, want)
+		}
+	}
+}
+
+func (p ports) compactionMark(t *testing.T) {
+	for shard := range homes {
+		put(t, p.Client(shard), "compact_rev_key", shard)
+	}
+	if kv := get(t, p.pods, "compact_rev_key").Kvs[0]; string(kv.Value) != "pods" || kv.Version != 1 {
+		t.Errorf("the pod shard has %v", kv)
+	}
+	all := get(t, p.unified, "", clientv3.WithFromKey())
+	if last := all.Kvs[len(all.Kvs)-1]; all.Count != 6 || len(all.Kvs) != 6 || string(last.Value) != "default" {
+		t.Errorf("the unified port counts %d and shows %v", all.Count, all.Kvs)
+	}
+}
+
+func (p ports) memberList(t *testing.T) {
+	for _, shard := range []string{"", "default", "pods", "leases"} {
+		client := p.Dial(nil, p.Endpoints(shard)[0])
+		must(t, client.Sync(within(t)))
+		if got, want := strings.Join(client.Endpoints(), " "), "http://"+strings.Join(p.Endpoints(shard), " http://"); got != want {
+			t.Errorf("a client of %q moved to %s, want %s", shard, got, want)
+		}
+	}
+}
+
+func (p ports) status(t *testing.T) {
+	want := put(t, p.pods, podKey, "latest")
+	status, err := p.pods.Status(within(t), p.pods.Endpoints()[0])
+	must(t, err)
+	if status.Header.Revision != want || status.Leader == 0 || len(status.Errors) > 0 || !strings.HasPrefix(status.Version, "3.7.") {
+		t.Errorf("got %v, want revision %d", status, want)
+	}
+}
+
+func (p ports) badRequests(t *testing.T) {
+	before := get(t, p.pods, podKey).Header.Revision
+	write := clientv3.OpPut(podKey, "")
+	for want, op := range map[error]clientv3.Op{
+		rpctypes.ErrEmptyKey:        clientv3.OpPut("", "v"),
+		rpctypes.ErrRequestTooLarge: clientv3.OpPut(podKey, strings.Repeat("x", 1600<<10)),
+		rpctypes.ErrTooManyOps:      clientv3.OpTxn(nil, slices.Repeat([]clientv3.Op{write}, 129), nil),
+		rpctypes.ErrDuplicateKey:    clientv3.OpTxn(nil, []clientv3.Op{write, write}, nil),
+		rpctypes.ErrKeyNotFound:     clientv3.OpPut(podKey+"-absent", "", clientv3.WithIgnoreValue()),
+		rpctypes.ErrLeaseNotFound:   clientv3.OpPut(podKey, "", clientv3.WithLease(404)),
+		rpctypes.ErrFutureRev:       clientv3.OpGet(podKey, clientv3.WithRev(1000), clientv3.WithSerializable()),
+	} {
+		for _, client := range []*clientv3.Client{p.pods, p.unified} {
+			if _, err := client.Do(within(t), op); !errors.Is(err, want) {
+				t.Errorf("got %v, want %v", err, want)
 			}
 		}
-		for shard, key := range homes {
-			if keys := keysOf(get(t, cluster.Client(shard), "/", clientv3.WithPrefix())); !slices.Equal(keys, []string{key}) {
-				t.Errorf("the port of %s shows %v", shard, keys)
-			}
-		}
-	})
+	}
+	truncated := &emptypb.Empty{}
+	truncated.ProtoReflect().SetUnknown([]byte{0x0a, 0x7f, 'k'})
+	for _, method := range []string{pb.KV_Put_FullMethodName, pb.KV_Range_FullMethodName, pb.KV_Compact_FullMethodName, pb.Lease_LeaseGrant_FullMethodName} {
+		expectStatus(t, p.pods.ActiveConnection().Invoke(within(t), method, truncated, &emptypb.Empty{}), codes.Internal, "unmarshalling")
+	}
+	if after := get(t, p.pods, podKey).Header.Revision; after != before {
+		t.Errorf("the revision went from %d to %d", before, after)
+	}
+}
 
-	t.Run("a prefix without its slash gives that shard's revision", func(t *testing.T) {
-		want := put(t, pods, podKey, "again")
-		if got := get(t, unified, "/registry/pods").Header.Revision; got != want {
-			t.Errorf("got revision %d, want %d", got, want)
-		}
-	})
-
-	t.Run("a shard's port names the home of a foreign key", func(t *testing.T) {
-		for _, op := range []clientv3.Op{
-			clientv3.OpPut(eventKey, "lost"),
-			clientv3.OpGet(eventKey),
-			clientv3.OpDelete("/registry/events/", clientv3.WithPrefix()),
-			clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, "lost")}, []clientv3.Op{clientv3.OpGet(eventKey)}),
-		} {
-			_, err := pods.Do(within(t), op)
-			expectStatus(t, err, codes.InvalidArgument, "shard events", events.Endpoints()[0])
-		}
-		refusal := <-pods.Watch(within(t), eventKey)
-		expectWords(t, refusal.Err().Error(), "shard events")
-	})
-
-	t.Run("the unified port refuses what needs one order across shards", func(t *testing.T) {
-		for _, op := range []clientv3.Op{
-			clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, "lost"), clientv3.OpPut(eventKey, "lost")}, nil),
-			clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(podKey), ">", 0)}, []clientv3.Op{clientv3.OpGet(eventKey)}, nil),
-			clientv3.OpDelete("/registry/", clientv3.WithPrefix()),
-			clientv3.OpGet("/registry/", clientv3.WithPrefix(), clientv3.WithRev(1)),
-		} {
-			_, err := unified.Do(within(t), op)
-			expectStatus(t, err, codes.InvalidArgument, "pods", "events")
-		}
-		refusal := <-unified.Watch(within(t), "/registry/", clientv3.WithPrefix())
-		expectWords(t, refusal.Err().Error(), "pods", "events")
-		for _, kv := range get(t, unified, "/", clientv3.WithPrefix()).Kvs {
-			if string(kv.Value) == "lost" {
-				t.Errorf("a refused write changed %s", kv.Key)
-			}
-		}
-	})
-
-	t.Run("one watch stream can follow several shards", func(t *testing.T) {
-		ctx := within(t)
-		for _, key := range homes {
-			changes := unified.Watch(ctx, key, clientv3.WithCreatedNotify())
-			<-changes
-			want := put(t, unified, key, "watched")
-			if got := (<-changes).Events; len(got) != 1 || got[0].Kv.ModRevision != want {
-				t.Errorf("the watch of %s gave %v, want revision %d", key, got, want)
-			}
-		}
-	})
-
-	t.Run("each shard keeps its own compaction mark", func(t *testing.T) {
-		for shard := range homes {
-			put(t, cluster.Client(shard), "compact_rev_key", shard)
-		}
-		if kv := get(t, pods, "compact_rev_key").Kvs[0]; string(kv.Value) != "pods" || kv.Version != 1 {
-			t.Errorf("the pod shard has %v", kv)
-		}
-		all := get(t, unified, "", clientv3.WithFromKey())
-		if last := all.Kvs[len(all.Kvs)-1]; all.Count != 6 || len(all.Kvs) != 6 || string(last.Value) != "default" {
-			t.Errorf("the unified port counts %d and shows %v", all.Count, all.Kvs)
-		}
-	})
-
-	t.Run("the member list keeps a client with its shard", func(t *testing.T) {
-		for _, shard := range []string{"", "default", "pods", "leases"} {
-			client := cluster.Dial(nil, cluster.Endpoints(shard)[0])
-			must(t, client.Sync(within(t)))
-			if got, want := strings.Join(client.Endpoints(), " "), "http://"+strings.Join(cluster.Endpoints(shard), " http://"); got != want {
-				t.Errorf("a client of %q moved to %s, want %s", shard, got, want)
-			}
-		}
-	})
-
-	t.Run("status has the latest revision", func(t *testing.T) {
-		want := put(t, pods, podKey, "latest")
-		status, err := pods.Status(within(t), pods.Endpoints()[0])
-		must(t, err)
-		if status.Header.Revision != want || status.Leader == 0 || len(status.Errors) > 0 || !strings.HasPrefix(status.Version, "3.7.") {
-			t.Errorf("got %v, want revision %d", status, want)
-		}
-	})
-
-	t.Run("bad requests get etcd's errors and change nothing", func(t *testing.T) {
-		before := get(t, pods, podKey).Header.Revision
-		write := clientv3.OpPut(podKey, "")
-		for want, op := range map[error]clientv3.Op{
-			rpctypes.ErrEmptyKey:        clientv3.OpPut("", "v"),
-			rpctypes.ErrRequestTooLarge: clientv3.OpPut(podKey, strings.Repeat("x", 1600<<10)),
-			rpctypes.ErrTooManyOps:      clientv3.OpTxn(nil, slices.Repeat([]clientv3.Op{write}, 129), nil),
-			rpctypes.ErrDuplicateKey:    clientv3.OpTxn(nil, []clientv3.Op{write, write}, nil),
-			rpctypes.ErrKeyNotFound:     clientv3.OpPut(podKey+"-absent", "", clientv3.WithIgnoreValue()),
-			rpctypes.ErrLeaseNotFound:   clientv3.OpPut(podKey, "", clientv3.WithLease(404)),
-			rpctypes.ErrFutureRev:       clientv3.OpGet(podKey, clientv3.WithRev(1000), clientv3.WithSerializable()),
-		} {
-			for _, client := range []*clientv3.Client{pods, unified} {
-				if _, err := client.Do(within(t), op); !errors.Is(err, want) {
-					t.Errorf("got %v, want %v", err, want)
-				}
-			}
-		}
-		truncated := &emptypb.Empty{}
-		truncated.ProtoReflect().SetUnknown([]byte{0x0a, 0x7f, 'k'})
-		for _, method := range []string{pb.KV_Put_FullMethodName, pb.KV_Range_FullMethodName, pb.KV_Compact_FullMethodName, pb.Lease_LeaseGrant_FullMethodName} {
-			expectStatus(t, pods.ActiveConnection().Invoke(within(t), method, truncated, &emptypb.Empty{}), codes.Internal, "unmarshalling")
-		}
-		if after := get(t, pods, podKey).Header.Revision; after != before {
-			t.Errorf("the revision went from %d to %d", before, after)
-		}
-	})
-
-	t.Run("what is not supported says so", func(t *testing.T) {
-		_, err := unified.AuthEnable(within(t))
-		expectStatus(t, err, codes.Unimplemented, "AuthEnable is not supported")
-		_, err = unified.MemberRemove(within(t), 1)
-		expectStatus(t, err, codes.Unimplemented, "MemberRemove is not supported")
-	})
+func (p ports) unsupported(t *testing.T) {
+	_, err := p.unified.AuthEnable(within(t))
+	expectStatus(t, err, codes.Unimplemented, "AuthEnable is not supported")
+	_, err = p.unified.MemberRemove(within(t), 1)
+	expectStatus(t, err, codes.Unimplemented, "MemberRemove is not supported")
 }

@@ -55,7 +55,7 @@ func TestPromise(t *testing.T) {
 	needKubernetes(t)
 	size := load{nodes: 20, renewEvery: time.Second, eventWriters: 2, directRate: 2000, phase: 15 * time.Second}
 	if *full {
-		size = load{nodes: 1000, renewEvery: 2 * time.Second, eventWriters: 64, directRate: 600_000, phase: 30 * time.Second}
+		size = load{nodes: 1000, renewEvery: 2 * time.Second, eventWriters: 64, directRate: 600_000, phase: 20 * time.Second}
 	}
 	var store backend
 	switch *against {

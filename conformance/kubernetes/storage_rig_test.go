@@ -52,7 +52,7 @@ func newRig(t *testing.T, endpoints []string) *rig {
 		return client
 	}
 	client := dial()
-	_, err := client.KV.Delete(t.Context(), "/pods", clientv3.WithPrefix())
+	_, err := client.Delete(t.Context(), "/pods", clientv3.WithPrefix())
 	must(t, err)
 
 	r := &rig{client: client, prefix: suite.NewPrefixTransformer([]byte(storedPrefix), false)}
@@ -90,7 +90,7 @@ func (r *rig) UpdateTransformer(modify suite.TransformerModifier) (restore func(
 }
 
 func (r *rig) increaseRevision(ctx context.Context, t *testing.T) int64 {
-	response, err := r.client.KV.Put(ctx, "elsewhere", "")
+	response, err := r.client.Put(ctx, "elsewhere", "")
 	must(t, err)
 	return response.Header.Revision
 }
@@ -99,9 +99,9 @@ func (r *rig) increaseRevision(ctx context.Context, t *testing.T) int64 {
 func (r *rig) compact(ctx context.Context, t *testing.T, resourceVersion string) {
 	revision, err := strconv.ParseInt(resourceVersion, 10, 64)
 	must(t, err)
-	_, err = r.client.KV.Put(ctx, "compact_rev_key", resourceVersion)
+	_, err = r.client.Put(ctx, "compact_rev_key", resourceVersion)
 	must(t, err)
-	_, err = r.client.KV.Compact(ctx, revision)
+	_, err = r.client.Compact(ctx, revision)
 	must(t, err)
 	eventually(t, 30*time.Second, "the store to see the compaction", func() bool { return r.CompactRevision() == revision })
 }
