@@ -32,6 +32,9 @@ func TestEventShardDown(t *testing.T) {
 		}
 		return errors.Is(err, rpctypes.ErrNoLeader)
 	})
+	if _, err := events.Grant(within(t), 600); !errors.Is(err, rpctypes.ErrTooManyRequests) {
+		t.Errorf("a grant got %v, want an error that is not retried", err)
+	}
 	cluster.Kill("events-a") // it must open its port again with no shard to talk to
 	for _, endpoint := range events.Endpoints() {
 		client := cluster.Dial(nil, endpoint)

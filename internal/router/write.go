@@ -6,6 +6,7 @@ import (
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
+	"keyspace/internal/topology"
 )
 
 // A write is a client's call on its way through a shard's log. It has no
@@ -46,6 +47,11 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.mayAdopt = false
 		go w.adoptAndResend()
 		return
+	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class == topology.Bulk:
+		// On "no leader" clientv3 would repeat the grant for 3 s, while
+		// kube-apiserver held a lock that all its Event writes wait for.
+		w.claim.count(reply.Code)
+		w.call.Fail(statusOf(shardapi.Refused), crowdedRetryAfter)
 	default:
 		w.claim.fail(w.call, outcome{reply.Code, reply.RetryAfter})
 	}
