@@ -1,12 +1,15 @@
 package admission
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	minWindow   = 32 << 10
-	minReserve  = 128 << 10
 	firstWindow = 1 << 20
 	maxWindow   = 64 << 20
+	minReserve  = 128 << 10
 
 	// The latencies that a window aims for, unless the disk and network are too slow for them.
 	criticalLatency = 3 * time.Millisecond
@@ -14,26 +17,37 @@ const (
 
 	// With group commit a write waits for the sync in progress and then for its
 	// own, so a busy shard needs twice its idle latency, and room to grow.
-	idleLatencyFactor = 3
+	// A critical shard gives up that room, and some throughput, for latency.
+	criticalIdleFactor = 2
+	normalIdleFactor   = 3
 
-	minRound     = 10 * time.Millisecond
-	probeEvery   = 100 // rounds
-	probeLength  = 3   // rounds: one for routers to hear, one to drain, one to measure
-	steepestDrop = 0.8 // for one round, so that a single slow sync costs little
+	// Part of a window is always on its way to or from a router, unseen by the
+	// leader. So the window may grow to this multiple of what the leader holds.
+	unseenFactor = 16
+
+	minRound       = 10 * time.Millisecond
+	standingRounds = 6
+	probeEvery     = 100 // rounds
+	probeLength    = 3   // rounds: one for routers to hear, one to drain, one to measure
+	steepestDrop   = 0.85
+	steepestRise   = 1.25
 )
 
 // A Window is the total cost that a leader lets its routers have outstanding.
 // Whatever exceeds it waits in the routers' fair queues rather than in the
 // leader's pipeline, where a quiet tenant could not overtake it.
 //
-// It is sized so that a write takes a target time from arrival to apply. The
-// target is never below a multiple of the shard's idle latency: a smaller window
-// would only make smaller batches there, and lose throughput for no gain.
+// It is sized so that a write takes a target time from arrival to apply. Two
+// rules keep it from closing when that would only make batches smaller and lose
+// throughput. It goes by the best of the last few rounds, since a queue delays
+// them all, and a slow sync or a wait for a core only some. And its target is
+// never below a multiple of the latency that the shard has when nearly empty.
 type Window struct {
 	size   float64
 	target time.Duration
-	recent time.Duration // latency, averaged over a few rounds
+	factor time.Duration
 	idle   time.Duration // the latency with next to nothing outstanding; only such a round can raise it
+	recent [standingRounds]time.Duration
 
 	rounds     int // ended since the last probe of the idle latency
 	roundStart time.Duration
@@ -43,9 +57,9 @@ type Window struct {
 
 // NewWindow returns the window of a new leader.
 func NewWindow(critical bool) *Window {
-	w := &Window{size: firstWindow, target: normalLatency}
+	w := &Window{size: firstWindow, target: normalLatency, factor: normalIdleFactor}
 	if critical {
-		w.target = criticalLatency
+		w.target, w.factor = criticalLatency, criticalIdleFactor
 	}
 	return w
 }
@@ -57,7 +71,7 @@ func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 	}
 	w.cost += float64(cost)
 	w.costTime += float64(cost) * float64(latency)
-	mean := max(time.Duration(w.costTime/w.cost), time.Microsecond)
+	mean := time.Duration(w.costTime / w.cost)
 	if elapsed := now - w.roundStart; elapsed >= max(minRound, mean) {
 		w.endRound(mean, w.costTime/float64(elapsed))
 		w.roundStart, w.cost, w.costTime = now, 0, 0
@@ -69,27 +83,31 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	probed := w.probing()
 	w.rounds++
 	if probed {
-		if w.rounds %= probeEvery + probeLength; 3*latency < w.idle {
-			w.idle = latency
+		if w.rounds %= probeEvery + probeLength; w.rounds == 0 && 3*latency < w.idle {
+			w.idle /= 3
 		}
 		return
 	}
-	w.recent += (latency - w.recent) / 4
+	copy(w.recent[1:], w.recent[:])
+	w.recent[0] = latency
+	standing := slices.Min(w.recent[:])
 	if w.size == minWindow || outstanding <= minWindow {
-		w.idle += min((latency-w.idle)/2, w.idle+time.Millisecond)
+		w.idle = standing * 3 / 2 // the best of a few rounds is better than the mean
 	}
-	w.idle = min(w.idle, w.recent)
+	w.idle = min(w.idle, slices.Max(w.recent[:]))
+
 	// Under steady load nothing would show that a slow disk has become fast, so
 	// a window that rests on the idle latency closes briefly to measure it again.
-	if idleLatencyFactor*w.idle <= w.target || outstanding < w.size/2 {
+	if w.factor*w.idle <= w.target || outstanding < w.size/2 {
 		w.rounds = min(w.rounds, probeEvery-1)
 	}
-	ratio := float64(max(w.target, idleLatencyFactor*w.idle)) / float64(latency)
+
+	target := float64(max(w.target, w.factor*w.idle))
 	switch {
-	case ratio < 1:
-		w.size = max(minWindow, w.size*max(steepestDrop, (1+ratio)/2))
-	case outstanding >= w.size/4:
-		w.size = min(maxWindow, w.size*min(2, (1+ratio)/2))
+	case float64(standing) > target:
+		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
+	case float64(latency) < target && w.size < max(firstWindow, unseenFactor*outstanding):
+		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
 	}
 }
 

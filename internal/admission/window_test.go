@@ -8,10 +8,11 @@ import (
 
 // A pipeline models a saturated leader: a group commit, and then an apply loop of fixed speed.
 type pipeline struct {
-	window *Window
-	random *rand.Rand
-	sync   time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
-	speed  float64       // cost applied a second
+	window  *Window
+	random  *rand.Rand
+	sync    time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
+	starved time.Duration // mean of a wait for a core, which hits a third of the syncs
+	speed   float64       // cost applied a second
 
 	now, syncedAt, appliedAt time.Duration
 	outstanding              int
@@ -59,6 +60,9 @@ func (p *pipeline) startSync() {
 		if p.random.IntN(100) == 0 {
 			took *= 10
 		}
+		if p.random.IntN(3) == 0 {
+			took += time.Duration(p.random.ExpFloat64() * float64(p.starved))
+		}
 		p.syncedAt = p.now + took
 	}
 }
@@ -104,6 +108,15 @@ func TestWindowFollowsAChangingDisk(t *testing.T) {
 	p.run(25 * time.Second)
 	if _, latency := p.run(5 * time.Second); latency > 18*ms {
 		t.Errorf("latency is %v after the disk recovered", latency)
+	}
+}
+
+func TestWaitsForACoreDoNotCloseTheWindow(t *testing.T) {
+	p := newPipeline(false, 2*ms, 30_000)
+	p.starved = 100 * ms
+	p.run(3 * time.Second)
+	if used, latency := p.run(60 * time.Second); used < 0.5 {
+		t.Errorf("%.2f of capacity at %v", used, latency)
 	}
 }
 
