@@ -24,7 +24,7 @@ type governor struct {
 	rateBefore    atomic.Int64 // the trial
 	suspect       atomic.Int64 // what was achieved before the trial
 
-	ceiling   atomic.Int64 // the last suspect that a trial confirmed
+	ceiling   atomic.Int64 // the last suspect that a trial confirmed, until the creep ends
 	confirmed atomic.Int64 // times in a row since; each halves the creep
 	creepLeft atomic.Int64 // windows, after which the rate may leap again
 }
@@ -79,20 +79,30 @@ func (g *governor) step(w window) {
 	rate, achieved := g.currentRate(), blend(&g.achieved, w.achieved, 3)
 	tolerated := int64(toleratedLateness) + 2*blend(&g.background, 0, 500)
 	if blend(&g.lateness, late, latenessWindows) > tolerated && late > 0 && achieved > minRate {
-		g.rateBefore.Store(rate)
-		g.suspect.Store(min(rate, achieved))
-		g.rate.Store(scale(g.suspect.Load(), trialShare))
-		g.trialLateness.Store(0)
-		g.trialLeft.Store(trialWindows)
+		g.startTrial(min(rate, achieved))
 		return
 	}
 	growth := leap
 	if g.creepLeft.Add(-1) >= 0 {
 		growth = 1 + creep/float64(int64(1)<<g.confirmed.Load())
+	} else {
+		g.ceiling.Store(0)
 	}
 	if w.waited && rate < 3*w.achieved { // no use in a rate far above what writers ask for
 		g.rate.Store(scale(rate, growth))
 	}
+}
+
+func (g *governor) startTrial(suspect int64) {
+	if ceiling := g.ceiling.Load(); ceiling > 0 {
+		// A disk that allows bursts lets the rate overshoot before it pushes back.
+		suspect = min(suspect, scale(ceiling, 1.05))
+	}
+	g.suspect.Store(suspect)
+	g.rateBefore.Store(g.currentRate())
+	g.rate.Store(scale(suspect, trialShare))
+	g.trialLateness.Store(0)
+	g.trialLeft.Store(trialWindows)
 }
 
 func (g *governor) continueTrial(late int64) {
@@ -110,11 +120,9 @@ func (g *governor) continueTrial(late int64) {
 		return
 	}
 	confirmed := int64(0)
-	if former := g.ceiling.Load(); g.creepLeft.Load() > -creepWindows && former > 0 && suspect > scale(former, 0.9) {
-		// A disk that allows bursts lets the rate overshoot before it pushes back.
-		confirmed, suspect = min(g.confirmed.Load()+1, mostConfirmed), min(suspect, scale(former, 1.05))
+	if former := g.ceiling.Swap(suspect); former > 0 && g.rateBefore.Load() > former {
+		confirmed = min(g.confirmed.Load()+1, mostConfirmed)
 	}
-	g.ceiling.Store(suspect)
 	g.confirmed.Store(confirmed)
 	g.creepLeft.Store(creepWindows << confirmed)
 	g.rate.Store(scale(suspect, resumeShare))

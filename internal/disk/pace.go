@@ -64,7 +64,7 @@ func (p *pace) protecting(now time.Time) bool {
 // stepBytes returns how much a writer may hand the disk at once: little enough that a
 // critical sync behind it is not late, and enough that the syncs of steps do not slow the writer.
 func (p *pace) stepBytes(now time.Time) int {
-	const least, most = 128 << 10, 4 << 20
+	const least, most = 128 << 10, 2 << 20
 	if !p.protecting(now) {
 		return most
 	}

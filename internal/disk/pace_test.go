@@ -54,7 +54,7 @@ func (f *deviceFile) Sync() error {
 	d := f.device
 	d.mu.Lock()
 	cost := time.Duration(f.unsynced * int64(time.Second) / (d.mibs << 20))
-	d.free = latest(time.Now(), d.free)
+	d.free = latest(time.Now(), d.free).Add(7) // no two wake at one instant, so that a run repeats
 	if d.noise > 0 && d.free.After(d.nextNoise) {
 		d.free = d.free.Add(time.Duration(d.rand.Int64N(int64(d.noise))))
 		d.nextNoise = d.free.Add(time.Duration(d.rand.ExpFloat64() * float64(d.noiseEvery)))
@@ -82,6 +82,7 @@ func contend(t testing.TB, dir string, critical, bulk FS, length time.Duration) 
 	)
 	for i := range 3 {
 		writers.Go(func() {
+			time.Sleep(100*time.Millisecond + time.Duration(i)) // as in a cluster, the critical log is there first
 			f, err := bulk.Create(filepath.Join(dir, fmt.Sprint("bulk", i)), Foreground)
 			block := make([]byte, 4<<20)
 			for at := int64(0); err == nil && ctx.Err() == nil; at += int64(len(block)) {
