@@ -50,7 +50,7 @@ func PlayPart(ctx context.Context, in io.Reader, out io.Writer) error {
 	if err != nil {
 		return err
 	}
-	actors := s.Parts(a.Plan)[a.Part].Actors
+	part := s.Parts(a.Plan)[a.Part]
 	env := &actor.Env{Plan: a.Plan, Recorder: new(record.Recorder)}
 	defer env.Close()
 	ctx, cancel := context.WithCancel(ctx)
@@ -65,7 +65,7 @@ func PlayPart(ctx context.Context, in io.Reader, out io.Writer) error {
 		}
 	}()
 
-	for _, one := range actors {
+	for _, one := range part.Actors {
 		if err := one.Prepare(ctx, env); err != nil {
 			return updates.Encode(update{Error: err.Error()})
 		}
@@ -76,7 +76,7 @@ func PlayPart(ctx context.Context, in io.Reader, out io.Writer) error {
 	select {
 	case start := <-starts:
 		env.Start = monotonic(start)
-		return perform(ctx, env, actors, updates)
+		return perform(ctx, env, part, updates)
 	case <-ctx.Done():
 		return nil
 	}
@@ -88,7 +88,7 @@ func monotonic(t time.Time) time.Time {
 	return now.Add(t.Sub(now))
 }
 
-func perform(ctx context.Context, env *actor.Env, actors []actor.Actor, updates *json.Encoder) error {
+func perform(ctx context.Context, env *actor.Env, part scenario.Part, updates *json.Encoder) error {
 	if !env.SleepUntil(ctx, 0) {
 		return nil
 	}
@@ -98,7 +98,7 @@ func perform(ctx context.Context, env *actor.Env, actors []actor.Actor, updates 
 		defer settled()
 		for _, phase := range []func(actor.Actor, context.Context){actor.Actor.Run, actor.Actor.Settle} {
 			var group sync.WaitGroup
-			for _, a := range actors {
+			for _, a := range part.Actors {
 				group.Go(func() { phase(a, ctx) })
 			}
 			group.Wait()
@@ -109,10 +109,10 @@ func perform(ctx context.Context, env *actor.Env, actors []actor.Actor, updates 
 		if ctx.Err() != nil {
 			return nil
 		}
-		before := used
+		sample, before := env.Recorder.Take(), used
 		used = cpuTime()
-		env.Recorder.Count(record.GeneratorCPU, (used - before).Microseconds())
-		if err := updates.Encode(update{Second: second, Sample: env.Recorder.Take(), Last: last}); err != nil || last {
+		sample.Generator = map[string]time.Duration{part.Name: used - before}
+		if err := updates.Encode(update{Second: second, Sample: sample, Last: last}); err != nil || last {
 			return err
 		}
 	}

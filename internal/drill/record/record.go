@@ -31,7 +31,6 @@ const (
 	PodsVanished   = "pods seen deleted by another"
 	WatchBreaks    = "watch streams broken"
 	Relists        = "relists"
-	GeneratorCPU   = "generator CPU, µs"
 )
 
 // maxExamples bounds the wrong answers, and the kinds of error, that are kept word for word.
@@ -86,7 +85,8 @@ type Sample struct {
 	Errors map[string]int64 `json:"errors,omitempty"` // why requests were not stored, by flow and message
 	Wrong  []string         `json:"wrong,omitempty"`  // the first few wrong answers
 
-	Store map[string]Usage `json:"store,omitempty"` // by process, if the store is on the drill's machine
+	Generator map[string]time.Duration `json:"generator_cpu_ns,omitempty"` // by part
+	Store     map[string]Usage         `json:"store,omitempty"`            // by process, if the store is on the drill's machine
 }
 
 // Usage is what one of the store's processes took during a second.
@@ -101,7 +101,10 @@ type Record []Sample
 // Add merges a sample into that second.
 func (r *Record) Add(second int, s Sample) {
 	for len(*r) <= second {
-		*r = append(*r, Sample{Flows: map[string]Tally{}, Counts: map[string]int64{}, Errors: map[string]int64{}, Store: map[string]Usage{}})
+		*r = append(*r, Sample{
+			Flows: map[string]Tally{}, Counts: map[string]int64{}, Errors: map[string]int64{},
+			Generator: map[string]time.Duration{}, Store: map[string]Usage{},
+		})
 	}
 	into := &(*r)[second]
 	for name, t := range s.Flows {
@@ -109,11 +112,12 @@ func (r *Record) Add(second int, s Sample) {
 	}
 	addCounts(into.Counts, s.Counts)
 	addCounts(into.Errors, s.Errors)
+	addCounts(into.Generator, s.Generator)
 	maps.Copy(into.Store, s.Store)
 	into.Wrong = append(into.Wrong, s.Wrong...)
 }
 
-func addCounts(into, counts map[string]int64) {
+func addCounts[N ~int64](into, counts map[string]N) {
 	for name, n := range counts {
 		into[name] += n
 	}

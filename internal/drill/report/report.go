@@ -114,7 +114,11 @@ func New(run Run) *Report {
 	r.Headline = float64(min(events.Stored, events.Delivered)) / run.Plan.Flood.Seconds()
 
 	flood := r.Flood()
-	r.GeneratorCores = float64(flood.Counts()[record.GeneratorCPU]) / float64(run.Plan.Flood.Microseconds())
+	for _, sample := range flood {
+		for _, cpu := range sample.Generator {
+			r.GeneratorCores += cpu.Seconds() / run.Plan.Flood.Seconds()
+		}
+	}
 	for _, usage := range flood.Store() {
 		r.StoreCores += usage.CPU.Seconds() / run.Plan.Flood.Seconds()
 	}

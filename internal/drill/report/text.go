@@ -59,7 +59,7 @@ func (r *Report) Notes() []string {
 	}
 	for _, counts := range []map[string]int64{r.Counts, r.Errors} {
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
-			if counts[name] != 0 && name != record.GeneratorCPU {
+			if counts[name] != 0 {
 				notes = append(notes, fmt.Sprintf("%s: %s", name, number(counts[name])))
 			}
 		}
