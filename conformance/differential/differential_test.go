@@ -24,7 +24,9 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/randomreq"
+	"keyspace/internal/shardapi"
 )
 
 var (
@@ -69,6 +71,7 @@ type trial struct {
 	ours, etcd  *grpc.ClientConn
 	compacted   int64
 	compactions []int64
+	fragile     []int64 // see mayChangeKeyTwice
 	watches     []*watchPair
 	seen        map[string]int // outcomes, to show what the run has covered
 }
@@ -101,7 +104,10 @@ func (t *trial) step() {
 	case n < 280:
 		compare(t, t.DeleteRange(), unary[pb.DeleteRangeResponse](pb.KV_DeleteRange_FullMethodName))
 	case n < 630:
-		compare(t, t.Txn(), unary[pb.TxnResponse](pb.KV_Txn_FullMethodName))
+		request := t.Txn()
+		if compare(t, request, unary[pb.TxnResponse](pb.KV_Txn_FullMethodName)) && mayChangeKeyTwice(request) {
+			t.fragile = append(t.fragile, t.Revision)
+		}
 	case n < 850:
 		compare(t, t.Range(), unary[pb.RangeResponse](pb.KV_Range_FullMethodName))
 	case n < 900:
@@ -119,7 +125,7 @@ func (t *trial) step() {
 	case n < 915:
 		t.compareWatches() // a watch that lags may rightly be cancelled by a compaction
 		request := &pb.CompactionRequest{Revision: t.NearRevision(), Physical: true}
-		if compare(t, request, unary[pb.CompactionResponse](pb.KV_Compact_FullMethodName)) {
+		if !slices.Contains(t.fragile, request.Revision) && compare(t, request, unary[pb.CompactionResponse](pb.KV_Compact_FullMethodName)) {
 			t.compacted, t.compactions = request.Revision, append(t.compactions, request.Revision)
 		}
 	case n < 940:
@@ -230,6 +236,22 @@ func compare(t *trial, request proto.Message, do call) bool {
 		t.Revision = max(t.Revision, want.response.GetHeader().GetRevision())
 	}
 	return want.response != nil
+}
+
+// mayChangeKeyTwice reports whether a Txn both puts a key and deletes it, which
+// etcd's check for duplicates lets through in some forms. If etcd is compacted at
+// that very revision it loses the put, and stops on the next read of the key.
+func mayChangeKeyTwice(request *pb.TxnRequest) bool {
+	var parsed etcdwire.Request
+	if body, err := proto.Marshal(request); err != nil || parsed.Parse(shardapi.OpTxn, body) != nil {
+		return false
+	}
+	spans := parsed.Spans()
+	return slices.ContainsFunc(spans, func(put etcdwire.Span) bool {
+		return put.Put && slices.ContainsFunc(spans, func(s etcdwire.Span) bool {
+			return s.Delete && (len(s.End) > 0 || slices.Equal(s.Key, put.Key))
+		})
+	})
 }
 
 func mayBeStale(request proto.Message) bool {

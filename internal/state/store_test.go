@@ -169,6 +169,24 @@ func TestHistoryOutlastsCompactionBriefly(t *testing.T) {
 	same(t, "history", s.Stats().HistoryBytes, int64(len("k")))
 }
 
+// etcd accepts this Txn, and loses the key if it is compacted at the Txn's revision.
+func TestKeyDeletedAndPutInOneRevisionSurvivesCompaction(t *testing.T) {
+	s := newShard(t)
+	key := []byte("k")
+	s.put("k", []byte("old"), 0)
+	revision := s.do(shardapi.OpTxn, encode(&pb.TxnRequest{Success: []*pb.RequestOp{
+		{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key, RangeEnd: []byte{0}}}},
+		{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, IgnoreValue: true}}},
+	}}), shardapi.OK).Revision
+	s.compact(revision)
+	s.pass(compactionGrace)
+	for range 2 {
+		_, kvs := s.page(shardapi.OpRange, &pb.RangeRequest{Key: key})
+		same(t, "key and events", []any{string(kvs[0].Value), kvs[0].Version, len(s.events(revision))}, []any{"old", int64(1), 2})
+		s.restore(s.save(s.Snapshot()))
+	}
+}
+
 func TestCompactionByAgeAndSize(t *testing.T) {
 	s := newShard(t)
 	for range 100 { // revision r is written at r-2 seconds
