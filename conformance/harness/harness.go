@@ -78,6 +78,7 @@ func New(t testing.TB, o Options) *Cluster {
 			c.showLogs()
 		}
 		c.KillAll()
+		_ = host.Release(c.Dir) // nothing to free if the cluster never started
 	})
 	return c
 }

@@ -38,7 +38,7 @@ func startCluster(ctx context.Context, o Options, s scenario.Scenario) (dir stri
 	}
 	remove = func() error {
 		cluster.Stop()
-		return os.RemoveAll(root)
+		return errors.Join(host.Release(options.Dir), os.RemoveAll(root))
 	}
 	ctx, cancel := context.WithTimeout(ctx, startLimit)
 	defer cancel()

@@ -143,6 +143,7 @@ func startIdle(t *testing.T, dir string, port int) error {
 	local, err := StartLocal(t.Context(), LocalOptions{Executable: "true", Dir: dir, Port: port, NoRestart: true})
 	if err == nil {
 		local.Stop()
+		err = Release(dir)
 	}
 	return err
 }

@@ -44,11 +44,14 @@ type Hello struct {
 	To      uint64
 	From    uint64 // the dialer, if it is a replica
 	Purpose Purpose
+	// FromAddress is where the dialer listens, if it is a replica. It tells a replica that has moved from its old self.
+	FromAddress string
 }
 
 func (h Hello) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendBytes(b, magic), Version)
 	b = codec.AppendBytes(codec.AppendBytes(b, h.Cluster), h.Shard)
+	b = codec.AppendBytes(b, h.FromAddress)
 	return append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose))
 }
 
@@ -60,7 +63,7 @@ func parseHello(b []byte) (Hello, error) {
 	if v := r.Uint(); v != Version {
 		return Hello{}, fmt.Errorf("peer protocol version %d is unknown here; this build speaks version %d", v, Version)
 	}
-	h := Hello{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), To: r.Uint(), From: r.Uint(), Purpose: Purpose(r.Byte())}
+	h := Hello{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), To: r.Uint(), From: r.Uint(), Purpose: Purpose(r.Byte())}
 	return h, r.Err()
 }
 

@@ -10,17 +10,24 @@ import (
 
 const redialEvery = 50 * time.Millisecond
 
-// Maintain keeps a connection to address until ctx ends. It calls use with each
+// A Target is a replica, which may move. Locate returns its address, and a
+// context derived from ctx that ends when it moves or is released.
+type Target interface {
+	Locate(ctx context.Context) (address string, there context.Context, release func())
+}
+
+// Maintain keeps a connection to target until ctx ends. It calls use with each
 // new connection, and closes that and dials again when use returns. A peer that
 // refuses us is logged, once for each reason in a row.
-func Maintain(ctx context.Context, address string, config *tls.Config, hello Hello, log *slog.Logger, use func(*Conn)) {
+func Maintain(ctx context.Context, target Target, config *tls.Config, hello Hello, log *slog.Logger, use func(*Conn)) {
 	lastRefusal := ""
 	for failures := 0; ctx.Err() == nil; failures++ {
-		conn, err := Dial(ctx, address, config, hello)
+		address, there, release := target.Locate(ctx)
+		conn, err := Dial(there, address, config, hello)
 		var badCertificate *tls.CertificateVerificationError
 		switch {
 		case err == nil:
-			hangUp := conn.CloseWith(ctx)
+			hangUp := conn.CloseWith(there)
 			use(conn)
 			hangUp()
 			failures, lastRefusal = 0, ""
@@ -28,6 +35,7 @@ func Maintain(ctx context.Context, address string, config *tls.Config, hello Hel
 			lastRefusal = err.Error()
 			log.Error("cannot connect to a replica", "address", address, "error", err)
 		}
+		release()
 		select {
 		case <-ctx.Done():
 		case <-time.After(redialEvery * time.Duration(1+min(failures/100, 4))):

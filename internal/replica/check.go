@@ -109,11 +109,11 @@ func (k *Check) judge() bool {
 
 // askHash puts etcd's HashKV to a replica, this one included, as a router would.
 func (c *core) askHash(ctx context.Context, r *topology.Replica, revision int64) (*etcdserverpb.HashKVResponse, error) {
-	conn, err := c.dial(ctx, r, link.Bulk)
+	conn, hangUp, err := c.dial(ctx, r, link.Bulk)
 	if err != nil {
 		return nil, err
 	}
-	defer conn.CloseWith(ctx)()
+	defer hangUp()
 	request := shardapi.ReadRequest{Op: shardapi.OpHashKV, MinRevision: revision, Body: etcdwire.AppendInt(nil, 1, revision)}
 	for range 10 { // each waits catchUpWithin
 		conn.Send(shardapi.FrameRead, request.Append)

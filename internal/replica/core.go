@@ -204,11 +204,19 @@ func (c *core) diskLoop() {
 
 // serveConnection does the handshake and serves the connection according to its purpose.
 func (c *core) serveConnection(socket net.Conn) {
-	defer context.AfterFunc(c.ctx, func() { _ = socket.Close() })()
-	conn, hello, err := link.Accept(socket, c.Trust.ServerTLS(trust.Peer), c.checkHello)
+	hangUp, release := func() { _ = socket.Close() }, func() {}
+	defer context.AfterFunc(c.ctx, hangUp)()
+	conn, hello, err := link.Accept(socket, c.Trust.ServerTLS(trust.Peer), func(h link.Hello) error {
+		err := c.checkHello(h)
+		if err == nil && (h.Purpose == link.Raft || h.Purpose == link.Snapshots) {
+			release, err = c.admitPeer(h, hangUp)
+		}
+		return err
+	})
 	if err != nil {
 		return
 	}
+	defer release()
 	defer conn.Close()
 	switch hello.Purpose {
 	case link.Writes:

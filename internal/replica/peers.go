@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"time"
 
@@ -30,15 +31,38 @@ type peer struct {
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
-	return link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, Purpose: purpose}
+	return link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
 }
 
-func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purpose) (*link.Conn, error) {
-	return link.Dial(ctx, to.Address, c.Trust.ClientTLS(), c.hello(to, purpose))
+// dial returns a connection that closes when ctx ends, the peer moves, or hangUp is called.
+func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purpose) (conn *link.Conn, hangUp func(), err error) {
+	address, there, release := to.Locate(ctx)
+	if conn, err = link.Dial(there, address, c.Trust.ClientTLS(), c.hello(to, purpose)); err != nil {
+		release()
+		return nil, nil, err
+	}
+	context.AfterFunc(there, conn.Close)
+	return conn, release, nil
+}
+
+// admitPeer refuses the old self of a replica that has moved, which would be a
+// second voter with one ID. It calls hangUp if the peer moves before release.
+func (c *core) admitPeer(h link.Hello, hangUp func()) (release func(), err error) {
+	p := c.peers[h.From]
+	if p == nil {
+		return nil, fmt.Errorf("%s knows no replica %d of its shard", c.self.ID, h.From)
+	}
+	address, there, release := p.Locate(c.ctx)
+	if address != h.FromAddress {
+		release()
+		return nil, fmt.Errorf("%s is at %s in the cluster file of %s", p.ID, address, c.self.ID)
+	}
+	context.AfterFunc(there, hangUp)
+	return release, nil
 }
 
 func (c *core) keepConnected(p *peer) {
-	link.Maintain(c.ctx, p.Address, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
+	link.Maintain(c.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
 		c.mu.Lock()
 		p.conn = conn
 		c.mu.Unlock()
@@ -74,11 +98,11 @@ func receiveMessage(conn *link.Conn) (consensus.Message, error) {
 
 // sendSnapshot copies the newest snapshot file to a peer, and waits until the peer has stepped m.
 func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
-	conn, err := c.dial(c.ctx, p.Replica, link.Snapshots)
+	conn, hangUp, err := c.dial(c.ctx, p.Replica, link.Snapshots)
 	if err != nil {
 		return err
 	}
-	defer conn.CloseWith(c.ctx)()
+	defer hangUp()
 	meta, file, err := c.log.OpenSnapshot()
 	if err != nil {
 		return err

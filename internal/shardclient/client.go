@@ -82,11 +82,11 @@ func New(o Options) *Client {
 	c.writer = writer{queue: o.Queue, floor: 1}
 	c.routes.Store(&routes{replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
-		c.replicas = append(c.replicas, &replica{id: r.RaftID, address: r.Address})
+		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
 	}
 	for _, r := range c.replicas {
 		c.running.Go(func() {
-			link.Maintain(c.ctx, r.address, o.Trust.ClientTLS(), c.hello(r, link.Writes), o.Log,
+			link.Maintain(c.ctx, r.place, o.Trust.ClientTLS(), c.hello(r, link.Writes), o.Log,
 				func(conn *link.Conn) { c.listen(r, conn) })
 		})
 	}

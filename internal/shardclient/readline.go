@@ -50,11 +50,13 @@ func (l *readLine) forget(id uint64) chan<- shardapi.Reply {
 
 func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	defer l.hangUp()
-	conn, err := link.Dial(c.ctx, target.address, c.options.Trust.ClientTLS(), c.hello(target, purpose))
+	address, there, release := target.place.Locate(c.ctx)
+	defer release()
+	conn, err := link.Dial(there, address, c.options.Trust.ClientTLS(), c.hello(target, purpose))
 	if err != nil {
 		return
 	}
-	defer conn.CloseWith(c.ctx)()
+	defer conn.CloseWith(there)()
 
 	l.mu.Lock()
 	for _, request := range l.early {

@@ -11,7 +11,7 @@ import (
 // A replica is one replica of the shard, as the Client knows it.
 type replica struct {
 	id      uint64
-	address string
+	place   link.Target
 	contact contact
 
 	reads, bulk, feed readLine

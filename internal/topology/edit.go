@@ -157,9 +157,10 @@ func ReplaceMachine(old, replacement string) Edit {
 func (c *Cluster) Toward(target *Cluster, moving []*Replica) (*Cluster, error) {
 	s := &source{file: target.file}
 	s.Placement = map[string]string{}
+	stillUsed := map[string]bool{}
 	for name, place := range target.file.Placement {
 		if r := target.replicas[name]; r != nil && c.replicas[name] != nil && !slices.Contains(moving, r) && c.replicas[name].Machine.Name != r.Machine.Name {
-			place = c.file.Placement[name]
+			place, stillUsed[c.replicas[name].Machine.Name] = c.file.Placement[name], true
 		}
 		s.Placement[name] = place
 	}
@@ -171,8 +172,8 @@ func (c *Cluster) Toward(target *Cluster, moving []*Replica) (*Cluster, error) {
 		}
 	}
 	for i, m := range s.Machines {
-		if m.Runs == runsNothing { // which would unpin what it still runs
-			s.Machines[i].Runs = ""
+		if stillUsed[m.Name] && m.Runs == runsNothing {
+			s.Machines[i].Runs = "" // or its replicas would be placed elsewhere
 		}
 	}
 	return build(s, "", nil)
