@@ -27,7 +27,7 @@ type milestone struct {
 func (m *milestone) announce() {
 	m.reached.Store(true)
 	for _, s := range m.waiting {
-		s.work.send()
+		s.wake(nil)
 	}
 	m.waiting = nil
 }

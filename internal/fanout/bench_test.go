@@ -62,7 +62,7 @@ func newBench(b *testing.B) *bench {
 func (b *bench) open(streams, each int, request func(i int) *pb.WatchCreateRequest) {
 	b.awaited.Store(int64(streams * each))
 	for i := range streams {
-		c := &testClient{ctx: b.Context(), requests: make(chan []byte)}
+		c := &testClient{ctx: b.Context(), abort: func(error) {}, requests: make(chan []byte)}
 		go Serve(sink{c, func() { //nolint:errcheck // it ends with the benchmark
 			if b.awaited.Add(-1) == 0 {
 				b.done.send()

@@ -15,11 +15,11 @@ import (
 type testClient struct {
 	tb        testing.TB
 	ctx       context.Context
-	hangUp    context.CancelFunc
+	abort     context.CancelCauseFunc
 	hasLeader bool
 	requests  chan []byte
 	responses chan []byte
-	status    error // Serve's, once ended is closed
+	status    error // once ended is closed
 	ended     chan struct{}
 }
 
@@ -28,10 +28,10 @@ func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
 		tb: tb, hasLeader: hasLeader,
 		requests: make(chan []byte, 1000), responses: make(chan []byte), ended: make(chan struct{}),
 	}
-	c.ctx, c.hangUp = context.WithCancel(context.Background())
+	c.ctx, c.abort = context.WithCancelCause(context.Background())
 	go func() {
-		c.status = Serve(c, resolve)
-		c.hangUp()
+		c.abort(Serve(c, resolve))
+		c.status = context.Cause(c.ctx)
 		close(c.ended)
 	}()
 	tb.Cleanup(c.close)
@@ -39,11 +39,12 @@ func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
 }
 
 func (c *testClient) close() {
-	c.hangUp()
+	c.abort(nil)
 	<-c.ended
 }
 
 func (c *testClient) Context() context.Context { return c.ctx }
+func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
 func (c *testClient) Recv() ([]byte, error) {

@@ -233,3 +233,17 @@ func TestOversizedRevisionEndsOnlyThoseThatWantItAll(t *testing.T) {
 		wide.expect("0@0 canceled compacted 13")
 	})
 }
+
+func TestStreamEndsWhileItsRequestsWait(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
+		s.setLeader(false)
+		for range 3 * maxWaitingRequests {
+			c.create(prefix("a", 0))
+		}
+		c.expectSilence(time.Second)
+		if unread := len(c.requests); unread != 2*maxWaitingRequests {
+			t.Errorf("%d requests are unread", unread)
+		}
+		c.close()
+	})
+}

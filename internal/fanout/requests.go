@@ -3,8 +3,8 @@ package fanout
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
-	"io"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,32 +39,37 @@ type request struct {
 
 // receive queues the client's requests. It starts each creation's barrier, so
 // that creations sent together share one.
-func (s *stream) receive(resolve Resolver) {
+func (s *stream) receive(resolve Resolver) error {
+	in := &s.inbox
 	for {
 		r, err := s.readRequest(resolve)
 		if err != nil {
-			if !errors.Is(err, io.EOF) { // a client that has finished sending still gets events
-				s.end(err)
-			}
-			return
+			return err
 		}
-		in := &s.inbox
-		in.Lock()
-		for len(in.requests) >= maxWaitingRequests && s.ctx.Err() == nil {
-			in.room.Wait()
+		s.wake(func() { in.requests = append(in.requests, r) })
+		if !s.awaitRoom() {
+			return rpctypes.ErrGRPCWatchCanceled
 		}
-		in.requests = append(in.requests, r)
-		in.Unlock()
-		s.work.send()
 	}
+}
+
+// awaitRoom reports false if the stream ends before it can take another request.
+func (s *stream) awaitRoom() bool {
+	in := &s.inbox
+	in.Lock()
+	defer in.Unlock()
+	if len(in.requests) >= maxWaitingRequests {
+		defer context.AfterFunc(s.ctx, func() { s.wake(in.changed.Signal) })()
+	}
+	for len(in.requests) >= maxWaitingRequests && s.ctx.Err() == nil {
+		in.changed.Wait()
+	}
+	return s.ctx.Err() == nil
 }
 
 func (s *stream) readRequest(resolve Resolver) (*request, error) {
 	body, err := s.conn.Recv()
 	if err != nil {
-		return nil, err
-	}
-	if err := s.ctx.Err(); err != nil {
 		return nil, err
 	}
 	r := new(request)

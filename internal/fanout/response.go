@@ -143,7 +143,7 @@ func (e *encoder) flush(s *stream, r response) {
 	e.parts[0] = e.fields
 	if s.ctx.Err() == nil {
 		if err := s.conn.Send(e.parts...); err != nil {
-			s.end(err)
+			s.conn.Abort(err)
 		}
 	}
 	clear(e.parts)

@@ -2,6 +2,8 @@ package fanout
 
 import (
 	"context"
+	"errors"
+	"io"
 	"slices"
 	"sync"
 	"time"
@@ -17,51 +19,43 @@ type Stream interface {
 	Send(parts ...[]byte) error
 	Context() context.Context
 	RequiresLeader() bool
+	// Abort ends the call and its context, unless they have ended.
+	Abort(error)
 }
 
 // A Resolver maps a watch's key and range_end, in etcd's convention, to its hub
 // and to ascending, disjoint ranges. Its error refuses that watch alone.
 type Resolver func(key, end []byte) (*Hub, []shardapi.KeyRange, error)
 
-// Serve answers a Watch call until it ends, and returns its status. The caller
-// must then end the stream, so that a Recv in progress returns.
+// Serve answers a Watch call until it ends, and returns its status.
 func Serve(conn Stream, resolve Resolver) error {
-	s := &stream{conn: conn, work: newSignal(), watchers: make(map[int64]*watcher)}
-	s.ctx, s.end = context.WithCancelCause(conn.Context())
-	s.inbox.room.L = &s.inbox
-	go s.receive(resolve)
+	s := &stream{conn: conn, ctx: conn.Context(), watchers: make(map[int64]*watcher)}
+	s.inbox.changed.L = &s.inbox
 	defer s.close()
-	for s.ctx.Err() == nil {
-		if s.turn() {
-			continue
-		}
-		select {
-		case <-s.work:
-		case <-s.ctx.Done():
-		}
+	if err := s.receive(resolve); !errors.Is(err, io.EOF) {
+		conn.Abort(err)
+		return err
 	}
-	if conn.Context().Err() != nil {
-		return rpctypes.ErrGRPCWatchCanceled
-	}
-	return context.Cause(s.ctx)
+	<-s.ctx.Done() // a client that has finished sending still gets events
+	return rpctypes.ErrGRPCWatchCanceled
 }
 
 type stream struct {
 	conn Stream
 	ctx  context.Context
-	end  context.CancelCauseFunc
-	work signal
 
 	inbox struct {
 		sync.Mutex
 		requests []*request // in order of arrival
-		room     sync.Cond  // requests has shrunk, or the stream has ended
 		ready    []*watcher // from first on, in the order of their turns
 		first    int
 		alarms   alarm
+		woken    bool      // since the sender's last turn
+		sending  bool      // the sender is running
+		changed  sync.Cond // requests has shrunk, or the sender has stopped
 	}
 
-	// The sending goroutine's.
+	// The sender's.
 	watchers    map[int64]*watcher
 	nextID      int64
 	hubs        []*hubUse
@@ -83,30 +77,50 @@ const (
 	leaderLost
 )
 
-func (s *stream) raise(a alarm) {
-	s.inbox.Lock()
-	s.inbox.alarms |= a
-	s.inbox.Unlock()
-	s.work.send()
+// wake makes a change to the inbox, if given one, and sees that the sender takes a turn after it.
+func (s *stream) wake(change func()) {
+	in := &s.inbox
+	in.Lock()
+	defer in.Unlock()
+	if change != nil {
+		change()
+	}
+	if in.woken = true; !in.sending && s.ctx.Err() == nil {
+		in.sending = true
+		go s.sendUntilIdle()
+	}
 }
+
+func (s *stream) raise(a alarm) { s.wake(func() { s.inbox.alarms |= a }) }
 
 // schedule gives the watcher a turn after those that already wait for one.
 func (s *stream) schedule(w *watcher) {
-	s.inbox.Lock()
-	if !w.ready {
-		w.ready = true
-		s.inbox.ready = append(s.inbox.ready, w)
-	}
-	s.inbox.Unlock()
-	s.work.send()
+	s.wake(func() {
+		if !w.ready {
+			w.ready = true
+			s.inbox.ready = append(s.inbox.ready, w)
+		}
+	})
 }
 
-// turn does a little of each kind of work, and reports whether there may be more.
+// sendUntilIdle is the sender. It does not wait for work, since its stack would outweigh a stream's watches.
+func (s *stream) sendUntilIdle() {
+	for s.turn() {
+	}
+}
+
+// turn does a little of each kind of work. It reports false, and the sender must stop, if there is none.
 func (s *stream) turn() bool {
 	in := &s.inbox
 	var w *watcher
 	var r *request
 	in.Lock()
+	if !in.woken && len(in.ready) == 0 || s.ctx.Err() != nil {
+		in.sending = false
+		in.changed.Signal()
+		in.Unlock()
+		return false
+	}
 	if len(in.ready) > 0 {
 		w, in.ready[in.first] = in.ready[in.first], nil
 		w.ready = false
@@ -118,12 +132,12 @@ func (s *stream) turn() bool {
 		r = in.requests[0]
 	}
 	alarms := in.alarms
-	in.alarms = 0
+	in.alarms, in.woken = 0, false
 	in.Unlock()
 
 	if alarms&leaderLost != 0 && s.needsMissingLeader(r) {
-		s.end(rpctypes.ErrGRPCNoLeader)
-		return false
+		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
+		return true
 	}
 	if alarms&notifyDue != 0 {
 		s.notifyIdle()
@@ -131,17 +145,17 @@ func (s *stream) turn() bool {
 	if w != nil {
 		s.deliver(w)
 	}
-	handled := r != nil && s.handle(r)
-	if handled {
+	if r != nil && s.handle(r) {
 		in.Lock()
 		if in.requests[0], in.requests = nil, in.requests[1:]; len(in.requests) == 0 {
 			in.requests = nil
 		}
+		in.woken = len(in.requests) > 0 || in.woken
+		in.changed.Signal()
 		in.Unlock()
-		in.room.Signal()
 	}
 	s.answerProgressRequests()
-	return w != nil || handled
+	return true
 }
 
 // deliver sends the watcher's next response, if it has one. Live events,
@@ -197,10 +211,12 @@ func (s *stream) drop(w *watcher) {
 	delete(s.watchers, w.id)
 }
 
+// close frees a stream whose context has ended.
 func (s *stream) close() {
-	s.end(nil)
 	s.inbox.Lock()
-	s.inbox.room.Signal()
+	for s.inbox.sending {
+		s.inbox.changed.Wait()
+	}
 	s.inbox.Unlock()
 	if s.notifyTimer != nil {
 		s.notifyTimer.Stop()

@@ -19,7 +19,7 @@ type watcher struct {
 	noPut, noDelete, fragment, notify bool
 	startsAtCompaction                bool // so the versions that its first revision replaced are gone
 
-	// The sending goroutine's.
+	// The stream's sender's.
 	heard bool  // it was sent events since the last round of progress notices
 	owed  int64 // a progress request awaits its reaching this revision; 0 if none
 

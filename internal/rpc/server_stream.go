@@ -41,6 +41,13 @@ func (s *Stream) Send(parts ...[]byte) error {
 	return s.sendLocked(parts)
 }
 
+// Abort ends the stream with a failure, ahead of its handler. Sends and receives under way return.
+func (s *Stream) Abort(failure error) {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.abortLocked(status.Convert(failure))
+}
+
 // end gives the client the handler's result.
 func (s *Stream) end(err error) {
 	st, ok := status.FromError(err)

@@ -46,7 +46,11 @@ func (w window) checkTime(r *report.Report, name string, measured, limit time.Du
 }
 
 func (w window) checkNone(r *report.Report, count string) {
-	r.CheckNone(report.Target, w.name+": "+count, w.of(r).Counts()[count])
+	w.checkZero(r, count, w.of(r).Counts()[count])
+}
+
+func (w window) checkZero(r *report.Report, name string, n int64) {
+	r.Check(report.Target, w.name+": no "+name, fmt.Sprint(n), n == 0)
 }
 
 // checkAllDone checks that every request of a flow succeeded within a limit.

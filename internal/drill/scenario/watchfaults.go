@@ -76,7 +76,7 @@ func podReplicaRebuilt() act {
 			r.Check(report.Target, w.name+": at most one new term", fmt.Sprint(r.Counts[elections]), r.Counts[elections] <= 1)
 			pods := w.of(r).Flow(record.Pods)
 			w.checkTime(r, "pod write p99", pods.Write.Percentile(99), 50*time.Millisecond)
-			r.CheckNone(report.Target, w.name+": failed pod writes", pods.Refused+pods.Unknown+pods.Unsent)
+			w.checkZero(r, "failed pod writes", pods.Refused+pods.Unknown+pods.Unsent)
 		},
 	}
 }

@@ -110,7 +110,7 @@ func relistStorm() act {
 		judge: func(r *report.Report, w window) {
 			w.checkAllDone(r, agents, 60*time.Second)
 			w.checkAllDone(r, controllers, 180*time.Second)
-			r.CheckNone(report.Target, w.name+": "+actor.ListsBegunAgain, r.Counts[actor.ListsBegunAgain])
+			w.checkZero(r, actor.ListsBegunAgain, r.Counts[actor.ListsBegunAgain])
 			storm := r.Seconds.Between(w.from, min(w.to, w.from+time.Second+r.Seconds.Flow(controllers).Write.Percentile(100)))
 			w.checkTime(r, "pod write p99", storm.Flow(record.Pods).Write.Percentile(99), 50*time.Millisecond)
 		},
