@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyspace/internal/admission"
+	"keyspace/internal/host"
 	"keyspace/internal/throttle"
 )
 
@@ -20,7 +21,6 @@ func capCommand() *cobra.Command {
 		Example: "  keyspace cap shop --shard events --rate 100 --for 30m\n  keyspace cap shop --shard events --lift",
 		Args:    cobra.ExactArgs(1),
 	}
-	cluster := addClusterFlags(cmd)
 	var limit admission.Cap
 	cmd.Flags().IntVar(&limit.PerSecond, "rate", 0, "puts a second through each lane of routers; 0 blocks")
 	cmd.Flags().DurationVar(&limit.For, "for", 15*time.Minute, "how long the cap lasts")
@@ -29,7 +29,7 @@ func capCommand() *cobra.Command {
 	cmd.MarkFlagsOneRequired("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("for", "lift")
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+	return onCluster(cmd, func(client *host.Client, args []string) error {
 		limit.Namespace = args[0]
 		result := fmt.Sprintf("%q may put %d keys a second for the next %v.", limit.Namespace, limit.PerSecond, limit.For)
 		if *lift {
@@ -37,16 +37,10 @@ func capCommand() *cobra.Command {
 		} else if limit.For <= 0 {
 			return errors.New("--for must be more than zero")
 		}
-		client, err := cluster.open()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
 		if err := throttle.SetCap(cmd.Context(), client, limit); err != nil {
 			return err
 		}
-		cmd.Println(result)
+		fmt.Fprintln(cmd.OutOrStdout(), result)
 		return nil
-	}
-	return cmd
+	})
 }

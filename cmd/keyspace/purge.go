@@ -1,8 +1,11 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
+	"keyspace/internal/host"
 	"keyspace/internal/throttle"
 )
 
@@ -12,16 +15,9 @@ func purgeCommand() *cobra.Command {
 		Short: "Delete all of a namespace's events, in small steps",
 		Args:  cobra.ExactArgs(1),
 	}
-	cluster := addClusterFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		client, err := cluster.open()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
+	return onCluster(cmd, func(client *host.Client, args []string) error {
 		deleted, err := throttle.PurgeEvents(cmd.Context(), client, args[0], cmd.ErrOrStderr())
-		cmd.Printf("Deleted %d events of %q.\n", deleted, args[0])
+		fmt.Fprintf(cmd.OutOrStdout(), "Deleted %d events of %q.\n", deleted, args[0])
 		return err
-	}
-	return cmd
+	})
 }

@@ -24,14 +24,8 @@ func topCommand() *cobra.Command {
 		Long:  "Show live rates, latency, refusals and the heaviest tenants.\nWhen the output is not a terminal, print them once.",
 		Args:  cobra.NoArgs,
 	}
-	cluster := addClusterFlags(cmd)
 	rows := cmd.Flags().Uint16("rows", 10, "the most shards, and tenants, to show")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := cluster.open()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
+	return onCluster(cmd, func(client *host.Client, _ []string) error {
 		if !term.IsTerminal(int(os.Stdout.Fd())) {
 			return writeTop(cmd.Context(), cmd.OutOrStdout(), client, int(*rows))
 		}
@@ -49,8 +43,7 @@ func topCommand() *cobra.Command {
 			case <-time.After(time.Second):
 			}
 		}
-	}
-	return cmd
+	})
 }
 
 func writeTop(ctx context.Context, w io.Writer, client *host.Client, rows int) error {

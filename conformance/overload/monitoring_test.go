@@ -1,0 +1,100 @@
+package overload
+
+import (
+	"encoding/json"
+	"io"
+	"net/http"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+
+	"go.yaml.in/yaml/v3"
+
+	"keyspace/conformance/harness"
+)
+
+var (
+	selector = regexp.MustCompile(`((?:keyspace|process)_\w+)(?:\{([^}]*)\})?`)
+	matcher  = regexp.MustCompile(`(\w+)(?:=|!=|=~|!~)"([^"]*)"`)
+	grouping = regexp.MustCompile(`by \(([^)]*)\)`)
+)
+
+func read(t *testing.T, path string) []byte {
+	t.Helper()
+	text, err := os.ReadFile("../../" + path)
+	check(t, err)
+	return text
+}
+
+func shippedQueries(t *testing.T) (queries []string) {
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	check(t, json.Unmarshal(read(t, "deploy/grafana-dashboard.json"), &dashboard))
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			queries = append(queries, target.Expr)
+		}
+	}
+	var alerts struct {
+		Groups []struct {
+			Rules []struct{ Alert, Expr string }
+		}
+	}
+	check(t, yaml.Unmarshal(read(t, "deploy/prometheus-alerts.yaml"), &alerts))
+	for _, rule := range alerts.Groups[0].Rules {
+		queries = append(queries, rule.Expr)
+		if !strings.Contains(string(read(t, "docs/monitoring.md")), "### "+rule.Alert+"\n") {
+			t.Errorf("%s has no runbook entry", rule.Alert)
+		}
+	}
+	return queries
+}
+
+// scrape returns the labels of every series that the cluster exports, as one text for each metric.
+func scrape(t *testing.T, c *harness.Cluster) map[string]string {
+	labels := map[string]string{}
+	for _, process := range harness.Processes(c.Status()) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+process.Admin+"/metrics", nil)
+		check(t, err)
+		response, err := http.DefaultClient.Do(request)
+		check(t, err)
+		text, err := io.ReadAll(response.Body)
+		check(t, err)
+		check(t, response.Body.Close())
+		for _, series := range selector.FindAllStringSubmatch(string(text), -1) {
+			labels[series[1]] += `,job="keyspace",` + series[2]
+		}
+	}
+	return labels
+}
+
+func TestDashboardAndAlertsNameOnlyWhatIsExported(t *testing.T) {
+	c := harness.Start(t, harness.Options{Config: layout})
+	expectPut(t, c.Client(""), "/registry/leases/kube-node-lease/n1", nil)
+	exported, queries := scrape(t, c), shippedQueries(t)
+	if len(queries) < 20 {
+		t.Fatalf("only %d queries were found", len(queries))
+	}
+	for _, query := range queries {
+		for _, s := range selector.FindAllStringSubmatch(query, -1) {
+			wanted := []string{"job="}
+			for _, m := range matcher.FindAllStringSubmatch(strings.ReplaceAll(s[2], "$shard", "leases"), -1) {
+				for value := range strings.SplitSeq(m[2], "|") {
+					wanted = append(wanted, m[1]+`="`+value+`"`)
+				}
+			}
+			for _, g := range grouping.FindAllStringSubmatch(query, -1) {
+				for label := range strings.SplitSeq(g[1], ", ") {
+					wanted = append(wanted, label+"=")
+				}
+			}
+			for _, label := range wanted {
+				if !strings.Contains(exported[s[1]], ","+label) {
+					t.Errorf("no %s with %s is exported, for %s", s[1], label, query)
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,57 @@
+# Each alert has an entry in docs/monitoring.md. The scrape job must be named keyspace.
+# Nodes are declared dead after 40 s, so the alerts on leases do not wait.
+groups:
+  - name: keyspace
+    interval: 5s
+    rules:
+      - alert: KeyspaceLeasesFailing
+        expr: |
+          sum(rate(keyspace_requests_total{level="critical", verb="put", outcome=~"refused|no_space|unavailable|unknown"}[30s]))
+            > 0.001 * sum(rate(keyspace_requests_total{level="critical", verb="put"}[30s]))
+        labels: {severity: page}
+        annotations:
+          summary: Over 0.1% of lease writes are failing
+          runbook: docs/monitoring.md#keyspaceleasesfailing
+
+      - alert: KeyspaceLeasesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(keyspace_request_seconds_bucket{level="critical", kind="write"}[30s]))) > 0.1
+        for: 45s # longer than one failover stays in the range
+        labels: {severity: page}
+        annotations:
+          summary: The p99 of lease writes is over 100 ms
+          runbook: docs/monitoring.md#keyspaceleasesslow
+
+      - alert: KeyspaceShardNotCommitting
+        expr: |
+          max by (shard) (max_over_time(keyspace_replica_budget_bytes[1h]))
+            unless max by (shard) (keyspace_replica_healthy * keyspace_replica_leader) == 1
+        for: 10s
+        labels: {severity: page}
+        annotations:
+          summary: "The shard {{ $labels.shard }} has no leader that commits"
+          runbook: docs/monitoring.md#keyspaceshardnotcommitting
+
+      - alert: KeyspaceProcessDown
+        expr: up{job="keyspace"} == 0 or keyspace_replica_healthy == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is down, or is not applying its shard's log"
+          runbook: docs/monitoring.md#keyspaceprocessdown
+
+      - alert: KeyspaceShedding
+        expr: sum by (shard) (rate(keyspace_requests_total{outcome=~"refused|no_space"}[30s])) > 1
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The shard {{ $labels.shard }} is refusing a flood"
+          runbook: docs/monitoring.md#keyspaceshedding
+
+      - alert: KeyspaceBudgetNearlyFull
+        expr: max by (shard) (keyspace_replica_live_bytes / keyspace_replica_budget_bytes) > 0.7
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The shard {{ $labels.shard }} has used over 70% of its byte budget"
+          runbook: docs/monitoring.md#keyspacebudgetnearlyfull
