@@ -40,10 +40,8 @@ func (t *tenants) publish() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for _, r := range t.pending {
-		if held := t.bytes[r.tenant] + r.delta; held == 0 {
+		if t.bytes[r.tenant] += r.delta; r.delta <= 0 && t.bytes[r.tenant] == 0 {
 			delete(t.bytes, r.tenant)
-		} else {
-			t.bytes[r.tenant] = held
 		}
 	}
 	t.pending = t.pending[:0]
