@@ -182,8 +182,8 @@ func (p *plan) partition(m *machine) {
 		func(_, _ bool) bool { return p.chance(0.3) },
 	)
 	var mends []func()
-	for _, from := range p.members() {
-		for _, to := range p.members() {
+	for _, from := range firstIDs(len(p.machines)) {
+		for _, to := range firstIDs(len(p.machines)) {
 			if isCut(slices.Contains(side, from), slices.Contains(side, to)) {
 				mends = append(mends, p.network.sever(route{from, to}, holds))
 			}
@@ -220,7 +220,7 @@ func (p *plan) jumpClock(m *machine) {
 func (w *world) failForGood(m *machine) {
 	sever := func(out, in bool) func() {
 		return func() {
-			for _, id := range w.members() {
+			for _, id := range firstIDs(len(w.machines)) {
 				if out {
 					w.network.sever(route{m.id, id}, false)
 				}

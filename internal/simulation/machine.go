@@ -28,6 +28,8 @@ type machine struct {
 
 	// amnesiac: the disk may have lost acknowledged data, and has not been proven since.
 	amnesiac bool
+	// newcomer: the disk started empty, and has not been proven yet.
+	newcomer bool
 
 	clockOffset time.Duration
 	tickEvery   time.Duration
@@ -42,7 +44,7 @@ type machine struct {
 
 func newMachine(w *world, id uint64) *machine {
 	m := &machine{
-		world: w, id: id, witness: &wal.MemWitness{},
+		world: w, id: id, newcomer: true, witness: &wal.MemWitness{},
 		tickEvery: w.between(tickEvery*9/10, tickEvery*11/10),
 		syncTakes: pick(w, 200*time.Microsecond, 2*time.Millisecond, 20*time.Millisecond),
 	}
@@ -70,20 +72,13 @@ func (m *machine) identity() wal.Identity {
 	return wal.Identity{Cluster: "simulation", Shard: "default", Replica: m.id}
 }
 
-func (w *world) members() []uint64 {
-	var ids []uint64
-	for _, m := range w.machines {
-		ids = append(ids, m.id)
-	}
-	return ids
-}
-
 func (m *machine) found() {
 	store := state.New()
 	defer store.Close()
 	snapshot := store.Snapshot()
 	defer snapshot.Close()
-	must(wal.Found(m.disk, dataDir, m.identity(), m.members(), writerOf(snapshot)))
+	must(wal.Found(m.disk, dataDir, m.identity(), firstIDs(m.listed), writerOf(snapshot)))
+	m.newcomer = false
 }
 
 func writerOf(s *state.Snapshot) func(io.Writer) error {
@@ -98,7 +93,7 @@ func (m *machine) startAfter(delay time.Duration) {
 	m.starts++
 	planned := m.starts
 	m.after(delay, func() {
-		if planned == m.starts && m.process == nil {
+		if planned == m.starts && m.process == nil && int(m.id) <= m.started {
 			m.attempt(m.start)
 		}
 	})
@@ -115,7 +110,7 @@ func (m *machine) start() {
 		m.fail(err)
 		return
 	}
-	if log.Standing().Lost && !m.amnesiac {
+	if log.Standing().Lost && !m.amnesiac && !m.newcomer {
 		violated("replica %d reports a loss, but its disk kept all that was synced: %s", m.id, log.Standing().Why)
 	}
 	startProcess(m, log)

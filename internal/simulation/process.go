@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -17,11 +18,13 @@ import (
 // A process is one run of a replica. It implements consensus.Outputs.
 type process struct {
 	*machine
+	members []uint64 // it has no address for any other
 	log     *wal.Log
 	node    *consensus.Node
 	store   *state.Store
 	applied consensus.Position
-	saving  *state.Snapshot // on its way to disk, or nil
+	conf    *raftpb.ConfState // at applied, or nil if that is not known
+	saving  *state.Snapshot   // on its way to disk, or nil
 
 	deferred  []func() // steps that came due during a pause
 	diskJobs  []consensus.DiskJob
@@ -30,12 +33,12 @@ type process struct {
 }
 
 func startProcess(m *machine, log *wal.Log) {
-	p := &process{machine: m, log: log, store: state.New()}
+	p := &process{machine: m, members: firstIDs(m.listed), log: log, store: state.New()}
 	p.waiting = map[consensus.Position][]request{}
 	m.process = p
 	var err error
 	p.node, err = consensus.New(consensus.Config{
-		ID: m.id, Members: m.members(), Log: log, Outputs: p,
+		ID: m.id, Members: p.members, Log: log, Outputs: p,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id),
 	})
 	must(err)
@@ -107,6 +110,9 @@ func overWire(m consensus.Message) func() consensus.Message {
 }
 
 func (p *process) Send(to uint64, m consensus.Message) {
+	if !slices.Contains(p.members, to) {
+		return
+	}
 	decode := overWire(m)
 	p.sendTo(p.machines[to-1], func(peer *process) { peer.node.Step(decode()) })
 }
@@ -130,7 +136,9 @@ func (p *process) planWrite() {
 			p.fail(err)
 			return
 		}
-		p.amnesiac = p.amnesiac && !p.log.Standing().Proven
+		if p.log.Standing().Proven {
+			p.amnesiac, p.newcomer = false, false
+		}
 		p.later(p.upTo(time.Millisecond), func() {
 			if p.diskJobs = p.diskJobs[len(jobs):]; len(p.diskJobs) > 0 {
 				p.planWrite()
@@ -151,6 +159,7 @@ func (p *process) planApply() {
 	job := p.applyJobs[0]
 	p.once(&p.applyStalled, p.upTo(2*time.Millisecond), func() {
 		stamped := job.Restore
+		p.conf = nil
 		if job.Restore {
 			p.restore()
 		}
@@ -166,6 +175,7 @@ func (p *process) planApply() {
 				p.planApply()
 			}
 			p.node.Applied(job, p.applied)
+			p.conf = p.node.Conf()
 		})
 	})
 }

@@ -9,7 +9,7 @@
 //
 // A run has three acts:
 //
-//  1. Clients work while faults come and go (faults.go).
+//  1. Clients work while faults come and go (faults.go), and the shard may grow.
 //  2. The faults end, and every replica must come back, agree, and let the
 //     leases expire.
 //  3. A minority with the leader in it fails for good, and the rest must carry on.
@@ -19,6 +19,7 @@
 package simulation
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -44,6 +45,7 @@ type Result struct {
 // A world is one run.
 type world struct {
 	scheduler
+	sizes
 	rand     *rand.Rand
 	trace    *slog.Logger
 	counts   map[string]int
@@ -114,12 +116,18 @@ func newWorld(seed uint64, trace io.Writer) *world {
 }
 
 func (w *world) start() {
-	for id := range pick(w, uint64(1), 3, 3, 3, 3, 5, 5, 5) {
-		w.machines = append(w.machines, newMachine(w, id+1))
+	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
+	founders := min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5))
+	w.sizes = sizes{founders, founders, founders}
+	for _, id := range firstIDs(total) {
+		w.machines = append(w.machines, newMachine(w, id))
 	}
-	for _, m := range w.machines {
+	for _, m := range w.machines[:founders] {
 		m.found()
 		m.startAfter(w.between(0, 100*time.Millisecond))
+	}
+	if !w.grown() {
+		w.after(w.between(0, 2*time.Second), w.grow)
 	}
 	for id := range uint64(3) {
 		w.clients = append(w.clients, startClient(w, id))
@@ -132,9 +140,10 @@ func (w *world) awaitRecovery() {
 	for _, c := range w.clients {
 		c.leasing = false
 	}
+	w.require(recoveryLimit, "the shard does not grow", w.grown)
 	w.require(recoveryLimit, "a replica does not come back", func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
-			return m.process == nil || m.amnesiac || !m.process.node.Status().Healthy
+			return m.process == nil || m.amnesiac || m.newcomer || !m.process.node.Status().Healthy
 		})
 	})
 	w.require(recoveryLimit, "a lease does not expire", w.history.leasesEnded)
@@ -144,25 +153,24 @@ func (w *world) awaitRecovery() {
 	})
 }
 
-// forceRecovery plays the operator, who chooses the most current log. It
-// reports false if no replica has one.
+// forceRecovery plays the operator, who chooses the most current log that can
+// be forced. It reports false if there is none.
 func (w *world) forceRecovery() bool {
-	best := w.machines[0].process
-	for _, m := range w.machines {
-		if best.node.Status().Last.Before(m.process.node.Status().Last) {
-			best = m.process
+	byLog := slices.SortedStableFunc(slices.Values(w.machines), func(a, b *machine) int {
+		x, y := a.process.node.Status().Last, b.process.node.Status().Last
+		return cmp.Or(cmp.Compare(y.Term, x.Term), cmp.Compare(y.Index, x.Index))
+	})
+	for _, m := range byLog {
+		if m.process.node.Force(w.history.epoch+1) == nil {
+			w.note("forced recovery", "replica", m.id)
+			w.history.beginEpoch()
+			for _, c := range w.clients {
+				c.restart()
+			}
+			return true
 		}
 	}
-	if best.node.Status().Last.Index == 0 {
-		return false
-	}
-	w.note("forced recovery", "replica", best.id)
-	w.history.beginEpoch()
-	for _, c := range w.clients {
-		c.restart()
-	}
-	must(best.node.Force(w.history.epoch))
-	return true
+	return false
 }
 
 // awaitFailover is the third act.
@@ -200,7 +208,7 @@ func (w *world) require(limit time.Duration, otherwise string, done func() bool)
 	panic(violation{err})
 }
 
-func (w *world) minority() int { return (len(w.machines) - 1) / 2 }
+func (w *world) minority() int { return (w.voting - 1) / 2 }
 
 // leader returns a machine that believes it leads, or nil.
 func (w *world) leader() *machine {

@@ -14,20 +14,18 @@ import (
 // planSnapshot saves snapshots and truncates the log far more often than the product does.
 func (p *process) planSnapshot() {
 	p.later(p.between(100*time.Millisecond, 2*time.Second), func() {
-		if !p.node.Status().Readable {
+		if !p.node.Status().Readable || p.conf == nil {
 			p.planSnapshot()
 			return
 		}
-		at, snapshot := p.applied, p.store.Snapshot()
+		at, conf, snapshot := p.applied, p.conf, p.store.Snapshot()
 		p.saving = snapshot
 		p.once(&p.diskStalled, p.upTo(500*time.Millisecond), func() {
 			defer p.planSnapshot()
 			if p.saving != snapshot {
 				return
 			}
-			_, conf, err := p.log.InitialState()
-			must(err)
-			err = p.log.SaveSnapshot(&raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: conf}, writerOf(snapshot))
+			err := p.log.SaveSnapshot(&raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: conf}, writerOf(snapshot))
 			p.abandonSnapshot()
 			if err = errors.Join(err, p.log.Truncate(pick(p.world, at.Index+1, p.node.NeededFrom()))); err != nil {
 				p.explain(err)
