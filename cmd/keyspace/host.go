@@ -11,9 +11,10 @@ import (
 func hostCommand() *cobra.Command {
 	var o host.MachineOptions
 	cmd := &cobra.Command{
-		Use:   "host --config FILE",
-		Short: "Run one machine's part of a cluster, until interrupted",
-		Args:  cobra.NoArgs,
+		Use:    "host --config FILE",
+		Short:  "Run one machine's part of a cluster, until interrupted",
+		Args:   cobra.NoArgs,
+		PreRun: stopOnlyInOrder,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			o.Output = cmd.ErrOrStderr()
 			local, err := host.StartMachine(cmd.Context(), o)

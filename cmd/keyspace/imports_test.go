@@ -37,6 +37,7 @@ var mayImport = map[string]string{
 	// Running and operating a cluster.
 	"host":      "replica",
 	"kubeflags": "topology",
+	"rolling":   "host",
 	"drill":     "host rpc",
 
 	// For tests.

@@ -51,6 +51,11 @@ func rootCommand() *cobra.Command {
 		topCommand(),
 		capCommand(),
 		purgeCommand(),
+		applyCommand(),
+		moveReplicaCommand(),
+		drainCommand(),
+		replaceMachineCommand(),
+		restartCommand(),
 		versionCommand(),
 	)
 	return root

@@ -2,6 +2,9 @@ package main
 
 import (
 	"context"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -16,6 +19,7 @@ func processCommand(kind host.Kind, run func(context.Context, host.Process) erro
 		Short:  "Run one " + string(kind) + " of a machine's directory",
 		Hidden: true,
 		Args:   cobra.NoArgs,
+		PreRun: stopOnlyInOrder,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return host.RunProcess(cmd.Context(), dir, kind, id, run)
 		},
@@ -23,4 +27,11 @@ func processCommand(kind host.Kind, run func(context.Context, host.Process) erro
 	cmd.Flags().StringVar(&dir, "dir", defaultDir, "the machine's directory")
 	cmd.Flags().StringVar(&id, "id", "", "the process's ID, as status shows it")
 	return cmd
+}
+
+// stopOnlyInOrder keeps a second signal, or a closed output, from ending a
+// server before it has stopped by itself. Ctrl-C reaches a process twice: from
+// the terminal, and from its supervisor.
+func stopOnlyInOrder(*cobra.Command, []string) {
+	signal.Notify(make(chan os.Signal, 1), os.Interrupt, syscall.SIGTERM, syscall.SIGPIPE)
 }

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 
 	"github.com/spf13/cobra"
+
+	"keyspace/internal/host"
 )
 
 func statusCommand() *cobra.Command {
@@ -12,15 +14,9 @@ func statusCommand() *cobra.Command {
 		Short: "Show the health of every shard and process",
 		Args:  cobra.NoArgs,
 	}
-	cluster := addClusterFlags(cmd)
 	asJSON := cmd.Flags().Bool("json", false, "print everything as JSON")
 	all := cmd.Flags().Bool("all", false, "leave nothing out of a large cluster's table")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := cluster.open()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
+	return onCluster(cmd, func(client *host.Client, _ []string) error {
 		status := client.Describe(cmd.Context())
 		if !*asJSON {
 			return status.WriteTable(cmd.OutOrStdout(), *all)
@@ -28,6 +24,5 @@ func statusCommand() *cobra.Command {
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")
 		return encoder.Encode(status)
-	}
-	return cmd
+	})
 }

@@ -14,9 +14,10 @@ import (
 func upCommand() *cobra.Command {
 	o := host.LocalOptions{Outlive: true}
 	cmd := &cobra.Command{
-		Use:   "up",
-		Short: "Run a whole cluster on this machine, until interrupted",
-		Args:  cobra.NoArgs,
+		Use:    "up",
+		Short:  "Run a whole cluster on this machine, until interrupted",
+		Args:   cobra.NoArgs,
+		PreRun: stopOnlyInOrder,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if o.Port < 0 || o.Port > 65535 {
 				return fmt.Errorf("--port %d is not a port", o.Port)

@@ -75,7 +75,8 @@ func New(t testing.TB, o Options) *Cluster {
 	t.Cleanup(func() {
 		defer reservation.Close()
 		if t.Failed() {
-			c.showLogs()
+			c.ShowLogs(c.Dir)
+			c.show(c.output)
 		}
 		c.KillAll()
 		_ = host.Release(c.Dir) // nothing to free if the cluster never started
@@ -222,16 +223,23 @@ func (c *Cluster) Log(id string) string {
 	return string(text)
 }
 
-func (c *Cluster) showLogs() {
-	const tailBytes = 2000
-	names, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*")) // the pattern is sound
-	for _, name := range append(names, c.output) {
-		if text, _ := os.ReadFile(name); len(text) > 0 {
-			if filepath.Ext(name) == ".log" {
-				text = text[max(0, len(text)-tailBytes):]
-			}
-			c.t.Logf("%s:\n%s", filepath.Base(name), text[:min(len(text), 2*tailBytes)])
-		}
+// ShowLogs copies the end of each log in a machine's directory to the test's.
+func (c *Cluster) ShowLogs(dir string) {
+	names, _ := filepath.Glob(filepath.Join(dir, "logs", "*")) // the pattern is sound
+	for _, name := range names {
+		c.show(name)
+	}
+}
+
+// show prints the end of a log, or the start of other output, where a panic has its cause.
+func (c *Cluster) show(name string) {
+	const shownBytes = 3000
+	text, _ := os.ReadFile(name) // nothing to show if it is missing
+	if filepath.Ext(name) == ".log" {
+		text = text[max(0, len(text)-shownBytes):]
+	}
+	if len(text) > 0 {
+		c.t.Logf("%s:\n%s", name, text[:min(len(text), shownBytes)])
 	}
 }
 

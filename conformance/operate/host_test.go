@@ -43,6 +43,10 @@ func (f *fleet) start(name string, more ...string) {
 	f.t.Cleanup(func() { // before the harness kills it, which would leave its processes behind
 		p.Signal(syscall.SIGTERM)
 		check(f.t, p.Wait())
+		if f.t.Failed() {
+			f.ShowLogs(filepath.Join(f.Dir, name))
+		}
+		_ = host.Release(filepath.Join(f.Dir, name)) // the test may have wiped it
 	})
 }
 
@@ -89,8 +93,8 @@ func TestMachines(t *testing.T) {
 	put(t, client, key+"2", "2")
 	expect(t, client, key, "1")
 
-	// A new machine takes over from a, at the same address.
-	write(t, f.ConfigFile, strings.NewReplacer("name: a,", "name: d,", ": a:", ": d:").Replace(read(t, f.ConfigFile)))
+	// A new machine takes over from a at the same address, by an edit of the file alone.
+	write(t, f.ConfigFile, strings.NewReplacer("name: a,", "name: d,", ": a:", ": d:", "host/a", "host/d").Replace(read(t, f.ConfigFile)))
 	f.start("d")
 	f.waitReady()
 	f.stop("b")

@@ -1,0 +1,77 @@
+package main
+
+import (
+	"fmt"
+	"os"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"keyspace/internal/host"
+	"keyspace/internal/rolling"
+	"keyspace/internal/topology"
+)
+
+func applyCommand() *cobra.Command {
+	return changeCommand("apply", "Change the running cluster to match the cluster file", 0, nil)
+}
+
+func moveReplicaCommand() *cobra.Command {
+	return changeCommand("move-replica REPLICA MACHINE", "Move a replica to another machine", 2,
+		func(args []string) []topology.Edit { return []topology.Edit{topology.MoveReplica(args[0], args[1])} })
+}
+
+func drainCommand() *cobra.Command {
+	return changeCommand("drain MACHINE", "Move everything off a machine, to the others", 1,
+		func(args []string) []topology.Edit { return []topology.Edit{topology.Drain(args[0])} })
+}
+
+func replaceMachineCommand() *cobra.Command {
+	return changeCommand("replace-machine OLD NEW", "Give all that a machine runs, dead or alive, to a new one", 2,
+		func(args []string) []topology.Edit { return []topology.Edit{topology.ReplaceMachine(args[0], args[1])} })
+}
+
+// changeCommand returns a command that edits the cluster file, if edits is not nil, and applies it.
+func changeCommand(use, short string, arguments int, edits func(args []string) []topology.Edit) *cobra.Command {
+	var config, cert, key string
+	cmd := &cobra.Command{
+		Use:   use + " --config FILE",
+		Short: short,
+		Long:  short + ".\nIt updates the cluster file, and is safe to interrupt and repeat.",
+		Args:  cobra.ExactArgs(arguments),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			client, err := host.OpenFile(config, cert, key)
+			if err != nil {
+				return err
+			}
+			defer client.Close()
+			if client.Cluster.ID == "" {
+				return fmt.Errorf("%s has no id: use the file that the machines were started with", config)
+			}
+			text, err := os.ReadFile(config)
+			if err == nil && edits != nil {
+				text, err = topology.Plan(text, edits(args)...)
+			}
+			if err != nil {
+				return err
+			}
+			target, err := topology.Parse(text)
+			if err != nil {
+				return err
+			}
+			stamp := func(generation int) error {
+				stamped, err := topology.Plan(text, topology.SetGeneration(generation))
+				if err != nil {
+					return err
+				}
+				return renameio.WriteFile(config, stamped, 0o644)
+			}
+			return rolling.Apply(cmd.Context(), client, target, stamp, cmd.OutOrStdout())
+		},
+	}
+	cmd.Flags().StringVar(&config, "config", "", "the cluster file")
+	cmd.Flags().StringVar(&cert, "cert", "", "an administrator's certificate")
+	cmd.Flags().StringVar(&key, "key", "", "the certificate's private key")
+	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	return cmd
+}

@@ -1,0 +1,273 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/harness"
+	"keyspace/internal/host"
+	"keyspace/internal/topology"
+)
+
+// counters raises counters in two shards by compare-and-swap, and returns a
+// function that stops them. No write may fail, be lost or run twice.
+func counters(t *testing.T, client *clientv3.Client) (finish func()) {
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	for i := range 8 {
+		key := fmt.Sprintf("/registry/%s/load/%d", []string{"leases", "other"}[i%2], i)
+		running.Go(func() {
+			for version, last := int64(0), false; !last; version++ {
+				last = ctx.Err() != nil // one more write checks the one before
+				reply, err := client.Txn(patient(t)).If(clientv3.Compare(clientv3.Version(key), "=", version)).
+					Then(clientv3.OpPut(key, strings.Repeat("x", 500))).Commit()
+				if err != nil || !reply.Succeeded {
+					t.Errorf("write %d of %s: %v, %v", version+1, key, reply, err)
+					return
+				}
+				time.Sleep(2 * time.Millisecond)
+			}
+		})
+	}
+	finish = func() {
+		stop()
+		running.Wait()
+	}
+	t.Cleanup(finish)
+	return finish
+}
+
+// startFleet founds a cluster on a, b and c, with its routers on a machine that no test disturbs.
+func startFleet(t *testing.T) (*fleet, *clientv3.Client) {
+	f := newFleet(t)
+	f.edit("machines:\n", "lanes: [{name: main, unified: true, machines: [edge]}]\nmachines:\n  - {name: edge, address: 127.0.0.1, runs: routers}\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c", "edge"} {
+		f.start(name, "--init")
+	}
+	return f, f.Dial(nil, f.waitReady().Endpoints...)
+}
+
+func (f *fleet) edit(from, to string) {
+	write(f.t, f.ConfigFile, strings.Replace(read(f.t, f.ConfigFile), from, to, 1))
+}
+
+func (f *fleet) add(names ...string) {
+	for _, name := range names {
+		f.edit("\nmachines:\n", "\nmachines:\n"+machine(name))
+		run(f.t, f.Cluster, "plan", f.ConfigFile)
+		f.start(name)
+	}
+	for _, name := range names {
+		f.waitUntil(name+" to start", func() bool {
+			_, err := os.Stat(filepath.Join(f.Dir, name, "cluster.yaml"))
+			return err == nil
+		})
+	}
+}
+
+func (f *fleet) waitUntil(what string, ok func() bool) {
+	f.t.Helper()
+	for ctx := patient(f.t); !ok(); time.Sleep(5 * time.Millisecond) {
+		if ctx.Err() != nil {
+			f.t.Fatal("gave up waiting for", what)
+		}
+	}
+}
+
+func (f *fleet) change(args ...string) string {
+	f.t.Helper()
+	out := run(f.t, f.Cluster, append(args, "--config", f.ConfigFile)...)
+	f.t.Logf("keyspace %s\n%s", strings.Join(args, " "), out)
+	return out
+}
+
+// signalMachine signals a machine's supervisor and all its processes.
+func (f *fleet) signalMachine(status host.Status, name string, sig syscall.Signal) {
+	f.hosts[name].Signal(sig)
+	for _, p := range harness.Processes(status) {
+		if p.PID != 0 {
+			check(f.t, syscall.Kill(p.PID, sig))
+		}
+	}
+}
+
+func (f *fleet) statusOn(name string) host.Status {
+	status, err := host.Describe(f.t.Context(), filepath.Join(f.Dir, name))
+	check(f.t, err)
+	return status
+}
+
+func (f *fleet) expectEmpty(name string) {
+	f.t.Helper()
+	if left, _ := filepath.Glob(filepath.Join(f.Dir, name, "[dm]*", "*")); len(left) > 0 {
+		f.t.Errorf("%s still has %v", name, left)
+	}
+}
+
+func TestMoveAndDrainUnderLoad(t *testing.T) {
+	f, client := startFleet(t)
+	finish := counters(t, client)
+	f.add("d")
+	stale := read(t, f.ConfigFile)
+	home := harness.Find(f.waitReady(), "leases-1").Machine
+	refused(t, f.Cluster, "would fail together", "move-replica", "leases-2", home, "--config", f.ConfigFile)
+
+	f.change("move-replica", "leases-1", "d")
+	if got := harness.Find(f.waitReady(), "leases-1").Machine; got != "d" {
+		t.Fatalf("leases-1 is on %s", got)
+	}
+	f.change("move-replica", "leases-1", home)
+	f.change("drain", "b")
+	f.expectEmpty("b")
+	if out := f.change("drain", "b"); strings.Contains(out, "moving") {
+		t.Error("a repeated drain moved a replica")
+	}
+	f.waitReady()
+	finish()
+
+	// An older file neither undoes the changes nor starts a machine's old replicas.
+	f.stop("b")
+	current := read(t, f.ConfigFile)
+	write(t, f.ConfigFile, stale)
+	refused(t, f.Cluster, "could undo a change", "apply", "--config", f.ConfigFile)
+	f.start("b")
+	time.Sleep(time.Second)
+	f.expectEmpty("b")
+	write(t, f.ConfigFile, current)
+	refused(t, f.Cluster, "needs a machine for each of its 3 replicas", "drain", "a", "--config", f.ConfigFile)
+}
+
+// The machine is only frozen, and wakes with its disks and its memory after it has been replaced.
+func TestReplaceAMachineThatComesBack(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	finish := counters(t, client)
+	f.add("d")
+	onA := f.statusOn("a")
+	f.signalMachine(onA, "a", syscall.SIGSTOP)
+	wake := sync.OnceFunc(func() { f.signalMachine(onA, "a", syscall.SIGCONT) })
+	defer wake()
+	f.change("replace-machine", "a", "d")
+	f.waitReady()
+	wake()
+	f.waitUntil("the old replicas to be refused", func() bool {
+		logs, _ := filepath.Glob(filepath.Join(f.Dir, "a", "logs", "leases-?.log"))
+		return strings.Contains(read(t, logs[0]), "in the cluster file of")
+	})
+	f.stop("b") // so that every quorum needs the new machine
+	finish()
+}
+
+func TestAnInterruptedChangeGoesOn(t *testing.T) {
+	f, client := startFleet(t)
+	finish := counters(t, client)
+	f.add("d")
+	generation := func(name string) int {
+		c, err := topology.Load(filepath.Join(f.Dir, name, "cluster.yaml"))
+		check(t, err)
+		return c.Generation
+	}
+	// Each run is killed as soon as one machine has taken a file: before the others have, or soon after.
+	for _, first := range []string{"b", "a", "d", "a", "c"} {
+		before, ended := generation(first), make(chan struct{})
+		command := f.Spawn(f.Executable, "drain", "a", "--config", f.ConfigFile)
+		go func() {
+			_ = command.Wait() // killed or done
+			close(ended)
+		}()
+		f.waitUntil("a step", func() bool {
+			select {
+			case <-ended:
+				return true
+			default:
+				return generation(first) > before
+			}
+		})
+		command.Signal(syscall.SIGKILL)
+		<-ended
+	}
+	f.change("drain", "a")
+	f.expectEmpty("a")
+	f.waitReady()
+	finish()
+}
+
+func TestNothingMovesOrRestartsWithoutAMajority(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	finish := counters(t, client)
+	f.add("d")
+	f.stop("a")
+	onB := f.statusOn("b")
+	refused(t, f.Cluster, "would have no majority", "restart", "--all", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "on a is down", "drain", "b", "--config", f.ConfigFile)
+	for _, p := range harness.Processes(f.statusOn("b")) {
+		if p.PID != harness.Find(onB, p.ID).PID {
+			t.Errorf("%s was stopped", p.ID)
+		}
+	}
+	finish()
+}
+
+func TestGrowToFiveReplicasUnderLoad(t *testing.T) {
+	f, client := startFleet(t)
+	finish := counters(t, client)
+	f.add("d", "e")
+	f.edit("shards: [leases]", "shards: [{name: leases, replicas: 5}, {name: default, replicas: 5}]")
+	f.change("apply")
+	if got := len(harness.Shard(f.waitReady(), "leases").Replicas); got != 5 {
+		t.Fatalf("leases has %d replicas", got)
+	}
+	f.stop("a")
+	f.stop("b") // two of the first three
+	finish()
+}
+
+func TestRestartOntoANewProgram(t *testing.T) {
+	t.Parallel()
+	c := harness.New(t, harness.Options{Config: small})
+	program, installed := read(t, c.Executable), filepath.Join(t.TempDir(), "keyspace")
+	install := func(content string) {
+		check(t, os.WriteFile(installed+".new", []byte(content), 0o700))
+		check(t, os.Rename(installed+".new", installed))
+	}
+	install(program)
+	c.Spawn(append([]string{installed}, c.UpArgs()...)...)
+	before := c.WaitReady()
+	finish := counters(t, c.Client(""))
+	if out := run(t, c, "restart", "--dir", c.Dir); strings.Contains(out, "restarting") {
+		t.Errorf("with no new program:\n%s", out)
+	}
+	install(program)
+	t.Log(run(t, c, "restart", "--dir", c.Dir))
+	for _, p := range harness.Processes(c.WaitReady()) {
+		if p.PID == harness.Find(before, p.ID).PID {
+			t.Errorf("%s was not restarted", p.ID)
+		}
+	}
+
+	install("#!/bin/sh\nexit 1\n")
+	refused(t, c, "has not come back", "restart", "--dir", c.Dir)
+	down := 0
+	for _, p := range harness.Processes(c.Status()) {
+		if p.PID == 0 {
+			down++
+		}
+	}
+	if down != 1 {
+		t.Errorf("a program that does not start took %d processes down", down)
+	}
+	install(program)
+	c.WaitReady()
+	finish()
+}
