@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -54,7 +55,7 @@ func kubeFlags(t *testing.T, store *harness.Cluster, args ...string) []string {
 	if err != nil {
 		t.Fatalf("kube-flags: %v\n%s", err, out)
 	}
-	return strings.Fields(out)
+	return slices.DeleteFunc(strings.Split(out, "\n"), func(line string) bool { return !strings.HasPrefix(line, "--") })
 }
 
 // startControlPlane starts two apiservers with the given flags, and waits until they are ready.
