@@ -19,7 +19,7 @@ import (
 
 const (
 	// senderRate is the most requests per second that one goroutine is given to send.
-	senderRate = 100_000
+	senderRate = 50_000
 	// loopingPods is the number of pods in a namespace that events are about.
 	loopingPods = 1000
 )
