@@ -102,7 +102,7 @@ func (n *Node) resign(why string) {
 // leadershipChanged runs when the role, the term or the known leader has changed.
 func (n *Node) leadershipChanged(newTerm bool) {
 	n.failReads()
-	n.health.stall, n.health.handoverTo = stall{}, 0
+	n.health.stall, n.health.handoverTo, n.proposedAt = stall{}, 0, 0
 	if newTerm {
 		n.election.fruitless++
 		n.postponeCampaign()

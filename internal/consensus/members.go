@@ -17,7 +17,7 @@ type membership struct {
 	configured []uint64
 	conf       *raftpb.ConfState
 	confAt     uint64 // conf holds from this index on
-	proposedAt uint64 // the index of the last change that this replica proposed
+	proposedAt uint64 // the index of the last change that this replica proposed in this term
 
 	voters []uint64 // ascending; those configured, while the log is empty
 	others []uint64 // ascending; every other replica that is a member or configured as one
@@ -39,6 +39,17 @@ func (n *Node) setConf(conf *raftpb.ConfState, index uint64) {
 }
 
 func (n *Node) quorum() int { return len(n.voters)/2 + 1 }
+
+// changingMembers reports whether this leader waits for a change that it proposed.
+// It proposes nothing else meanwhile, so every later entry travels with a commit index
+// past the change. A replica therefore learns that it is a voter no later than it
+// stores an entry whose commit rests on it.
+func (n *Node) changingMembers() bool { return n.applied.Index < n.proposedAt }
+
+// knowsItIsNoVoter reports whether no commit can have rested on this replica's log.
+func (n *Node) knowsItIsNoVoter() bool {
+	return n.applied.Index >= n.commit && !slices.Contains(n.voters, n.id)
+}
 
 // Conf returns the membership to store with a snapshot of the state as last
 // Applied. It returns nil while a newer snapshot is being installed.
@@ -89,11 +100,11 @@ func (n *Node) admitSelf(m *raftpb.Message) {
 // configured. It returns "" once they are the same, and otherwise what it waits
 // for. A newcomer is a learner, with no vote, until it is proven and has caught up.
 func (n *Node) ChangeMembers() (waiting string) {
+	if n.changingMembers() {
+		return "committing a change"
+	}
 	if !n.Accepting() {
 		return "this replica does not lead"
-	}
-	if n.applied.Index < n.proposedAt && n.proposedAt <= n.last.Index {
-		return "committing a change"
 	}
 	learners := n.conf.GetLearners()
 	for _, id := range n.others {

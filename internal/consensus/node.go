@@ -210,8 +210,11 @@ func (n *Node) raiseTerm(term uint64) {
 // Serving reports whether the Node leads and has applied all that earlier leaders committed.
 func (n *Node) Serving() bool { return n.role == raft.StateLeader && n.applied.Term == n.term }
 
-// Accepting reports whether Propose would succeed. It differs from Serving during a handover.
-func (n *Node) Accepting() bool { return n.Serving() && n.health.handoverTo == 0 }
+// Accepting reports whether Propose would succeed. It differs from Serving during
+// a handover or a change of members.
+func (n *Node) Accepting() bool {
+	return n.Serving() && n.health.handoverTo == 0 && !n.changingMembers()
+}
 
 // Term returns the Node's current term.
 func (n *Node) Term() uint64 { return n.term }

@@ -98,9 +98,12 @@ func (n *Node) mayLead() bool {
 func (n *Node) Joined() bool { return n.recovery.stage != silent && !n.retired }
 
 func (n *Node) report(answers uint64) *Report {
-	r := &n.recovery
+	r, last := &n.recovery, n.last
+	if n.knowsItIsNoVoter() {
+		last = Position{} // it could not be elected, so its log must not set the floor
+	}
 	return &Report{
-		Nonce: r.nonce, Answers: answers, Term: n.term, Last: n.last, Members: n.voters,
+		Nonce: r.nonce, Answers: answers, Term: n.term, Last: last, Members: n.voters,
 		Silent: r.stage == silent, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader,
 	}
 }
