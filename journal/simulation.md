@@ -1,0 +1,52 @@
+# A deterministic simulation, and what it found
+
+**Problem.** The recovery rules are ours, not Raft's, and they fail only when several faults fall within milliseconds of each
+other. Real processes meet such a case rarely and cannot repeat it.
+
+**Choice.** One goroutine runs the real `consensus`, `wal` and `state` from an event queue, about 60 ms of CPU for each seed. Running
+package `replica` under `testing/synctest` would cover more, but the Go scheduler would choose the order, and a seed would not replay.
+The price is that the replica's loops and the router's sessions are written a second time here, in small; the tests on real
+processes cover the originals.
+
+Revisions give the order of writes, so no search for a linearization is needed. The first replica to apply an entry extends one
+history, and every other replica, restored snapshot and answer is held against it. Each seed uses a random subset of the faults,
+so that rare pairs meet often.
+
+## Finds
+
+| What | How it showed | Fix |
+|---|---|---|
+| Saving a snapshot crashed on a key that had been overwritten | Half of the first seeds | `unsafe.Add(nil, 0)` stood for "no version". The compiler takes its result to be non-nil and deleted the check |
+| A follower refused snapshots for ever | 1 seed in 20,000 | A full disk failed its log during a snapshot. Only an append reported that, and none came, since it needed a snapshot first. The owner now polls `Log.Err` |
+| A growing shard stayed down after a power cut | 10 seeds in 3,000, once growth was simulated | A learner held an entry that the leader had never synced. Its log set the election's floor, and it could not stand |
+
+The obvious fix for the last, to ignore learners, is unsafe: a replica can be counted as a voter before it knows that it is one, and
+may then hold the only surviving copy of a committed entry. Letting it stand on a promotion that is in its log but not known to be
+committed allows two leaders in a term. So a leader now proposes nothing while a change of members is pending. Every later entry then
+carries a commit index past the change, and a replica that has applied all it knows to be committed and is still a learner can
+safely be ignored. This rests on that argument: we did not see the simulation catch the obvious fix.
+
+## Can the checks fail?
+
+`internal/simulation/sabotage.sh` removes fourteen safeguards in turn. Thirteen were caught at once, all but one within 70 seeds.
+**A read without its quorum round passed 5,000 seeds.** A paused leader answers late, and its client had
+by then been served elsewhere and dropped the reply. Clients now send each read to every replica and check every answer, and a pause can
+come with a partition. That sabotage has since been caught within a few hundred seeds. Without the script we would have
+trusted a check that saw nothing.
+
+## Failover in simulated time
+
+From a lasting fault in the leader until another serves, with 25 ms ticks, links of up to 2 ms and syncs of up to 20 ms; about 110 runs
+each, measured once with a throw-away patch. A client's own retry comes on top.
+
+| The leader is | Median | Worst |
+|---|---|---|
+| Killed | 34 ms | 335 ms |
+| Paused, cut off or unheard | 297 to 307 ms | 367 ms |
+| Deaf | 309 ms | 595 ms |
+| On a full disk | 82 ms | 504 ms |
+| Stalled in sync | 330 ms | 597 ms |
+| Stalled in apply | 316 ms | 688 ms |
+
+**Not simulated:** removing members, damage that is found while a replica runs (`wal`'s own tests have it), admission, deadlines on
+writes, watches, and leases shared between shards.
