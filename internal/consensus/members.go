@@ -113,7 +113,8 @@ func (n *Node) ChangeMembers() (waiting string) {
 			return n.proposeChange(raftpb.ConfChangeAddLearnerNode, id, "adding replica %d as a learner")
 		}
 	}
-	for _, id := range learners {
+	if len(learners) > 0 {
+		id := learners[0]
 		if !slices.Contains(n.configured, id) {
 			return n.proposeChange(raftpb.ConfChangeRemoveNode, id, "removing replica %d")
 		}

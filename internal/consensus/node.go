@@ -255,7 +255,7 @@ func (n *Node) flush() {
 		ready := n.raft.Ready()
 		role, term, leader := n.role, n.term, n.leader
 		if !raft.IsEmptyHardState(ready.HardState) {
-			n.term, n.commit = ready.HardState.GetTerm(), ready.HardState.GetCommit()
+			n.term, n.commit = ready.GetTerm(), ready.GetCommit()
 		}
 		if ready.SoftState != nil {
 			n.role, n.leader = ready.RaftState, ready.Lead
