@@ -28,3 +28,11 @@ func verifyCommand() *cobra.Command {
 		},
 	}
 }
+
+// addRestoreFlag adds --restore, which sets *found.
+func addRestoreFlag(cmd *cobra.Command, found *host.Founder) {
+	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(dir string) error {
+		*found = backup.Founder(dir, cmd.ErrOrStderr())
+		return nil
+	})
+}

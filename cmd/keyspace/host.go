@@ -35,5 +35,6 @@ func hostCommand() *cobra.Command {
 	flags.BoolVar(&o.Insecure, "insecure", false, "listen beyond loopback without TLS, open to anyone who can connect")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
+	addRestoreFlag(cmd, &o.Found)
 	return cmd
 }

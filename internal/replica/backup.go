@@ -48,11 +48,21 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	if err := json.NewEncoder(w).Encode(Summarize(snapshot.stats)); err != nil {
 		return err
 	}
-	compressed := s2.NewWriter(w, s2.WriterConcurrency(1))
+	compressed := s2.NewWriter(impatientWriter{w}, s2.WriterConcurrency(1))
 	_, err = snapshot.WriteTo(compressed)
 	if err = errors.Join(err, compressed.Close()); err != nil {
 		c.Log.Warn("could not send the state for a backup", "error", err)
 		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil
+}
+
+// An impatientWriter gives up on a reader that has stopped, since its snapshot keeps history from being freed.
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(p []byte) (int, error) {
+	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(time.Minute)); err != nil {
+		return 0, err
+	}
+	return w.ResponseWriter.Write(p)
 }

@@ -139,10 +139,7 @@ func (p *process) keepOpen(ctx context.Context) error {
 		if err == nil {
 			err = errors.Join(p.serve(ctx, log), log.Close())
 		}
-		if ctx.Err() != nil {
-			return nil
-		}
-		if why := err.Error(); why != *p.trouble.Swap(&why) {
+		if why := err.Error(); ctx.Err() == nil && why != *p.trouble.Swap(&why) {
 			p.Log.Error("out of service until the log opens again", "error", err)
 		}
 		select {

@@ -15,6 +15,9 @@ const (
 	beaconEvery     = 250 * time.Millisecond
 	busyBeaconEvery = 40 * time.Millisecond // to a router that is writing, whose window may move
 	busyFor         = time.Second           // after its last write
+
+	// Each key costs about this much beyond its own bytes, which a flood of tiny objects must pay for.
+	keyOverheadBytes = 100
 )
 
 // A router is one router's write connection.
@@ -133,7 +136,8 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 
 func (c *core) overBudget(key []byte) (retryAfter time.Duration, refuse bool) {
 	store := c.store.Load()
-	used := store.Stats().LiveBytes
+	stats := store.Stats()
+	used := stats.LiveBytes + keyOverheadBytes*stats.Keys
 	if used < c.BudgetBytes/2 {
 		return 0, false
 	}
