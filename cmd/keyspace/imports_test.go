@@ -38,6 +38,9 @@ var mayImport = map[string]string{
 	"host":      "replica",
 	"kubeflags": "topology",
 	"rolling":   "host",
+	"operate":   "host",
+	"backup":    "operate",
+	"throttle":  "host",
 	"drill":     "host rpc",
 
 	// For tests.

@@ -114,14 +114,14 @@ func settings(c *topology.Cluster, id string) string {
 	if r == nil {
 		return ""
 	}
-	text := fmt.Sprintln(r.AdminAddress, r.Class, c.WatchProgressInterval)
+	parts := []any{r.AdminAddress, r.Class, c.WatchProgressInterval}
 	for _, port := range r.Ports {
-		text += port.Address
+		parts = append(parts, port.Address)
 		for _, shard := range c.Shards {
 			if port.Shard == nil || port.Shard == shard {
-				text += fmt.Sprintln("", shard.Name, shard.Class, len(shard.Replicas))
+				parts = append(parts, shard.Name, shard.Class, len(shard.Replicas))
 			}
 		}
 	}
-	return text
+	return fmt.Sprintln(parts...)
 }

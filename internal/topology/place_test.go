@@ -134,3 +134,42 @@ func TestUnsafeChangesAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestEditsMoveOnlyWhatTheyName(t *testing.T) {
+	planned, err := Plan([]byte("machines: [a, b, c, d, e, f, spare]\nshards: [leases, {name: pods, machines: [a, b, c, d]}]\nplacement: {pods-1: a}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	planned, err = Plan(planned, Drain("spare"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	planned = []byte(strings.Replace(string(planned), "runs: nothing", "runs: replicas", 1))
+	before := mustParse(t, string(planned))
+	for name, edit := range map[string]Edit{"drain": Drain("a"), "replace": ReplaceMachine("a", "spare")} {
+		text, err := Plan(planned, edit)
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		if again, _ := Plan(text, edit); string(again) != string(text) {
+			t.Errorf("%s is not safe to repeat:\n%s\n%s", name, text, again)
+		}
+		target := mustParse(t, string(text))
+		for id, old := range before.replicas {
+			if moved := target.Replica(id).Address != old.Address; moved != (old.Machine.Name == "a") {
+				t.Errorf("%s: %s went from %s to %s", name, id, old.Address, target.Replica(id).Address)
+			}
+		}
+		step, err := before.Toward(target, []*Replica{target.Replica("pods-1")})
+		if err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		follower := mustParse(t, string(planned))
+		_, there, release := follower.Replica("pods-1").Locate(t.Context())
+		if moved := follower.Follow(step); !slices.Equal(moved, []string{"pods-1"}) {
+			t.Fatalf("%s: a step for pods-1 moved %v", name, moved)
+		}
+		<-there.Done()
+		release()
+	}
+}
