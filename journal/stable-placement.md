@@ -36,7 +36,7 @@ a replica that the file does not name. That also covers a file with a hand-writt
 
 ## Reading the file
 
-Two sample files were rewritten 29 ways each as editors and people save them (byte order marks, CRLF, other encodings,
+Two sample files were rewritten 29 ways each as editors and people save them (byte order marks, CRLF,
 tabs, quoted numbers). 35 of the 58 gave the expected result and 23 were refused; none was misread. 14 refusals were
 names outside ASCII and 2 were empty files. The other 7 had messages that did not help, such as "found character that
 cannot start any token" for a tab, with no line number on line 1. Those messages were rewritten.
