@@ -30,6 +30,7 @@ const (
 	probeEvery     = 100 // rounds
 	probeLength    = 3   // rounds: one for routers to hear, one to drain, one to measure
 	steepestDrop   = 0.85
+	unusedDrop     = 0.98 // so that a flood does not find a window that an old burst opened
 	steepestRise   = 1.25
 )
 
@@ -106,7 +107,9 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	switch {
 	case float64(standing) > target:
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
-	case float64(latency) < target && w.size < max(firstWindow, unseenFactor*outstanding):
+	case w.size > max(firstWindow, unseenFactor*outstanding):
+		w.size *= unusedDrop
+	case float64(latency) < target:
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
 	}
 }
