@@ -63,3 +63,20 @@ func (kv *KeyValue) Parse(b []byte) error {
 	}
 	return nil
 }
+
+// ParseKeyValues reads the kvs of a RangeResponse.
+func ParseKeyValues(b []byte) (kvs []KeyValue, err error) {
+	f := fields{rest: b}
+	for f.next() {
+		if f.tag == 2<<3|bytesField {
+			kvs = append(kvs, KeyValue{})
+			if err := kvs[len(kvs)-1].Parse(f.data); err != nil {
+				return nil, err
+			}
+		}
+	}
+	if f.bad {
+		return nil, ErrMalformed
+	}
+	return kvs, nil
+}

@@ -29,6 +29,8 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),
+	shardapi.Fenced: status.New(codes.FailedPrecondition,
+		"keyspace: these keys are being moved in, or have been moved out"),
 	shardapi.WrongKey: status.New(codes.FailedPrecondition,
 		"keyspace: the router and the shard disagree on who owns a key: give them the same cluster file"),
 }

@@ -29,6 +29,10 @@ const (
 	OpLeaseEndCopy                 // LeaseCopy, to the shard that holds the copy: deletes it and its keys
 	OpLeaseForget                  // LeaseCopy, to the owner, once that copy has ended
 	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions
+	OpFence                        // Fence
+	OpBeginLoad                    // a name; closes an empty shard to clients
+	OpLoad                         // Load; Fenced unless a load is under way
+	OpEndLoad                      // a varint: opens the shard at that revision or a later one, with no history
 )
 
 // Reads are answered from one replica's memory.
@@ -45,6 +49,8 @@ const (
 	OpChanges                        // ChangesRequest; replies with Changes
 	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
 	OpHeldCopies                     // a varint lease ID, to a holder; replies with some of its LeaseCopies from that ID up, without Shard; none at the end
+	OpGate                           // no body; replies with the Gate
+	OpMoveRange                      // as OpRange, but it passes the gate, and may read in a compaction's grace
 )
 
 // IsWrite reports whether the operation goes through the log.
@@ -66,6 +72,8 @@ const (
 	ResponseTooLarge
 	NoSession // the session is not open, so this attempt did not run
 	Unknown   // the write may or may not have been applied
+	Fenced    // the keys are moving in or out
+	NotEmpty  // the shard holds keys or leases, or another load
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

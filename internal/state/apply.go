@@ -118,12 +118,15 @@ func (s *Store) parseAhead(commands []shardapi.Command) {
 }
 
 func (s *Store) doChores(budget int) {
-	s.expireLeases(budget)
+	expiring := !s.gate.frozen()
+	if expiring {
+		s.expireLeases(budget)
+	}
 	s.leases.forgetEndedCopies(s.clock)
 	s.sessions.forgetIdle(s.clock)
 	s.kept = s.timeline.settle(s.clock, s.kept)
 	unfinished := s.db.Reclaim(s.pins.horizon(s.kept), budget)
-	s.behind.Store(unfinished || s.leases.anyDue(s.clock))
+	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
 }
 
 // An outcome is what a session remembers of a command. With the command itself
@@ -173,6 +176,14 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.compactByAge(c.Body)
 	case shardapi.OpNewEpoch:
 		o.code = s.newEpoch(c.Body)
+	case shardapi.OpFence:
+		o.code = s.fence(c.Body)
+	case shardapi.OpBeginLoad:
+		o.code = s.beginLoad(string(c.Body))
+	case shardapi.OpLoad:
+		o.code = s.load(c.Body)
+	case shardapi.OpEndLoad:
+		o.code = s.endLoad(c.Body)
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
 		o.code, o.detail = s.changeLease(c)
 	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget:
@@ -212,14 +223,21 @@ func (s *Store) advance() {
 	s.timeline.record(s.clock, s.revision, s.db.RetiredBytes)
 }
 
+// restartAt jumps to a revision, and lets go of all history.
+func (s *Store) restartAt(revision int64) {
+	s.revision, s.compacted, s.kept = revision, revision, revision
+	s.timeline = timeline{retired: s.db.RetiredBytes}
+}
+
 // An epoch begins at revision epoch<<epochShift, whatever state it begins from,
 // so it is past every revision of any earlier epoch that has issued fewer than
 // 1<<epochShift for each unit by which the two differ. With Unix seconds for
 // epochs, that is a billion writes a second.
 const (
-	epochShift  = 30
-	maxEpoch    = 1 << 32
-	maxRevision = 3 << 61 // beyond any that epochs and writes can reach
+	epochShift       = 30
+	maxEpoch         = 1 << 32
+	maxStartRevision = maxEpoch << epochShift // of an epoch or a load
+	maxRevision      = 3 << 61                // beyond any that epochs and writes can reach
 )
 
 func (s *Store) newEpoch(body []byte) shardapi.Code {
@@ -230,9 +248,7 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 	}
 	if epoch > s.epoch {
 		s.epoch = epoch
-		s.revision = max(s.revision+1<<epochShift, int64(epoch)<<epochShift)
-		s.compacted, s.kept = s.revision, s.revision
-		s.timeline = timeline{retired: s.db.RetiredBytes}
+		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
 		s.sessions = sessions{}
 	}

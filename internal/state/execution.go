@@ -120,6 +120,9 @@ func (x *execution) eachOnPath(i int, visit func(i int) bool) bool {
 // prepare chooses every branch and finds any error before the first change, all
 // against the state that the request began from, as etcd does.
 func (x *execution) prepare() (code shardapi.Code) {
+	if x.store.gate.refuses(x.request) {
+		return shardapi.Fenced
+	}
 	ops := x.request.Ops
 	x.succeeded = slices.Grow(x.succeeded[:0], len(ops))[:len(ops)]
 	mayBeLarge := len(ops) > MaxResponseBytes/(2*etcdwire.MaxRequestBytes)
@@ -210,7 +213,7 @@ func satisfies(v *mvcc.Version, c *etcdwire.Compare) bool {
 	case pb.Compare_CREATE:
 		order = cmp.Compare(v.Create, c.Number)
 	case pb.Compare_MOD:
-		order = cmp.Compare(v.Mod, c.Number)
+		order = cmp.Compare(v.ModRevision(), c.Number)
 	case pb.Compare_LEASE:
 		order = cmp.Compare(v.Lease, c.Number)
 	case pb.Compare_VALUE:

@@ -117,12 +117,15 @@ func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, 
 	if r.Err() != nil || c.ID == 0 {
 		return shardapi.Malformed, 0
 	}
+	if s.gate.refusesLeaseOp(command.Op) {
+		return shardapi.Fenced, 0
+	}
 	ls := &s.leases
 	held, exists := ls.get(c.ID)
 	isThisCopy := exists && held.isCopy() && held.serial == c.Serial
 	switch command.Op {
 	case shardapi.OpLeaseShare:
-		if _, ok := ls.running(c.ID, s.clock); !ok {
+		if !exists || held.isCopy() || held.deadline <= s.clock && !s.gate.Loading {
 			return shardapi.LeaseNotFound, 0
 		}
 		c.Serial = held.serial

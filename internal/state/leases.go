@@ -120,6 +120,9 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	if !ok {
 		return shardapi.Malformed, 0
 	}
+	if s.gate.refusesLeaseOp(c.Op) {
+		return shardapi.Fenced, 0
+	}
 	switch c.Op {
 	case shardapi.OpLeaseGrant:
 		ttl, _ = etcdwire.Int(c.Body, 1)

@@ -58,7 +58,8 @@ func limitOf(op *etcdwire.Op) int64 {
 }
 
 func passesFilters(op *etcdwire.Op, v *mvcc.Version) bool {
-	return v.Mod >= op.MinMod && (op.MaxMod == 0 || v.Mod <= op.MaxMod) &&
+	mod := v.ModRevision()
+	return mod >= op.MinMod && (op.MaxMod == 0 || mod <= op.MaxMod) &&
 		v.Create >= op.MinCreate && (op.MaxCreate == 0 || v.Create <= op.MaxCreate)
 }
 
@@ -159,7 +160,7 @@ func candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Version) candidate {
 	case pb.RangeRequest_CREATE:
 		c.number = v.Create
 	case pb.RangeRequest_MOD:
-		c.number = v.Mod
+		c.number = v.ModRevision()
 	}
 	return c
 }

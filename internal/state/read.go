@@ -91,7 +91,10 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	switch op {
 	case shardapi.OpRevision:
 		return shardapi.OK
-	case shardapi.OpRange, shardapi.OpRangeMore:
+	case shardapi.OpGate:
+		x.out = x.store.gate.Append(x.out)
+		return shardapi.OK
+	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpMoveRange:
 		return x.readPage(op, body)
 	case shardapi.OpReadTxn:
 		return x.readTxn(body)
@@ -133,13 +136,16 @@ func (x *execution) readByNumber(op shardapi.Op, body []byte) shardapi.Code {
 }
 
 func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
-	if x.request.Parse(op, body) != nil {
+	if x.request.Parse(shardapi.OpRange, body) != nil {
 		return shardapi.Malformed
+	}
+	if op != shardapi.OpMoveRange && x.store.gate.refuses(x.request) {
+		return shardapi.Fenced
 	}
 	request := &x.request.Ops[0]
 	if request.Revision > 0 {
 		oldest := x.compacted
-		if op == shardapi.OpRangeMore {
+		if op != shardapi.OpRange {
 			oldest = x.kept // a list that has begun may finish in the grace
 		}
 		if code := x.checkRevision(request.Revision, oldest); code != shardapi.OK {
@@ -150,7 +156,7 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 		return shardapi.ResponseTooLarge
 	}
 	var room [64]byte
-	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange)
+	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange || request.CountOnly)
 	x.prepend(page.Append(room[:0]))
 	return shardapi.OK
 }
@@ -180,6 +186,9 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 	request, err := shardapi.ParseChangesRequest(body)
 	if err != nil {
 		return shardapi.Malformed
+	}
+	if x.store.gate.Loading {
+		return shardapi.Fenced
 	}
 	if request.From < x.kept {
 		return shardapi.Compacted

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"io"
@@ -26,10 +27,10 @@ func Restore(r io.Reader) (*Store, error) {
 
 // A restoration fills a store that nobody else can see yet.
 type restoration struct {
-	store   *Store
-	kind    byte // of the last record
-	session *session
-	loader  *mvcc.Loader
+	store    *Store
+	kind     byte // of the last record
+	session  *session
+	versions *mvcc.Restorer
 }
 
 func (rs *restoration) readAll(r io.Reader) error {
@@ -69,8 +70,7 @@ func (rs *restoration) readAll(r io.Reader) error {
 func (rs *restoration) readRecord(r *codec.Reader) bool {
 	previous := rs.kind
 	rs.kind = r.Byte()
-	inOrder := rs.kind >= previous || rs.kind == sessionRecord && previous == outcomeRecord
-	if !inOrder || previous == endRecord || (previous == 0) != (rs.kind == headRecord) {
+	if sectionOf(rs.kind) < sectionOf(previous) || previous == endRecord || (previous == 0) != (rs.kind == headRecord) {
 		return false
 	}
 	s := rs.store
@@ -79,7 +79,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	case headRecord:
 		s.position = position{epoch: r.Uint(), clock: instant(), revision: r.Int(), compacted: r.Int(), kept: r.Int()}
 		s.timeline.retired, s.sessions.sweptAt, s.leases.lastSerial = r.Int(), instant(), r.Uint()
-		rs.loader = mvcc.NewLoader(s.db, s.kept, s.revision)
+		rs.versions = mvcc.NewRestorer(s.db, s.kept, s.revision)
 		return s.clock >= 0 && -1 <= s.kept && s.kept <= s.compacted && s.compacted <= s.revision &&
 			1 <= s.revision && s.revision <= maxRevision
 	case periodRecord:
@@ -109,10 +109,10 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		}
 	case endedCopyRecord:
 		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
-	case versionRecord:
-		rank, mod := r.Int(), r.Int()
-		kv := etcdwire.KeyValue{Mod: mod, Create: mod - r.Int(), Version: r.Int(), Lease: r.Int(), Key: r.Bytes(), Value: r.Bytes()}
-		return rs.loader.Add(&kv, rank) == nil
+	case gateRecord:
+		return rs.readGate(r)
+	case versionRecord, loadedVersionRecord:
+		return rs.readVersion(r)
 	case endRecord:
 		return rs.finish()
 	default:
@@ -121,9 +121,33 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	return true
 }
 
+func (rs *restoration) readGate(r *codec.Reader) bool {
+	g := &rs.store.gate
+	g.loadedRevision = r.Int()
+	saved := shardapi.ReadGate(r)
+	g.Load, g.Loading = saved.Load, saved.Loading
+	for _, f := range saved.Fences {
+		if !g.setFence(f) {
+			return false
+		}
+	}
+	return g.loadedRevision <= maxStartRevision
+}
+
+func (rs *restoration) readVersion(r *codec.Reader) bool {
+	var shown int64
+	if rs.kind == loadedVersionRecord {
+		shown = r.Int()
+	}
+	rank, mod := r.Int(), r.Int()
+	shown = cmp.Or(shown, mod)
+	kv := etcdwire.KeyValue{Mod: shown, Create: shown - r.Int(), Version: r.Int(), Lease: r.Int(), Key: r.Bytes(), Value: r.Bytes()}
+	return rs.versions.Add(&kv, mod, rank) == nil
+}
+
 func (rs *restoration) finish() bool {
 	s := rs.store
-	if rs.loader.Finish() != nil {
+	if rs.versions.Finish() != nil {
 		return false
 	}
 	s.db.RetiredBytes = s.timeline.retired

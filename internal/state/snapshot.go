@@ -17,7 +17,7 @@ import (
 // A snapshot is snapshotMagic, a byte of snapshotFormat, and blocks. A block is
 // a length of four bytes, little-endian, and whole records. A record is a byte
 // of its kind and then fields in the forms of package codec, as the function
-// that writes it shows. The kinds come in the order below. Stores that have
+// that writes it shows. sectionOf gives their order. Stores that have
 // applied the same entries write the same records.
 const (
 	snapshotMagic  = "keyspace state\n"
@@ -39,7 +39,22 @@ const (
 	endedCopyRecord
 	versionRecord // in the order of mvcc's Dump
 	endRecord
+	gateRecord // left out if there is none
+	loadedVersionRecord
 )
+
+// sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
+func sectionOf(kind byte) byte {
+	switch kind {
+	case outcomeRecord:
+		return sessionRecord
+	case gateRecord:
+		return endedCopyRecord
+	case loadedVersionRecord:
+		return versionRecord
+	}
+	return kind
+}
 
 // A Snapshot is the whole state at one moment. Until Close, it keeps the
 // store from freeing the history of that moment.
@@ -48,6 +63,7 @@ type Snapshot struct {
 	position
 	timeline   timeline
 	sessions   sessions
+	gate       gate
 	lastSerial uint64
 	leases     *btree.BTreeG[lease]
 	shared     *btree.BTreeG[shardapi.LeaseCopy]
@@ -61,7 +77,7 @@ func (s *Store) Snapshot() *Snapshot {
 	defer s.mu.Unlock()
 	s.pins.add(s.kept)
 	return &Snapshot{
-		store: s, position: s.position, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
+		store: s, gate: s.gate, position: s.position, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
 	}
 }
@@ -106,6 +122,10 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	for _, e := range p.ended {
 		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
 	}
+	if p.gate.Load != "" || len(p.gate.Fences) > 0 {
+		out.record(gateRecord, p.gate.loadedRevision)
+		out.block = p.gate.Append(out.block)
+	}
 }
 
 func (p *Snapshot) writeVersions(out *blockWriter) {
@@ -136,8 +156,13 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 }
 
 func appendVersion(b []byte, v *mvcc.Version, rank int64) []byte {
-	b = codec.AppendInt(codec.AppendInt(append(b, versionRecord), rank), v.Mod)
-	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.Mod-v.Create), v.Version), v.Lease)
+	if v.Loaded() {
+		b = codec.AppendInt(append(b, loadedVersionRecord), v.ModRevision())
+	} else {
+		b = append(b, versionRecord)
+	}
+	b = codec.AppendInt(codec.AppendInt(b, rank), v.Mod)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.ModRevision()-v.Create), v.Version), v.Lease)
 	return codec.AppendBytes(codec.AppendBytes(b, v.Key()), v.Value())
 }
 

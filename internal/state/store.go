@@ -46,6 +46,7 @@ type Store struct {
 	timeline timeline
 	leases   leases
 	sessions sessions
+	gate     gate
 
 	writer  writer
 	pins    pins

@@ -80,8 +80,11 @@ func (db *DB) Latest(key []byte) *Version {
 
 // Write adds a version, which is a deletion if its Version is 0. Its Mod must be
 // no lower than any before, and a deletion's key must be live.
-func (db *DB) Write(kv *etcdwire.KeyValue) {
-	ref, v := db.versions.add(kv)
+func (db *DB) Write(kv *etcdwire.KeyValue) { db.Load(kv, kv.Mod) }
+
+// Load is Write at the given revision, for a version whose Mod is another store's and may be any.
+func (db *DB) Load(kv *etcdwire.KeyValue, revision int64) {
+	ref, v := db.versions.add(kv, revision)
 	db.log.push(ref, v)
 	db.install(ref, v)
 }

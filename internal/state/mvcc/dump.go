@@ -60,30 +60,30 @@ func (db *DB) before(v *Version, compacted int64) *Version {
 	return nil
 }
 
-// ErrInconsistent is returned by a Loader for versions that Dump cannot have yielded.
+// ErrInconsistent is returned by a Restorer for versions that Dump cannot have yielded.
 var ErrInconsistent = errors.New("versions are inconsistent")
 
-// A Loader fills an empty DB from a Dump. After an error the DB is fit only for Close.
-type Loader struct {
+// A Restorer fills an empty DB from a Dump. After an error the DB is fit only for Close.
+type Restorer struct {
 	db                  *DB
 	compacted, revision int64
 	chain               []arena.Ref // the versions so far of the last key
 	ranked              int64       // how many versions had a rank
 }
 
-// NewLoader returns a Loader for a Dump with these arguments.
-func NewLoader(db *DB, compacted, revision int64) *Loader {
-	return &Loader{db: db, compacted: compacted, revision: revision}
+// NewRestorer returns a Restorer for a Dump with these arguments.
+func NewRestorer(db *DB, compacted, revision int64) *Restorer {
+	return &Restorer{db: db, compacted: compacted, revision: revision}
 }
 
 // maxRank keeps positions within the 32 bits that a Version stores.
 const maxRank = 1 << 31
 
-// Add takes the next version.
-func (l *Loader) Add(kv *etcdwire.KeyValue, rank int64) error {
+// Add takes the next version, as its KeyValue, its Mod and its rank.
+func (l *Restorer) Add(kv *etcdwire.KeyValue, mod, rank int64) error {
 	db := l.db
-	if len(kv.Key) == 0 || len(kv.Key) > MaxKeyBytes || kv.Mod < 1 || kv.Mod > l.revision ||
-		rank < 0 || rank > maxRank || (rank > 0) != (kv.Mod >= l.compacted) ||
+	if len(kv.Key) == 0 || len(kv.Key) > MaxKeyBytes || mod < 1 || mod > l.revision ||
+		rank < 0 || rank > maxRank || (rank > 0) != (mod >= l.compacted) ||
 		kv.Version == 0 && (rank == 0 || kv.Lease != 0) {
 		return ErrInconsistent
 	}
@@ -96,7 +96,7 @@ func (l *Loader) Add(kv *etcdwire.KeyValue, rank int64) error {
 			return ErrInconsistent
 		}
 	}
-	ref, v := db.versions.add(kv)
+	ref, v := db.versions.add(kv, mod)
 	l.chain = append(l.chain, ref)
 	if rank > 0 {
 		v.position, v.logged = uint32(rank-1), true
@@ -105,7 +105,7 @@ func (l *Loader) Add(kv *etcdwire.KeyValue, rank int64) error {
 	return nil
 }
 
-func (l *Loader) installChain() {
+func (l *Restorer) installChain() {
 	for _, ref := range slices.Backward(l.chain) {
 		l.db.install(ref, l.db.versions.at(ref))
 	}
@@ -113,7 +113,7 @@ func (l *Loader) installChain() {
 }
 
 // Finish rebuilds the log, whose length is known only now.
-func (l *Loader) Finish() error {
+func (l *Restorer) Finish() error {
 	db := l.db
 	l.installChain()
 	for db.log.end < l.ranked {

@@ -164,11 +164,11 @@ func (t *trial) reload() {
 	t.expect("Dump", paused, t.dump(&still, revision))
 
 	db := New(func([]byte, int64) {})
-	loader := NewLoader(db, t.horizon, t.revision)
+	restorer := NewRestorer(db, t.horizon, t.revision)
 	for _, v := range t.dump(&still, t.revision) {
-		t.expect("Add", loader.Add(&v.kv, v.rank), nil)
+		t.expect("Add", restorer.Add(&v.kv, v.kv.Mod, v.rank), nil)
 	}
-	t.expect("Finish", loader.Finish(), nil)
+	t.expect("Finish", restorer.Finish(), nil)
 	t.db.Close()
 	t.db = db
 	t.reader.Reset(db)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"encoding/binary"
 	"unsafe"
 
 	"keyspace/internal/etcdwire"
@@ -23,11 +24,15 @@ type Version struct {
 	// one's span of skipSpan positions, or 0. It shortens walks down a hot key's chain.
 	skip             uint32
 	logged, replaced bool
+	// A loaded version came from another store. Its Mod orders it here, and the
+	// revision that it had there follows its value.
+	loaded bool
 }
 
 const (
-	headerBytes = int(unsafe.Sizeof(Version{}))
-	skipSpan    = 2048
+	headerBytes  = int(unsafe.Sizeof(Version{}))
+	trailerBytes = 8
+	skipSpan     = 2048
 )
 
 func (v *Version) data() []byte {
@@ -46,9 +51,24 @@ func (v *Version) Size() int64 { return int64(v.keyLen + v.valueLen) }
 // Deleted reports whether the version is a deletion.
 func (v *Version) Deleted() bool { return v.Version == 0 }
 
+func (v *Version) trailer() []byte {
+	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(v), int64(headerBytes)+v.Size())), trailerBytes)
+}
+
+// Loaded reports whether the version came from another store.
+func (v *Version) Loaded() bool { return v.loaded }
+
+// ModRevision returns the revision that clients are told.
+func (v *Version) ModRevision() int64 {
+	if v.loaded {
+		return int64(binary.LittleEndian.Uint64(v.trailer()))
+	}
+	return v.Mod
+}
+
 // KeyValue returns the version in etcd's form.
 func (v *Version) KeyValue() etcdwire.KeyValue {
-	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create, Mod: v.Mod, Version: v.Version, Lease: v.Lease}
+	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create, Mod: v.ModRevision(), Version: v.Version, Lease: v.Lease}
 }
 
 type versions struct{ arena.Arena }
@@ -61,14 +81,22 @@ func (vs *versions) at(ref arena.Ref) *Version {
 	return (*Version)(vs.At(ref))
 }
 
-func (vs *versions) add(kv *etcdwire.KeyValue) (arena.Ref, *Version) {
-	ref := vs.Alloc(headerBytes + len(kv.Key) + len(kv.Value))
+// add makes a version of this revision. It is a loaded one if kv.Mod is another.
+func (vs *versions) add(kv *etcdwire.KeyValue, revision int64) (arena.Ref, *Version) {
+	size, loaded := headerBytes+len(kv.Key)+len(kv.Value), kv.Mod != revision
+	if loaded {
+		size += trailerBytes
+	}
+	ref := vs.Alloc(size)
 	v := vs.at(ref)
 	*v = Version{
-		Mod: kv.Mod, Create: kv.Create, Version: kv.Version, Lease: kv.Lease,
+		Mod: revision, Create: kv.Create, Version: kv.Version, Lease: kv.Lease, loaded: loaded,
 		keyLen: uint32(len(kv.Key)), valueLen: uint32(len(kv.Value)),
 	}
 	data := v.data()
 	copy(data[copy(data, kv.Key):], kv.Value)
+	if loaded {
+		binary.LittleEndian.PutUint64(v.trailer(), uint64(kv.Mod))
+	}
 	return ref, v
 }
