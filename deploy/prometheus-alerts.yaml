@@ -49,7 +49,7 @@ groups:
           runbook: docs/monitoring.md#keyspaceshedding
 
       - alert: KeyspaceBudgetNearlyFull
-        expr: max by (shard) (keyspace_replica_live_bytes / keyspace_replica_budget_bytes) > 0.7
+        expr: max by (shard) (keyspace_replica_used_bytes / keyspace_replica_budget_bytes) > 0.7
         for: 1m
         labels: {severity: ticket}
         annotations:

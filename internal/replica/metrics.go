@@ -32,9 +32,9 @@ func (p *process) registerMetrics() metrics {
 	gauge("revision", "The shard's revision here.", func() int64 { return p.storeStats().Revision })
 	gauge("keys", "Keys stored.", func() int64 { return p.storeStats().Keys })
 	gauge("ttl_leases", "TTL leases that have not ended.", func() int64 { return p.storeStats().Leases })
-	gauge("live_bytes", "Current keys and values, which count against the budget.", func() int64 { return p.storeStats().LiveBytes })
+	gauge("used_bytes", "Current keys and values with their overhead, which count against the budget.", func() int64 { return budgetUsed(p.storeStats()) })
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
-	gauge("budget_bytes", "The most live bytes that the shard may hold.", func() int64 { return p.BudgetBytes })
+	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.BudgetBytes })
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
 	gauge("window_bytes", "The cost that routers may have outstanding at this leader; 0 on a follower.", p.windowSize)
 

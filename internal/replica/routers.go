@@ -8,6 +8,7 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
 	"keyspace/internal/topology"
 )
 
@@ -137,13 +138,16 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 func (c *core) overBudget(key []byte) (retryAfter time.Duration, refuse bool) {
 	store := c.store.Load()
 	stats := store.Stats()
-	used := stats.LiveBytes + keyOverheadBytes*stats.Keys
+	used := budgetUsed(stats)
 	if used < c.BudgetBytes/2 {
 		return 0, false
 	}
 	held, tenants := store.TenantBytes(key)
-	return admission.OverBudget(used, c.BudgetBytes, held, tenants)
+	part := float64(held) / float64(max(stats.LiveBytes, 1))
+	return admission.OverBudget(used, c.BudgetBytes, int64(part*float64(used)), tenants)
 }
+
+func budgetUsed(stats state.Stats) int64 { return stats.LiveBytes + keyOverheadBytes*stats.Keys }
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.
 func (c *core) sendBeaconsLocked(all bool) {

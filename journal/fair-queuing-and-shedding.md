@@ -1,0 +1,58 @@
+# Fair queuing, and when to shed
+
+## The problem
+
+Four demands pull against each other.
+
+1. Under tenfold overload the excess is refused within 100 ms, and cheaply.
+2. A quiet tenant passes, beside one heavy flow or ten thousand.
+3. All 6,000 lease renewals a second are one flow. A 600 ms failover makes it the heaviest flow on the shard, with the oldest
+   backlog. None may be refused.
+4. A bulk load from 4,000 goroutines on a slow machine has a standing queue of a second or two. etcd serves it, so we must.
+
+CoDel and its relatives see a standing queue in 1, 3 and 4 alike. Shuffle sharding, as in Kubernetes, fails 2: with 64 heavy flows a
+quiet one has no clean queue 99% of the time.
+
+## Considered on paper
+
+| Option | Why not |
+|---|---|
+| Deficit round robin, with new flows first | A round of 10,000 flows takes 66 ms at 150,000/s. And a heavy flow whose queue was just shed is "new" again |
+| Start tags in a count-min sketch | With 10,000 flows in two rows of 32,768, 7% of quiet flows inherit a heavy flow's tag |
+| One shedding mode for the level | The lease flow inherits the strict limit from another tenant's flood, and loses its failover backlog |
+| A rate for each flow, set by feedback | One more control loop. The queue's virtual clock already moves at the fair rate |
+
+## What we built
+
+Start-time fair queuing, with exact state for 65,536 flows. Patience is the default, and strictness is something that a *flow*
+earns by reaching a generous limit as the heaviest. That separates 1 from 3 and 4 without guessing: a closed loop's backlog is bounded
+by its concurrency and a failover's by its length, while a flood's reaches any limit. A flooding flow is admitted only if its start tag is
+within the distance that the clock has lately moved in 20 ms, which is one comparison. A request under tenfold overload costs 20 ns with
+one flow, 62 ns with 10,000 and 110 ns with a million (`BenchmarkQueue`, busy machine).
+
+## What the simulation found (40,000/s capacity, 400,000/s offered)
+
+| Fault | Figure | Fix |
+|---|---|---|
+| 10,000 new flows each spent a burst credit of 16 requests. For four seconds they were level with the quiet ones | Quiet p99 407 ms, 6 of about 320 refused | A flow loses its credit when it is first refused, and the credit is 8 KiB |
+| With 100 flows, each had to fill the level by itself to be found out, and the last had 16,000 queued | Heavy p99 2.2 s; some refused after 3.2 s | For a second after an overflow, no flow may get as far ahead as the one that overflowed. p99 354 ms, all of it at the onset |
+| After a 4 s stall, the lease flow's expired requests marked it as flooding | 4,151 new renewals refused during the drain | No blame during a stall or for 500 ms after |
+
+With those the quiet p99 over the whole run was still 134 ms beside 10,000 flows, all from the first half second. That part cannot be
+fixed: a quiet flow's first request and 10,000 heavy flows' first requests look the same. The test now leaves the first 500 ms out of
+the latency, though not out of the refusals, and the manual says so.
+
+## What real processes found
+
+- At 1.3 times capacity the backlog took many seconds to reach a limit, and requests waited the full 3 s. Events hold an apiserver's
+  slots while they wait, so the bulk level now also blames a backlog that is 400 ms old and has grown 5% at four sweeps in a row. In
+  simulation the longest wait is then under 700 ms. Other levels do not, since a bulk load that ramps up slowly looks the same.
+- The shard client calls 50 ms without an answer a stall. A shard short of CPU does that all the time, so by our reading no flow was
+  ever blamed. A stall now has to last 150 ms more.
+- A generator with a bound on writes in flight is a closed loop. Small drills therefore show long waits and few refusals, as designed.
+
+## The byte budget
+
+A tenant may hold 8 times the space that is free below 90%, like a dynamic threshold in a switch's buffer. Alone that fails with
+10,000 equal tenants: the free space settles at 1/80,000 of the budget, less than one window, and then everybody is refused. So the last
+tenth is handed out by comparison with the mean instead.
