@@ -8,10 +8,10 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// confineToOneCore makes processes share the last core that the drill may use, until free is called.
+// confineToOneCore makes processes share the last core that the first of them may use, until free is called.
 func confineToOneCore(processes []Process) (free func(), err error) {
 	var all, one unix.CPUSet
-	if err := unix.SchedGetaffinity(0, &all); err != nil {
+	if err := unix.SchedGetaffinity(processes[0].PID, &all); err != nil {
 		return func() {}, err
 	}
 	for core, left := 0, all.Count(); left > 0; core++ {
