@@ -50,3 +50,6 @@ each, measured once with a throw-away patch. A client's own retry comes on top.
 
 **Not simulated:** removing members, damage that is found while a replica runs (`wal`'s own tests have it), admission, deadlines on
 writes, watches, and leases shared between shards.
+
+Reading the code beside the simulation found one more: a rebooted replica with a full disk asked for a new term at every
+reopening, and so caused elections without end. It now makes one write before it asks.

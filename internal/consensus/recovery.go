@@ -41,13 +41,14 @@ const (
 )
 
 type recovery struct {
-	stage   stage
-	nonce   uint64 // names this start
-	lost    bool
-	forced  bool     // an operator chose this log, and it has not led since
-	term    uint64   // an applied entry of this term or later is the proof
-	floor   Position // while electing
-	waiting string
+	stage    stage
+	nonce    uint64 // names this start
+	writable bool   // the disk has taken a write since this start
+	lost     bool
+	forced   bool     // an operator chose this log, and it has not led since
+	term     uint64   // an applied entry of this term or later is the proof
+	floor    Position // while electing
+	waiting  string
 
 	reports map[uint64]heardReport // answers to our nonce
 	pleas   map[uint64]plea        // from peers that are silent
@@ -72,7 +73,12 @@ func (n *Node) startRecovery(s wal.Standing) {
 		return
 	}
 	n.log.Warn("not voting until this disk is proven current", "why", s.Why)
-	n.recovery.waiting = "asking the other replicas"
+	// Asking costs the shard an election, which a full or failing disk would repeat at every start.
+	n.recovery.waiting = "checking that the disk takes writes"
+	n.persist(DiskJob{
+		change: func(log Log) error { return log.SetEpoch(s.Epoch) },
+		then:   func() { n.recovery.writable, n.recovery.waiting = true, "asking the other replicas" },
+	})
 }
 
 // mayHear reports whether a Raft message is safe to act on at this stage.
@@ -109,7 +115,7 @@ func (n *Node) report(answers uint64) *Report {
 }
 
 func (n *Node) tickRecovery() {
-	if n.recovery.stage == proven || n.now%heartbeatTicks != 1 {
+	if n.recovery.stage == proven || !n.recovery.writable || n.now%heartbeatTicks != 1 {
 		return
 	}
 	for _, id := range n.others {

@@ -51,3 +51,5 @@ func (s *scheduler) runUntil(limit time.Duration, done func() bool) bool {
 	}
 	return true
 }
+
+func (s *scheduler) runFor(span time.Duration) { s.runUntil(span, func() bool { return false }) }

@@ -81,16 +81,13 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		default:
 			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
 		}
-		for _, m := range w.machines {
-			if m.process != nil {
-				m.process.end()
-			}
-		}
+		w.stop()
 		result = Result{w.counts, w.fingerprint}
 	}()
-	w.start()
+	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
+	w.start(min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5)), total)
 	w.planFaults()
-	w.runUntil(w.between(2*time.Second, 8*time.Second), func() bool { return false })
+	w.runFor(w.between(2*time.Second, 8*time.Second))
 	w.endFaults()
 	// After a disaster, and only then, the operator may step in.
 	if w.countAmnesiacs() > w.minority() && !w.runUntil(recoveryLimit/3, w.writesSince(w.now)) && !w.forceRecovery() {
@@ -115,9 +112,15 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	return w
 }
 
-func (w *world) start() {
-	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
-	founders := min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5))
+func (w *world) stop() {
+	for _, m := range w.machines {
+		if m.process != nil {
+			m.process.end()
+		}
+	}
+}
+
+func (w *world) start(founders, total int) {
 	w.sizes = sizes{founders, founders, founders}
 	for _, id := range firstIDs(total) {
 		w.machines = append(w.machines, newMachine(w, id))

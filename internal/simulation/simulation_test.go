@@ -8,6 +8,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 )
 
 var (
@@ -69,4 +70,25 @@ func TestSeedReplays(t *testing.T) {
 			t.Errorf("seed %d ran differently the second time", seed)
 		}
 	}
+}
+
+// Each return of an unproven replica costs an election, so one that cannot write must not ask for it.
+func TestReplicaThatCannotWriteCausesNoElection(t *testing.T) {
+	w := newWorld(1, nil)
+	defer w.stop()
+	w.start(3, 3)
+	w.awaitRecovery()
+	leader := w.leader()
+	term, follower := leader.process.node.Term(), w.machines[leader.id%3]
+	follower.diskStalled++
+	for range 5 {
+		follower.cutPower()
+		follower.startAfter(0)
+		w.runFor(time.Second)
+	}
+	if now := leader.process.node.Term(); now != term {
+		t.Errorf("the term went from %d to %d", term, now)
+	}
+	follower.diskStalled--
+	w.awaitRecovery()
 }
