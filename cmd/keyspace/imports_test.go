@@ -40,6 +40,7 @@ var mayImport = map[string]string{
 	"rolling":   "host",
 	"operate":   "host",
 	"backup":    "operate",
+	"migrate":   "shardclient",
 	"throttle":  "host",
 	"drill":     "host rpc",
 

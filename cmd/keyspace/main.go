@@ -56,6 +56,9 @@ func rootCommand() *cobra.Command {
 		drainCommand(),
 		replaceMachineCommand(),
 		restartCommand(),
+		importCommand(),
+		exportCommand(),
+		reopenCommand(),
 		versionCommand(),
 	)
 	return root

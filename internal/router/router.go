@@ -111,7 +111,7 @@ func newRouter(o Options) (*router, error) {
 	}
 	r := &router{
 		cluster: o.Cluster, self: self, log: o.Log, scheme: "http://",
-		clusterID: xxhash.Sum64String(o.Cluster.ID), memberID: memberID(o.Cluster, self),
+		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		shards: map[*topology.Shard]*shard{}, rules: rules, merges: admission.NewGate(listBytes),
 	}
 	if o.Trust != nil {

@@ -60,7 +60,7 @@ func ReadGate(r *codec.Reader) Gate {
 
 // A LoadedLease is a TTL lease as another store had it.
 type LoadedLease struct {
-	ID, TTL   int64 // TTL is in seconds; 0 ends the lease
+	ID, TTL   int64 // TTL is in seconds
 	Remaining time.Duration
 }
 

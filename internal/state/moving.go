@@ -105,13 +105,9 @@ func (s *Store) load(body []byte) shardapi.Code {
 		return code
 	}
 	for _, loaded := range batch.Leases {
-		l, exists := s.leases.get(loaded.ID) // a lease keeps its serial, by which its copies know it
-		if loaded.TTL > 0 {
-			l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, s.clock+min(loaded.Remaining, math.MaxInt64-s.clock)
-			s.leases.set(l)
-		} else if exists {
-			s.endLease(l)
-		}
+		l, _ := s.leases.get(loaded.ID) // a lease keeps its serial, by which its copies know it
+		l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, s.clock+min(loaded.Remaining, math.MaxInt64-s.clock)
+		s.leases.set(l)
 	}
 	for i := range kvs {
 		if kv := &kvs[i]; kv.Version > 0 {
@@ -128,17 +124,17 @@ func (s *Store) load(body []byte) shardapi.Code {
 func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue) shardapi.Code {
 	exists := map[int64]bool{0: true}
 	for _, l := range leases {
-		if l.ID == 0 || l.TTL < 0 || l.TTL > maxTTL || l.Remaining < 0 {
+		if l.ID == 0 || l.TTL < 1 || l.TTL > maxTTL || l.Remaining < 0 {
 			return shardapi.Malformed
 		}
-		exists[l.ID] = l.TTL > 0
+		exists[l.ID] = true
 	}
 	for _, kv := range kvs {
 		if len(kv.Key) == 0 || len(kv.Key)+len(kv.Value) > MaxLoadedBytes || kv.Version < 0 ||
 			kv.Version > 0 && (kv.Create < 1 || kv.Create > kv.Mod || kv.Mod > maxStartRevision) {
 			return shardapi.Malformed
 		}
-		if ok, named := exists[kv.Lease]; named && !ok || !named && !s.leaseExists(kv.Lease) {
+		if !exists[kv.Lease] && !s.leaseExists(kv.Lease) {
 			return shardapi.LeaseNotFound
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"keyspace/internal/admission"
 	"keyspace/internal/trust"
 )
@@ -161,3 +163,6 @@ func (m *Machine) Loopback() bool {
 func (m *Machine) address(port int) string {
 	return net.JoinHostPort(m.Host, strconv.Itoa(port))
 }
+
+// EtcdID returns the cluster's ID as the headers of etcd's responses carry it.
+func (c *Cluster) EtcdID() uint64 { return xxhash.Sum64String(c.ID) }

@@ -24,15 +24,24 @@ type Piece struct {
 	Shards []*Shard
 }
 
+const (
+	compactionKey      = "compact_rev_key"
+	healthKey          = "health"
+	apiserverHealthKey = "/registry/health"
+)
+
 // EveryShardKey reports whether every shard's port keeps its own copy of key,
 // whoever owns it: kube-apiserver's compaction mark and the health checks' keys.
 func EveryShardKey(key []byte) bool {
 	switch string(key) {
-	case "compact_rev_key", "health", "/registry/health":
+	case compactionKey, healthKey, apiserverHealthKey:
 		return true
 	}
 	return false
 }
+
+// EveryShardKeys lists the keys for which EveryShardKey is true.
+func EveryShardKeys() []string { return []string{compactionKey, healthKey, apiserverHealthKey} }
 
 // Owner returns the shard that stores key. It does not allocate.
 func (c *Cluster) Owner(key []byte) *Shard {

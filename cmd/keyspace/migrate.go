@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
+	"keyspace/internal/host"
+	"keyspace/internal/migrate"
+)
+
+func importCommand() *cobra.Command {
+	return migrateCommand("from", migrate.Import, &cobra.Command{
+		Use:   "import --from URLS",
+		Short: "Copy a running etcd into a new cluster, and take over from it",
+	})
+}
+
+func exportCommand() *cobra.Command {
+	return migrateCommand("to", migrate.Export, &cobra.Command{
+		Use:   "export --to URLS",
+		Short: "Copy the running cluster into an empty etcd, and hand over to it",
+	})
+}
+
+func migrateCommand(direction string, move func(context.Context, migrate.Options) error, cmd *cobra.Command) *cobra.Command {
+	var o migrate.Options
+	var overrides []string
+	var files transport.TLSInfo
+	cmd.Args = cobra.NoArgs
+	flags := cmd.Flags()
+	flags.StringSliceVar(&o.Etcds.Endpoints, direction, nil, "the etcd's endpoints, with commas between them")
+	flags.StringArrayVar(&overrides, "override", nil, "`PREFIX=URLS` of keys that are in another etcd; may be repeated")
+	flags.BoolVar(&o.CutOver, "cut-over", false, "once the copy is verified, fence the source and open the target")
+	flags.StringVar(&files.TrustedCAFile, "etcd-ca", "", "the authority of etcd's certificates")
+	flags.StringVar(&files.CertFile, "etcd-cert", "", "a client certificate for etcd")
+	flags.StringVar(&files.KeyFile, "etcd-key", "", "that certificate's private key")
+	cmd.MarkFlagsOneRequired(direction)
+	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
+	return onCluster(cmd, func(client *host.Client, _ []string) (err error) {
+		o.Cluster, o.Trust, o.Progress = client.Cluster, client.Trust, cmd.ErrOrStderr()
+		o.Etcds.Overrides = map[string][]string{}
+		for _, override := range overrides {
+			prefix, urls, _ := strings.Cut(override, "=")
+			if urls == "" || o.Etcds.Overrides[prefix] != nil {
+				return fmt.Errorf("--override %q: want PREFIX=URLS, once for each prefix", override)
+			}
+			o.Etcds.Overrides[prefix] = strings.Split(urls, ",")
+		}
+		if files.TrustedCAFile != "" || files.CertFile != "" {
+			if o.Etcds.TLS, err = files.ClientConfig(); err != nil {
+				return err
+			}
+		}
+		return move(cmd.Context(), o)
+	})
+}
+
+func reopenCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "reopen",
+		Short: "Lift the fence that an export has left; writes that etcd has taken since are not brought back",
+		Args:  cobra.NoArgs,
+	}
+	return onCluster(cmd, func(client *host.Client, _ []string) error {
+		return migrate.Reopen(cmd.Context(), client.Cluster, client.Trust)
+	})
+}

@@ -1,0 +1,136 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+const (
+	// The source is fenced once a round of catching up takes less than this, and not before.
+	shortRound = 500 * time.Millisecond
+	maxRounds  = 30
+	// A freeze that lasts this long is given up, well before Kubernetes takes a node for dead.
+	maxFreeze = 20 * time.Second
+)
+
+// Options configure an import or an export.
+type Options struct {
+	Cluster *topology.Cluster
+	Trust   *trust.Store
+	Etcds   Etcds
+	// CutOver goes on to fence the source and open the target. Without it, the source is only read.
+	CutOver  bool
+	Progress io.Writer
+}
+
+// A cutover is what differs between the two directions, once the copy is current.
+type cutover interface {
+	// fence stops the source's writes, and unfence undoes that.
+	fence(ctx context.Context) error
+	unfence(ctx context.Context) error
+	// settle does the last work of the freeze that can still be undone.
+	settle(ctx context.Context) error
+	// open commits the move. Once it has been tried, the source stays fenced.
+	open(ctx context.Context) error
+}
+
+func run(ctx context.Context, o Options, t *transfer, c cutover) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	err := t.begin(ctx, stop)
+	if err == nil {
+		err = prepare(ctx, o, t)
+	}
+	if err == nil && o.CutOver {
+		err = cutOver(ctx, o, t, c)
+	} else if err == nil {
+		fmt.Fprintln(o.Progress, "The source is untouched and still in use. Repeat with --cut-over to finish the move.")
+	}
+	if cause := context.Cause(ctx); err != nil && cause != nil && !errors.Is(err, cause) {
+		return errors.Join(cause, err)
+	}
+	return err
+}
+
+func prepare(ctx context.Context, o Options, t *transfer) error {
+	if err := showPass(ctx, o.Progress, t, "Copied", t.copyAll); err != nil {
+		return err
+	}
+	if err := t.catchUp(ctx); err != nil {
+		return err
+	}
+	return showPass(ctx, o.Progress, t, "Verified", t.verifyAll)
+}
+
+func showPass(ctx context.Context, out io.Writer, t *transfer, verb string, pass func(context.Context) error) error {
+	start, done := time.Now(), make(chan struct{})
+	var reporter sync.WaitGroup
+	reporter.Go(func() {
+		for {
+			select {
+			case <-done:
+				return
+			case <-time.After(2 * time.Second):
+				fmt.Fprintf(out, "%s %d keys so far\n", verb, t.read.Load())
+			}
+		}
+	})
+	err := pass(ctx)
+	close(done)
+	reporter.Wait()
+	if err == nil {
+		fmt.Fprintf(out, "%s %d keys in %v.\n", verb, t.read.Load(), time.Since(start).Round(time.Millisecond))
+	}
+	return err
+}
+
+func closeIn(ctx context.Context, t *transfer) error {
+	for range maxRounds {
+		start := time.Now()
+		if err := t.catchUp(ctx); err != nil || time.Since(start) < shortRound {
+			return err
+		}
+	}
+	return errors.New("the source changes faster than the copy can follow, so it was not fenced")
+}
+
+func cutOver(ctx context.Context, o Options, t *transfer, c cutover) error {
+	if err := closeIn(ctx, t); err != nil {
+		return err
+	}
+	fmt.Fprintln(o.Progress, "Fencing the source.")
+	start := time.Now()
+	keys, err := freeze(ctx, t, c)
+	// From here on an interrupt would leave no store in service, so it is not obeyed.
+	ctx = context.WithoutCancel(ctx)
+	if err != nil {
+		if undoErr := c.unfence(ctx); undoErr != nil {
+			return errors.Join(err, fmt.Errorf("the source may still be fenced; repeat the command: %w", undoErr))
+		}
+		return fmt.Errorf("the cutover was called off, and the source is as it was: %w", err)
+	}
+	if err := c.open(ctx); err != nil {
+		return fmt.Errorf("the copy is complete and the source is fenced; repeat the command to open the target: %w", err)
+	}
+	fmt.Fprintf(o.Progress, "Moved %d keys. Writes were frozen for %v. Point the clients at the target now.\n",
+		keys, time.Since(start).Round(time.Millisecond))
+	return nil
+}
+
+func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, maxFreeze, fmt.Errorf("the freeze reached %v", maxFreeze))
+	defer cancel()
+	for _, step := range []func(context.Context) error{c.fence, t.catchUp, c.settle} {
+		if err := step(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return t.verifyFrozen(ctx)
+}
