@@ -49,6 +49,13 @@ the latency, though not out of the refusals, and the manual says so.
   simulation the longest wait is then under 700 ms. Other levels do not, since a bulk load that ramps up slowly looks the same.
 - The shard client calls 50 ms without an answer a stall. A shard short of CPU does that all the time, so by our reading no flow was
   ever blamed. A stall now has to last 150 ms more.
+- 10,000 namespaces against a shard that stored 16,000/s kept 3 s of queue for ever, with a refusal p99 of 3 s. The simulation had run at
+  40,000/s, and showed the same at 8,000. There were three causes. Blamed flows all stood exactly at the clock, so each round began with all of
+  them due at once; they now get a phase. Serving one early flow from a short queue made the clock leap a round; it now moves at most twice
+  its due. And a flow that sends 8 times a second is sometimes silent for a second: 60 a second were forgiven, and each then queued for 3 s. Forgiveness
+  now takes longer in a crowd. The simulated queue settles at about 200 requests, not 4,500.
+- Not solved: a crowd in which every flow is only 1.3 times its share. Each has the same burst credit as a quiet flow, and at one
+  request a second takes half a minute to show that it is greedy. The quiet flows wait 1 to 2 s meanwhile.
 - A generator with a bound on writes in flight is a closed loop. Small drills therefore show long waits and few refusals, as designed.
 
 ## The byte budget

@@ -21,6 +21,8 @@ type flow[T any] struct {
 	sweptCost int64 // cost at the last sweep
 	grewAt    int   // successive sweeps
 
+	lastCost      int64
+	countedAt     time.Duration // the last census that it was flooding in
 	seenAt        time.Duration
 	floodingUntil time.Duration
 	position      [2]int // in the heap of each order, while it has waiters

@@ -2,6 +2,7 @@ package admission
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 	"time"
 )
@@ -19,9 +20,10 @@ const (
 	growingSweeps = 4
 
 	// A flooding flow may queue what will be served within floodDelay. It counts
-	// as flooding for floodMemory after a refusal.
-	floodDelay  = 20 * time.Millisecond
-	floodMemory = time.Second
+	// as flooding for floodMemory after a refusal, and longer in a crowd, where each sends seldom.
+	floodDelay    = 20 * time.Millisecond
+	floodMemory   = time.Second
+	memoryPerFlow = 500 * time.Microsecond
 
 	// A level with fewer items and less cost than this refuses nobody, so that it never idles the shard.
 	shortItems = 32
@@ -62,13 +64,17 @@ type level[T any] struct {
 	ceiling      int64
 	ceilingUntil time.Duration
 
+	flooding [2]int64 // flows refused since censusAt, and in the second before
+	censusAt time.Duration
+	blamed   uint32
+
 	forgetAt, expireAt time.Duration // when the next sweeps are due
 	served             uint64
 	waited             time.Duration
 }
 
 func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool {
-	l.measureSpeed(now)
+	l.measure(now)
 	f := l.flow(now, t.Flow)
 	f.seenAt = now
 	idle := f.len() == 0
@@ -76,6 +82,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 		f.start, f.grewAt = max(f.start, l.clock-burstCredit), 0
 	}
 	cost := int64(t.Cost)
+	f.lastCost = cost
 	if l.mustRefuse(now, f, cost) {
 		l.blame(now, f, excused)
 		return false
@@ -120,15 +127,30 @@ func (l *level[T]) blame(now time.Duration, f *flow[T], excused bool) {
 			l.ceiling, l.ceilingUntil = max(f.end()-l.clock, 0), now+floodMemory
 		}
 		// Thousands of flows that spend their credit would be level with the quiet ones for seconds.
-		l.delay(f, max(l.clock-f.start, 0))
+		// They are spread over a round as well, or each round would begin with all of them queuing at once.
+		l.blamed++
+		_, phase := math.Modf(float64(l.blamed) * math.Phi)
+		l.delay(f, max(l.clock+int64(phase*float64(f.lastCost))-f.start, 0))
 	}
-	f.floodingUntil = now + floodMemory
+	if f.countedAt != l.censusAt {
+		f.countedAt = l.censusAt
+		l.flooding[0]++
+	}
+	f.floodingUntil = now + floodMemory + time.Duration(min(l.crowd(), 20_000))*memoryPerFlow
 }
+
+// crowd is about the number of flooding flows.
+func (l *level[T]) crowd() int64 { return max(l.flooding[0], l.flooding[1]) }
 
 func (l *level[T]) pop(now time.Duration) waiter[T] {
 	f := l.byStart.flows[0]
 	w := f.popFront()
-	l.clock = max(l.clock, f.start)
+	// A short queue may serve a flow that is a whole round early. If the clock leapt after it, all flooding flows would be due.
+	if ahead, crowd := f.start-l.clock, l.crowd(); crowd > 1 && ahead > 0 {
+		l.clock += min(ahead, 1+2*w.cost/crowd)
+	} else {
+		l.clock = max(l.clock, f.start)
+	}
 	f.start += w.cost
 	l.removed(f, w)
 	l.served++
@@ -187,11 +209,14 @@ func (l *level[T]) removed(f *flow[T], w waiter[T]) {
 	}
 }
 
-func (l *level[T]) measureSpeed(now time.Duration) {
+func (l *level[T]) measure(now time.Duration) {
 	if elapsed := now - l.speedAt; elapsed >= speedInterval {
 		reach := float64(l.clock-l.speedClock) * float64(floodDelay) / float64(elapsed)
 		l.reach = (l.reach + int64(reach)) / 2
 		l.speedClock, l.speedAt = l.clock, now
+	}
+	if now-l.censusAt >= floodMemory {
+		l.censusAt, l.flooding = now, [2]int64{0, l.flooding[0]}
 	}
 }
 
@@ -221,7 +246,7 @@ func (l *level[T]) flow(now time.Duration, id Flow) *flow[T] {
 func (l *level[T]) forgetIdleFlows(now time.Duration) {
 	l.forgetAt = now + flowMemory
 	for id, f := range l.flows {
-		if f.len() == 0 && now-f.seenAt > flowMemory {
+		if f.len() == 0 && now-f.seenAt > flowMemory && now >= f.floodingUntil {
 			delete(l.flows, id)
 		}
 	}

@@ -73,6 +73,18 @@ func TestMildFloodOfEventsIsRefusedWithoutWaiting(t *testing.T) {
 	}
 }
 
+func TestCrowdSettlesToAShortQueue(t *testing.T) {
+	crowd := &source{level: Bulk, flows: 10_000, cost: eventCost, rate: 80_000}
+	s := newSimulation(10, 8000*eventCost, crowd)
+	s.batchEvery = 25 * ms
+	s.run(8 * time.Second)
+	s.resetCounts()
+	s.run(4 * time.Second)
+	if p99(crowd.waits) > 250*ms || len(crowd.refusals) > crowd.refused/1000 || crowd.totalCost() < 0.99*4*s.capacity {
+		t.Errorf("p99 %v, %d refused after waiting, %d served", p99(crowd.waits), len(crowd.refusals), len(crowd.waits))
+	}
+}
+
 func TestGreedyFlowsGetEqualCost(t *testing.T) {
 	sources := []*source{
 		{level: Bulk, flows: 50, cost: eventCost, rate: 100_000},

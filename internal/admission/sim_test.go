@@ -31,16 +31,17 @@ type request struct {
 
 // A simulation drives a Queue in front of a shard of fixed capacity.
 type simulation struct {
-	queue    *Queue[request]
-	random   *rand.Rand
-	capacity float64 // cost a second
-	sources  []*source
-	now      time.Duration
-	credit   float64
+	queue      *Queue[request]
+	random     *rand.Rand
+	capacity   float64       // cost a second
+	batchEvery time.Duration // how often the shard makes room
+	sources    []*source
+	now        time.Duration
+	credit     float64
 }
 
 func newSimulation(seed uint64, capacity float64, sources ...*source) *simulation {
-	s := &simulation{queue: NewQueue[request](), random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, sources: sources}
+	s := &simulation{queue: NewQueue[request](), random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, batchEvery: tick, sources: sources}
 	s.resetCounts()
 	return s
 }
@@ -83,7 +84,9 @@ func (s *simulation) send(index int, from *source) {
 }
 
 func (s *simulation) serve() {
-	s.credit = min(s.credit, 0) + s.capacity*tick.Seconds()
+	if s.now%s.batchEvery == 0 {
+		s.credit = min(s.credit, 0) + s.capacity*s.batchEvery.Seconds()
+	}
 	for s.credit > 0 {
 		r, ok := s.queue.Pop(s.now)
 		if !ok {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// An overload begins by finding the shard's capacity: it offers a little more than
+	// An overload begins by finding the shard's capacity: one namespace offers a little more than
 	// is being stored. What is stored over the end of that time is the capacity.
 	searchLength   = 12 * time.Second
 	capacityLength = 6 * time.Second
@@ -22,6 +22,7 @@ const (
 	searchStep     = 250 * time.Millisecond
 
 	overloadFactor = 10
+	capacityFlow   = "search for capacity"
 	smallGreedy    = "greedy, small values"
 	largeGreedy    = "greedy, large values"
 )
@@ -40,16 +41,19 @@ func overload(name, by string, namespaces int, adjust func(*actor.Flood)) Scenar
 			p.Namespaces, p.Flood, p.Recovery = namespaces, searchLength+24*time.Second, 4*time.Second
 		},
 		Parts: func(p *plan.Plan) []Part {
-			flood := eventFlood(p)
-			flood.Skew, flood.PeakRate = 0, 10*p.EventRate
-			flood.Schedule.Rate = (&capacitySearch{plan: p, stored: flood.Stored}).rate
+			search, flood := eventFlood(p), eventFlood(p)
+			rate := (&capacitySearch{plan: p, stored: search.Stored}).rate
+			search.Flow, search.Tenant, search.Namespaces = capacityFlow, "capacity", 1
+			search.Schedule = actor.Schedule{From: p.Calm, To: p.Calm + searchLength, Rate: rate}
+			flood.Skew, flood.PeakRate = 0, 4*p.EventRate
+			flood.Schedule = actor.Schedule{From: p.Calm + searchLength, To: p.FloodEnd(), Rate: rate}
 			if adjust != nil {
 				adjust(flood)
 			}
 			// Beside 10,000 namespaces a fair share is a few events a second.
 			quiet := quietTenant(p)
-			quiet.Namespaces = 1 + p.Namespaces/100
-			return []Part{leasePart(), workloadPart(), {"events", []actor.Actor{flood, quiet}}}
+			quiet.Namespaces = 1 + p.Namespaces/20
+			return []Part{leasePart(), workloadPart(), {"events", []actor.Actor{search, flood, quiet}}}
 		},
 		Script: func(ctx context.Context, s *Stage) error {
 			replicas, err := s.ReplicasAt(ctx, 0, "events")
@@ -93,7 +97,7 @@ func (c *capacitySearch) rate(at time.Duration) float64 {
 	switch {
 	case c.offer == 0:
 		c.offer = max(c.plan.EventRate/2, 1)
-	case c.last.at >= searchLength || now.at-c.last.at < searchStep:
+	case c.last.at >= searchLength || now.at < searchLength && now.at-c.last.at < searchStep:
 	case now.at >= searchLength:
 		c.offer, c.last = max(c.plan.EventRate, overloadFactor*now.rateSince(c.baseline)), now
 	default:
@@ -112,7 +116,7 @@ func overloadSeconds(r *report.Report) record.Record {
 
 func judgeOverload(r *report.Report) {
 	searchEnd, seconds := r.Plan.Calm+searchLength, overloadSeconds(r)
-	capacity := max(1, float64(r.Seconds.Between(searchEnd-capacityLength, searchEnd).Flow(record.Events).Stored)/capacityLength.Seconds())
+	capacity := max(1, float64(r.Seconds.Between(searchEnd-capacityLength, searchEnd).Flow(capacityFlow).Stored)/capacityLength.Seconds())
 	events, length := seconds.Flow(record.Events), float64(max(1, len(seconds)))
 	sent := float64(events.Offered-events.Unsent) / length
 	r.Check(report.Target, "events sent at least 9.5 times capacity", fmt.Sprintf("%.0f/s against %.0f/s", sent, capacity), sent >= 9.5*capacity)
