@@ -28,6 +28,7 @@ const (
 
 	leastBudget         = 32 << 20
 	leastCriticalBudget = 128 << 20 // three times the leases of 60,000 nodes
+	leastNodesBudget    = 448 << 20 // 60,000 nodes
 	leastHistory        = 16 << 20
 )
 
@@ -45,7 +46,7 @@ func weightOf(m member) weight {
 		return weight{34, 2}
 	case slices.Contains(m.shard.Prefixes, "/registry/pods/"):
 		return weight{41, 4}
-	case slices.Contains(m.shard.Prefixes, "/registry/minions/"):
+	case holdsNodes(m.shard):
 		return weight{3, 1.5}
 	}
 	return weight{9, 1.5}
@@ -84,16 +85,27 @@ func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) Share
 	if budget == 0 {
 		budget = math.Inf(1)
 		for _, r := range shard.Replicas {
-			budget = min(budget, replicaBudget(neighbours(c, r.Machine), w, shard.Class, capacity{
-				cmp.Or(float64(r.Machine.MemoryBytes), here.memoryBytes), here.diskBytes,
-			}))
-		}
-		budget = max(budget, leastBudget)
-		if shard.Class == topology.Critical {
-			budget = max(budget, leastCriticalBudget)
+			size := capacity{cmp.Or(float64(r.Machine.MemoryBytes), here.memoryBytes), here.diskBytes}
+			budget = min(budget, max(replicaBudget(neighbours(c, r.Machine), w, shard.Class, size), floor(shard, size)))
 		}
 	}
 	return Share{int64(budget), int64(max(budget*w.history/w.live, leastHistory))}
+}
+
+// floor is the budget that a shard gets however crowded its machine. The small
+// shards grow with the number of nodes, and without them nothing else is of use.
+func floor(shard *topology.Shard, size capacity) float64 {
+	switch {
+	case holdsNodes(shard):
+		return max(leastBudget, min(leastNodesBudget, size.memoryBytes/60))
+	case shard.Class == topology.Critical:
+		return leastCriticalBudget
+	}
+	return leastBudget
+}
+
+func holdsNodes(shard *topology.Shard) bool {
+	return slices.Contains(shard.Prefixes, "/registry/minions/")
 }
 
 // neighbours lists the processes that draw on a machine's memory. Machines at
