@@ -29,6 +29,8 @@ const (
 	maxFrameBytes = 1 << 30
 	// maxBacklogBytes bounds what waits for a peer that has stopped reading.
 	maxBacklogBytes = 256 << 20
+	// roomBytes is the backlog at which AwaitRoom waits.
+	roomBytes = 256 << 10
 	// keepBufferBytes is the largest buffer that an idle connection holds on to.
 	keepBufferBytes = 64 << 10
 
@@ -92,11 +94,13 @@ func (c *Conn) Flush() {
 	}
 }
 
-// drain waits until the frames sent so far are being written.
-func (c *Conn) drain() error {
+// AwaitRoom waits, if much is queued, until that is being written. It keeps a
+// sender of large frames to the pace of the receiver.
+func (c *Conn) AwaitRoom() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for len(c.mu.pending) > 0 && c.mu.err == nil {
+	for len(c.mu.pending) >= roomBytes && c.mu.err == nil {
+		c.Flush()
 		c.mu.written.Wait()
 	}
 	return c.mu.err

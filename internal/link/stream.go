@@ -15,7 +15,7 @@ type streamWriter struct {
 
 func (w streamWriter) Write(p []byte) (int, error) {
 	w.conn.Send(w.kind, func(b []byte) []byte { return append(b, p...) })
-	if err := w.conn.drain(); err != nil {
+	if err := w.conn.AwaitRoom(); err != nil {
 		return 0, err
 	}
 	return len(p), nil

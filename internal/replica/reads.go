@@ -71,7 +71,9 @@ func (r reader) start(q shardapi.ReadRequest, allowed bool) {
 	case !allowed:
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	case !r.bulk && isQuick(q.Op) && q.MinRevision <= r.store.Load().Stats().Revision:
-		r.answer(q)
+		if r.conn.AwaitRoom() == nil { // a run of large values would overflow the connection
+			r.answer(q)
+		}
 	default:
 		q.Body = bytes.Clone(q.Body)
 		go func() {

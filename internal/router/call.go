@@ -22,7 +22,7 @@ const (
 // A response is an etcd message in parts.
 type response struct {
 	parts [][]byte
-	sent  func() // if set, the parts are not copied, and it is called once they are no longer needed
+	sent  func() // if set, it is called once the parts are no longer needed
 }
 
 // reject answers a call that was not admitted. err is a gRPC status or a refusal.
@@ -59,11 +59,7 @@ func (c claim) serve(call *rpc.Call, work func(context.Context) (response, error
 			return
 		}
 		c.count(shardapi.OK)
-		if r.sent != nil {
-			call.ReplyOwned(r.parts, r.sent)
-		} else {
-			call.Reply(r.parts...)
-		}
+		call.ReplyOwned(r.parts, r.sent)
 	}()
 }
 

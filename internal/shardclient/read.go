@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 )
 
@@ -64,13 +63,9 @@ func (r *routes) primary(q Read) *replica {
 
 // ask puts q to one replica. It returns Resend if that replica is no longer the one to ask.
 func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Read, offload bool) shardapi.Reply {
-	line, purpose := &target.reads, link.Reads
-	switch {
-	case q.Bulk:
-		line, purpose = &target.bulk, link.Bulk
-	case q.Op == shardapi.OpChanges:
-		line, purpose = &target.feed, link.Feed
-	}
+	line, purpose := target.lineFor(q)
+	line.load.Add(1)
+	defer line.load.Add(-1)
 	id, answer := line.send(c, target, purpose, q)
 	defer line.forget(id)
 	for {

@@ -3,14 +3,47 @@ package shardclient
 import (
 	"bytes"
 	"sync"
+	"sync/atomic"
 
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 )
 
+// readsPerLine small reads share a connection, and so their system calls, before another is used.
+const readsPerLine = 16
+
+// readLines are connections for one purpose. One moves large answers at the pace of a single core.
+type readLines [4]readLine
+
+// pick returns the first line with fewer than full reads under way, or else the least busy.
+func (ls *readLines) pick(full int32) *readLine {
+	least := &ls[0]
+	for i := range ls {
+		if load := ls[i].load.Load(); load < full {
+			return &ls[i]
+		} else if load < least.load.Load() {
+			least = &ls[i]
+		}
+	}
+	return least
+}
+
+func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
+	switch {
+	case q.Bulk:
+		return r.bulk.pick(1), link.Bulk
+	case q.Op == shardapi.OpChanges:
+		return &r.feed, link.Feed
+	default:
+		return r.reads.pick(readsPerLine), link.Reads
+	}
+}
+
 // A readLine is a connection that carries many reads at once. It is dialed on
 // first use, and answers Resend to all that are waiting when it breaks.
 type readLine struct {
+	load atomic.Int32 // reads under way
+
 	mu      sync.Mutex
 	conn    *link.Conn
 	early   []shardapi.ReadRequest // asked while dialing

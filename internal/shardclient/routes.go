@@ -14,7 +14,8 @@ type replica struct {
 	place   link.Target
 	contact contact
 
-	reads, bulk, feed readLine
+	reads, bulk readLines
+	feed        readLine
 }
 
 // A contact is what has been heard on the current write connection to a replica.
