@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -42,10 +41,13 @@ type Conn struct {
 	timer     *time.Timer
 	// alarm is when timer fires, or zero if it is not set.
 	alarm time.Time
-	// Calls mostly repeat the last timeout and the last failure, so those are kept converted.
-	lastTimeout      time.Duration
-	lastTimeoutField string
-	lastFailure      *status.Status
+	// Calls mostly repeat the last request's headers and the last failure, so those are kept converted.
+	lastRequest struct {
+		method, timeoutField string
+		timeout              time.Duration
+		fields               encodedFields
+	}
+	lastFailure *status.Status
 }
 
 // Dial connects, and waits for the server's greeting. config is nil for plaintext.
@@ -123,21 +125,15 @@ func (c *Conn) beginLocked(method string, timeout time.Duration) (id uint32, err
 	id = (t.lastStreamID + 1) | 1
 	t.lastStreamID, t.draining = id, id == maxStreamID
 
-	timeoutField := ""
-	if timeout > 0 {
-		if timeout != c.lastTimeout {
-			c.lastTimeout, c.lastTimeoutField = timeout, formatTimeout(timeout)
-		}
-		timeoutField = c.lastTimeoutField
+	last := &c.lastRequest
+	if method != last.method || timeout != last.timeout {
+		last.method, last.timeout, last.timeoutField = method, timeout, formatTimeout(timeout)
+		last.fields.tableVersion = 0
 	}
-	t.headersFrameLocked(id, 0,
-		hpack.HeaderField{Name: ":method", Value: "POST"},
-		hpack.HeaderField{Name: ":scheme", Value: c.scheme},
-		hpack.HeaderField{Name: ":path", Value: method},
-		hpack.HeaderField{Name: ":authority", Value: c.authority},
-		hpack.HeaderField{Name: "content-type", Value: contentType},
-		hpack.HeaderField{Name: "te", Value: "trailers"},
-		hpack.HeaderField{Name: "grpc-timeout", Value: timeoutField})
+	start := t.beginHeadersLocked(id, 0)
+	t.usualFieldsLocked(&last.fields, ":method", "POST", ":scheme", c.scheme, ":path", method, ":authority", c.authority,
+		"content-type", contentType, "te", "trailers", "grpc-timeout", last.timeoutField)
+	t.endHeadersLocked(start)
 	return id, nil
 }
 

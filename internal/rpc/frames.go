@@ -219,6 +219,7 @@ func (t *transport) handleSettingsLocked(payload []byte) error {
 		switch setting.ID {
 		case http2.SettingHeaderTableSize:
 			t.encoder.SetMaxDynamicTableSize(setting.Val)
+			t.tableVersion++
 		case http2.SettingMaxConcurrentStreams:
 			t.peerMaxStreams = int(setting.Val)
 		case http2.SettingInitialWindowSize:

@@ -70,8 +70,11 @@ func parseTimeout(s string) (timeout time.Duration, ok bool) {
 	return time.Duration(min(count, math.MaxInt64/unit) * unit), true
 }
 
-// formatTimeout rounds a positive timeout up, so that the server never gives up first.
+// formatTimeout rounds up, so that the server never gives up first. No timeout gives "".
 func formatTimeout(timeout time.Duration) string {
+	if timeout <= 0 {
+		return ""
+	}
 	i := 0
 	for (timeout-1)/timeoutUnits[i] >= maxTimeoutCount {
 		i++

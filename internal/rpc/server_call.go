@@ -113,7 +113,7 @@ func (c *Call) Fail(st *status.Status, retryAfter time.Duration) {
 	t.mu.Lock()
 	defer t.unlock()
 	c.answerLocked()
-	c.finishLocked(st, retryAfter)
+	c.conn.finishLocked(&c.stream, st, retryAfter)
 }
 
 // answerLocked takes the call back from its handler.
@@ -129,7 +129,7 @@ func (c *Call) answerLocked() {
 // replyLocked sends or drops a reply. If it returns false, the reply must be queued.
 func (c *Call) replyLocked(size int, parts [][]byte) (done bool) {
 	c.answerLocked()
-	c.respondLocked()
+	c.conn.respondLocked(&c.stream)
 	switch {
 	case c.closed:
 	case c.trySendLocked(size, parts):
@@ -153,9 +153,9 @@ func (c *Call) endedLocked() {
 	c.t.notifyLocked(&c.stream)
 }
 
-func (c *Call) sentLocked() { c.finishLocked(nil, 0) }
+func (c *Call) sentLocked() { c.conn.finishLocked(&c.stream, nil, 0) }
 
-func (c *Call) abortLocked(why *status.Status) { c.finishLocked(why, 0) }
+func (c *Call) abortLocked(why *status.Status) { c.conn.finishLocked(&c.stream, why, 0) }
 
 func (c *Call) closedLocked(*status.Status) {
 	c.canceled.Store(true)

@@ -4,11 +4,9 @@ import (
 	"context"
 	"errors"
 	"net"
-	"strconv"
 	"time"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 )
@@ -29,6 +27,7 @@ type serverConn struct {
 	unfinished int
 	// watchingStalls says that dropStalledReplies is going to run.
 	watchingStalls bool
+	usual          usualResponses
 }
 
 func (s *Server) newConn(conn, socket net.Conn, peer Peer, impatience *time.Timer) *serverConn {
@@ -83,11 +82,7 @@ func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error 
 
 	r, handler, refusal := c.admitLocked(h)
 	if refusal != nil {
-		httpStatus := "200"
-		if !h.isGRPC {
-			httpStatus = "415"
-		}
-		t.trailersLocked(id, httpStatus, refusal, 0, endStream)
+		c.refuseLocked(id, h.isGRPC, refusal, endStream)
 		return nil
 	}
 	c.unfinished++
@@ -153,50 +148,6 @@ func (r *request) newContext() (context.Context, context.CancelFunc) {
 func (c *serverConn) retireLocked(s *stream) {
 	c.unfinished--
 	s.releaseLocked(s.heldBytes)
-}
-
-// respondLocked sends the response's headers, if they have not been sent.
-func (s *stream) respondLocked() {
-	if !s.responding && !s.closed {
-		s.responding = true
-		s.t.headersFrameLocked(s.id, 0,
-			hpack.HeaderField{Name: ":status", Value: "200"},
-			hpack.HeaderField{Name: "content-type", Value: contentType})
-	}
-}
-
-// finishLocked closes a server's stream with a status, which is nil for success.
-func (s *stream) finishLocked(st *status.Status, retryAfter time.Duration) {
-	if s.closed {
-		return
-	}
-	httpStatus := "200"
-	if s.responding {
-		httpStatus = ""
-	}
-	s.t.trailersLocked(s.id, httpStatus, st, retryAfter, s.peerEnded)
-	s.closeLocked(st)
-}
-
-// trailersLocked ends a response. With an httpStatus, it is the whole response.
-func (t *transport) trailersLocked(id uint32, httpStatus string, st *status.Status, retryAfter time.Duration, peerEnded bool) {
-	var responseType, retryAfterMs string
-	if httpStatus != "" {
-		responseType = contentType
-	}
-	if retryAfter > 0 {
-		retryAfterMs = strconv.FormatInt((retryAfter + time.Millisecond - 1).Milliseconds(), 10)
-	}
-	t.headersFrameLocked(id, http2.FlagHeadersEndStream,
-		hpack.HeaderField{Name: ":status", Value: httpStatus},
-		hpack.HeaderField{Name: "content-type", Value: responseType},
-		hpack.HeaderField{Name: "grpc-status", Value: strconv.Itoa(int(st.Code()))},
-		hpack.HeaderField{Name: "grpc-message", Value: escapeMessage(st.Message())},
-		// Sensitive keeps a value that never repeats from evicting those that do.
-		hpack.HeaderField{Name: "retry-after-ms", Value: retryAfterMs, Sensitive: true})
-	if !peerEnded {
-		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeNo))
-	}
 }
 
 func (c *serverConn) watchStallsLocked() {

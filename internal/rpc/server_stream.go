@@ -37,7 +37,7 @@ func (s *Stream) Send(parts ...[]byte) error {
 	defer s.sending.Unlock()
 	s.t.mu.Lock()
 	defer s.t.unlock()
-	s.respondLocked()
+	s.conn.respondLocked(&s.stream)
 	return s.sendLocked(parts)
 }
 
@@ -59,13 +59,13 @@ func (s *Stream) end(err error) {
 	if st == nil && s.unsentBytes > 0 {
 		st = statusTruncated // The handler left another goroutine in Send.
 	}
-	s.finishLocked(st, 0)
+	s.conn.finishLocked(&s.stream, st, 0)
 	s.conn.retireLocked(&s.stream)
 }
 
 func (s *Stream) endedLocked() { s.changed.Broadcast() }
 
-func (s *Stream) abortLocked(why *status.Status) { s.finishLocked(why, 0) }
+func (s *Stream) abortLocked(why *status.Status) { s.conn.finishLocked(&s.stream, why, 0) }
 
 func (s *Stream) closedLocked(why *status.Status) {
 	s.cancel()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -191,6 +192,20 @@ func TestServerStatuses(t *testing.T) {
 	var trailer metadata.MD
 	if _, err := invoke(t.Context(), conn, methodFail, nil, grpc.Trailer(&trailer)); strings.Join(trailer["retry-after-ms"], ",") != "2" {
 		t.Errorf("trailer %v with %v", trailer, err)
+	}
+}
+
+// Remembered encodings of header fields must not outlive the table entries that they name.
+func TestStatusesThatChurnTheHeaderTable(t *testing.T) {
+	conn := dial(t, startPlainServer(t).address, nil)
+	for i := range 300 {
+		message := strings.Repeat(strconv.Itoa(i/2), i/2*7%400)
+		if got := await(t, begin(t, conn, methodFail, []byte(message), time.Hour+time.Duration(i/3)*time.Second)).status; got.Message() != message {
+			t.Fatalf("call %d: got %v", i, got)
+		}
+		for range i % 4 {
+			checkEcho(t, conn, []byte("ok"))
+		}
 	}
 }
 

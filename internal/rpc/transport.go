@@ -80,8 +80,10 @@ type transport struct {
 
 	out      *frameBuffer // nil if empty
 	outTaken sync.Cond
-	encoder  *hpack.Encoder
 	writing  bool
+	encoder  *hpack.Encoder
+	// tableVersion counts, from 1, the changes to the encoder's table.
+	tableVersion uint64
 	// turns holds the streams that have unsent bytes and room in their own window.
 	turns       ring
 	unsentBytes int
@@ -102,7 +104,7 @@ func (t *transport) init(conn, socket net.Conn, end side, maxMessageBytes int) {
 	t.startWriter = t.write
 	t.streams = map[uint32]*stream{}
 	t.outTaken.L = &t.mu
-	t.encoder = hpack.NewEncoder((*headerWriter)(t))
+	t.encoder, t.tableVersion = hpack.NewEncoder((*headerWriter)(t)), 1
 	t.in.decoder = hpack.NewDecoder(headerTableBytes, t.in.headers.set)
 	t.in.decoder.SetMaxStringLength(maxHeaderBytes)
 	t.sendWindow, t.peerStreamWindow, t.peerMaxStreams = defaultWindow, defaultWindow, math.MaxInt32

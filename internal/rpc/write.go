@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"golang.org/x/net/http2"
-	"golang.org/x/net/http2/hpack"
 )
 
 const (
@@ -59,27 +58,6 @@ func (t *transport) settingsLocked(settings []http2.Setting) {
 		out.b = binary.BigEndian.AppendUint16(out.b, uint16(setting.ID))
 		out.b = binary.BigEndian.AppendUint32(out.b, setting.Val)
 	}
-}
-
-// headersFrameLocked adds a header block, which must fit one frame. Fields
-// with no value are left out.
-func (t *transport) headersFrameLocked(id uint32, flags http2.Flags, fields ...hpack.HeaderField) {
-	out := t.frameLocked(http2.FrameHeaders, flags|http2.FlagHeadersEndHeaders, id, 0)
-	start := len(out.b)
-	for _, field := range fields {
-		if field.Value != "" {
-			_ = t.encoder.WriteField(field) // headerWriter never fails
-		}
-	}
-	binary.BigEndian.PutUint16(out.b[start-frameHeaderBytes+1:], uint16(len(out.b)-start))
-}
-
-// headerWriter takes the HPACK encoder's output.
-type headerWriter transport
-
-func (w *headerWriter) Write(b []byte) (int, error) {
-	w.out.add(b)
-	return len(b), nil
 }
 
 // write sends output until none is left.
