@@ -18,6 +18,10 @@ const (
 	// With writes outstanding and no answer for this long, the shard is stalled, not overloaded.
 	stalledAfter = 50 * time.Millisecond
 
+	// New writes wait until they are one part in this many of those outstanding, or until
+	// an answer comes. That saves a busy router most system calls, and needs no timer.
+	flushParts = 16
+
 	demandEvery = 50 * time.Millisecond
 	sweepEvery  = 25 * time.Millisecond
 )
@@ -42,6 +46,7 @@ type writer struct {
 	numbered    []*Write
 	floor       uint64
 	outstanding int  // the cost of numbered
+	unflushed   int  // the cost of the attempts that conn has not been told to write
 	unsent      bool // some of numbered have no attempt under way
 
 	progressAt, sweptAt, demandAt time.Duration
@@ -67,7 +72,9 @@ func (w *writer) submit(write *Write, now time.Duration) {
 		w.refuse(write, retryAfter)
 		return
 	}
-	w.pump(now)
+	if w.fill(now); w.unflushed*flushParts >= w.outstanding {
+		w.flush()
+	}
 }
 
 // follow notes the current leader, or nil, and moves unanswered writes to a new one.
@@ -91,10 +98,22 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 
 // pump sends as many queued writes as the leader's window allows.
 func (w *writer) pump(now time.Duration) {
+	w.fill(now)
+	w.flush()
+}
+
+func (w *writer) flush() {
+	if w.unflushed > 0 {
+		w.unflushed = 0
+		w.conn.Flush()
+	}
+}
+
+// fill is pump without the flush.
+func (w *writer) fill(now time.Duration) {
 	if w.leader == nil || w.queue.Len() == 0 {
 		return
 	}
-	defer w.conn.Flush()
 	if w.session == 0 {
 		w.openSession(now)
 		return
@@ -151,6 +170,7 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 		}
 	}
 	p.conn, p.term = w.conn, w.term
+	w.unflushed += max(1, write.Ticket.Cost)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
 		AppendBy: w.leader.clockAt(min(p.sendBy, now+attemptLife)),
@@ -233,9 +253,7 @@ func (w *writer) sweep(now time.Duration) {
 			w.attempt(write, now)
 		}
 	}
-	if w.conn != nil {
-		w.conn.Flush()
-	}
+	w.flush()
 }
 
 func (w *writer) tick(now time.Duration) {
