@@ -11,6 +11,7 @@ import (
 	"keyspace/internal/faults"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state"
+	"keyspace/internal/topology"
 )
 
 const compactEvery = time.Second
@@ -125,6 +126,11 @@ func (a *applier) offerSnapshot() {
 func (a *applier) planCompaction() {
 	if now := a.now(); now-a.checkedAt >= compactEvery {
 		a.checkedAt = now
-		a.compactTo.Store(a.store.Load().CompactionDue(a.self.Shard.HistoryAge, a.HistoryBytes))
+		store, room := a.store.Load(), a.HistoryBytes
+		if a.self.Shard.Class == topology.Normal {
+			// A long list, and the watch that follows it, need all the history that memory allows.
+			room += max(0, a.BudgetBytes-budgetUsed(store.Stats()))
+		}
+		a.compactTo.Store(store.CompactionDue(a.self.Shard.HistoryAge, room))
 	}
 }
