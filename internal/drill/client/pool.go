@@ -116,35 +116,47 @@ func (p *Pool) conn() *rpc.Conn {
 
 // Call makes a request that is safe to repeat. While the store is busy or away, it tries again for a while.
 func (p *Pool) Call(ctx context.Context, method string, request, response proto.Message) error {
+	return p.call(ctx, method, request, func(reply []byte) error { return proto.Unmarshal(reply, response) })
+}
+
+// call is Call with a function that borrows the encoded response.
+func (p *Pool) call(ctx context.Context, method string, request proto.Message, read func([]byte) error) error {
 	body, err := proto.Marshal(request)
 	if err != nil {
 		return err
 	}
 	began := time.Now()
 	for pause := 10 * time.Millisecond; ; pause = min(2*pause, longestPause) {
-		err := p.callOnce(ctx, method, body, response)
+		err := p.callOnce(ctx, method, body, read)
 		if st := status.Convert(err); st.Code() != codes.Unavailable && !refusal(st) || time.Since(began) > giveUpRetries || !Sleep(ctx, pause) {
 			return err
 		}
 	}
 }
 
-func (p *Pool) callOnce(ctx context.Context, method string, body []byte, response proto.Message) error {
+var replies = sync.Pool{New: func() any { return new([]byte) }}
+
+func (p *Pool) callOnce(ctx context.Context, method string, body []byte, read func([]byte) error) error {
 	type answer struct {
-		reply []byte
+		reply *[]byte
 		err   error
 	}
 	answered := make(chan answer, 1)
-	done := func(reply []byte, st *status.Status) { answered <- answer{append([]byte(nil), reply...), st.Err()} }
+	done := func(reply []byte, st *status.Status) {
+		kept := replies.Get().(*[]byte)
+		*kept = append((*kept)[:0], reply...)
+		answered <- answer{kept, st.Err()}
+	}
 	if conn := p.conn(); conn == nil || !conn.Go(method, body, callTimeout, done) {
 		return status.Error(codes.Unavailable, noConnection)
 	}
 	select {
 	case a := <-answered:
+		defer replies.Put(a.reply)
 		if a.err != nil {
 			return a.err
 		}
-		return proto.Unmarshal(a.reply, response)
+		return read(*a.reply)
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -8,6 +8,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+
+	"keyspace/internal/etcdwire"
 )
 
 // ErrWrongList is wrapped by List's error when the pages contradict each other or the request.
@@ -43,30 +45,42 @@ func (p *Pool) Count(ctx context.Context, prefix string) (int64, error) {
 }
 
 // List reads page by page at one revision, as kube-apiserver does, and returns that revision.
+// Pages are read in place, so each key-value is valid only during the call that is given it.
 func (p *Pool) List(ctx context.Context, l Listing, each func(*mvccpb.KeyValue)) (revision int64, err error) {
+	const moreField, countField = 3, 4
 	request := &pb.RangeRequest{Key: []byte(l.Prefix), RangeEnd: PrefixEnd(l.Prefix), Limit: l.PageKeys, KeysOnly: l.KeysOnly}
 	var left int64
-	for {
-		page, err := p.Range(ctx, request)
+	var lent mvccpb.KeyValue
+	readPage := func(page []byte) error {
+		kvs, err := etcdwire.ParseKeyValues(page)
 		if err != nil {
-			return 0, err
+			return fmt.Errorf("%w: a page is malformed", ErrWrongList)
 		}
+		count, _ := etcdwire.Int(page, countField)
+		more, _ := etcdwire.Int(page, moreField)
 		if request.Revision == 0 {
-			request.Revision, left = page.GetHeader().GetRevision(), page.Count
+			request.Revision, left = headerRevision(page), count
 		}
-		if page.Count != left || page.More != (int64(len(page.Kvs)) < left) || page.More && len(page.Kvs) == 0 {
-			return 0, fmt.Errorf("%w: with %d keys left, a page from %s has %d, a count of %d and more = %t",
-				ErrWrongList, left, request.Key, len(page.Kvs), page.Count, page.More)
+		if n := int64(len(kvs)); count != left || n > left || (more != 0) != (n < left) || more != 0 && n == 0 {
+			return fmt.Errorf("%w: with %d keys left, a page has %d, a count of %d and more = %t", ErrWrongList, left, n, count, more != 0)
 		}
-		for _, kv := range page.Kvs {
-			if bytes.Compare(kv.Key, request.Key) < 0 || bytes.Compare(kv.Key, request.RangeEnd) >= 0 || kv.ModRevision > request.Revision {
-				return 0, fmt.Errorf("%w: %q of revision %d is out of place in a list of %s at %d",
-					ErrWrongList, kv.Key, kv.ModRevision, l.Prefix, request.Revision)
+		for _, kv := range kvs {
+			if bytes.Compare(kv.Key, request.Key) < 0 || bytes.Compare(kv.Key, request.RangeEnd) >= 0 || kv.Mod > request.Revision {
+				return fmt.Errorf("%w: %q of revision %d is out of place in a list of %s at %d",
+					ErrWrongList, kv.Key, kv.Mod, l.Prefix, request.Revision)
 			}
 			request.Key = append(append(request.Key[:0], kv.Key...), 0)
-			each(kv)
+			lent = mvccpb.KeyValue{Key: kv.Key, Value: kv.Value, CreateRevision: kv.Create, ModRevision: kv.Mod, Version: kv.Version, Lease: kv.Lease}
+			each(&lent)
 		}
-		if left -= int64(len(page.Kvs)); !page.More {
+		left -= int64(len(kvs))
+		return nil
+	}
+	for {
+		if err := p.call(ctx, pb.KV_Range_FullMethodName, request, readPage); err != nil {
+			return 0, fmt.Errorf("read %s: %w", request.Key, err)
+		}
+		if left == 0 {
 			return request.Revision, nil
 		}
 	}

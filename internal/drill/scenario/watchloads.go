@@ -47,10 +47,10 @@ func podLists() act {
 func millionWatches() act {
 	const (
 		growth  = "routers' growth for the watches, bytes"
-		created = 14 * time.Second
+		created = 20 * time.Second
 	)
 	return act{
-		name: "million-watches", about: "every agent has 18 watches, one of a key that all share", length: 24 * time.Second,
+		name: "million-watches", about: "every agent has 18 watches, one of a key that all share", length: 30 * time.Second,
 		parts: func(_ *plan.Plan, w window) []Part {
 			watches := &actor.ConfigWatches{From: w.from + 2*time.Second, WriteFrom: w.from + created + 2*time.Second, To: w.to - 3*time.Second}
 			return []Part{{"config watchers", []actor.Actor{watches}}}
