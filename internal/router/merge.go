@@ -41,6 +41,7 @@ func newMerge(q *query) *merge {
 }
 
 func (m *merge) totals() totals { return m.sum }
+func (m *merge) buffer() []byte { return nil }
 
 func (m *merge) stepBytes() int {
 	widest, all := 0, 0

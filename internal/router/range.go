@@ -14,6 +14,7 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
 )
 
@@ -108,7 +109,9 @@ func (q *query) collect(ctx context.Context) (r response, err error) {
 	if err != nil {
 		return r, err
 	}
+	var buffers [][]byte
 	r, err = q.gather(ctx, scan, func(held int) error {
+		buffers = append(buffers, scan.buffer())
 		if pass.Hold(held); scan.totals().done {
 			return nil
 		}
@@ -118,7 +121,12 @@ func (q *query) collect(ctx context.Context) (r response, err error) {
 		pass.Leave()
 		return r, err
 	}
-	r.sent = pass.Leave
+	r.sent = func() {
+		for _, b := range buffers {
+			shardclient.Recycle(b)
+		}
+		pass.Leave()
+	}
 	return r, nil
 }
 
@@ -188,6 +196,7 @@ func (q *query) stream(stream *rpc.Stream) error {
 				return err
 			}
 		}
+		shardclient.Recycle(scan.buffer())
 	}
 	return nil
 }

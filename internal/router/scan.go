@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 
 	"keyspace/internal/etcdwire"
@@ -15,6 +16,8 @@ type scan interface {
 	totals() totals
 	// stepBytes is about the most memory that one step needs.
 	stepBytes() int
+	// buffer returns the shard's reply of which the last step is a part, if it is one, for recycling.
+	buffer() []byte
 }
 
 // totals describe a scan. They are complete once it is done.
@@ -38,9 +41,11 @@ type cursor struct {
 	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
 	begun  bool
 	sum    totals
+	reply  []byte
 }
 
 func (c *cursor) totals() totals { return c.sum }
+func (c *cursor) buffer() []byte { return c.reply }
 func (c *cursor) stepBytes() int { return shardapi.PageBytes }
 
 func (c *cursor) next(ctx context.Context) ([]byte, error) {
@@ -67,7 +72,7 @@ func (c *cursor) next(ctx context.Context) ([]byte, error) {
 	}
 	c.begun, c.pinned = true, true
 	c.sum.more, c.sum.done = page.More, len(page.Next) == 0
-	c.op.Key = page.Next
+	c.op.Key, c.reply = bytes.Clone(page.Next), reply.Body
 	if c.op.Limit > 0 {
 		c.op.Limit -= page.Items
 	}

@@ -15,7 +15,7 @@ import (
 )
 
 // listBytes is the memory that the lists of one shard may hold, apart from one response of any size.
-const listBytes = 256 << 20
+const listBytes = 512 << 20
 
 // headerBytes is room for any response header.
 const headerBytes = 48

@@ -108,7 +108,7 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 			return
 		}
 		if answer := l.forget(a.ID); answer != nil {
-			a.Reply.Body = bytes.Clone(a.Reply.Body)
+			a.Reply.Body = keep(a.Reply.Body)
 			answer <- a.Reply
 		}
 	}
