@@ -1,0 +1,66 @@
+package harness
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"keyspace/internal/host"
+)
+
+// tool returns a program that the conformance module names as a tool, built if need be.
+func (c *Cluster) tool(name string) string {
+	c.t.Helper()
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "keyspace/conformance").Output()
+	c.must(err)
+	path, err := exec.Command("go", "-C", strings.TrimSpace(string(dir)), "tool", "-n", name).Output()
+	c.must(err)
+	return strings.TrimSpace(string(path))
+}
+
+// StartEtcd runs an empty etcd of one member beside the cluster, and returns its
+// endpoint. If bump is not 0, etcdutl first raises its revision by that much.
+// ETCD names another build to use where there is no bump.
+func (c *Cluster) StartEtcd(bump int64) string {
+	c.t.Helper()
+	port, reservation, err := host.ReservePorts()
+	c.must(err)
+	c.t.Cleanup(func() { _ = reservation.Close() })
+	dir, endpoint := filepath.Join(c.t.TempDir(), "etcd"), fmt.Sprint("127.0.0.1:", port)
+	peer := fmt.Sprint("http://127.0.0.1:", port+1)
+	member := []string{"--data-dir=" + dir, "--name=m", "--initial-cluster=m=" + peer, "--initial-advertise-peer-urls=" + peer}
+	program := os.Getenv("ETCD")
+	if program == "" || bump != 0 {
+		program = c.tool("go.etcd.io/etcd/server/v3")
+	}
+	if bump != 0 {
+		restore := []string{"snapshot", "restore", c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}
+		c.must(c.Spawn(slices.Concat([]string{c.tool("go.etcd.io/etcd/etcdutl/v3")}, restore, member)...).Wait())
+	}
+	c.Spawn(slices.Concat([]string{program}, member, []string{
+		"--listen-peer-urls=" + peer, "--listen-client-urls=http://" + endpoint, "--advertise-client-urls=http://" + endpoint,
+		"--quota-backend-bytes=8589934592", "--log-level=error",
+	})...)
+	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
+	defer cancel()
+	_, err = c.Dial(nil, endpoint).Get(ctx, "health")
+	c.must(err)
+	return endpoint
+}
+
+func (c *Cluster) saveEtcd(endpoint string) (file string) {
+	c.t.Helper()
+	file = filepath.Join(c.t.TempDir(), "empty.db")
+	stream, err := c.Dial(nil, endpoint).Snapshot(c.t.Context())
+	c.must(err)
+	defer stream.Close()
+	content, err := io.ReadAll(stream)
+	c.must(err)
+	c.must(os.WriteFile(file, content, 0o600))
+	return file
+}

@@ -1,0 +1,213 @@
+// Package migrate moves clusters between etcd and Keyspace with the real
+// programs, while clients write, and compares the stores through their own APIs.
+package migrate
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"keyspace/conformance/harness"
+)
+
+const (
+	events = "/registry/events/"
+	bump   = 2_000_000_000
+)
+
+// Every shard of the tests' layout gets some of these.
+var prefixes = []string{events, "/registry/leases/", "/registry/secrets/", "/elsewhere/"}
+
+const layout = "shards: [default, leases, {name: events, partitions: 2}]\n"
+
+func must[T any](value T, err error) func(testing.TB) T {
+	return func(t testing.TB) T {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+		return value
+	}
+}
+
+// A store is a client for events and one for the rest, which may be the same.
+type store struct{ main, events *clientv3.Client }
+
+func single(client *clientv3.Client) store { return store{client, client} }
+
+func (s store) of(key string) *clientv3.Client {
+	if strings.HasPrefix(key, events) {
+		return s.events
+	}
+	return s.main
+}
+
+func (s store) contents(t *testing.T) map[string]*mvccpb.KeyValue {
+	all := map[string]*mvccpb.KeyValue{}
+	for _, prefix := range prefixes {
+		for _, kv := range must(s.of(prefix).Get(t.Context(), prefix, clientv3.WithPrefix()))(t).Kvs {
+			all[string(kv.Key)] = kv
+		}
+	}
+	return all
+}
+
+// fill writes objects of about size bytes. Events share leases, a thousand to each.
+func (s store) fill(t *testing.T, objects, size int) {
+	var writers errgroup.Group
+	writers.SetLimit(8)
+	random := rand.NewChaCha8([32]byte{1})
+	var lease clientv3.LeaseID
+	for first, batch := 0, 0; first < objects; first, batch = first+100, batch+1 {
+		prefix, options := prefixes[batch%len(prefixes)], []clientv3.OpOption(nil)
+		if batch%(10*len(prefixes)) == 0 {
+			lease = must(s.events.Grant(t.Context(), 3660))(t).ID
+		}
+		if prefix == events {
+			options = append(options, clientv3.WithLease(lease))
+		}
+		var ops []clientv3.Op
+		for i := first; i < min(first+100, objects); i++ {
+			value := make([]byte, size)
+			_, _ = random.Read(value) // never fails
+			ops = append(ops, clientv3.OpPut(fmt.Sprintf("%sns-%d/object-%d", prefix, i%50, i), string(value), options...))
+		}
+		writers.Go(func() error {
+			_, err := s.of(prefix).Txn(t.Context()).Then(ops...).Commit()
+			return err
+		})
+	}
+	must(0, writers.Wait())(t)
+}
+
+// A churn puts and deletes keys, and remembers what was acknowledged.
+type churn struct {
+	stop    func()
+	mu      sync.Mutex
+	acked   map[string]string // "" for a deleted key
+	writes  int
+	refused int
+}
+
+func (s store) startChurn(t *testing.T, writers int, pause time.Duration) *churn {
+	ctx, cancel := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	c := &churn{acked: map[string]string{}, stop: func() { cancel(); running.Wait() }}
+	t.Cleanup(c.stop)
+	for writer := range writers {
+		random := rand.New(rand.NewPCG(uint64(writer), 1))
+		running.Go(func() {
+			for n := 0; ctx.Err() == nil; n++ {
+				key := fmt.Sprintf("%sns-%d/writer-%d", prefixes[random.IntN(len(prefixes))], random.IntN(200), writer)
+				op := clientv3.OpPut(key, fmt.Sprint(time.Now(), n))
+				if random.IntN(4) == 0 {
+					op = clientv3.OpDelete(key)
+				}
+				// The call is never cancelled, so that its outcome is known.
+				_, err := s.of(key).Do(context.WithoutCancel(ctx), op)
+				c.record(t, key, string(op.ValueBytes()), err)
+				time.Sleep(pause)
+			}
+		})
+	}
+	return c
+}
+
+func isFenced(err error) bool {
+	return err != nil && (strings.Contains(err.Error(), "corrupt cluster") || strings.Contains(err.Error(), "moved out"))
+}
+
+func (c *churn) record(t *testing.T, key, value string, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case err == nil:
+		c.acked[key] = value
+		c.writes++
+	case isFenced(err):
+		c.refused++
+	default:
+		t.Errorf("writing %s: %v", key, err)
+	}
+}
+
+// check stops the writers, and finds each key's last acknowledged write in the target.
+func (c *churn) check(t *testing.T, target map[string]*mvccpb.KeyValue) {
+	t.Helper()
+	c.stop()
+	for key, want := range c.acked {
+		if got := string(target[key].GetValue()); got != want {
+			t.Fatalf("%s is %q, but %q was acknowledged", key, got, want)
+		}
+	}
+	if t.Logf("%d writes were acknowledged and %d refused", c.writes, c.refused); c.writes == 0 {
+		t.Error("nothing was written during the move")
+	}
+}
+
+// command runs a command to its end, or until it prints a line that starts with
+// cue and, a while later, gets a signal.
+type command struct {
+	args   []string
+	cue    string
+	delay  time.Duration
+	signal syscall.Signal
+}
+
+func (c command) run(t *testing.T, cluster *harness.Cluster) (output string, err error) {
+	cmd := exec.Command(cluster.Executable, slices.Concat(c.args, []string{"--dir", cluster.Dir})...)
+	lines := bufio.NewScanner(must(cmd.StderrPipe())(t))
+	must(0, cmd.Start())(t)
+	for lines.Scan() {
+		if output += lines.Text() + "\n"; c.cue != "" && strings.HasPrefix(lines.Text(), c.cue) {
+			time.Sleep(c.delay)
+			_ = cmd.Process.Signal(c.signal) // it may have ended
+			c.cue = ""
+		}
+	}
+	return output, cmd.Wait()
+}
+
+func succeed(t *testing.T, cluster *harness.Cluster, args ...string) string {
+	t.Helper()
+	output, err := command{args: args}.run(t, cluster)
+	if err != nil {
+		t.Fatalf("%v: %v\n%s", args, err, output)
+	}
+	return output
+}
+
+func refuse(t *testing.T, cluster *harness.Cluster, reason string, args ...string) {
+	t.Helper()
+	if output, err := (command{args: args}).run(t, cluster); err == nil || !strings.Contains(output, reason) {
+		t.Fatalf("%v: want a failure that says %q, got %v\n%s", args, reason, err, output)
+	}
+}
+
+// writable reports whether any of a store's parts takes a write. It changes nothing.
+func (s store) writable(t *testing.T) bool {
+	t.Helper()
+	keys := []string{"/absent", "/registry/leases/absent"}
+	for i := range 8 { // enough to reach every partition
+		keys = append(keys, fmt.Sprintf("%sns-%d/absent", events, i))
+	}
+	return slices.ContainsFunc(keys, func(key string) bool {
+		_, err := s.of(key).Delete(t.Context(), key)
+		if err != nil && !isFenced(err) {
+			t.Fatal(err)
+		}
+		return err == nil
+	})
+}
