@@ -37,7 +37,8 @@ var mayImport = map[string]string{
 	// Running and operating a cluster.
 	"host":      "replica",
 	"kubeflags": "topology",
-	"rolling":   "host",
+	"split":     "shardclient",
+	"rolling":   "host split",
 	"operate":   "host",
 	"backup":    "operate",
 	"migrate":   "shardclient",

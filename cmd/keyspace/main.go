@@ -47,6 +47,7 @@ func rootCommand() *cobra.Command {
 		processCommand(host.Replica, runReplica),
 		processCommand(host.Router, runRouter),
 		drillCommand(),
+		splitCommand(),
 		kubeFlagsCommand(),
 		topCommand(),
 		capCommand(),

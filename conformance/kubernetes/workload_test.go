@@ -44,6 +44,7 @@ func TestControlPlane(t *testing.T) {
 				t.Run("CustomResource", w.customResource) &&
 				t.Run("PagedListAndResumedWatch", w.pagedListAndResumedWatch) &&
 				t.Run("NoRelistOnLeaderChange", w.noRelistOnLeaderChange) &&
+				t.Run("Split", w.split) &&
 				t.Run("Compaction", w.compaction) &&
 				t.Run("NamespaceDeletion", w.namespaceDeletion)
 		})
@@ -194,6 +195,22 @@ func (w *workload) noRelistOnLeaderChange(t *testing.T) {
 	if after := w.plane.metric(fills); before == 0 || after != before {
 		t.Errorf("watch caches had been filled %v times before the leaders were killed, and %v times after", before, after)
 	}
+}
+
+// split moves ConfigMaps to a new shard, of which the apiservers' flags know nothing.
+func (w *workload) split(t *testing.T) {
+	old, err := w.writer.CoreV1().ConfigMaps(shop).Create(t.Context(), &core.ConfigMap{ObjectMeta: named("prices")}, metav1.CreateOptions{})
+	must(t, err)
+	if out, err := w.store.Run("split", "--dir", w.store.Dir, "/registry/configmaps/", "configmaps"); err != nil {
+		t.Fatalf("%v\n%s", err, out)
+	}
+	old.Data = map[string]string{"tea": "2"}
+	updated, err := w.writer.CoreV1().ConfigMaps(shop).Update(t.Context(), old, metav1.UpdateOptions{})
+	must(t, err)
+	eventually(t, patience, "the other apiserver's cache to have the update", func() bool {
+		cached, err := w.reader.CoreV1().ConfigMaps(shop).Get(t.Context(), "prices", metav1.GetOptions{ResourceVersion: "0"})
+		return err == nil && cached.ResourceVersion == updated.ResourceVersion
+	})
 }
 
 // compaction waits for the apiservers' own compactor to reach a shard other than the default one.

@@ -67,9 +67,6 @@ func (l *Local) showCluster(*http.Request) (any, error) {
 }
 
 func (l *Local) changeCluster(r *http.Request) (any, error) {
-	if l.whole {
-		return nil, errors.New("`keyspace up` takes a new cluster file only when it starts")
-	}
 	var file ClusterFile
 	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&file); err != nil {
 		return nil, err
@@ -80,6 +77,10 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	}
 	name := l.Machines[0]
 	switch machine := cluster.Machine(name); {
+	case cluster.Generation == l.cluster.Generation && cluster.SameLayout(l.cluster):
+		return nil, nil // `keyspace up` hears it once for each of its machines
+	case l.whole && !cluster.AdvancesSplit(l.cluster):
+		return nil, errors.New("`keyspace up` takes a new cluster file only when it starts")
 	case cluster.Generation <= l.cluster.Generation:
 		return nil, fmt.Errorf("%s already runs generation %d", name, l.cluster.Generation)
 	case machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress:
@@ -92,6 +93,9 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 		return slices.ContainsFunc(next.members(), func(staying member) bool { return staying.id == m.id })
 	}))
 	if err := next.setAsideLeavers(); err != nil {
+		return nil, err
+	}
+	if err := next.foundNewShard(l.cluster); err != nil {
 		return nil, err
 	}
 	if err := l.dir.saveCluster(cluster); err != nil {

@@ -118,8 +118,8 @@ func settings(c *topology.Cluster, id string) string {
 	for _, port := range r.Ports {
 		parts = append(parts, port.Address)
 		for _, shard := range c.Shards {
-			if port.Shard == nil || port.Shard == shard {
-				parts = append(parts, shard.Name, shard.Class, len(shard.Replicas))
+			if port.Serves(shard) {
+				parts = append(parts, shard.Name, shard.Class, len(shard.Replicas), shard.Split)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"keyspace/internal/disk"
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
@@ -42,6 +43,23 @@ func (s *site) found(founder Founder) error {
 		}
 	}
 	return nil
+}
+
+// foundNewShard creates the replicas of a shard that a split adds. It comes before
+// the file is saved, so no process has run on what an earlier attempt left.
+func (s *site) foundNewShard(before *topology.Cluster) error {
+	for _, m := range s.members() {
+		if m.kind != Replica || before.Shard(m.shard.Name) != nil {
+			continue
+		}
+		if err := os.RemoveAll(s.dir.dataDir(m.id)); err != nil {
+			return err
+		}
+		if err := replica.Found(s.cluster, m.id, s.dir.dataDir(m.id)); err != nil {
+			return fmt.Errorf("found %s: %w", m.id, err)
+		}
+	}
+	return disk.OS().SyncDir(s.dir.path("data"))
 }
 
 // endFounding must come after cluster.yaml is durable, and before any process starts.

@@ -61,6 +61,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 		if len(before.Machines) < len(before.cluster.Machines) {
 			return fmt.Errorf("%s belongs to one machine of a larger cluster: run it with `keyspace host`", l.dir)
 		}
+		local.KeepPlacement = o.Config == "" // a split has added ports out of order
 		local.ID, o.Config = before.cluster.ID, cmp.Or(o.Config, l.dir.clusterFile())
 	}
 	if l.cluster, err = topology.LoadLocal(o.Config, local); err != nil {

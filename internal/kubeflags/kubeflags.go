@@ -54,7 +54,7 @@ func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err erro
 				return nil, nil, err
 			}
 			switch resource := overridable[prefix]; {
-			case !strings.HasPrefix(prefix, registry):
+			case !strings.HasPrefix(prefix, registry) || s.Split == topology.Copying:
 			case unifiedOnly || resource == "" || s.Partitions > 1 || len(c.Endpoints(s)) == 0:
 				rest = nil
 			default:

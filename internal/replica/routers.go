@@ -124,7 +124,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 		if !span.Put || topology.EveryShardKey(span.Key) {
 			continue
 		}
-		if in.Cluster.Owner(span.Key) != in.self.Shard {
+		if !in.Cluster.MayStore(in.self.Shard, span.Key) {
 			return shardapi.Reply{Code: shardapi.WrongKey}
 		}
 		// A write in doubt may be in the log already, and only the log can tell its router.

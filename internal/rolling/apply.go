@@ -60,6 +60,9 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 		return fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
 			target.Generation, s.cluster.Generation)
 	}
+	if target.AdvancesSplit(s.cluster) {
+		return errors.New("only `keyspace split` can add a shard or change its `split`")
+	}
 	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster)); err != nil {
 		return err
 	}

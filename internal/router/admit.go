@@ -20,6 +20,7 @@ type claim struct {
 	key    []byte // the one that it was classified by; part of the request, so valid until that is answered
 	ticket admission.Ticket
 	start  time.Time
+	detour detour
 }
 
 // admit classifies a routed request of the given size. Every request that

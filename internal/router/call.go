@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/status"
@@ -34,25 +35,41 @@ func reject(call *rpc.Call, err error) {
 	call.Fail(st, outcomeOf(err).retryAfter)
 }
 
-// fail counts and answers an admitted call.
+// startWaiting reports whether the call may hold a goroutine. Health reads always may.
+func (c *claim) startWaiting() bool {
+	if c.waiting().Add(1) > maxWaiting && c.ticket.Level != admission.System {
+		c.stopWaiting()
+		return false
+	}
+	return true
+}
+
+func (c *claim) stopWaiting() { c.waiting().Add(-1) }
+
+func (c *claim) waiting() *atomic.Int64 {
+	if c.verb == admission.List {
+		return &c.shard.waitingLists
+	}
+	return &c.shard.waitingOthers
+}
+
+// fail counts and answers an admitted call, unless its keys are just moving to another shard.
 func (c *claim) fail(call *rpc.Call, o outcome) {
+	if c.takeDetour(call, o.code) {
+		return
+	}
 	c.count(o.code)
 	call.Fail(statusOf(o.code), o.retryAfter)
 }
 
 // serve answers an admitted call from a new goroutine. The call's body stays valid while work runs.
 func (c claim) serve(call *rpc.Call, work func(context.Context) (response, error)) {
-	waiting := &c.shard.waiting[0]
-	if c.verb == admission.List {
-		waiting = &c.shard.waiting[1]
-	}
-	if waiting.Add(1) > maxWaiting && c.ticket.Level != admission.System {
-		waiting.Add(-1)
+	if !c.startWaiting() {
 		c.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
 		return
 	}
 	go func() {
-		defer waiting.Add(-1)
+		defer c.stopWaiting()
 		r, err := work(call.Context())
 		if err != nil {
 			c.fail(call, outcomeOf(err))

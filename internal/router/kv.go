@@ -17,22 +17,27 @@ var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 // keyValue serves Range, Put, DeleteRange and Txn.
 func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
 	request := parsers.Get().(*etcdwire.Request)
+	d := detour{p.cluster.PendingHandover(), p, op}
 	err := request.Parse(op, call.Body())
 	switch {
 	case err != nil:
 	case op == shardapi.OpRange:
-		err = p.startRange(call, request)
+		err = p.startRange(call, request, d)
 	default:
-		err = p.startOnOneShard(call, op, request)
-	}
-	if err != nil {
-		reject(call, err)
+		err = p.startOnOneShard(call, op, request, d)
 	}
 	parsers.Put(request)
+	switch {
+	case err == nil:
+	case d.handover != p.cluster.PendingHandover():
+		p.keyValue(call, op) // its keys changed owner while it was being routed
+	default:
+		reject(call, err)
+	}
 }
 
 // startOnOneShard sends a Put, DeleteRange or Txn on its way, or returns why not.
-func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire.Request) error {
+func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire.Request, d detour) error {
 	what := "transaction"
 	if op == shardapi.OpDeleteRange {
 		what = "delete"
@@ -46,6 +51,7 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 	if err != nil {
 		return err
 	}
+	c.detour = d
 	if !request.ReadOnly() {
 		mayAdopt := s != p.home && slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return s.Lease != 0 })
 		submit(call, c, op, call.Body(), mayAdopt)

@@ -34,7 +34,7 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 		return
 	}
 	id := fields[0]
-	if !p.unified {
+	if !p.reachesOthers {
 		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), false)
 		return
 	}
@@ -49,7 +49,7 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 	id, withKeys := fields[0], fields[1] != 0
 	c.serve(call, func(ctx context.Context) (response, error) {
 		r, err := p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, call.Body()))
-		if err == nil && withKeys && p.unified {
+		if err == nil && withKeys && p.reachesOthers {
 			var keys []byte
 			keys, err = p.keysOfCopies(ctx, id)
 			r.parts = append(r.parts, keys)

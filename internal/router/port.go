@@ -3,6 +3,7 @@ package router
 import (
 	"crypto/tls"
 	"path"
+	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -19,13 +20,16 @@ type port struct {
 	*router
 	home    *shard // the port's shard; on the unified port, the default one, which takes the calls with no key
 	unified bool
+	// reachesOthers says that calls may go to other shards than home, which then hold copies of its TTL leases.
+	reachesOthers bool
 }
 
 func (r *router) newPort(of *topology.Shard) *port {
 	if of == nil {
-		return &port{router: r, home: r.shards[r.cluster.Default()], unified: true}
+		return &port{router: r, home: r.shards[r.cluster.Default()], unified: true, reachesOthers: true}
 	}
-	return &port{router: r, home: r.shards[of]}
+	served := func(s *topology.Shard) bool { return s != of && topology.Port{Shard: of}.Serves(s) }
+	return &port{router: r, home: r.shards[of], reachesOthers: slices.ContainsFunc(r.cluster.Shards, served)}
 }
 
 func (p *port) newServer(config *tls.Config) *rpc.Server {

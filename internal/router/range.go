@@ -78,7 +78,7 @@ func (q *query) summary(t totals) []byte {
 	return etcdwire.AppendInt(etcdwire.AppendInt(q.shard.header(t.revision), 3, flag(t.more)), 4, t.count)
 }
 
-func (p *port) startRange(call *rpc.Call, request *etcdwire.Request) error {
+func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) error {
 	if op := &request.Ops[0]; len(op.End) == 0 && p.answersItself(op.Key) {
 		p.replyEmpty(call)
 		return nil
@@ -87,6 +87,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request) error {
 	if err != nil {
 		return err
 	}
+	q.detour = d
 	q.serve(call, func(ctx context.Context) (r response, err error) {
 		for range maxRangeAttempts {
 			// The client asked for the current revision, so it must not hear that one was compacted.
@@ -163,11 +164,15 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 	case op.Filtered():
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 	}
+	handover := p.cluster.PendingHandover()
 	q, err := p.newQuery(stream.Peer(), &request, len(body))
 	if err != nil {
 		return err
 	}
 	o := outcomeOf(q.stream(stream))
+	if o.code == shardapi.Fenced && handover != nil {
+		o.code = shardapi.Refused // a part may have been sent, so it cannot be routed again
+	}
 	if q.count(o.code); o.code != shardapi.OK {
 		return o
 	}

@@ -19,6 +19,9 @@ const kubeHealthKey = "/registry/health"
 // port. what names the request in an error.
 func (p *port) route(what string, spans []etcdwire.Span) (*shard, error) {
 	if !p.unified {
+		if s := p.splitOffOwner(spans); s != nil {
+			return s, nil
+		}
 		return p.home, p.checkOwn(spans)
 	}
 	if len(spans) == 0 {
@@ -31,6 +34,18 @@ func (p *port) route(what string, spans []etcdwire.Span) (*shard, error) {
 		}
 	}
 	return p.shards[owner], nil
+}
+
+// splitOffOwner returns the shard that owns all the spans, if it was split off this port's.
+func (p *port) splitOffOwner(spans []etcdwire.Span) *shard {
+	if !p.reachesOthers || len(spans) == 0 {
+		return nil
+	}
+	owner := p.cluster.Owner(spans[0].Key)
+	if owner.Split == "" || slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return !p.ownsAll(owner, &s) }) {
+		return nil
+	}
+	return p.shards[owner]
 }
 
 func (p *port) ownsAll(owner *topology.Shard, span *etcdwire.Span) bool {

@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -121,11 +122,10 @@ func newRouter(o Options) (*router, error) {
 }
 
 func (r *router) servedShards() (served []*topology.Shard) {
-	for _, p := range r.self.Ports {
-		if p.Shard == nil {
-			return r.cluster.Shards
+	for _, s := range r.cluster.Shards {
+		if slices.ContainsFunc(r.self.Ports, func(p topology.Port) bool { return p.Serves(s) }) {
+			served = append(served, s)
 		}
-		served = append(served, p.Shard)
 	}
 	return served
 }

@@ -23,12 +23,13 @@ const headerBytes = 48
 // A shard is a router's side of one shard. Nothing in it is shared with another.
 type shard struct {
 	*topology.Shard
-	router  *router
-	client  *shardclient.Client
-	hub     *fanout.Hub
-	meter   *traffic.Meter
-	lists   *admission.Gate
-	waiting [2]atomic.Int64 // calls that hold a goroutine: lists, and all others
+	router *router
+	client *shardclient.Client
+	hub    *fanout.Hub
+	meter  *traffic.Meter
+	lists  *admission.Gate
+
+	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {

@@ -11,8 +11,12 @@ import (
 )
 
 func (p *port) watch(stream *rpc.Stream) error {
-	peer := stream.Peer()
+	peer, doomed := stream.Peer(), false
 	return fanout.Serve(stream, func(key, end []byte) (*fanout.Hub, []shardapi.KeyRange, error) {
+		if handover := p.cluster.PendingHandover(); handover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
+			doomed = true
+			go endAtHandover(stream, handover)
+		}
 		spans := []etcdwire.Span{{Key: key, End: end}}
 		s, err := p.route("watch", spans)
 		if err != nil {

@@ -26,9 +26,8 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 		}
 	}
 	for _, shard := range c.Shards {
-		if before.Shard(shard.Name) == nil {
-			return fmt.Errorf("the new shard %s would strand the keys under %s, which the shard %s holds",
-				shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Resource)
+		if err := c.checkSplitStep(before, shard, before.Shard(shard.Name)); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -48,6 +48,7 @@ type Cluster struct {
 	file     file           // what Encode writes
 	pins     map[string]pin // the places that the file spelt out
 	spans    []span
+	handover *handover // nil unless a shard is copying
 	shards   map[string]*Shard
 	replicas map[string]*Replica
 	routers  map[string]*Router
@@ -87,6 +88,9 @@ type Shard struct {
 	// Partition is this shard's index among the resource's Partitions, which is 1 if it is whole.
 	Partition, Partitions int
 	PartitionBy           PartitionBy
+
+	// Split is as the file had it; see PendingHandover.
+	Split SplitState
 }
 
 // PartitionBy names the part of a key whose hash chooses its partition.

@@ -52,6 +52,7 @@ type shardEntry struct {
 	Partitions  int           `yaml:"partitions,omitempty"`
 	PartitionBy PartitionBy   `yaml:"partition_by,omitempty"`
 	Machines    []string      `yaml:"machines,omitempty,flow"`
+	Split       SplitState    `yaml:"split,omitempty"`
 }
 
 type laneEntry struct {
@@ -178,6 +179,9 @@ func expectEnd(decoder *yaml.Decoder) error {
 // errorf reports a mistake at the line of the value at p, or of the nearest
 // enclosing one if it was left to its default.
 func (s *source) errorf(p path, format string, args ...any) error {
+	if len(s.root.Content) == 0 { // it was not read from a file
+		return fmt.Errorf(format, args...)
+	}
 	line, _ := s.find(p)
 	return fmt.Errorf("line "+strconv.Itoa(line)+": "+format, args...)
 }

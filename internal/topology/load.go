@@ -21,6 +21,7 @@ const DefaultPort = 2379
 type Local struct {
 	Port                  int           // the first port; it is a unified one
 	ID                    string        // replaces the file's
+	KeepPlacement         bool          // if the file has this first port already
 	WatchProgressInterval time.Duration // replaces the file's unless it is 0
 }
 
@@ -76,7 +77,10 @@ func parse(text []byte, dir string, local *Local) (*Cluster, error) {
 }
 
 func (l *Local) override(f *file) {
-	f.Port, f.ID, f.Generation, f.Placement = l.Port, l.ID, 0, nil
+	if !l.KeepPlacement || f.Port != l.Port {
+		f.Placement = nil
+	}
+	f.Port, f.ID, f.Generation = l.Port, l.ID, 0
 	f.WatchProgressInterval = cmp.Or(l.WatchProgressInterval, f.WatchProgressInterval)
 	for i := range f.Machines {
 		f.Machines[i].Address, f.Machines[i].Port = loopback, 0

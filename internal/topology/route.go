@@ -44,37 +44,41 @@ func EveryShardKey(key []byte) bool {
 func EveryShardKeys() []string { return []string{compactionKey, healthKey, apiserverHealthKey} }
 
 // Owner returns the shard that stores key. It does not allocate.
-func (c *Cluster) Owner(key []byte) *Shard {
-	s := &c.spans[c.spanIndex(key)]
+func (c *Cluster) Owner(key []byte) *Shard { return ownerIn(c.currentSpans(), key) }
+
+func ownerIn(spans []span, key []byte) *Shard {
+	s := &spans[spanIndex(spans, key)]
 	return s.shards[s.partition(key)]
 }
 
 // Split cuts a range, given in etcd's convention, into ascending pieces by
 // owner. There is always at least one: an empty range gives an empty piece.
 // The pieces may alias key and end.
-func (c *Cluster) Split(key, end []byte) []Piece {
-	i := c.spanIndex(key)
+func (c *Cluster) Split(key, end []byte) []Piece { return cut(c.currentSpans(), key, end) }
+
+func cut(spans []span, key, end []byte) []Piece {
+	i := spanIndex(spans, key)
 	switch {
 	case len(end) == 0:
-		return []Piece{{key, append(slices.Clip(key), 0), c.spans[i].only(key)}}
+		return []Piece{{key, append(slices.Clip(key), 0), spans[i].only(key)}}
 	case string(end) == "\x00":
 		end = nil
 	case bytes.Compare(end, key) <= 0:
-		return []Piece{{key, key, c.spans[i].only(key)}}
+		return []Piece{{key, key, spans[i].only(key)}}
 	}
 	var pieces []Piece
-	for ; i+1 < len(c.spans) && (end == nil || c.spans[i+1].start < string(end)); i++ {
-		next := []byte(c.spans[i+1].start)
-		pieces = append(pieces, c.spans[i].piece(key, next))
+	for ; i+1 < len(spans) && (end == nil || spans[i+1].start < string(end)); i++ {
+		next := []byte(spans[i+1].start)
+		pieces = append(pieces, spans[i].piece(key, next))
 		key = next
 	}
-	return append(pieces, c.spans[i].piece(key, end))
+	return append(pieces, spans[i].piece(key, end))
 }
 
-func (c *Cluster) spanIndex(key []byte) int {
-	low, high := 0, len(c.spans) // spans[low].start <= key < spans[high].start
+func spanIndex(spans []span, key []byte) int {
+	low, high := 0, len(spans) // spans[low].start <= key < spans[high].start
 	for high-low > 1 {
-		if middle := (low + high) / 2; c.spans[middle].start <= string(key) {
+		if middle := (low + high) / 2; spans[middle].start <= string(key) {
 			low = middle
 		} else {
 			high = middle

@@ -68,7 +68,7 @@ func (b *builder) addShards() error {
 		}
 	}
 	owners[""] = b.resources[defaultShard]
-	b.cluster.spans = buildSpans(owners)
+	b.assignKeys(owners)
 	return nil
 }
 
@@ -102,6 +102,7 @@ func (b *builder) checkShard(at path, e shardEntry) error {
 	}
 	return cmp.Or(
 		b.checkName(at.to("name"), e.Name),
+		b.checkSplit(at, e),
 		b.checkClass(at.to("class"), e.Class),
 		b.checkCount(at.to("replicas"), e.Replicas, maxReplicas),
 		b.checkCount(at.to("partitions"), e.Partitions, maxPartitions),
@@ -122,7 +123,7 @@ func (b *builder) addResource(at path, e shardEntry) error {
 	for i := range partitions {
 		shard := &Shard{
 			Name: e.Name, Class: e.Class, Prefixes: e.Prefixes, HistoryAge: e.History, BudgetBytes: int64(e.Budget),
-			Resource: e.Name, Partition: i, Partitions: partitions, PartitionBy: e.PartitionBy,
+			Resource: e.Name, Partition: i, Partitions: partitions, PartitionBy: e.PartitionBy, Split: e.Split,
 		}
 		if partitions > 1 {
 			shard.Name = fmt.Sprintf("%s-p%d", e.Name, i)

@@ -1,0 +1,60 @@
+package router
+
+import (
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+)
+
+// At the end of a split the default shard fences off the keys that are moving,
+// and a moment later the cluster file hands them over. Calls that meet the fence
+// wait for that, and are routed again. Watches of those keys are ended, so that
+// their clients resume them at the new shard.
+
+// maxPause is how long a call waits at the fence before it is refused.
+const maxPause = 5 * time.Second
+
+var errKeysMoved = status.Error(codes.Unavailable, "keyspace: watched keys have moved to another shard")
+
+// A detour is how to route a call again. It is zero unless a handover was pending when the call came.
+type detour struct {
+	handover <-chan struct{}
+	port     *port
+	op       shardapi.Op
+}
+
+// takeDetour reports whether it has taken charge of a call that changed nothing.
+func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
+	if code != shardapi.Fenced && code != shardapi.WrongKey || c.detour.handover == nil {
+		return false
+	}
+	paused := *c
+	paused.detour = detour{}
+	if !paused.startWaiting() {
+		paused.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
+		return true
+	}
+	go func(d detour) {
+		defer paused.stopWaiting()
+		select {
+		case <-d.handover:
+			d.port.keyValue(call, d.op)
+		case <-time.After(maxPause):
+			paused.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
+		}
+	}(c.detour)
+	return true
+}
+
+// endAtHandover ends a watch stream when the handover is made.
+func endAtHandover(stream *rpc.Stream, handover <-chan struct{}) {
+	select {
+	case <-handover:
+		stream.Abort(errKeysMoved)
+	case <-stream.Context().Done():
+	}
+}

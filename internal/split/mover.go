@@ -1,0 +1,163 @@
+// Package split moves one prefix's keys from the default shard to a new one,
+// while clients use them.
+//
+// At most one of the two shards serves those keys, and their replicated state
+// says which: the new shard serves nobody until its load ends, and that comes
+// after the default shard has fenced the keys off. So a router with the wrong
+// map can only be refused. A Mover keeps no record of its own; each method
+// finds out what is done, and can be interrupted and repeated.
+package split
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
+)
+
+const (
+	loadName = "split"
+	// revisionGap puts the new shard past any revision that a client can hear
+	// from the default one before every router has switched.
+	revisionGap = 1 << 30
+	purgeKeys   = 1000 // in one delete
+
+	patience   = 30 * time.Second // for a shard that is electing, starting or overloaded
+	retryEvery = 50 * time.Millisecond
+)
+
+// A Mover belongs to one goroutine.
+type Mover struct {
+	source, target shard
+	ranges         []shardapi.KeyRange
+	say            func(format string, args ...any)
+
+	through int64          // the target holds the source's keys as of this revision
+	copied  map[int64]bool // TTL leases
+}
+
+// NewMover connects to the default shard and to target. say reports progress.
+func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, say func(string, ...any)) *Mover {
+	connect := func(s *topology.Shard) shard {
+		return shard{s.Name, shardclient.New(shardclient.Options{
+			Cluster: c, Shard: s, Trust: store, Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*shardclient.Write](),
+		})}
+	}
+	prefix := target.Prefixes[0]
+	bare := prefix[:len(prefix)-1]
+	return &Mover{
+		source: connect(c.Default()), target: connect(target), say: say, copied: map[int64]bool{},
+		ranges: []shardapi.KeyRange{{Start: []byte(bare), End: []byte(bare + "\x00")}, {Start: []byte(prefix), End: []byte(bare + "0")}},
+	}
+}
+
+// Close ends the Mover's connections.
+func (m *Mover) Close() {
+	m.source.client.Close()
+	m.target.client.Close()
+}
+
+// Move copies the keys, and returns with them fenced off in the default shard
+// and served by the new one. Clients wait until routers are told, so announce,
+// which tells them, runs to its end even if ctx does not.
+func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) error {
+	if _, err := m.target.do(ctx, shardapi.OpBeginLoad, []byte(loadName)); err != nil {
+		return err
+	}
+	target, err := m.target.gate(ctx)
+	if err != nil {
+		return err
+	}
+	if !target.Loading {
+		if fenced, err := m.fenced(ctx); !fenced {
+			return cmp.Or(err, errors.New("both shards serve the keys, so one must have been restored: move them by hand"))
+		}
+		return announce(context.WithoutCancel(ctx))
+	}
+	// An earlier attempt may have stopped with the fence up.
+	if err := m.fence(ctx, shardapi.Open); err != nil {
+		return err
+	}
+	if err := m.copy(ctx); err != nil {
+		return err
+	}
+	ctx, began := context.WithoutCancel(ctx), time.Now()
+	if err := m.cutOver(ctx); err != nil {
+		return fmt.Errorf("the keys are out of reach until the command is run again: %w", err)
+	}
+	if err := announce(ctx); err != nil {
+		return err
+	}
+	m.say("%s has the keys, after a pause of %v", m.target.name, time.Since(began).Round(time.Millisecond))
+	return nil
+}
+
+func (m *Mover) cutOver(ctx context.Context) error {
+	if err := m.fence(ctx, shardapi.NoAccess); err != nil {
+		return err
+	}
+	if _, err := m.catchUp(ctx); err != nil {
+		return err
+	}
+	_, err := m.target.do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, m.through+revisionGap))
+	return err
+}
+
+// Purge deletes the default shard's copy. It lifts the fence, so every router
+// that could still send it a call for these keys must have been restarted.
+func (m *Mover) Purge(ctx context.Context) error {
+	target, err := m.target.gate(ctx)
+	if err != nil {
+		return err
+	}
+	if target.Loading || target.Load != loadName {
+		return fmt.Errorf("%s has not finished its copy, so %s keeps the keys", m.target.name, m.source.name)
+	}
+	if err := m.fence(ctx, shardapi.Open); err != nil {
+		return err
+	}
+	for _, keys := range m.ranges {
+		for more := true; more; {
+			const limitField, keysOnlyField = 3, 8
+			request := etcdwire.AppendInt(etcdwire.AppendInt(encodeRange(keys), limitField, purgeKeys), keysOnlyField, 1)
+			kvs, _, err := m.source.page(ctx, request)
+			if err != nil {
+				return err
+			}
+			if more = len(kvs) > 0; more {
+				end := append(slices.Clip(kvs[len(kvs)-1].Key), 0)
+				if _, err := m.source.do(ctx, shardapi.OpDeleteRange, encodeRange(shardapi.KeyRange{Start: keys.Start, End: end})); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {
+	for _, keys := range m.ranges {
+		if _, err := m.source.do(ctx, shardapi.OpFence, shardapi.Fence{Keys: keys, Level: level}.Append(nil)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *Mover) fenced(ctx context.Context) (bool, error) {
+	source, err := m.source.gate(ctx)
+	return slices.ContainsFunc(source.Fences, func(f shardapi.Fence) bool {
+		return f.Level == shardapi.NoAccess && slices.Equal(f.Keys.Start, m.ranges[1].Start)
+	}), err
+}
