@@ -39,7 +39,9 @@ const (
 type controlPlane struct {
 	t          *testing.T
 	dir        string
-	apiservers []string // URLs
+	apiservers []string   // URLs
+	ownFlags   [][]string // of each apiserver
+	processes  []*os.Process
 }
 
 func needKubernetes(t *testing.T) {
@@ -68,17 +70,38 @@ func startControlPlane(t *testing.T, flags ...string) *controlPlane {
 	for i := range 2 {
 		port := freePort(t)
 		p.apiservers = append(p.apiservers, "https://127.0.0.1:"+port)
-		startProcess(t, filepath.Join(p.dir, fmt.Sprint("apiserver-", i, ".log")), "kube-apiserver", append([]string{
+		p.ownFlags = append(p.ownFlags, []string{
 			"--bind-address=127.0.0.1", "--secure-port=" + port, "--cert-dir=" + filepath.Join(p.dir, port),
 			fmt.Sprint("--advertise-address=192.0.2.", i+1), // only published; it may not be loopback
 			"--service-cluster-ip-range=10.0.0.0/24", "--token-auth-file=" + tokens,
 			"--service-account-issuer=test", "--service-account-key-file=" + keyFile,
 			"--service-account-signing-key-file=" + keyFile,
-		}, flags...)...)
+		})
+		p.startAPIServer(i, flags)
 		// One at a time, or both try to create the same built-in objects.
 		eventually(t, patience, "an apiserver to be ready", func() bool { return p.probe(i, "/readyz") == nil })
 	}
 	return p
+}
+
+func (p *controlPlane) startAPIServer(i int, flags []string) {
+	log := filepath.Join(p.dir, fmt.Sprint("apiserver-", len(p.processes), ".log"))
+	p.processes = append(p.processes, startProcess(p.t, log, "kube-apiserver", slices.Concat(p.ownFlags[i], flags)...))
+}
+
+// restart kills the apiservers, starts them at the same addresses with other flags, and waits until they are ready.
+func (p *controlPlane) restart(flags ...string) {
+	for _, running := range p.processes[len(p.processes)-len(p.apiservers):] {
+		must(p.t, running.Kill())
+		_, err := running.Wait()
+		must(p.t, err)
+	}
+	for i := range p.apiservers {
+		p.startAPIServer(i, flags)
+	}
+	for i := range p.apiservers {
+		eventually(p.t, patience, "an apiserver to be ready", func() bool { return p.probe(i, "/readyz") == nil })
+	}
 }
 
 // start runs the controller manager or the scheduler against the first apiserver.

@@ -5,6 +5,7 @@ package migrate
 import (
 	"bufio"
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
@@ -16,6 +17,7 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -136,7 +138,7 @@ func (c *churn) record(t *testing.T, key, value string, err error) {
 	case err == nil:
 		c.acked[key] = value
 		c.writes++
-	case isFenced(err):
+	case isFenced(err), errors.Is(err, rpctypes.ErrTooManyRequests):
 		c.refused++
 	default:
 		t.Errorf("writing %s: %v", key, err)
