@@ -36,6 +36,7 @@ type Env struct {
 	Start    time.Time // set between Prepare and Run
 
 	pools map[string]*client.Pool
+	tooLate time.Duration // in place of the constant, for tests
 }
 
 // Pool returns the process's connections to a resource. Resources with the same

@@ -16,7 +16,7 @@ import (
 const (
 	auditInterval = 100 * time.Millisecond
 	// A watcher that is behind at the end gets this long to catch up, unless it stands still.
-	catchUpLimit, standstillLimit = 2 * time.Minute, 15 * time.Second
+	catchUpLimit, standstillLimit = 30 * time.Second, 15 * time.Second
 )
 
 // An audit follows one flow's writes from their sending to their delivery, and records what is wrong.

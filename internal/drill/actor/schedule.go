@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -57,7 +58,7 @@ func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func
 		late := now - time.Duration(next)
 		flow.Offer(due, late)
 		for range due {
-			if at := e.Start.Add(time.Duration(next)); late < tooLate {
+			if at := e.Start.Add(time.Duration(next)); late < cmp.Or(e.tooLate, tooLate) {
 				send(at)
 			} else {
 				flow.Finish(at, record.Unsent, "the generator was too late")

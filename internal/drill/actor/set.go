@@ -126,14 +126,16 @@ func (s *Set) Write(i int, edit Edit, due time.Time) bool {
 	return true
 }
 
-// Play makes writes on a schedule. next chooses each, and is asked again if that object is busy.
+// Play makes writes on a schedule. next chooses each, and is asked for another object if that one is busy.
 func (s *Set) Play(ctx context.Context, env *Env, schedule Schedule, next func() (i int, edit Edit)) {
 	const tries = 16
 	env.Pace(ctx, schedule, s.flow, func(due time.Time) {
+		i, edit := next()
 		for range tries {
-			if i, edit := next(); s.Write(i, edit, due) {
+			if s.Write(i, edit, due) {
 				return
 			}
+			i, _ = next()
 		}
 		s.flow.Finish(due, record.Unsent, "earlier writes of the objects were still in flight")
 	})
