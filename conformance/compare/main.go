@@ -26,6 +26,7 @@ type options struct {
 	dir            string
 	port           int
 	storeCores     int
+	routers        int
 	tls            bool
 	duration       time.Duration
 	only           *regexp.Regexp
@@ -38,6 +39,7 @@ func main() {
 	flag.StringVar(&o.dir, "dir", "bin", "a directory on the disk to measure; what is put there is removed")
 	flag.IntVar(&o.port, "port", 24000, "the first of 200 free ports")
 	flag.IntVar(&o.storeCores, "cores", max(1, runtime.NumCPU()/2), "cores for a store; the clients get the rest")
+	flag.IntVar(&o.routers, "routers", 2, "how many routers serve the measured shard")
 	flag.BoolVar(&o.tls, "tls", false, "use mutual TLS for clients and between replicas")
 	flag.DurationVar(&o.duration, "time", 2*time.Second, "the longest that one call is timed; peaks take three times this")
 	flag.TextVar(o.only, "only", o.only, "time only the rows whose names match this regular expression")

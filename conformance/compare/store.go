@@ -193,17 +193,23 @@ func findEtcdLeader(ctx context.Context, s *store, endpoints []string) (leader [
 	return leader, nil
 }
 
+// lanes is the standard layout, given two routers.
+const lanes = `lanes:
+  - {name: leases, shards: [leases]}
+  - {name: events, shards: [events]}
+  - {name: main, shards: [pods, nodes, default], unified: true, routers: %d}
+`
+
 func startKeyspace(ctx context.Context, s *store) error {
 	dir := filepath.Join(s.dir, "keyspace")
-	argv := []string{s.keyspace, "up", "--no-restart", "--dir", dir, "--port", strconv.Itoa(s.port)}
+	layout, config := fmt.Sprintf(lanes, s.routers), filepath.Join(s.dir, "cluster.yaml")
 	if s.certs != nil {
-		config := filepath.Join(s.dir, "cluster.yaml")
-		if err := os.WriteFile(config, fmt.Appendf(nil, "tls: {dir: %q}\n", s.certs.dir), 0o600); err != nil {
-			return err
-		}
-		argv = append(argv, "--config", config)
+		layout += fmt.Sprintf("tls: {dir: %q}\n", s.certs.dir)
 	}
-	if err := s.launch("keyspace", argv...); err != nil {
+	if err := os.WriteFile(config, []byte(layout), 0o600); err != nil {
+		return err
+	}
+	if err := s.launch("keyspace", s.keyspace, "up", "--no-restart", "--dir", dir, "--port", strconv.Itoa(s.port), "--config", config); err != nil {
 		return err
 	}
 	var status host.Status

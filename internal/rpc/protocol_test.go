@@ -272,8 +272,9 @@ func TestClientThatDoesNotReadIsNotRead(t *testing.T) {
 	for id := range uint32(4 * maxUnreadBytes / messageBytes) {
 		s.call(2*id+1, methodFail, []byte(strings.Repeat("~", messageBytes-3)+string(randomBytes(uint64(id), 3))))
 	}
+	// The writer may be stuck with the limit and one read's worth, and as much again may wait for it.
 	do(socket.SetWriteDeadline(time.Now().Add(500 * time.Millisecond)))
-	if n, err := socket.Write(frames.Bytes()); !errors.Is(err, os.ErrDeadlineExceeded) || n > 2*maxUnreadBytes {
+	if n, err := socket.Write(frames.Bytes()); !errors.Is(err, os.ErrDeadlineExceeded) || n > 5*maxUnreadBytes/2 {
 		t.Errorf("the server took %d bytes: %v", n, err)
 	}
 }
