@@ -33,6 +33,7 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 		r.log.Error("the saved caps could not be read: set them again", "error", err)
 	}
 	for _, s := range r.shards {
+		s.hub.Register(o.Metrics, s.Name)
 		if err := o.Metrics.Register(s.meter); err != nil {
 			return err
 		}
