@@ -35,7 +35,7 @@ type Env struct {
 	Recorder *record.Recorder
 	Start    time.Time // set between Prepare and Run
 
-	pools map[string]*client.Pool
+	pools   map[string]*client.Pool
 	tooLate time.Duration // in place of the constant, for tests
 }
 

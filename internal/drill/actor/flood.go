@@ -91,7 +91,8 @@ func (f *Flood) Run(ctx context.Context) {
 			random, key := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(i))), make([]byte, 0, 256)
 			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
 				namespace, _ := slices.BinarySearch(f.shares, random.Float64())
-				f.create(ctx, key, namespace, due)
+				// A millisecond's requests take one connection. Dealt out singly, each would cost a system call.
+				f.create(ctx, key, namespace, due, int(due.UnixMilli())+i)
 			})
 		}
 	}
@@ -100,13 +101,13 @@ func (f *Flood) Run(ctx context.Context) {
 
 // create sends one write, unless a third of a second's worth are in flight:
 // apiservers too have a limit. It builds the key in the buffer.
-func (f *Flood) create(ctx context.Context, buffer []byte, namespace int, due time.Time) {
+func (f *Flood) create(ctx context.Context, buffer []byte, namespace int, due time.Time, turn int) {
 	if float64(f.inFlight.Load()) >= max(1000, f.PeakRate/3) {
 		f.flow.Finish(due, record.Unsent, "too many writes were in flight")
 		return
 	}
 	f.inFlight.Add(1)
-	w := client.Write{Values: f.values, Stamp: f.stamp(namespace, due)}
+	w := client.Write{Values: f.values, Stamp: f.stamp(namespace, due), Turn: turn}
 	sequence := w.Stamp.Sequence
 	w.Key = appendEventName(append(buffer, f.prefixes[namespace]...), sequence)
 	if f.leases != nil {
@@ -127,7 +128,7 @@ func (f *Flood) create(ctx context.Context, buffer []byte, namespace int, due ti
 		f.flow.Finish(due, a.Outcome, a.Why)
 		if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {
 			f.flow.Offer(1, 0)
-			f.create(ctx, nil, namespace, time.Now())
+			f.create(ctx, nil, namespace, time.Now(), turn)
 		}
 		f.inFlight.Add(-1)
 	})

@@ -104,8 +104,13 @@ func (p *Pool) Close() {
 }
 
 // conn returns the next connection that works, or nil.
-func (p *Pool) conn() *rpc.Conn {
-	turn := int(p.turn.Add(1))
+func (p *Pool) conn() *rpc.Conn { return p.connFor(0) }
+
+// connFor returns the connection whose turn that is, or the first after it that works. Turn 0 is the next.
+func (p *Pool) connFor(turn int) *rpc.Conn {
+	if turn == 0 {
+		turn = int(p.turn.Add(1))
+	}
 	for i := range p.conns {
 		if conn := p.conns[(turn+i)%len(p.conns)].Load(); conn != nil && conn.Err() == nil {
 			return conn

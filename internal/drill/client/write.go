@@ -26,6 +26,7 @@ type Write struct {
 	Stamp    objects.Stamp
 	Lease    int64
 	Read     bool // read the key if the comparison fails, as all but a create do
+	Turn     int  // writes with the same turn take the same connection; 0 for each in rotation
 }
 
 // An Answer is what came of a Write.
@@ -45,7 +46,7 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) {
 	body := bodies.Get().(*[]byte)
 	*body = w.appendTxn((*body)[:0])
-	read, conn := w.Read, p.conn()
+	read, conn := w.Read, p.connFor(w.Turn)
 	sent := conn != nil && conn.Go(pb.KV_Txn_FullMethodName, *body, timeout, func(reply []byte, st *status.Status) {
 		done(readAnswer(reply, st, read))
 	})

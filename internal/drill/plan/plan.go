@@ -117,7 +117,7 @@ func (l Load) Plus(other Load) Load {
 func FractionFor(cores int, memoryBytes int64) float64 {
 	const (
 		fullCores  = 32
-		spareCores = 0.75     // for the idle work of some twenty processes
+		spareCores = 1.0      // for the idle work of some twenty processes
 		fullMemory = 96 << 30 // three copies of a minute's flood, within the event shard's budget
 	)
 	fraction := min(1, (float64(cores)-spareCores)/(fullCores-spareCores), float64(memoryBytes)/fullMemory)
