@@ -68,7 +68,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 		o.Plan.Keep = true // the whole cluster goes
 	}
 	if o.Dir != "" {
-		if o.Plan.Endpoints, err = clusterEndpoints(ctx, o.Dir, o.Plan.Root); err != nil {
+		if err := aimAtCluster(ctx, o.Dir, o.Plan); err != nil {
 			return nil, err
 		}
 	}

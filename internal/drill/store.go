@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
+	"slices"
 	"time"
 
 	"keyspace/internal/drill/actor"
@@ -48,28 +48,24 @@ func startCluster(ctx context.Context, o Options, s scenario.Scenario) (dir stri
 	return options.Dir, remove, nil
 }
 
-// clusterEndpoints gives each resource the ports of the one shard that names it, or else the unified ports.
-func clusterEndpoints(ctx context.Context, dir, root string) (map[plan.Resource][]string, error) {
+// aimAtCluster gives each resource the ports of the one shard that names it, or else the unified ports.
+func aimAtCluster(ctx context.Context, dir string, p *plan.Plan) error {
 	status, err := host.Describe(ctx, dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	endpoints := map[plan.Resource][]string{}
+	p.Endpoints = map[plan.Resource][]string{}
 	for _, r := range plan.Resources() {
-		var owners [][]string
-		for _, shard := range status.Shards {
-			for _, prefix := range shard.Prefixes {
-				if strings.TrimSuffix(prefix, "/") == root+"/"+string(r) {
-					owners = append(owners, shard.Endpoints)
-				}
-			}
+		owners := slices.DeleteFunc(slices.Clone(status.Shards), func(shard host.ShardStatus) bool {
+			return !slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/")
+		})
+		p.Endpoints[r] = status.Endpoints
+		if len(owners) == 1 {
+			p.Endpoints[r] = owners[0].Endpoints
 		}
-		endpoints[r] = status.Endpoints
-		if len(owners) == 1 && len(owners[0]) > 0 {
-			endpoints[r] = owners[0]
-		}
+		p.Partitioned = p.Partitioned || r == plan.Events && len(owners) > 1
 	}
-	return endpoints, nil
+	return nil
 }
 
 // refuseKubernetes keeps the drill out of a Kubernetes cluster's own prefix. It would change
