@@ -103,7 +103,7 @@ type churn struct {
 	refused int
 }
 
-func (s store) startChurn(t *testing.T, writers int, pause time.Duration) *churn {
+func (s store) startChurn(t *testing.T, writers int) *churn {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	c := &churn{acked: map[string]string{}, stop: func() { cancel(); running.Wait() }}
@@ -120,7 +120,7 @@ func (s store) startChurn(t *testing.T, writers int, pause time.Duration) *churn
 				// The call is never cancelled, so that its outcome is known.
 				_, err := s.of(key).Do(context.WithoutCancel(ctx), op)
 				c.record(t, key, string(op.ValueBytes()), err)
-				time.Sleep(pause)
+				time.Sleep(time.Millisecond)
 			}
 		})
 	}

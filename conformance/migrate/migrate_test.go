@@ -40,7 +40,7 @@ func TestThereAndBack(t *testing.T) {
 	must(old.main.Put(t.Context(), "compact_rev_key", "1"))(t)
 
 	importing := []string{"import", "--from", main, "--override", events + "=" + second}
-	writes := old.startChurn(t, *writers, time.Millisecond)
+	writes := old.startChurn(t, *writers)
 	t.Log(succeed(t, cluster, importing...))
 	if !old.writable(t) || ours.writable(t) {
 		t.Fatal("a copy without --cut-over changed which store is in service")
@@ -66,7 +66,7 @@ func TestThereAndBack(t *testing.T) {
 	main, second = cluster.StartEtcd(bump), cluster.StartEtcd(bump)
 	fresh := store{cluster.Dial(nil, main), cluster.Dial(nil, second)}
 	exporting := []string{"export", "--to", main, "--override", events + "=" + second, "--cut-over"}
-	writes = ours.startChurn(t, *writers, time.Millisecond)
+	writes = ours.startChurn(t, *writers)
 	t.Log(succeed(t, cluster, exporting...))
 	exported := fresh.contents(t)
 	writes.check(t, exported)
@@ -157,7 +157,7 @@ func TestMovesSurviveInterruptsAndKills(t *testing.T) {
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(0)
 	old := single(cluster.Dial(nil, endpoint))
 	old.fill(t, 2000, 100)
-	writes := old.startChurn(t, 2, time.Millisecond)
+	writes := old.startChurn(t, 2)
 	moveInFits(t, cluster, old, func() bool { return ours.writable(t) }, "import", "--from", endpoint, "--cut-over")
 	writes.check(t, ours.contents(t))
 	if !maps.EqualFunc(old.contents(t), ours.contents(t), identical) {
@@ -166,7 +166,7 @@ func TestMovesSurviveInterruptsAndKills(t *testing.T) {
 
 	endpoint = cluster.StartEtcd(bump)
 	fresh := single(cluster.Dial(nil, endpoint))
-	writes = ours.startChurn(t, 2, time.Millisecond)
+	writes = ours.startChurn(t, 2)
 	unmarked := func() bool { return must(fresh.main.Get(t.Context(), "keyspace_export_key"))(t).Count == 0 }
 	moveInFits(t, cluster, ours, unmarked, "export", "--to", endpoint, "--cut-over")
 	writes.check(t, fresh.contents(t))
