@@ -1,0 +1,43 @@
+package history
+
+import "sort"
+
+// checkWatch requires a watch to be an unbroken stretch of the log from its
+// first revision, in which no revision is split between responses.
+func (c *checker) checkWatch(n int, w Watch) {
+	next := sort.Search(len(c.log), func(i int) bool { return c.log[i].Revision >= w.From })
+	through := w.From - 1 // all changes up to here have been delivered, or said to be
+	var last Event
+	for _, e := range w.Events {
+		switch {
+		case e.Key == "" && next < len(c.log) && c.log[next].Revision <= e.Revision:
+			c.broken(Watched, "watch %d reports progress to %d before %+v", n, e.Revision, c.log[next])
+			return
+		case e.Key == "":
+			through = max(through, e.Revision)
+			continue
+		case e.Revision > c.End:
+			continue // the log may end before it
+		case next == len(c.log) || e.Version != c.log[next].Version:
+			c.broken(Watched, "watch %d from %d delivers %+v where the log has %+v", n, w.From, e, c.log[next:min(next+1, len(c.log))])
+			return
+		case e.Revision == last.Revision && e.Response != last.Response:
+			c.broken(Watched, "watch %d splits revision %d", n, e.Revision)
+		}
+		next, through, last = next+1, e.Revision, e
+	}
+	switch {
+	case w.Error != "":
+		c.broken(Watched, "watch %d ends with %s", n, w.Error)
+	case w.Whole && last.Revision < c.End:
+		c.broken(Watched, "watch %d stops at revision %d of %d (compacted at %d)", n, last.Revision, c.End, w.Compacted)
+	case w.Compacted != 0 && w.Compacted <= through:
+		c.broken(Watched, "watch %d had reached %d, and is ended by a compaction at %d", n, through, w.Compacted)
+	}
+	for _, compaction := range c.Compactions {
+		if compaction.Returned < w.Opened && w.From < compaction.Revision && last.Key != "" {
+			c.broken(Watched, "watch %d from %d is not told of %+v", n, w.From, compaction)
+			return
+		}
+	}
+}

@@ -1,0 +1,158 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/faults/history"
+)
+
+const (
+	contenders    = 6
+	contendedKeys = 3
+	// generation is how long contended keys are used, which bounds the search of each one's history.
+	generation = 10 * time.Second
+	// renewEvery is how often each uncontended key is written.
+	renewEvery = 10 * time.Second
+)
+
+func (r *Run) startActors() {
+	streams := uint64(0)
+	random := func() *rand.Rand {
+		streams++
+		return rand.New(rand.NewPCG(r.Seed, streams))
+	}
+	for i := range contenders {
+		dice := random()
+		r.actors.Go(func() { r.contend(r.pinned[i%len(r.pinned)], dice) })
+	}
+	revisions := make([]atomic.Int64, r.Renewals*int(renewEvery/time.Second))
+	r.every(time.Second/time.Duration(r.Renewals), func(n int) { r.renew(n%len(revisions), &revisions[n%len(revisions)]) })
+	r.every(20*time.Millisecond, r.writeInHaste)
+	r.every(300*time.Millisecond, r.holdLease)
+	r.every(2*time.Second, r.compact)
+	dice := random()
+	r.actors.Go(func() { r.roam(dice) })
+}
+
+// every starts act on a schedule, whatever became of the earlier ones.
+func (r *Run) every(interval time.Duration, act func(n int)) {
+	start := time.Now()
+	r.actors.Go(func() {
+		for n := 0; sleep(r.stopping, time.Until(start.Add(time.Duration(n)*interval))); n++ {
+			r.actors.Go(func() { act(n) })
+		}
+	})
+}
+
+// contend sends every kind of request to a few keys that others use too.
+func (r *Run) contend(client *clientv3.Client, dice *rand.Rand) {
+	kinds := []history.Kind{history.Get, history.Get, history.Get, history.List, history.Put, history.Swap, history.Swap, history.Delete}
+	known := map[string]int64{}
+	for sleep(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
+		op := history.Op{Kind: kinds[dice.IntN(len(kinds))], Key: fmt.Sprintf("%scontended/%d/", r.Prefix, r.Now()/generation)}
+		if op.Kind != history.List {
+			op.Key += fmt.Sprint(dice.IntN(contendedKeys))
+		}
+		op.Stale = !op.IsWrite() && dice.IntN(5) == 0
+		if op.Kind == history.Swap {
+			op.Expect = known[op.Key]
+		}
+		op = r.do(client, op)
+		known[op.Key] = revisionAfter(op)
+	}
+}
+
+// revisionAfter returns the key's revision, as far as the client can tell.
+func revisionAfter(op history.Op) int64 {
+	switch {
+	case op.Outcome != history.Answered:
+		return op.Expect
+	case op.Wrote && op.Kind != history.Delete:
+		return op.Revision
+	case !op.Wrote && len(op.Saw) > 0:
+		return op.Saw[0].Revision
+	}
+	return 0
+}
+
+// renew is a node's renewal of its lease object.
+func (r *Run) renew(node int, revision *atomic.Int64) {
+	op := history.Op{Kind: history.Swap, Key: fmt.Sprint(r.Prefix, "nodes/", node), Expect: revision.Load()}
+	revision.Store(revisionAfter(r.do(r.any, op)))
+}
+
+// writeInHaste writes a new key with a deadline that a failover outlasts, and
+// if it times out, reads it through each router in turn.
+//
+// The read settles the write only if the router read that within a tenth of its
+// deadline. A call that the router answers itself, queued behind the write on
+// the same connection, shows whether it did.
+func (r *Run) writeInHaste(n int) {
+	client, limit := r.pinned[n%len(r.pinned)], time.Duration(100+n%5*100)*time.Millisecond
+	var echoed atomic.Int64
+	ctx := context.WithValue(r.ended, onSend{}, func() {
+		echoed.Store(0)
+		r.actors.Go(func() {
+			echo, _ := r.call(r.ended, limit, func(ctx context.Context) error { // the Call has the error
+				_, err := client.MemberList(ctx, clientv3.WithSerializable())
+				return err
+			})
+			if echo.Outcome == history.Answered {
+				echoed.Store(int64(echo.Returned))
+			}
+		})
+	})
+	op := r.send(ctx, limit, client, history.Op{Kind: history.Put, Key: fmt.Sprint(r.Prefix, "hasty/", n), Hasty: true})
+	read := time.Duration(echoed.Load())
+	op.Prompt = read != 0 && read-op.Sent <= limit/10
+	r.note(op)
+	if op.InDoubt() {
+		r.insist(r.pinned[n/len(r.pinned)%len(r.pinned)], history.Op{Kind: history.Get, Key: op.Key})
+	}
+}
+
+// holdLease puts a key on a TTL lease, keeps that alive a few times, and looks until the key is gone.
+func (r *Run) holdLease(n int) {
+	lease := history.Lease{Key: fmt.Sprint(r.Prefix, "ttl/", n)}
+	var id clientv3.LeaseID
+	grant, err := r.call(r.ended, timeout, func(ctx context.Context) error {
+		granted, err := r.any.Grant(ctx, 2)
+		if err == nil {
+			id, lease.TTL = granted.ID, time.Duration(granted.TTL)*time.Second
+		}
+		return err
+	})
+	if err != nil {
+		return
+	}
+	lease.Renewals = append(lease.Renewals, grant)
+	r.do(r.any, history.Op{Kind: history.Put, Key: lease.Key, Hasty: true}, clientv3.WithLease(id))
+	// Some keep-alives come early, and some just as the lease ends.
+	for left := n % 4; left > 0 && sleep(r.stopping, lease.TTL*time.Duration(1+n%5)/5); left-- {
+		renewal, err := r.call(r.ended, timeout, func(ctx context.Context) error {
+			_, err := r.any.KeepAliveOnce(ctx, id)
+			return err
+		})
+		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			lease.NotFound = renewal.Returned
+			break
+		}
+		lease.Renewals = append(lease.Renewals, renewal)
+	}
+	for looks := patience / (50 * time.Millisecond); looks > 0 && sleep(r.ended, 50*time.Millisecond); looks-- {
+		if read, ok := r.insist(r.any, history.Op{Kind: history.Get, Key: lease.Key}); !ok || len(read.Saw) == 0 {
+			break
+		}
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Leases = append(r.record.Leases, lease)
+}

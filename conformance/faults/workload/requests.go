@@ -1,0 +1,161 @@
+package workload
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/stats"
+	"google.golang.org/grpc/status"
+
+	"keyspace/conformance/faults/history"
+)
+
+// valueBytes is about the size of a node's lease.
+const valueBytes = 544
+
+// value returns an ID, followed by noise that only that ID gives.
+func value(id int64) []byte {
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, valueBytes), uint64(id))
+	for noise := rand.NewPCG(uint64(id), 0); len(b) < valueBytes; {
+		b = binary.BigEndian.AppendUint64(b, noise.Uint64())
+	}
+	return b
+}
+
+func version(kv *mvccpb.KeyValue) history.Version {
+	v := history.Version{Key: string(kv.Key), ID: -1, Revision: kv.ModRevision}
+	if len(kv.Value) == valueBytes {
+		if id := int64(binary.BigEndian.Uint64(kv.Value)); bytes.Equal(kv.Value, value(id)) {
+			v.ID = id
+		}
+	}
+	return v
+}
+
+// call times a request, and judges its error as docs/etcd-api.md says to.
+func (r *Run) call(ctx context.Context, limit time.Duration, request func(context.Context) error) (history.Call, error) {
+	c := history.Call{Sent: r.Now(), Outcome: history.Lost}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	err := request(ctx)
+	c.Returned = r.Now()
+	switch {
+	case err == nil:
+		c.Outcome = history.Answered
+		return c, nil
+	case errors.Is(err, rpctypes.ErrTooManyRequests), errors.Is(err, rpctypes.ErrNoSpace),
+		errors.Is(err, rpctypes.ErrNoLeader), errors.Is(err, rpctypes.ErrLeaseNotFound):
+		c.Outcome = history.Refused
+	case errors.Is(err, rpctypes.ErrTimeout), errors.Is(err, context.DeadlineExceeded), status.Code(err) == codes.DeadlineExceeded:
+		c.Outcome = history.TimedOut
+	}
+	c.Error = err.Error()
+	return c, err
+}
+
+// send makes a request and fills in its reply, but does not record it. The options are for a put.
+func (r *Run) send(ctx context.Context, limit time.Duration, client *clientv3.Client, op history.Op, options ...clientv3.OpOption) history.Op {
+	var data string
+	if op.IsWrite() {
+		op.ID = r.lastID.Add(1)
+		data = string(value(op.ID))
+	}
+	var saw []*mvccpb.KeyValue
+	op.Call, _ = r.call(ctx, limit, func(ctx context.Context) error { // the Call has the error
+		reply, err := client.Do(ctx, r.request(op, data, options))
+		if err == nil {
+			op.Revision, op.Wrote, saw = unpack(reply)
+		}
+		return err
+	})
+	for _, kv := range saw {
+		if kv != nil {
+			op.Saw = append(op.Saw, version(kv))
+		}
+	}
+	return op
+}
+
+func (r *Run) request(op history.Op, data string, options []clientv3.OpOption) clientv3.Op {
+	put := clientv3.OpPut(op.Key, data, append(options, clientv3.WithPrevKV())...)
+	switch op.Kind {
+	case history.Put:
+		return put
+	case history.Swap:
+		unchanged := clientv3.Compare(clientv3.ModRevision(op.Key), "=", op.Expect)
+		return clientv3.OpTxn([]clientv3.Cmp{unchanged}, []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(op.Key)})
+	case history.Delete:
+		return clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete(op.Key, clientv3.WithPrevKV()), clientv3.OpPut(r.Prefix+"deleter", data)}, nil)
+	case history.List:
+		options = append(options, clientv3.WithPrefix())
+	}
+	if op.Stale {
+		options = append(options, clientv3.WithSerializable())
+	}
+	return clientv3.OpGet(op.Key, options...)
+}
+
+func unpack(reply clientv3.OpResponse) (revision int64, wrote bool, saw []*mvccpb.KeyValue) {
+	if get := reply.Get(); get != nil {
+		return get.Header.Revision, false, get.Kvs
+	}
+	if put := reply.Put(); put != nil {
+		return put.Header.Revision, true, []*mvccpb.KeyValue{put.PrevKv}
+	}
+	txn := reply.Txn()
+	first := txn.Responses[0]
+	saw = append(first.GetResponseRange().GetKvs(), first.GetResponsePut().GetPrevKv())
+	return txn.Header.Revision, txn.Succeeded, append(saw, first.GetResponseDeleteRange().GetPrevKvs()...)
+}
+
+func (r *Run) note(op history.Op) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Ops = append(r.record.Ops, op)
+	if op.Wrote && !r.WroteSince(op.Sent) {
+		r.lastWrite.Store(int64(op.Sent))
+	}
+}
+
+// do makes a request and records it.
+func (r *Run) do(client *clientv3.Client, op history.Op, options ...clientv3.OpOption) history.Op {
+	op = r.send(r.ended, timeout, client, op, options...)
+	r.note(op)
+	return op
+}
+
+// insist repeats a request until it is answered, or patience runs out.
+func (r *Run) insist(client *clientv3.Client, op history.Op) (history.Op, bool) {
+	for deadline := time.Now().Add(patience); ; {
+		done := r.do(client, op)
+		if ok := done.Outcome == history.Answered; ok || time.Now().After(deadline) || !sleep(r.ended, 200*time.Millisecond) {
+			return done, ok
+		}
+	}
+}
+
+// A sendNotifier calls the func in a request's context, under onSend{}, once the request is in its connection's queue.
+type (
+	sendNotifier struct{}
+	onSend       struct{}
+)
+
+func (sendNotifier) HandleRPC(ctx context.Context, s stats.RPCStats) {
+	if _, sent := s.(*stats.OutPayload); sent {
+		if notify, ok := ctx.Value(onSend{}).(func()); ok {
+			notify()
+		}
+	}
+}
+
+func (sendNotifier) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
+func (sendNotifier) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
+func (sendNotifier) HandleConn(context.Context, stats.ConnStats)                       {}

@@ -1,0 +1,84 @@
+package workload
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/metadata"
+
+	"keyspace/conformance/faults/history"
+)
+
+// watch records a watch of the whole prefix until it or ctx ends, and tells reached of its progress.
+func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, reached func(int64)) history.Watch {
+	w := history.Watch{From: from, Opened: r.Now()}
+	responses := 0
+	for response := range client.Watch(ctx, r.Prefix, clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithPrevKV(), clientv3.WithProgressNotify()) {
+		responses++
+		received := r.Now()
+		if w.Compacted = response.CompactRevision; w.Compacted == 0 && response.Err() != nil && ctx.Err() == nil {
+			w.Error = response.Err().Error()
+		}
+		if response.IsProgressNotify() {
+			w.Events = append(w.Events, history.Event{Version: history.Version{Revision: response.Header.Revision}, Received: received})
+		}
+		for _, change := range response.Events {
+			e := history.Event{Version: version(change.Kv), Previous: change.PrevKv.GetModRevision(), Response: responses, Received: received}
+			if change.Type == clientv3.EventTypeDelete {
+				e.ID = 0
+			}
+			w.Events = append(w.Events, e)
+			reached(e.Revision)
+		}
+	}
+	return w
+}
+
+// watchWhole watches through one router for the whole run.
+func (r *Run) watchWhole(router int) {
+	w := r.watch(r.ended, r.pinned[router], r.first, r.reached[router].Store)
+	w.Whole = true
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Watches[router] = w
+}
+
+// roam opens short watches on one router after another, and asks each for its
+// progress. Most resume the last; others begin in the past, which may have been compacted.
+func (r *Run) roam(dice *rand.Rand) {
+	for next := r.first; sleep(r.stopping, 100*time.Millisecond); {
+		if dice.IntN(4) == 0 {
+			next = max(r.first, next-dice.Int64N(int64(5*r.Renewals)))
+		}
+		client, life := r.pinned[dice.IntN(len(r.pinned))], time.Duration(100+dice.IntN(400))*time.Millisecond
+		// The metadata gives the watch a stream of its own, so that it alone gets the progress.
+		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(r.ended, "watcher", "roaming"), life)
+		asking := time.AfterFunc(life/2, func() { _ = client.RequestProgress(ctx) }) // the router may be down
+		w := r.watch(ctx, client, next, func(revision int64) { next = revision + 1 })
+		asking.Stop()
+		cancel()
+		next = max(next, w.Compacted)
+		r.mu.Lock()
+		r.record.Watches = append(r.record.Watches, w)
+		r.mu.Unlock()
+	}
+}
+
+// compact stays behind the whole watches, which therefore must never be told that they are compacted.
+func (r *Run) compact(int) {
+	revision := r.slowestWatch() - int64(r.Renewals)
+	if revision <= r.first {
+		return
+	}
+	call, err := r.call(r.ended, timeout, func(ctx context.Context) error {
+		_, err := r.any.Compact(ctx, revision)
+		return err
+	})
+	if err == nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.record.Compactions = append(r.record.Compactions, history.Compaction{Revision: revision, Returned: call.Returned})
+	}
+}
