@@ -19,8 +19,9 @@ so that rare pairs meet often.
 | Saving a snapshot crashed on a key that had been overwritten | Half of the first seeds | `unsafe.Add(nil, 0)` stood for "no version". The compiler takes its result to be non-nil and deleted the check |
 | A follower refused snapshots for ever | 1 seed in 20,000 | A full disk failed its log during a snapshot. Only an append reported that, and none came, since it needed a snapshot first. The owner now polls `Log.Err` |
 | A growing shard stayed down after a power cut | 10 seeds in 3,000, once growth was simulated | A learner held an entry that the leader had never synced. Its log set the election's floor, and it could not stand |
+| A shard stayed down, counting a sound replica as lost | Seed 65717, the only failure of the first 100,000 | A newcomer said that it was proven before that was on disk. It was promoted, lost power, and came back marked as having lost data, beside one that really had. It now waits for the write |
 
-The obvious fix for the last, to ignore learners, is unsafe: a replica can be counted as a voter before it knows that it is one, and
+The obvious fix for the learner's floor, to ignore learners, is unsafe: a replica can be counted as a voter before it knows that it is one, and
 may then hold the only surviving copy of a committed entry. Letting it stand on a promotion that is in its log but not known to be
 committed allows two leaders in a term. So a leader now proposes nothing while a change of members is pending. Every later entry then
 carries a commit index past the change, and a replica that has applied all it knows to be committed and is still a learner can

@@ -24,3 +24,9 @@ Splitting by resource, the usual advice, helps and is not enough: the two etcds 
 
 The lease gate is 99.99% success, no dead node, and a p99 of 10 ms on one machine or 25 ms across machines, for
 the write and for its delivery. Users are promised 99.9% and 100 ms; the difference is slack.
+
+## The baseline
+
+Later versions are measured against the tag `first-working`, commit `11023be6be337e57a0fa8901708443aa7c63c6c5`: the first on which the full drill
+passed. With the store on 24 cores it stored and delivered 139,449 events/s with the gate holding, beside 10,560
+stored by one etcd, which declared 49,533 nodes dead (one run each).

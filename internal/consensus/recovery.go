@@ -44,6 +44,7 @@ type recovery struct {
 	stage    stage
 	nonce    uint64 // names this start
 	writable bool   // the disk has taken a write since this start
+	marking  bool   // the proof is on its way to the disk
 	lost     bool
 	forced   bool     // an operator chose this log, and it has not led since
 	term     uint64   // an applied entry of this term or later is the proof
@@ -264,13 +265,17 @@ func (n *Node) waitFor(what string) {
 
 func (n *Node) checkProof() {
 	r := &n.recovery
-	if r.stage == silent || r.stage == proven || n.applied.Term < r.term {
+	if r.stage == silent || r.stage == proven || r.marking || n.applied.Term < r.term {
 		return
 	}
-	r.stage, r.lost, r.forced, r.waiting = proven, false, false, ""
-	clear(r.reports)
-	n.log.Info("proven current; voting again", "term", n.term, "index", n.applied.Index)
-	n.persist(DiskJob{change: Log.MarkProven})
+	// Nobody hears of the proof until it is on disk. They might act on it, by
+	// promoting this replica or wiping the next, and a power cut then undo it.
+	r.marking = true
+	n.persist(DiskJob{change: Log.MarkProven, then: func() {
+		r.stage, r.marking, r.lost, r.forced, r.waiting = proven, false, false, false, ""
+		clear(r.reports)
+		n.log.Info("proven current; voting again", "term", n.term, "index", n.applied.Index)
+	}})
 }
 
 // Force is the operator's override. It makes this replica's log the shard's, in
