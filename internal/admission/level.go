@@ -25,12 +25,14 @@ const (
 	floodMemory   = time.Second
 	memoryPerFlow = 500 * time.Microsecond
 
-	// A level with fewer items and less cost than this refuses nobody, so that it never idles the shard.
+	// A level with fewer items and less cost than this is about to idle the shard.
+	// For each request that it would refuse, it makes hurry more due.
 	shortItems = 32
 	shortCost  = 1 << 20
+	hurry      = 2
 
-	// burstCredit is the cost that a flow below its share may send ahead of all the busy ones.
-	burstCredit = 8 << 10
+	leastCredit = 8 << 10
+	mostCredit  = 64 << 10
 
 	// A level tracks maxFlows flows, each until it has been idle for flowMemory.
 	// Further ones are hashed into sharedFlows.
@@ -56,6 +58,7 @@ type level[T any] struct {
 	turn    int64 // the level's own start time among the levels
 
 	clock      int64
+	meanCost   int64 // of the items lately served
 	reach      int64 // how far the clock moves in floodDelay, of late
 	speedClock int64 // the clock at speedAt
 	speedAt    time.Duration
@@ -79,7 +82,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 	f.seenAt = now
 	idle := f.len() == 0
 	if idle {
-		f.start, f.grewAt = max(f.start, l.clock-burstCredit), 0
+		f.start, f.grewAt = max(f.start, l.clock-l.credit()), 0
 	}
 	cost := int64(t.Cost)
 	f.lastCost = cost
@@ -100,11 +103,22 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 }
 
 func (l *level[T]) mustRefuse(now time.Duration, f *flow[T], cost int64) bool {
-	switch {
-	case l.items < shortItems && l.cost < shortCost:
-		return false
-	case now < f.floodingUntil && f.end() > l.clock+l.reach:
+	short := l.items < shortItems && l.cost < shortCost
+	if now < f.floodingUntil && f.end() > l.clock+l.reach {
+		if !short {
+			return true
+		}
+		// There is room, but to give it to whoever asks would favour those who ask most.
+		// So a flow may be about a request early, and past that only hurries the clock for all.
+		if l.crowd() <= 1 || f.end() <= l.clock+l.reach+2*l.meanCost {
+			return false
+		}
+		l.clock += 1 + hurry*l.meanCost/l.crowd()
 		return true
+	}
+	switch {
+	case short:
+		return false
 	case now < l.ceilingUntil && f.end() > l.clock+l.ceiling:
 		return true
 	case l.items < maxItems && l.cost < maxCost:
@@ -139,13 +153,16 @@ func (l *level[T]) blame(now time.Duration, f *flow[T], excused bool) {
 	f.floodingUntil = now + floodMemory + time.Duration(min(l.crowd(), 20_000))*memoryPerFlow
 }
 
+// credit is the cost that a flow below its share may send ahead of all the busy ones: about a fifth of a second's share.
+func (l *level[T]) credit() int64 { return min(max(10*l.reach, leastCredit), mostCredit) }
+
 // crowd is about the number of flooding flows.
 func (l *level[T]) crowd() int64 { return max(l.flooding[0], l.flooding[1]) }
 
 func (l *level[T]) pop(now time.Duration) waiter[T] {
 	f := l.byStart.flows[0]
 	w := f.popFront()
-	// A short queue may serve a flow that is a whole round early. If the clock leapt after it, all flooding flows would be due.
+	// A level may serve a flow that is a whole round early. If the clock leapt after it, all flooding flows would be due.
 	if ahead, crowd := f.start-l.clock, l.crowd(); crowd > 1 && ahead > 0 {
 		l.clock += min(ahead, 1+2*w.cost/crowd)
 	} else {
@@ -153,6 +170,7 @@ func (l *level[T]) pop(now time.Duration) waiter[T] {
 	}
 	f.start += w.cost
 	l.removed(f, w)
+	l.meanCost += (w.cost - l.meanCost) / 16
 	l.served++
 	l.waited += now - w.since
 	return w
@@ -238,7 +256,7 @@ func (l *level[T]) flow(now time.Duration, id Flow) *flow[T] {
 			return f
 		}
 	}
-	f := &flow[T]{start: l.clock - burstCredit}
+	f := &flow[T]{start: l.clock - l.credit()}
 	l.flows[id] = f
 	return f
 }

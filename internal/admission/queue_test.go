@@ -86,22 +86,34 @@ func TestCrowdSettlesToAShortQueue(t *testing.T) {
 }
 
 func TestGreedyFlowsGetEqualCost(t *testing.T) {
+	for _, batchEvery := range []time.Duration{tick, 25 * ms, 100 * ms} {
+		t.Run(fmt.Sprint("a batch every ", batchEvery), func(t *testing.T) { testEqualCost(t, batchEvery) })
+	}
+}
+
+func testEqualCost(t *testing.T, batchEvery time.Duration) {
 	sources := []*source{
 		{level: Bulk, flows: 50, cost: eventCost, rate: 100_000},
 		{level: Bulk, flows: 1, cost: eventCost, rate: 50_000},
 		{level: Bulk, flows: 3, cost: 30 * eventCost, rate: 1000},
-		{level: Bulk, flows: 1, cost: eventCost, clients: 300},
+	}
+	if batchEvery == tick {
+		sources = append(sources, &source{level: Bulk, flows: 1, cost: eventCost, clients: 300})
 	}
 	s := newSimulation(3, 20_000*eventCost, sources...)
+	s.batchEvery = batchEvery
 	s.run(2 * time.Second)
 	s.resetCounts()
 	s.run(4 * time.Second)
 	var shares []int
+	var flows int
+	var served float64
 	for _, from := range sources {
+		flows, served = flows+from.flows, served+from.totalCost()
 		shares = slices.AppendSeq(shares, maps.Values(from.servedCost))
 	}
-	if least, most := slices.Min(shares), slices.Max(shares); len(shares) != 55 || float64(most) > 1.05*float64(least) {
-		t.Errorf("%d flows got from %d to %d", len(shares), least, most)
+	if least, most := slices.Min(shares), slices.Max(shares); len(shares) != flows || served < 0.98*4*s.capacity || float64(most) > 1.05*float64(least) {
+		t.Errorf("%d flows got from %d to %d, and %.0f in all", len(shares), least, most, served)
 	}
 }
 

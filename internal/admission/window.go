@@ -46,7 +46,7 @@ const (
 type Window struct {
 	size   float64
 	target time.Duration
-	factor time.Duration
+	factor float64
 	idle   time.Duration // the latency with next to nothing outstanding; only such a round can raise it
 	recent [standingRounds]time.Duration
 
@@ -97,13 +97,15 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	}
 	w.idle = min(w.idle, slices.Max(w.recent[:]))
 
+	idleTarget := w.factor * float64(w.idle)
+
 	// Under steady load nothing would show that a slow disk has become fast, so
 	// a window that rests on the idle latency closes briefly to measure it again.
-	if w.factor*w.idle <= w.target || outstanding < w.size/2 {
+	if idleTarget <= float64(w.target) || outstanding < w.size/2 {
 		w.rounds = min(w.rounds, probeEvery-1)
 	}
 
-	target := float64(max(w.target, w.factor*w.idle))
+	target := max(float64(w.target), idleTarget)
 	switch {
 	case float64(standing) > target:
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
