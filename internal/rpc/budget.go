@@ -14,6 +14,9 @@ const (
 	streamOverheadBytes  = 2 << 10
 	messageOverheadBytes = 32
 
+	// freeOutputBytes of frames may always wait on a connection, and are not counted.
+	freeOutputBytes = 32 << 10
+
 	// budgetUnitBytes is the step in which connections report what they hold,
 	// so that small calls do not contend for the shared count.
 	budgetUnitBytes = 4 << 10
@@ -24,7 +27,7 @@ const (
 var statusTooManyRequests = status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)
 
 // budget bounds the memory that a server holds for its clients: open calls,
-// their requests, and replies that wait to be sent.
+// their requests, and replies and frames that wait to be sent.
 type budget struct {
 	heldUnits   atomic.Int64
 	connections atomic.Int64
@@ -52,10 +55,31 @@ func (t *transport) keepsRepliesLocked() bool {
 func (s *stream) releaseLocked(n int) { s.accountLocked(-min(n, s.heldBytes)) }
 
 func (s *stream) accountLocked(change int) {
-	before := s.t.heldBytes / budgetUnitBytes
 	s.heldBytes += change
-	s.t.heldBytes += change
-	if after := s.t.heldBytes / budgetUnitBytes; after != before {
-		s.t.budget.heldUnits.Add(int64(after - before))
+	s.t.holdLocked(change)
+}
+
+// accountOutputLocked brings the budget up to date with the frames that the socket has not taken.
+func (t *transport) accountOutputLocked() {
+	if t.budget != nil {
+		counted := max(0, t.outBytesLocked()+t.writingBytes-freeOutputBytes)
+		t.holdLocked(counted - t.countedOutputBytes)
+		t.countedOutputBytes = counted
+	}
+}
+
+// outputLimitLocked returns a limit on output, which is lowered while the connection is over budget.
+func (t *transport) outputLimitLocked(usual int) int {
+	if t.budget == nil || t.takesRequestsLocked() {
+		return usual
+	}
+	return freeOutputBytes
+}
+
+func (t *transport) holdLocked(change int) {
+	before := t.heldBytes / budgetUnitBytes
+	t.heldBytes += change
+	if after := t.heldBytes / budgetUnitBytes; after != before {
+		t.budget.heldUnits.Add(int64(after - before))
 	}
 }

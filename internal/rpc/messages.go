@@ -194,7 +194,7 @@ func appendPrefix(b []byte, size int) []byte {
 // trySendLocked copies a message of size bytes straight to the output, if it
 // fits one frame and nothing holds it back.
 func (s *stream) trySendLocked(size int, parts [][]byte) bool {
-	if prefixBytes+size > min(maxFrameBytes, s.sendWindowLocked(), s.t.sendWindow) || s.t.outBytesLocked() > directBytes {
+	if prefixBytes+size > min(maxFrameBytes, s.sendWindowLocked(), s.t.sendWindow) || s.t.outBytesLocked() > s.t.outputLimitLocked(directBytes) {
 		return false
 	}
 	out := s.dataFrameLocked(prefixBytes+size, true)

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -259,11 +261,7 @@ func TestGreedyClientIsRefusedAndOthersAreNot(t *testing.T) {
 	checkEcho(t, dial(t, server.address, nil), randomBytes(1, 100_000))
 }
 
-func TestClientThatDoesNotReadIsNotRead(t *testing.T) {
-	server := newTestServer(t, ServerOptions{}, defaultLimits)
-	socket, serverSocket := net.Pipe()
-	server.admit(serverSocket)
-	must(io.WriteString(socket, http2.ClientPreface))
+func TestClientsThatDoNotReadAreNotRead(t *testing.T) {
 	var frames bytes.Buffer
 	s := newScript(&frames, nil)
 	do(s.WriteSettings())
@@ -272,10 +270,33 @@ func TestClientThatDoesNotReadIsNotRead(t *testing.T) {
 	for id := range uint32(4 * maxUnreadBytes / messageBytes) {
 		s.call(2*id+1, methodFail, []byte(strings.Repeat("~", messageBytes-3)+string(randomBytes(uint64(id), 3))))
 	}
+
+	// taken offers the frames on several connections, and returns how many bytes the server reads in all.
+	taken := func(l limits, connections int) int64 {
+		server := newTestServer(t, ServerOptions{}, l)
+		var total atomic.Int64
+		var clients sync.WaitGroup
+		for range connections {
+			socket, serverSocket := net.Pipe()
+			server.admit(serverSocket)
+			clients.Go(func() {
+				must(io.WriteString(socket, http2.ClientPreface))
+				do(socket.SetWriteDeadline(time.Now().Add(300 * time.Millisecond)))
+				n, _ := socket.Write(frames.Bytes())
+				total.Add(int64(n))
+			})
+		}
+		clients.Wait()
+		return total.Load()
+	}
 	// The writer may be stuck with the limit and one read's worth, and as much again may wait for it.
-	do(socket.SetWriteDeadline(time.Now().Add(500 * time.Millisecond)))
-	if n, err := socket.Write(frames.Bytes()); !errors.Is(err, os.ErrDeadlineExceeded) || n > 5*maxUnreadBytes/2 {
-		t.Errorf("the server took %d bytes: %v", n, err)
+	if n := taken(defaultLimits, 1); n > 5*maxUnreadBytes/2 {
+		t.Errorf("the server took %d bytes from one client", n)
+	}
+	small := defaultLimits
+	small.heldBytes = maxUnreadBytes
+	if n := taken(small, 10); n > 7*maxUnreadBytes {
+		t.Errorf("with a small budget, the server took %d bytes from ten clients", n)
 	}
 }
 

@@ -102,7 +102,7 @@ func (t *transport) handleFrames(b []byte) (rest []byte, err error) {
 	t.corked.Store(false)
 
 	t.mu.Lock()
-	backlog := t.budget != nil && t.outBytesLocked() > maxUnreadBytes
+	backlog := t.budget != nil && t.backloggedLocked()
 	t.unlock()
 	if backlog && err == nil {
 		t.awaitWriter()
@@ -110,11 +110,15 @@ func (t *transport) handleFrames(b []byte) (rest []byte, err error) {
 	return b, err
 }
 
+func (t *transport) backloggedLocked() bool {
+	return t.outBytesLocked() > t.outputLimitLocked(maxUnreadBytes)
+}
+
 // awaitWriter waits until the writer has taken the output. Every frame that a
 // client sends may need an answer, so one that does not read must not be read.
 func (t *transport) awaitWriter() {
 	t.mu.Lock()
-	for t.outBytesLocked() > maxUnreadBytes && t.err == nil {
+	for t.backloggedLocked() && t.err == nil {
 		t.outTaken.Wait()
 	}
 	t.unlock()

@@ -81,7 +81,9 @@ type transport struct {
 	out      *frameBuffer // nil if empty
 	outTaken sync.Cond
 	writing  bool
-	encoder  *hpack.Encoder
+	// writingBytes is the size of the write under way.
+	writingBytes int
+	encoder      *hpack.Encoder
 	// tableVersion counts, from 1, the changes to the encoder's table.
 	tableVersion uint64
 	// turns holds the streams that have unsent bytes and room in their own window.
@@ -94,8 +96,8 @@ type transport struct {
 	unackedBytes     int // received since the last connection WINDOW_UPDATE
 	// chatter counts the frames that carry no work since a message was last sent.
 	chatter int
-	// heldBytes is the memory in use for this connection's streams.
-	heldBytes int
+	// heldBytes is this connection's part of the budget: its streams', and countedOutputBytes.
+	heldBytes, countedOutputBytes int
 }
 
 func (t *transport) init(conn, socket net.Conn, end side, maxMessageBytes int) {
@@ -121,6 +123,7 @@ func (t *transport) greetLocked(settings ...http2.Setting) {
 // unlock releases mu, and then does what the changes made under it call for:
 // it starts the writer and runs the callbacks that fell due.
 func (t *transport) unlock() {
+	t.accountOutputLocked()
 	pending := t.out != nil || t.turns.first != nil && t.sendWindow > 0
 	start := pending && !t.writing && !t.corked.Load()
 	if start {

@@ -66,6 +66,7 @@ func (t *transport) write() {
 		t.mu.Lock()
 		t.takeTurnsLocked()
 		out := t.out
+		t.writingBytes = t.outBytesLocked()
 		t.out, t.writing = nil, out != nil
 		t.outTaken.Signal()
 		t.unlock()
@@ -84,7 +85,7 @@ func (t *transport) write() {
 
 // takeTurnsLocked lets the queued streams add a frame each, round and round.
 func (t *transport) takeTurnsLocked() {
-	for room := turnBytes; room > 0 && t.sendWindow > 0 && t.turns.first != nil; {
+	for room := t.outputLimitLocked(turnBytes); room > 0 && t.sendWindow > 0 && t.turns.first != nil; {
 		s := t.turns.first
 		t.turns.remove(s)
 		room -= s.takeTurnLocked()
