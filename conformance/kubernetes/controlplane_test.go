@@ -141,13 +141,13 @@ func (p *controlPlane) probe(apiserver int, path string) error {
 	return err
 }
 
-// metric sums an apiserver metric over its labels and the apiservers.
-func (p *controlPlane) metric(name string) (sum float64) {
+// metric sums an apiserver metric over the apiservers, and over the series whose labels contain all the given texts.
+func (p *controlPlane) metric(name string, labels ...string) (sum float64) {
 	for i := range p.apiservers {
 		text, err := p.get(i, "/metrics")
 		must(p.t, err)
 		for line := range strings.Lines(string(text)) {
-			if strings.HasPrefix(line, name+"{") {
+			if strings.HasPrefix(line, name+"{") && !slices.ContainsFunc(labels, func(l string) bool { return !strings.Contains(line, l) }) {
 				fields := strings.Fields(line)
 				v, err := strconv.ParseFloat(fields[len(fields)-1], 64)
 				must(p.t, err)

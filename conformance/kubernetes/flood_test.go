@@ -28,7 +28,7 @@ const (
 type floodCounts struct{ stored, refused, failed, unsent atomic.Int64 }
 
 func (f *floodCounts) String() string {
-	return fmt.Sprintf("%d stored, %d refused, %d failed, %d could not be sent",
+	return fmt.Sprintf("%d stored, %d refused, %d failed or unanswered, %d could not be sent",
 		f.stored.Load(), f.refused.Load(), f.failed.Load(), f.unsent.Load())
 }
 

@@ -1,9 +1,12 @@
 package kubernetes
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
+	"os"
 	"slices"
 	"sync"
 	"testing"
@@ -11,13 +14,17 @@ import (
 
 	coordination "k8s.io/api/coordination/v1"
 	core "k8s.io/api/core/v1"
+	flowcontrol "k8s.io/api/flowcontrol/v1"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/util/yaml"
+	"k8s.io/client-go/kubernetes"
 
 	"keyspace/conformance/harness"
 )
 
 var (
 	full    = flag.Bool("full", false, "TestPromise: use a load for 32 idle cores, and check latency too")
+	stock   = flag.Bool("stock", false, "TestPromise: leave out deploy/events-flowschema.yaml")
 	against = flag.String("against", "keyspace", "TestPromise: keyspace, unified, or etcd with Events in a second cluster")
 )
 
@@ -70,6 +77,9 @@ func TestPromise(t *testing.T) {
 	}
 	plane := startControlPlane(t, store.flags...)
 	admin := plane.client(0, adminToken)
+	if !*stock {
+		applyFlowSchema(t, admin)
+	}
 	createNamespace(t, admin, shop)
 	createNode(t, admin, "silent") // shows that the controller is watching
 	var leases []*coordination.Lease
@@ -96,7 +106,28 @@ func TestPromise(t *testing.T) {
 	}
 }
 
+func applyFlowSchema(t *testing.T, admin *kubernetes.Clientset) {
+	text, err := os.ReadFile("../../deploy/events-flowschema.yaml")
+	must(t, err)
+	var level flowcontrol.PriorityLevelConfiguration
+	var schema flowcontrol.FlowSchema
+	documents := yaml.NewYAMLToJSONDecoder(bytes.NewReader(text))
+	must(t, errors.Join(documents.Decode(&level), documents.Decode(&schema)))
+	_, err = admin.FlowcontrolV1().PriorityLevelConfigurations().Create(t.Context(), &level, metav1.CreateOptions{})
+	must(t, err)
+	_, err = admin.FlowcontrolV1().FlowSchemas().Create(t.Context(), &schema, metav1.CreateOptions{})
+	must(t, err)
+}
+
+// storeTimes returns how many Lease updates the apiservers have sent to the store, and how many took it over 25 ms.
+func storeTimes(plane *controlPlane) (all, slow float64) {
+	const buckets = "etcd_request_duration_seconds_bucket"
+	all = plane.metric(buckets, `"update"`, `"leases"`, `le="+Inf"`)
+	return all, all - plane.metric(buckets, `"update"`, `"leases"`, `le="0.025"`)
+}
+
 func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) {
+	allBefore, slowBefore := storeTimes(plane)
 	ctx, cancel := context.WithTimeout(t.Context(), size.phase)
 	defer cancel()
 	var renewals, events, probes tally
@@ -139,7 +170,8 @@ func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leas
 	}
 	running.Wait()
 
-	t.Logf("lease updates: %v", &renewals)
+	all, slow := storeTimes(plane)
+	t.Logf("lease updates: %v; %.0f of %.0f took the store over 25 ms", &renewals, max(slow-slowBefore, 0), all-allBefore)
 	t.Logf("probes: %v", &probes)
 	t.Logf("events through apiservers: %v", &events)
 	t.Logf("events written directly: %v", &direct)
