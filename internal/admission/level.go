@@ -31,8 +31,8 @@ const (
 	shortCost  = 1 << 20
 	hurry      = 2
 
-	leastCredit = 8 << 10
-	mostCredit  = 64 << 10
+	// burstCredit is the cost that a flow below its share may send ahead of all the busy ones.
+	burstCredit = 8 << 10
 
 	// A level tracks maxFlows flows, each until it has been idle for flowMemory.
 	// Further ones are hashed into sharedFlows.
@@ -82,7 +82,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 	f.seenAt = now
 	idle := f.len() == 0
 	if idle {
-		f.start, f.grewAt = max(f.start, l.clock-l.credit()), 0
+		f.start, f.grewAt = max(f.start, l.clock-l.credit(now, f)), 0
 	}
 	cost := int64(t.Cost)
 	f.lastCost = cost
@@ -153,8 +153,14 @@ func (l *level[T]) blame(now time.Duration, f *flow[T], excused bool) {
 	f.floodingUntil = now + floodMemory + time.Duration(min(l.crowd(), 20_000))*memoryPerFlow
 }
 
-// credit is the cost that a flow below its share may send ahead of all the busy ones: about a fifth of a second's share.
-func (l *level[T]) credit() int64 { return min(max(10*l.reach, leastCredit), mostCredit) }
+// credit is how far behind the clock an idle flow may stand. A flooding one
+// keeps more of its share, which it can miss while a hurried clock fills a large batch.
+func (l *level[T]) credit(now time.Duration, f *flow[T]) int64 {
+	if now < f.floodingUntil {
+		return min(max(10*l.reach, burstCredit), 8*burstCredit)
+	}
+	return burstCredit
+}
 
 // crowd is about the number of flooding flows.
 func (l *level[T]) crowd() int64 { return max(l.flooding[0], l.flooding[1]) }
@@ -256,7 +262,7 @@ func (l *level[T]) flow(now time.Duration, id Flow) *flow[T] {
 			return f
 		}
 	}
-	f := &flow[T]{start: l.clock - l.credit()}
+	f := &flow[T]{start: l.clock - burstCredit}
 	l.flows[id] = f
 	return f
 }

@@ -85,6 +85,18 @@ func TestCrowdSettlesToAShortQueue(t *testing.T) {
 	}
 }
 
+func TestQuietTenantsPassACrowdThatFollowsOneFlood(t *testing.T) {
+	first := &source{level: Bulk, flows: 1, cost: eventCost, rate: 30_000}
+	crowd := &source{level: Bulk, flows: 10_000, cost: eventCost, rate: 100_000, next: 2}
+	quiet := &source{level: Bulk, flows: 500, cost: eventCost, rate: 50}
+	s := newSimulation(11, 10_000*eventCost, first, crowd, quiet)
+	s.batchEvery = 5 * ms
+	s.run(8 * time.Second)
+	if quiet.refused > 0 {
+		t.Errorf("%d quiet requests were refused", quiet.refused)
+	}
+}
+
 func TestGreedyFlowsGetEqualCost(t *testing.T) {
 	for _, batchEvery := range []time.Duration{tick, 25 * ms, 100 * ms} {
 		t.Run(fmt.Sprint("a batch every ", batchEvery), func(t *testing.T) { testEqualCost(t, batchEvery) })
