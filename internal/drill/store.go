@@ -60,7 +60,7 @@ func aimAtCluster(ctx context.Context, dir string, p *plan.Plan) error {
 			return !slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/")
 		})
 		p.Endpoints[r] = status.Endpoints
-		if len(owners) == 1 {
+		if len(owners) == 1 && len(owners[0].Endpoints) > 0 {
 			p.Endpoints[r] = owners[0].Endpoints
 		}
 		p.Partitioned = p.Partitioned || r == plan.Events && len(owners) > 1
