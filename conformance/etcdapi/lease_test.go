@@ -53,18 +53,19 @@ func TestLeasesOnTheUnifiedPort(t *testing.T) {
 		}
 	})
 
-	t.Run("keys live while the lease is renewed, and then expire", func(t *testing.T) {
-		id := grant(t, unified, 4)
+	t.Run("keys expire a TTL after the last renewal", func(t *testing.T) {
+		const ttl = 10 * time.Second
+		id := grant(t, unified, int64(ttl.Seconds()))
 		attach(t, id)
 		var renewed time.Time
-		for range 10 {
+		for range 4 {
 			time.Sleep(500 * time.Millisecond)
 			renewed = time.Now()
 			_, err := unified.KeepAliveOnce(within(t), id)
 			must(t, err)
 		}
 		eventually(t, "the first key to expire", func() bool { return len(left(t)) < len(keys) })
-		if lived := time.Since(renewed); lived < 4*time.Second {
+		if lived := time.Since(renewed); lived < ttl {
 			t.Errorf("a key expired %v after the last renewal", lived)
 		}
 		eventually(t, "all keys to expire", func() bool { return len(left(t)) == 0 })

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
@@ -30,7 +31,10 @@ const (
 	coldSales = sales + "cold/"
 )
 
-var splitArgs = []string{"split", sales, "sales", "--dir"}
+var (
+	splitArgs = []string{"split", sales, "sales", "--dir"}
+	splitKeys = flag.Int("split-keys", 3000, "TestSplit: how many values of 1 to 2 KB move; a multiple of 100")
+)
 
 // A counter is a key that one client raises by compare-and-swap, so that its version says how many writes ran.
 type counter struct {
@@ -113,7 +117,7 @@ func follow(ctx context.Context, client *clientv3.Client, key string, seen *atom
 // that reach it, and then checks that the new shard has every key.
 func underLoad(t *testing.T, cluster *harness.Cluster, change func()) (counters []*counter) {
 	unified, byDefault := cluster.Client(""), cluster.Client("default")
-	for first := 0; first < 3000; first += 100 {
+	for first := 0; first < *splitKeys; first += 100 {
 		var puts []clientv3.Op
 		for i := range 100 {
 			puts = append(puts, clientv3.OpPut(fmt.Sprint(coldSales, first+i), strings.Repeat(fmt.Sprint(i), 1000)))
@@ -194,7 +198,7 @@ func TestSplit(t *testing.T) {
 	endpoints := cluster.Endpoints("events")
 	cluster.KillAll()
 	cluster.Up()
-	if got := get(t, cluster.Client(""), coldSales, clientv3.WithPrefix(), clientv3.WithCountOnly()).Count; got != 3000 {
+	if got := get(t, cluster.Client(""), coldSales, clientv3.WithPrefix(), clientv3.WithCountOnly()).Count; got != int64(*splitKeys) {
 		t.Errorf("after a restart there are %d keys", got)
 	}
 	if now := cluster.Endpoints("events"); !slices.Equal(now, endpoints) {

@@ -1,11 +1,13 @@
 package router
 
 import (
+	"context"
 	"crypto/tls"
 	"path"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -32,7 +34,8 @@ func (r *router) newPort(of *topology.Shard) *port {
 	return &port{router: r, home: r.shards[of], reachesOthers: slices.ContainsFunc(r.cluster.Shards, served)}
 }
 
-func (p *port) newServer(config *tls.Config) *rpc.Server {
+// newServer returns a server whose Watch and LeaseKeepAlive streams end with ctx.
+func (p *port) newServer(ctx context.Context, config *tls.Config) *rpc.Server {
 	server := rpc.NewServer(rpc.ServerOptions{TLS: config, HTTP: p.httpHandler(), Log: p.log})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },
@@ -52,8 +55,8 @@ func (p *port) newServer(config *tls.Config) *rpc.Server {
 	}
 	streams := map[string]func(*rpc.Stream) error{
 		pb.KV_RangeStream_FullMethodName:       p.rangeStream,
-		pb.Watch_Watch_FullMethodName:          p.watch,
-		pb.Lease_LeaseKeepAlive_FullMethodName: p.leaseKeepAlive,
+		pb.Watch_Watch_FullMethodName:          until(ctx, p.watch),
+		pb.Lease_LeaseKeepAlive_FullMethodName: until(ctx, p.leaseKeepAlive),
 	}
 	for _, method := range etcdMethods() {
 		switch {
@@ -66,6 +69,13 @@ func (p *port) newServer(config *tls.Config) *rpc.Server {
 		}
 	}
 	return server
+}
+
+func until(ctx context.Context, serve func(*rpc.Stream) error) func(*rpc.Stream) error {
+	return func(stream *rpc.Stream) error {
+		defer context.AfterFunc(ctx, func() { stream.Abort(rpctypes.ErrGRPCStopped) })()
+		return serve(stream)
+	}
 }
 
 func etcdMethods() (methods []string) {

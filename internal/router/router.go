@@ -29,8 +29,12 @@ import (
 	"keyspace/internal/trust"
 )
 
-// drainTime is how long a stopping router waits for the calls in progress.
-const drainTime = time.Second
+const (
+	// drainTime is how long a stopping router waits for the calls in progress.
+	drainTime = 3 * time.Second
+	// Endless streams are ended sooner, once their clients have heard that they should go elsewhere.
+	streamDrainTime = 200 * time.Millisecond
+)
 
 // Options configure a router.
 type Options struct {
@@ -81,8 +85,11 @@ func Run(ctx context.Context, o Options) error {
 	r.handleAdmin(o.Admin)
 
 	group, ctx := errgroup.WithContext(ctx)
+	streams, endStreams := context.WithCancel(context.WithoutCancel(ctx))
+	defer endStreams()
+	context.AfterFunc(ctx, func() { time.AfterFunc(streamDrainTime, endStreams) })
 	for i, p := range r.self.Ports {
-		server := r.newPort(p.Shard).newServer(o.Trust.ServerTLS(trust.Client))
+		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client))
 		group.Go(func() error { return server.Serve(listeners[i]) })
 		group.Go(func() error {
 			<-ctx.Done()
