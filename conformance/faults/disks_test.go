@@ -100,21 +100,22 @@ func TestBadDiskIsRebuilt(t *testing.T) {
 // comes back without those writes. With the replicas that never had them it
 // would make a majority, which must not serve.
 func TestShardWaitsForTheOnlyCopy(t *testing.T) {
+	t.Parallel()
 	for _, c := range []struct {
-		name     string
-		replicas int
-		bad      spoiler
-		reboot   bool
+		name   string
+		layout layout
+		bad    spoiler
+		reboot bool
 	}{
-		{"empty", 3, emptyDisk, false},
-		{"old", 3, oldDisk, false},
-		{"old after a reboot", 3, oldDisk, true},
-		{"damaged after a reboot", 3, damagedDisk, true},
-		{"old after a reboot, of five", 5, oldDisk, true},
+		{"empty", layout{}, emptyDisk, false},
+		{"old", layout{long: true}, oldDisk, false},
+		{"old after a reboot", layout{}, oldDisk, true},
+		{"damaged after a reboot", layout{long: true}, damagedDisk, true},
+		{"old after a reboot, of five", layout{replicas: 5, long: true}, oldDisk, true},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			play(t, layout{replicas: c.replicas}, func(s *stage) {
-				behind, forgetful, holders := s.members[:c.replicas/2], s.members[c.replicas/2], s.members[c.replicas/2+1:]
+			play(t, c.layout, func(s *stage) {
+				behind, forgetful, holders := s.members[:s.replicas/2], s.members[s.replicas/2], s.members[s.replicas/2+1:]
 				spoil := c.bad.prepare(s, forgetful)
 				s.WaitReady()
 				s.kill(behind...)
@@ -131,7 +132,6 @@ func TestShardWaitsForTheOnlyCopy(t *testing.T) {
 			})
 		})
 	}
-	t.Parallel()
 }
 
 func (s *stage) saysItWaits(recovering, awaited string) {

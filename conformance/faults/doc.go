@@ -3,6 +3,6 @@
 // and faultcheck does both for a cluster on other machines.
 //
 //	go test ./faults                                            # the short form
-//	go test ./faults -timeout 0 -rounds 5 -rate 6000 -seed 7    # a long one
+//	go test ./faults -timeout 0 -long -rounds 3 -rate 2000      # a long one
 //	go test ./faults -run '^$' -bench Failover -benchtime 10x   # the failover figures
 package faults

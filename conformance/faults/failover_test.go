@@ -67,8 +67,9 @@ func (s *stage) depose(m mishap) {
 }
 
 func TestLeaderFailsAndNoWriteDoes(t *testing.T) {
+	t.Parallel()
 	for name, l := range map[string]layout{
-		"three": {proxied: true}, "five": {proxied: true, replicas: 5}, "bulk": {proxied: true, shard: "events"},
+		"three": {proxied: true}, "five": {proxied: true, replicas: 5, long: true}, "bulk": {proxied: true, shard: "events", long: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, l, func(s *stage) {
@@ -78,12 +79,11 @@ func TestLeaderFailsAndNoWriteDoes(t *testing.T) {
 			})
 		})
 	}
-	t.Parallel()
 }
 
 // A shard of five loses its leader and, at the same time, a follower.
 func TestTwoOfFiveFail(t *testing.T) {
-	play(t, layout{replicas: 5}, func(s *stage) {
+	play(t, layout{replicas: 5, long: true}, func(s *stage) {
 		for _, m := range []mishap{killed, paused, switched(switches.HangSync), switched(switches.HangApply)} {
 			mend := m.begin(s, s.cast()[1+s.dice.IntN(4)])
 			s.depose(mishap{name: m.name, begin: func(s *stage, id string) func() {

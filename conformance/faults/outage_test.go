@@ -20,7 +20,7 @@ func TestEverythingIsKilled(t *testing.T) {
 }
 
 func TestOneReplicaIsAWholeShard(t *testing.T) {
-	play(t, layout{replicas: 1}, func(s *stage) {
+	play(t, layout{replicas: 1, long: true}, func(s *stage) {
 		for _, m := range []mishap{killed, paused, rebooted} {
 			mend := m.begin(s, s.members[0])
 			time.Sleep(time.Second)
@@ -58,12 +58,16 @@ func TestMajorityIsLost(t *testing.T) {
 // Each side of the cut has a router, so the old leader has clients to mislead.
 func TestSplitBrain(t *testing.T) {
 	play(t, layout{proxied: true, replicas: 5}, func(s *stage) {
-		for _, router := range s.routers {
+		for i, router := range s.routers {
 			cast := s.cast()
 			minority := []string{cast[0], cast[1], router}
 			s.separate(minority, without(s.everyone(), minority...))
+			if i == 0 { // they sleep through the election, and wake to reads that were sent after it
+				s.signal(syscall.SIGSTOP, minority...)
+			}
 			s.serves()
-			time.Sleep(2 * time.Second)
+			s.signal(syscall.SIGCONT, minority...)
+			time.Sleep(time.Second)
 			s.heal()
 			s.servesEverywhere()
 		}
@@ -98,7 +102,7 @@ func TestRoutersFail(t *testing.T) {
 
 // A follower falls so far behind that it needs a snapshot, and routers are then driven to watch through it.
 func TestWatchesCrossASnapshot(t *testing.T) {
-	play(t, layout{proxied: true, shard: "events"}, func(s *stage) {
+	play(t, layout{proxied: true, shard: "events", long: true}, func(s *stage) {
 		cast := s.cast()
 		s.separate(cast[2:], s.members)
 		needed := map[string]string{}

@@ -9,9 +9,10 @@ import (
 
 // Faults overlap, on any number of replicas and routers. At most one disk is spoiled at a time.
 func TestRandomFaults(t *testing.T) {
+	t.Parallel()
 	for _, replicas := range []int{3, 5} {
 		t.Run(fmt.Sprint(replicas), func(t *testing.T) {
-			play(t, layout{proxied: true, replicas: replicas}, func(s *stage) {
+			play(t, layout{proxied: true, replicas: replicas, long: replicas == 5}, func(s *stage) {
 				for range 2 {
 					s.storm(8)
 					s.WaitReady()
@@ -20,7 +21,6 @@ func TestRandomFaults(t *testing.T) {
 			})
 		})
 	}
-	t.Parallel()
 }
 
 // storm begins or mends a fault at each step, and leaves everything mended.

@@ -25,6 +25,7 @@ import (
 )
 
 var (
+	long      = flag.Bool("long", false, "play every scenario, not just those of the short form")
 	rounds    = flag.Int("rounds", 1, "how many times each test plays its faults")
 	rate      = flag.Int("rate", 300, "renewals a second on the shard under test")
 	floodRate = flag.Int("flood", 2000, "events a second beside them")
@@ -37,6 +38,7 @@ type layout struct {
 	replicas int
 	rate     int
 	proxied  bool // the shard's replicas and routers talk through a network that can be cut
+	long     bool // only the long form plays it
 	plain    bool // the build has no fault switches
 }
 
@@ -88,6 +90,9 @@ func newStage(t testing.TB, l layout) *stage {
 
 // play runs a script on a new stage, and checks the history.
 func play(t *testing.T, l layout, script func(*stage)) {
+	if l.long && !*long {
+		t.Skip("runs with -long")
+	}
 	t.Parallel()
 	s := newStage(t, l)
 	for range *rounds {

@@ -25,8 +25,8 @@ const (
 
 // sound returns a history that keeps every promise.
 func sound() *History {
-	at := func(sent time.Duration, outcome Outcome) Call {
-		return Call{Sent: sent * ms, Returned: (sent + 5) * ms, Outcome: outcome}
+	at := func(sent int, outcome Outcome) Call {
+		return Call{Sent: time.Duration(sent) * ms, Returned: time.Duration(sent+5) * ms, Outcome: outcome}
 	}
 	a1, a2, leased := Version{"a", 1, 11}, Version{"a", 2, 12}, Version{"ttl", 6, 13}
 	h := &History{

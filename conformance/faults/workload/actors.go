@@ -35,6 +35,7 @@ func (r *Run) startActors() {
 	}
 	revisions := make([]atomic.Int64, r.Renewals*int(renewEvery/time.Second))
 	r.every(time.Second/time.Duration(r.Renewals), func(n int) { r.renew(n%len(revisions), &revisions[n%len(revisions)]) })
+	r.every(10*time.Millisecond, r.look)
 	r.every(20*time.Millisecond, r.writeInHaste)
 	r.every(300*time.Millisecond, r.holdLease)
 	r.every(2*time.Second, r.compact)
@@ -52,12 +53,24 @@ func (r *Run) every(interval time.Duration, act func(n int)) {
 	})
 }
 
+func (r *Run) contended() string { return fmt.Sprintf("%scontended/%d/", r.Prefix, r.Now()/generation) }
+
+// look keeps reads going to a router whose contenders are all stuck in writes.
+// Their revisions show if they are stale. Overlapping gets of one key would swamp porcupine's search.
+func (r *Run) look(n int) {
+	op := history.Op{Kind: history.List, Key: r.contended()}
+	if n/len(r.pinned)%2 == 0 {
+		op = history.Op{Kind: history.Get, Key: fmt.Sprint(r.Prefix, "unwritten/", n)}
+	}
+	r.do(r.pinned[n%len(r.pinned)], op)
+}
+
 // contend sends every kind of request to a few keys that others use too.
 func (r *Run) contend(client *clientv3.Client, dice *rand.Rand) {
 	kinds := []history.Kind{history.Get, history.Get, history.Get, history.List, history.Put, history.Swap, history.Swap, history.Delete}
 	known := map[string]int64{}
 	for sleep(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
-		op := history.Op{Kind: kinds[dice.IntN(len(kinds))], Key: fmt.Sprintf("%scontended/%d/", r.Prefix, r.Now()/generation)}
+		op := history.Op{Kind: kinds[dice.IntN(len(kinds))], Key: r.contended()}
 		if op.Kind != history.List {
 			op.Key += fmt.Sprint(dice.IntN(contendedKeys))
 		}
