@@ -21,7 +21,7 @@ func tuneCollector(m member) {
 	}
 	least := 100
 	if m.kind == Replica && m.class != topology.Critical {
-		least = 25 // these heaps are the machine's memory
+		least = 25 // these replicas are most of the machine's memory
 	}
 	retune(least, 0)
 }

@@ -3,7 +3,6 @@ package host
 import (
 	"os"
 	"runtime"
-	"time"
 
 	"keyspace/internal/topology"
 )
@@ -13,18 +12,14 @@ import (
 type cpuShare struct {
 	nice     int // added to the niceness that the process started with
 	maxProcs int
-	// slice is how long a thread asks to run at a time; 0 is the kernel's choice.
-	// From Linux 6.12 on, a waking thread with a shorter slice preempts one with a longer.
-	slice time.Duration
-	batch bool // a waking thread never preempts another
 }
 
 func cpuShareOf(class topology.Class) cpuShare {
 	switch class {
 	case topology.Critical:
-		return cpuShare{nice: 0, maxProcs: 4, slice: 100 * time.Microsecond}
+		return cpuShare{nice: 0, maxProcs: 4}
 	case topology.Bulk:
-		return cpuShare{nice: 10, maxProcs: 8, batch: false}
+		return cpuShare{nice: 10, maxProcs: 8}
 	default:
 		return cpuShare{nice: 5, maxProcs: 8}
 	}
@@ -38,5 +33,8 @@ func takeCPUShare(class topology.Class) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), share.maxProcs)))
 	}
-	return setPriority(share)
+	if share.nice == 0 {
+		return nil
+	}
+	return lowerPriority(share.nice)
 }

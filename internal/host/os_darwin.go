@@ -5,10 +5,10 @@ import "syscall"
 // dieWithParent is nothing here: macOS has no such signal.
 func dieWithParent() *syscall.SysProcAttr { return nil }
 
-func setPriority(share cpuShare) error {
+func lowerPriority(by int) error {
 	nice, err := syscall.Getpriority(syscall.PRIO_PROCESS, 0)
 	if err != nil {
 		return err
 	}
-	return syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice+share.nice)
+	return syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice+by)
 }

@@ -14,19 +14,15 @@ const maxNice = 19
 
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
-// setPriority applies a share to the whole process. On Linux it belongs to a
+// lowerPriority makes the whole process nicer. On Linux niceness belongs to a
 // thread, and a new thread inherits its creator's, so it goes over the threads
 // until it finds no new one.
-func setPriority(share cpuShare) error {
+func lowerPriority(by int) error {
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // the system call returns 20 - nice
 	if err != nil {
 		return err
 	}
-	nice := min(20-priority+share.nice, maxNice)
-	attr := unix.SchedAttr{Policy: unix.SCHED_NORMAL, Nice: int32(nice), Runtime: uint64(share.slice)}
-	if share.batch {
-		attr.Policy = unix.SCHED_BATCH
-	}
+	nice := min(20-priority+by, maxNice)
 	done := map[string]bool{}
 	for before := -1; before < len(done); {
 		before = len(done)
@@ -36,7 +32,7 @@ func setPriority(share cpuShare) error {
 		}
 		for _, thread := range threads {
 			id, _ := strconv.Atoi(thread.Name()) // the kernel's own numbers
-			if err := unix.SchedSetAttr(id, &attr, 0); err != nil && !errors.Is(err, unix.ESRCH) {
+			if err := unix.Setpriority(unix.PRIO_PROCESS, id, nice); err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
 			}
 			done[thread.Name()] = true
