@@ -27,7 +27,7 @@ without() {
 
 without "the duplicate check" 'NoWriteDoes/three' 'a write runs at most once' \
 	internal/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
-without "the read barrier" 'SplitBrain' 'BROKEN' \
+without "the read barrier" 'SplitBrain|NoWriteDoes/three' 'BROKEN' \
 	internal/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
 without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
 	internal/consensus/recovery.go 's/if s\.Proven {/if true {/'
