@@ -49,7 +49,7 @@ each, measured once with a throw-away patch. A client's own retry comes on top.
 | Stalled in sync | 330 ms | 597 ms |
 | Stalled in apply | 316 ms | 688 ms |
 
-**Not simulated:** removing members, damage that is found while a replica runs (`wal`'s own tests have it), admission, deadlines on
+**Not simulated:** damage that is found while a replica runs (`wal`'s own tests have it), admission, deadlines on
 writes, watches, and leases shared between shards.
 
 Reading the code beside the simulation found one more: a rebooted replica with a full disk asked for a new term at every

@@ -38,7 +38,7 @@ func (n *Node) leaderGone(id uint64, why string) {
 
 // forgetLeader lets this replica vote for another: Raft refuses to while it knows a leader.
 func (n *Node) forgetLeader(why string) {
-	n.log.Info("lost the leader", "leader", n.leader, "term", n.term, "why", why)
+	n.log.Info("lost the leader", "leader", n.name(n.leader), "term", n.term, "why", why)
 	_ = n.raft.ForgetLeader() // never fails on a follower
 	n.flush()
 }
@@ -116,6 +116,6 @@ func (n *Node) leadershipChanged(newTerm bool) {
 			p.heardAt = n.now // they get a full timeout to answer
 		}
 	case n.leader != 0:
-		n.log.Info("following", "leader", n.leader, "term", n.term)
+		n.log.Info("following", "leader", n.name(n.leader), "term", n.term)
 	}
 }

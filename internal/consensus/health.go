@@ -62,7 +62,7 @@ func (n *Node) watchOwnProgress() {
 	h := &n.health
 	if h.handoverTo != 0 {
 		if n.now-h.handoverAt >= electionTicks {
-			n.log.Warn("the handover did not complete", "to", h.handoverTo)
+			n.log.Warn("the handover did not complete", "to", n.name(h.handoverTo))
 			n.raft.TransferLeader(n.id) // calls it off
 			h.handoverTo, h.stall = 0, stall{}
 		}
@@ -118,7 +118,7 @@ func (n *Node) Handover(to uint64, why string) bool {
 	if n.role != raft.StateLeader || !n.couldSucceed(to) {
 		return false
 	}
-	n.log.Info("handing over leadership", "to", to, "term", n.term, "why", why)
+	n.log.Info("handing over leadership", "to", n.name(to), "term", n.term, "why", why)
 	n.health.handoverTo, n.health.handoverAt = to, n.now
 	n.raft.TransferLeader(to)
 	n.flush()

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -12,7 +13,7 @@ import (
 const caughtUpEntries = 256
 
 // membership is who belongs to the shard. The log decides that; the
-// configuration only says whom ChangeMembers should bring in or drop.
+// configuration only says whom ChangeMembers should bring in.
 type membership struct {
 	configured []uint64
 	conf       *raftpb.ConfState
@@ -36,6 +37,14 @@ func (n *Node) setConf(conf *raftpb.ConfState, index uint64) {
 			n.peers[id] = &peer{heardAt: -electionTicks}
 		}
 	}
+}
+
+func (n *Node) names(ids []uint64) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = n.name(id)
+	}
+	return strings.Join(names, ", ")
 }
 
 func (n *Node) quorum() int { return len(n.voters)/2 + 1 }
@@ -84,7 +93,7 @@ func (n *Node) applyChange(e *raftpb.Entry) {
 		panic(fmt.Sprintf("consensus: committed entry %d is no membership change: %v", e.GetIndex(), err))
 	}
 	n.setConf(n.raft.ApplyConfChange(change), e.GetIndex())
-	n.log.Info("the members changed", "voters", n.voters, "learners", n.conf.GetLearners())
+	n.log.Info("the members changed", "voters", n.names(n.voters), "learners", n.names(n.conf.GetLearners()))
 }
 
 // admitSelf lets Raft take a snapshot that is older than this replica's own joining.
@@ -96,8 +105,8 @@ func (n *Node) admitSelf(m *raftpb.Message) {
 	}
 }
 
-// ChangeMembers takes one step from the shard's members towards those
-// configured. It returns "" once they are the same, and otherwise what it waits
+// ChangeMembers takes one step towards making every configured replica a
+// voter. It returns "" once they all are, and otherwise what it waits
 // for. A newcomer is a learner, with no vote, until it is proven and has caught up.
 func (n *Node) ChangeMembers() (waiting string) {
 	if n.changingMembers() {
@@ -107,32 +116,19 @@ func (n *Node) ChangeMembers() (waiting string) {
 		return "this replica does not lead"
 	}
 	learners := n.conf.GetLearners()
-	for _, id := range n.others {
-		wanted, votes := slices.Contains(n.configured, id), slices.Contains(n.voters, id)
-		if wanted && !votes && !slices.Contains(learners, id) {
-			return n.proposeChange(raftpb.ConfChangeAddLearnerNode, id, "adding replica %d as a learner")
+	for _, id := range n.configured {
+		if !slices.Contains(n.voters, id) && !slices.Contains(learners, id) {
+			return n.proposeChange(raftpb.ConfChangeAddLearnerNode, id, "adding %s as a learner")
 		}
 	}
-	if len(learners) > 0 {
-		id := learners[0]
-		if !slices.Contains(n.configured, id) {
-			return n.proposeChange(raftpb.ConfChangeRemoveNode, id, "removing replica %d")
-		}
-		if !n.isFit(id) || n.peers[id].applied+caughtUpEntries < n.applied.Index {
-			return fmt.Sprintf("waiting for replica %d to catch up", id)
-		}
-		return n.proposeChange(raftpb.ConfChangeAddNode, id, "making replica %d a voter")
+	if len(learners) == 0 {
+		return ""
 	}
-	for _, id := range n.voters {
-		if slices.Contains(n.configured, id) {
-			continue
-		}
-		if staying := slices.DeleteFunc(slices.Clone(n.voters), func(v uint64) bool { return v == id }); !n.mostAreFit(staying) {
-			return fmt.Sprintf("too few replicas are up to do without replica %d", id)
-		}
-		return n.proposeChange(raftpb.ConfChangeRemoveNode, id, "removing replica %d")
+	id := learners[0]
+	if !n.isFit(id) || n.peers[id].applied+caughtUpEntries < n.applied.Index {
+		return fmt.Sprintf("waiting for %s to catch up", n.name(id))
 	}
-	return ""
+	return n.proposeChange(raftpb.ConfChangeAddNode, id, "making %s a voter")
 }
 
 // isFit reports whether a peer is proven and is answering.
@@ -141,21 +137,11 @@ func (n *Node) isFit(id uint64) bool {
 	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
 }
 
-func (n *Node) mostAreFit(ids []uint64) bool {
-	fit := 0
-	for _, id := range ids {
-		if id == n.id || n.isFit(id) {
-			fit++
-		}
-	}
-	return fit > len(ids)/2
-}
-
 func (n *Node) proposeChange(kind raftpb.ConfChangeType, id uint64, doing string) string {
 	if err := n.raft.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &id}); err != nil {
 		return err.Error()
 	}
 	n.flush()
 	n.proposedAt = n.last.Index
-	return fmt.Sprintf(doing, id)
+	return fmt.Sprintf(doing, n.name(id))
 }

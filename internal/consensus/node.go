@@ -52,7 +52,8 @@ type Outputs interface {
 // Config describes a Node.
 type Config struct {
 	ID      uint64
-	Members []uint64 // the replicas that the shard is meant to have, this one too
+	Members []uint64               // the replicas that the shard is meant to have, this one too
+	Name    func(id uint64) string // what operators call a replica
 	Log     Log
 	Rand    *rand.Rand
 	Logger  *slog.Logger
@@ -61,6 +62,7 @@ type Config struct {
 
 // A Node is one replica's part in its shard's consensus.
 type Node struct {
+	name func(id uint64) string
 	id   uint64
 	raft *raft.RawNode
 	out  Outputs
@@ -103,7 +105,7 @@ func New(c Config) (*Node, error) {
 		return nil, err
 	}
 	n := &Node{
-		id: c.ID, out: c.Outputs, rand: c.Rand, log: c.Logger,
+		id: c.ID, name: c.Name, out: c.Outputs, rand: c.Rand, log: c.Logger,
 		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{},
 	}
 	n.configured = slices.Sorted(slices.Values(c.Members))

@@ -159,7 +159,7 @@ func (n *Node) renewTermForRecovery() {
 	}
 	for _, id := range n.others {
 		if p, ok := n.recovery.pleas[id]; ok && p.term == n.term && n.now-p.heardAt <= heartbeatTicks {
-			n.log.Info("standing for a new term", "term", n.term, "why", "a replica must rejoin", "replica", id)
+			n.log.Info("standing for a new term", "term", n.term, "why", "a replica must rejoin", "replica", n.name(id))
 			n.raiseTerm(n.term + 1)
 			n.stepLocal(raftpb.MsgTimeoutNow, 0)
 			return
@@ -170,7 +170,7 @@ func (n *Node) renewTermForRecovery() {
 func (n *Node) hearWelcome(from uint64, w Welcome) {
 	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce {
 		r.stage, r.term = catchingUp, w.Term
-		n.waitFor(fmt.Sprintf("catching up from replica %d", from))
+		n.waitFor("catching up from " + n.name(from))
 		n.raiseTerm(w.Term)
 	}
 }
@@ -189,7 +189,7 @@ func (n *Node) weighReports() {
 	case r.forced:
 	case t.leader != 0:
 		if r.stage == silent {
-			n.waitFor(fmt.Sprintf("waiting for the leader, replica %d, to commit in a new term", t.leader))
+			n.waitFor(fmt.Sprintf("waiting for the leader, %s, to commit in a new term", n.name(t.leader)))
 		}
 	case t.forced != nil:
 		n.joinElection(t.forced.Last, t.term)
@@ -198,7 +198,7 @@ func (n *Node) weighReports() {
 	case t.lost >= t.quorum:
 		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
 	case len(t.absent) > 0:
-		n.waitFor(fmt.Sprintf("waiting for replicas %v, which may hold writes that this one lacks", t.absent))
+		n.waitFor(fmt.Sprintf("waiting for %s, which may hold writes that this one lacks", n.names(t.absent)))
 	default:
 		n.joinElection(t.best, t.term)
 	}
@@ -306,7 +306,7 @@ func (n *Node) Force(epoch uint64) error {
 
 // retire gives up this log for the one that an operator chose.
 func (n *Node) retire(m Message) {
-	n.log.Warn("the shard was recovered from another replica; setting this one's data aside", "epoch", m.Epoch, "told_by", m.From)
+	n.log.Warn("the shard was recovered from another replica; setting this one's data aside", "epoch", m.Epoch, "told_by", n.name(m.From))
 	n.failReads()
 	n.retired, n.role, n.leader = true, raft.StateFollower, 0
 	n.persist(DiskJob{change: func(log Log) error { return errors.Join(log.Discard(m.Epoch), ErrSuperseded) }})

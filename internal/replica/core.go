@@ -80,7 +80,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	}
 	var err error
 	c.node, err = consensus.New(consensus.Config{
-		ID: p.self.RaftID, Members: members(p.self.Shard), Log: log,
+		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
 	})
 	return c, err

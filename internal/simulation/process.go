@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
 	"slices"
@@ -38,7 +39,7 @@ func startProcess(m *machine, log *wal.Log) {
 	m.process = p
 	var err error
 	p.node, err = consensus.New(consensus.Config{
-		ID: m.id, Members: p.members, Log: log, Outputs: p,
+		ID: m.id, Members: p.members, Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("replica ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id),
 	})
 	must(err)

@@ -170,3 +170,6 @@ func (m *Machine) address(port int) string {
 
 // EtcdID returns the cluster's ID as the headers of etcd's responses carry it.
 func (c *Cluster) EtcdID() uint64 { return xxhash.Sum64String(c.ID) }
+
+// ReplicaID returns the ID of the replica with that RaftID, whether or not the file lists it.
+func (s *Shard) ReplicaID(raftID uint64) string { return replicaID(s, int(raftID)) }
