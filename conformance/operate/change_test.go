@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -66,12 +67,6 @@ func (f *fleet) add(names ...string) {
 		f.edit("\nmachines:\n", "\nmachines:\n"+machine(name))
 		run(f.t, f.Cluster, "plan", f.ConfigFile)
 		f.start(name)
-	}
-	for _, name := range names {
-		f.waitUntil(name+" to start", func() bool {
-			_, err := os.Stat(filepath.Join(f.Dir, name, "cluster.yaml"))
-			return err == nil
-		})
 	}
 }
 
@@ -141,8 +136,10 @@ func TestMoveAndDrainUnderLoad(t *testing.T) {
 	write(t, f.ConfigFile, stale)
 	refused(t, f.Cluster, "could undo a change", "apply", "--config", f.ConfigFile)
 	f.start("b")
-	time.Sleep(time.Second)
 	f.expectEmpty("b")
+	if c, err := topology.Load(filepath.Join(f.Dir, "b", "cluster.yaml")); err != nil || c.Replica("leases-2").Machine.Name == "b" {
+		t.Errorf("b went back to the older file (error %v)", err)
+	}
 	write(t, f.ConfigFile, current)
 	refused(t, f.Cluster, "needs a machine for each of its 3 replicas", "drain", "a", "--config", f.ConfigFile)
 }
@@ -241,7 +238,8 @@ func TestRestartOntoANewProgram(t *testing.T) {
 		check(t, os.WriteFile(installed+".new", []byte(content), 0o700))
 		check(t, os.Rename(installed+".new", installed))
 	}
-	install(program)
+	// Not install: a parallel test's fork could still hold the file open for writing when it is run.
+	check(t, exec.Command("cp", c.Executable, installed).Run())
 	c.Spawn(append([]string{installed}, c.UpArgs()...)...)
 	before := c.WaitReady()
 	finish := counters(t, c.Client(""))

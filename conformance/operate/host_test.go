@@ -3,6 +3,7 @@ package operate
 import (
 	"encoding/json"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"keyspace/conformance/harness"
 	"keyspace/internal/host"
+	"keyspace/internal/topology"
 )
 
 // A fleet is several `keyspace host` on loopback. Its Cluster only lends ports and runs commands.
@@ -47,6 +49,14 @@ func (f *fleet) start(name string, more ...string) {
 			f.ShowLogs(filepath.Join(f.Dir, name))
 		}
 		_ = host.Release(filepath.Join(f.Dir, name)) // the test may have wiped it
+	})
+	f.waitUntil(name+" to start", func() bool {
+		cluster, err := topology.Load(filepath.Join(f.Dir, name, "cluster.yaml"))
+		if err != nil {
+			return false
+		}
+		conn, err := net.Dial("tcp", cluster.Machine(name).AdminAddress)
+		return err == nil && conn.Close() == nil
 	})
 }
 

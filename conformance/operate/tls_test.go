@@ -95,8 +95,8 @@ func TestEachCertificateOpensOnlyItsOwnDoors(t *testing.T) {
 		return []string{"status", "--config", cluster.Path, "--cert", stem + ".crt", "--key", stem + ".key"}
 	}
 	refused(t, c, "needs an administrator's", remote("client-kube-apiserver")...)
-	if table := run(t, c, remote("admin-operator")...); !strings.Contains(table, "healthy") {
-		t.Errorf("an administrator sees\n%s", table)
+	for ctx := patient(t); !strings.Contains(run(t, c, remote("admin-operator")...), "healthy"); {
+		check(t, ctx.Err())
 	}
 }
 

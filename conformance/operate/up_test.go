@@ -138,7 +138,8 @@ func TestAWipedShardIsNotFoundedAgain(t *testing.T) {
 	c.Launch()
 	c.Leader("default")
 	time.Sleep(2 * time.Second) // time for several elections
-	shard := harness.Shard(c.Status(), "leases")
+	answers := func(s host.Status) bool { return harness.Shard(s, "leases").Replicas[0].Role != "down" }
+	shard := harness.Shard(c.WaitFor("the wiped shard to answer", answers), "leases")
 	if r := shard.Replicas[0]; shard.Healthy || r.Role != "recovering" || r.Problem == "" {
 		t.Errorf("the wiped shard is %+v", shard)
 	}
@@ -165,7 +166,11 @@ func TestClassesRunAtTheirPriority(t *testing.T) {
 		least, most = 20, -20
 		threads, _ := filepath.Glob("/proc/" + strconv.Itoa(harness.Find(status, id).PID) + "/task/*/stat")
 		for _, thread := range threads {
-			_, fields, _ := strings.Cut(read(t, thread), ") ")
+			stat, err := os.ReadFile(thread)
+			if err != nil {
+				continue // it has ended
+			}
+			_, fields, _ := strings.Cut(string(stat), ") ")
 			nice, err := strconv.Atoi(strings.Fields(fields)[16])
 			check(t, err)
 			least, most = min(least, nice), max(most, nice)

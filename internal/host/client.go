@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"time"
 
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
@@ -18,8 +19,9 @@ type Client struct {
 	Cluster *topology.Cluster
 	Trust   *trust.Store // nil in a plaintext cluster; its ClientTLS suits the etcd ports too
 
-	site *site // what runs on this machine; it has no machines if the client came from a cluster file
-	http *http.Client
+	site      *site // what runs on this machine; it has no machines if the client came from a cluster file
+	http      *http.Client
+	downAfter time.Duration // how long Describe waits for a process
 }
 
 // OpenDir returns a client for the cluster that runs from a machine's
@@ -63,7 +65,15 @@ func newClient(s *site, config *trust.Config) (*Client, error) {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
-	return &Client{Cluster: s.cluster, Trust: store, site: s, http: &http.Client{Transport: transport}}, nil
+	return &Client{Cluster: s.cluster, Trust: store, site: s, downAfter: statusTimeout, http: &http.Client{Transport: transport}}, nil
+}
+
+// Patient returns a client that gives a busy process longer to answer before
+// describing it as down, for callers that act on the answer.
+func (c *Client) Patient() *Client {
+	patient := *c
+	patient.downAfter = 2 * time.Second
+	return &patient
 }
 
 // Close closes idle connections.

@@ -80,7 +80,7 @@ func (s *site) checkUnfounded(ctx context.Context) error {
 		if m.kind != Replica {
 			continue
 		}
-		for _, peer := range client.DescribeShard(ctx, m.shard).Replicas {
+		for _, peer := range client.Patient().DescribeShard(ctx, m.shard).Replicas {
 			if peer.Applied > 1 {
 				return fmt.Errorf("the shard %s is already running on %s: leave out --init, and %s will copy its data from its peers", m.shard.Name, peer.Machine, m.id)
 			}

@@ -180,7 +180,7 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 
 // ask gets a path from a process. The status has a Problem if that fails.
 func (c *Client) ask(ctx context.Context, m member, path string, reply any) ProcessStatus {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
 	defer cancel()
 	status := ProcessStatus{ID: m.id, Machine: m.machine.Name, Admin: m.admin, Argv: []string{}}
 	switch err := c.Get(ctx, m.admin, path, reply); {

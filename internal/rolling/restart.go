@@ -75,6 +75,8 @@ func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due f
 			leader = append(leader, shard.Replicas[i])
 		} else if status.Role != host.RoleDown {
 			order = append(order, shard.Replicas[i])
+		} else {
+			s.say("%s is down, and was left out", status.ID)
 		}
 	}
 	for _, r := range append(order, leader...) {

@@ -49,7 +49,7 @@ type session struct {
 
 // begin takes the cluster's lock and finds out what is running.
 func begin(ctx context.Context, client *host.Client, out io.Writer) (*session, error) {
-	s := &session{client: client, out: out, running: map[string]*topology.Cluster{}}
+	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}}
 	if err := s.survey(ctx, client.Cluster.Machines); err != nil {
 		return nil, err
 	}
