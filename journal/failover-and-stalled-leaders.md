@@ -26,4 +26,9 @@ campaigns are stepped in as messages.
 | **Hand over when a follower has applied an index and we have not, 250 ms later** | Chosen. One rule covers a hung sync, a hung apply and a slow disk, and fires only when someone would do better |
 
 A disk that is always 200 ms slow would never trip that limit, so lagging by more than a heartbeat for 1.5 s on
-end counts too. Each handover within a minute of the last doubles both limits.
+end counts too.
+
+**A wrong guess.** To damp flapping, each handover within a minute of the last first doubled both limits. The
+independent check stalled the leader ten times in a row and measured gaps of 2,043 and 2,085 ms against a target
+of 600. A leader that applies *nothing* while a follower is ahead is never a false alarm, so now only the limit
+on mere slowness doubles.

@@ -27,6 +27,8 @@ committed allows two leaders in a term. So a leader now proposes nothing while a
 carries a commit index past the change, and a replica that has applied all it knows to be committed and is still a learner can
 safely be ignored. This rests on that argument: we did not see the simulation catch the obvious fix.
 
+The first run of 100,000 seeds took 17 minutes and acknowledged 9.7 million writes. It found no wrong answer and no lost write.
+
 ## Can the checks fail?
 
 `internal/simulation/sabotage.sh` removes fourteen safeguards in turn. Thirteen were caught at once, all but one within 70 seeds.

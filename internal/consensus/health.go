@@ -12,12 +12,13 @@ const (
 	// An idle leader proposes probes far more often.
 	unhealthyTicks = 80
 
-	// A leader hands over when it takes stallTicks to apply what a follower has applied,
-	// or when it has taken over a heartbeat to do so for slowTicks on end.
+	// A leader hands over when a follower is ahead and it has applied nothing for stallTicks,
+	// or when it has taken over a heartbeat to catch up with one for slowTicks on end.
 	stallTicks = 10
 	slowTicks  = 60
 
-	// Each handover within calmTicks of the last doubles those limits, up to maxDoublings times.
+	// Slowness may be the load's doing, and so go wherever leadership goes. Each handover
+	// within calmTicks of the last doubles slowTicks, up to maxDoublings times.
 	calmTicks    = 2400
 	maxDoublings = 3
 )
@@ -82,7 +83,7 @@ func (n *Node) watchOwnProgress() {
 		h.doublings = 0
 	}
 	h.stall.slowTicks++
-	if n.now-h.stall.since >= stallTicks<<h.doublings || h.stall.slowTicks >= slowTicks<<h.doublings {
+	if n.now-max(h.stall.since, h.appliedAt) >= stallTicks || h.stall.slowTicks >= slowTicks<<h.doublings {
 		why := "applying has fallen behind a follower's"
 		if h.disk.age(n.now) > h.apply.age(n.now) {
 			why = "syncing the log has fallen behind a follower's"

@@ -54,7 +54,7 @@ func TestWritesRunExactlyOnceAcrossLeaderChanges(t *testing.T) {
 }
 
 func TestWipedReplicaRebuildsFromASnapshotAndCanLead(t *testing.T) {
-	s := startShard(t, roomy)
+	s := startShard(t, 8<<20) // too little for the history, so that a snapshot frees the log
 	value, random := make([]byte, 1<<20), rand.NewChaCha8([32]byte{})
 	for range 60 {
 		_, _ = random.Read(value)

@@ -29,9 +29,10 @@ const (
 	silentAfter = time.Second
 
 	// Requests wait this long for a leader, and after that fail at once until there
-	// is one. A flood gets less, since all that waits holds memory and callers' slots.
+	// is one. A flood gets less when too few replicas answer to elect one, since all
+	// that waits holds memory and callers' slots.
 	leaderGrace     = 3 * time.Second
-	bulkLeaderGrace = 1500 * time.Millisecond
+	bulkQuorumGrace = time.Second
 
 	busyTick = 5 * time.Millisecond
 	idleTick = 100 * time.Millisecond
@@ -59,7 +60,6 @@ type View struct {
 type Client struct {
 	options  Options
 	started  time.Time
-	grace    time.Duration
 	replicas []*replica
 	routes   atomic.Pointer[routes]
 	busy     chan struct{} // tells the housekeeper that writes are waiting
@@ -74,13 +74,10 @@ type Client struct {
 
 // New returns a Client and starts connecting to the shard's replicas.
 func New(o Options) *Client {
-	c := &Client{options: o, started: time.Now(), grace: leaderGrace, busy: make(chan struct{}, 1)}
-	if o.Shard.Class == topology.Bulk {
-		c.grace = bulkLeaderGrace
-	}
+	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.writer = writer{queue: o.Queue, floor: 1}
-	c.routes.Store(&routes{replaced: make(chan struct{})})
+	c.routes.Store(&routes{grace: leaderGrace, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
 	}

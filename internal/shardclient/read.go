@@ -39,7 +39,7 @@ func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply {
 				return reply
 			}
 		}
-		if c.View().LeaderlessFor > c.grace || c.now()-began > maxWait {
+		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > maxWait {
 			return shardapi.Reply{Code: shardapi.NoLeader}
 		}
 		select {

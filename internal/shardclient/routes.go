@@ -6,6 +6,7 @@ import (
 
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
 )
 
 // A replica is one replica of the shard, as the Client knows it.
@@ -50,6 +51,7 @@ func (c *contact) clockAt(t time.Duration) time.Duration {
 type routes struct {
 	leader     *replica
 	leaderLost time.Duration   // when there was last a leader, while there is none
+	grace      time.Duration   // how long after that requests still wait
 	news       shardapi.Beacon // the leader's, or else the most advanced replica's
 	followers  []*replica      // healthy and readable
 	fallback   *replica        // the most advanced readable replica, healthy or not
@@ -70,12 +72,14 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		epoch = max(epoch, r.contact.beacon.Epoch)
 	}
 	old := c.routes.Load()
-	next := &routes{news: old.news, replaced: old.replaced}
+	next := &routes{news: old.news, replaced: old.replaced, grace: leaderGrace}
+	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
 		if !b.Readable || b.Epoch < epoch || now-r.contact.heardAt > silentAfter {
 			continue
 		}
+		usable++
 		if b.Serving && (next.leader == nil || b.Term > next.leader.contact.beacon.Term) {
 			next.leader = r
 		}
@@ -87,6 +91,10 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		}
 	}
 
+	if c.options.Shard.Class == topology.Bulk && usable <= len(c.replicas)/2 {
+		next.grace = bulkQuorumGrace
+	}
+
 	var leader *contact
 	if next.leader != nil {
 		leader, next.fallback = &next.leader.contact, next.leader
@@ -94,7 +102,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	if next.fallback != nil {
 		next.news = next.fallback.contact.beacon
 	}
-	c.writer.follow(leader, now, c.grace)
+	c.writer.follow(leader, now, next.grace)
 	next.leaderLost = c.writer.leaderLost
 
 	moved := next.leader != old.leader || next.fallback != old.fallback ||
