@@ -71,12 +71,13 @@ func (s *session) restartWhere(ctx context.Context, due func(host.ProcessReport)
 func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due func(host.ProcessReport) bool) error {
 	var order, leader []*topology.Replica
 	for i, status := range s.client.DescribeShard(ctx, shard).Replicas {
-		if status.Role == replica.RoleLeader {
+		switch status.Role {
+		case replica.RoleLeader:
 			leader = append(leader, shard.Replicas[i])
-		} else if status.Role != host.RoleDown {
-			order = append(order, shard.Replicas[i])
-		} else {
+		case host.RoleDown:
 			s.say("%s is down, and was left out", status.ID)
+		default:
+			order = append(order, shard.Replicas[i])
 		}
 	}
 	for _, r := range append(order, leader...) {
