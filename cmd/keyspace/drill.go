@@ -23,11 +23,11 @@ import (
 
 func drillCommand() *cobra.Command {
 	var (
-		options                drill.Options
-		files                  reportFiles
-		name                   string
-		scale                  float64
-		endpoints, perResource []string
+		options                  drill.Options
+		files                    reportFiles
+		name, cluster, partition string
+		scale                    float64
+		endpoints, perResource   []string
 	)
 	cmd := &cobra.Command{
 		Use:   "drill",
@@ -35,8 +35,8 @@ func drillCommand() *cobra.Command {
 		Long: `Play a bad rollout, and check that the promises hold.
 
 With no flags it starts a cluster, sizes the load to this machine, and removes
-the cluster afterwards. With --endpoints or --dir it floods a store that is
-already running; there it writes and deletes only keys of its own, and never
+the cluster afterwards. With --endpoints, --cluster or --dir it floods a store
+that is already running; there it writes and deletes only keys of its own, and never
 compacts. It exits with 0 only if every promise was kept.`,
 		Args: cobra.NoArgs,
 	}
@@ -46,13 +46,15 @@ compacts. It exits with 0 only if every promise was kept.`,
 	flags.Float64Var(&scale, "scale", 0, "the load, as a fraction of 60,000 nodes and 150,000 events/s (default: to suit this machine)")
 	flags.StringSliceVar(&endpoints, "endpoints", nil, "drill the store at these addresses")
 	flags.StringArrayVar(&perResource, "shard-endpoints", nil, "where one resource is, as leases|events|pods|nodes=ADDRESS,...; may be repeated")
+	flags.StringVar(&cluster, "cluster", "", "drill the running cluster that this cluster file describes")
+	flags.StringVar(&partition, "partition", "", "with --cluster, send all events to this partition's own ports, such as events-p3")
 	flags.IntSliceVar(&options.StorePIDs, "store-pids", nil, "with --endpoints, the store's processes, to record their CPU and memory")
 	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
 	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
 	flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this time (RFC 3339), together with drills on other machines")
 	planFlags(flags, plan.New(1))
 	files.addFlags(flags)
-	cmd.MarkFlagsMutuallyExclusive("endpoints", "dir", "config")
+	cmd.MarkFlagsMutuallyExclusive("endpoints", "cluster", "dir", "config")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !flags.Changed("scale") {
@@ -68,6 +70,14 @@ compacts. It exits with 0 only if every promise was kept.`,
 			return err
 		}
 		if options.Plan.Endpoints, err = plan.ParseEndpoints(endpoints, perResource); err != nil {
+			return err
+		}
+		if cluster != "" {
+			err = drill.AimAtFile(options.Plan, cluster, partition)
+		} else if partition != "" {
+			err = errors.New("--partition needs --cluster")
+		}
+		if err != nil {
 			return err
 		}
 		if options.Executable, err = os.Executable(); err != nil {
@@ -102,6 +112,7 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
 	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
 	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
+	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects to store in the default shard beforehand")
 	flags.IntVar(&p.Namespaces, "namespaces", p.Namespaces, "namespaces that the flood is spread over")
 	flags.IntVar(&p.Connections, "connections", p.Connections, "connections from each of the drill's processes to each shard")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the values and the order of writes")

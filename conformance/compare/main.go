@@ -23,6 +23,7 @@ import (
 
 type options struct {
 	etcd, keyspace string // the programs
+	endpoints      string // of a store that is already running
 	dir            string
 	port           int
 	storeCores     int
@@ -36,6 +37,7 @@ func main() {
 	o := options{only: regexp.MustCompile("")}
 	flag.StringVar(&o.etcd, "etcd", "bin/etcd", "the etcd program, or empty to leave etcd out")
 	flag.StringVar(&o.keyspace, "keyspace", "bin/keyspace", "the keyspace program")
+	flag.StringVar(&o.endpoints, "endpoints", "", "start nothing, and time the store at these addresses, whose CPU is then not counted")
 	flag.StringVar(&o.dir, "dir", "bin", "a directory on the disk to measure; what is put there is removed")
 	flag.IntVar(&o.port, "port", 24000, "the first of 200 free ports")
 	flag.IntVar(&o.storeCores, "cores", max(1, runtime.NumCPU()/2), "cores for a store; the clients get the rest")
@@ -55,6 +57,13 @@ func main() {
 }
 
 func run(ctx context.Context, o options) (err error) {
+	if o.endpoints != "" {
+		columns, err := measureStore(ctx, o, nil, useRunning)
+		if err != nil {
+			return err
+		}
+		return report(os.Stdout, columns)
+	}
 	if o.storeCores < 1 || o.storeCores >= runtime.NumCPU() {
 		return fmt.Errorf("-cores must leave some of the %d cores to both sides", runtime.NumCPU())
 	}

@@ -138,6 +138,13 @@ func (s *store) connect(endpoints []string) (*clientv3.Client, error) {
 	return clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: s.clientTLS(), Logger: zap.NewNop()})
 }
 
+// useRunning is the starter of a store that runs elsewhere.
+func useRunning(_ context.Context, s *store) error {
+	endpoints := strings.Split(s.endpoints, ",")
+	s.targets = []target{{"store", endpoints, func(context.Context) ([]string, error) { return endpoints[:1], nil }}}
+	return nil
+}
+
 func startEtcd(ctx context.Context, s *store) error {
 	scheme, flags := "http://", []string{"--quota-backend-bytes", strconv.Itoa(8 << 30)}
 	if s.certs != nil {

@@ -68,7 +68,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 		o.Plan.Keep = true // the whole cluster goes
 	}
 	if o.Dir != "" {
-		if err := aimAtCluster(ctx, o.Dir, o.Plan); err != nil {
+		if err := aimAtDir(o.Plan, o.Dir); err != nil {
 			return nil, err
 		}
 	}

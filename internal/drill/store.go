@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"time"
 
 	"keyspace/internal/drill/actor"
@@ -46,26 +45,6 @@ func startCluster(ctx context.Context, o Options, s scenario.Scenario) (dir stri
 		return "", nil, errors.Join(fmt.Errorf("start a cluster: %w", err), remove())
 	}
 	return options.Dir, remove, nil
-}
-
-// aimAtCluster gives each resource the ports of the one shard that names it, or else the unified ports.
-func aimAtCluster(ctx context.Context, dir string, p *plan.Plan) error {
-	status, err := host.Describe(ctx, dir)
-	if err != nil {
-		return err
-	}
-	p.Endpoints = map[plan.Resource][]string{}
-	for _, r := range plan.Resources() {
-		owners := slices.DeleteFunc(slices.Clone(status.Shards), func(shard host.ShardStatus) bool {
-			return !slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/")
-		})
-		p.Endpoints[r] = status.Endpoints
-		if len(owners) == 1 && len(owners[0].Endpoints) > 0 {
-			p.Endpoints[r] = owners[0].Endpoints
-		}
-		p.Partitioned = p.Partitioned || r == plan.Events && len(owners) > 1
-	}
-	return nil
 }
 
 // refuseKubernetes keeps the drill out of a Kubernetes cluster's own prefix. It would change

@@ -87,8 +87,13 @@ func spanIndex(spans []span, key []byte) int {
 	return low
 }
 
-// partition returns the index in s.shards of key's owner. Stored keys depend
-// on it, so the hash can never change.
+// PartitionOf returns the partition that a namespace, or a whole key, belongs to.
+// Stored keys depend on it, so the hash can never change.
+func PartitionOf(name []byte, partitions int) int {
+	return int(xxhash.Sum64(name) % uint64(partitions))
+}
+
+// partition returns the index in s.shards of key's owner.
 func (s *span) partition(key []byte) int {
 	if len(s.shards) == 1 {
 		return 0
@@ -96,7 +101,7 @@ func (s *span) partition(key []byte) int {
 	if s.shards[0].PartitionBy == ByNamespace {
 		key, _ = s.namespace(key)
 	}
-	return int(xxhash.Sum64(key) % uint64(len(s.shards)))
+	return PartitionOf(key, len(s.shards))
 }
 
 // namespace returns the path segment after the prefix, and whether a slash ends it.

@@ -21,7 +21,7 @@ func (f *Flood) watch(ctx context.Context) error {
 	return Each(len(prefixes), watchesAtOnce, func(i int) error {
 		// A watcher of events that has fallen behind carries on from the present.
 		present := func(ctx context.Context) (int64, error) {
-			response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(prefixes[i]), Limit: 1})
+			response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(f.prefixes[i]), Limit: 1})
 			return response.GetHeader().GetRevision(), err
 		}
 		f.watches[i] = &client.Watch{Pool: f.pool, Prefix: prefixes[i], Recorder: f.recorder, List: present, Handle: func(c *client.Change) {

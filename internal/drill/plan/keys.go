@@ -1,6 +1,10 @@
 package plan
 
-import "fmt"
+import (
+	"fmt"
+
+	"keyspace/internal/topology"
+)
 
 // podNamespaces is the number of namespaces that hold pods. A node's pods are all in one.
 const podNamespaces = 100
@@ -8,9 +12,16 @@ const podNamespaces = 100
 // Prefix selects the drill's own objects of a resource, node leases excepted.
 func (p *Plan) Prefix(r Resource) string { return p.Root + "/" + string(r) + "/" + p.Run + "-" }
 
-// NamespacePrefix selects the objects in one of the drill's namespaces.
+// NamespacePrefix selects the objects in one of the drill's namespaces. If the plan
+// keeps to one partition, the namespace gets the first suffix that puts it there.
 func (p *Plan) NamespacePrefix(r Resource, namespace string) string {
-	return p.Prefix(r) + namespace + "/"
+	name := namespace
+	if r == Events && p.Partition.Of > 0 {
+		for i := 0; topology.PartitionOf([]byte(p.Run+"-"+name), p.Partition.Of) != p.Partition.Index; i++ {
+			name = fmt.Sprintf("%s-%d", namespace, i)
+		}
+	}
+	return p.Prefix(r) + name + "/"
 }
 
 // NodeLeasePrefix selects the leases of the drill's nodes.

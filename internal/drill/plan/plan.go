@@ -61,7 +61,9 @@ type Plan struct {
 	Connections int                   `json:"connections"` // from each process to each set of endpoints
 	// Partitioned says that events are spread over shards by namespace, so no one watch sees them all.
 	Partitioned bool `json:"partitioned,omitempty"`
-	Keep        bool `json:"keep,omitempty"` // leave the drill's keys in the store
+	// Partition, if it is set, keeps all events to one partition, whose own ports are the events' endpoints.
+	Partition Partition `json:"partition,omitzero"`
+	Keep      bool      `json:"keep,omitempty"` // leave the drill's keys in the store
 
 	Load
 
@@ -71,6 +73,12 @@ type Plan struct {
 	Recovery time.Duration `json:"recovery_ns"`
 
 	GateP99 time.Duration `json:"gate_p99_ns"` // LocalGateP99 or RemoteGateP99
+}
+
+// A Partition is one of the shards that events are spread over by namespace.
+type Partition struct {
+	Index int `json:"index"`
+	Of    int `json:"of"`
 }
 
 // New returns the plan of a bad rollout at a fraction of the full size, with no endpoints yet.
@@ -83,12 +91,13 @@ func New(fraction float64) *Plan {
 
 // Load is the size of the simulated cluster. Rates are per second.
 type Load struct {
-	Nodes       int     `json:"nodes"`
-	PodsPerNode int     `json:"pods_per_node"`
-	Namespaces  int     `json:"namespaces"` // that the flood is spread over
-	EventRate   float64 `json:"event_rate"`
-	QuietRate   float64 `json:"quiet_rate"` // events of the tenant that has no part in the flood
-	PodRate     float64 `json:"pod_rate"`
+	Nodes        int     `json:"nodes"`
+	PodsPerNode  int     `json:"pods_per_node"`
+	OtherObjects int     `json:"other_objects,omitempty"` // stored before the run, and counted after it
+	Namespaces   int     `json:"namespaces"`              // that the flood is spread over
+	EventRate    float64 `json:"event_rate"`
+	QuietRate    float64 `json:"quiet_rate"` // events of the tenant that has no part in the flood
+	PodRate      float64 `json:"pod_rate"`
 }
 
 func scaled(fraction float64) Load {
@@ -105,6 +114,7 @@ func scaled(fraction float64) Load {
 // Plus returns the load of two drills side by side.
 func (l Load) Plus(other Load) Load {
 	l.Nodes += other.Nodes
+	l.OtherObjects += other.OtherObjects
 	l.Namespaces += other.Namespaces
 	l.EventRate += other.EventRate
 	l.QuietRate += other.QuietRate
@@ -138,6 +148,7 @@ func (p *Plan) Validate() error {
 	}{
 		{"nodes", float64(p.Nodes), 1, 5_000_000},
 		{"pods per node", float64(p.PodsPerNode), 0, 250},
+		{"other objects", float64(p.OtherObjects), 0, 100_000_000},
 		{"namespaces", float64(p.Namespaces), 1, 1_000_000},
 		{"events per second", p.EventRate, 0, 10_000_000},
 		{"pod writes per second", p.PodRate, 0, 1_000_000},

@@ -127,7 +127,7 @@ func playActs(name, about string, acts ...act) Scenario {
 // controllerPart holds the controllers that watch every pod, and the objects that are neither pods, nodes nor leases.
 func controllerPart(p *plan.Plan) Part {
 	return Part{"controllers", []actor.Actor{
-		&actor.Ballast{Count: max(0, p.Nodes*fullObjects/plan.FullNodes-p.Nodes*(2+fullPodsPerNode))},
+		&actor.Ballast{Count: p.OtherObjects + max(0, p.Nodes*fullObjects/plan.FullNodes-p.Nodes*(2+fullPodsPerNode))},
 		&actor.Followers{Flow: controllersFlow, Count: podControllers, Prefix: everyPod(p), To: p.FloodEnd()},
 	}}
 }

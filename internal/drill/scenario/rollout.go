@@ -26,7 +26,11 @@ func badRollout() Scenario {
 }
 
 func rolloutParts(p *plan.Plan) []Part {
-	return []Part{leasePart(), workloadPart(), {"events", []actor.Actor{eventFlood(p), quietTenant(p)}}}
+	workloads := workloadPart()
+	if p.OtherObjects > 0 {
+		workloads.Actors = append(workloads.Actors, &actor.Ballast{Count: p.OtherObjects})
+	}
+	return []Part{leasePart(), workloads, {"events", []actor.Actor{eventFlood(p), quietTenant(p)}}}
 }
 
 // leasePart has a process to itself, so that no other load's garbage or goroutines are in its latency.

@@ -1,0 +1,62 @@
+package drill
+
+import (
+	"fmt"
+	"slices"
+
+	"keyspace/internal/drill/plan"
+	"keyspace/internal/host"
+	"keyspace/internal/topology"
+)
+
+// AimAtFile takes a plan's endpoints from a cluster file. If partition is not
+// empty, it names the one shard that is to get all the events.
+func AimAtFile(p *plan.Plan, file, partition string) error {
+	cluster, err := topology.Load(file)
+	if err != nil {
+		return err
+	}
+	aim(p, cluster)
+	if partition == "" {
+		return nil
+	}
+	shard := cluster.Shard(partition)
+	switch {
+	case !slices.Contains(owners(p, plan.Events, cluster), shard) || shard.PartitionBy == topology.ByKey:
+		return fmt.Errorf("%s has no shard %q that holds events by namespace", file, partition)
+	case len(cluster.Endpoints(shard)) == 0:
+		return fmt.Errorf("no lane in %s has a port for %s", file, partition)
+	}
+	p.Endpoints[plan.Events] = cluster.Endpoints(shard)
+	p.Partitioned, p.Partition = false, plan.Partition{Index: shard.Partition, Of: shard.Partitions}
+	return nil
+}
+
+func aimAtDir(p *plan.Plan, dir string) error {
+	client, err := host.OpenDir(dir)
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	aim(p, client.Cluster)
+	return nil
+}
+
+// aim gives each resource the ports of the one shard that names it, or else the unified ports.
+func aim(p *plan.Plan, cluster *topology.Cluster) {
+	p.Endpoints = map[plan.Resource][]string{}
+	for _, r := range plan.Resources() {
+		shards := owners(p, r, cluster)
+		p.Endpoints[r] = cluster.Endpoints(nil)
+		if len(shards) == 1 && len(cluster.Endpoints(shards[0])) > 0 {
+			p.Endpoints[r] = cluster.Endpoints(shards[0])
+		}
+		p.Partitioned = p.Partitioned || r == plan.Events && len(shards) > 1
+	}
+}
+
+func owners(p *plan.Plan, r plan.Resource, cluster *topology.Cluster) []*topology.Shard {
+	return slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard *topology.Shard) bool {
+		return !slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/")
+	})
+}
