@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -75,6 +76,8 @@ func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run fu
 		return err
 	}
 	p.Share = follower.share(s.cluster)
+	_, _ = follower.refresh() // run reports a failure
+	debug.FreeOSMemory()      // reading a large cluster file leaves more garbage than an idle process makes in an hour
 	go follower.run(ctx)
 	if p.Trust, err = trust.Open(m.machine.TLS); err != nil {
 		return err

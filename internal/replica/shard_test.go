@@ -26,12 +26,13 @@ import (
 
 // A testShard runs the default shard's replicas in this process, on real sockets and files.
 type testShard struct {
-	t       *testing.T
-	cluster *topology.Cluster
-	dir     string
-	budget  int64
-	client  *shardclient.Client
-	running map[*topology.Replica]*testReplica
+	restAfter time.Duration
+	t         *testing.T
+	cluster   *topology.Cluster
+	dir       string
+	budget    int64
+	client    *shardclient.Client
+	running   map[*topology.Replica]*testReplica
 }
 
 type testReplica struct {
@@ -64,6 +65,7 @@ func startShard(t *testing.T, budget int64) *testShard {
 func (s *testShard) connect() {
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: s.cluster, Shard: s.cluster.Default(), Log: s.logger("client"), Queue: admission.NewQueue[*shardclient.Write](),
+		RestAfter: s.restAfter,
 	})
 }
 

@@ -2,7 +2,9 @@ package router
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
@@ -37,12 +39,22 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes)}
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
+		RestAfter: r.restAfter(of),
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
 		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, Log: log,
 	})
 	return s
+}
+
+// restAfter keeps a router from holding connections to a partition that it neither has a port
+// for nor is asked about. Otherwise every unified router would hear from every replica.
+func (r *router) restAfter(s *topology.Shard) time.Duration {
+	if s.Partitions == 1 || r.isAuditor() || slices.ContainsFunc(r.self.Ports, func(p topology.Port) bool { return p.Shard == s }) {
+		return 0
+	}
+	return time.Minute
 }
 
 func (s *shard) close() {

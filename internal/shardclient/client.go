@@ -45,12 +45,15 @@ type Options struct {
 	Trust   *trust.Store
 	Log     *slog.Logger
 	Queue   *admission.Queue[*Write] // the Client locks around it
+	// RestAfter, unless it is 0, makes the Client connect only when it is used, and hang up once unused for this long.
+	RestAfter time.Duration
 }
 
 // A View is what the Client last heard of its shard.
 type View struct {
 	Leader, Term, Index uint64 // Leader is 0 if there is none
 	Healthy             bool   // the leader is committing
+	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
 	LeaderlessFor       time.Duration
 	Revision            int64
 	Bytes, BudgetBytes  int64
@@ -67,6 +70,7 @@ type Client struct {
 	ctx      context.Context
 	stop     context.CancelFunc
 	running  sync.WaitGroup
+	rest     rest
 
 	mu     sync.Mutex // guards writer, and each replica's contact
 	writer writer
@@ -81,13 +85,9 @@ func New(o Options) *Client {
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
 	}
-	for _, r := range c.replicas {
-		c.running.Go(func() {
-			link.Maintain(c.ctx, r.place, o.Trust.ClientTLS(), c.hello(r, link.Writes), o.Log,
-				func(conn *link.Conn) { c.listen(r, conn) })
-		})
-	}
-	c.running.Go(c.keepHouse)
+	c.rest.over = make(chan struct{}, 1)
+	c.rest.resting.Store(o.RestAfter > 0)
+	c.running.Go(c.run)
 	return c
 }
 
@@ -100,10 +100,15 @@ func (c *Client) Close() {
 
 // View returns the latest news of the shard. It never blocks.
 func (c *Client) View() View {
+	resting := c.rest.resting.Load() // first, since waking renews the routes before it clears this
 	r := c.routes.Load()
 	v := View{
-		Term: r.news.Term, Index: r.news.Index,
+		Resting: resting,
+		Term:    r.news.Term, Index: r.news.Index,
 		Revision: r.news.Revision, Bytes: r.news.Bytes, BudgetBytes: r.news.BudgetBytes,
+	}
+	if resting {
+		return v
 	}
 	if r.leader == nil {
 		v.LeaderlessFor = c.now() - r.leaderLost
@@ -141,10 +146,11 @@ func (c *Client) update(change func(now time.Duration)) {
 }
 
 // keepHouse does what is due by time alone: it drops silent replicas, sheds, and times writes out.
+// It returns when the Client is closed or goes to rest.
 func (c *Client) keepHouse() {
 	timer := time.NewTimer(idleTick)
 	defer timer.Stop()
-	for last := c.now(); ; {
+	for last, rests := c.now(), false; !rests; {
 		select {
 		case <-c.ctx.Done():
 			return
@@ -160,6 +166,7 @@ func (c *Client) keepHouse() {
 			last = now
 			c.chooseRoutesLocked(now)
 			c.writer.tick(now)
+			rests = c.restIfUnusedLocked(now)
 			if c.writer.ticking = c.writer.hasWork(); c.writer.ticking {
 				timer.Reset(busyTick)
 			} else {

@@ -26,6 +26,11 @@ type Read struct {
 // be. It returns NoLeader if ctx ends or if no replica can answer in time. The
 // caller owns the reply's body.
 func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply {
+	if c.options.RestAfter > 0 {
+		c.rest.reads.Add(1)
+		defer c.rest.reads.Add(-1)
+		c.update(c.useLocked)
+	}
 	began := c.now()
 	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
 	for ; ; offload = false {

@@ -83,7 +83,7 @@ func (l *readLine) forget(id uint64) chan<- shardapi.Reply {
 
 func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	defer l.hangUp()
-	address, there, release := target.place.Locate(c.ctx)
+	address, there, release := target.place.Locate(*c.rest.awake.Load())
 	defer release()
 	conn, err := link.Dial(there, address, c.options.Trust.ClientTLS(), c.hello(target, purpose))
 	if err != nil {

@@ -54,6 +54,7 @@ type progress struct {
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *Write) {
 	c.update(func(now time.Duration) {
+		c.useLocked(now)
 		wait := maxWait
 		if !w.Deadline.IsZero() {
 			wait = min(wait, w.Deadline.Sub(c.started)-now)
