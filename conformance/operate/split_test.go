@@ -23,6 +23,7 @@ func TestSplitAcrossMachines(t *testing.T) {
 	f.start("b")
 	f.waitUntil("every replica to be back", func() bool { return f.statusOn("b").Ready() })
 	refused(t, f.Cluster, "generation", "apply", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "lacks the shard other", "backup", t.TempDir(), "--config", f.ConfigFile)
 	finish()
 	if moved := harness.Shard(f.statusOn("a"), "other"); moved.Replicas[0].Keys != 4 {
 		t.Errorf("the new shard holds %d keys, want 4 counters", moved.Replicas[0].Keys)

@@ -38,6 +38,9 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 	if err := checkOnlyOurs(files, dir); err != nil {
 		return err
 	}
+	if err := checkNoSplit(ctx, client); err != nil {
+		return err
+	}
 	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
 	for _, shard := range client.Cluster.Shards {
 		began := time.Now()
@@ -47,6 +50,9 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 		}
 		manifest.Shards = append(manifest.Shards, saved)
 		saved.report(progress, "saved", began)
+	}
+	if err := checkNoSplit(ctx, client); err != nil {
+		return err
 	}
 	layout, err := client.Cluster.Encode()
 	if err != nil {
