@@ -48,6 +48,12 @@ The constants were tuned on these models, so they flatter the rule. What the tun
 - A burst allowance hides the ceiling until the rate is far past it. Before the governor remembered ceilings, the third model
   gave 37 to 82 ms. It still takes a dozen or more 100 ms stops to learn such a disk.
 
-**Left open.** The usual sync time is learned from the first samples. If the critical log starts on a disk that is already
-saturated, the first model settles at 11 ms, so the test starts it 100 ms before the bulk writers. Only bytes are paced, not operations, so a disk
+**A fault that a test change hid.** With the critical log and the bulk writers started together, the first model gave 11 ms against
+its limit of 10, and the test was changed to give the log a head start. The independent check refused that, and the old start is back
+beside the new one. Two fixes that assumed a polluted *first* sample (small steps while learning; a pause for bulk) changed nothing.
+A trace showed the real cause: the usual sync time crept up on every sync that waited behind bulk, steps grew with it, and syncs
+then waited longer, from 0.23 ms to 1.4 ms in under two minutes. A long flood would have worn the protection away. The usual time now
+rises only while bulk is quiet. The first model gives 6 ms from either start, and the fast one fell from 6 ms to 4.
+
+**Left open.** Only bytes are paced, not operations, so a disk
 capped by IOPS is not protected. Reads are not paced. Two file systems on one device get a pace each.

@@ -29,6 +29,8 @@ const (
 	// With no report for this long there is no critical replica to protect. An idle one syncs more often.
 	reportLifetime = 2 * time.Second
 
+	quietBytesPerSecond = 4 << 20
+
 	// No honest queue of writers is this long, so the clock has jumped.
 	longestWait = 5 * time.Second
 )
@@ -36,13 +38,14 @@ const (
 // report notes a critical sync that has just ended.
 func (p *pace) report(now time.Time, took time.Duration) {
 	// The usual time falls quickly and rises slowly, so it stays near the quiet disk's.
+	// It does not rise beside bulk: steps grow with it, and would push it up without end.
 	usual := time.Duration(p.usual.Load())
 	switch {
 	case usual == 0:
 		usual = took
 	case took < usual:
 		usual -= (usual - took) / 8
-	default:
+	case p.achieved.Load() < quietBytesPerSecond:
 		usual += min(took-usual, usual) / 16384
 	}
 	p.usual.Store(int64(usual))

@@ -73,7 +73,7 @@ func (f *deviceFile) Sync() error {
 
 // contend runs a critical log beside three bulk writers that go flat out. It
 // returns the p99 that writes arriving every millisecond would see, and the bulk MiB/s.
-func contend(t testing.TB, dir string, critical, bulk FS, length time.Duration) (time.Duration, float64) {
+func contend(t testing.TB, dir string, critical, bulk FS, headStart, length time.Duration) (time.Duration, float64) {
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
 	var (
@@ -82,7 +82,7 @@ func contend(t testing.TB, dir string, critical, bulk FS, length time.Duration) 
 	)
 	for i := range 3 {
 		writers.Go(func() {
-			time.Sleep(100*time.Millisecond + time.Duration(i)) // as in a cluster, the critical log is there first
+			time.Sleep(headStart + time.Duration(i))
 			f, err := bulk.Create(filepath.Join(dir, fmt.Sprint("bulk", i)), Foreground)
 			block := make([]byte, 4<<20)
 			for at := int64(0); err == nil && ctx.Err() == nil; at += int64(len(block)) {
@@ -140,18 +140,22 @@ func TestPace(t *testing.T) {
 		{"nor are frequent stalls", &device{mibs: 2000, noise: 20 * ms, noiseEvery: 50 * ms}, 50 * ms, 1200},
 		{"nor rare ones", &device{mibs: 2000, noise: 30 * ms, noiseEvery: 500 * ms}, 50 * ms, 1200},
 	} {
-		t.Run(c.name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
-				shared, d := &pace{}, c.disk
-				d.rand, d.latency = rand.New(rand.NewPCG(1, 1)), d.latency+200*time.Microsecond
-				critical, bulk := newPacedFS(d, shared, Options{Critical: true}), newPacedFS(d, shared, Options{Bulk: true})
-				p99, mibs := contend(t, "", critical, bulk, 2*time.Minute)
-				t.Logf("critical p99 %v, bulk %.0f MiB/s", p99, mibs)
-				if p99 > c.maxP99 || mibs < c.minMiBs {
-					t.Errorf("want a p99 of at most %v and at least %.0f MiB/s", c.maxP99, c.minMiBs)
-				}
+		for _, headStart := range []time.Duration{0, 100 * ms} {
+			t.Run(fmt.Sprintf("%s, critical log %v first", c.name, headStart), func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					shared, d := &pace{}, &device{
+						mibs: c.disk.mibs, burst: c.disk.burst, stop: c.disk.stop, noise: c.disk.noise, noiseEvery: c.disk.noiseEvery,
+						latency: c.disk.latency + 200*time.Microsecond, rand: rand.New(rand.NewPCG(1, 1)),
+					}
+					critical, bulk := newPacedFS(d, shared, Options{Critical: true}), newPacedFS(d, shared, Options{Bulk: true})
+					p99, mibs := contend(t, "", critical, bulk, headStart, 2*time.Minute)
+					t.Logf("critical p99 %v, bulk %.0f MiB/s", p99, mibs)
+					if p99 > c.maxP99 || mibs < c.minMiBs {
+						t.Errorf("want a p99 of at most %v and at least %.0f MiB/s", c.maxP99, c.minMiBs)
+					}
+				})
 			})
-		})
+		}
 	}
 }
 
@@ -177,7 +181,7 @@ func BenchmarkSharedDisk(b *testing.B) {
 			}
 			for b.Loop() {
 				dir := b.TempDir()
-				p99, mibs := contend(b, dir, critical, bulk, 15*time.Second)
+				p99, mibs := contend(b, dir, critical, bulk, 0, 15*time.Second)
 				b.ReportMetric(p99.Seconds()*1000, "critical-p99-ms")
 				b.ReportMetric(mibs, "bulk-MiB/s")
 				must(b, os.RemoveAll(dir))
