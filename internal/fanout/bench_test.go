@@ -58,9 +58,9 @@ func newBench(b *testing.B) *bench {
 	return r
 }
 
-// open makes streams of watches and waits until all are created.
-func (b *bench) open(streams, each int, request func(i int) *pb.WatchCreateRequest) {
-	b.awaited.Store(int64(streams * each))
+// open makes streams of watches and waits for that many responses.
+func (b *bench) open(streams, each, responses int, request func(i int) *pb.WatchCreateRequest) {
+	b.awaited.Store(int64(responses))
 	for i := range streams {
 		c := &testClient{ctx: b.Context(), abort: func(error) {}, requests: make(chan []byte)}
 		go Serve(sink{c, func() { //nolint:errcheck // it ends with the benchmark
@@ -101,7 +101,7 @@ func podKey(node int) string {
 // The time includes making each page, which a replica would do.
 func BenchmarkOneWatcherTakesAFlood(b *testing.B) {
 	r := newBench(b)
-	r.open(1, 1, func(int) *pb.WatchCreateRequest { return prefix("/registry/events/", 0) })
+	r.open(1, 1, 1, func(int) *pb.WatchCreateRequest { return prefix("/registry/events/", 0) })
 	var events []byte
 	for b.Loop() {
 		events = r.encode(events[:0], 1000, 700, func(int) string { return "/registry/events/team-001/pod-12345.17a2b3c4d5e6f708" })
@@ -114,7 +114,7 @@ func BenchmarkOneEventAmongIdleWatches(b *testing.B) {
 	for _, watches := range []int{1000, 100_000, 1_000_000} {
 		b.Run(fmt.Sprint(watches), func(b *testing.B) {
 			r, before := newBench(b), heapInUse()
-			r.open(watches/1000, 1000, func(i int) *pb.WatchCreateRequest { return prefix(podKey(i), 0) })
+			r.open(watches/1000, 1000, watches, func(i int) *pb.WatchCreateRequest { return prefix(podKey(i), 0) })
 			perWatch := float64(heapInUse()-before) / float64(watches)
 			for n := 0; b.Loop(); n += 7919 {
 				r.pour(r.encode(nil, 1, 100, func(int) string { return podKey(n%watches) + "0" }), 1, 1)
@@ -126,7 +126,7 @@ func BenchmarkOneEventAmongIdleWatches(b *testing.B) {
 
 func BenchmarkOneKeyOn60000Streams(b *testing.B) {
 	r := newBench(b)
-	r.open(60_000, 1, func(int) *pb.WatchCreateRequest { return prefix("config", 0) })
+	r.open(60_000, 1, 60_000, func(int) *pb.WatchCreateRequest { return prefix("config", 0) })
 	for b.Loop() {
 		r.pour(r.encode(nil, 1, 1000, func(int) string { return "config" }), 1, 60_000)
 	}
@@ -137,4 +137,20 @@ func heapInUse() int64 {
 	runtime.GC()
 	runtime.ReadMemStats(&m)
 	return int64(m.HeapAlloc) //nolint:gosec // far below 2^63
+}
+
+// Each watcher is 25,000 revisions behind, on a real store that is a millisecond away.
+func BenchmarkResume60000Watchers(b *testing.B) {
+	const watchers, behind = 60_000, 25_000
+	s := newTestShard(b, Options{})
+	for i := range behind {
+		s.put(podKey(i*2)+"0", string(make([]byte, 7000)))
+	}
+	r := &bench{B: b, hub: s.hub, done: newSignal()}
+	for b.Loop() {
+		r.open(watchers, 1, watchers+behind, func(i int) *pb.WatchCreateRequest { return prefix(podKey(i), 2) })
+	}
+	stats := s.hub.Stats()
+	b.ReportMetric(float64(stats.CatchUpReads)/float64(b.N), "reads/op")
+	b.ReportMetric(float64(stats.CatchUpBytes)/1e6/float64(b.N), "MB/op")
 }
