@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"runtime"
 	"strings"
 	"time"
 
@@ -22,6 +23,7 @@ type Client struct {
 	site      *site // what runs on this machine; it has no machines if the client came from a cluster file
 	http      *http.Client
 	downAfter time.Duration // how long Describe waits for a process
+	asking    chan struct{} // a slot for each process that it is waiting for
 }
 
 // OpenDir returns a client for the cluster that runs from a machine's
@@ -65,7 +67,10 @@ func newClient(s *site, config *trust.Config) (*Client, error) {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
-	return &Client{Cluster: s.cluster, Trust: store, site: s, downAfter: statusTimeout, http: &http.Client{Transport: transport}}, nil
+	return &Client{
+		Cluster: s.cluster, Trust: store, site: s, http: &http.Client{Transport: transport},
+		downAfter: statusTimeout, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
+	}, nil
 }
 
 // Patient returns a client that gives a busy process longer to answer before

@@ -17,6 +17,8 @@ import (
 const (
 	// statusTimeout leaves the rest of a second for starting and printing.
 	statusTimeout = 600 * time.Millisecond
+	// asksPerCore keeps our own TLS handshakes, of over a millisecond each, from using up that time.
+	asksPerCore = 64
 	// startTime lets a process that was started just before the status take its lock.
 	startTime = 50 * time.Millisecond
 )
@@ -92,7 +94,7 @@ func Describe(ctx context.Context, path string) (Status, error) {
 	return client.Describe(ctx), nil
 }
 
-// Describe asks every process at once, and takes one that is slow to answer for down.
+// Describe asks many processes at once, and takes one that is slow to answer for down.
 func (c *Client) Describe(ctx context.Context) Status {
 	status := Status{
 		Endpoints: c.Cluster.Endpoints(nil),
@@ -180,6 +182,8 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 
 // ask gets a path from a process. The status has a Problem if that fails.
 func (c *Client) ask(ctx context.Context, m member, path string, reply any) ProcessStatus {
+	c.asking <- struct{}{}
+	defer func() { <-c.asking }()
 	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
 	defer cancel()
 	status := ProcessStatus{ID: m.id, Machine: m.machine.Name, Admin: m.admin, Argv: []string{}}

@@ -3,6 +3,7 @@ package host
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -17,18 +18,21 @@ import (
 const tableRows = 20
 
 // WriteTable prints the status for a person: a row for each shard, then every
-// process that has a problem. In a large cluster it counts the healthy rows
-// that it leaves out, unless all is set.
+// process that has a problem. In a large cluster it lists the first shards and
+// the first that are down, and counts the rest, unless all is set.
 func (s Status) WriteTable(out io.Writer, all bool) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "SHARD\tCLASS\tHEALTH\tLEADER\tREPLICAS\tREVISION\tKEYS\tUSED\tBUDGET\tENDPOINTS")
 	var problems []ProcessStatus
-	hidden := 0
+	hidden, down := map[string]int{}, 0
 	for i, shard := range s.Shards {
-		if shard.Healthy && i >= tableRows && !all {
-			hidden++
-		} else {
+		if !shard.Healthy {
+			down++
+		}
+		if all || i < tableRows || !shard.Healthy && down <= tableRows {
 			shard.writeRow(w)
+		} else {
+			hidden[shard.health()]++
 		}
 		for _, r := range shard.Replicas {
 			if r.Problem != "" {
@@ -36,8 +40,8 @@ func (s Status) WriteTable(out io.Writer, all bool) error {
 			}
 		}
 	}
-	if hidden > 0 {
-		fmt.Fprintf(w, "and %d more healthy shards (--all lists them)\n", hidden)
+	for _, health := range slices.Sorted(maps.Keys(hidden)) {
+		fmt.Fprintf(w, "and %d more %s shards (--all lists them)\n", hidden[health], health)
 	}
 	up := 0
 	for _, r := range s.Routers {
@@ -53,8 +57,18 @@ func (s Status) WriteTable(out io.Writer, all bool) error {
 	return w.Flush()
 }
 
+func (s ShardStatus) health() string {
+	switch {
+	case !s.Healthy:
+		return "DOWN"
+	case slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return !r.Voting() }):
+		return "degraded"
+	}
+	return "healthy"
+}
+
 func (s ShardStatus) writeRow(w io.Writer) {
-	health, leader, voting := "DOWN", "-", 0
+	leader, voting := "-", 0
 	var newest ReplicaStatus
 	for _, r := range s.Replicas {
 		if r.Voting() {
@@ -67,17 +81,12 @@ func (s ShardStatus) writeRow(w io.Writer) {
 			newest = r
 		}
 	}
-	if s.Healthy && voting < len(s.Replicas) {
-		health = "degraded"
-	} else if s.Healthy {
-		health = "healthy"
-	}
 	figures := "-\t-\t-\t-"
 	if newest.ID != "" {
 		figures = fmt.Sprintf("%d\t%s\t%s\t%s", newest.Revision, humanize.Comma(newest.Keys),
 			humanize.IBytes(uint64(newest.Bytes)), humanize.IBytes(uint64(newest.BudgetBytes)))
 	}
-	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\n", s.Name, s.Class, health, leader, voting, len(s.Replicas), figures, abridge(s.Endpoints, false))
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\n", s.Name, s.Class, s.health(), leader, voting, len(s.Replicas), figures, abridge(s.Endpoints, false))
 }
 
 func writeProblems(w io.Writer, problems []ProcessStatus, all bool) {
