@@ -46,6 +46,10 @@ func (g *Gate) Enter(ctx context.Context, t Ticket, bytes int) (*Pass, error) {
 	g.mu.Lock()
 	retryAfter, ok := g.entering.Push(time.Since(g.epoch), t, p)
 	g.admitLocked()
+	if !ok && g.held < g.capacity { // so nobody waits, and a refusal would only waste the room
+		p.grantLocked()
+		ok = true
+	}
 	g.mu.Unlock()
 	if !ok {
 		return nil, &RefusedError{retryAfter}

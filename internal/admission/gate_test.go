@@ -95,3 +95,31 @@ func TestWaitingAtAFullGateEnds(t *testing.T) {
 		}
 	})
 }
+
+// Far more reads than may wait come at once from a hundred flows, and each retries until it is served.
+func TestAStormOfReadsLeavesTheGateBusy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const reads, atOnce, size, each = 3000, 10, 140_000, 20 * ms
+		g := NewGate(atOnce * size)
+		ctx, cancel := context.WithTimeout(t.Context(), 2*reads/atOnce*each)
+		defer cancel()
+		var served atomic.Int64
+		var readers sync.WaitGroup
+		for i := range reads {
+			readers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Duration(500+i%500) * ms) {
+					if pass, err := g.Enter(ctx, Ticket{Normal, Flow(i % 100), Cost(100)}, size); err == nil {
+						time.Sleep(each)
+						pass.Leave()
+						served.Add(1)
+						return
+					}
+				}
+			})
+		}
+		readers.Wait()
+		if served.Load() != reads {
+			t.Errorf("in twice the time that they need, %d of %d reads were served", served.Load(), reads)
+		}
+	})
+}

@@ -183,6 +183,7 @@ func (l *level[T]) pop(now time.Duration) waiter[T] {
 }
 
 func (l *level[T]) charge(t Ticket) {
+	l.meanCost += int64(t.Cost) / 16 // or the clock would be hurried far more slowly than flows are billed
 	if f := l.flows[t.Flow]; f != nil {
 		l.delay(f, int64(t.Cost))
 	}
