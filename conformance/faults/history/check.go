@@ -37,12 +37,19 @@ func (v Violation) String() string { return fmt.Sprintf("BROKEN: %s: %s", v.Prom
 // mostPerPromise keeps one fault from burying the others in its consequences.
 const mostPerPromise = 5
 
+// A sighting is the highest revision that any client had seen at a time.
+type sighting struct {
+	at       time.Duration
+	revision int64
+}
+
 type checker struct {
 	*History
 	log     []Event            // the changes that the first whole watch delivered
 	byKey   map[string][]Event // the same, for each key
 	byID    map[int64]Event    // the same, for each write
 	reads   map[string][]Op    // each key's answered, linearizable gets
+	seen    []sighting
 	leased  map[string]bool
 	counts  map[Promise]int
 	results []Violation
@@ -198,10 +205,6 @@ func firstDifference(a, b []Version) int {
 
 // checkOrder requires that no reply is from before a revision that some client had seen when it was asked for.
 func (c *checker) checkOrder() {
-	type sighting struct {
-		at       time.Duration
-		revision int64
-	}
 	var seen []sighting
 	owner := map[int64]int64{}
 	for _, op := range c.Ops {
@@ -222,14 +225,22 @@ func (c *checker) checkOrder() {
 	for i := 1; i < len(seen); i++ {
 		seen[i].revision = max(seen[i].revision, seen[i-1].revision)
 	}
+	c.seen = seen
 	for _, op := range c.Ops {
-		i := sort.Search(len(seen), func(i int) bool { return seen[i].at >= op.Sent })
-		if op.Outcome != Answered || op.Stale || i == 0 {
+		if op.Outcome != Answered || op.Stale {
 			continue
 		}
-		if known := seen[i-1].revision; op.Revision < known || op.Wrote && op.Revision == known {
+		if known := c.seenBefore(op.Sent); op.Revision < known || op.Wrote && op.Revision == known {
 			op.Saw = nil
 			c.broken(Ordered, "%+v was sent after revision %d had been seen", op, known)
 		}
 	}
+}
+
+// seenBefore needs checkOrder to have run.
+func (c *checker) seenBefore(t time.Duration) int64 {
+	if i := sort.Search(len(c.seen), func(i int) bool { return c.seen[i].at >= t }); i > 0 {
+		return c.seen[i-1].revision
+	}
+	return 0
 }

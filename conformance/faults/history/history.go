@@ -82,7 +82,9 @@ type Event struct {
 type Watch struct {
 	From      int64
 	Opened    time.Duration
-	Whole     bool // it stayed open from before the first write until after the last
+	Created   time.Duration // set if it named no revision, so that the store chose From
+	Asked     time.Duration // for its progress, which it gets at no other time
+	Whole     bool          // it stayed open from before the first write until after the last
 	Events    []Event
 	Compacted int64  // the revision in the compaction error that ended it
 	Error     string // any other error that did

@@ -13,6 +13,9 @@ func (c *checker) checkWatch(n int, w Watch) {
 		case e.Key == "" && next < len(c.log) && c.log[next].Revision <= e.Revision:
 			c.broken(Watched, "watch %d reports progress to %d before %+v", n, e.Revision, c.log[next])
 			return
+		case e.Key == "" && w.Asked != 0 && e.Revision < c.seenBefore(w.Asked):
+			c.broken(Watched, "watch %d is told of progress to %d, though %d had been seen when it asked", n, e.Revision, c.seenBefore(w.Asked))
+			return
 		case e.Key == "":
 			through = max(through, e.Revision)
 			continue
@@ -34,9 +37,25 @@ func (c *checker) checkWatch(n int, w Watch) {
 	case w.Compacted != 0 && w.Compacted <= through:
 		c.broken(Watched, "watch %d had reached %d, and is ended by a compaction at %d", n, through, w.Compacted)
 	}
+	if w.Created != 0 {
+		c.checkStart(n, w)
+	}
 	for _, compaction := range c.Compactions {
 		if compaction.Returned < w.Opened && w.From < compaction.Revision && last.Key != "" {
 			c.broken(Watched, "watch %d from %d is not told of %+v", n, w.From, compaction)
+			return
+		}
+	}
+}
+
+// checkStart requires a watch that named no revision to begin at a moment between its request and its creation.
+func (c *checker) checkStart(n int, w Watch) {
+	if known := c.seenBefore(w.Opened); w.From <= known {
+		c.broken(Watched, "watch %d of the present begins at %d, though %d had been seen", n, w.From, known)
+	}
+	for _, op := range c.Ops {
+		if op.Wrote && op.Sent > w.Created && op.Revision < w.From {
+			c.broken(Watched, "watch %d of the present begins at %d, after the later %+v", n, w.From, op)
 			return
 		}
 	}

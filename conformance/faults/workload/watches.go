@@ -6,20 +6,25 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 
 	"keyspace/conformance/faults/history"
 )
 
 // watch records a watch of the whole prefix until it or ctx ends, and tells reached of its progress.
-func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, reached func(int64)) history.Watch {
+func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, reached func(int64), options ...clientv3.OpOption) history.Watch {
 	w := history.Watch{From: from, Opened: r.Now()}
 	responses := 0
-	for response := range client.Watch(ctx, r.Prefix, clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithPrevKV(), clientv3.WithProgressNotify()) {
+	options = append(options, clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
+	for response := range client.Watch(ctx, r.Prefix, options...) {
 		responses++
 		received := r.Now()
 		if w.Compacted = response.CompactRevision; w.Compacted == 0 && response.Err() != nil && ctx.Err() == nil {
 			w.Error = response.Err().Error()
+		}
+		if response.Created && w.From == 0 {
+			w.From, w.Created = response.Header.Revision+1, received
 		}
 		if response.IsProgressNotify() {
 			w.Events = append(w.Events, history.Event{Version: history.Version{Revision: response.Header.Revision}, Received: received})
@@ -38,7 +43,7 @@ func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, re
 
 // watchWhole watches through one router for the whole run.
 func (r *Run) watchWhole(router int) {
-	w := r.watch(r.ended, r.pinned[router], r.first, r.reached[router].Store)
+	w := r.watch(r.ended, r.pinned[router], r.first, r.reached[router].Store, clientv3.WithProgressNotify())
 	w.Whole = true
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -46,20 +51,31 @@ func (r *Run) watchWhole(router int) {
 }
 
 // roam opens short watches on one router after another, and asks each for its
-// progress. Most resume the last; others begin in the past, which may have been compacted.
+// progress. Most resume the last; others begin at the present, or in the past, which may have been compacted.
 func (r *Run) roam(dice *rand.Rand) {
 	for next := r.first; sleep(r.stopping, 100*time.Millisecond); {
-		if dice.IntN(4) == 0 {
-			next = max(r.first, next-dice.Int64N(int64(5*r.Renewals)))
+		from := next
+		switch dice.IntN(5) {
+		case 0:
+			from = 0
+		case 1:
+			from = max(r.first, next-dice.Int64N(int64(5*r.Renewals)))
 		}
 		client, life := r.pinned[dice.IntN(len(r.pinned))], time.Duration(100+dice.IntN(400))*time.Millisecond
 		// The metadata gives the watch a stream of its own, so that it alone gets the progress.
 		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(r.ended, "watcher", "roaming"), life)
+		if from == 0 { // clientv3 would resume it one revision early, were the connection lost before its first event
+			r.actors.Go(func() {
+				client.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
+				cancel()
+			})
+		}
+		asked := r.Now() + life/2
 		asking := time.AfterFunc(life/2, func() { _ = client.RequestProgress(ctx) }) // the router may be down
-		w := r.watch(ctx, client, next, func(revision int64) { next = revision + 1 })
+		w := r.watch(ctx, client, from, func(revision int64) { next = revision + 1 })
 		asking.Stop()
 		cancel()
-		next = max(next, w.Compacted)
+		w.Asked, next = asked, max(next, w.Compacted)
 		r.mu.Lock()
 		r.record.Watches = append(r.record.Watches, w)
 		r.mu.Unlock()
