@@ -29,7 +29,7 @@ const (
 	maxFrameBytes = 1 << 30
 	// maxBacklogBytes bounds what waits for a peer that has stopped reading.
 	maxBacklogBytes = 256 << 20
-	// roomBytes is the backlog at which AwaitRoom waits.
+	// roomBytes is the backlog at which QueuePaced waits.
 	roomBytes = 256 << 10
 	// keepBufferBytes is the largest buffer that an idle connection holds on to.
 	keepBufferBytes = 64 << 10
@@ -94,14 +94,17 @@ func (c *Conn) Flush() {
 	}
 }
 
-// AwaitRoom waits, if much is queued, until that is being written. It keeps a
-// sender of large frames to the pace of the receiver.
-func (c *Conn) AwaitRoom() error {
+// QueuePaced is Queue, but first waits, if much is queued, until that is being
+// written. It keeps senders of large frames to the pace of the receiver.
+func (c *Conn) QueuePaced(kind Kind, payload func([]byte) []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.mu.pending) >= roomBytes && c.mu.err == nil {
 		c.Flush()
 		c.mu.written.Wait()
+	}
+	if c.mu.err == nil {
+		c.mu.pending = appendFrame(c.mu.pending, kind, payload)
 	}
 	return c.mu.err
 }

@@ -14,10 +14,10 @@ type streamWriter struct {
 }
 
 func (w streamWriter) Write(p []byte) (int, error) {
-	w.conn.Send(w.kind, func(b []byte) []byte { return append(b, p...) })
-	if err := w.conn.AwaitRoom(); err != nil {
+	if err := w.conn.QueuePaced(w.kind, func(b []byte) []byte { return append(b, p...) }); err != nil {
 		return 0, err
 	}
+	w.conn.Flush()
 	return len(p), nil
 }
 

@@ -13,6 +13,12 @@ import (
 // catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.
 const catchUpWithin = 100 * time.Millisecond
 
+// A small request can have a huge answer, so a connection builds and holds only this many at a time.
+const (
+	maxQuickAnswers = 16 // of one key each
+	maxOtherAnswers = 4
+)
+
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // bulkReaders returns how many large reads run at once. The other cores are left to writes.
@@ -23,10 +29,15 @@ type reader struct {
 	*core
 	conn *link.Conn
 	bulk bool
+
+	quickAnswers, otherAnswers chan struct{} // a slot for each that is being built or waits for room
 }
 
 func (c *core) serveReads(conn *link.Conn, purpose link.Purpose) {
-	r := reader{core: c, conn: conn, bulk: purpose == link.Bulk}
+	r := &reader{
+		core: c, conn: conn, bulk: purpose == link.Bulk,
+		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
+	}
 	var linearizable []shardapi.ReadRequest // those that came together share one barrier
 	for {
 		_, payload, err := conn.Receive()
@@ -51,7 +62,7 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose) {
 	}
 }
 
-func (r reader) startAfterWrites(group []shardapi.ReadRequest) {
+func (r *reader) startAfterWrites(group []shardapi.ReadRequest) {
 	if len(group) == 0 {
 		return
 	}
@@ -66,14 +77,12 @@ func (r reader) startAfterWrites(group []shardapi.ReadRequest) {
 }
 
 // start answers a quick read in place, leaving the caller to flush, and gives any other a goroutine.
-func (r reader) start(q shardapi.ReadRequest, allowed bool) {
+func (r *reader) start(q shardapi.ReadRequest, allowed bool) {
 	switch {
 	case !allowed:
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
-	case !r.bulk && isQuick(q.Op) && q.MinRevision <= r.store.Load().Stats().Revision:
-		if r.conn.AwaitRoom() == nil { // a run of large values would overflow the connection
-			r.answer(q)
-		}
+	case r.isQuick(q.Op) && q.MinRevision <= r.store.Load().Stats().Revision:
+		r.answer(q)
 	default:
 		q.Body = bytes.Clone(q.Body)
 		go func() {
@@ -83,16 +92,14 @@ func (r reader) start(q shardapi.ReadRequest, allowed bool) {
 	}
 }
 
-func isQuick(op shardapi.Op) bool { return op == shardapi.OpRange || op == shardapi.OpRevision }
+func (r *reader) isQuick(op shardapi.Op) bool {
+	return !r.bulk && (op == shardapi.OpRange || op == shardapi.OpRevision)
+}
 
-func (r reader) answerInTime(q shardapi.ReadRequest) {
+func (r *reader) answerInTime(q shardapi.ReadRequest) {
 	if !r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed()) {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 		return
-	}
-	if r.bulk {
-		r.bulkReads <- struct{}{}
-		defer func() { <-r.bulkReads }()
 	}
 	if q.Op == shardapi.OpChanges {
 		r.answerChanges(q)
@@ -101,27 +108,47 @@ func (r reader) answerInTime(q shardapi.ReadRequest) {
 	}
 }
 
-func (r reader) answer(q shardapi.ReadRequest) {
+func (r *reader) answer(q shardapi.ReadRequest) {
 	r.read(q.Op, q.Body, func(reply shardapi.Reply) { r.reply(q, reply) })
 }
 
-// read lends use the state's reply.
-func (r reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) {
+// read lends use the state's reply, unless the connection closes before its turn.
+func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
+	slots := r.otherAnswers
+	if r.isQuick(op) {
+		slots = r.quickAnswers
+	}
+	slots <- struct{}{}
+	defer func() { <-slots }()
+	select {
+	case <-r.conn.Closed():
+		return false
+	default:
+	}
 	buf := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buf)
-	reply := r.store.Load().Read(op, body, *buf)
+	reply := r.build(op, body, *buf)
 	use(reply)
 	if size := cap(reply.Body); size > cap(*buf) && size <= 8*shardapi.PageBytes {
 		*buf = reply.Body
 	}
+	return true
 }
 
-func (r reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {
-	r.conn.Queue(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append)
+func (r *reader) build(op shardapi.Op, body, buf []byte) shardapi.Reply {
+	if r.bulk {
+		r.bulkReads <- struct{}{}
+		defer func() { <-r.bulkReads }()
+	}
+	return r.store.Load().Read(op, body, buf)
+}
+
+func (r *reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {
+	_ = r.conn.QueuePaced(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append) // fails only if the router has gone
 }
 
 // answerChanges holds the request, up to its Wait, until there is an event for it.
-func (r reader) answerChanges(q shardapi.ReadRequest) {
+func (r *reader) answerChanges(q shardapi.ReadRequest) {
 	request, err := shardapi.ParseChangesRequest(q.Body)
 	if err != nil {
 		r.reply(q, shardapi.Reply{Code: shardapi.Malformed})
@@ -129,14 +156,14 @@ func (r reader) answerChanges(q shardapi.ReadRequest) {
 	}
 	deadline := r.now() + request.Wait
 	for body, answered := q.Body, false; ; body = request.Append(nil) {
-		r.read(q.Op, body, func(reply shardapi.Reply) {
+		open := r.read(q.Op, body, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			if answered = reply.Code != shardapi.OK || len(changes.Events) > 0 || r.now() >= deadline; answered {
 				r.reply(q, reply)
 			}
 			request.From = max(request.From, changes.Through+1)
 		})
-		if answered {
+		if answered || !open {
 			return
 		}
 		if !r.awaitRevision(request.From, deadline-r.now(), r.conn.Closed()) {

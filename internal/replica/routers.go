@@ -19,6 +19,7 @@ const (
 
 	// Each key costs about this much beyond its own bytes, which a flood of tiny objects must pay for.
 	keyOverheadBytes = 100
+	leaseBytes       = 100 // of a TTL lease
 )
 
 // A router is one router's write connection.
@@ -114,6 +115,12 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if !op.IsWrite() || op == shardapi.OpNewEpoch || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
+	if op == shardapi.OpLeaseGrant && !w.InDoubt {
+		// A lease has no tenant, so it is refused last.
+		if retryAfter, refuse := admission.OverBudget(budgetUsed(in.store.Load().Stats()), in.BudgetBytes, 0, 1); refuse {
+			return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
+		}
+	}
 	if op != shardapi.OpPut && op != shardapi.OpTxn {
 		return shardapi.Reply{}
 	}
@@ -147,7 +154,9 @@ func (c *core) overBudget(key []byte) (retryAfter time.Duration, refuse bool) {
 	return admission.OverBudget(used, c.BudgetBytes, int64(part*float64(used)), tenants)
 }
 
-func budgetUsed(stats state.Stats) int64 { return stats.LiveBytes + keyOverheadBytes*stats.Keys }
+func budgetUsed(stats state.Stats) int64 {
+	return stats.LiveBytes + keyOverheadBytes*stats.Keys + leaseBytes*stats.Leases
+}
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.
 func (c *core) sendBeaconsLocked(all bool) {
