@@ -140,7 +140,7 @@ func TestParseDoesNotAllocate(t *testing.T) {
 	body := marshal(t, &pb.TxnRequest{Compare: []*pb.Compare{{Key: []byte("a")}}, Success: []*pb.RequestOp{putOp("a")}})
 	var r Request
 	allocations := testing.AllocsPerRun(100, func() {
-		if r.Parse(shardapi.OpTxn, body) != nil || len(r.Spans()) != 2 || !r.Grows() || r.ReadOnly() || r.Serializable() {
+		if r.Parse(shardapi.OpTxn, body) != nil || len(r.Spans()) != 2 || r.ReadOnly() || r.Serializable() {
 			t.Fatalf("parsed %+v", r)
 		}
 	})
@@ -168,5 +168,16 @@ func TestEventsAreProtobuf(t *testing.T) {
 	deletion.PrevKv = nil
 	if got := e.AppendWithoutPrev(nil); !bytes.Equal(got, marshal(t, &pb.WatchResponse{Events: want.Events[:1]})) {
 		t.Errorf("without prev_kv: %x", got)
+	}
+}
+
+func TestATxnIsStaleOnlyIfItsClientAsked(t *testing.T) {
+	compares := []*pb.Compare{{Key: []byte("lock")}}
+	stale := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a"), Serializable: true}}}
+	for _, ops := range [][]*pb.RequestOp{nil, {stale}} {
+		var r Request
+		if err := r.Parse(shardapi.OpTxn, marshal(t, &pb.TxnRequest{Compare: compares, Success: ops})); err != nil || r.Serializable() != (ops != nil) {
+			t.Errorf("a Txn of %v: serializable is %v, error %v", ops, r.Serializable(), err)
+		}
 	}
 }

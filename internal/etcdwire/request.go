@@ -141,11 +141,8 @@ func (r *Request) Spans() []Span {
 // ReadOnly reports whether no branch puts or deletes.
 func (r *Request) ReadOnly() bool { return r.puts+r.deletes == 0 }
 
-// Grows reports whether any branch puts.
-func (r *Request) Grows() bool { return r.puts > 0 }
-
 // Serializable reports whether the request may be answered from stale state: it
-// is a serializable Range, or a Txn of nothing else.
+// is a serializable Range, or a Txn of one or more and nothing else.
 func (r *Request) Serializable() bool {
 	ops := r.Ops
 	if ops[0].Kind == Txn {
@@ -156,7 +153,7 @@ func (r *Request) Serializable() bool {
 			return false
 		}
 	}
-	return true
+	return len(ops) > 0 // unlike in etcd, where a Txn of compares alone may be stale
 }
 
 // InKeyOrder reports whether a Range wants its keys in ascending order.
