@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/pprof"
 	"net/netip"
+	"net/url"
 	"strings"
 	"time"
 
@@ -48,7 +49,7 @@ func serveAdmin(address string, routes http.Handler, store *trust.Store, log *sl
 	}
 	server := &http.Server{
 		// A plaintext port on loopback is within reach of any web page in a local browser.
-		Handler:           http.NewCrossOriginProtection().Handler(guard(store, routes)),
+		Handler:           http.NewCrossOriginProtection().Handler(refuseOtherNames(address, guard(store, routes))),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
@@ -85,6 +86,21 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 		default:
 			next.ServeHTTP(w, r)
 		}
+	})
+}
+
+// refuseOtherNames keeps out a web page whose own name has been made to resolve
+// to loopback. The browser takes that for one origin, and would let it read everything.
+func refuseOtherNames(address string, next http.Handler) http.Handler {
+	hostOf := func(address string) string { return (&url.URL{Host: address}).Hostname() }
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		name := hostOf(r.Host)
+		if r.TLS == nil && local != nil && local.IP.IsLoopback() && net.ParseIP(name) == nil && name != "localhost" && name != hostOf(address) {
+			http.Error(w, "ask for this port by its address", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
 }
 

@@ -14,8 +14,6 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"keyspace/internal/topology"
 )
 
 const (
@@ -52,13 +50,6 @@ type worker struct {
 	cancel context.CancelFunc // no more starts
 	done   chan struct{}      // its last child has ended
 	child  atomic.Pointer[os.Process]
-}
-
-// Cluster returns the cluster that is running.
-func (l *Local) Cluster() *topology.Cluster {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return l.cluster
 }
 
 // Stop ends every process of the directory, paused ones and those that were
