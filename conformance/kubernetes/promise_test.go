@@ -119,15 +119,17 @@ func applyFlowSchema(t *testing.T, admin *kubernetes.Clientset) {
 	must(t, err)
 }
 
-// storeTimes returns how many Lease updates the apiservers have sent to the store, and how many took it over 25 ms.
-func storeTimes(plane *controlPlane) (all, slow float64) {
-	const buckets = "etcd_request_duration_seconds_bucket"
-	all = plane.metric(buckets, `"update"`, `"leases"`, `le="+Inf"`)
-	return all, all - plane.metric(buckets, `"update"`, `"leases"`, `le="0.025"`)
+// slowUpdates returns how many Lease updates have taken the apiservers over 100 ms, and the store over 25 ms.
+func slowUpdates(plane *controlPlane) (inApiserver, inStore float64) {
+	over := func(histogram, verb, seconds string) float64 {
+		within := plane.metric(histogram, verb, `"leases"`, `le="`+seconds+`"`)
+		return plane.metric(histogram, verb, `"leases"`, `le="+Inf"`) - within
+	}
+	return over("apiserver_request_duration_seconds_bucket", `"PUT"`, "0.1"), over("etcd_request_duration_seconds_bucket", `"update"`, "0.025")
 }
 
 func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) {
-	allBefore, slowBefore := storeTimes(plane)
+	apiserverBefore, storeBefore := slowUpdates(plane)
 	ctx, cancel := context.WithTimeout(t.Context(), size.phase)
 	defer cancel()
 	var renewals, events, probes tally
@@ -170,8 +172,9 @@ func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leas
 	}
 	running.Wait()
 
-	all, slow := storeTimes(plane)
-	t.Logf("lease updates: %v; %.0f of %.0f took the store over 25 ms", &renewals, max(slow-slowBefore, 0), all-allBefore)
+	inApiserver, inStore := slowUpdates(plane)
+	t.Logf("lease updates: %v; %.0f took an apiserver over 100 ms, %.0f the store over 25 ms",
+		&renewals, max(inApiserver-apiserverBefore, 0), max(inStore-storeBefore, 0))
 	t.Logf("probes: %v", &probes)
 	t.Logf("events through apiservers: %v", &events)
 	t.Logf("events written directly: %v", &direct)
