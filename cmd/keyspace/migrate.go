@@ -55,6 +55,9 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 				return err
 			}
 		}
+		if err := client.CheckShards(cmd.Context()); err != nil {
+			return err
+		}
 		return move(cmd.Context(), o)
 	})
 }
@@ -66,6 +69,9 @@ func reopenCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	return onCluster(cmd, func(client *host.Client, _ []string) error {
+		if err := client.CheckShards(cmd.Context()); err != nil {
+			return err
+		}
 		return migrate.Reopen(cmd.Context(), client.Cluster, client.Trust)
 	})
 }

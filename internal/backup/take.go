@@ -38,7 +38,7 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 	if err := checkOnlyOurs(files, dir); err != nil {
 		return err
 	}
-	if err := checkNoSplit(ctx, client); err != nil {
+	if err := client.CheckShards(ctx); err != nil {
 		return err
 	}
 	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
@@ -51,7 +51,7 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 		manifest.Shards = append(manifest.Shards, saved)
 		saved.report(progress, "saved", began)
 	}
-	if err := checkNoSplit(ctx, client); err != nil {
+	if err := client.CheckShards(ctx); err != nil {
 		return err
 	}
 	layout, err := client.Cluster.Encode()

@@ -41,6 +41,9 @@ func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, ac
 			say("%s: does not answer; writes that only it holds would be lost", shard.Replicas[i].ID)
 			continue
 		}
+		if s.LogClosed {
+			return fmt.Errorf("%s has not opened its log, which may be the most current (%s): wait for it, or stop its machine to go on without it", s.ID, s.Waiting)
+		}
 		say("%s: log ends at entry %d of term %d", s.ID, s.LastIndex, s.LastTerm)
 		answering, epoch = answering+1, max(epoch, s.Epoch+1)
 		if s.LastIndex > 0 && (best < 0 || logEnd(statuses[best]).Before(logEnd(s))) {

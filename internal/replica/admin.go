@@ -31,6 +31,8 @@ type Status struct {
 	Leader  string `json:"leader,omitempty"`
 	Waiting string `json:"waiting,omitempty"` // why it is recovering
 	Healthy bool   `json:"healthy"`           // it is applying new entries
+	// LogClosed says that it is reading its log, or cannot, so the figures below are unknown.
+	LogClosed bool `json:"log_closed,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
 
@@ -93,6 +95,7 @@ func (p *process) status() Status {
 	s := Status{ID: p.ID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.BudgetBytes}
 	c := p.core.Load()
 	if c == nil {
+		s.LogClosed = true
 		return s
 	}
 	c.mu.Lock()

@@ -1,33 +1,32 @@
-package backup
+package host
 
 import (
 	"context"
 	"fmt"
 	"time"
 
-	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
 
 const supervisorTimeout = 2 * time.Second
 
-// checkNoSplit refuses a backup that could miss keys which have left the
-// default shard. It asks that shard's machines, which hear of a split before any key moves.
-func checkNoSplit(ctx context.Context, client *host.Client) error {
-	for _, r := range client.Cluster.Default().Replicas {
-		var file host.ClusterFile
+// CheckShards fails if a command on all of the client's shards could miss keys which have left
+// the default one. It asks that shard's machines, which hear of a split before any key moves.
+func (c *Client) CheckShards(ctx context.Context) error {
+	for _, r := range c.Cluster.Default().Replicas {
+		var file ClusterFile
 		asking, cancel := context.WithTimeout(ctx, supervisorTimeout)
-		err := client.Get(asking, r.Machine.AdminAddress, "/cluster", &file)
+		err := c.Get(asking, r.Machine.AdminAddress, "/cluster", &file)
 		cancel()
 		if err != nil {
-			continue // a backup does not need every machine
+			continue // a command need not have every machine
 		}
 		running, err := topology.Parse([]byte(file.Text))
 		if err != nil {
 			return fmt.Errorf("the cluster file of %s: %w", r.Machine.Name, err)
 		}
 		for _, shard := range running.Shards {
-			switch known := client.Cluster.Shard(shard.Name); {
+			switch known := c.Cluster.Shard(shard.Name); {
 			case shard.Split == topology.Copying:
 				return fmt.Errorf("the shard %s is being split off: finish that first", shard.Name)
 			case known == nil || known.Split != shard.Split:
