@@ -1,5 +1,7 @@
 package etcdwire
 
+import "keyspace/internal/shardapi"
+
 // eventsField is the number of WatchResponse's events field.
 const eventsField = 11
 
@@ -59,6 +61,19 @@ func NextEvent(b []byte) (e Event, rest []byte, err error) {
 	}
 	e.Key, e.Revision = kv.Key, kv.Mod
 	return e, outer.rest, nil
+}
+
+// ParseChanges returns each changed key of a reply to OpChanges as it then was, and the revision that they run through.
+func ParseChanges(body []byte) (changes []KeyValue, through int64, err error) {
+	reply, err := shardapi.ParseChanges(body)
+	for rest := reply.Events; err == nil && len(rest) > 0; {
+		var event Event
+		if event, rest, err = NextEvent(rest); err == nil {
+			changes = append(changes, KeyValue{})
+			err = changes[len(changes)-1].Parse(event.KV)
+		}
+	}
+	return changes, reply.Through, err
 }
 
 // AppendWithoutPrev appends the event as it is for a watcher that did not ask for prev_kv.

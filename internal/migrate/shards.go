@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
@@ -34,9 +32,7 @@ type shardSide struct {
 func connectShards(cluster *topology.Cluster, store *trust.Store) *shardSide {
 	s := &shardSide{cluster: cluster, of: map[*topology.Shard]*shard{}}
 	for _, each := range cluster.Shards {
-		s.of[each] = &shard{each, shardclient.New(shardclient.Options{
-			Cluster: cluster, Shard: each, Trust: store, Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*shardclient.Write](),
-		})}
+		s.of[each] = &shard{each, shardclient.ForCommand(cluster, each, store)}
 		s.all = append(s.all, s.of[each])
 	}
 	return s
@@ -128,8 +124,7 @@ func (s *shard) gate(ctx context.Context) (shardapi.Gate, error) {
 	if err != nil {
 		return shardapi.Gate{}, err
 	}
-	r := codec.NewReader(reply.Body)
-	return shardapi.ReadGate(&r), r.Err()
+	return shardapi.ParseGate(reply.Body)
 }
 
 func (s *shard) revision(ctx context.Context) (int64, error) {
@@ -181,7 +176,7 @@ func (s *shard) follow(ctx context.Context, after int64, deliver func([]keyValue
 		if err != nil {
 			return err
 		}
-		changes, through, err := parseChanges(reply.Body)
+		changes, through, err := etcdwire.ParseChanges(reply.Body)
 		if after = max(after, through); err == nil {
 			err = deliver(changes, after)
 		}
@@ -189,18 +184,6 @@ func (s *shard) follow(ctx context.Context, after int64, deliver func([]keyValue
 			return fmt.Errorf("%v: %w", s, err)
 		}
 	}
-}
-
-func parseChanges(body []byte) (changes []keyValue, through int64, err error) {
-	reply, err := shardapi.ParseChanges(body)
-	for rest := reply.Events; err == nil && len(rest) > 0; {
-		var event etcdwire.Event
-		if event, rest, err = etcdwire.NextEvent(rest); err == nil {
-			changes = append(changes, keyValue{})
-			err = changes[len(changes)-1].Parse(event.KV)
-		}
-	}
-	return changes, reply.Through, err
 }
 
 func (s *shard) write(ctx context.Context, batch []keyValue) error {

@@ -58,6 +58,13 @@ func ReadGate(r *codec.Reader) Gate {
 	return g
 }
 
+// ParseGate decodes the reply to OpGate.
+func ParseGate(b []byte) (Gate, error) {
+	r := codec.NewReader(b)
+	g := ReadGate(&r)
+	return g, r.Err()
+}
+
 // A LoadedLease is a TTL lease as another store had it.
 type LoadedLease struct {
 	ID, TTL   int64 // TTL is in seconds

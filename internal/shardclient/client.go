@@ -91,6 +91,11 @@ func New(o Options) *Client {
 	return c
 }
 
+// ForCommand is New for an operator's command, which has no log.
+func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) *Client {
+	return New(Options{Cluster: cluster, Shard: shard, Trust: store, Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*Write]()})
+}
+
 // Close ends all connections and answers every write that is still waiting.
 func (c *Client) Close() {
 	c.stop()

@@ -126,26 +126,18 @@ func (m *Mover) loadNextChanges(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	changes, err := shardapi.ParseChanges(reply.Body)
+	changes, through, err := etcdwire.ParseChanges(reply.Body)
 	if err != nil {
 		return err
 	}
 	newest := batch{}
-	for rest := changes.Events; len(rest) > 0; {
-		var event etcdwire.Event
-		var kv etcdwire.KeyValue
-		if event, rest, err = etcdwire.NextEvent(rest); err != nil {
-			return err
-		}
-		if err := kv.Parse(event.KV); err != nil {
-			return err
-		}
+	for _, kv := range changes {
 		newest[string(kv.Key)] = kv
 	}
 	if _, err := m.load(ctx, newest); err != nil {
 		return err
 	}
-	m.through = changes.Through
+	m.through = through
 	return nil
 }
 

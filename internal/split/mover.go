@@ -13,11 +13,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"time"
 
-	"keyspace/internal/admission"
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
@@ -49,11 +47,7 @@ type Mover struct {
 
 // NewMover connects to the default shard and to target. say reports progress.
 func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, say func(string, ...any)) *Mover {
-	connect := func(s *topology.Shard) shard {
-		return shard{s.Name, shardclient.New(shardclient.Options{
-			Cluster: c, Shard: s, Trust: store, Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*shardclient.Write](),
-		})}
-	}
+	connect := func(s *topology.Shard) shard { return shard{s.Name, shardclient.ForCommand(c, s, store)} }
 	prefix := target.Prefixes[0]
 	bare := prefix[:len(prefix)-1]
 	return &Mover{

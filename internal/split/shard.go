@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
@@ -70,8 +69,7 @@ func (s shard) gate(ctx context.Context) (shardapi.Gate, error) {
 	if err != nil {
 		return shardapi.Gate{}, err
 	}
-	r := codec.NewReader(reply.Body)
-	return shardapi.ReadGate(&r), r.Err()
+	return shardapi.ParseGate(reply.Body)
 }
 
 // page answers a RangeRequest past any fence. next is where the following page starts, or empty.
