@@ -1,0 +1,51 @@
+# A review by reading
+
+The method: follow a write, a read and a watch event from socket to disk and back, reread each caveat in the manual, send
+unreasonable requests to a running cluster, and write a failing test before each fix. Figures are single runs on a busy
+32-core machine.
+
+The faults were not in consensus or the log, which the simulation covers. They were at the edges: a small request with a huge
+answer, a limit that counted one kind of thing, a rule enforced at one door of three, and commands that trusted what they were told.
+
+## Found and fixed
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A replica built every answer of a read-only Txn at once | 600 Txns with 4 MB answers: replicas peaked at 3.8 to 7.3 GB, the link overflowed, the router sent all again, and 394 failed with `no leader` | A connection builds 4 large answers at a time, and waits for room. Peak 272 MB. `TestLargeAnswersWaitForASlowRouter` |
+| TTL leases were outside the budget | Grants never stopped | 100 bytes each, refused only in a full shard. `TestTTLLeasesCountAgainstTheBudget` |
+| `recover` took a replica that was still reading its log for an empty one | It chose a shorter log, so the longer would be set aside. The largest log is the slowest to read | It refuses until all that answer have read theirs. `TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne` |
+| `export` and `reopen` trusted a cluster file from before a split | Neither was refused, and both work only on the shards in the file | They share the check that `backup` had. `TestSplitAcrossMachines` |
+| A Txn of compares alone could be stale | "All its operations are serializable" is true of none. etcd does the same | Linearizable. `TestATxnIsStaleOnlyIfItsClientAsked` |
+| Plaintext admin ports on loopback answered under any host name | A web page whose name resolves to loopback is same-origin, and `GET /state` is all the data | Other names are refused. `TestAWebPageCannotReachLoopbackUnderItsOwnName` |
+| A rule that denies missed three ways to a key | Open watches went on; a revoke deleted denied keys; TimeToLive listed them | Checked. `TestARuleThatDeniesReachesOpenWatchesAndLeases` |
+| A rule of priority overrode a later rule that denies | In the manual's own example, the denied client could write under the first rule's prefix | Only rules without a level or flow decide access. `TestARuleOfPriorityLetsNobodyIn` |
+
+## Found and left
+
+- **A write is charged for its request, not its reply.** With 1,000 failing compare-and-swaps in flight that each return 1 MB, the
+  leader, which alone builds replies, fell behind its followers. There were nine elections in 7 s, and a quiet writer waited
+  2.6 s. No call failed. Charging the mean reply would not stop the first burst, and each new leader gets the whole burst again.
+- **A Txn's work is not bounded.** One write with 128 range compares over a million keys held its shard for 5.8 s.
+- **Routers hold large unary replies outside the lists' 512 MiB.** The same 600 Txns took a router to 2.3 GB, where the server's
+  own limit dropped 48 replies. 150 sorted lists of 20 MB then took it to 3.3 GB.
+- **`--restore` on one machine, while its peers are down, wins over them** when they return. Their files are set aside, not deleted.
+- **A backup waits for a revision**, so one from a lagging follower can lack a grant or renewal, which take none. Not reproduced.
+
+## Suspected, and false
+
+- Pooled batches, pages and calls being reused too early, and a state replaced under a read or a backup. 70 s under the race
+  detector with 26 wipes, stops and handovers, beside lists, hashes and abandoned backups: no race, and equal hashes.
+- A refusal for a write that ran, or a timed-out write that a read did not settle. In that run half the writers had deadlines
+  of 1 to 60 ms: 8,705 writes ended in doubt and 79 were refused, and every key's version was as the next read had said.
+- Races across processes: a race build of the whole cluster passed the drill with 18 kills of leaders.
+- A million keys in one revision. A delete took 0.6 s and a revoke 1.1 s, and the watcher got all of each in one response.
+- Keys with newlines, escapes, bad UTF-8 or 1.4 MB of name: `top` quotes and cuts them, and `/metrics` stays whole.
+- The extreme limits, revisions and TTLs, and a Txn nested 3,000 deep: each is answered or refused within milliseconds.
+- A backup with a cluster file from before a split: it was refused already.
+
+## The code
+
+`split` and `migrate` now share their parsers and their way of connecting. Their copiers stay apart: one moves leases as copies
+within a cluster, and the other moves whole stores through a fence that can be undone. `operate` and `rolling` both poll
+replicas, but one needs each log's end and the other the judged roles, so a merger would add fields and remove nothing. A search for
+duplicates found import blocks and field switches. Two functions were unused, and are gone.
