@@ -14,7 +14,7 @@ answer, a limit that counted one kind of thing, a rule enforced at one door of t
 | A replica built every answer of a read-only Txn at once | 600 Txns with 4 MB answers: replicas peaked at 3.8 to 7.3 GB, the link overflowed, the router sent all again, and 394 failed with `no leader` | A connection builds 4 large answers at a time, and waits for room. Peak 272 MB. `TestLargeAnswersWaitForASlowRouter` |
 | TTL leases were outside the budget | Grants never stopped | 100 bytes each, refused only in a full shard. `TestTTLLeasesCountAgainstTheBudget` |
 | `recover` took a replica that was still reading its log for an empty one | It chose a shorter log, so the longer would be set aside. The largest log is the slowest to read | It refuses until all that answer have read theirs. `TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne` |
-| `export` and `reopen` trusted a cluster file from before a split | Neither was refused, and both work only on the shards in the file | They share the check that `backup` had. `TestSplitAcrossMachines` |
+| `export` and `reopen` trusted a cluster file from before a split | The test saw no refusal. By reading, an export would have verified and cut over without the new shard | They share the check that `backup` had. `TestSplitAcrossMachines` |
 | A Txn of compares alone could be stale | "All its operations are serializable" is true of none. etcd does the same | Linearizable. `TestATxnIsStaleOnlyIfItsClientAsked` |
 | Plaintext admin ports on loopback answered under any host name | A web page whose name resolves to loopback is same-origin, and `GET /state` is all the data | Other names are refused. `TestAWebPageCannotReachLoopbackUnderItsOwnName` |
 | A rule that denies missed three ways to a key | Open watches went on; a revoke deleted denied keys; TimeToLive listed them | Checked. `TestARuleThatDeniesReachesOpenWatchesAndLeases` |
