@@ -70,6 +70,9 @@ func (g *governor) currentRate() int64 {
 	return startRate
 }
 
+// wary reports whether the disk is suspected of being full, or has lately been found so.
+func (g *governor) wary() bool { return g.trialLeft.Load() > 0 || g.ceiling.Load() > 0 }
+
 func (g *governor) step(w window) {
 	late := int64(min(w.lateness, mostLatenessCounted))
 	if g.trialLeft.Load() > 0 {

@@ -18,10 +18,16 @@ type pace struct {
 	worstDelay  atomic.Int64 // nanoseconds by which a critical sync was late
 	bytes       atomic.Int64 // granted to bulk writers
 	waits       atomic.Int64 // times that one had to wait
+
+	quickest atomic.Int64 // bytes a second in the best bulk sync of the last quickestSyncs or so
 }
 
 const (
 	paceWindow = 100 * time.Millisecond
+
+	// A step may take quickSpan at the disk's best speed, and longestSpan at its average.
+	quickSpan, longestSpan = time.Millisecond, 4 * time.Millisecond
+	quickestSyncs          = 4096
 
 	// A sync is late if it takes this much more than twice the usual time.
 	syncSlack = 3 * time.Millisecond
@@ -72,7 +78,20 @@ func (p *pace) stepBytes(now time.Time) int {
 		return most
 	}
 	span := 500*time.Microsecond + time.Duration(p.usual.Load())
-	return int(min(max(scale(p.achieved.Load(), span.Seconds()), least), most))
+	step := scale(p.achieved.Load(), span.Seconds())
+	if !p.wary() {
+		// Going by what was achieved alone is a trap where syncs are often slow: small
+		// steps achieve little, and so stay small. The quickest shows what the disk can do,
+		// unless it only allows bursts, which is why what was achieved still sets a bound.
+		step = max(step, min(scale(p.quickest.Load(), quickSpan.Seconds()), scale(p.achieved.Load(), longestSpan.Seconds())))
+	}
+	return int(min(max(step, least), most))
+}
+
+// synced notes how long the disk took over some bulk bytes.
+func (p *pace) synced(bytes int64, took time.Duration) {
+	speed := scale(bytes, 1/max(took, time.Microsecond).Seconds())
+	p.quickest.Store(max(speed, blend(&p.quickest, 0, quickestSyncs)))
 }
 
 // reserve grants bytes, and returns how long until they are due. Grants are due

@@ -118,6 +118,10 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 }
 
 func (f *pacedFile) Sync() error {
-	f.unsynced.Store(0)
-	return f.File.Sync()
+	bytes, start := f.unsynced.Swap(0), time.Now()
+	if err := f.File.Sync(); err != nil {
+		return err
+	}
+	f.pace.synced(bytes, time.Since(start))
+	return nil
 }
