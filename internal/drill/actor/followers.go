@@ -155,15 +155,19 @@ func listPods(ctx context.Context, env *Env, pool *client.Pool, prefix string) (
 	var bytes int
 	revision, err = pool.List(ctx, client.Listing{Prefix: prefix, PageKeys: listPageKeys}, func(kv *mvccpb.KeyValue) {
 		keys, bytes = keys+1, bytes+len(kv.Key)+len(kv.Value)
-		if _, ok := objects.Verify(kv.Key, kv.Value); !ok {
-			env.Recorder.Wrong("%q is listed with a value that was never written to it", kv.Key)
-		}
+		checkListed(env, kv.Key, kv.Value)
 	})
 	env.Recorder.Count(ListedBytes, int64(bytes))
 	if errors.Is(err, client.ErrWrongList) {
 		env.Recorder.Wrong("%v", err)
 	}
 	return revision, keys, err
+}
+
+func checkListed(env *Env, key, value []byte) {
+	if _, ok := objects.Verify(key, value); !ok {
+		env.Recorder.Wrong("%q is listed with a value that was never written to it", key)
+	}
 }
 
 func (f *follower) handle(c *client.Change) {

@@ -2,6 +2,7 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -18,6 +19,7 @@ import (
 // The flows of Lister.
 const (
 	FullList     = "full pod list"
+	StreamedList = "streamed pod list"
 	CurrentPages = "pod pages, now"
 	PastPages    = "pod pages, past"
 )
@@ -25,7 +27,7 @@ const (
 // PageKeys is the size of kubectl's pages.
 const PageKeys = 500
 
-// Lister lists every pod once, alone. Then it reads pages from all over the
+// Lister lists every pod in a stream, and again in pages. Then it reads pages from all over the
 // range, at the current revision and again at that revision a second later,
 // when the page and its count must be the same.
 type Lister struct {
@@ -46,6 +48,13 @@ func (a *Lister) Prepare(ctx context.Context, env *Env) (err error) {
 func (a *Lister) Run(ctx context.Context) {
 	p := a.env.Plan
 	a.env.SleepUntil(ctx, a.From)
+	a.timed(StreamedList, func() error {
+		err := a.pool.ListStream(ctx, p.Prefix(plan.Pods), func(key, value []byte) { checkListed(a.env, key, value) })
+		if errors.Is(err, client.ErrWrongList) {
+			a.env.Recorder.Wrong("%v", err)
+		}
+		return err
+	})
 	a.timed(FullList, func() error {
 		_, _, err := listPods(ctx, a.env, a.pool, p.Prefix(plan.Pods))
 		return err

@@ -32,11 +32,12 @@ func steadyState() act {
 
 func podLists() act {
 	return act{
-		name: "pod-lists", about: "one client lists every pod, and then reads single pages", length: 20 * time.Second,
+		name: "pod-lists", about: "one client lists every pod, and then reads single pages", length: 45 * time.Second,
 		parts: func(_ *plan.Plan, w window) []Part {
 			return []Part{{"lister", []actor.Actor{&actor.Lister{From: w.from, To: w.to - 2*time.Second}}}}
 		},
 		judge: func(r *report.Report, w window) {
+			w.checkAllDone(r, actor.StreamedList, 20*time.Second)
 			w.checkAllDone(r, actor.FullList, 20*time.Second)
 			w.checkAllDone(r, actor.CurrentPages, 100*time.Millisecond)
 			w.checkAllDone(r, actor.PastPages, 100*time.Millisecond)
