@@ -26,13 +26,26 @@ const (
 	peakConns      = 12 // divides among two routers or three members
 )
 
-// peakInFlight spans the best setting of both stores.
-var peakInFlight = []int{256, 2048, 8192}
+// A loop keeps a fixed number of writes in flight. It uses the cheap client,
+// since the stock one would be what is measured.
+type loop struct {
+	inFlight int
+	blind    bool // plain puts, not compare-and-swaps
+}
 
-// A peak is a closed loop of compare-and-swaps, with a fixed number in flight.
-// It uses the cheap client, since the stock one would be what is measured.
+func (l loop) String() string {
+	if l.blind {
+		return fmt.Sprint("put ", l.inFlight)
+	}
+	return fmt.Sprint("swap ", l.inFlight)
+}
+
+// loops spans the best setting of both stores.
+var loops = []loop{{256, false}, {2048, false}, {8192, false}, {8192, true}}
+
+// A peak is what one loop achieved.
 type peak struct {
-	inFlight  int
+	loop
 	perSecond float64
 	p99       time.Duration
 	cpu       time.Duration // per stored write, in all the store's processes
@@ -61,14 +74,14 @@ func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
 	}
 
 	var peaks []peak
-	for _, inFlight := range peakInFlight {
-		fmt.Fprintln(os.Stderr, t.name+":", peakName, inFlight)
+	for _, l := range loops {
+		fmt.Fprintln(os.Stderr, t.name+":", peakName, l)
 		f := newFixture(peakValueBytes)
 		keys := make([]swapKey, peakKeys)
 		for i := range keys {
 			keys[i].name = []byte(f.key(i))
 		}
-		p, err := swapFlatOut(s, f, conns, keys, inFlight)
+		p, err := swapFlatOut(s, f, conns, keys, l)
 		if err == nil {
 			err = readBack(ctx, client, f, keys)
 		}
@@ -83,7 +96,8 @@ func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
 	return peaks, nil
 }
 
-func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, inFlight int) (peak, error) {
+func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, l loop) (peak, error) {
+	inFlight := l.inFlight
 	var stop atomic.Bool
 	var running sync.WaitGroup
 	swappers := make([]*swapper, inFlight)
@@ -91,7 +105,7 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, inFlig
 		own := keys[i*len(keys)/inFlight : (i+1)*len(keys)/inFlight]
 		swappers[i] = &swapper{
 			fixture: f, conn: conns[i%len(conns)], keys: own, pick: skewed(len(own)),
-			nextValue: i << 32, stop: &stop, stopped: running.Done,
+			blind: l.blind, nextValue: i << 32, stop: &stop, stopped: running.Done,
 		}
 	}
 	cpuBefore, err := s.cpu()
@@ -108,7 +122,7 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, inFlig
 	elapsed := time.Since(start)
 	cpuAfter, err := s.cpu()
 
-	p := peak{inFlight: inFlight}
+	p := peak{loop: l}
 	var latencies []time.Duration
 	for _, w := range swappers {
 		if w.err != nil {
@@ -124,9 +138,10 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, inFlig
 	return p, err
 }
 
-// A swapper keeps one compare-and-swap in flight.
+// A swapper keeps one write in flight.
 type swapper struct {
 	*fixture
+	blind   bool
 	conn    *rpc.Conn
 	keys    []swapKey
 	pick    func() int
@@ -168,23 +183,27 @@ func (w *swapper) swap() {
 	w.compare.Key, w.revision.ModRevision = w.key.name, w.key.revision
 	w.put.Key, w.put.Value = w.key.name, append(w.put.Value[:0], w.value(w.nextValue)...)
 	w.get.Key = w.key.name
-	w.request, w.err = proto.MarshalOptions{}.MarshalAppend(w.request[:0], &w.txn)
+	method, request := pb.KV_Txn_FullMethodName, proto.Message(&w.txn)
+	if w.blind {
+		method, request = pb.KV_Put_FullMethodName, &w.put
+	}
+	w.request, w.err = proto.MarshalOptions{}.MarshalAppend(w.request[:0], request)
 	if w.err != nil {
 		w.stopped()
-	} else if !w.conn.Go(pb.KV_Txn_FullMethodName, w.request, callTimeout, w.done) {
+	} else if !w.conn.Go(method, w.request, callTimeout, w.done) {
 		w.err = errors.Join(errors.New("could not send"), w.conn.Err())
 		w.stopped()
 	}
 }
 
 func (w *swapper) answered(reply []byte, st *status.Status) {
-	var r pb.TxnResponse
+	var r pb.TxnResponse // A PutResponse has its header in the same place.
 	switch {
 	case st.Message() == rpctypes.ErrTooManyRequests.Error(): // etcd gives it more than one code
 		w.refused++
 	case st != nil:
 		w.err = st.Err()
-	case proto.Unmarshal(reply, &r) != nil || !r.Succeeded || r.GetHeader().GetRevision() <= w.key.revision:
+	case proto.Unmarshal(reply, &r) != nil || !w.blind && !r.Succeeded || r.GetHeader().GetRevision() <= w.key.revision:
 		w.err = fmt.Errorf("%w: swap of %s at revision %d: %v", errWrong, w.key.name, w.key.revision, &r)
 	default:
 		w.key.revision, w.key.value = r.Header.Revision, w.nextValue

@@ -31,13 +31,13 @@ func report(out io.Writer, columns []column) error {
 	}
 
 	if len(columns[0].peaks) > 0 {
-		fmt.Fprintf(w, "Compare-and-swaps of %d bytes on one shard\n", peakValueBytes)
+		fmt.Fprintf(w, "Writes of %d bytes to one shard\n", peakValueBytes)
 		fmt.Fprintln(w, "\tin flight\tstored/s\tp99 ms\tCPU us/write\trefused\t")
 	}
 	for _, c := range columns {
 		for _, p := range c.peaks {
-			fmt.Fprintf(w, "%s\t%d\t%.0f\t%.1f\t%.1f\t%d\t\n",
-				c.name, p.inFlight, p.perSecond, p.p99.Seconds()*1e3, p.cpu.Seconds()*1e6, p.refused)
+			fmt.Fprintf(w, "%s\t%v\t%.0f\t%.1f\t%.1f\t%d\t\n",
+				c.name, p.loop, p.perSecond, p.p99.Seconds()*1e3, p.cpu.Seconds()*1e6, p.refused)
 		}
 	}
 	return w.Flush()
