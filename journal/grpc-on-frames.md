@@ -28,9 +28,15 @@ The aim was 2 to 3 µs, and that holds only when calls are answered in batches. 
 calls and waking threads, which no parser avoids. This machine is also slower than the one of the first probes: the tuned
 grpc-go cost 41 µs here, not 15.
 
-REAL
+Through the whole cluster, on a quiet machine: compare-and-swaps of 256 bytes on one shard, 8,192 in flight, three runs each.
 
-Frames won, and grpc-go's server was removed. grpc-go remains as the peer in tests, at both ends.
+| | Stored/s | p99 | CPU for a write, all processes |
+|---|---|---|---|
+| grpc-go (6aec8b3) | 171,000 to 199,000 | 82 to 106 ms | 70 to 83 µs |
+| Frames (14e6e66, a few commits later) | 270,000 to 291,000 | 35 to 37 ms | 34 to 36 µs |
+
+Frames won, and grpc-go's server was removed. grpc-go remains as the peer in tests, at both ends. It was also
+tried once against nghttp2, through Node.js, with padding, a tiny header table and 30 KB of headers.
 
 ## Choices inside it
 
@@ -54,6 +60,8 @@ Frames won, and grpc-go's server was removed. grpc-go remains as the peer in tes
 - The first budget had one threshold. A test with a client that never reads showed it hovering just under the limit:
   each new call was admitted, ran, and lost its reply, which freed enough for the next. Every write became "unknown" where
   it should have been refused. Replies are now dropped only at twice the limit at which calls are refused.
+- The budget first left out frames that were encoded and waiting for the socket: up to 2 MB on every connection. Found by
+  rereading, not by a test. They count now, and a connection that is over its share may have only 32 KB of them.
 - A dropped reply was going to be an `ENHANCE_YOUR_CALM` reset. grpc-go reports that as `ResourceExhausted`, which to an
   etcd client means "not applied". It is `Unavailable`.
 

@@ -1,0 +1,70 @@
+# Timing every call, and what was slow
+
+**Problem.** The drill measures a flood of one kind of write. A store can win that and still be slower than etcd at
+something that users do all day. `make compare` times each call on both, and the worst ratio was taken first.
+Today's figures are in [docs/performance-calls.md](../docs/performance-calls.md). All below are from a quiet 32-core
+machine, three runs each, unless they say otherwise.
+
+## The first table (14e6e66)
+
+Writes were ahead under load and level for a lone caller. These were behind:
+
+| Call | etcd | Keyspace | Ratio |
+|---|---|---|---|
+| Keep-alive, lone caller | 305 to 339 µs | 1,330 to 2,880 µs | 4.7 |
+| Get of 1 MB, 128 callers | 2,360 to 3,156/s | 401 to 689/s | 4.6 |
+| Watch creation, lone caller | 233 to 320 µs | 800 to 903 µs | 3.4 |
+| A page of 500 pods, 128 callers | 431 to 653/s | 381 to 474/s | 1.3 |
+
+## Large reads: fixed (0d34606)
+
+In the leader's profile, 30% was `growslice` and 19% the collector. It put the answers to a whole group of reads into the
+connection's buffer before writing any. That was a fault as well: at 256 MB the link takes its peer for dead, so 300 such
+gets at once would have cut the connection. A reader now waits for room. The router then still moved every answer through
+one connection and copied it twice more. It now opens up to four as reads pile up, and sends the bytes that it has.
+Gets of 1 MB went to 2,459 to 2,843/s.
+
+Reading a large frame straight into its own buffer was not built. The profile had clearing a fresh megabyte at more than
+copying into one (0.20 s against 0.14).
+
+## Watch creation and keep-alive: left slower, on purpose
+
+etcd answers both from one member's memory. Here a watch's first revision and the compaction point come from a linearizable
+read, and a keep-alive goes through the log.
+
+- A router could confirm a watch from what its feed last heard. It would then, for up to 250 ms, accept a watch at a revision
+  whose compaction had been acknowledged, and the promise is that the store says so.
+- Letting the leader alone answer would save one hop of three, and would still be twice etcd's time.
+- A renewal that is not in the log is forgotten at an election. That is how etcd's leases came to live for ever or die early.
+
+kube-apiserver opens a few dozen watches and sends no keep-alives, so neither is worth a weaker guarantee.
+
+## The write path
+
+Profiles at about 180,000 compare-and-swaps/s, on a busy machine, gave in µs for a write: the router 14, the leader 9,
+each follower 4.5. No single function stood out but the router's system calls towards the leader, at 15% of its time: each
+write woke the connection's writer.
+
+| When a router sends (8,192 in flight) | CPU for a write | Stored/s |
+|---|---|---|
+| At once | 33.6 to 34.8 µs | 286,000 to 310,000 |
+| **When the unsent writes are a sixteenth of those outstanding, or an answer comes** (62596c4) | 28.7 to 30.7 µs | 287,000 to 309,000 |
+
+It needs no timer, and with 16 or fewer outstanding it changes nothing. On the busy machine the two could not be told apart.
+
+**What limits one shard** is the leader's one applying goroutine. It takes 2.2 to 2.5 µs for a write, which allows 400,000 to
+450,000/s, and six routers came close to that. The target of 500,000 is missed. Half of that time is parsing and finding
+keys. Parsing could move to another goroutine; that was not tried.
+
+## A lone caller
+
+A round trip between two processes costs about 250 µs on this virtual machine, nearly all of it in waking idle cores. (An echo
+inside one process took 30 µs on one thread and 90 µs on two.) So the router's hop uses up what the leaner code saves.
+Writing to the socket from the sender's goroutine would save a hand-over at each hop. It was not built, because senders hold
+the replica's lock, which must never wait for the network.
+
+## Mistakes in the measuring
+
+- Clearing up through the unified port compacted the default shard, not the one measured, and failed with a future revision.
+- etcd refuses with "too many requests" under more than one gRPC code, so the message is what is matched.
+- Four local runs at loads of 17 to 98 ranked two builds both ways round. Only the quiet machine could decide.
