@@ -54,6 +54,12 @@ the latency, though not out of the refusals, and the manual says so.
   them due at once; they now get a phase. Serving one early flow from a short queue made the clock leap a round; it now moves at most twice
   its due. And a flow that sends 8 times a second is sometimes silent for a second: 60 a second were forgiven, and each then queued for 3 s. Forgiveness
   now takes longer in a crowd. The simulated queue settles at about 200 requests, not 4,500.
+- What a flow queued before it was blamed is served late or expires at 3 s. Beside 10,000 flows that is over 1% of all refusals, so their p99 is
+  3 s. We tried dropping that backlog at the next sweep. In simulation the crowd's refusal p99 fell to 976 ms, but that of one flow and of 200
+  rose from 0 to 105 and 226 ms, and the crowd no longer settled. Not kept.
+- With clients that retry at once and keep 200,000 writes in flight, refusals took 2.6 s at p99 on a very busy machine and 1.2 to 2 s on
+  8 cores. That is about the writes in flight over the rate of refusing, so the queue is in the connections, where admission cannot reach it.
+- A lease leader paused during `lease-flood` (100,000/s, busy machine): a gap of 311 ms, and all 132,000 renewals stored.
 - Not solved: a crowd in which every flow is only 1.3 times its share. Each has the same burst credit as a quiet flow, and at one
   request a second takes half a minute to show that it is greedy. The quiet flows wait 1 to 2 s meanwhile.
 - A generator with a bound on writes in flight is a closed loop. Small drills therefore show long waits and few refusals, as designed.

@@ -1,0 +1,14 @@
+# The alerts, seen to fire
+
+The test in `conformance/overload` checks that every metric, label and value in the dashboard and alerts is exported. It does not evaluate
+them, so we did that once with Prometheus 2.42, set up from the text of `docs/monitoring.md`, during a small drill with an event budget of 16 MiB.
+
+| State | Firing |
+|---|---|
+| The first 25 s | Nothing |
+| Lease replicas frozen for 180 ms of every second, for 75 s | LeasesSlow, Shedding, BudgetNearlyFull |
+| Then all frozen for 38 s, and a node replica for over two minutes | LeasesFailing, ShardNotCommitting, ProcessDown, Shedding, BudgetNearlyFull |
+| 45 s after the drill | BudgetNearlyFull, rightly |
+
+All 20 dashboard queries returned series. The dashboard has not been opened in Grafana, which we did not have. The budget's metric was
+renamed afterwards, when it began to count each key's overhead.
