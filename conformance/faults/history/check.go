@@ -14,6 +14,7 @@ type Promise string
 
 // The promises that a history can break.
 const (
+	Judgeable    Promise = "the record is complete enough to judge"
 	Saved        Promise = "an acknowledged write is saved"
 	Once         Promise = "a write runs at most once"
 	NotApplied   Promise = "a refused write is not applied"
@@ -63,7 +64,11 @@ func (h *History) Check() []Violation {
 	}
 	first := slices.IndexFunc(h.Watches, func(w Watch) bool { return w.Whole })
 	if first < 0 {
-		return []Violation{{Watched, "no watch covers the run"}}
+		return []Violation{{Judgeable, "no watch covers the run"}}
+	}
+	if log := h.Watches[first]; log.Compacted != 0 {
+		// The store may say this to a watcher that lags, but it leaves nothing to compare with.
+		return []Violation{{Judgeable, fmt.Sprintf("the log's watch was compacted at %d; keep more history", log.Compacted)}}
 	}
 	for _, l := range h.Leases {
 		c.leased[l.Key] = true

@@ -3,6 +3,7 @@ package workload
 import (
 	"context"
 	"math/rand/v2"
+	"strconv"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -62,8 +63,8 @@ func (r *Run) roam(dice *rand.Rand) {
 			from = max(r.first, next-dice.Int64N(int64(5*r.Renewals)))
 		}
 		client, life := r.pinned[dice.IntN(len(r.pinned))], time.Duration(100+dice.IntN(400))*time.Millisecond
-		// The metadata gives the watch a stream of its own, so that it alone gets the progress.
-		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(r.ended, "watcher", "roaming"), life)
+		// The metadata gives the watch a stream of its own, so that it gets no answer to an earlier watch's request.
+		ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(r.ended, "opened", strconv.Itoa(int(r.Now()))), life)
 		if from == 0 { // clientv3 would resume it one revision early, were the connection lost before its first event
 			r.actors.Go(func() {
 				client.ActiveConnection().WaitForStateChange(ctx, connectivity.Ready)
