@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"os/exec"
 	"slices"
@@ -156,6 +157,7 @@ func (s *score) follow(part int, p *player) error {
 		s.add(u.Second, u.Sample)
 		s.show(part, u.Second+1)
 		if u.Last {
+			s.show(part, math.MaxInt) // a part that ends early must not hold the others' seconds back
 			return nil
 		}
 	}

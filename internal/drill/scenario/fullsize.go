@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
@@ -104,13 +106,15 @@ func playActs(name, about string, acts ...act) Scenario {
 		return append(others, workloads)
 	}
 	if slices.ContainsFunc(acts, func(a act) bool { return a.script != nil }) {
-		s.Script = func(ctx context.Context, stage *Stage) (err error) {
+		s.Script = func(ctx context.Context, stage *Stage) error {
+			// Each waits for its own time, so one that overruns does not put the next out of its window.
+			scripts, ctx := errgroup.WithContext(ctx)
 			each(stage.Plan, func(a act, w window) {
-				if err == nil && a.script != nil {
-					err = a.script(ctx, stage, w)
+				if a.script != nil {
+					scripts.Go(func() error { return a.script(ctx, stage, w) })
 				}
 			})
-			return err
+			return scripts.Wait()
 		}
 	}
 	s.Judge = func(r *report.Report) {

@@ -25,7 +25,7 @@ const (
 func podLeaderKilled() act {
 	const restart = "pod replica restart"
 	return act{
-		name: "pod-leader-killed", about: "the pod shard's leader, which feeds the routers, is killed", length: 25 * time.Second,
+		name: "pod-leader-killed", about: "the pod shard's leader, which feeds the routers, is killed", length: 40 * time.Second,
 		script: func(ctx context.Context, s *Stage, w window) error {
 			leader, err := s.LeaderAt(ctx, w.from, podShard)
 			if err != nil {
@@ -47,12 +47,15 @@ func podReplicaRebuilt() act {
 	return act{
 		name: "pod-replica-rebuilt", about: "a pod replica loses its disk", length: 50 * time.Second,
 		script: func(ctx context.Context, s *Stage, w window) error {
+			unsound := func(r host.ReplicaStatus) bool { return r.Role != "follower" && r.Role != "leader" }
 			before, err := podShardAt(ctx, s, w.from)
+			for at := w.from; err == nil && at < w.to && slices.ContainsFunc(before.Replicas, unsound); at += statusPeriod {
+				before, err = podShardAt(ctx, s, at)
+			}
 			if err != nil {
 				return err
 			}
 			i := slices.IndexFunc(before.Replicas, func(r host.ReplicaStatus) bool { return r.Role == "follower" && r.PID > 0 })
-			unsound := func(r host.ReplicaStatus) bool { return r.Role != "follower" && r.Role != "leader" }
 			if i < 0 || slices.ContainsFunc(before.Replicas, unsound) {
 				return errors.New("the drill empties a replica's disk only while all the shard's replicas are sound")
 			}

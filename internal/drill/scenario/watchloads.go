@@ -32,7 +32,7 @@ func steadyState() act {
 
 func podLists() act {
 	return act{
-		name: "pod-lists", about: "one client lists every pod, and then reads single pages", length: 45 * time.Second,
+		name: "pod-lists", about: "one client lists every pod, and then reads single pages", length: 35 * time.Second,
 		parts: func(_ *plan.Plan, w window) []Part {
 			return []Part{{"lister", []actor.Actor{&actor.Lister{From: w.from, To: w.to - 2*time.Second}}}}
 		},
