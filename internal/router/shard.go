@@ -19,24 +19,28 @@ import (
 // listBytes is the memory that the lists of one shard may hold, apart from one response of any size.
 const listBytes = 512 << 20
 
+// maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
+const maxPageReads = 32
+
 // headerBytes is room for any response header.
 const headerBytes = 48
 
 // A shard is a router's side of one shard. Nothing in it is shared with another.
 type shard struct {
 	*topology.Shard
-	router *router
-	client *shardclient.Client
-	hub    *fanout.Hub
-	meter  *traffic.Meter
-	lists  *admission.Gate
+	router    *router
+	client    *shardclient.Client
+	hub       *fanout.Hub
+	meter     *traffic.Meter
+	pageReads chan struct{} // a token for each in flight
+	lists     *admission.Gate
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes)}
+	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), pageReads: make(chan struct{}, maxPageReads)}
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
 		RestAfter: r.restAfter(of),
@@ -89,6 +93,14 @@ func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) sha
 // read serves a client's read. A serializable one goes to the leader after all
 // if it names a revision that the replica has not reached.
 func (s *shard) read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+	if read.Bulk {
+		select {
+		case s.pageReads <- struct{}{}:
+			defer func() { <-s.pageReads }()
+		case <-ctx.Done():
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+	}
 	reply := s.client.Read(ctx, read)
 	if reply.Code == shardapi.FutureRevision && !read.Linearizable {
 		read.Linearizable = true
