@@ -32,6 +32,16 @@ var (
 	seed      = flag.Uint64("seed", 1, "decides the requests and the random faults")
 )
 
+// TestMain runs two clusters at a time unless -parallel says otherwise. Under the
+// race detector, one process cannot be the clients of many more: on a busy machine
+// its calls returned most of a minute after their own deadlines.
+func TestMain(m *testing.M) {
+	if err := flag.Set("test.parallel", "2"); err != nil {
+		panic(err)
+	}
+	m.Run()
+}
+
 // A layout chooses a stage. The zero value is three lease replicas, connected directly.
 type layout struct {
 	shard    string
