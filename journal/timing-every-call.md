@@ -58,7 +58,7 @@ keys. Parsing could move to another goroutine; that was not tried.
 
 ## A lone caller
 
-A round trip between two processes costs about 250 µs on this virtual machine, nearly all of it in waking idle cores. (An echo
+A round trip between two processes costs about 250 µs on this virtual machine, probably most of it in waking idle cores. (An echo
 inside one process took 30 µs on one thread and 90 µs on two.) So the router's hop uses up what the leaner code saves.
 Writing to the socket from the sender's goroutine would save a hand-over at each hop. It was not built, because senders hold
 the replica's lock, which must never wait for the network.
