@@ -32,3 +32,14 @@ end counts too.
 independent check stalled the leader ten times in a row and measured gaps of 2,043 and 2,085 ms against a target
 of 600. A leader that applies *nothing* while a follower is ahead is never a false alarm, so now only the limit
 on mere slowness doubles.
+
+## Left open: a lagging follower makes a bulk shard's failover slow
+
+Under a flood on separate machines, the event shard elected a new leader in 0.13 s and then acknowledged nothing for
+12 s. The follower that the new majority needed was 12 s into a paced snapshot that took 31 s, and its log shares that
+pace. We think that its log had fallen behind while the other two committed without it; we did not confirm that.
+
+Holding the leader to its slowest follower would bound the lag, but lets one slow disk set the shard's rate, and a
+follower that is back from an outage would stop writes until it had caught up. It needs to be built both ways and
+measured on throttled disks, which was not done. Giving a replica's log precedence over its snapshot is the cheaper thing
+to try first. Leases are not exposed in the same way: their log is never paced.
