@@ -69,6 +69,8 @@ func (c *claim) count(code shardapi.Code) {
 		c.record(traffic.NoSpace)
 	case shardapi.NoLeader:
 		c.record(traffic.Unavailable)
+	case shardapi.Denied:
+		c.record(traffic.Denied)
 	case shardapi.Unknown:
 		c.record(traffic.Unknown)
 	default:

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"reflect"
 	"sync"
 	"time"
 
@@ -84,6 +85,7 @@ func (r *router) followRules(ctx context.Context) {
 	ticker := time.NewTicker(rulesPoll)
 	defer ticker.Stop()
 	var loaded []byte
+	inForce := r.cluster.Admission
 	for {
 		select {
 		case <-ctx.Done():
@@ -101,7 +103,9 @@ func (r *router) followRules(ctx context.Context) {
 		}
 		if err != nil {
 			r.log.Error("the admission rules stay as they were", "file", r.cluster.Path, "error", err)
-		} else {
+		} else if !reflect.DeepEqual(config, inForce) {
+			inForce = config
+			r.endRestrictedWatches()
 			r.log.Info("admission rules loaded", "rules", len(config.Rules))
 		}
 	}

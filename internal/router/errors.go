@@ -26,6 +26,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.Unknown:          status.Convert(rpctypes.ErrGRPCTimeout),
 	shardapi.Refused:          status.Convert(rpctypes.ErrGRPCRequestTooManyRequests),
 	shardapi.NoSpace:          status.Convert(rpctypes.ErrGRPCNoSpace),
+	shardapi.Denied:           status.Convert(rpctypes.ErrGRPCPermissionDenied),
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),

@@ -11,6 +11,7 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/trust"
 )
 
 // maxRenewals is how many keep-alives of one stream may be on their way through the log.
@@ -33,12 +34,23 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	if !ok {
 		return
 	}
-	id := fields[0]
-	if !p.reachesOthers {
+	id, identity := fields[0], trust.Identity(call.Peer().TLS)
+	restricted := p.restricts(identity, admission.Delete)
+	if !p.reachesOthers && !restricted {
 		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), false)
 		return
 	}
-	c.serve(call, func(ctx context.Context) (response, error) { return p.revokeEverywhere(ctx, id, c.ticket) })
+	c.serve(call, func(ctx context.Context) (response, error) {
+		if restricted {
+			if _, err := p.leaseWithKeys(ctx, identity, admission.Delete, id); err != nil {
+				return response{}, err
+			}
+		}
+		if !p.reachesOthers {
+			return p.home.respond(p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id), c.ticket))
+		}
+		return p.revokeEverywhere(ctx, id, c.ticket)
+	})
 }
 
 func (p *port) leaseTimeToLive(call *rpc.Call) {
@@ -48,13 +60,10 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 	}
 	id, withKeys := fields[0], fields[1] != 0
 	c.serve(call, func(ctx context.Context) (response, error) {
-		r, err := p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, call.Body()))
-		if err == nil && withKeys && p.reachesOthers {
-			var keys []byte
-			keys, err = p.keysOfCopies(ctx, id)
-			r.parts = append(r.parts, keys)
+		if withKeys {
+			return p.leaseWithKeys(ctx, trust.Identity(call.Peer().TLS), admission.Get, id)
 		}
-		return r, err
+		return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, call.Body()))
 	})
 }
 

@@ -17,6 +17,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -60,6 +61,8 @@ type router struct {
 	caps      *admission.Caps
 	merges    *admission.Gate // for ranges over several shards, so that a dead one holds no other's room
 	adoptions singleflight.Group
+
+	watchStreams sync.Map // a set of *rpc.Stream
 }
 
 // Run serves the router's ports, whatever the state of their shards, until ctx ends.

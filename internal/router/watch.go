@@ -11,6 +11,8 @@ import (
 )
 
 func (p *port) watch(stream *rpc.Stream) error {
+	p.watchStreams.Store(stream, nil)
+	defer p.watchStreams.Delete(stream)
 	peer, doomed := stream.Peer(), false
 	return fanout.Serve(stream, func(key, end []byte) (*fanout.Hub, []shardapi.KeyRange, error) {
 		if handover := p.cluster.PendingHandover(); handover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {

@@ -83,6 +83,7 @@ const (
 	WrongKey                  // a key belongs to another shard
 	NoLeader                  // no replica could serve the request in time
 	Resend                    // between replica and shard client only: try again, perhaps elsewhere
+	Denied                    // in a router only: a rule denies one of the keys
 )
 
 // DidNotRun reports whether the attempt that got this code never reached the state's rules.
