@@ -9,7 +9,8 @@ import (
 
 // Config is the admission section of the cluster file.
 type Config struct {
-	// Rules are tried in order, before the built-in ones. The first match decides.
+	// Rules are tried in order, before the built-in ones. The first match decides,
+	// except that a rule which sets a level or a flow has no say in what is denied.
 	Rules []Rule `yaml:"rules,omitempty"`
 }
 

@@ -3,6 +3,7 @@ package admission
 import (
 	"bytes"
 	"hash/maphash"
+	"slices"
 	"sync/atomic"
 
 	"keyspace/internal/etcdwire"
@@ -27,6 +28,7 @@ var builtIn = []rule{
 type Rules struct {
 	seed       maphash.Seed
 	configured atomic.Pointer[[]rule]
+	access     atomic.Pointer[[]rule] // those of them that set no level or flow, and so allow or deny
 }
 
 // NewRules returns the rules of c followed by the built-in ones.
@@ -40,6 +42,7 @@ func (r *Rules) Reload(c Config) error {
 	rules, err := c.compile()
 	if err == nil {
 		r.configured.Store(&rules)
+		r.access.Store(new(slices.DeleteFunc(slices.Clone(rules), func(r rule) bool { return r.level != unset || r.flowBy != unset })))
 	}
 	return err
 }
@@ -70,14 +73,14 @@ func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, si
 	if verb == Delete {
 		t.Flow++ // so that a tenant's flood does not shed the deletes that clear up after it
 	}
-	return t, own == nil || !own.deny
+	return t, r.Permits(identity, verb, key, nil)
 }
 
 // Permits reports whether no key from key to end is denied. As in etcd, an empty
 // end means the one key, and a zero byte means no bound. To pass a rule that
 // denies part of it, a range must lie wholly within one earlier rule.
 func (r *Rules) Permits(identity string, verb Verb, key, end []byte) bool {
-	rules := *r.configured.Load()
+	rules := *r.access.Load()
 	if len(end) == 0 {
 		own := firstMatch(rules, identity, verb, key)
 		return own == nil || !own.deny

@@ -94,6 +94,17 @@ func TestNoRangeReachesADeniedKey(t *testing.T) {
 	}
 }
 
+func TestARuleOfPriorityLetsNobodyIn(t *testing.T) {
+	r := mustRules(t, Rule{Prefix: "/a/", Level: "critical"}, Rule{Identity: "thief", Deny: true})
+	key := []byte("/a/k")
+	if _, allowed := r.Classify("thief", 1, Put, key, 0); allowed || r.Permits("thief", Get, key, nil) || r.Permits("thief", List, key, []byte("/a/l")) {
+		t.Error("a client that is shut out reaches the keys of an earlier rule")
+	}
+	if ticket, allowed := r.Classify("other", 1, Put, key, 0); !allowed || ticket.Level != Critical {
+		t.Errorf("another client got %v, %v", ticket, allowed)
+	}
+}
+
 func TestMistakesAreNamed(t *testing.T) {
 	for want, bad := range map[string]Rule{
 		`unknown level "top"`:  {Level: "top"},
