@@ -130,14 +130,13 @@ func slowUpdates(plane *controlPlane) (inApiserver, inStore float64) {
 
 func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) {
 	apiserverBefore, storeBefore := slowUpdates(plane)
+	floodReport := startFlood(t, floodPlan{plane.apiservers, store.eventEndpoints, size.eventWriters, size.directRate, size.phase})
 	ctx, cancel := context.WithTimeout(t.Context(), size.phase)
 	defer cancel()
-	var renewals, events, probes tally
-	var direct floodCounts
+	var renewals, probes tally
 	var running sync.WaitGroup
-	running.Go(func() { direct.flood(ctx, t, store.eventEndpoints, size.directRate) })
 	for server := range plane.apiservers {
-		kubelet, reporter := plane.client(server, kubeletToken), plane.client(server, kubeletToken)
+		kubelet := plane.client(server, kubeletToken)
 		for i := server; i < len(leases); i += len(plane.apiservers) {
 			running.Go(func() {
 				client := kubelet.CoordinationV1().Leases(core.NamespaceNodeLease)
@@ -153,17 +152,6 @@ func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leas
 				})
 			})
 		}
-		for range size.eventWriters / len(plane.apiservers) {
-			running.Go(func() {
-				for ctx.Err() == nil {
-					began := time.Now()
-					_, err := reporter.CoreV1().Events(shop).Create(ctx, newEvent(shop), metav1.CreateOptions{})
-					if events.add(began, err); err != nil {
-						time.Sleep(time.Second) // until the pod's next crash
-					}
-				}
-			})
-		}
 		for _, path := range []string{"/livez", "/readyz"} {
 			running.Go(func() {
 				probes.repeat(ctx, 0, 3*time.Second, func(context.Context) error { return plane.probe(server, path) })
@@ -176,8 +164,9 @@ func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leas
 	t.Logf("lease updates: %v; %.0f took an apiserver over 100 ms, %.0f the store over 25 ms",
 		&renewals, max(inApiserver-apiserverBefore, 0), max(inStore-storeBefore, 0))
 	t.Logf("probes: %v", &probes)
-	t.Logf("events through apiservers: %v", &events)
-	t.Logf("events written directly: %v", &direct)
+	for _, line := range floodReport() {
+		t.Log(line)
+	}
 	if renewals.success() < 0.999 {
 		t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)
 	}
