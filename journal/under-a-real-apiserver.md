@@ -1,0 +1,39 @@
+# What a real kube-apiserver showed
+
+The control plane worked at the first try on both kinds of port. The storage suite and the promise test did not.
+
+## Being better than etcd failed a test
+
+A watch that starts at exactly the compaction revision gets that revision's event from etcd without its `prev_kv`.
+We still had the old value and sent it. Kubernetes' `WatchFromZero` expects the watch to fail for want of it, so we
+now leave it out. The suite's other two failures were in our wiring: a feature gate set after the store was built, and
+the compactor's own read being counted as one of a list's.
+
+## Which error a grant gets
+
+With the event shard out of quorum, Event creates hung until the test ended (p99 20 s), though each call to the store failed
+at once. The apiserver grants its TTL lease under a mutex, and clientv3 repeats a grant 100 times on `Unavailable`, so
+each create waited 3 s for each one before it. etcd behaves the same. A bulk shard with no leader now answers a grant with
+`too many requests`, which is just as true and is not repeated. The p99 fell to 4 to 8 s, and to 2 s with the FlowSchema.
+
+## Lease p99 without quorum
+
+Failing fast moved the problem. etcd holds the 2,048 Event clients for 20 s, and its apiservers are idle. We send them
+straight back, 1,500 a second and in step, and Lease p99 was 141 to 195 ms against etcd's 28 to 405. The table is in
+`docs/kubernetes.md`.
+
+The first guess was the store. The apiservers' own histograms ruled that out. The second was that Events borrow
+every idle seat of priority and fairness, so we tried a level of 12 seats that cannot borrow. On the busy machine:
+
+| | Lease p99 without quorum | Updates over 100 ms inside an apiserver, of 10,000 | Events stored through apiservers in the flood |
+|---|---|---|---|
+| Stock | 445 ms | not recorded | 6,200 |
+| FlowSchema | 289, 84, 173 ms | not recorded, 0, 3 | 2,000 to 2,600 |
+| FlowSchema, with the flood sent from another process | 53, 79, 45 ms | 18, 6, 0 | 2,000 to 5,200 |
+
+With the FlowSchema the test saw 173 ms while only 3 updates in 10,000 had spent 100 ms in an apiserver. Its clock shared a Go
+scheduler with 2,048 clients and 600,000 writes a second, so it was partly timing itself. The flood now comes from another
+process, with the same load and limits. Stock apiservers and etcd have not been measured that way, so how much of the gain
+is the FlowSchema's is not known.
+
+The FlowSchema has a price: 12 seats at the latency of an overloaded shard carry fewer Events.
