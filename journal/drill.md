@@ -23,11 +23,12 @@ nothing from the sender to check content or measure latency. A ledger holds one 
 the answer and the delivery comes second compares the two. Pages of settled words are freed, so a 75-minute flood does not grow it.
 
 A write that is acknowledged and not delivered is a gap only if its watch has passed that revision. Otherwise the
-watcher is merely late, which etcd's is by 40 s. Our first thought, a fixed wait at the end, would have called etcd wrong.
+watcher is merely late, as etcd's is by minutes. Our first thought, a fixed wait at the end, would have called etcd wrong.
 
 The tests run the actors against a store with nine kinds of bug and five kinds of honest trouble. They found one weak
 check: stale comparisons were drawn at random, 2% of pod writes, and a short run drew none, so a store that
-ignored comparisons passed. Now every fiftieth write is one.
+ignored comparisons passed. Now every fiftieth write is one. The same test then failed on a busy machine, because it
+switched the store's bug off when the schedule ended, before the writes had arrived. The bug now stays on.
 
 ## Values
 

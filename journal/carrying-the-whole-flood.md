@@ -1,0 +1,50 @@
+# From 7,000 to 150,000 events a second
+
+The load throughout is the full-size drill: 60,000 agents and 150,000 events/s, with the store on 24 cores of a virtual machine that
+ran nothing else. Rows are single runs. The machine's host had other tenants, and took from 0.1% to 16% of its CPU time away, run by run.
+
+| Step | Events/s | Event write p99 | Lease p99 | What limited it |
+|---|---|---|---|---|
+| First run, 21e4a62 | 7,028 | 3,359 ms | 10.0 ms | The disk pace. Event replicas were 15% busy on a disk that does 2.5 GB/s. Routers spent 10 cores refusing, in grpc-go |
+| gRPC on frames (ba1b727), and pacing patched out | 122,753 | 1,147 ms | 10.6 ms | Showed that the pace bought leases nothing here |
+| The pace falls only if a trial blames bulk writes (c0dfd76): `first-working`, 11023be | 139,449 | 532 ms | 7.6 ms | Not known at the time |
+| Much the same store at 982cded, with a busier host, two 25 s runs | 77,139 and 105,436 | 1,524 and 1,270 ms | 18.9 and 13.5 ms | The size of a paced step |
+| Steps fixed at 1 MiB or more, as an experiment | 150,000 | 350 ms | 10.1 ms | |
+| That, and no waiting for the pace | 150,000 | 37 ms | 12.5 ms | |
+| Steps that grow on a disk seen to be quick (750106a), three runs | 147,122, 150,000, 150,000 | 204, 15, 14 ms | 8.8, 5.3, 5.2 ms | See below |
+
+## The step that kept itself small
+
+CPU profiles of the event leader showed nothing wrong, because nothing was busy. Our guesses were the governor's trials, the
+admission window and the single apply loop. A log of the governor showed one trial in 20 s, at the end. What found it was a
+hundred goroutine dumps of the leader, counted by loop: the apply loop was idle in 47, while the disk loop was in
+`fdatasync` in 71 and in a paced write in 24. With 1 MiB steps the disk loop was idle in 22 while storing twice as much.
+
+A log append is cut into steps with a sync after each, and a step was about a millisecond of the rate *achieved*. On this virtual
+disk a sync takes much the same time whatever its size, so small steps gave a low rate, which kept the steps at their floor of 128 KiB.
+
+| Rule for the step | Result |
+|---|---|
+| At least 1 MiB | Fast here, but three such steps hold a 125 MiB/s disk for 24 ms. Not tried further |
+| A millisecond at the best speed of any recent sync | Failed the model of a capped disk, with a critical p99 of 64 ms: a burst allowance makes a slow disk look quick |
+| The same, but at most 4 ms of the rate achieved, and only while no trial suspects the disk | Passes every model unchanged. Kept |
+
+The real disk capped at 125 MiB/s was measured before this change only.
+
+## The generator
+
+At first it took 3.5 cores for the flood and its watcher, and its own lateness had a p99 of 30 ms. It dealt requests out to eight
+connections one at a time, so nearly each one started a writer and made a system call, and cost a router a wake-up. Now a
+millisecond's requests from one sender, about 50, take one connection (117f2ea): 1.7 cores, or 11 µs to make, send, check and
+watch an event, and a lateness of 3 ms. That also eases the routers (from 4.0 cores to 2.5), which is why `docs/performance.md`
+states it, and measures etcd and `first-working` with the same generator.
+
+## What is left
+
+- **The first run on a new machine is the worst.** Its first four seconds stored 73,000 to 138,000/s. Followers used 1.6 cores where later runs
+  used 0.9, and a fifth of the leader's profile on such a run was touching new pages. We think that the host backs memory and disk blocks at first use.
+- **Delivery sometimes lags** when writes do not: a p99 of 424 ms in a run whose write p99 was 15 ms. Not diagnosed. A router
+  has one poll of a replica in flight, which leaves little room to catch up at 120 MB/s.
+- **Past what two routers can refuse, stored events fall.** Offered 600,000/s, they answered 517,000/s and stored 81,000, with
+  a quiet tenant's p99 of 1 s. Leases were untouched (7.7 ms). Not profiled. We suspect that requests wait in the sockets, where no fair queue sees them.
+- **Small flows are dear.** The lease shard takes 4 cores for 6,000 writes/s, and the pod shard 2 for 1,000/s.
