@@ -67,7 +67,7 @@ func TestManyBigLists(t *testing.T) {
 	peak := peakBytes(t, harness.Find(cluster.Status(), "main-a").PID)
 	t.Logf("%d served and %d refused in %v; slowest write %v; router's peak %d MiB",
 		served.Load(), refused.Load(), time.Since(began).Round(time.Millisecond), slowest.Round(time.Millisecond), peak>>20)
-	// Lists hold 256 MiB and one response. The collector may let that grow threefold.
+	// Lists that have begun hold half of their 512 MiB, and one response. The collector may let that grow threefold.
 	if bound := 3 * (256<<20 + *bigListKeys*valueBytes); served.Load() == 0 || peak > bound {
 		t.Errorf("want some lists served within %d MiB", bound>>20)
 	}
