@@ -109,7 +109,7 @@ func (c *Conn) QueuePaced(kind Kind, payload func([]byte) []byte) error {
 	return c.mu.err
 }
 
-// Receive waits for the next frame. Its payload is valid until the next call.
+// Receive waits for the next frame. Its payload is valid until a call for which More is false.
 // An error closes the connection.
 func (c *Conn) Receive() (Kind, []byte, error) {
 	for {

@@ -34,6 +34,8 @@ const (
 	leaderGrace     = 3 * time.Second
 	bulkQuorumGrace = time.Second
 
+	maxAnswersAtOnce = 512
+
 	busyTick = 5 * time.Millisecond
 	idleTick = 100 * time.Millisecond
 )
@@ -187,6 +189,9 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 		r.contact = contact{}
 		c.chooseRoutesLocked(now)
 	})
+	// Answers that came together take the lock once. In a flood, new writes would
+	// otherwise win it most of the time, and the window would stay full.
+	var answers []shardapi.WriteAnswer
 	for {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -198,6 +203,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
+			answers = c.takeAnswers(r, conn, answers)
 			c.update(func(now time.Duration) {
 				r.contact.hear(conn, beacon, now)
 				c.chooseRoutesLocked(now)
@@ -208,13 +214,23 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			if err != nil {
 				return
 			}
-			c.update(func(now time.Duration) {
-				r.contact.heardAt = now
-				c.writer.answered(conn, answer, now)
-				if !conn.More() {
-					c.writer.pump(now)
-				}
-			})
+			if answers = append(answers, answer); !conn.More() || len(answers) == maxAnswersAtOnce {
+				answers = c.takeAnswers(r, conn, answers)
+			}
 		}
 	}
+}
+
+// takeAnswers hands answers to the writer, and returns the emptied slice.
+func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.WriteAnswer) []shardapi.WriteAnswer {
+	if len(answers) > 0 {
+		c.update(func(now time.Duration) {
+			r.contact.heardAt = now
+			for _, answer := range answers {
+				c.writer.answered(conn, answer, now)
+			}
+			c.writer.pump(now)
+		})
+	}
+	return answers[:0]
 }
