@@ -1,5 +1,5 @@
 # Five machines in three zones, with the standard shards. docs/cluster-file.md has every setting.
-name: halvard
+name: production
 machines:
   - {name: store-1, address: 10.0.1.1, zone: a}
   - {name: store-2, address: 10.0.2.1, zone: b}

@@ -33,7 +33,7 @@ The limits of 4 and 8 on `GOMAXPROCS` are a judgement, and were not measured.
 
 ## Memory
 
-Equal shares would give each of 15 replicas on 128 GB under 6 GB. Halvard's pods need 11 GB, and a minute of flood
+Equal shares would give each of 15 replicas on 128 GB under 6 GB. At full size pods need 11 GB, and a minute of flood
 9 GB, while leases need 35 MB. So shares go by weights that follow those sizes, and a shard takes the least that any of its
 machines can give, since followers must hold what the leader admits.
 

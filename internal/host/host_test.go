@@ -27,7 +27,7 @@ func parse(t *testing.T, text string) *topology.Cluster {
 
 const largeDisk = 1e13
 
-func TestOneLargeMachineHoldsHalvard(t *testing.T) {
+func TestOneLargeMachineHoldsTheFullSize(t *testing.T) {
 	c := topology.Default(topology.DefaultPort)
 	for name, least := range map[string]int64{"events": 9e9, "pods": 11e9, "default": 2e9, "nodes": 600e6, "leases": 600e6} {
 		if got := shardShare(c, c.Shard(name), capacity{128e9, largeDisk}).BudgetBytes; got < least {

@@ -73,7 +73,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 }
 
 const sample = `# A comment.
-name: halvard
+name: production
 machines:
   - {name: a, address: 10.0.0.1, memory: 64GiB}
   - b
