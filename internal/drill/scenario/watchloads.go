@@ -32,7 +32,7 @@ func steadyState() act {
 
 func podLists() act {
 	return act{
-		name: "pod-lists", about: "one client lists every pod, and then reads single pages", length: 35 * time.Second,
+		name: "pod-lists", about: "one client lists every pod, and then reads single pages", length: 75 * time.Second,
 		parts: func(_ *plan.Plan, w window) []Part {
 			return []Part{{"lister", []actor.Actor{&actor.Lister{From: w.from, To: w.to - 2*time.Second}}}}
 		},
@@ -48,10 +48,10 @@ func podLists() act {
 func millionWatches() act {
 	const (
 		growth  = "routers' growth for the watches, bytes"
-		created = 20 * time.Second
+		created = 40 * time.Second
 	)
 	return act{
-		name: "million-watches", about: "every agent has 18 watches, one of a key that all share", length: 30 * time.Second,
+		name: "million-watches", about: "every agent has 18 watches, one of a key that all share", length: 50 * time.Second,
 		parts: func(_ *plan.Plan, w window) []Part {
 			watches := &actor.ConfigWatches{From: w.from + 2*time.Second, WriteFrom: w.from + created + 2*time.Second, To: w.to - 3*time.Second}
 			return []Part{{"config watchers", []actor.Actor{watches}}}
@@ -61,10 +61,14 @@ func millionWatches() act {
 		},
 		judge: func(r *report.Report, w window) {
 			w.checkAllDone(r, actor.ConfigStreams, created-2*time.Second)
+			allThere := r.Seconds.Between(w.from, w.from+created).Flow(actor.ConfigStreams).Stored == int64(r.Plan.Nodes)
 			each := r.Counts[growth] / int64(r.Plan.Nodes*actor.ConfigWatchesPerNode)
-			r.Check(report.Target, w.name+": an idle watch and its share of a stream take under 1 KB", fmt.Sprint(each, " bytes"), each < 1000)
+			r.Check(report.Target, w.name+": an idle watch and its share of a stream take under 1 KB", fmt.Sprint(each, " bytes"), allThere && each < 1000)
 			w.checkAllDone(r, actor.SharedKey, 250*time.Millisecond)
-			w.checkTime(r, "the shared key reaches the last agent", r.Seconds.Flow(actor.SharedKey).Delivery.Percentile(100), 250*time.Millisecond)
+			shared := r.Seconds.Flow(actor.SharedKey)
+			last := shared.Delivery.Percentile(100)
+			r.Check(report.Target, w.name+": the shared key reaches the last agent within 250 ms",
+				fmt.Sprintf("%d deliveries, the last in %s", shared.Delivered, report.Time(last)), shared.Delivered > 0 && last <= 250*time.Millisecond)
 		},
 	}
 }
