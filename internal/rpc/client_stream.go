@@ -29,6 +29,17 @@ func (c *Conn) NewStream(ctx context.Context, method string) (*ClientStream, err
 	return s, nil
 }
 
+// Widen lets the server be as far ahead on this stream as on the whole
+// connection, which is as far as grpc-go's client lets it on a busy one.
+func (s *ClientStream) Widen() {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	if !s.closed && !s.wide {
+		s.wide = true
+		s.t.wordsFrameLocked(http2.FrameWindowUpdate, s.id, connWindow-streamWindow)
+	}
+}
+
 // Send sends the concatenation of parts as one message. It blocks while the
 // server is not reading. The parts may be reused on return.
 func (s *ClientStream) Send(parts ...[]byte) error {

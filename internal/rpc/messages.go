@@ -68,6 +68,8 @@ type stream struct {
 	heldBytes  int     // this stream's part of t.heldBytes
 	next, prev *stream // in t.turns, or nil
 	nextDue    *stream
+
+	wide bool // the peer may send connWindow ahead, not streamWindow
 }
 
 func (s *stream) openLocked(t *transport, id uint32, e exchange) {
@@ -108,7 +110,7 @@ func (s *stream) receiveLocked(data []byte, windowBytes int, endStream bool) {
 		s.resetLocked(http2.ErrCodeStreamClosed, nil)
 		return
 	}
-	if s.unackedBytes += windowBytes; s.unackedBytes > streamWindow {
+	if s.unackedBytes += windowBytes; s.unackedBytes > streamWindow && (!s.wide || s.unackedBytes > connWindow) {
 		s.resetLocked(http2.ErrCodeFlowControl, nil)
 		return
 	}

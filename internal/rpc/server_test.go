@@ -328,6 +328,18 @@ func TestStoppedStreamsHoldLittleAndBlockNobody(t *testing.T) {
 	}
 }
 
+func TestAWidenedStreamHoldsAConnectionsWindow(t *testing.T) {
+	server := startPlainServer(t)
+	stream := must(dial(t, server.address, nil).NewStream(t.Context(), methodPour))
+	stream.Widen()
+	eventually(t, "the window fills", func() bool { return server.poured.Load() >= connWindow-2*pourBytes })
+	for i := range uint64(2 * connWindow / pourBytes) {
+		if !bytes.Equal(must(stream.Recv()), randomBytes(i, pourBytes)) {
+			t.Fatalf("message %d is wrong", i)
+		}
+	}
+}
+
 func TestUnaryCallsDoNotAllocate(t *testing.T) {
 	c := newTestServer(t, ServerOptions{}, defaultLimits).newConn(nil, nil, Peer{}, nil)
 	client := newConn(nil, nil, "http", "test")

@@ -24,7 +24,7 @@ func (f *Flood) watch(ctx context.Context) error {
 			response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(f.prefixes[i]), Limit: 1})
 			return response.GetHeader().GetRevision(), err
 		}
-		f.watches[i] = &client.Watch{Pool: f.pool, Prefix: prefixes[i], Recorder: f.recorder, List: present, Handle: func(c *client.Change) {
+		f.watches[i] = &client.Watch{Pool: f.pool, Prefix: prefixes[i], Recorder: f.recorder, Busy: true, List: present, Handle: func(c *client.Change) {
 			if ctx.Err() == nil { // afterwards, Settle is deleting the keys
 				f.changed(c)
 			}

@@ -39,6 +39,8 @@ type Watch struct {
 	Pool     *Pool
 	Prefix   string
 	Recorder *record.Recorder
+	// Busy gives the stream the window that a stock client would grow for it. A megabyte a round trip cannot carry a flood.
+	Busy bool
 	// List brings the watcher up to date by other means, and returns the revision that it reached.
 	List func(context.Context) (int64, error)
 	// Handle takes each event in turn. It never runs beside List.
@@ -109,6 +111,9 @@ func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
 	stream, err := conn.NewStream(ctx, pb.Watch_Watch_FullMethodName)
 	if err != nil {
 		return nil, err
+	}
+	if w.Busy {
+		stream.Widen()
 	}
 	if err = stream.Send(request); err == nil {
 		err = w.receive(stream)
