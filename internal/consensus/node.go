@@ -29,7 +29,6 @@ const (
 
 const (
 	maxMessageBytes  = 1 << 20
-	maxInflightBytes = 16 << 20 // to each follower
 	maxApplyingBytes = 16 << 20
 )
 
@@ -58,6 +57,9 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger
 	Outputs Outputs
+	// InflightBytes is the most that a leader sends a follower unacknowledged. When one returns from
+	// an absence, that much is read from the log within one step, and queued ahead of any heartbeat.
+	InflightBytes uint64
 }
 
 // A Node is one replica's part in its shard's consensus.
@@ -120,8 +122,8 @@ func New(c Config) (*Node, error) {
 		ID: c.ID, Storage: c.Log, Applied: snapshot.GetMetadata().GetIndex(),
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
-		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxApplyingBytes,
-		MaxInflightMsgs: 4096, MaxInflightBytes: maxInflightBytes,
+		MaxSizePerMsg: min(maxMessageBytes, c.InflightBytes/4), MaxCommittedSizePerReady: maxApplyingBytes,
+		MaxInflightMsgs: 4096, MaxInflightBytes: c.InflightBytes,
 		Logger: raftLogger{c.Logger},
 	})
 	if err != nil {

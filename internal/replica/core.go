@@ -82,6 +82,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.node, err = consensus.New(consensus.Config{
 		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: log,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
+		InflightBytes: c.inflightBytes(),
 	})
 	return c, err
 }
@@ -162,6 +163,14 @@ func (c *core) tickEvery() time.Duration {
 		return bulkTickEvery
 	}
 	return tickEvery
+}
+
+// inflightBytes is small for a critical shard, whose leader must not fall silent while a follower catches up.
+func (c *core) inflightBytes() uint64 {
+	if c.self.Shard.Class == topology.Critical {
+		return 1 << 20
+	}
+	return 16 << 20
 }
 
 func (c *core) tickLoop() {
