@@ -25,11 +25,23 @@ seven minutes were lost to a harness that printed only at the end; a smaller run
    billed afterwards for its 140 KB, far more than its ticket, so the clock never caught up and the retries kept every flow marked. Bills now count
    toward the mean, and a gate with room never refuses. All 60,000 then listed in 21 s. `TestAStormOfReadsLeavesTheGateBusy` fails without the fix.
 
+4. **Writes beside the storm** then had a p99 of 309 ms. Traces showed hundreds of list replies arriving in bursts, so a router now keeps 32 page
+   reads in flight. The next run gave 228 ms, but both were on a busy machine, so the gain is not established. A quiet one gave 38 ms.
+
+## Mistakes in the drill
+
+One run passed "the shared key reaches the last agent" with no delivery at all, and read the routers' memory (707 bytes a watch) before all the
+watches existed, because creating them took 25 s of an 18 s window and the lists before them had overrun too. The windows are longer now, and both checks
+fail unless there was something to measure. The honest figures were 713 ms and 980 bytes. Creating a watch takes a linearizable read and two socket
+writes, about 35,000 a second over two routers when each stream waits for its last creation as clientv3 does.
+
 ## What still misses, and why
 
 - **A full list is no faster than etcd's.** One list is one chain of 1 MiB round trips, each copied and checksummed in the replica, copied in the router
   and written to the client before the next is asked for. The store itself reads all pods in 2.8 s. To go faster, a list must
   read several pages at once, which needs a replica to name split keys ahead; it was not built.
-- **A restart replays the log.** A snapshot is taken only when it would free disk space, and a compressed log of new pods never reaches that size. So a replica
-  of 1.2 million pods restarts by applying every write since it was founded, on one core. A snapshot loads in 7.4 s, so a rule that bounds replay time should meet the target,
-  at the price of more disk traffic beside the leases; it was not tried.
+- **A restart depends on free CPU**: 16 s on a quiet machine and 54 s on a crowded one. A snapshot is taken only when it would free disk space, so a
+  replica can have its whole history to replay, on one core. A rule that bounds replay time was not tried.
+- **Rebuilding a replica takes two new terms**, in all five runs that showed it, though no write failed. One is by design; the second was not traced.
+- **One key to 60,000 streams** takes 71 to 87 ms without sockets and up to 713 ms with them, on a busy machine with one process reading all the streams. Whether the routers or that reader is the limit was not found.
+- **Stalled watchers** raised the others' delivery p99 to 55 ms. In that run a full list and the million watches overran into their window, so the cause is not established.
