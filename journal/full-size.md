@@ -42,6 +42,6 @@ writes, about 35,000 a second over two routers when each stream waits for its la
   read several pages at once, which needs a replica to name split keys ahead; it was not built.
 - **A restart depends on free CPU**: 16 s on a quiet machine and 54 s on a crowded one. A snapshot is taken only when it would free disk space, so a
   replica can have its whole history to replay, on one core. A rule that bounds replay time was not tried.
-- **Rebuilding a replica takes two new terms**, in all five runs that showed it, though no write failed. One is by design; the second was not traced.
+- **Rebuilding a replica takes two new terms**, in each of four runs, though no write failed. One is by design; the second was not traced.
 - **One key to 60,000 streams** takes 71 to 87 ms without sockets and up to 713 ms with them, on a busy machine with one process reading all the streams. Whether the routers or that reader is the limit was not found.
 - **Stalled watchers** raised the others' delivery p99 to 55 ms. In that run a full list and the million watches overran into their window, so the cause is not established.
