@@ -16,7 +16,7 @@ without() {
 	fi
 	printf '{"Replace": {"%s": "%s"}}' "$PWD/$4" "$scratch/patched.go" >"$scratch/overlay.json"
 	go build -tags faults -overlay "$scratch/overlay.json" -o "$scratch/keyspace" ./cmd/keyspace
-	KEYSPACE_BINARY=$scratch/keyspace go -C conformance test ./faults -count 1 -run "$2" -rate 2000 >"$scratch/output" 2>&1 || true
+	KEYSPACE_BINARY=$scratch/keyspace go -C conformance test ./faults -count 1 -long -run "$2" -rate 2000 >"$scratch/output" 2>&1 || true
 	if caught=$(grep -m 1 -o "$3.*" "$scratch/output"); then
 		printf 'without %s: %.170s\n' "$1" "$caught"
 	else
