@@ -25,10 +25,13 @@ func TestQuietTenantPassesATenfoldFlood(t *testing.T) {
 			// Twenty quiet tenants, each at half of a fair share or less.
 			quiet := &source{level: Bulk, flows: 20, cost: eventCost, rate: 20 * min(50, capacity/2/float64(heavyFlows))}
 			s := newSimulation(1, capacity*eventCost, heavy, quiet)
-			// At first a quiet flow's one request looks like each heavy flow's first, and waits among them.
 			s.run(500 * ms)
 			onset := len(quiet.waits)
 			s.run(7500 * ms)
+			// In a crowd, a quiet flow's first request looks like each heavy flow's first, and waits among them.
+			if whole := p99(slices.Clone(quiet.waits)); heavyFlows <= 100 && whole > 10*ms {
+				t.Errorf("quiet tenants: p99 %v, with the onset", whole)
+			}
 			quiet.waits = quiet.waits[onset:]
 			stored := (heavy.totalCost() + quiet.totalCost()) / (8 * s.capacity)
 			t.Logf("stored %.3f of capacity; quiet p99 %v; heavy p99 %v; %d of %d refusals waited, p99 %v",
