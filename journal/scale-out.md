@@ -1,0 +1,67 @@
+# Scaling out
+
+Partitions, placement and leader balancing had never run beyond one machine. The aims: nothing grows with the square of the cluster, an idle
+replica costs under 1% of a core and 30 MB, writes grow linearly to 2,000,000/s, and the lease promise holds through faults.
+docs/sizing.md has the figures that stand. This has how we got them.
+
+## Routers times replicas
+
+A unified router held a connection to every replica and heard four beacons a second from each. With 100 such routers and 3,000 replicas, that is
+300,000 connections and 1.2 million beacons a second while idle.
+
+| Option | Verdict |
+|---|---|
+| Slower beacons to idle routers | Not built: the connections and their pings stay |
+| Connect only to leaders | Not built: a router learns of a new leader from the followers, so failover would slow |
+| Connect to a partition on first use, and hang up after an idle minute | Chosen (763b516). To the waking request it looks like a leader change, which the client already handles |
+
+The first two unified routers stay connected, since they audit TTL leases in every shard. That is linear. A cluster with the default lanes is unchanged.
+
+This does nothing for a flood that really goes from every router to every partition. We measured that too: 586,000 events/s on 78 machines, against
+1,453,000 when each partition is reached through its own port. The offered rates differed (1.5 and 3.9 million), and both were well above what was stored.
+So the drill got `--partition`, which picks namespaces that hash to one partition. It spreads load evenly over partitions, which real namespaces would not.
+
+## An idle replica: missed
+
+48 replicas on one busy machine, 8 s of scheduler time. Event replicas:
+
+| Variant | Follower | Leader | Context switches/s |
+|---|---|---|---|
+| As it is | 1.78% | 2.06% | 400 |
+| One probe a second in place of four, and no ping on a connection that has just written | 1.45% | 1.60% | 360 |
+| That, and GOMAXPROCS=1 | 1.00% | 1.11% | 250 |
+
+Another run of the first variant gave 1.43% and 1.61%, so the second is within the noise. The cost is being woken: 20 ticks and 10 heartbeats a second, each
+of which wakes several of the runtime's threads. Getting under 1% needs slower failover or a quiescent Raft group, whose followers would need some other way
+to notice a dead leader. We kept the timers, and committed neither variant.
+
+## `status` said that everything was down
+
+With 2,999 stand-ins that answer at once, `status` was right in plaintext. With TLS it showed 2,980 of them as down, in 1,023 lines: its own handshakes took
+4 s of CPU, and all their 0.6 s timers had started together. It now asks 64 at a time for each core, and caps the rows of dead shards (cde5351).
+
+## A returning follower deposed the lease leader
+
+The first fault run had a lease p99 of 586 ms, with every renewal stored. The logs showed three elections for one lost leader. The two others came 0.2 to
+0.4 s after a follower returned, once from a power loss and once from a cut. The leader reads up to 16 MiB of log for it in one step, under the lock that
+heartbeats need, and queues it all on a slow network. We did not find out which of the two did the harm, since one change cures both: a critical shard now has
+1 MiB in flight (87ddd0d). One machine never showed it.
+
+The same test then had elections only for lost leaders, and a p99 of 109 ms. That is still a miss. This time the cut did take the leader, so there were two
+silent failovers in 60 s, and each delays about 0.5% of that minute's renewals by over 100 ms. We did not run it again. Reading the log outside the lock would
+be the better fix, and would help the other classes, which still have 16 MiB.
+
+## What else missed
+
+- Ten flooded replicas beside a lease replica on two cores: p99 155 ms. A guess, not tested: ten processes at niceness 10 together weigh as much as one at 0.
+- A million agents: 148 ms with the nodes shard on the same machines, 23 ms without. Leases and node statuses had the same median, 50.7 ms, with CPU at 53% or
+  less, which points at a queue in one machine's network. The second run also had a newer build. A third, to check the 1 MiB window, missed its start time.
+- Three machines: 133 ms with the routers on the stores, 19 ms with them beside the clients, again on a newer build. We first blamed the watcher's lag on the drill's
+  1 MiB stream window. With its router on loopback it still got only 67,000 events/s, so the router's feed is a limit too. Compressing or pipelining that is the next step.
+  The drill's window has since been widened, and these runs were not repeated.
+- 2,000,000/s and 1,000 machines. Of 206 machines that we asked for, 164 started, after six minutes. That made 172, and there was no time to ask again.
+
+## Our own mistakes
+
+Four runs were lost to start times that came before the objects were stored: a million nodes take over two minutes, and etcd needs over a minute for the
+full-size drill's. In two of them etcd got the flood with no agents, and one stored 13,660 events/s.
