@@ -145,3 +145,8 @@ func (n *Node) proposeChange(kind raftpb.ConfChangeType, id uint64, doing string
 	n.proposedAt = n.last.Index
 	return fmt.Sprintf(doing, n.name(id))
 }
+
+// replayingGrowth reports whether entries that are being replayed may yet name more voters.
+func (n *Node) replayingGrowth() bool {
+	return n.applied.Index < n.health.readableAt && len(n.voters) <= len(n.others)
+}

@@ -116,7 +116,7 @@ func (n *Node) report(answers uint64) *Report {
 }
 
 func (n *Node) tickRecovery() {
-	if n.recovery.stage == proven || !n.recovery.writable || n.now%heartbeatTicks != 1 {
+	if n.recovery.stage == proven || !n.recovery.writable || n.replayingGrowth() || n.now%heartbeatTicks != 1 {
 		return
 	}
 	for _, id := range n.others {
@@ -134,7 +134,9 @@ func (n *Node) hearReport(from uint64, report Report) {
 		}
 		return
 	}
-	n.send(from, Message{Report: n.report(report.Nonce)})
+	if !n.replayingGrowth() {
+		n.send(from, Message{Report: n.report(report.Nonce)})
+	}
 	if !report.Silent {
 		delete(r.pleas, from)
 		return
@@ -232,8 +234,24 @@ func (n *Node) tally(reports map[uint64]Report) tally {
 		}
 	}
 	slices.Sort(named)
-	t.absent = slices.DeleteFunc(slices.Compact(named), func(id uint64) bool { return reports[id].Nonce != 0 })
-	t.quorum = len(t.voters)/2 + 1
+	named = slices.Compact(named)
+	t.absent = slices.DeleteFunc(slices.Clone(named), func(id uint64) bool { return reports[id].Nonce != 0 })
+	t.count(reports)
+
+	// The best log may end in a promotion that took effect elsewhere. If a majority of those
+	// voters has lost data, so may be the only record of all that they went on to commit.
+	if i := slices.IndexFunc(named, func(id uint64) bool { return !slices.Contains(t.voters, id) }); i >= 0 && t.proven < t.quorum {
+		grown := t
+		grown.voters = append(slices.Clone(t.voters), named[i])
+		if grown.count(reports); grown.lost >= grown.quorum {
+			return grown
+		}
+	}
+	return t
+}
+
+func (t *tally) count(reports map[uint64]Report) {
+	t.quorum, t.proven, t.lost = len(t.voters)/2+1, 0, 0
 	for _, id := range t.voters {
 		if reports[id].Proven {
 			t.proven++
@@ -241,7 +259,6 @@ func (n *Node) tally(reports map[uint64]Report) tally {
 			t.lost++
 		}
 	}
-	return t
 }
 
 // joinElection starts voting above term. If that has begun already, it only
