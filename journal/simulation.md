@@ -20,7 +20,7 @@ so that rare pairs meet often.
 | A follower refused snapshots for ever | 1 seed in 20,000 | A full disk failed its log during a snapshot. Only an append reported that, and none came, since it needed a snapshot first. The owner now polls `Log.Err` |
 | A growing shard stayed down after a power cut | 10 seeds in 3,000, once growth was simulated | A learner held an entry that the leader had never synced. Its log set the election's floor, and it could not stand |
 | A shard stayed down, counting a sound replica as lost | Seed 65717, the only failure of the first 100,000 | A newcomer said that it was proven before that was on disk. It was promoted, lost power, and came back marked as having lost data, beside one that really had. It now waits for the write |
-| **Committed entries were replaced** | Seed 27521, in the second run of 100,000 | A growing shard had four voters and three lost their data, which must stop it. The survivor's log ended in a promotion that it did not know to be committed, so it counted losses among two voters, and went on. Losses are now counted with the next voter as well, and a replica does not report while its replay may still add voters |
+| **Committed entries were replaced** | Seed 27521, in the second run of 100,000 | A growing shard had four voters and three lost their data, which must stop it. The survivor's log ended in a promotion that it did not know to be committed, so it counted losses among two voters, and went on. Losses are now counted with the next voter as well, and a replica does not report while its replay may still add voters. The fix changes that seed's course, so a unit test holds its reports instead |
 
 The obvious fix for the learner's floor, to ignore learners, is unsafe: a replica can be counted as a voter before it knows that it is one, and
 may then hold the only surviving copy of a committed entry. Letting it stand on a promotion that is in its log but not known to be
