@@ -32,7 +32,7 @@ Open-ended timed-out writes would make porcupine's search explode; the log says 
 | The override jumps the revision and ends watches with the compaction error | Kept |
 | `/readyz`, status and the health key follow progress, and `/livez` does not; status shows what is down | Kept |
 | Fault switches do nothing in a normal build | Kept |
-| Gaps of 50 ms for a stop, 300 ms for a kill, 600 ms otherwise (`docs/guarantees.md`) | Met, except 659 ms in the worse of two runs of pauses |
+| Gaps of 50 ms for a stop, 300 ms for a kill, 600 ms otherwise | Met, except 659 ms in the worse of two runs of pauses |
 | No needless election in ten minutes of flood on a busy machine | None in 200 s of 15,000 events/s at a load average near 100; not run for ten minutes |
 | Status within a second; leases beside tenfold overload; backups, moves and certificates | Not checked here; other suites have them |
 
@@ -84,3 +84,56 @@ Reads are now open-loop, and a minority sleeps through the election.
   the same load and checks on each, and passed on that machine at a load average of 70 to 107.
 - The whole suite took over 4.5 minutes on two shared cores. The short form leaves variants to `-long`, among them the
   event-shard one that found fault 3, and takes 92 s on two cores with the race detector.
+
+## Repeated on the final code
+
+Commit `ca13d09`, by a second checker who wrote neither the store nor these checks. **No record that could be judged showed a wrong answer.**
+
+| Check | Result |
+|---|---|
+| The short form with the race detector, on a busy 32-core machine and on two quiet cores | Passed, in 92 s and 116 s |
+| The long form: 24 records, 205,755 answered writes | Passed |
+| Random faults with seeds 3 and 4, two rounds each | Passed |
+| The same with seed 2 | Aborted once, as told below. Passed when repeated unchanged |
+| Failovers: 11 faults, ten tries each | No failed write. The longest gap was 352 ms; the table is in `docs/guarantees.md` |
+| `sabotage.sh`, on code of a few minutes earlier | Eight of nine caught, then all nine once the script was mended |
+| The long form and the three seeds on `72235b6`, after a last fix to the recovery of a growing shard | Passed. Nothing else was repeated on it, and these tests grow no shard |
+
+**On two cores shared with other heavy work, a run of `make test` failed three of these tests**, each because writes failed where none may.
+In two, 2 and 91 writes passed the client's deadline. In `LeaderFailsAndNoWriteDoes`, 2,507 were refused with `no leader` and 22 timed out.
+No answer was wrong, and the tests were not changed. A seamless failover needs CPU.
+
+Three runs of 55 s on the separate machines described above:
+
+| Faults | Lease record | Its longest gap | Event record | Its longest gap |
+|---|---|---|---|---|
+| A cut, a one-way cut, power loss of all for 2 s, a two-three split | 367,737 answered writes, no violation | 2.9 s | Not judged | |
+| The same, with an event budget of 6 GiB | 367,692, no violation | 3.1 s | 30,318, no violation | 8.7 s |
+| That budget; a pause, power loss of one machine, and of another with its disk | 388,153, no violation, no renewal failed | 239 ms | 37,453, no violation | 615 ms |
+
+All replicas' hashes agreed after each, and the drills saw no wrong answer and no dead node. Yet every drill failed:
+
+- In the first two, 92% of renewals were stored, since the whole store was off for a time and a router was on the small side of the split.
+- In the third, all were stored, with a p99 of 47 ms. But **each flood's watcher fell 47 s behind**, and lacked about 685,000 of its 3.1 million
+  events when the drill stopped waiting. It had passed over none. This is the limit in `docs/sizing.md`, and the drill's wider
+  stream window has not removed it.
+
+Finding 5 is still open: the event shard took 8.7 s to return after all machines lost power, and the lease shard 3.1 s.
+
+### What went wrong in the checking
+
+- The flood filled the first run's event budget of 2.3 GiB, so the recorder's closing write was refused and it gave no verdict. Hence the second run.
+- With seed 2, a paused replica had vanished when the test came to wake it, and the test stopped before it judged anything. The shell that had
+  started the suite in the background exited during that pause. A stopped process with nothing of Keyspace in it died of SIGHUP in the
+  same circumstances, while running ones lived. The replica's own exit status was not recorded. Run the suite in the foreground.
+- `sabotage.sh` named a scenario that had moved to the long form. It was skipped, so the missing recovery rule was not caught. The script now passes `-long`.
+
+### Tests that were changed after they failed
+
+| Change | Verdict |
+|---|---|
+| `56585db`: the Kubernetes test's flood has its own process | As strict: the load, limits and period are the same, and a failed dial now fails it. But the manual left out runs that had failed, and blamed the unified port for a miss that the shards' ports shared. Corrected |
+| A quiet tenant's first 500 ms are left out of its latency | Less strict. Beside 10,000 flows the whole run's p99 is 134 ms, which misses the aim of 50 ms. The whole run is judged again for 1 and 100 flows, and passes |
+| Flooding tenants may fill 95% of a budget, not 91% | Sound: it follows the documented rule, and the checks on the quiet tenant and on a full shard stand |
+| `c4ac7b2`: the flood's watch has a window of 16 MiB | That is grpc-go's ceiling, which it reaches only if its estimate grows so far. So it is a stock client's best case |
+| `c1405dc`: longer periods for a million watches | Stricter on memory and on delivery, which could pass with nothing delivered. The time allowed for creating them rose from 18 s to 38 s |
