@@ -12,6 +12,10 @@ ran nothing else. Rows are single runs. The machine's host had other tenants, an
 | Steps fixed at 1 MiB or more, as an experiment | 150,000 | 350 ms | 10.1 ms | |
 | That, and no waiting for the pace | 150,000 | 37 ms | 12.5 ms | |
 | Steps that grow on a disk seen to be quick (750106a), three runs | 147,122, 150,000, 150,000 | 204, 15, 14 ms | 8.8, 5.3, 5.2 ms | See below |
+| The published runs, c67abc1 | 99,476, 150,000, 150,000 | 1,270, 28, 17 ms | 19.7, 6.0, 6.2 ms | In the first, the host took 11% of the CPU time |
+| `first-working` between those, with the same generator | 121,850, 130,565, 150,000 | 897, 913, 21 ms | 10.4, 6.0, 5.0 ms | |
+
+The ranges of the last two rows overlap. The larger step removes one way of falling behind; on a good day `first-working` did not meet it.
 
 ## The step that kept itself small
 
@@ -43,8 +47,10 @@ states it, and measures etcd and `first-working` with the same generator.
 
 - **The first run on a new machine is the worst.** Its first four seconds stored 73,000 to 138,000/s. Followers used 1.6 cores where later runs
   used 0.9, and a fifth of the leader's profile on such a run was touching new pages. We think that the host backs memory and disk blocks at first use.
-- **Delivery sometimes lags** when writes do not: a p99 of 424 ms in a run whose write p99 was 15 ms. Not diagnosed. A router
-  has one poll of a replica in flight, which leaves little room to catch up at 120 MB/s.
-- **Past what two routers can refuse, stored events fall.** Offered 600,000/s, they answered 517,000/s and stored 81,000, with
-  a quiet tenant's p99 of 1 s. Leases were untouched (7.7 ms). Not profiled. We suspect that requests wait in the sockets, where no fair queue sees them.
+- **Delivery sometimes lags** when writes do not: a p99 of 424 ms in a run whose write p99 was 15 ms. We blamed the
+  generator's 1 MiB stream window and widened it to grpc-go's 16 MiB (c4ac7b2). Wrong, or not all of it: the next three runs had one of 446 ms. A router
+  has one poll of a replica in flight, which leaves little room to catch up at 120 MB/s; that is the next suspect.
+- **Two routers cannot refuse four times the flood quickly.** Offered 600,000/s, they answered 517,000/s and stored 81,000, with
+  a quiet tenant's p99 of 1 s. Leases were untouched (7.7 ms). With answers taken under one lock (bac595a) and the wider window, they stored 238,000/s, but answered only
+  443,000, and the quiet tenant still waited 1 s. Not profiled. We suspect that requests wait in the sockets, where no fair queue sees them.
 - **Small flows are dear.** The lease shard takes 4 cores for 6,000 writes/s, and the pod shard 2 for 1,000/s.
