@@ -29,6 +29,8 @@ carries a commit index past the change, and a replica that has applied all it kn
 safely be ignored. This rests on that argument: we did not see the simulation catch the obvious fix.
 
 The first run of 100,000 seeds took 17 minutes and acknowledged 9.7 million writes. It found no wrong answer and no lost write.
+The second, on later code, whose seeds therefore take other courses, had one failure: the last in the table. An independent reading of its fix
+found it too cautious, since it counts the next voter whether or not any log ends in that promotion. That costs time and no data.
 
 ## Can the checks fail?
 

@@ -62,7 +62,7 @@ func TestAnHonestStoreIsNeverBlamed(t *testing.T) {
 				if f.Offered != testWrites || f.Stored+f.Refused+f.Unknown+f.Unsent != testWrites || f.Stored == 0 {
 					t.Errorf("the outcomes do not add up: %+v", f)
 				}
-				if (f.Refused > 0) != (q == refuses) || f.Unknown == 0 && (q == timesOut || q == timesOutApplied) {
+				if (f.Refused > 0) != (q == refuses) || (f.Unknown > 0) != (q == timesOut || q == timesOutApplied) {
 					t.Errorf("%d refused and %d unknown", f.Refused, f.Unknown)
 				}
 				if q != compacts && f.Delivered < f.Stored {
