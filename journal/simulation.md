@@ -31,6 +31,7 @@ safely be ignored. This rests on that argument: we did not see the simulation ca
 The first run of 100,000 seeds took 17 minutes and acknowledged 9.7 million writes. It found no wrong answer and no lost write.
 The second, on later code, whose seeds therefore take other courses, had one failure: the last in the table. An independent reading of its fix
 found it too cautious, since it counts the next voter whether or not any log ends in that promotion. That costs time and no data.
+The third run of 100,000, on b7c69f8 with that fix, passed.
 
 ## Can the checks fail?
 
