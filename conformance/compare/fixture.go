@@ -35,9 +35,10 @@ func newFixture(valueBytes int) *fixture {
 func (f *fixture) key(i int) string { return fmt.Sprintf("%spod-%08d", f.prefix, i) }
 
 // value returns the ith value, which is always the same.
-func (f *fixture) value(i int) string {
-	start := int(uint64(i+1) * 0x9e3779b97f4a7c15 % uint64(len(noise())-f.valueBytes))
-	return noise()[start : start+f.valueBytes]
+func (f *fixture) value(i int) string { return noise()[f.valueAt(i):][:f.valueBytes] }
+
+func (f *fixture) valueAt(i int) int {
+	return int(uint64(i+1) * 0x9e3779b97f4a7c15 % uint64(len(noise())-f.valueBytes))
 }
 
 // skewed returns a picker of numbers below n that favours a few, spread over the range.

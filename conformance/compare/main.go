@@ -28,6 +28,7 @@ type options struct {
 	port           int
 	storeCores     int
 	routers        int
+	pods           int
 	tls            bool
 	duration       time.Duration
 	only           *regexp.Regexp
@@ -42,6 +43,7 @@ func main() {
 	flag.IntVar(&o.port, "port", 24000, "the first of 200 free ports")
 	flag.IntVar(&o.storeCores, "cores", max(1, runtime.NumCPU()/2), "cores for a store; the clients get the rest")
 	flag.IntVar(&o.routers, "routers", 2, "how many routers serve the measured shard")
+	flag.IntVar(&o.pods, "pods", 120_000, "how many pods a full list has")
 	flag.BoolVar(&o.tls, "tls", false, "use mutual TLS for clients and between replicas")
 	flag.DurationVar(&o.duration, "time", 2*time.Second, "the longest that one call is timed; peaks take three times this")
 	flag.TextVar(o.only, "only", o.only, "time only the rows whose names match this regular expression")
@@ -92,6 +94,13 @@ func run(ctx context.Context, o options) (err error) {
 		}
 		columns = append(columns, measured...)
 	}
+	if o.only.MatchString(listsName) {
+		floor, err := timeFloor(ctx, o, certs)
+		if err != nil {
+			return fmt.Errorf("floor: %w", err)
+		}
+		columns = append(columns, floor)
+	}
 	fmt.Printf("%d cores for a store, %d for clients, TLS %v\n", o.storeCores, runtime.NumCPU()-o.storeCores, o.tls)
 	return report(os.Stdout, columns)
 }
@@ -100,6 +109,7 @@ func run(ctx context.Context, o options) (err error) {
 type column struct {
 	name  string
 	calls []timing
+	lists []listTime
 	peaks []peak
 }
 
@@ -124,6 +134,12 @@ func measureStore(ctx context.Context, o options, certs *certificates, start sta
 			c.calls = append(c.calls, timing)
 		}
 		columns = append(columns, c)
+	}
+	if o.only.MatchString(listsName) {
+		fmt.Fprintln(os.Stderr, s.targets[0].name+":", listsName)
+		if err := timeLists(ctx, s, columns); err != nil {
+			return nil, fmt.Errorf("%s: %w", listsName, err)
+		}
 	}
 	// The peaks come last, since they leave the most behind.
 	if o.only.MatchString(peakName) {
