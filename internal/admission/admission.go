@@ -5,7 +5,7 @@
 // level, and a cost. A router holds writes in a Queue, which shares a shard out
 // between levels and flows, and sends them while the leader's Window has room.
 // Lists and watch catch-up pass a Gate, which bounds the bytes that they hold.
-// OverBudget keeps a shard within its memory, and Caps are an operator's limits.
+// A Budget keeps a shard within its memory, and Caps are an operator's limits.
 //
 // Queue and Window take the time as an input, have no goroutines, and need the
 // caller's lock. The other types are safe for concurrent use.

@@ -1,25 +1,159 @@
 package admission
 
-import "time"
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+)
 
-const budgetRetryHint = 10 * time.Second
+const (
+	budgetRetryHint = 10 * time.Second
 
-// OverBudget says whether to refuse a write that would grow a shard, given the
-// bytes that the writer's tenant holds and the number of tenants. Do not ask it
-// about deletes or the compaction key, which are how space is freed.
+	// As parts of the budget: from where a Budget follows what tenants ask for, and from where it refuses.
+	followFrom = 0.7
+	refuseFrom = 0.8
+
+	// A key with no TTL, or a longer one, is planned for as if it lived this long.
+	longestLifetime = 2 * time.Hour
+
+	// A tenant's rate is the greater of its means over these parts of its keys' lifetime. The short
+	// one finds a flood out early. The long one tells apart tenants that write seldom.
+	shortSpan, longSpan = 1.0 / 32, 1.0 / 4
+
+	// Each tenant that is let in must leave this part of its claim free, for newcomers and for error.
+	spareClaim = 1.0 / 8
+
+	// The verdicts are renewed this often, and whenever this part of the free space has gone or come.
+	reviewEvery = 250 * time.Millisecond
+	reviewStep  = 1.0 / 16
+
+	// An update that only changes a timestamp or a counter may grow by this much.
+	slightGrowth = 16
+)
+
+// A Growth is what one put would add to a shard. Sizes are in the budget's bytes.
+type Growth struct {
+	Tenant uint64
+	Held   int64         // by the tenant already
+	Bytes  int64         // less what the put replaces
+	TTL    time.Duration // 0 for none
+}
+
+// A Budget decides whose writes may grow a shard that is nearly full.
 //
-// From 80% of the budget, the most that a tenant may hold falls with the free
-// space, so the largest are refused first. The last tenth is kept for tenants
-// that hold less than the mean. It has no memory: a refusal ends when space frees.
-func OverBudget(usedBytes, budgetBytes, tenantBytes int64, tenants int) (retryAfter time.Duration, refuse bool) {
-	used, budget := float64(usedBytes), float64(budgetBytes)
-	if used < 0.8*budget {
-		return 0, false
+// Stored bytes cannot be taken back, and a small flood holds no more than a
+// quiet tenant until it is too late. So a tenant is judged by its claim: what
+// it would come to hold if all that it asks for were stored and lived out its
+// TTL, or what it does hold if that is more. Tenants are let in, the quietest
+// first, for as long as the free space covers what they have yet to add.
+type Budget struct {
+	bytes float64
+
+	mu           sync.Mutex
+	tenants      map[uint64]*claimant
+	reviewedAt   time.Duration
+	reviewedFree float64
+}
+
+// A claimant is a tenant that has lately asked to grow.
+type claimant struct {
+	held        float64
+	short, long float64       // what it would come to hold, at its rate over each span
+	at          time.Duration // when those were right
+	askedAt     time.Duration
+	lifetime    float64 // the longest of its keys'
+	refused     bool
+}
+
+// NewBudget returns the Budget of a shard that may use so many bytes.
+func NewBudget(bytes int64) *Budget {
+	return &Budget{bytes: float64(bytes), tenants: map[uint64]*claimant{}}
+}
+
+// Tight reports whether puts must go through Allow when so many bytes are used.
+func (b *Budget) Tight(usedBytes int64) bool { return float64(usedBytes) >= followFrom*b.bytes }
+
+// AllowLease says whether a TTL lease may be granted. It has no tenant, so it is refused last.
+func (b *Budget) AllowLease(usedBytes int64) (retryAfter time.Duration, ok bool) {
+	if float64(usedBytes) >= b.bytes {
+		return jitter(budgetRetryHint), false
 	}
-	mean := used / float64(max(tenants, 1))
-	limit := max(8*(0.9*budget-used), mean*(budget-used)/(0.1*budget))
-	if float64(tenantBytes) < limit {
-		return 0, false
+	return 0, true
+}
+
+// Allow says whether a put may go ahead. One that adds nothing always may.
+// Do not ask about the compaction key, which is how space is freed.
+func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter time.Duration, ok bool) {
+	if g.Bytes <= 0 {
+		return 0, true
 	}
-	return jitter(budgetRetryHint), true
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	free := b.bytes - float64(usedBytes)
+	c := b.claimant(g.Tenant)
+	c.ask(now, g, b.bytes)
+	if now-b.reviewedAt >= reviewEvery || math.Abs(free-b.reviewedFree) > reviewStep*max(free, b.bytes/100) {
+		b.review(now, free)
+	}
+	renewal := g.Bytes <= slightGrowth && c.projected() < c.held
+	if free <= 0 || c.refused && !renewal && float64(usedBytes) >= refuseFrom*b.bytes {
+		return jitter(budgetRetryHint), false
+	}
+	return 0, true
+}
+
+func (b *Budget) claimant(tenant uint64) *claimant {
+	c := b.tenants[tenant]
+	if c == nil && len(b.tenants) >= maxFlows {
+		tenant %= sharedFlows
+		c = b.tenants[tenant]
+	}
+	if c == nil {
+		c = new(claimant)
+		b.tenants[tenant] = c
+	}
+	return c
+}
+
+// review forgets the tenants that have gone silent, and gives each of the others its verdict.
+func (b *Budget) review(now time.Duration, free float64) {
+	b.reviewedAt, b.reviewedFree = now, free
+	order := make([]*claimant, 0, len(b.tenants))
+	for tenant, c := range b.tenants {
+		if c.fade(now); float64(now-c.askedAt) > c.lifetime {
+			delete(b.tenants, tenant)
+		} else {
+			order = append(order, c)
+		}
+	}
+	slices.SortFunc(order, func(x, y *claimant) int { return cmp.Compare(x.rank(), y.rank()) })
+	for _, c := range order {
+		free -= c.claim() - c.held + spareClaim*c.claim()
+		c.refused = free < 0
+	}
+}
+
+func (c *claimant) claim() float64 { return max(c.held, c.projected()) }
+
+// rank goes mostly by rate. A new leader knows no rates yet, and a quiet tenant may hold more than a small flood.
+func (c *claimant) rank() float64 { return c.projected() + c.held/4 }
+
+func (c *claimant) projected() float64 { return max(c.short, c.long) }
+
+// ask counts a put, stored or not. No claim is over most, so that a flood is soon forgotten.
+func (c *claimant) ask(now time.Duration, g Growth, most float64) {
+	lifetime := float64(min(cmp.Or(g.TTL, longestLifetime), longestLifetime))
+	c.held, c.lifetime, c.askedAt = float64(g.Held), max(c.lifetime, lifetime), now
+	c.fade(now)
+	bytes := float64(g.Bytes) * lifetime / c.lifetime
+	c.short, c.long = min(most, c.short+bytes/shortSpan), min(most, c.long+bytes/longSpan)
+}
+
+func (c *claimant) fade(now time.Duration) {
+	if now > c.at {
+		passed := float64(now-c.at) / c.lifetime
+		c.short, c.long, c.at = c.short*math.Exp(-passed/shortSpan), c.long*math.Exp(-passed/longSpan), now
+	}
 }

@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyspace/internal/admission"
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
 	"keyspace/internal/state"
@@ -32,9 +33,10 @@ var errStopping = errors.New("stopping")
 // A core is the replica during one opening of its log.
 type core struct {
 	*process
-	log   *wal.Log
-	store atomic.Pointer[state.Store]
-	peers map[uint64]*peer
+	log    *wal.Log
+	store  atomic.Pointer[state.Store]
+	peers  map[uint64]*peer
+	budget *admission.Budget
 
 	diskJobs       *mailbox[consensus.DiskJob]
 	applyJobs      *mailbox[applyJob]
@@ -71,6 +73,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
+	c.budget = admission.NewBudget(p.BudgetBytes)
 	c.tickedAt.Store(int64(p.now()))
 	c.proposer.wake = make(chan struct{}, 1)
 	for _, r := range p.self.Shard.Replicas {

@@ -8,7 +8,6 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
 	"keyspace/internal/topology"
 )
 
@@ -16,10 +15,6 @@ const (
 	beaconEvery     = 250 * time.Millisecond
 	busyBeaconEvery = 40 * time.Millisecond // to a router that is writing, whose window may move
 	busyFor         = time.Second           // after its last write
-
-	// Each key costs about this much beyond its own bytes, which a flood of tiny objects must pay for.
-	keyOverheadBytes = 100
-	leaseBytes       = 100 // of a TTL lease
 )
 
 // A router is one router's write connection.
@@ -116,8 +111,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
 	if op == shardapi.OpLeaseGrant && !w.InDoubt {
-		// A lease has no tenant, so it is refused last.
-		if retryAfter, refuse := admission.OverBudget(budgetUsed(in.store.Load().Stats()), in.BudgetBytes, 0, 1); refuse {
+		if retryAfter, ok := in.budget.AllowLease(budgetUsed(in.store.Load().Stats())); !ok {
 			return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 		}
 	}
@@ -127,35 +121,20 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if in.request.Parse(op, w.Command.Body) != nil {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
-	for _, span := range in.request.Spans() {
-		if !span.Put || topology.EveryShardKey(span.Key) {
+	for i := range in.request.Ops {
+		put := &in.request.Ops[i]
+		if put.Kind != etcdwire.Put || topology.EveryShardKey(put.Key) {
 			continue
 		}
-		if !in.Cluster.MayStore(in.self.Shard, span.Key) {
+		if !in.Cluster.MayStore(in.self.Shard, put.Key) {
 			return shardapi.Reply{Code: shardapi.WrongKey}
 		}
 		// A write in doubt may be in the log already, and only the log can tell its router.
-		if retryAfter, refuse := in.overBudget(span.Key); refuse && !w.InDoubt {
+		if retryAfter, ok := in.withinBudget(put); !ok && !w.InDoubt {
 			return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 		}
 	}
 	return shardapi.Reply{}
-}
-
-func (c *core) overBudget(key []byte) (retryAfter time.Duration, refuse bool) {
-	store := c.store.Load()
-	stats := store.Stats()
-	used := budgetUsed(stats)
-	if used < c.BudgetBytes/2 {
-		return 0, false
-	}
-	held, tenants := store.TenantBytes(key)
-	part := float64(held) / float64(max(stats.LiveBytes, 1))
-	return admission.OverBudget(used, c.BudgetBytes, int64(part*float64(used)), tenants)
-}
-
-func budgetUsed(stats state.Stats) int64 {
-	return stats.LiveBytes + keyOverheadBytes*stats.Keys + leaseBytes*stats.Leases
 }
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.

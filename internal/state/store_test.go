@@ -266,16 +266,20 @@ func TestOversizedRepliesAreRefusedAndChangeNothing(t *testing.T) {
 	s.expect(s.Read(shardapi.OpChanges, allChanges(revision), nil), shardapi.ResponseTooLarge)
 }
 
-func TestTenantBytes(t *testing.T) {
+func TestFooting(t *testing.T) {
 	s := newShard(t)
 	const a, b = "/registry/events/a/x", "/registry/events/b/x"
 	s.put(a, make([]byte, 500), 0)
 	s.put(a, make([]byte, 100), 0)
 	s.put(b, nil, 0)
+	s.grant(7, 60, shardapi.OK)
 	s.do(shardapi.OpDeleteRange, encode(&pb.DeleteRangeRequest{Key: []byte(b)}), shardapi.OK)
 	for range 2 {
-		held, tenants := s.TenantBytes([]byte("/registry/events/a/other"))
-		same(t, "tenant", []int64{held, int64(tenants)}, []int64{int64(len(a)) + 100, 1})
+		size, tenant := int64(len(a))+100, s.Footing([]byte(a), 0).Tenant
+		same(t, "an update", s.Footing([]byte(a), 0), Footing{tenant, size, size, 0})
+		same(t, "a create", s.Footing([]byte("/registry/events/a/other"), 7), Footing{tenant, size, 0, time.Minute})
+		deleted := s.Footing([]byte(b), 0)
+		same(t, "a deleted key", []int64{deleted.TenantBytes, deleted.KeyBytes, int64(len(s.tenants.bytes))}, []int64{0, 0, 1})
 		s.restore(s.save(s.Snapshot()))
 	}
 }

@@ -3,8 +3,10 @@ package state
 import (
 	"hash/maphash"
 	"sync"
+	"time"
 
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/state/mvcc"
 )
 
 // tenants counts live bytes by tenant. It knows a tenant by a 64-bit hash, so
@@ -47,12 +49,31 @@ func (t *tenants) publish() {
 	t.pending = t.pending[:0]
 }
 
-// TenantBytes returns the live bytes of the tenant that key belongs to, and the
-// number of tenants that hold any. It does not wait for Apply.
-func (s *Store) TenantBytes(key []byte) (held int64, tenants int) {
+// A Footing is what a put would find in the store.
+type Footing struct {
+	Tenant      uint64        // the key's, under a hash that is this store's own
+	TenantBytes int64         // live
+	KeyBytes    int64         // of the key and its present value; 0 if it has none
+	TTL         time.Duration // of the put's lease; 0 if that is not known here
+}
+
+// Footing looks up a put's key and lease.
+func (s *Store) Footing(key []byte, lease int64) Footing {
 	t := &s.tenants
-	tenant := t.of(key)
+	f := Footing{Tenant: t.of(key)}
 	t.mu.Lock()
-	defer t.mu.Unlock()
-	return t.bytes[tenant], len(t.bytes)
+	f.TenantBytes = t.bytes[f.Tenant]
+	t.mu.Unlock()
+
+	x := s.beginRead(nil)
+	if x == nil {
+		return f
+	}
+	defer x.endRead()
+	if v := x.reader.Get(key, mvcc.At(s.revision)); v != nil {
+		f.KeyBytes = v.Size()
+	}
+	l, _ := s.leases.get(lease)
+	f.TTL = time.Duration(l.ttl) * time.Second
+	return f
 }
