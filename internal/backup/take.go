@@ -82,7 +82,7 @@ func checkOnlyOurs(files disk.FS, dir string) error {
 
 // takeShard copies from a follower if it can, to spare the leader.
 func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, files disk.FS, dir string) (Shard, error) {
-	leader, status, err := operate.AwaitLeader(ctx, client, shard)
+	leader, index, err := operate.AcknowledgedIndex(ctx, client, shard)
 	if err != nil {
 		return Shard{}, err
 	}
@@ -90,7 +90,7 @@ func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, 
 	saved := Shard{Name: shard.Name, Owns: owns(shard)}
 	var failures []error
 	for _, source := range sources {
-		err := save(files, saved.file(dir), func(w io.Writer) error { return saved.download(ctx, client, source, status.Revision, w) })
+		err := save(files, saved.file(dir), func(w io.Writer) error { return saved.download(ctx, client, source, index, w) })
 		if err == nil || ctx.Err() != nil {
 			return saved, err
 		}
@@ -99,7 +99,7 @@ func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, 
 	return saved, errors.Join(failures...)
 }
 
-func (s *Shard) download(ctx context.Context, client *host.Client, source *topology.Replica, since int64, w io.Writer) error {
+func (s *Shard) download(ctx context.Context, client *host.Client, source *topology.Replica, since uint64, w io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	const patience = 15 * time.Second

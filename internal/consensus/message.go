@@ -21,10 +21,11 @@ func (p Position) Before(q Position) bool {
 
 // A Message goes from one replica to another. At most one of its last four fields is set.
 type Message struct {
-	From    uint64
-	Epoch   uint64 // raised by each forced recovery; replicas of different epochs do not mix
-	Applied uint64
-	Proven  bool
+	From     uint64
+	Epoch    uint64 // raised by each forced recovery or restore
+	Applied  uint64
+	Proven   bool
+	Founding bool // the sender holds only what it was founded with
 
 	Raft     *raftpb.Message
 	Report   *Report
@@ -55,7 +56,7 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = codec.AppendBool(appendUints(b, m.From, m.Epoch, m.Applied), m.Proven)
+	b = codec.AppendBool(codec.AppendBool(appendUints(b, m.From, m.Epoch, m.Applied), m.Proven), m.Founding)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -84,7 +85,7 @@ func appendUints(b []byte, values ...uint64) []byte {
 // ParseMessage decodes what Message.Append wrote. The result does not alias b.
 func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
-	m := Message{From: r.Uint(), Epoch: r.Uint(), Applied: r.Uint(), Proven: r.Bool()}
+	m := Message{From: r.Uint(), Epoch: r.Uint(), Applied: r.Uint(), Proven: r.Bool(), Founding: r.Bool()}
 	switch kind := r.Byte(); kind {
 	case plainMessage:
 		m.Resigned = r.Uint()

@@ -94,6 +94,8 @@ type peer struct {
 	heardAt int // its last Raft message
 	applied uint64
 	proven  bool
+	spoke   bool // at all, so its epoch is known
+	epoch   uint64
 }
 
 // New returns a Node for the log's content. If the log has a snapshot, the Node's first output is a job to restore it.
@@ -156,11 +158,15 @@ func (n *Node) Tick() {
 // Step takes a message from a peer.
 func (n *Node) Step(m Message) {
 	from := n.peers[m.From]
-	switch {
-	case from == nil || n.retired:
+	if from == nil || n.retired {
 		return
+	}
+	from.spoke, from.epoch = true, m.Epoch
+	switch {
 	case m.Epoch > n.epoch:
-		n.retire(m)
+		if n.overruledBy(m) {
+			n.retire(m)
+		}
 		return
 	case m.Epoch < n.epoch:
 		n.send(m.From, Message{}) // so that it learns of ours
@@ -301,5 +307,6 @@ func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
 	m.From, m.Epoch, m.Applied, m.Proven = n.id, n.epoch, n.applied.Index, n.recovery.stage == proven
+	m.Founding = n.founding()
 	return m
 }

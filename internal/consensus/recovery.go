@@ -1,7 +1,6 @@
 package consensus
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,12 +32,7 @@ const (
 	proven
 )
 
-const (
-	reportLifeTicks = 2 * electionTicks
-
-	// forcedTermJump puts a forced replica's term above any that an absent one can hold.
-	forcedTermJump = 1 << 20
-)
+const reportLifeTicks = 2 * electionTicks
 
 type recovery struct {
 	stage    stage
@@ -199,6 +193,8 @@ func (n *Node) weighReports() {
 		n.waitFor("waiting for the proven replicas to elect a leader")
 	case t.lost >= t.quorum:
 		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
+	case len(n.unrestored()) > 0:
+		n.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas, or empty this one's directory to keep their data", n.names(n.unrestored())))
 	case len(t.absent) > 0:
 		n.waitFor(fmt.Sprintf("waiting for %s, which may hold writes that this one lacks", n.names(t.absent)))
 	default:
@@ -293,38 +289,4 @@ func (n *Node) checkProof() {
 		clear(r.reports)
 		n.log.Info("proven current; voting again", "term", n.term, "index", n.applied.Index)
 	}})
-}
-
-// Force is the operator's override. It makes this replica's log the shard's, in
-// a new epoch, whatever the others may hold. They set their data aside when they
-// hear of it, and a quorum of them must be running to elect this one. The owner
-// has the state jump its revision before it serves in the new epoch.
-func (n *Node) Force(epoch uint64) error {
-	switch {
-	case n.leader != 0:
-		return errors.New("the shard has a leader")
-	case n.last.Index == 0 || !slices.Contains(n.voters, n.id):
-		return errors.New("this replica holds no data")
-	case epoch <= n.epoch:
-		return fmt.Errorf("this replica is in epoch %d already", n.epoch)
-	}
-	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
-	n.persist(DiskJob{
-		change: func(log Log) error { return log.SetEpoch(epoch) },
-		then: func() {
-			n.epoch = epoch
-			n.recovery.stage, n.recovery.forced = silent, true
-			clear(n.recovery.reports)
-			n.joinElection(n.last, n.term+forcedTermJump)
-		},
-	})
-	return nil
-}
-
-// retire gives up this log for the one that an operator chose.
-func (n *Node) retire(m Message) {
-	n.log.Warn("the shard was recovered from another replica; setting this one's data aside", "epoch", m.Epoch, "told_by", n.name(m.From))
-	n.failReads()
-	n.retired, n.role, n.leader = true, raft.StateFollower, 0
-	n.persist(DiskJob{change: func(log Log) error { return errors.Join(log.Discard(m.Epoch), ErrSuperseded) }})
 }

@@ -58,6 +58,22 @@ func AwaitLeader(ctx context.Context, client *host.Client, shard *topology.Shard
 	return nil, nil, fmt.Errorf("the shard %s has no healthy leader: `keyspace status` says why", shard.Name)
 }
 
+// AcknowledgedIndex returns a shard's leader, and a log index that covers every write acknowledged so far.
+func AcknowledgedIndex(ctx context.Context, client *host.Client, shard *topology.Shard) (leader *topology.Replica, index uint64, err error) {
+	ctx, cancel := context.WithTimeout(ctx, 2*leaderWithin)
+	defer cancel()
+	for ; ; time.Sleep(pollEvery) {
+		if leader, _, err = AwaitLeader(ctx, client, shard); err != nil {
+			return nil, 0, err
+		}
+		asking, stop := context.WithTimeout(ctx, leaderWithin/2)
+		err = client.Get(asking, leader.AdminAddress, "/index", &index)
+		if stop(); err == nil {
+			return leader, index, nil
+		}
+	}
+}
+
 // MoveLeader makes a replica the leader of its shard.
 func MoveLeader(ctx context.Context, client *host.Client, to *topology.Replica, progress io.Writer) error {
 	leader, _, err := AwaitLeader(ctx, client, to.Shard)

@@ -63,6 +63,7 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
 	p.Admin.HandleFunc("POST /members", p.verb((*core).changeMembers))
 	p.Admin.HandleFunc("POST /check", p.withCore((*core).serveCheck))
+	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
 	p.Admin.HandleFunc("POST /force", p.verb((*core).force))
 }

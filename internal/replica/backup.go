@@ -29,16 +29,33 @@ func Summarize(s state.Stats) StateSummary {
 	return StateSummary{Revision: s.Revision, Keys: s.Keys, Epoch: s.Epoch}
 }
 
-// serveState streams the whole state, compressed, for a backup. It holds every write up to the revision "since".
+// serveIndex answers with a log index that covers every acknowledged write. Only a leader that a majority confirms can.
+func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
+	confirmed := make(chan bool, 1)
+	c.readAfterWrites(func(ok bool) { confirmed <- ok })
+	select {
+	case ok := <-confirmed:
+		if !ok {
+			return errors.New("this replica does not lead")
+		}
+		return json.NewEncoder(w).Encode(c.status().Applied)
+	case <-r.Context().Done():
+		return r.Context().Err()
+	}
+}
+
+// serveState streams the whole state, compressed, for a backup. It holds every entry up to the index "since".
 func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
-	since, err := strconv.ParseInt(r.FormValue("since"), 10, 64)
+	since, err := strconv.ParseUint(r.FormValue("since"), 10, 64)
 	if err != nil {
 		return fmt.Errorf("since: %w", err)
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()
-	if !c.readable.Load() || !c.awaitRevision(since, stateWithin, ctx.Done()) {
-		return errors.New("this replica is behind")
+	for ; !c.readable.Load() || c.status().Applied < since; time.Sleep(c.tickEvery()) {
+		if ctx.Err() != nil || !c.readable.Load() {
+			return errors.New("this replica is behind")
+		}
 	}
 	snapshot, err := c.takeSnapshot(ctx)
 	if err != nil {

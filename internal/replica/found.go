@@ -26,7 +26,7 @@ func Found(cluster *topology.Cluster, id, dataDir string) error {
 //
 // If epoch is above that state's own, the first leader jumps the revision before it
 // serves. Replicas founded in one epoch must be given the same state; those of a
-// lower epoch drop theirs and copy it from the highest.
+// lower epoch drop theirs and copy it, once a majority is in the higher one.
 func FoundFrom(cluster *topology.Cluster, id, dataDir string, epoch uint64, writeState func(io.Writer) error) error {
 	self, err := find(cluster, id)
 	if err != nil {
