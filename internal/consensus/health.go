@@ -145,6 +145,9 @@ func (n *Node) Status() Status {
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
 		ApplyTicks: n.health.apply.age(n.now), Waiting: n.recovery.waiting,
 	}
+	if n.founding() {
+		s.Epoch = 0 // not in force yet, so nobody should shun the replicas of an earlier one
+	}
 	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
 	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
 		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks
