@@ -6,6 +6,7 @@ import (
 	"io"
 	"math"
 	"net"
+	"net/http"
 	"testing"
 	"time"
 
@@ -85,7 +86,7 @@ func FuzzServer(f *testing.F) {
 	f.Fuzz(func(t *testing.T, frames []byte, step uint8) {
 		l := defaultLimits
 		l.streamsPerConn, l.heldBytes, l.stall = 8, 16<<10, time.Millisecond
-		server := newTestServer(t, ServerOptions{}, l)
+		server := newTestServer(t, ServerOptions{HTTP: http.NewServeMux()}, l)
 		delete(server.handlers, methodHold)
 		delete(server.handlers, methodHang)
 		server.budget.connections.Add(1)

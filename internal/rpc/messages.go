@@ -209,8 +209,11 @@ func (s *stream) trySendLocked(size int, parts [][]byte) bool {
 
 // queueLocked has a message sent in turns. It refers to the parts until sentLocked or closedLocked.
 func (s *stream) queueLocked(size int, parts ...[]byte) {
-	s.parts = append(append(make([][]byte, 0, 1+len(parts)), appendPrefix(nil, size)), parts...)
-	s.sentParts, s.unsentBytes = 0, prefixBytes+size
+	s.queueDataLocked(prefixBytes+size, append(append(make([][]byte, 0, 1+len(parts)), appendPrefix(nil, size)), parts...))
+}
+
+func (s *stream) queueDataLocked(size int, parts [][]byte) {
+	s.parts, s.sentParts, s.unsentBytes = parts, 0, size
 	s.t.unsentBytes += s.unsentBytes
 	s.awaitTurnLocked()
 }

@@ -48,7 +48,8 @@ type ServerOptions struct {
 	TLS *tls.Config
 	// MaxRequestBytes limits one received message. Zero means DefaultMaxRequestBytes.
 	MaxRequestBytes int
-	// HTTP, if not nil, serves the HTTP/1 requests that arrive on the same port.
+	// HTTP, if not nil, serves the plain HTTP requests, of either version, that arrive
+	// on the same port. It must not block, and may be given only the method and the path.
 	HTTP http.Handler
 	// Log is nil to log nothing.
 	Log *slog.Logger
@@ -100,8 +101,7 @@ func newServer(o ServerOptions, l limits) *Server {
 		o.TLS = o.TLS.Clone()
 		o.TLS.NextProtos = []string{http2.NextProtoTLS}
 		if o.HTTP != nil {
-			// curl and probes offer both protocols, and gRPC clients only the second.
-			o.TLS.NextProtos = []string{"http/1.1", http2.NextProtoTLS}
+			o.TLS.NextProtos = append(o.TLS.NextProtos, "http/1.1")
 		}
 	}
 	s := &Server{options: o, limits: l, handlers: map[string]handler{}}

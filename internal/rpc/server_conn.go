@@ -80,18 +80,19 @@ func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error 
 	}
 	t.lastAcceptedID = id
 
-	r, handler, refusal := c.admitLocked(h)
-	if refusal != nil {
-		c.refuseLocked(id, h.isGRPC, refusal, endStream)
-		return nil
+	s := c.openPageLocked(id, h)
+	if s == nil {
+		switch r, handler, refusal := c.admitLocked(h); {
+		case refusal != nil:
+			c.refuseLocked(id, h.isGRPC, refusal, endStream)
+			return nil
+		case handler.unary != nil:
+			s = openCallLocked(r, id, handler.unary)
+		default:
+			s = openStreamLocked(r, id, handler.stream)
+		}
 	}
 	c.unfinished++
-	var s *stream
-	if handler.unary != nil {
-		s = openCallLocked(r, id, handler.unary)
-	} else {
-		s = openStreamLocked(r, id, handler.stream)
-	}
 	if endStream {
 		s.receiveLocked(nil, 0, true)
 	}
@@ -109,7 +110,7 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		refusal = status.Newf(codes.Unimplemented, "unknown method %.200s", h.path)
 	case h.encoding != "" && h.encoding != "identity":
 		refusal = status.Newf(codes.Unimplemented, "grpc: Decompressor is not installed for grpc-encoding %.200q", h.encoding)
-	case c.unfinished >= c.server.limits.streamsPerConn || !c.t.takesRequestsLocked():
+	case c.fullLocked():
 		refusal = statusTooManyRequests
 	case h.timeout != "":
 		timeout, ok := parseTimeout(h.timeout)
@@ -119,6 +120,10 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		r.deadline = c.t.in.now.Add(timeout)
 	}
 	return r, found, refusal
+}
+
+func (c *serverConn) fullLocked() bool {
+	return c.unfinished >= c.server.limits.streamsPerConn || !c.t.takesRequestsLocked()
 }
 
 // request is what unary and streaming calls learn from their headers.

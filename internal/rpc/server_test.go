@@ -286,22 +286,41 @@ func TestShutdownCutsStreamsWhenTimeIsUp(t *testing.T) {
 	}
 }
 
-func TestHTTP1OnTheSamePort(t *testing.T) {
+func TestPagesOnTheSamePort(t *testing.T) {
 	withAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
-		pages := http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { must(io.WriteString(w, "page "+r.URL.Path)) })
+		long := strings.Repeat("x", 3*maxFrameBytes)
+		pages := http.NewServeMux()
+		pages.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "text/x")
+			w.WriteHeader(http.StatusServiceUnavailable)
+			must(io.WriteString(w, long))
+		})
 		server := startServer(t, ServerOptions{TLS: config, HTTP: pages}, defaultLimits)
-		url := "http://" + server.address + "/health"
+		url := "http://" + server.address
 		if config != nil {
-			url = "https://" + server.address + "/health"
+			url = "https://" + server.address
 		}
-		client := http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), ForceAttemptHTTP2: true}}
-		response, err := client.Get(url)
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer response.Body.Close()
-		if got := string(must(io.ReadAll(response.Body))); got != "page /health" {
-			t.Errorf("got %q", got)
+		for _, version := range []int{1, 2} {
+			// Over TLS the second client offers both versions, and must get the one that can carry gRPC.
+			protocols := new(http.Protocols)
+			protocols.SetHTTP1(version == 1 || config != nil)
+			protocols.SetHTTP2(version == 2)
+			protocols.SetUnencryptedHTTP2(version == 2 && config == nil)
+			client := http.Client{Transport: &http.Transport{TLSClientConfig: config.Clone(), Protocols: protocols}}
+			for _, want := range []struct {
+				method, path string
+				code         int
+				body         string
+			}{{"GET", "/health?x=1", 503, long}, {"HEAD", "/health", 503, ""}, {"GET", "/other", 404, "404 page not found\n"}} {
+				response := must(client.Do(must(http.NewRequestWithContext(t.Context(), want.method, url+want.path, nil))))
+				body := string(must(io.ReadAll(response.Body)))
+				_ = response.Body.Close()
+				typed := want.code == 404 || response.Header.Get("Content-Type") == "text/x"
+				if response.ProtoMajor != version || response.StatusCode != want.code || body != want.body || !typed {
+					t.Errorf("HTTP/%d %s %s: got %s %s %v %.30q", version, want.method, want.path, response.Proto, response.Status, response.Header, body)
+				}
+			}
+			client.CloseIdleConnections()
 		}
 		must(invoke(t.Context(), dialReference(t, server.address, config), methodEcho, nil))
 	})

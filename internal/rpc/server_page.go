@@ -1,0 +1,72 @@
+package rpc
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"strings"
+
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"google.golang.org/grpc/status"
+)
+
+// A page is a plain HTTP request on an HTTP/2 connection, and the http.ResponseWriter for it.
+// curl, probes and some gRPC clients all offer both versions of HTTP, so only a request shows which is asking.
+type page struct {
+	stream
+	conn    *serverConn
+	request *http.Request
+
+	header http.Header
+	code   int
+	body   bytes.Buffer
+}
+
+// openPageLocked returns nil if the headers are not those of a page.
+func (c *serverConn) openPageLocked(id uint32, h *headers) *stream {
+	if c.server.options.HTTP == nil || h.isGRPC || h.method == http.MethodPost || c.fullLocked() {
+		return nil
+	}
+	request, err := http.NewRequestWithContext(c.server.stopping, h.method, h.path, http.NoBody)
+	if err != nil {
+		return nil
+	}
+	p := &page{conn: c, request: request, header: http.Header{}, code: http.StatusOK}
+	p.openLocked(&c.t, id, p)
+	p.accountLocked(streamOverheadBytes + len(h.path))
+	return &p.stream
+}
+
+func (p *page) Header() http.Header         { return p.header }
+func (p *page) WriteHeader(code int)        { p.code = code }
+func (p *page) Write(b []byte) (int, error) { return p.body.Write(b) }
+
+// endedLocked runs the handler, which must not block.
+func (p *page) endedLocked() {
+	p.conn.server.options.HTTP.ServeHTTP(p, p.request)
+	empty := p.body.Len() == 0 || p.request.Method == http.MethodHead
+	var flags http2.Flags
+	if empty {
+		flags = http2.FlagHeadersEndStream
+	}
+	start := p.t.beginHeadersLocked(p.id, flags)
+	p.t.fieldLocked(hpack.HeaderField{Name: ":status", Value: strconv.Itoa(p.code)})
+	for name := range p.header {
+		value := p.header.Get(name) // a redirect's is as long as the client likes
+		p.t.fieldLocked(hpack.HeaderField{Name: strings.ToLower(name), Value: value[:min(len(value), maxStatusBytes)]})
+	}
+	p.t.endHeadersLocked(start)
+	if empty {
+		p.closeLocked(nil)
+		return
+	}
+	p.lastMessage = true
+	p.queueDataLocked(p.body.Len(), [][]byte{p.body.Bytes()})
+}
+
+func (p *page) messageLocked([]byte)           { p.abortLocked(nil) }
+func (p *page) sentLocked()                    { p.closeLocked(nil) }
+func (p *page) abortLocked(why *status.Status) { p.resetLocked(http2.ErrCodeCancel, why) }
+func (p *page) closedLocked(*status.Status)    { p.conn.retireLocked(&p.stream) }
+func (p *page) notify()                        {}
