@@ -30,6 +30,8 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),
+	shardapi.TooMuchWork: status.New(codes.InvalidArgument,
+		"keyspace: the ranges of this txn cover too many keys: narrow them, or split it"),
 	shardapi.Fenced: status.New(codes.FailedPrecondition,
 		"keyspace: these keys are being moved in, or have been moved out"),
 	shardapi.WrongKey: status.New(codes.FailedPrecondition,

@@ -74,6 +74,7 @@ const (
 	Unknown   // the write may or may not have been applied
 	Fenced    // the keys are moving in or out
 	NotEmpty  // the shard holds keys or leases, or another load
+	TooMuchWork
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

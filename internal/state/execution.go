@@ -51,6 +51,9 @@ func (x *execution) write() (code shardapi.Code, detail int64) {
 	if x.request == nil {
 		return shardapi.Malformed, 0
 	}
+	if x.visitsTooMuch() {
+		return shardapi.TooMuchWork, 0
+	}
 	if code := x.prepare(); code != shardapi.OK {
 		return code, 0
 	}
