@@ -27,7 +27,7 @@ type milestone struct {
 func (m *milestone) announce() {
 	m.reached.Store(true)
 	for _, s := range m.waiting {
-		s.wake(nil)
+		s.raise(requestDue)
 	}
 	m.waiting = nil
 }

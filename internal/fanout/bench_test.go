@@ -38,7 +38,7 @@ type sink struct {
 	sent func()
 }
 
-func (s sink) Send(...[]byte) error { s.sent(); return nil }
+func (s sink) TrySend(...[]byte) bool { s.sent(); return true }
 
 type bench struct {
 	*testing.B
@@ -62,12 +62,12 @@ func newBench(b *testing.B) *bench {
 func (b *bench) open(streams, each, responses int, request func(i int) *pb.WatchCreateRequest) {
 	b.awaited.Store(int64(responses))
 	for i := range streams {
-		c := &testClient{ctx: b.Context(), abort: func(error) {}, requests: make(chan []byte)}
-		go Serve(sink{c, func() { //nolint:errcheck // it ends with the benchmark
+		c := &testClient{ctx: b.Context(), abort: func(error) {}, requests: make(chan []byte, min(each, 8))}
+		Serve(sink{c, func() {
 			if b.awaited.Add(-1) == 0 {
 				b.done.send()
 			}
-		}}, (&testShard{hub: b.hub}).resolve)
+		}}, (&testShard{hub: b.hub}).resolve, func() {})
 		go func() {
 			for j := range each {
 				c.create(request(i*each + j))

@@ -17,6 +17,7 @@ type testClient struct {
 	ctx       context.Context
 	abort     context.CancelCauseFunc
 	hasLeader bool
+	changed   func()
 	requests  chan []byte
 	responses chan []byte
 	status    error // once ended is closed
@@ -29,11 +30,10 @@ func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
 		requests: make(chan []byte, 1000), responses: make(chan []byte), ended: make(chan struct{}),
 	}
 	c.ctx, c.abort = context.WithCancelCause(context.Background())
-	go func() {
-		c.abort(Serve(c, resolve))
+	Serve(c, resolve, func() {
 		c.status = context.Cause(c.ctx)
 		close(c.ended)
-	}()
+	})
 	tb.Cleanup(c.close)
 	return c
 }
@@ -47,15 +47,39 @@ func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
-func (c *testClient) Recv() ([]byte, error) {
+func (c *testClient) Detach(changed func()) {
+	c.changed = changed
+	context.AfterFunc(c.ctx, changed)
+}
+
+func (c *testClient) send(request []byte) {
+	c.requests <- request
+	go c.changed()
+}
+
+func (c *testClient) closeSend() {
+	close(c.requests)
+	go c.changed()
+}
+
+func (c *testClient) TryRecv() ([]byte, bool, error) {
 	select {
 	case b, ok := <-c.requests:
 		if !ok {
-			return nil, io.EOF
+			return nil, false, io.EOF
 		}
-		return b, nil
-	case <-c.ctx.Done():
-		return nil, c.ctx.Err()
+		return b, true, nil
+	default:
+		return nil, false, c.ctx.Err()
+	}
+}
+
+func (c *testClient) TrySend(parts ...[]byte) bool {
+	select {
+	case c.responses <- bytes.Join(parts, nil):
+		return true
+	default:
+		return false
 	}
 }
 
@@ -69,17 +93,17 @@ func (c *testClient) Send(parts ...[]byte) error {
 }
 
 func (c *testClient) create(r *pb.WatchCreateRequest) {
-	c.requests <- marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}})
+	c.send(marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}))
 }
 
 func (c *testClient) cancel(id int64) {
 	r := &pb.WatchCancelRequest{WatchId: id}
-	c.requests <- marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: r}})
+	c.send(marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: r}}))
 }
 
 func (c *testClient) requestProgress() {
 	r := &pb.WatchProgressRequest{}
-	c.requests <- marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: r}})
+	c.send(marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: r}}))
 }
 
 // poll returns the next response, or nil if none comes in time.

@@ -87,3 +87,25 @@ func TestResumingWatchersShareCatchUp(t *testing.T) {
 		}
 	})
 }
+
+func TestStalledStreamsHoldUpNoneOfACrowd(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
+		crowd := make([]*testClient, 2*crowdShare+10)
+		for i := range crowd {
+			crowd[i] = dial(t, s.resolve, false)
+			crowd[i].watch(prefix("a", 0))
+		}
+		first, second := s.put("a", ""), int64(0)
+		for i := 1; i < len(crowd); i += 2 {
+			crowd[i].expect(fmt.Sprintf("0@%d a", first))
+		}
+		second = s.put("a", "")
+		for i := 1; i < len(crowd); i += 2 {
+			crowd[i].expect(fmt.Sprintf("0@%d a", second))
+		}
+		for i := 0; i < len(crowd); i += 2 {
+			crowd[i].expect(fmt.Sprintf("0@%d a", first))
+			crowd[i].expect(fmt.Sprintf("0@%d a", second))
+		}
+	})
+}

@@ -19,6 +19,6 @@
 //
 // Hub.mu guards the index, the trails and every cursor. It is never held across
 // I/O or while a stream is woken. Pages are immutable, so streams encode and send
-// from them with no lock. Serve's goroutine receives, and a sender runs only
-// while there is work; stream.inbox is all that they and the hubs share.
+// from them with no lock. A stream has at most one sender, and none while it is
+// idle; stream.inbox is all that the sender and the hubs share.
 package fanout

@@ -14,7 +14,7 @@ import (
 func (s *stream) scheduleNotices(h *Hub) {
 	if s.notifyTimer == nil {
 		interval := h.options.ProgressInterval
-		s.notifyTimer = time.AfterFunc(interval-rand.N(interval/10+1), func() { s.raise(notifyDue) })
+		s.notifyTimer = time.AfterFunc(interval-rand.N(interval/10+1), func() { s.attend(notifyDue) })
 	}
 }
 

@@ -65,7 +65,7 @@ func TestIDsAndRefusals(t *testing.T) {
 		c.create(prefix("a", -1))
 		c.create(prefix("foreign", 0))
 		c.cancel(7)
-		c.requests <- nil // of no known kind
+		c.send(nil) // of no known kind
 		c.cancel(2)
 		c.expect("1@1 created", "0@1 created", "2@1 created",
 			"-1@1 created canceled: mvcc: duplicate watch ID provided on the WatchStream",
@@ -74,7 +74,7 @@ func TestIDsAndRefusals(t *testing.T) {
 			"-1@0 created canceled: not here",
 			"2@1 canceled")
 
-		c.requests <- []byte{0xff}
+		c.send([]byte{0xff})
 		if <-c.ended; !errors.Is(c.status, errMalformedCall) {
 			t.Errorf("ended with %v", c.status)
 		}
@@ -85,7 +85,7 @@ func TestEventsOutliveTheClientsLastRequest(t *testing.T) {
 	withShard(t, Options{}, func(_ *testing.T, s *testShard, c *testClient) {
 		s.put("a1", "before")
 		c.create(prefix("a", 0))
-		close(c.requests)
+		c.closeSend()
 		c.expect("0@2 created")
 		s.put("a2", "after")
 		c.expect("0@3 a2")

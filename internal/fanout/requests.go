@@ -3,8 +3,8 @@ package fanout
 import (
 	"bytes"
 	"cmp"
-	"context"
 	"errors"
+	"io"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -28,7 +28,7 @@ var (
 	errMalformedCall = status.Error(codes.InvalidArgument, "keyspace: malformed watch request")
 )
 
-// A request waits in a stream's inbox. The other fields are for creations.
+// A request waits on its stream. The other fields are for creations.
 type request struct {
 	message pb.WatchRequest
 	hub     *Hub // nil if the key has none
@@ -39,50 +39,44 @@ type request struct {
 
 // receive queues the client's requests. It starts each creation's barrier, so
 // that creations sent together share one.
-func (s *stream) receive(resolve Resolver) error {
-	in := &s.inbox
-	for {
-		r, err := s.readRequest(resolve)
-		if err != nil {
-			return err
+func (s *stream) receive() {
+	for len(s.requests) < maxWaitingRequests {
+		body, ok, err := s.conn.TryRecv()
+		if !ok {
+			if err != nil && !errors.Is(err, io.EOF) { // a client that has finished sending still gets events
+				s.conn.Abort(err)
+			}
+			return
 		}
-		s.wake(func() { in.requests = append(in.requests, r) })
-		if !s.awaitRoom() {
-			return rpctypes.ErrGRPCWatchCanceled
+		r := new(request)
+		if proto.Unmarshal(body, &r.message) != nil {
+			s.conn.Abort(errMalformedCall)
+			return
 		}
+		if create := r.message.GetCreateRequest(); create != nil {
+			r.route(create, s.resolve)
+		}
+		if r.hub != nil {
+			r.barrier = r.hub.awaitRevision(s)
+		}
+		s.requests = append(s.requests, r)
 	}
 }
 
-// awaitRoom reports false if the stream ends before it can take another request.
-func (s *stream) awaitRoom() bool {
-	in := &s.inbox
-	in.Lock()
-	defer in.Unlock()
-	if len(in.requests) >= maxWaitingRequests {
-		defer context.AfterFunc(s.ctx, func() { s.wake(in.changed.Signal) })()
+// handleNext handles the oldest request, unless it must wait.
+func (s *stream) handleNext() {
+	if len(s.requests) == 0 || !s.handle(s.requests[0]) {
+		return
 	}
-	for len(in.requests) >= maxWaitingRequests && s.ctx.Err() == nil {
-		in.changed.Wait()
+	next := requestDue
+	if len(s.requests) == maxWaitingRequests {
+		next |= connChanged // receive stopped short
 	}
-	return s.ctx.Err() == nil
-}
-
-func (s *stream) readRequest(resolve Resolver) (*request, error) {
-	body, err := s.conn.Recv()
-	if err != nil {
-		return nil, err
+	if s.requests[0], s.requests = nil, s.requests[1:]; len(s.requests) > 0 {
+		s.raise(next)
+	} else {
+		s.requests = nil
 	}
-	r := new(request)
-	if proto.Unmarshal(body, &r.message) != nil {
-		return nil, errMalformedCall
-	}
-	if create := r.message.GetCreateRequest(); create != nil {
-		r.route(create, resolve)
-	}
-	if r.hub != nil {
-		r.barrier = r.hub.awaitRevision(s)
-	}
-	return r, nil
 }
 
 func (r *request) route(create *pb.WatchCreateRequest, resolve Resolver) {

@@ -136,16 +136,12 @@ func (e *encoder) seal() {
 	}
 }
 
-// flush sends r with the events gathered. A failure ends the stream, and nothing is sent after it.
+// flush sends r with the events gathered.
 func (e *encoder) flush(s *stream, r response) {
 	e.seal()
 	e.fields = r.append(e.fields[:0])
 	e.parts[0] = e.fields
-	if s.ctx.Err() == nil {
-		if err := s.conn.Send(e.parts...); err != nil {
-			s.conn.Abort(err)
-		}
-	}
+	s.transmit(e.parts)
 	clear(e.parts)
 	e.parts, e.copies, e.sealed, e.size = e.parts[:1], e.copies[:0], 0, 0
 }

@@ -2,10 +2,7 @@ package fanout
 
 import (
 	"context"
-	"errors"
-	"io"
 	"slices"
-	"sync"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -13,9 +10,12 @@ import (
 	"keyspace/internal/shardapi"
 )
 
-// A Stream is the server's side of one Watch call.
+// A Stream is the server's side of one Watch call. Only Send may wait.
 type Stream interface {
-	Recv() ([]byte, error)
+	// Detach has changed called whenever TryRecv gains something to report, and when the context ends.
+	Detach(changed func())
+	TryRecv() (message []byte, ok bool, err error)
+	TrySend(parts ...[]byte) bool
 	Send(parts ...[]byte) error
 	Context() context.Context
 	RequiresLeader() bool
@@ -27,39 +27,28 @@ type Stream interface {
 // and to ascending, disjoint ranges. Its error refuses that watch alone.
 type Resolver func(key, end []byte) (*Hub, []shardapi.KeyRange, error)
 
-// Serve answers a Watch call until it ends, and returns its status.
-func Serve(conn Stream, resolve Resolver) error {
-	s := &stream{conn: conn, ctx: conn.Context(), watchers: make(map[int64]*watcher)}
-	s.inbox.changed.L = &s.inbox
-	defer s.close()
-	if err := s.receive(resolve); !errors.Is(err, io.EOF) {
-		conn.Abort(err)
-		return err
-	}
-	<-s.ctx.Done() // a client that has finished sending still gets events
-	return rpctypes.ErrGRPCWatchCanceled
+// Serve answers a Watch call. It returns when the call is first idle, and calls
+// ended once the call's context has ended and its watches are gone.
+func Serve(conn Stream, resolve Resolver, ended func()) {
+	s := &stream{conn: conn, ctx: conn.Context(), resolve: resolve, ended: ended, watchers: make(map[int64]*watcher)}
+	conn.Detach(func() { s.attend(connChanged) })
+	s.attend(connChanged)
 }
 
 type stream struct {
-	conn Stream
-	ctx  context.Context
-
-	inbox struct {
-		sync.Mutex
-		requests []*request // in order of arrival
-		ready    []*watcher // from first on, in the order of their turns
-		first    int
-		alarms   alarm
-		woken    bool      // since the sender's last turn
-		sending  bool      // the sender is running
-		changed  sync.Cond // requests has shrunk, or the sender has stopped
-	}
+	conn    Stream
+	ctx     context.Context
+	resolve Resolver
+	ended   func()
+	inbox   inbox
 
 	// The sender's.
+	requests    []*request // in order of arrival
 	watchers    map[int64]*watcher
 	nextID      int64
 	hubs        []*hubUse
 	notifyTimer *time.Timer
+	behind      []*watcher // of other streams, which this goroutine is to serve next
 }
 
 // A hubUse is a stream's dealings with one hub.
@@ -69,75 +58,14 @@ type hubUse struct {
 	progress []*barrier // progress requests not yet answered, oldest first
 }
 
-// An alarm is a set of reasons to look over all of a stream's watches.
-type alarm uint8
-
-const (
-	notifyDue alarm = 1 << iota
-	leaderLost
-)
-
-// wake makes a change to the inbox, if given one, and sees that the sender takes a turn after it.
-func (s *stream) wake(change func()) {
-	in := &s.inbox
-	in.Lock()
-	defer in.Unlock()
-	if change != nil {
-		change()
+// turn does a little of each kind of work.
+func (s *stream) turn(w *watcher, alarms alarm) {
+	if alarms&connChanged != 0 {
+		s.receive()
 	}
-	if in.woken = true; !in.sending && s.ctx.Err() == nil {
-		in.sending = true
-		go s.sendUntilIdle()
-	}
-}
-
-func (s *stream) raise(a alarm) { s.wake(func() { s.inbox.alarms |= a }) }
-
-// schedule gives the watcher a turn after those that already wait for one.
-func (s *stream) schedule(w *watcher) {
-	s.wake(func() {
-		if !w.ready {
-			w.ready = true
-			s.inbox.ready = append(s.inbox.ready, w)
-		}
-	})
-}
-
-// sendUntilIdle is the sender. It does not wait for work, since its stack would outweigh a stream's watches.
-func (s *stream) sendUntilIdle() {
-	for s.turn() {
-	}
-}
-
-// turn does a little of each kind of work. It reports false, and the sender must stop, if there is none.
-func (s *stream) turn() bool {
-	in := &s.inbox
-	var w *watcher
-	var r *request
-	in.Lock()
-	if !in.woken && len(in.ready) == 0 || s.ctx.Err() != nil {
-		in.sending = false
-		in.changed.Signal()
-		in.Unlock()
-		return false
-	}
-	if len(in.ready) > 0 {
-		w, in.ready[in.first] = in.ready[in.first], nil
-		w.ready = false
-		if in.first++; 2*in.first >= len(in.ready) {
-			in.ready, in.first = slices.Delete(in.ready, 0, in.first), 0
-		}
-	}
-	if len(in.requests) > 0 {
-		r = in.requests[0]
-	}
-	alarms := in.alarms
-	in.alarms, in.woken = 0, false
-	in.Unlock()
-
-	if alarms&leaderLost != 0 && s.needsMissingLeader(r) {
+	if alarms&leaderLost != 0 && s.needsMissingLeader() {
 		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
-		return true
+		return
 	}
 	if alarms&notifyDue != 0 {
 		s.notifyIdle()
@@ -145,17 +73,8 @@ func (s *stream) turn() bool {
 	if w != nil {
 		s.deliver(w)
 	}
-	if r != nil && s.handle(r) {
-		in.Lock()
-		if in.requests[0], in.requests = nil, in.requests[1:]; len(in.requests) == 0 {
-			in.requests = nil
-		}
-		in.woken = len(in.requests) > 0 || in.woken
-		in.changed.Signal()
-		in.Unlock()
-	}
+	s.handleNext()
 	s.answerProgressRequests()
-	return true
 }
 
 // deliver sends the watcher's next response, if it has one. Live events,
@@ -175,7 +94,7 @@ func (s *stream) deliver(w *watcher) step {
 		w.heard = true
 	}
 	if st.place == active {
-		s.schedule(w)
+		s.inbox.claim(w) // it has a sender, so this queues w
 	}
 	if w.owed != 0 && st.through >= w.owed && st.place != closed {
 		w.owed = 0
@@ -199,9 +118,9 @@ func (s *stream) use(h *Hub) *hubUse {
 }
 
 // needsMissingLeader reports whether a watch, or the next request, is for a shard that has none.
-func (s *stream) needsMissingLeader(next *request) bool {
+func (s *stream) needsMissingLeader() bool {
 	return slices.ContainsFunc(s.hubs, func(u *hubUse) bool {
-		return (u.watchers > 0 || next != nil && next.hub == u.hub) && u.hub.leaderless()
+		return (u.watchers > 0 || len(s.requests) > 0 && s.requests[0].hub == u.hub) && u.hub.leaderless()
 	})
 }
 
@@ -213,11 +132,6 @@ func (s *stream) drop(w *watcher) {
 
 // close frees a stream whose context has ended.
 func (s *stream) close() {
-	s.inbox.Lock()
-	for s.inbox.sending {
-		s.inbox.changed.Wait()
-	}
-	s.inbox.Unlock()
 	if s.notifyTimer != nil {
 		s.notifyTimer.Stop()
 	}
@@ -227,4 +141,5 @@ func (s *stream) close() {
 	for _, u := range s.hubs {
 		u.hub.forget(s)
 	}
+	s.ended()
 }

@@ -86,10 +86,3 @@ func (h *Hub) advance(w *watcher, runs []run) step {
 	}
 	return step{runs: runs, through: w.next - 1, place: w.place}
 }
-
-// wake hands active watchers to their streams.
-func wake(watchers []*watcher) {
-	for _, w := range watchers {
-		w.stream.schedule(w)
-	}
-}

@@ -55,7 +55,7 @@ func (p *port) newServer(ctx context.Context, config *tls.Config) *rpc.Server {
 	}
 	streams := map[string]func(*rpc.Stream) error{
 		pb.KV_RangeStream_FullMethodName:       p.rangeStream,
-		pb.Watch_Watch_FullMethodName:          until(ctx, p.watch),
+		pb.Watch_Watch_FullMethodName:          func(s *rpc.Stream) error { return p.watch(ctx, s) },
 		pb.Lease_LeaseKeepAlive_FullMethodName: until(ctx, p.leaseKeepAlive),
 	}
 	for _, method := range etcdMethods() {

@@ -1,7 +1,10 @@
 package router
 
 import (
+	"context"
 	"slices"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
@@ -10,11 +13,21 @@ import (
 	"keyspace/internal/shardapi"
 )
 
-func (p *port) watch(stream *rpc.Stream) error {
+// watch serves a stream until ctx ends, but returns as soon as it is idle.
+func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 	p.watchStreams.Store(stream, nil)
-	defer p.watchStreams.Delete(stream)
+	keep := context.AfterFunc(ctx, func() { stream.Abort(rpctypes.ErrGRPCStopped) })
+	fanout.Serve(stream, p.watchResolver(stream), func() {
+		keep()
+		p.watchStreams.Delete(stream)
+		stream.End(rpctypes.ErrGRPCWatchCanceled)
+	})
+	return nil
+}
+
+func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 	peer, doomed := stream.Peer(), false
-	return fanout.Serve(stream, func(key, end []byte) (*fanout.Hub, []shardapi.KeyRange, error) {
+	return func(key, end []byte) (*fanout.Hub, []shardapi.KeyRange, error) {
 		if handover := p.cluster.PendingHandover(); handover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
 			doomed = true
 			go endAtHandover(stream, handover)
@@ -30,7 +43,7 @@ func (p *port) watch(stream *rpc.Stream) error {
 		}
 		c.count(shardapi.OK)
 		return s.hub, []shardapi.KeyRange{keyRange(key, end)}, nil
-	})
+	}
 }
 
 // keyRange turns etcd's convention into a half-open range.

@@ -5,7 +5,8 @@
 // allocations on a call, which is more than the rest of a write costs. Here a
 // unary call has none of its own. Its handler runs on the goroutine that reads
 // the connection, must not block, and answers at once or later from any
-// goroutine. A stream handler has its own goroutine, and may block.
+// goroutine. A stream handler has its own goroutine, and may block; one whose
+// streams are mostly idle can give it up with Detach.
 //
 // Both ends share one transport:
 //

@@ -46,18 +46,27 @@ func (d *duplex) abortWith(ctx context.Context) (stop func() bool) {
 func (d *duplex) Recv() ([]byte, error) {
 	d.t.mu.Lock()
 	defer d.t.unlock()
-	for len(d.inbox) == 0 {
-		if d.closed || d.peerEnded {
-			return nil, d.endErrorLocked()
+	for {
+		if message, ok, err := d.takeLocked(); ok || err != nil {
+			return message, err
 		}
 		d.changed.Wait()
 	}
-	message := d.inbox[0]
+}
+
+func (d *duplex) takeLocked() (message []byte, ok bool, err error) {
+	if len(d.inbox) == 0 {
+		if d.closed || d.peerEnded {
+			err = d.endErrorLocked()
+		}
+		return nil, false, err
+	}
+	message = d.inbox[0]
 	d.inbox[0], d.inbox = nil, d.inbox[1:]
 	d.inboxBytes -= prefixBytes + len(message)
 	d.releaseLocked(len(message) + messageOverheadBytes)
 	d.reopenWindowLocked()
-	return message, nil
+	return message, true, nil
 }
 
 // sendLocked returns once the message has been copied out, or the stream has closed.

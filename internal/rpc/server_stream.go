@@ -7,12 +7,14 @@ import (
 )
 
 // Stream is the server's side of a streaming call. Its methods are safe for
-// concurrent use, and fail once its handler has returned.
+// concurrent use, and fail once it has ended.
 type Stream struct {
 	duplex
 	request
 	ctx    context.Context
 	cancel context.CancelFunc
+	// onChange is set by Detach, under t.mu.
+	onChange func()
 }
 
 func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream {
@@ -23,7 +25,12 @@ func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream 
 	if !r.deadline.IsZero() {
 		s.abortWith(s.ctx)
 	}
-	r.conn.server.running.Go(func() { s.end(handle(s)) })
+	r.conn.server.running.Add(1)
+	go func() {
+		if err := handle(s); s.onChange == nil {
+			s.End(err)
+		}
+	}()
 	return &s.stream
 }
 
@@ -48,8 +55,9 @@ func (s *Stream) Abort(failure error) {
 	s.abortLocked(status.Convert(failure))
 }
 
-// end gives the client the handler's result.
-func (s *Stream) end(err error) {
+// End gives the client the handler's result. A handler calls it, once, only if it has detached the stream.
+func (s *Stream) End(err error) {
+	defer s.conn.server.running.Done()
 	st, ok := status.FromError(err)
 	if !ok {
 		st = status.FromContextError(err)
@@ -63,11 +71,15 @@ func (s *Stream) end(err error) {
 	s.conn.retireLocked(&s.stream)
 }
 
-func (s *Stream) endedLocked() { s.changed.Broadcast() }
+func (s *Stream) endedLocked() {
+	s.changed.Broadcast()
+	s.reportChangeLocked()
+}
 
 func (s *Stream) abortLocked(why *status.Status) { s.conn.finishLocked(&s.stream, why, 0) }
 
 func (s *Stream) closedLocked(why *status.Status) {
 	s.cancel()
 	s.duplex.closedLocked(why)
+	s.reportChangeLocked()
 }
