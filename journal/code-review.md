@@ -19,17 +19,17 @@ answer, a limit that counted one kind of thing, a rule enforced at one door of t
 | Plaintext admin ports on loopback answered under any host name | A web page whose name resolves to loopback is same-origin, and `GET /state` is all the data | Other names are refused. `TestAWebPageCannotReachLoopbackUnderItsOwnName` |
 | A rule that denies missed three ways to a key | Open watches went on; a revoke deleted denied keys; TimeToLive listed them | Checked. `TestARuleThatDeniesReachesOpenWatchesAndLeases` |
 | A rule of priority overrode a later rule that denies | In the manual's own example, the denied client could write under the first rule's prefix | Only rules without a level or flow decide access. `TestARuleOfPriorityLetsNobodyIn` |
+| `--restore` on one machine, while its peers were down, made them set their data aside when they returned | Any higher epoch overruled a lower one. The shard then stayed down too, with a majority "lost" | A backup overrules only once a majority holds it. The first fix left routers following the lone replica's epoch and shunning the healthy two, which the test caught. `TestABackupOverrulesAShardOnlyFromAMajority` |
+| A backup waited for a revision, which grants and renewals do not take, and asked a leader that no majority had confirmed | By reading | It waits for a log index that has passed the read barrier. `TestABackupFromAFollowerHoldsWritesThatTookNoRevision` |
+| A Txn's work was not bounded | One write with 128 range compares over a million keys held its shard for 5.8 s | Its ranges are counted first, from the index's totals, and may cover the shard twice. A time limit would differ between replicas, and a fixed count would refuse one honest delete in a large shard. Deleted keys that are not yet freed are walked but not counted, since replicas free them at different times. `TestAWriteMayNotGoOverTheShardAgainAndAgain` |
 
 ## Found and left
 
 - **A write is charged for its request, not its reply.** With 1,000 failing compare-and-swaps in flight that each return 1 MB, the
   leader, which alone builds replies, fell behind its followers. There were nine elections in 7 s, and a quiet writer waited
   2.6 s. No call failed. Charging the mean reply would not stop the first burst, and each new leader gets the whole burst again.
-- **A Txn's work is not bounded.** One write with 128 range compares over a million keys held its shard for 5.8 s.
 - **Routers hold large unary replies outside the lists' 512 MiB.** The same 600 Txns took a router to 2.3 GB, where the server's
   own limit dropped 48 replies. 150 sorted lists of 20 MB then took it to 3.3 GB.
-- **`--restore` on one machine, while its peers are down, wins over them** when they return. Their files are set aside, not deleted.
-- **A backup waits for a revision**, so one from a lagging follower can lack a grant or renewal, which take none. Not reproduced.
 
 ## Suspected, and false
 
