@@ -11,9 +11,10 @@ import (
 const (
 	budgetRetryHint = 10 * time.Second
 
-	// As parts of the budget: from where a Budget follows what tenants ask for, and from where it refuses.
-	followFrom = 0.7
-	refuseFrom = 0.8
+	// The last part of a budget is reserved for quiet tenants, and a larger one where floods are expected.
+	// A Budget starts to follow what tenants ask for when the reserve is this near.
+	reserve, bulkReserve = 0.1, 0.2
+	followWithin         = 0.1
 
 	// A key with no TTL, or a longer one, is planned for as if it lived this long.
 	longestLifetime = 2 * time.Hour
@@ -49,7 +50,7 @@ type Growth struct {
 // TTL, or what it does hold if that is more. Tenants are let in, the quietest
 // first, for as long as the free space covers what they have yet to add.
 type Budget struct {
-	bytes float64
+	bytes, reserve float64
 
 	mu           sync.Mutex
 	tenants      map[uint64]*claimant
@@ -68,12 +69,18 @@ type claimant struct {
 }
 
 // NewBudget returns the Budget of a shard that may use so many bytes.
-func NewBudget(bytes int64) *Budget {
-	return &Budget{bytes: float64(bytes), tenants: map[uint64]*claimant{}}
+func NewBudget(bytes int64, bulk bool) *Budget {
+	b := &Budget{bytes: float64(bytes), reserve: reserve * float64(bytes), tenants: map[uint64]*claimant{}}
+	if bulk {
+		b.reserve = bulkReserve * b.bytes
+	}
+	return b
 }
 
 // Tight reports whether puts must go through Allow when so many bytes are used.
-func (b *Budget) Tight(usedBytes int64) bool { return float64(usedBytes) >= followFrom*b.bytes }
+func (b *Budget) Tight(usedBytes int64) bool {
+	return b.bytes-float64(usedBytes) <= b.reserve+followWithin*b.bytes
+}
 
 // AllowLease says whether a TTL lease may be granted. It has no tenant, so it is refused last.
 func (b *Budget) AllowLease(usedBytes int64) (retryAfter time.Duration, ok bool) {
@@ -98,7 +105,7 @@ func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter
 		b.review(now, free)
 	}
 	renewal := g.Bytes <= slightGrowth && c.projected() < c.held
-	if free <= 0 || c.refused && !renewal && float64(usedBytes) >= refuseFrom*b.bytes {
+	if free <= 0 || c.refused && !renewal && free <= b.reserve {
 		return jitter(budgetRetryHint), false
 	}
 	return 0, true

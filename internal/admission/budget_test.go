@@ -25,7 +25,7 @@ type storedEvent struct {
 }
 
 func newFilling(events int64, ttl time.Duration) *filling {
-	return &filling{Budget: NewBudget(events * eventBytes), ttl: ttl, held: map[uint64]int64{}}
+	return &filling{Budget: NewBudget(events * eventBytes, true), ttl: ttl, held: map[uint64]int64{}}
 }
 
 func (f *filling) put(tenant uint64) bool {
@@ -75,7 +75,7 @@ func TestQuietTenantsPassAFullBudget(t *testing.T) {
 			for i := range perTTL * 5 / 4 {
 				f.now += c.ttl / time.Duration(perTTL)
 				if c.newLeader && i%(perTTL/3) == 0 {
-					f.Budget = NewBudget(c.events * eventBytes)
+					f.Budget = NewBudget(c.events * eventBytes, true)
 				}
 				flooder, _ := slices.BinarySearch(shares, total*random.Float64())
 				f.put(uint64(flooder))
@@ -129,7 +129,7 @@ func TestOffenderGetsInAgainOnceItIsCalm(t *testing.T) {
 
 func TestFullBudgetTakesOnlyWhatAddsNothing(t *testing.T) {
 	const budget = 1 << 20
-	b := NewBudget(budget)
+	b := NewBudget(budget, true)
 	if retryAfter, ok := b.Allow(0, budget, Growth{Bytes: 1}); ok || retryAfter <= 0 {
 		t.Errorf("a new byte: allowed %v, retry after %v", ok, retryAfter)
 	}
@@ -145,7 +145,7 @@ func TestFullBudgetTakesOnlyWhatAddsNothing(t *testing.T) {
 }
 
 func TestBudgetStateIsBounded(t *testing.T) {
-	b := NewBudget(1 << 40)
+	b := NewBudget(1 << 40, true)
 	for tenant := range uint64(3 * maxFlows) {
 		b.Allow(0, 1<<40-1<<37, Growth{Tenant: tenant<<16 | tenant, Bytes: eventBytes, TTL: time.Minute})
 	}
@@ -154,5 +154,16 @@ func TestBudgetStateIsBounded(t *testing.T) {
 	}
 	if b.Allow(2*time.Minute, 1<<40-1<<37, Growth{Bytes: eventBytes}); len(b.tenants) != 1 {
 		t.Errorf("%d tenants are followed after two silent TTLs", len(b.tenants))
+	}
+}
+
+func TestBulkLoadMayUseAllButTheReserve(t *testing.T) {
+	f := newFilling(1000, 0)
+	f.Budget, f.ttl = NewBudget(1000*eventBytes, false), math.MaxInt64
+	for f.put(1) {
+		f.now += time.Millisecond
+	}
+	if len(f.stored) != 900 {
+		t.Errorf("%d keys of 1,000 were stored", len(f.stored))
 	}
 }

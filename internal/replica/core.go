@@ -73,7 +73,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
-	c.budget = admission.NewBudget(p.BudgetBytes)
+	c.budget = admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk)
 	c.tickedAt.Store(int64(p.now()))
 	c.proposer.wake = make(chan struct{}, 1)
 	for _, r := range p.self.Shard.Replicas {
