@@ -17,7 +17,7 @@ type election struct {
 }
 
 func (n *Node) heardLeader() {
-	n.election = election{heardLeaderAt: n.now, campaignAt: n.now + electionTicks + n.turn()*turnTicks}
+	n.election = election{heardLeaderAt: n.heardNow(), campaignAt: n.heardNow() + electionTicks + n.turn()*turnTicks}
 }
 
 // turn returns this replica's place, from 0, in the order of succession to the leader.
@@ -70,7 +70,7 @@ func (n *Node) tickLeader() {
 		n.resign("no quorum has answered")
 		return
 	}
-	if n.now%heartbeatTicks == 0 {
+	if n.now%n.heartbeatEvery() == 0 {
 		n.stepLocal(raftpb.MsgBeat, 0)
 	}
 	n.watchOwnProgress()
@@ -102,6 +102,7 @@ func (n *Node) resign(why string) {
 // leadershipChanged runs when the role, the term or the known leader has changed.
 func (n *Node) leadershipChanged(newTerm bool) {
 	n.failReads()
+	n.idle = false
 	n.health.stall, n.health.handoverTo, n.proposedAt = stall{}, 0, 0
 	if newTerm {
 		n.election.fruitless++

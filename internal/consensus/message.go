@@ -26,6 +26,7 @@ type Message struct {
 	Applied  uint64
 	Proven   bool
 	Founding bool // the sender holds only what it was founded with
+	Idle     bool // the sender leads, and beats slowly
 
 	Raft     *raftpb.Message
 	Report   *Report
@@ -56,7 +57,7 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = codec.AppendBool(codec.AppendBool(appendUints(b, m.From, m.Epoch, m.Applied), m.Proven), m.Founding)
+	b = appendFlags(appendUints(b, m.From, m.Epoch, m.Applied), m.Proven, m.Founding, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -64,9 +65,7 @@ func (m Message) Append(b []byte) []byte {
 	case m.Report != nil:
 		r := m.Report
 		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, r.Term, r.Last.Term, r.Last.Index)
-		for _, flag := range []bool{r.Silent, r.Proven, r.Lost, r.Forced, r.Leads} {
-			b = codec.AppendBool(b, flag)
-		}
+		b = appendFlags(b, r.Silent, r.Proven, r.Lost, r.Forced, r.Leads)
 		return appendUints(codec.AppendUint(b, uint64(len(r.Members))), r.Members...)
 	case m.Welcome != nil:
 		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
@@ -82,10 +81,17 @@ func appendUints(b []byte, values ...uint64) []byte {
 	return b
 }
 
+func appendFlags(b []byte, flags ...bool) []byte {
+	for _, flag := range flags {
+		b = codec.AppendBool(b, flag)
+	}
+	return b
+}
+
 // ParseMessage decodes what Message.Append wrote. The result does not alias b.
 func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
-	m := Message{From: r.Uint(), Epoch: r.Uint(), Applied: r.Uint(), Proven: r.Bool(), Founding: r.Bool()}
+	m := Message{From: r.Uint(), Epoch: r.Uint(), Applied: r.Uint(), Proven: r.Bool(), Founding: r.Bool(), Idle: r.Bool()}
 	switch kind := r.Byte(); kind {
 	case plainMessage:
 		m.Resigned = r.Uint()

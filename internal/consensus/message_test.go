@@ -10,6 +10,7 @@ import (
 
 var plainMessages = []Message{
 	{From: 1, Epoch: 2, Applied: 3, Proven: true, Resigned: 4},
+	{From: 1, Proven: true, Idle: true},
 	{From: 1, Welcome: &Welcome{Nonce: 5, Term: 6}},
 	{From: 1, Report: &Report{Nonce: 1, Answers: 2, Term: 3, Last: Position{4, 5}, Members: []uint64{1, 2, 3}, Silent: true, Lost: true, Leads: true}},
 	{From: 1, Report: &Report{Proven: true, Forced: true}},

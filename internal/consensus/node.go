@@ -77,6 +77,7 @@ type Node struct {
 
 	role         raft.StateType
 	term, leader uint64
+	idle         bool // the leader beats slowly; see idle.go
 	commit       uint64
 	last         Position // of the log, synced or not
 	applied      Position // of the state
@@ -175,7 +176,7 @@ func (n *Node) Step(m Message) {
 	from.applied, from.proven = m.Applied, m.Proven
 	switch {
 	case m.Raft != nil:
-		n.stepRaft(from, m.Raft)
+		n.stepRaft(from, m.Raft, m.Idle)
 	case m.Report != nil:
 		n.hearReport(m.From, *m.Report)
 	case m.Welcome != nil:
@@ -186,15 +187,16 @@ func (n *Node) Step(m Message) {
 	n.flush()
 }
 
-func (n *Node) stepRaft(from *peer, m *raftpb.Message) {
+func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	if !n.mayHear(m) {
 		return
 	}
-	from.heardAt = n.now
+	from.heardAt = n.heardNow()
 	n.admitSelf(m)
 	_ = n.raft.Step(m) // fails only for a message that Raft should ignore
 	n.flush()
 	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
+		n.idle = idle
 		n.heardLeader()
 	}
 }
@@ -308,5 +310,6 @@ func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 func (n *Node) sign(m Message) Message {
 	m.From, m.Epoch, m.Applied, m.Proven = n.id, n.epoch, n.applied.Index, n.recovery.stage == proven
 	m.Founding = n.founding()
+	m.Idle = n.idle && n.role == raft.StateLeader
 	return m
 }

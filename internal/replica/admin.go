@@ -145,7 +145,7 @@ func (c *core) live(*http.Request) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Duration(c.node.Status().ApplyTicks)*c.tickEvery() > stuckApplyAfter {
+	if time.Duration(c.node.Status().ApplyTicks)*c.ticks.every > stuckApplyAfter {
 		return errors.New("applying has stopped")
 	}
 	return nil

@@ -19,14 +19,7 @@ import (
 	"keyspace/internal/wal"
 )
 
-const (
-	// With consensus's timers, a tick of 25 ms means a heartbeat each 50 ms and an election after
-	// 300 ms. Bulk shards wait longer, since their processes are the first to go short of CPU.
-	tickEvery     = 25 * time.Millisecond
-	bulkTickEvery = 50 * time.Millisecond
-
-	handoverWithin = time.Second
-)
+const handoverWithin = time.Second
 
 var errStopping = errors.New("stopping")
 
@@ -53,6 +46,7 @@ type core struct {
 
 	mu       sync.Mutex // guards all below
 	node     *consensus.Node
+	ticks    *metronome
 	role     role
 	proposer proposer
 	routers  map[*router]struct{}
@@ -75,6 +69,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.store.Store(state.New())
 	c.budget = admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk)
 	c.tickedAt.Store(int64(p.now()))
+	c.ticks = newMetronome(p.self.Shard.Class, p.now())
 	c.proposer.wake = make(chan struct{}, 1)
 	for _, r := range p.self.Shard.Replicas {
 		if r != p.self {
@@ -132,7 +127,9 @@ func (c *core) spawnLocked(work func()) bool {
 func (c *core) drive(step func(*consensus.Node)) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	c.ticks.catchUp(c.node, c.now)
 	step(c.node)
+	c.ticks.wakeSooner(c.node, c.now)
 
 	status := c.node.Status()
 	inEpoch := c.store.Load().Stats().Epoch >= status.Epoch
@@ -161,34 +158,12 @@ func (c *core) handOver(to uint64, why string) bool {
 	return false
 }
 
-func (c *core) tickEvery() time.Duration {
-	if c.self.Shard.Class == topology.Bulk {
-		return bulkTickEvery
-	}
-	return tickEvery
-}
-
 // inflightBytes is small for a critical shard, whose leader must not fall silent while a follower catches up.
 func (c *core) inflightBytes() uint64 {
 	if c.self.Shard.Class == topology.Critical {
 		return 1 << 20
 	}
 	return 16 << 20
-}
-
-func (c *core) tickLoop() {
-	ticker := time.NewTicker(c.tickEvery())
-	defer ticker.Stop()
-	for c.await(ticker.C) {
-		if err := c.log.Err(); err != nil {
-			c.fail(err) // it failed outside an append, and might not be appended to again
-		}
-		c.tickedAt.Store(int64(c.now()))
-		c.drive(func(n *consensus.Node) {
-			n.Tick()
-			c.sendBeaconsLocked(false)
-		})
-	}
 }
 
 // await waits for a timer, and returns false if the core closes first.

@@ -42,6 +42,7 @@ type proposer struct {
 	unapplied int      // entries proposed in this term
 
 	proposedAt time.Duration
+	busyAt     time.Duration // when a write last came, or leadership changed
 }
 
 // resetProposerLocked empties the queue when leadership begins or ends. Writes that are
@@ -52,6 +53,7 @@ func (c *core) resetProposerLocked() {
 		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
 	}
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
+	p.busyAt = c.now()
 	p.window = admission.NewWindow(c.self.Shard.Class == topology.Critical)
 }
 
@@ -69,6 +71,7 @@ func (c *core) enqueue(from *router, received *batch) {
 		return
 	}
 	from.wroteAt = c.now()
+	p.busyAt = from.wroteAt
 	if len(p.queue) == 0 || len(p.queue[len(p.queue)-1].commands) >= fullBatchBytes {
 		b := newBatch()
 		b.term, b.receivedAt = received.term, from.wroteAt
@@ -143,6 +146,7 @@ func (c *core) proposeNext() {
 			b.turnAway(shardapi.Reply{Code: shardapi.Resend})
 			return
 		}
+		n.SetIdle(c.idleLocked())
 		var err error
 		if b.index, err = n.Propose(entry); err != nil {
 			p.queue = slices.Insert(p.queue, 0, b) // a handover has begun, and may yet be called off

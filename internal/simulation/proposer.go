@@ -61,6 +61,7 @@ func (p *process) planProposal() {
 	if p.planned || !p.node.Accepting() || (len(p.queue) == 0 && p.now-p.proposedAt < probeEvery) {
 		return
 	}
+	p.node.SetIdle(len(p.queue) == 0)
 	requests, term := p.queue, p.node.Term()
 	var commands []byte
 	for _, r := range requests {

@@ -1,0 +1,43 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// What an idle replica costs is being woken. So a leader that has no writes beats
+// only this often, and says so in its messages. Both ends then count silence from
+// when the next heartbeat is due, which leaves a late one as much time as ever.
+const idleHeartbeatTicks = 8
+
+// SetIdle tells a leader whether its shard is without writes. On any other replica it does nothing.
+func (n *Node) SetIdle(idle bool) {
+	if !n.Serving() || idle == n.idle {
+		return
+	}
+	n.idle = idle
+	n.stepLocal(raftpb.MsgBeat, 0) // tells the followers
+}
+
+func (n *Node) heartbeatEvery() int {
+	if n.idle {
+		return idleHeartbeatTicks
+	}
+	return heartbeatTicks
+}
+
+// heardNow returns the tick from which silence counts, for a peer that has just been heard.
+func (n *Node) heardNow() int { return n.now + n.heartbeatEvery() - heartbeatTicks }
+
+// QuietTicks returns how many of the coming ticks have nothing urgent to do. The
+// owner may sleep through them, if it makes up those that are due before any other call.
+func (n *Node) QuietTicks() int {
+	switch {
+	case !n.idle:
+		return 0
+	case n.role == raft.StateLeader:
+		return idleHeartbeatTicks - 1 - n.now%idleHeartbeatTicks
+	default:
+		return max(0, n.election.heardLeaderAt+2*heartbeatTicks-1-n.now)
+	}
+}

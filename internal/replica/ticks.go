@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"time"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/topology"
+)
+
+const (
+	// With consensus's timers, a tick of 25 ms means a heartbeat each 50 ms and an election after
+	// 300 ms. Bulk shards wait longer, since their processes are the first to go short of CPU.
+	tickEvery     = 25 * time.Millisecond
+	bulkTickEvery = 50 * time.Millisecond
+
+	idleAfter = time.Second // with no write
+)
+
+// A metronome ticks a Node, and sleeps through its quiet ticks. Ticks that a paused
+// or starved process missed besides those are dropped. The core's lock guards it.
+type metronome struct {
+	every time.Duration
+	timer *time.Timer
+	next  time.Duration // when the next tick is due
+	quiet int           // ticks that come before the timer's
+}
+
+func newMetronome(class topology.Class, now time.Duration) *metronome {
+	every := tickEvery
+	if class == topology.Bulk {
+		every = bulkTickEvery
+	}
+	return &metronome{every: every, timer: time.NewTimer(every), next: now + every}
+}
+
+// catchUp makes the quiet ticks that are due.
+func (m *metronome) catchUp(n *consensus.Node, now func() time.Duration) {
+	for ; m.quiet > 0 && now() >= m.next; m.quiet-- {
+		n.Tick()
+		m.next += m.every
+	}
+}
+
+// wakeSooner cuts a sleep short if the Node no longer allows it.
+func (m *metronome) wakeSooner(n *consensus.Node, now func() time.Duration) {
+	if m.quiet > 0 && n.QuietTicks() < m.quiet {
+		m.sleep(n, now())
+	}
+}
+
+// ring makes the tick that the timer was set for. Call catchUp first.
+func (m *metronome) ring(n *consensus.Node, now time.Duration) {
+	if now >= m.next {
+		n.Tick()
+		m.next = now + m.every - (now-m.next)%m.every
+	}
+	m.sleep(n, now)
+}
+
+func (m *metronome) sleep(n *consensus.Node, now time.Duration) {
+	m.quiet = n.QuietTicks()
+	m.timer.Reset(m.next + time.Duration(m.quiet)*m.every - now)
+}
+
+func (c *core) idleLocked() bool { return c.now()-c.proposer.busyAt > idleAfter }
+
+func (c *core) tickLoop() {
+	for c.await(c.ticks.timer.C) {
+		if err := c.log.Err(); err != nil {
+			c.fail(err) // it failed outside an append, and might not be appended to again
+		}
+		c.tickedAt.Store(int64(c.now()))
+		c.drive(func(n *consensus.Node) {
+			n.SetIdle(c.idleLocked())
+			c.ticks.ring(n, c.now())
+			c.sendBeaconsLocked(false)
+		})
+	}
+}

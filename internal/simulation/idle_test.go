@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// idleShard returns a shard of three whose clients have stopped, and its leader.
+func idleShard(t *testing.T, seed uint64) (*world, *machine) {
+	w := newWorld(seed, nil)
+	t.Cleanup(w.stop)
+	w.start(3, 3)
+	w.awaitRecovery()
+	for _, c := range w.clients {
+		c.open = false
+	}
+	w.runFor(5 * time.Second)
+	return w, w.leader()
+}
+
+func TestAnIdleShardSleepsAndKeepsItsLeader(t *testing.T) {
+	w, leader := idleShard(t, 1)
+	term, quiet := leader.process.node.Term(), map[uint64]int{}
+	const ticks = 1000
+	for range ticks {
+		w.runFor(tickEvery)
+		for _, m := range w.machines {
+			if status := m.process.node.Status(); !status.Healthy || status.Term != term {
+				t.Fatalf("replica %d at %v: %+v", m.id, w.now, status)
+			}
+			quiet[m.id] += min(m.process.node.QuietTicks(), 1)
+		}
+	}
+	for id, n := range quiet {
+		if n < ticks*3/4 {
+			t.Errorf("replica %d could sleep at %d ticks of %d", id, n, ticks)
+		}
+	}
+}
+
+func TestAnIdleLeaderThatPausesIsReplaced(t *testing.T) {
+	for seed := range uint64(20) {
+		w, leader := idleShard(t, seed)
+		leader.paused++
+		replaced := func() bool {
+			for _, m := range w.machines {
+				if m != leader && m.process.node.Serving() {
+					return true
+				}
+			}
+			return false
+		}
+		if !w.runUntil(600*time.Millisecond, replaced) {
+			t.Errorf("seed %d: no new leader after 600 ms", seed)
+		}
+	}
+}
