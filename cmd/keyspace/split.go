@@ -1,24 +1,32 @@
 package main
 
 import (
+	"fmt"
+
 	"github.com/spf13/cobra"
 
 	"keyspace/internal/host"
+	"keyspace/internal/kubeflags"
 	"keyspace/internal/rolling"
 	"keyspace/internal/topology"
 )
 
 func splitCommand() *cobra.Command {
 	var shard topology.NewShard
+	var noKubernetes bool
 	cmd := &cobra.Command{
 		Use:   "split PREFIX NAME",
-		Short: "Move a prefix from the default shard to a new shard, while the cluster runs",
+		Short: "Move a prefix from its shard to a new one, while the cluster runs",
 		Args:  cobra.ExactArgs(2),
 	}
-	cmd.Flags().StringVar((*string)(&shard.Class), "class", "", "critical, normal or bulk (default as in a cluster file)")
+	cmd.Flags().StringVar((*string)(&shard.Class), "class", "", "critical, normal or bulk (default: that of the shard it leaves)")
 	cmd.Flags().IntVar(&shard.Replicas, "replicas", 0, "how many replicas it gets (default as in a cluster file)")
+	cmd.Flags().BoolVar(&noKubernetes, "no-kubernetes", false, "allow a part of a Kubernetes resource to move, since no kube-apiserver uses the cluster")
 	return onCluster(cmd, func(client *host.Client, args []string) error {
 		shard.Prefix, shard.Name = args[0], args[1]
+		if err := kubeflags.CheckPrefix(shard.Name, shard.Prefix); err != nil && !noKubernetes {
+			return fmt.Errorf("nothing has moved, since afterwards %w. It would see the moved keys as deleted. If none uses this cluster, add --no-kubernetes", err)
+		}
 		return rolling.Split(cmd.Context(), client, shard, cmd.OutOrStdout())
 	})
 }

@@ -115,8 +115,8 @@ func follow(ctx context.Context, client *clientv3.Client, key string, seen *atom
 
 // underLoad runs change beside counters in and outside the prefix, on both ports
 // that reach it, and then checks that the new shard has every key.
-func underLoad(t *testing.T, cluster *harness.Cluster, change func()) (counters []*counter) {
-	unified, byDefault := cluster.Client(""), cluster.Client("default")
+func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func()) (counters []*counter) {
+	unified, bySource := cluster.Client(""), cluster.Client(from)
 	for first := 0; first < *splitKeys; first += 100 {
 		var puts []clientv3.Op
 		for i := range 100 {
@@ -125,8 +125,10 @@ func underLoad(t *testing.T, cluster *harness.Cluster, change func()) (counters 
 		_, err := unified.Txn(within(t)).Then(puts...).Commit()
 		must(t, err)
 	}
-	lease := grant(t, byDefault, 3600)
-	put(t, byDefault, coldSales+"leased", "", clientv3.WithLease(lease))
+	leases := map[*clientv3.Client]clientv3.LeaseID{unified: grant(t, unified, 3600), bySource: grant(t, bySource, 3600)}
+	for client, lease := range leases {
+		put(t, client, fmt.Sprint(coldSales, "leased-", lease), "", clientv3.WithLease(lease))
+	}
 	before := get(t, unified, coldSales, clientv3.WithPrefix())
 
 	var stop atomic.Bool
@@ -135,7 +137,7 @@ func underLoad(t *testing.T, cluster *harness.Cluster, change func()) (counters 
 	watching, stopWatching := context.WithCancel(t.Context())
 	defer stopWatching()
 	for i, key := range []string{sales + "a", sales + "b", strings.TrimSuffix(sales, "/"), "/registry/example.com/salesmen/a", leaseKey} {
-		c := &counter{key: key, client: []*clientv3.Client{unified, byDefault}[i%2]}
+		c := &counter{key: key, client: []*clientv3.Client{unified, bySource}[i%2]}
 		counters = append(counters, c)
 		writers.Go(func() error { return c.run(t.Context(), &stop) })
 		if i < len(seen) {
@@ -156,14 +158,18 @@ func underLoad(t *testing.T, cluster *harness.Cluster, change func()) (counters 
 	if after.Header = before.Header; !proto.Equal((*pb.RangeResponse)(before), (*pb.RangeResponse)(after)) {
 		t.Errorf("the new shard has %d keys of %d, or has changed some", after.Count, before.Count)
 	}
-	if left := keysOf(get(t, byDefault, "/", clientv3.WithPrefix())); len(left) != 1 {
-		t.Errorf("the default shard is left with %d keys", len(left))
+	if left := keysOf(get(t, bySource, "/", clientv3.WithPrefix())); len(left) != 1 {
+		t.Errorf("the old shard is left with %d keys", len(left))
 	}
-	_, err := byDefault.Revoke(within(t), lease)
-	must(t, err)
-	if get(t, unified, coldSales+"leased").Count != 0 {
-		t.Error("a moved key outlives its lease")
+	for client, lease := range leases {
+		_, err := client.Revoke(within(t), lease)
+		must(t, err)
+		if get(t, unified, fmt.Sprint(coldSales, "leased-", lease)).Count != 0 {
+			t.Error("a moved key outlives its lease")
+		}
 	}
+	put(t, bySource, sales+"brief", "", clientv3.WithLease(grant(t, bySource, 2)))
+	eventually(t, "a lease of the old port to take a key with it", func() bool { return get(t, unified, sales+"brief").Count == 0 })
 	return counters
 }
 
@@ -173,18 +179,23 @@ func mustSplit(t *testing.T, cluster *harness.Cluster) {
 	must(t, err)
 }
 
-func TestSplit(t *testing.T) {
-	t.Parallel()
-	cluster := harness.Start(t, harness.Options{})
-	for _, c := range underLoad(t, cluster, func() { mustSplit(t, cluster) }) {
+func splitsSmoothly(t *testing.T, cluster *harness.Cluster, from string) {
+	for _, c := range underLoad(t, cluster, from, func() { mustSplit(t, cluster) }) {
 		t.Logf("%s: %d writes, longest gap %v", c.key, c.acknowledged, c.longestGap.Round(time.Millisecond))
 		if c.refused+c.inDoubt > 0 {
 			t.Errorf("%s: %d calls were refused and %d are in doubt", c.key, c.refused, c.inDoubt)
 		}
 	}
+}
+
+func TestSplit(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{})
+	splitsSmoothly(t, cluster, "default")
 
 	for args, want := range map[string]string{
-		"/registry/pods/shop/ shop": "only the default shard",
+		"/registry/pods/shop/ shop": "only a part of /registry/pods/",
+		"/registry/pods/ shop":      "to itself already",
 		"/registry/secrets/ pods":   "already a shard named pods",
 		"/registry/secrets/ ../up":  "must start with a letter",
 		"/ all":                     "whole path segments",
@@ -206,10 +217,32 @@ func TestSplit(t *testing.T) {
 	}
 }
 
+func TestSplitOfAShardThatWasSplitOff(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [leases, default]"})
+	_, err := cluster.Run("split", "/registry/example.com/", "group", "--dir", cluster.Dir)
+	must(t, err)
+	splitsSmoothly(t, cluster, "group")
+	if get(t, cluster.Client("default"), sales+"a").Count != 1 {
+		t.Error("the first shard's port no longer reaches the keys")
+	}
+}
+
 // TestSplitInterrupted kills the command at each stage, often with a leader, and runs it again.
 func TestSplitInterrupted(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "{machines: [a, b, c], shards: [leases, default]}"})
+	for from, entry := range map[string]string{
+		"default": "default",
+		"group":   "{name: group, prefixes: [" + sales + ", /registry/example.com/salesmen/]}",
+	} {
+		t.Run(from, func(t *testing.T) {
+			t.Parallel()
+			splitInterrupted(t, harness.Start(t, harness.Options{Config: "{machines: [a, b, c], shards: [leases, " + entry + "]}"}), from)
+		})
+	}
+}
+
+func splitInterrupted(t *testing.T, cluster *harness.Cluster, from string) {
 	random := rand.New(rand.NewPCG(3, 4))
 	interrupt := func(line string, delay time.Duration) (printed bool) {
 		cmd := exec.Command(cluster.Executable, append(splitArgs, cluster.Dir)...)
@@ -221,13 +254,13 @@ func TestSplitInterrupted(t *testing.T) {
 		}
 		time.Sleep(delay)
 		_, _ = cmd.Process.Kill(), cmd.Wait()
-		if shard := []string{"default", "sales", ""}[random.IntN(3)]; shard != "" {
+		if shard := []string{from, "sales", ""}[random.IntN(3)]; shard != "" {
 			cluster.Kill(cluster.Leader(shard))
 		}
 		cluster.WaitReady()
 		return printed
 	}
-	underLoad(t, cluster, func() {
+	underLoad(t, cluster, from, func() {
 		interrupt("restarting", 0)
 		interrupt("restarting", 10*time.Millisecond)
 		interrupt("copied", 0)

@@ -156,6 +156,9 @@ func owns(shard *topology.Shard) string {
 	if shard.Partitions > 1 {
 		return fmt.Sprintf("part %d of %d, by %s, of %s", shard.Partition+1, shard.Partitions, shard.PartitionBy, prefixes)
 	}
+	if from := shard.From; from != nil && len(from.Prefixes) > 0 {
+		return prefixes + " from " + from.Name // which, unlike the default shard, lends it leases only if the file says so
+	}
 	return prefixes
 }
 

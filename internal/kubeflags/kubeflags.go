@@ -73,17 +73,24 @@ func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err erro
 	return flags, notes, nil
 }
 
+const whyWhole = "kube-apiserver needs each resource in one shard, except for Events partitioned by namespace"
+
 // checkWhole refuses a layout that spreads a resource over shards, since
 // kube-apiserver lists and watches each resource at one revision. Events have no
 // watch cache, so they can be partitioned by namespace.
 func checkWhole(s *topology.Shard, prefix string) error {
-	const why = "kube-apiserver needs each resource in one shard, except for Events partitioned by namespace"
 	if s.Partitions > 1 && strings.HasPrefix(prefix, registry) && (prefix != eventsPrefix || s.PartitionBy != topology.ByNamespace) {
-		return fmt.Errorf("%s is partitioned by %s: %s", prefix, s.PartitionBy, why)
+		return fmt.Errorf("%s is partitioned by %s: %s", prefix, s.PartitionBy, whyWhole)
 	}
+	return CheckPrefix(s.Name, prefix)
+}
+
+// CheckPrefix refuses to give a shard only a part of a built-in resource.
+func CheckPrefix(shard, prefix string) error {
+	prefix = strings.TrimSuffix(prefix, "/") + "/"
 	for whole := range overridable {
 		if prefix != whole && strings.HasPrefix(prefix, whole) {
-			return fmt.Errorf("shard %s holds only a part of %s: %s", s.Name, whole, why)
+			return fmt.Errorf("shard %s holds only a part of %s: %s", shard, whole, whyWhole)
 		}
 	}
 	return nil

@@ -150,9 +150,10 @@ func (m *exporter) checkLead(ctx context.Context, lead int64) error {
 // it ends late by less than its TTL, as after any of etcd's own elections.
 func (m *exporter) holdLease(ctx context.Context, use leaseUse) error {
 	var left pb.LeaseTimeToLiveResponse
-	for _, s := range []*shard{use.from.(*shard), m.shards.home()} { // the first may hold only a copy
+	from := use.from.(*shard).Shard
+	for _, s := range append([]*topology.Shard{from}, m.shards.cluster.Lenders(from)...) { // the first may hold only a copy
 		if left.GrantedTTL == 0 {
-			if err := s.ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.id}, &left); err != nil {
+			if err := m.shards.of[s].ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.id}, &left); err != nil {
 				return err
 			}
 		}

@@ -14,7 +14,7 @@ import (
 	"keyspace/internal/topology"
 )
 
-// Split moves a prefix from the default shard to a new one. It adds the shard,
+// Split moves a prefix from its shard to a new one. It adds the shard,
 // restarts the routers so that they know it, copies, and hands the keys over,
 // which routers follow at once. Then it restarts them again, which ends whatever
 // they had sent by the old map, and deletes the old copy.

@@ -22,7 +22,7 @@ func (p *port) compact(call *rpc.Call) {
 	}
 	revision := fields[0]
 	if !p.unified {
-		submit(call, c, shardapi.OpCompact, encodeInts(revision), false)
+		submit(call, c, shardapi.OpCompact, encodeInts(revision), nil)
 		return
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {

@@ -10,7 +10,7 @@ import (
 	"keyspace/internal/shardapi"
 )
 
-// At the end of a split the default shard fences off the keys that are moving,
+// At the end of a split the old shard fences off the keys that are moving,
 // and a moment later the cluster file hands them over. Calls that meet the fence
 // wait for that, and are routed again. Watches of those keys are ended, so that
 // their clients resume them at the new shard.

@@ -53,8 +53,11 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 	}
 	c.detour = d
 	if !request.ReadOnly() {
-		mayAdopt := s != p.home && slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return s.Lease != 0 })
-		submit(call, c, op, call.Body(), mayAdopt)
+		var lender *shard
+		if s != p.home && slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return s.Lease != 0 }) {
+			lender = p.home
+		}
+		submit(call, c, op, call.Body(), lender)
 		return nil
 	}
 	c.readTxn(call, shardclient.Read{

@@ -26,7 +26,7 @@ func (p *port) leaseGrant(call *rpc.Call) {
 	if id == 0 {
 		id = 1 + rand.Int64N(math.MaxInt64) // random, so that routers and shards need not agree on anything
 	}
-	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id), false)
+	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id), nil)
 }
 
 func (p *port) leaseRevoke(call *rpc.Call) {
@@ -37,7 +37,7 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	id, identity := fields[0], trust.Identity(call.Peer().TLS)
 	restricted := p.restricts(identity, admission.Delete)
 	if !p.reachesOthers && !restricted {
-		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), false)
+		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), nil)
 		return
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {

@@ -11,7 +11,7 @@ import (
 	"keyspace/internal/topology"
 )
 
-// A restore or a forced recovery of the default shard can lose the record of a
+// A restore or a forced recovery of a lease's owner can lose the record of a
 // lease copy, whose keys would then never expire. The audit finds such copies.
 const (
 	auditors      = 2 // the first routers with a unified port; more would only repeat the work
@@ -35,7 +35,7 @@ func (r *router) auditLeaseCopies(ctx context.Context) {
 		case <-time.After(auditInterval):
 		}
 		for _, s := range r.shards {
-			if s != r.leaseOwner() && s.client.View().Healthy {
+			if s.Shard != r.cluster.Default() && s.client.View().Healthy {
 				_ = s.endUnrecordedCopies(ctx) // the next round tries again
 			}
 		}
@@ -61,9 +61,10 @@ func (s *shard) endUnrecordedCopies(ctx context.Context) error {
 }
 
 func (s *shard) endIfUnrecorded(ctx context.Context, c shardapi.LeaseCopy) error {
-	recorded, err := s.router.copiesOf(ctx, c.ID)
-	if err != nil || slices.Contains(recorded, c) {
-		return err
+	for _, lender := range s.router.cluster.Lenders(s.Shard) {
+		if recorded, err := s.router.shards[lender].copiesOf(ctx, c.ID); err != nil || slices.Contains(recorded, c) {
+			return err
+		}
 	}
 	return errorOf(s.client.Do(ctx, shardapi.OpLeaseEndCopy, c.Append(nil), housekeeping()))
 }

@@ -17,10 +17,11 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
+	"keyspace/internal/topology"
 )
 
-// A TTL lease granted on the unified port belongs to the default shard. Another
-// shard gets a copy, which has no timer, when a write there first names the
+// A TTL lease belongs to the home of the port that granted it. Another shard that
+// the port serves gets a copy, which has no timer, when a write there first names the
 // lease. The owner records a copy before it is made and until it has been ended,
 // and every step can be repeated, so any router can finish what another began.
 
@@ -32,13 +33,15 @@ const (
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.
 // The first attempt changed nothing, so whatever fails here, the write is not in doubt.
 func (w *write) adoptAndResend() {
+	owner := w.lender
+	w.lender = nil
 	var request etcdwire.Request
 	err := request.Parse(w.Op, w.Body)
 	var tried []int64
 	for _, span := range request.Spans() {
 		if err == nil && span.Lease != 0 && !slices.Contains(tried, span.Lease) {
 			tried = append(tried, span.Lease)
-			err = w.claim.shard.adoptOnce(span.Lease, w.claim.ticket.Flow)
+			err = w.claim.shard.adoptOnce(owner, span.Lease, w.claim.ticket.Flow)
 		}
 	}
 	switch o := outcomeOf(err); o.code {
@@ -53,31 +56,29 @@ func (w *write) adoptAndResend() {
 
 // adoptOnce shares one adoption among the many writes that meet a new lease
 // together. A lease that does not exist is no error here: it may be in a branch that is not taken.
-func (s *shard) adoptOnce(id int64, flow admission.Flow) error {
-	_, err, _ := s.router.adoptions.Do(fmt.Sprint(s.Name, "/", id), func() (any, error) { return nil, s.adopt(id, flow) })
+func (s *shard) adoptOnce(owner *shard, id int64, flow admission.Flow) error {
+	_, err, _ := s.router.adoptions.Do(fmt.Sprint(s.Name, "/", owner.Name, "/", id), func() (any, error) { return nil, s.adopt(owner, id, flow) })
 	if outcomeOf(err).code == shardapi.LeaseNotFound {
 		return nil
 	}
 	return err
 }
 
-func (s *shard) adopt(id int64, flow admission.Flow) error {
+func (s *shard) adopt(owner *shard, id int64, flow admission.Flow) error {
 	ctx := context.Background() // other writes wait for it too, and each step times out by itself
 	// A client can name any number of leases that do not exist, so asking the owner is at its flow's expense.
 	ticket := admission.Ticket{Level: admission.High, Flow: flow, Cost: admission.Cost(0)}
 	wanted := shardapi.LeaseCopy{ID: id, Shard: s.Name}
-	shared := s.router.leaseOwner().client.Do(ctx, shardapi.OpLeaseShare, wanted.Append(nil), ticket)
+	shared := owner.client.Do(ctx, shardapi.OpLeaseShare, wanted.Append(nil), ticket)
 	if err := errorOf(shared); err != nil {
 		return err
 	}
 	return errorOf(s.client.Do(ctx, shardapi.OpLeaseAdopt, shared.Body, housekeeping()))
 }
 
-func (r *router) leaseOwner() *shard { return r.shards[r.cluster.Default()] }
-
-// copiesOf returns the copies that the owner has on record for a lease, whether or not it has ended.
-func (r *router) copiesOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
-	return parseCopies(r.leaseOwner().readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id)))
+// copiesOf returns the copies that s has on record for a lease of its own, whether or not it has ended.
+func (s *shard) copiesOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
+	return parseCopies(s.readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id)))
 }
 
 // revokeEverywhere answers once the lease's keys are gone from every shard. If
@@ -89,7 +90,7 @@ func (p *port) revokeEverywhere(ctx context.Context, id int64, ticket admission.
 		return p.home.respond(reply)
 	}
 	copies, err := p.orphansOf(ctx, id)
-	if err != nil || p.endCopies(ctx, copies) != nil {
+	if err != nil || p.home.endCopies(ctx, copies) != nil {
 		return response{}, outcome{code: shardapi.Unknown}
 	}
 	if len(copies) > 0 {
@@ -100,7 +101,7 @@ func (p *port) revokeEverywhere(ctx context.Context, id int64, ticket admission.
 
 // orphansOf returns the copies that are left of a lease that has ended.
 func (p *port) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
-	copies, err := p.copiesOf(ctx, id)
+	copies, err := p.home.copiesOf(ctx, id)
 	if len(copies) == 0 {
 		return nil, err
 	}
@@ -114,7 +115,7 @@ func (p *port) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, e
 
 // keysOfCopies returns, as LeaseTimeToLiveResponse's keys field, the lease's keys in other shards.
 func (p *port) keysOfCopies(ctx context.Context, id int64) (keys []byte, err error) {
-	copies, err := p.copiesOf(ctx, id)
+	copies, err := p.home.copiesOf(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -135,9 +136,24 @@ func (p *port) keysOfCopies(ctx context.Context, id int64) (keys []byte, err err
 	return keys, nil
 }
 
-// sweepLeaseCopies ends the copies of leases that have ended, until ctx ends.
-// Each shard is swept apart, so one that is down delays no other.
+// sweepLeaseCopies sweeps for each shard that lends its leases, until ctx ends.
 func (r *router) sweepLeaseCopies(ctx context.Context) {
+	lenders := map[*topology.Shard]bool{}
+	var sweeping sync.WaitGroup
+	for _, s := range r.cluster.Shards {
+		for _, lender := range r.cluster.Lenders(s) {
+			if !lenders[lender] {
+				lenders[lender] = true
+				sweeping.Go(func() { r.shards[lender].sweepCopies(ctx) })
+			}
+		}
+	}
+	sweeping.Wait()
+}
+
+// sweepCopies ends the copies of this shard's leases that have ended, until ctx ends.
+// Each shard is swept apart, so one that is down delays no other.
+func (s *shard) sweepCopies(ctx context.Context) {
 	var sweeping sync.Map // by shard name
 	var sweeps sync.WaitGroup
 	defer sweeps.Wait()
@@ -148,7 +164,7 @@ func (r *router) sweepLeaseCopies(ctx context.Context) {
 		case <-tick:
 		}
 		// An ended copy stays ended, so a stale list does no harm, and a failure is tried again at the next tick.
-		ended, _ := parseCopies(r.leaseOwner().client.Read(ctx, shardclient.Read{Op: shardapi.OpEndedLeases}))
+		ended, _ := parseCopies(s.client.Read(ctx, shardclient.Read{Op: shardapi.OpEndedLeases}))
 		byShard := map[string][]shardapi.LeaseCopy{}
 		for _, c := range ended {
 			byShard[c.Shard] = append(byShard[c.Shard], c)
@@ -157,26 +173,26 @@ func (r *router) sweepLeaseCopies(ctx context.Context) {
 			if _, busy := sweeping.LoadOrStore(name, true); !busy {
 				sweeps.Go(func() {
 					defer sweeping.Delete(name)
-					_ = r.endCopies(ctx, copies)
+					_ = s.endCopies(ctx, copies)
 				})
 			}
 		}
 	}
 }
 
-func (r *router) endCopies(ctx context.Context, copies []shardapi.LeaseCopy) error {
+func (s *shard) endCopies(ctx context.Context, copies []shardapi.LeaseCopy) error {
 	var ending errgroup.Group
 	ending.SetLimit(maxEnding)
 	for _, c := range copies {
 		ending.Go(func() error {
-			s, body := r.shards[r.cluster.Shard(c.Shard)], c.Append(nil)
-			if s == nil {
+			holder, body := s.router.shards[s.router.cluster.Shard(c.Shard)], c.Append(nil)
+			if holder == nil {
 				return outcome{code: shardapi.WrongKey} // left to a router that knows the shard
 			}
-			if err := errorOf(s.client.Do(ctx, shardapi.OpLeaseEndCopy, body, housekeeping())); err != nil {
+			if err := errorOf(holder.client.Do(ctx, shardapi.OpLeaseEndCopy, body, housekeeping())); err != nil {
 				return err
 			}
-			return errorOf(r.leaseOwner().client.Do(ctx, shardapi.OpLeaseForget, body, housekeeping()))
+			return errorOf(s.client.Do(ctx, shardapi.OpLeaseForget, body, housekeeping()))
 		})
 	}
 	return ending.Wait()

@@ -42,7 +42,8 @@ func (p *port) splitOffOwner(spans []etcdwire.Span) *shard {
 		return nil
 	}
 	owner := p.cluster.Owner(spans[0].Key)
-	if owner.Split == "" || slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return !p.ownsAll(owner, &s) }) {
+	if owner == p.home.Shard || !(topology.Port{Shard: p.home.Shard}).Serves(owner) ||
+		slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return !p.ownsAll(owner, &s) }) {
 		return nil
 	}
 	return p.shards[owner]

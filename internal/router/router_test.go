@@ -39,7 +39,8 @@ func newTestRouter(t *testing.T, id string) *router {
 	must(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	cluster, err := topology.Parse(fmt.Appendf(nil,
-		"{port: %d, id: test, shards: [{name: events, replicas: 1}, {name: default, replicas: 1}]}", port))
+		"{port: %d, id: test, shards: [{name: events, replicas: 1}, {name: default, replicas: 1}, %s]}", port,
+		"{name: noisy, replicas: 1, prefixes: [/registry/events/noisy/], split: done, from: events}"))
 	must(t, err)
 	o := Options{
 		Cluster: cluster, ID: id, RunDir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
@@ -75,8 +76,8 @@ func startShards(t *testing.T, cluster *topology.Cluster) {
 }
 
 func TestConnectsOnlyToItsShards(t *testing.T) {
-	if r := newTestRouter(t, "events-a"); len(r.shards) != 1 || r.isAuditor() {
-		t.Errorf("the event lane talks to %d shards, auditor: %v", len(r.shards), r.isAuditor())
+	if r := newTestRouter(t, "events-a"); len(r.shards) != 2 || r.isAuditor() {
+		t.Errorf("the event lane talks to %d shards, not to events and what was split off it; auditor: %v", len(r.shards), r.isAuditor())
 	}
 }
 
@@ -123,7 +124,7 @@ func TestAdmittingAWriteAllocatesNothing(t *testing.T) {
 func TestAuditEndsOnlyUnrecordedCopies(t *testing.T) {
 	r, ctx := newTestRouter(t, "main-a"), t.Context()
 	startShards(t, r.cluster)
-	events := r.shards[r.cluster.Shard("events")]
+	noisy := r.shards[r.cluster.Shard("noisy")]
 	do := func(s *shard, op shardapi.Op, body []byte) {
 		reply := s.client.Do(ctx, op, body, housekeeping())
 		for reply.Code == shardapi.NoLeader { // it is still starting
@@ -131,18 +132,20 @@ func TestAuditEndsOnlyUnrecordedCopies(t *testing.T) {
 		}
 		must(t, errorOf(reply))
 	}
-	const recorded = 7
 	for _, lost := range []int64{math.MinInt64, 3, math.MaxInt64} {
-		do(events, shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: lost, Serial: 99}.Append(nil))
+		do(noisy, shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: lost, Serial: 99}.Append(nil))
 	}
-	do(r.leaseOwner(), shardapi.OpLeaseGrant, encodeInts(600, recorded))
-	must(t, events.adopt(recorded, 0))
+	for id, owner := range map[int64]string{7: "default", 8: "events"} {
+		lender := r.shards[r.cluster.Shard(owner)]
+		do(lender, shardapi.OpLeaseGrant, encodeInts(600, id))
+		must(t, noisy.adopt(lender, id, 0))
+	}
 
-	must(t, events.endUnrecordedCopies(ctx))
+	must(t, noisy.endUnrecordedCopies(ctx))
 
-	held, err := parseCopies(events.readLatest(ctx, shardapi.OpHeldCopies, codec.AppendInt(nil, math.MinInt64)))
+	held, err := parseCopies(noisy.readLatest(ctx, shardapi.OpHeldCopies, codec.AppendInt(nil, math.MinInt64)))
 	must(t, err)
-	if len(held) != 1 || held[0].ID != recorded {
-		t.Errorf("the shard holds %v, want only lease %d", held, recorded)
+	if len(held) != 2 || held[0].ID != 7 || held[1].ID != 8 {
+		t.Errorf("the shard holds %v, want only leases 7 and 8", held)
 	}
 }

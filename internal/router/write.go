@@ -13,18 +13,18 @@ import (
 // goroutine and is recycled, so that a write allocates nothing here.
 type write struct {
 	shardclient.Write
-	claim    claim
-	call     *rpc.Call
-	mayAdopt bool // it names a TTL lease that the default shard may own
-	header   [headerBytes]byte
-	parts    [2][]byte
+	claim  claim
+	call   *rpc.Call
+	lender *shard // may own a TTL lease that the write names, or is nil
+	header [headerBytes]byte
+	parts  [2][]byte
 }
 
 var writes = sync.Pool{New: func() any { return new(write) }}
 
-func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, mayAdopt bool) {
+func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
-	w.claim, w.call, w.mayAdopt = c, call, mayAdopt
+	w.claim, w.call, w.lender = c, call, lender
 	w.send(op, body)
 }
 
@@ -43,8 +43,7 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.claim.count(shardapi.OK)
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
-	case reply.Code == shardapi.LeaseNotFound && w.mayAdopt:
-		w.mayAdopt = false
+	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
 		go w.adoptAndResend()
 		return
 	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class == topology.Bulk:

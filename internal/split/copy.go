@@ -176,7 +176,13 @@ func (m *Mover) copyLease(ctx context.Context, id int64) (alive bool, err error)
 	if id == 0 || m.copied[id] {
 		return true, nil
 	}
-	shared, err := m.source.do(ctx, shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: id, Shard: m.target.name}.Append(nil))
+	var shared shardapi.Reply
+	for _, lender := range m.lenders { // the source may hold only a copy itself
+		shared, err = lender.do(ctx, shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: id, Shard: m.target.name}.Append(nil))
+		if !errors.Is(err, errNoLease) {
+			break
+		}
+	}
 	if err == nil {
 		_, err = m.target.do(ctx, shardapi.OpLeaseAdopt, shared.Body)
 	}

@@ -1,9 +1,9 @@
-// Package split moves one prefix's keys from the default shard to a new one,
+// Package split moves one prefix's keys from their shard to a new one,
 // while clients use them.
 //
 // At most one of the two shards serves those keys, and their replicated state
 // says which: the new shard serves nobody until its load ends, and that comes
-// after the default shard has fenced the keys off. So a router with the wrong
+// after the old one has fenced the keys off. So a router with the wrong
 // map can only be refused. A Mover keeps no record of its own; each method
 // finds out what is done, and can be interrupted and repeated.
 package split
@@ -27,7 +27,7 @@ import (
 const (
 	loadName = "split"
 	// revisionGap puts the new shard past any revision that a client can hear
-	// from the default one before every router has switched.
+	// from the old one before every router has switched.
 	revisionGap = 1 << 30
 	purgeKeys   = 1000 // in one delete
 
@@ -38,6 +38,7 @@ const (
 // A Mover belongs to one goroutine.
 type Mover struct {
 	source, target shard
+	lenders        []shard // of the keys' TTL leases; the first is source
 	ranges         []shardapi.KeyRange
 	say            func(format string, args ...any)
 
@@ -45,24 +46,30 @@ type Mover struct {
 	copied  map[int64]bool // TTL leases
 }
 
-// NewMover connects to the default shard and to target. say reports progress.
+// NewMover connects to target and to the shards that it takes keys and leases from. say reports progress.
 func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, say func(string, ...any)) *Mover {
 	connect := func(s *topology.Shard) shard { return shard{s.Name, shardclient.ForCommand(c, s, store)} }
+	var lenders []shard
+	for _, s := range c.Lenders(target) {
+		lenders = append(lenders, connect(s))
+	}
 	prefix := target.Prefixes[0]
 	bare := prefix[:len(prefix)-1]
 	return &Mover{
-		source: connect(c.Default()), target: connect(target), say: say, copied: map[int64]bool{},
+		source: lenders[0], target: connect(target), lenders: lenders, say: say, copied: map[int64]bool{},
 		ranges: []shardapi.KeyRange{{Start: []byte(bare), End: []byte(bare + "\x00")}, {Start: []byte(prefix), End: []byte(bare + "0")}},
 	}
 }
 
 // Close ends the Mover's connections.
 func (m *Mover) Close() {
-	m.source.client.Close()
+	for _, s := range m.lenders {
+		s.client.Close()
+	}
 	m.target.client.Close()
 }
 
-// Move copies the keys, and returns with them fenced off in the default shard
+// Move copies the keys, and returns with them fenced off in the old shard
 // and served by the new one. Clients wait until routers are told, so announce,
 // which tells them, runs to its end even if ctx does not.
 func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) error {
@@ -108,7 +115,7 @@ func (m *Mover) cutOver(ctx context.Context) error {
 	return err
 }
 
-// Purge deletes the default shard's copy. It lifts the fence, so every router
+// Purge deletes the old shard's copy. It lifts the fence, so every router
 // that could still send it a call for these keys must have been restarted.
 func (m *Mover) Purge(ctx context.Context) error {
 	target, err := m.target.gate(ctx)

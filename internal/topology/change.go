@@ -17,7 +17,11 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 		if shard == nil {
 			return fmt.Errorf("the shard %s is gone or partitioned differently, which would strand its keys", old.Name)
 		}
-		if err := shard.checkKeys(old); err != nil {
+		prefixes := old.Prefixes
+		if to := before.copying(); to != nil && to.From == old && c.splitOff(to.Name) {
+			prefixes = old.prefixesBut(to)
+		}
+		if err := shard.checkKeys(old, prefixes); err != nil {
 			return err
 		}
 		// Only `keyspace apply` can add members, and it raises the generation.
@@ -33,10 +37,10 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 	return nil
 }
 
-func (s *Shard) checkKeys(old *Shard) error {
+func (s *Shard) checkKeys(old *Shard, prefixes []string) error {
 	sorted := func(prefixes []string) []string { return slices.Sorted(slices.Values(prefixes)) }
 	switch {
-	case !slices.Equal(sorted(s.Prefixes), sorted(old.Prefixes)):
+	case !slices.Equal(sorted(s.Prefixes), sorted(prefixes)):
 		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Resource, old.Prefixes, s.Prefixes)
 	case s.Partitions != old.Partitions || s.Partitions > 1 && s.PartitionBy != old.PartitionBy:
 		return fmt.Errorf("%s has %d partitions by %s, and changing that would strand stored keys", s.Resource, old.Partitions, old.PartitionBy)

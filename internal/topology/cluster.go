@@ -91,6 +91,8 @@ type Shard struct {
 
 	// Split is as the file had it; see PendingHandover.
 	Split SplitState
+	// From is the shard that this one was split off, or nil.
+	From *Shard
 }
 
 // PartitionBy names the part of a key whose hash chooses its partition.

@@ -53,6 +53,7 @@ type shardEntry struct {
 	PartitionBy PartitionBy   `yaml:"partition_by,omitempty"`
 	Machines    []string      `yaml:"machines,omitempty,flow"`
 	Split       SplitState    `yaml:"split,omitempty"`
+	From        string        `yaml:"from,omitempty"`
 }
 
 type laneEntry struct {

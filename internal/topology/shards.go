@@ -55,10 +55,15 @@ func (b *builder) addShards() error {
 		entries = append(slices.Clip(entries), shardEntry{Name: defaultShard})
 	}
 	owners := map[string][]*Shard{}
+	var copyingAt path
 	for i, e := range entries {
 		at, e := path{"shards", i}, e.withDefaults()
 		if err := b.addResource(at, e); err != nil {
 			return err
+		}
+		if e.Split == Copying { // its prefix still belongs to another shard
+			copyingAt = at
+			continue
 		}
 		for j, prefix := range e.Prefixes {
 			if err := b.checkPrefix(at.to("prefixes", j), prefix, owners[prefix]); err != nil {
@@ -68,8 +73,12 @@ func (b *builder) addShards() error {
 		}
 	}
 	owners[""] = b.resources[defaultShard]
-	b.assignKeys(owners)
-	return nil
+	b.cluster.spans = buildSpans(owners)
+	b.linkSplits(entries)
+	if copyingAt == nil {
+		return nil
+	}
+	return b.prepareHandover(copyingAt, owners)
 }
 
 func (b *builder) checkPrefix(at path, prefix string, owner []*Shard) error {

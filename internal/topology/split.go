@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 )
 
-// A SplitState marks a shard that was split off the default one while the cluster ran.
+// A SplitState marks a shard that was split off another while the cluster ran.
 type SplitState string
 
 // The states, in order. A shard that the cluster was founded with has neither.
@@ -61,29 +61,64 @@ func (c *Cluster) followHandover(newer *Cluster) {
 	if h == nil {
 		return
 	}
-	if now := newer.shards[h.to.Name]; now != nil && now.Split == SplitOff && h.made.CompareAndSwap(false, true) {
+	if newer.splitOff(h.to.Name) && h.made.CompareAndSwap(false, true) {
 		close(h.done)
 	}
 }
 
-// assignKeys lays out the keyspace, given each prefix's shards.
-func (b *builder) assignKeys(owners map[string][]*Shard) {
-	c := b.cluster
-	if i := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Split == Copying }); i >= 0 {
-		c.handover = &handover{to: c.Shards[i], spans: buildSpans(owners), done: make(chan struct{})}
-		for _, prefix := range c.Shards[i].Prefixes {
-			delete(owners, prefix)
+func (c *Cluster) splitOff(name string) bool {
+	s := c.shards[name]
+	return s != nil && s.Split == SplitOff
+}
+
+func (b *builder) linkSplits(entries []shardEntry) {
+	for _, e := range entries {
+		if e.Split != "" {
+			b.cluster.shards[e.Name].From = b.cluster.shards[cmp.Or(e.From, defaultShard)]
 		}
 	}
-	c.spans = buildSpans(owners)
+}
+
+func (c *Cluster) copying() *Shard {
+	if i := slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Split == Copying }); i >= 0 {
+		return c.Shards[i]
+	}
+	return nil
+}
+
+// prepareHandover lays the keyspace out as it will be, given each prefix's shards as they are.
+func (b *builder) prepareHandover(at path, owners map[string][]*Shard) error {
+	c, to := b.cluster, b.cluster.copying()
+	prefix := to.Prefixes[0]
+	if err := b.checkPrefix(at.to("prefixes", 0), prefix, nil); err != nil {
+		return err
+	}
+	switch holders := c.Split([]byte(prefix), []byte(strings.TrimSuffix(prefix, "/")+"0"))[0].Shards; {
+	case len(holders) > 1:
+		return b.errorf(at, "the keys under %s are spread over the partitions of %s, and a split takes keys from one shard", prefix, holders[0].Resource)
+	case slices.Equal(holders[0].Prefixes, to.Prefixes):
+		return b.errorf(at, "%s has the shard %s to itself already", prefix, holders[0].Name)
+	case holders[0] != to.From:
+		return b.errorf(at.to("from"), "%s is in the shard %s, not in %s", prefix, holders[0].Name, to.From.Name)
+	}
+	for _, kept := range to.From.prefixesBut(to) {
+		if strings.HasPrefix(kept, prefix) { // a move takes, and then deletes, all that the shard has under the prefix
+			return b.errorf(at, "the shard %s also lists %s, which is inside %s: split that off first", to.From.Name, kept, prefix)
+		}
+	}
+	owners[prefix] = []*Shard{to}
+	c.handover = &handover{to: to, spans: buildSpans(owners), done: make(chan struct{})}
+	return nil
 }
 
 func (b *builder) checkSplit(at path, e shardEntry) error {
 	switch {
-	case e.Split == "":
-	case e.Split != Copying && e.Split != SplitOff || e.Name == defaultShard || e.Partitions > 1:
-		return b.errorf(at.to("split"), "split is written by `keyspace split`, and only on a whole shard that it has added")
-	case e.Split == Copying && slices.ContainsFunc(b.cluster.Shards, func(s *Shard) bool { return s.Split == Copying }):
+	case e.Split == "" && e.From == "":
+	case e.Split != Copying && e.Split != SplitOff || e.Name == defaultShard || e.Partitions > 1 || len(e.Prefixes) != 1:
+		return b.errorf(at.to("split"), "split and from are written by `keyspace split`, and only on a whole shard that it has added")
+	case e.From != "" && e.From != defaultShard && b.cluster.shards[e.From] == nil:
+		return b.errorf(at.to("from"), "%s was split off %q, so that shard must be listed before it", e.Name, e.From)
+	case e.Split == Copying && b.cluster.copying() != nil:
 		return b.errorf(at.to("split"), "another shard is still copying: finish that split first")
 	}
 	return nil
@@ -98,6 +133,8 @@ func (c *Cluster) checkSplitStep(before *Cluster, shard, old *Shard) error {
 			shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Resource)
 	case old != nil && old.Split != shard.Split && (old.Split != Copying || shard.Split != SplitOff || !pushed):
 		return fmt.Errorf("the shard %s must keep `split: %s`", shard.Name, cmp.Or(old.Split, `""`))
+	case old != nil && old.From != nil && old.From.Name != shard.From.Name:
+		return fmt.Errorf("the shard %s must keep `from: %s`", shard.Name, old.From.Name)
 	}
 	return nil
 }
@@ -110,10 +147,20 @@ func (c *Cluster) AdvancesSplit(before *Cluster) bool {
 	})
 }
 
-// Serves reports whether a port may pass calls to s. The default shard's port goes
-// on serving what was split off it, so that its clients need not be told.
+// Serves reports whether a port may pass calls to s. A shard's port goes on
+// serving what was split off it, so that its clients need not be told.
 func (p Port) Serves(s *Shard) bool {
-	return p.Shard == nil || p.Shard == s || p.Shard.Name == defaultShard && s.Split != ""
+	return p.Shard == nil || p.Shard == s || s.From != nil && p.Serves(s.From)
+}
+
+// Lenders returns the shards whose TTL leases s may hold copies of: those whose ports
+// serve it, nearest first, and the default one, which grants the unified port's.
+func (c *Cluster) Lenders(s *Shard) (lenders []*Shard) {
+	for s != c.Default() {
+		s = cmp.Or(s.From, c.Default())
+		lenders = append(lenders, s)
+	}
+	return lenders
 }
 
 // A NewShard is what an operator chooses for a shard that is split off. Zero values stand for the defaults.
@@ -127,26 +174,33 @@ type NewShard struct {
 // BeginSplit returns c with a copying shard added. Every process keeps its place.
 func (c *Cluster) BeginSplit(n NewShard) (*Cluster, error) {
 	prefix := strings.TrimSuffix(n.Prefix, "/") + "/"
-	if owner := c.Owner([]byte(prefix)); owner != c.Default() {
-		return nil, fmt.Errorf("%q belongs to the shard %s, and only the default shard can be split", prefix, owner.Resource)
-	}
 	s := &source{file: c.file}
 	if len(s.Shards) == 0 {
 		s.Shards = standardShards
 	}
-	s.Shards = append(slices.Clip(s.Shards),
-		shardEntry{Name: n.Name, Class: n.Class, Prefixes: []string{prefix}, Replicas: n.Replicas, Split: Copying})
+	added := shardEntry{Name: n.Name, Class: n.Class, Prefixes: []string{prefix}, Replicas: n.Replicas, Split: Copying}
+	if from := c.Owner([]byte(prefix)); from != c.Default() {
+		added.From, added.Class = from.Name, cmp.Or(n.Class, from.Class)
+	}
+	s.Shards = append(slices.Clip(s.Shards), added)
 	return build(s, "", nil)
 }
 
 // EndSplit returns c with its copying shard as the owner of its keys.
 func (c *Cluster) EndSplit() (*Cluster, error) {
-	s := &source{file: c.file}
-	s.Shards = slices.Clone(s.Shards)
-	i := slices.IndexFunc(s.Shards, func(e shardEntry) bool { return e.Split == Copying })
-	if i < 0 {
+	to := c.copying()
+	if to == nil {
 		return nil, errors.New("no shard is copying")
 	}
-	s.Shards[i].Split = SplitOff
+	s := &source{file: c.file}
+	s.Shards = slices.Clone(s.Shards)
+	s.Shards[slices.IndexFunc(s.Shards, shardNamed(to.Name))].Split = SplitOff
+	if kept := to.From.prefixesBut(to); len(kept) < len(to.From.Prefixes) {
+		s.Shards[slices.IndexFunc(s.Shards, shardNamed(to.From.Name))].Prefixes = kept
+	}
 	return build(s, "", nil)
+}
+
+func (s *Shard) prefixesBut(taker *Shard) []string {
+	return slices.DeleteFunc(slices.Clone(s.Prefixes), func(prefix string) bool { return prefix == taker.Prefixes[0] })
 }

@@ -1,0 +1,71 @@
+package topology
+
+import (
+	"strings"
+	"testing"
+)
+
+const splittable = `{id: test, shards: [
+  {name: pair, prefixes: [/a/, /b/]}, {name: nested, prefixes: [/n/, /n/inner/]}, {name: sole, class: bulk, prefixes: [/s/]},
+  {name: spaces, prefixes: [/ns/], partitions: 3}, {name: keys, prefixes: [/k/], partitions: 3, partition_by: key}]}`
+
+// succeed returns next as a machine that runs c would take it.
+func succeed(t *testing.T, c, next *Cluster) *Cluster {
+	t.Helper()
+	text, err := next.WithGeneration(c.Generation + 1).Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	next = mustParse(t, string(text))
+	if err := next.CheckChange(c); err != nil {
+		t.Fatal(err)
+	}
+	return next
+}
+
+func TestASplitHandsOverItsPrefixAlone(t *testing.T) {
+	for _, prefix := range []string{"/other/", "/a/", "/a/x/", "/n/inner/", "/s/x/", "/ns/shop/", "/ns/shop/x/"} {
+		before := mustParse(t, splittable)
+		from := before.Owner([]byte(prefix))
+		copying, err := before.BeginSplit(NewShard{Name: "moved", Prefix: prefix})
+		if err != nil {
+			t.Fatalf("%s: %v", prefix, err)
+		}
+		copying = succeed(t, before, copying)
+		done, err := copying.EndSplit()
+		if err != nil {
+			t.Fatalf("%s: %v", prefix, err)
+		}
+		done = succeed(t, copying, done)
+
+		if to := done.Shard("moved"); to.From.Name != from.Name || to.Class != from.Class || !(Port{Shard: to.From}).Serves(to) {
+			t.Errorf("%s: a %s shard from %s, want a %s one from %s", prefix, to.Class, to.From.Name, from.Class, from.Name)
+		}
+		bare := strings.TrimSuffix(prefix, "/")
+		for _, key := range []string{bare, prefix, prefix + "k", bare + "0", "/b/k", "/n/k", "/s/k", "/ns/else/k"} {
+			want := before.Owner([]byte(key)).Name
+			if got := copying.Owner([]byte(key)).Name; got != want {
+				t.Errorf("while %s is copied, %s is in %s, want %s", prefix, key, got, want)
+			}
+			if key == bare || strings.HasPrefix(key, prefix) {
+				want = "moved"
+			}
+			if got := done.Owner([]byte(key)).Name; got != want {
+				t.Errorf("after %s has moved, %s is in %s, want %s", prefix, key, got, want)
+			}
+		}
+	}
+}
+
+func TestASplitThatCannotBeMadeIsRefused(t *testing.T) {
+	for prefix, want := range map[string]string{
+		"/s/":      "to itself already",
+		"/ns/":     "spread over the partitions of spaces",
+		"/k/shop/": "spread over the partitions of keys",
+		"/n/":      "also lists /n/inner/",
+	} {
+		if _, err := mustParse(t, splittable).BeginSplit(NewShard{Name: "moved", Prefix: prefix}); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%s: got %v, want an error with %q", prefix, err, want)
+		}
+	}
+}
