@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare test vet lint cross dist clean
+.PHONY: build compare peak test vet lint cross dist clean
 
 build:
 	go build -o bin/keyspace ./cmd/keyspace
@@ -18,6 +18,11 @@ build:
 compare: build bin/etcd
 	go -C conformance build -o ../bin/compare ./compare
 	bin/compare $(COMPARE)
+
+# Holds one shard flat out with each kind of write, beside lease renewals. It is sized for 32 cores.
+peak: build
+	go -C conformance build -o ../bin/compare ./compare
+	bin/compare -sustain 60s -routers 6 -cores 24 $(COMPARE)
 
 # The conformance tests run the program as a subprocess, whose changes go test's cache cannot see.
 test:

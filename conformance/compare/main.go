@@ -31,6 +31,7 @@ type options struct {
 	pods           int
 	tls            bool
 	duration       time.Duration
+	sustain        time.Duration
 	only           *regexp.Regexp
 }
 
@@ -46,6 +47,7 @@ func main() {
 	flag.IntVar(&o.pods, "pods", 120_000, "how many pods a full list has")
 	flag.BoolVar(&o.tls, "tls", false, "use mutual TLS for clients and between replicas")
 	flag.DurationVar(&o.duration, "time", 2*time.Second, "the longest that one call is timed; peaks take three times this")
+	flag.DurationVar(&o.sustain, "sustain", 0, "compare nothing, but hold one shard of Keyspace flat out this long with each kind of write, beside lease renewals")
 	flag.TextVar(o.only, "only", o.only, "time only the rows whose names match this regular expression")
 	flag.Parse()
 
@@ -82,6 +84,9 @@ func run(ctx context.Context, o options) (err error) {
 		return err
 	}
 
+	if o.sustain > 0 {
+		return sustain(ctx, o, certs)
+	}
 	starters := []starter{startEtcd, startKeyspace}
 	if o.etcd == "" {
 		starters = starters[1:]

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
@@ -30,18 +31,20 @@ const (
 // since the stock one would be what is measured.
 type loop struct {
 	inFlight int
-	blind    bool // plain puts, not compare-and-swaps
+	kind     string
 }
 
-func (l loop) String() string {
-	if l.blind {
-		return fmt.Sprint("put ", l.inFlight)
-	}
-	return fmt.Sprint("swap ", l.inFlight)
-}
+// The kinds of write.
+const (
+	swaps   = "swap"   // compare-and-swaps
+	puts    = "put"    // plain ones
+	creates = "create" // of new keys with a TTL lease, by compare-and-swap
+)
+
+func (l loop) String() string { return fmt.Sprint(l.kind, " ", l.inFlight) }
 
 // loops spans the best setting of both stores.
-var loops = []loop{{256, false}, {2048, false}, {8192, false}, {8192, true}}
+var loops = []loop{{256, swaps}, {2048, swaps}, {8192, swaps}, {8192, puts}}
 
 // A peak is what one loop achieved.
 type peak struct {
@@ -57,6 +60,7 @@ type swapKey struct {
 	name     []byte
 	revision int64
 	value    int
+	lease    int64
 }
 
 func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
@@ -65,23 +69,18 @@ func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
 		return nil, err
 	}
 	defer client.Close()
-	conns := make([]*rpc.Conn, peakConns)
-	for i := range conns {
-		if conns[i], err = rpc.Dial(ctx, t.endpoints[i%len(t.endpoints)], s.clientTLS()); err != nil {
-			return nil, err
-		}
-		defer conns[i].Close()
+	conns, err := s.dial(ctx, t.endpoints, peakConns)
+	if err != nil {
+		return nil, err
 	}
+	defer hangUp(conns)
 
 	var peaks []peak
 	for _, l := range loops {
 		fmt.Fprintln(os.Stderr, t.name+":", peakName, l)
 		f := newFixture(peakValueBytes)
-		keys := make([]swapKey, peakKeys)
-		for i := range keys {
-			keys[i].name = []byte(f.key(i))
-		}
-		p, err := swapFlatOut(s, f, conns, keys, l)
+		keys := swapKeys(f, peakKeys)
+		p, err := swapFlatOut(s, f, conns, l, 3*s.duration, shareOut(keys, l.inFlight))
 		if err == nil {
 			err = readBack(ctx, client, f, keys)
 		}
@@ -96,16 +95,56 @@ func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
 	return peaks, nil
 }
 
-func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, l loop) (peak, error) {
+// dial opens n connections of the cheap client, spread over the endpoints.
+func (s *store) dial(ctx context.Context, endpoints []string, n int) (conns []*rpc.Conn, err error) {
+	for i := range n {
+		conn, err := rpc.Dial(ctx, endpoints[i%len(endpoints)], s.clientTLS())
+		if err != nil {
+			hangUp(conns)
+			return nil, err
+		}
+		conns = append(conns, conn)
+	}
+	return conns, nil
+}
+
+func hangUp(conns []*rpc.Conn) {
+	for _, conn := range conns {
+		conn.Close()
+	}
+}
+
+func swapKeys(f *fixture, n int) []swapKey {
+	keys := make([]swapKey, n)
+	for i := range keys {
+		keys[i].name = []byte(f.key(i))
+	}
+	return keys
+}
+
+// A picker returns the key that one swapper writes next.
+type picker func() *swapKey
+
+// shareOut gives each of n swappers keys of its own, of which it favours a few.
+func shareOut(keys []swapKey, n int) []picker {
+	pickers := make([]picker, n)
+	for i := range pickers {
+		own := keys[i*len(keys)/n : (i+1)*len(keys)/n]
+		pick := skewed(len(own))
+		pickers[i] = func() *swapKey { return &own[pick()] }
+	}
+	return pickers
+}
+
+func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, l loop, length time.Duration, pickers []picker) (peak, error) {
 	inFlight := l.inFlight
 	var stop atomic.Bool
 	var running sync.WaitGroup
 	swappers := make([]*swapper, inFlight)
 	for i := range swappers {
-		own := keys[i*len(keys)/inFlight : (i+1)*len(keys)/inFlight]
 		swappers[i] = &swapper{
-			fixture: f, conn: conns[i%len(conns)], keys: own, pick: skewed(len(own)),
-			blind: l.blind, nextValue: i << 32, stop: &stop, stopped: running.Done,
+			fixture: f, conn: conns[i%len(conns)], pick: pickers[i],
+			blind: l.kind == puts, nextValue: i << 32, stop: &stop, stopped: running.Done,
 		}
 	}
 	cpuBefore, err := s.cpu()
@@ -113,7 +152,7 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, keys []swapKey, l loop
 		return peak{}, err
 	}
 	start := time.Now()
-	time.AfterFunc(3*s.duration, func() { stop.Store(true) })
+	time.AfterFunc(length, func() { stop.Store(true) })
 	running.Add(inFlight)
 	for _, w := range swappers {
 		w.start()
@@ -143,8 +182,7 @@ type swapper struct {
 	*fixture
 	blind   bool
 	conn    *rpc.Conn
-	keys    []swapKey
-	pick    func() int
+	pick    picker
 	stop    *atomic.Bool
 	stopped func()
 	done    func([]byte, *status.Status) // answered, bound once
@@ -177,12 +215,13 @@ func (w *swapper) start() {
 }
 
 func (w *swapper) swap() {
-	w.key, w.began = &w.keys[w.pick()], time.Now()
+	w.key, w.began = w.pick(), time.Now()
 	w.nextValue++
 
 	w.compare.Key, w.revision.ModRevision = w.key.name, w.key.revision
 	w.put.Key, w.put.Value = w.key.name, append(w.put.Value[:0], w.value(w.nextValue)...)
-	w.get.Key = w.key.name
+	w.put.Lease, w.get.Key = w.key.lease, w.key.name
+	w.txn.Failure = w.txn.Failure[:min(w.key.revision, 1)] // a create asks for nothing if it fails
 	method, request := pb.KV_Txn_FullMethodName, proto.Message(&w.txn)
 	if w.blind {
 		method, request = pb.KV_Put_FullMethodName, &w.put
@@ -227,9 +266,16 @@ func readBack(ctx context.Context, client *clientv3.Client, f *fixture, keys []s
 		return fmt.Errorf("%w: %d keys were written and %d are stored", errWrong, len(written), len(r.Kvs))
 	}
 	for i, kv := range r.Kvs {
-		if k := written[i]; string(kv.Key) != string(k.name) || kv.ModRevision != k.revision || string(kv.Value) != f.value(k.value) {
-			return fmt.Errorf("%w: %s at revision %d is not what was acknowledged", errWrong, kv.Key, kv.ModRevision)
+		if err := written[i].check(f, kv); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+func (k *swapKey) check(f *fixture, kv *mvccpb.KeyValue) error {
+	if string(kv.Key) != string(k.name) || kv.ModRevision != k.revision || kv.Lease != k.lease || string(kv.Value) != f.value(k.value) {
+		return fmt.Errorf("%w: %s at revision %d is not what was acknowledged", errWrong, kv.Key, kv.ModRevision)
 	}
 	return nil
 }

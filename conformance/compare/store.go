@@ -64,6 +64,7 @@ type store struct {
 	children []*exec.Cmd
 	pids     []int // of every process that belongs to the store
 	targets  []target
+	status   host.Status // of Keyspace, once it was ready
 }
 
 type starter func(context.Context, *store) error
@@ -203,8 +204,8 @@ func findEtcdLeader(ctx context.Context, s *store, endpoints []string) (leader [
 // lanes is the standard layout, given two routers.
 const lanes = `lanes:
   - {name: leases, shards: [leases]}
-  - {name: events, shards: [events]}
-  - {name: main, shards: [pods, nodes, default], unified: true, routers: %d}
+  - {name: events, shards: [events], routers: %[1]d}
+  - {name: main, shards: [pods, nodes, default], unified: true, routers: %[1]d}
 `
 
 func startKeyspace(ctx context.Context, s *store) error {
@@ -235,6 +236,7 @@ func startKeyspace(ctx context.Context, s *store) error {
 	for _, process := range harness.Processes(status) {
 		s.pids = append(s.pids, process.PID)
 	}
+	s.status = status
 	routers := func(name string, endpoints []string) target {
 		return target{name, endpoints, func(context.Context) ([]string, error) { return endpoints[:1], nil }}
 	}
