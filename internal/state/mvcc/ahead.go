@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"runtime"
+	"slices"
 	"unsafe"
 
 	"keyspace/internal/state/arena"
@@ -50,38 +51,37 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		return // nothing to overlap, and perhaps an empty leaf
 	}
 	x, cursors := &db.index, db.ahead[:len(keys)]
-	var nodes [AheadKeys]*node
+	var found [AheadKeys]*child
 	var sum byte
-	for i := range cursors {
-		cursors[i].restart(x, keys[i])
-		nodes[i] = x.root
+	for i, key := range keys {
+		cursors[i].restart(x, key)
+		found[i] = x.root.childFor(key)
 	}
-	for level := nodes[:len(keys)]; level[0] != nil; {
-		for i, n := range level {
-			cursors[i].path = append(cursors[i].path, step{n, n.bounds.rank(keys[i])})
-		}
-		for i := range level {
-			level[i] = cursors[i].last().node
-		}
-		if level[0] != nil && len(cursors[0].path) > 1 { // the upper levels stay in the cache
-			for _, n := range level {
-				sum += n.bounds.fetch()
+	level := found[:len(keys)]
+	for depth := 1; level[0].node != nil; depth++ {
+		if depth > 1 { // the upper levels stay in the cache
+			for _, ch := range level {
+				sum += ch.node.bounds.fetch()
 			}
 		}
+		for i, ch := range level {
+			level[i] = ch.node.childFor(keys[i])
+		}
 	}
 	for i := range cursors {
-		cursors[i].leaf = x.leafAt(cursors[i].last().leaf)
+		cursors[i].leaf = x.leafAt(level[i].leaf)
 		sum += fetch(cursors[i].leaf.forks[:])
 	}
 	for i := range cursors {
 		cursors[i].slot = cursors[i].leaf.candidate(keys[i])
 	}
 	for i := range cursors {
-		sum += db.versions.fetch(cursors[i].leaf.entries[cursors[i].slot].ref())
+		c := &cursors[i]
+		sum += db.versions.fetch(c.leaf.entries[c.slot].ref()) + byte(x.homes.at(c.leaf.home).above.index)
 	}
 	for i := range cursors {
 		c := &cursors[i]
-		c.place, c.edits = c.leaf.locate(&db.versions, keys[i], c.slot), c.leaf.edits
+		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
 	}
 	db.fetched = sum
 }
@@ -89,20 +89,28 @@ func (db *DB) SeekAhead(keys [][]byte) {
 // Expect says that the writer now turns to key i of the last SeekAhead.
 func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 
-// eachAhead calls use with each version in turn, having found their keys ahead.
+// eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
 func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
-	var keys [AheadKeys][]byte
-	for ; len(refs) > 0; refs = refs[min(len(refs), AheadKeys):] {
-		group := refs[:min(len(refs), AheadKeys)]
+	x := &db.index
+	for group := range slices.Chunk(refs, 2*AheadKeys) {
+		var sum byte
 		for _, ref := range group {
-			db.fetched += db.versions.fetch(ref)
+			sum += db.versions.fetch(ref)
 		}
-		for i, ref := range group {
-			keys[i] = db.versions.at(ref).Key()
+		for _, ref := range group {
+			sum += byte(x.homes.at(db.versions.at(ref).home).leaf)
 		}
-		db.SeekAhead(keys[:len(group)])
-		for i, ref := range group {
-			db.Expect(i)
+		for _, ref := range group {
+			h := x.homes.at(db.versions.at(ref).home)
+			sum += fetch(unsafe.Slice(x.leafAt(h.leaf), 1))
+		}
+		for _, ref := range group {
+			at := x.homes.at(db.versions.at(ref).home).above
+			sum += byte(at.node.children[min(at.index, len(at.node.children)-1)].leaf)
+		}
+		db.fetched = sum
+		for _, ref := range group {
+			x.find(db.cursor, ref)
 			use(ref, db.versions.at(ref))
 		}
 	}

@@ -77,7 +77,7 @@ func (r *Reader) positionsByIndex(ranges []shardapi.KeyRange, since, start, end 
 			r.work += visitCost
 			budget--
 			position := db.log.widen(v.position)
-			if !v.logged || position < start {
+			if !v.is(logged) || position < start {
 				break
 			}
 			if position < end {

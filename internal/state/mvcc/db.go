@@ -92,6 +92,10 @@ func (db *DB) Load(kv *etcdwire.KeyValue, revision int64) {
 // install makes v its key's newest version.
 func (db *DB) install(ref arena.Ref, v *Version) {
 	db.index.seek(db.cursor, v.Key())
+	db.installAtCursor(ref, v)
+}
+
+func (db *DB) installAtCursor(ref arena.Ref, v *Version) {
 	var grown int64
 	if e := db.cursor.entry(); e != 0 {
 		old := db.versions.at(e.ref())
@@ -108,7 +112,7 @@ func (db *DB) install(ref arena.Ref, v *Version) {
 		db.attach(ref, v)
 		grown += v.Size()
 	}
-	db.index.set(db.cursor, entryOf(ref, v), v.Mod)
+	db.index.set(db.cursor, ref, v)
 	if grown != 0 {
 		db.LiveBytes += grown
 		db.resized(v.Key(), grown)
@@ -129,8 +133,9 @@ func (db *DB) addHistory(v *Version) {
 // chain records that v, which is in the log, replaces old.
 func (db *DB) chain(oldRef arena.Ref, old, v *Version) {
 	v.prev = oldRef
-	old.replaced, old.link = true, v.position
-	if !old.logged {
+	old.mark(replaced)
+	old.link = v.position
+	if !old.is(logged) {
 		return
 	}
 	if distance := v.position - old.position; v.position/skipSpan != old.position/skipSpan {
@@ -168,7 +173,11 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 func (db *DB) deleteDoomed(revision int64) int64 {
 	const keptCapacity = 1 << 14
 	n := len(db.doomed)
-	db.eachAhead(db.doomed, func(_ arena.Ref, v *Version) { db.Write(&etcdwire.KeyValue{Key: v.Key(), Mod: revision}) })
+	db.eachAhead(db.doomed, func(_ arena.Ref, v *Version) {
+		ref, deletion := db.versions.add(&etcdwire.KeyValue{Key: v.Key(), Mod: revision}, revision)
+		db.log.push(ref, deletion)
+		db.installAtCursor(ref, deletion)
+	})
 	if db.doomed = db.doomed[:0]; n > keptCapacity {
 		db.doomed = nil
 	}

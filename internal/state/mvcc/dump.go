@@ -92,14 +92,15 @@ func (l *Restorer) Add(kv *etcdwire.KeyValue, mod, rank int64) error {
 		switch order := bytes.Compare(kv.Key, newer.Key()); {
 		case order > 0:
 			l.installChain()
-		case order < 0 || !newer.logged || rank > int64(newer.position):
+		case order < 0 || !newer.is(logged) || rank > int64(newer.position):
 			return ErrInconsistent
 		}
 	}
 	ref, v := db.versions.add(kv, mod)
 	l.chain = append(l.chain, ref)
 	if rank > 0 {
-		v.position, v.logged = uint32(rank-1), true
+		v.position = uint32(rank - 1)
+		v.mark(logged)
 		l.ranked++
 	}
 	return nil
@@ -120,7 +121,7 @@ func (l *Restorer) Finish() error {
 		db.log.grow()
 	}
 	consistent := db.index.root.each(&db.index, shardapi.KeyRange{}, l.compacted, func(e entry) bool {
-		for ref := e.ref(); ref != 0 && db.versions.at(ref).logged; ref = db.versions.at(ref).prev {
+		for ref := e.ref(); ref != 0 && db.versions.at(ref).is(logged); ref = db.versions.at(ref).prev {
 			position := int64(db.versions.at(ref).position)
 			if position >= l.ranked || *db.log.slot(position) != 0 {
 				return false

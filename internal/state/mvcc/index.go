@@ -18,12 +18,14 @@ type index struct {
 	versions *versions
 	leaves   arena.Arena
 	root     *node
-	shape    uint64 // changes whenever keys move between leaves, or a leaf comes, goes or moves
+	homes    homes
+	shape    uint64 // changes whenever a leaf goes or moves
 }
 
 type node struct {
 	bounds   separators // bounds.at(i) is the least key that children[i+1] may hold
 	children []child
+	above    step // has no node in the root; see up
 	// pastCounts remembers how many keys were live here at a few past revisions.
 	// Readers fill it, and it is cleared when the node gains or loses keys to another.
 	pastCounts [8]atomic.Pointer[pastCount]
@@ -41,19 +43,16 @@ type child struct {
 
 // A cursor is the result of a seek.
 type cursor struct {
-	key   []byte
-	shape uint64
-	path  []step // from the root to the leaf's parent
-	leaf  *leaf
-	edits uint16 // the leaf's, when place was found
+	key           []byte
+	shape         uint64 // the index's when leaf was found, or 0 if that was not by key
+	leaf          *leaf
+	edits, splits uint16 // the leaf's, when place was found
 	place
 }
 
-func (c *cursor) restart(x *index, key []byte) {
-	c.key, c.shape, c.path = append(c.key[:0], key...), x.shape, c.path[:0]
-}
+func (c *cursor) restart(x *index, key []byte) { c.key, c.shape = append(c.key[:0], key...), x.shape }
 
-func (c *cursor) last() *child { return c.path[len(c.path)-1].child() }
+func (c *cursor) arrive(at place) { c.place, c.edits, c.splits = at, c.leaf.edits, c.leaf.splits }
 
 type step struct {
 	node  *node
@@ -72,14 +71,16 @@ func (c *cursor) entry() entry {
 
 func (x *index) init(vs *versions) {
 	x.versions, x.shape = vs, 1
-	x.root = &node{children: []child{{leaf: x.newLeaf()}}}
+	x.root = &node{}
+	x.root.children = []child{{leaf: x.newLeaf(x.root)}}
 }
 
 func (x *index) leafAt(ref arena.Ref) *leaf { return (*leaf)(x.leaves.At(ref)) }
 
-func (x *index) newLeaf() arena.Ref {
+func (x *index) newLeaf(parent *node) arena.Ref {
 	ref := x.leaves.Alloc(int(unsafe.Sizeof(leaf{})))
-	x.leafAt(ref).n = 0
+	l := x.leafAt(ref)
+	l.n, l.home = 0, x.homes.add(home{leaf: ref, above: step{node: parent}})
 	return ref
 }
 
@@ -87,29 +88,34 @@ func (x *index) keyOf(e entry) []byte { return x.versions.at(e.ref()).Key() }
 
 // seek points c at key. It costs nothing if c is already there, as it is when a Txn puts the key that it compared.
 func (x *index) seek(c *cursor, key []byte) {
-	if c.shape != x.shape || !bytes.Equal(c.key, key) {
+	if c.shape != x.shape || c.splits != c.leaf.splits || !bytes.Equal(c.key, key) {
 		c.restart(x, key)
-		for n := x.root; n != nil; n = c.last().node {
-			c.path = append(c.path, step{n, n.bounds.rank(key)})
+		ch := x.root.childFor(key)
+		for ch.node != nil {
+			ch = ch.node.childFor(key)
 		}
-		c.leaf = x.leafAt(c.last().leaf)
+		c.leaf = x.leafAt(ch.leaf)
 	} else if c.edits == c.leaf.edits {
 		return
 	}
-	c.place, c.edits = c.leaf.search(x.versions, key), c.leaf.edits
+	c.arrive(c.leaf.search(x.versions, key))
 }
 
-// set stores the entry of the key at c.
-func (x *index) set(c *cursor, e entry, revision int64) {
+func (n *node) childFor(key []byte) *child { return &n.children[n.bounds.rank(key)] }
+
+// set makes v the newest version of the key at c.
+func (x *index) set(c *cursor, ref arena.Ref, v *Version) {
 	if !c.found && c.leaf.n == leafKeys {
 		x.splitLeaf(c)
 		x.seek(c, c.key)
 	}
+	e := entryOf(ref, v)
+	v.home = c.leaf.home
 	gained := int64(e>>63) - int64(c.entry()>>63)
-	for _, at := range c.path {
+	for at := x.above(c.leaf); at.node != nil; at = at.node.up() {
 		ch := at.child()
 		ch.live += gained
-		ch.changed = max(ch.changed, revision)
+		ch.changed = max(ch.changed, v.Mod)
 	}
 	if c.found {
 		c.leaf.entries[c.slot] = e
@@ -127,32 +133,37 @@ func (x *index) edited(l *leaf) {
 }
 
 func (x *index) splitLeaf(c *cursor) {
-	x.shape++
-	keep := leafKeys / 2
-	if c.slot == leafKeys && !slices.ContainsFunc(c.path, func(at step) bool { return at.index < len(at.node.children)-1 }) {
+	c.leaf.splits++
+	x.edited(c.leaf)
+	at, keep := x.above(c.leaf), leafKeys/2
+	if c.slot == leafKeys && at.rightmost() {
 		keep = leafKeys * 7 / 8 // keys are arriving in order, as they do from a snapshot
 	}
-	left := c.last()
-	right := child{leaf: x.newLeaf(), live: countLive(c.leaf.entries[keep:]), changed: left.changed}
+	left := at.child()
+	right := child{leaf: x.newLeaf(at.node), live: countLive(c.leaf.entries[keep:]), changed: left.changed}
 	left.live -= right.live
-	bound := x.keyOf(c.leaf.entries[keep])[:c.leaf.forks[keep].depth()+1]
+	first, depth := c.leaf.entries[keep], c.leaf.forks[keep].depth()
 	x.leafAt(right.leaf).take(x.versions, c.leaf, keep)
+	bound := x.keyOf(first)[:depth+1]
 
-	for depth, at := range slices.Backward(c.path) {
-		at.node.bounds.insert(at.index, bound)
-		at.node.children = slices.Insert(at.node.children, at.index+1, right)
-		if len(at.node.children) < nodeChildren {
+	for {
+		n := at.node
+		n.bounds.insert(at.index, bound)
+		n.children = slices.Insert(n.children, at.index+1, right)
+		if len(n.children) < nodeChildren {
 			return
 		}
-		var upper *node
-		upper, bound = at.node.split()
-		right = upper.summary()
-		if depth > 0 {
-			*c.path[depth-1].child() = at.node.summary()
+		if n == x.root {
+			x.root = &node{children: []child{{node: n}}}
+			x.adopt(x.root)
 		}
+		at = n.up()
+		var upper *node
+		upper, bound = n.split()
+		upper.above = at
+		x.adopt(upper)
+		*at.child(), right = n.summary(), upper.summary()
 	}
-	x.root = &node{children: []child{x.root.summary(), right}}
-	x.root.bounds.insert(0, bound)
 }
 
 func (n *node) split() (upper *node, bound []byte) {
@@ -183,15 +194,15 @@ func (n *node) forgetCounts() {
 func (x *index) remove(c *cursor) {
 	c.leaf.remove(c.slot)
 	x.edited(c.leaf)
-	for _, at := range slices.Backward(c.path) {
-		x.shrink(at)
+	for at := x.above(c.leaf); at.node != nil && x.shrink(at); {
+		at = at.node.up()
 	}
 	if len(x.root.children) == 0 {
-		x.root.children = append(x.root.children, child{leaf: x.newLeaf()})
+		x.root.children = append(x.root.children, child{leaf: x.newLeaf(x.root)})
 	}
 	for len(x.root.children) == 1 && x.root.children[0].node != nil {
 		x.root = x.root.children[0].node
-		x.shape++
+		x.root.above = step{}
 	}
 }
 
@@ -202,19 +213,23 @@ func (x *index) width(ch *child) int {
 	return int(x.leafAt(ch.leaf).n)
 }
 
-// shrink drops a child that is empty, or joins a small one to a neighbour that has room.
-func (x *index) shrink(at step) {
+// shrink drops a child that is empty, or joins a small one to a neighbour that has room. It reports whether it did.
+func (x *index) shrink(at step) bool {
 	const small, joined = leafKeys / 3, leafKeys * 3 / 4
 	n, i := at.node, at.index
 	switch width := x.width(at.child()); {
 	case width == 0:
 		x.dropChild(n, i)
 	case width > small:
+		return false
 	case i > 0 && width+x.width(&n.children[i-1]) <= joined:
 		x.join(n, i-1)
 	case i+1 < len(n.children) && width+x.width(&n.children[i+1]) <= joined:
 		x.join(n, i)
+	default:
+		return false
 	}
+	return true
 }
 
 // join moves all of child i+1 into child i.
@@ -228,6 +243,7 @@ func (x *index) join(n *node, i int) {
 		left.node.bounds.join(n.bounds.at(i), &right.node.bounds)
 		left.node.children = append(left.node.children, right.node.children...)
 		left.node.forgetCounts()
+		x.adopt(left.node)
 	}
 	x.dropChild(n, i+1)
 }
@@ -235,6 +251,7 @@ func (x *index) join(n *node, i int) {
 func (x *index) dropChild(n *node, i int) {
 	x.shape++
 	if n.children[i].node == nil {
+		x.homes.remove(x.leafAt(n.children[i].leaf).home)
 		x.leaves.Free(n.children[i].leaf)
 	}
 	if len(n.children) > 1 {
@@ -244,13 +261,9 @@ func (x *index) dropChild(n *node, i int) {
 }
 
 func (x *index) leafMoved(_, to arena.Ref) {
-	var key []byte
-	if l := x.leafAt(to); l.n > 0 {
-		key = x.keyOf(l.entries[0])
-	}
-	var c cursor
-	x.seek(&c, key)
-	c.last().leaf = to
+	l := x.leafAt(to)
+	x.above(l).child().leaf = to
+	x.homes.at(l.home).leaf = to
 	x.shape++
 }
 

@@ -40,7 +40,9 @@ const leafKeys = 63
 // that keys share, and a key costs 12 bytes.
 type leaf struct {
 	n       int16
-	edits   uint16         // changes with each insertion and removal
+	edits   uint16 // changes with each insertion, removal and split
+	splits  uint16 // changes with each split
+	home    homeID
 	forks   [leafKeys]fork // forks[0] means nothing
 	entries [leafKeys]entry
 }
@@ -123,6 +125,10 @@ func (l *leaf) remove(slot int) {
 
 // take moves the entries of other, from a slot on, to the end of l.
 func (l *leaf) take(vs *versions, other *leaf, from int) {
+	vs.fetchAll(other.entries[from:other.n])
+	for _, e := range other.entries[from:other.n] {
+		vs.at(e.ref()).home = l.home
+	}
 	seam := l.n
 	copy(l.forks[seam:], other.forks[from:other.n])
 	l.n += int16(copy(l.entries[seam:], other.entries[from:other.n]))

@@ -38,11 +38,12 @@ func (l *changeLog) grow() {
 
 func (l *changeLog) push(ref arena.Ref, v *Version) {
 	l.grow()
-	*l.slot(l.end - 1), v.position, v.logged = ref, uint32(l.end-1), true
+	*l.slot(l.end - 1), v.position = ref, uint32(l.end-1)
+	v.mark(logged)
 }
 
 func (l *changeLog) dropFirst(v *Version) {
-	v.logged = false
+	v.unmark(logged)
 	if l.first++; l.first%chunkLen == 0 {
 		l.memory.Free(l.chunks[0])
 		l.chunks = l.chunks[1:]

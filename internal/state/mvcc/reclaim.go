@@ -50,15 +50,14 @@ func (db *DB) dropOldest(horizon int64) (dropped int) {
 		db.freeReplaced(v)
 		db.log.dropFirst(v)
 		dropped++
-		if v.Deleted() && v.replaced {
+		if v.Deleted() && v.is(replaced) {
 			db.logged(db.log.widen(v.link)).prev = 0
 			db.free(ref)
 		} else if v.Deleted() {
 			deletedKeys = append(deletedKeys, ref)
 		}
 	}
-	db.eachAhead(deletedKeys, func(ref arena.Ref, v *Version) {
-		db.index.seek(db.cursor, v.Key())
+	db.eachAhead(deletedKeys, func(ref arena.Ref, _ *Version) {
 		db.index.remove(db.cursor)
 		db.free(ref)
 	})
@@ -67,7 +66,7 @@ func (db *DB) dropOldest(horizon int64) (dropped int) {
 
 // freeReplaced leaves a version that is still logged, which is one of the same revision.
 func (db *DB) freeReplaced(v *Version) {
-	if v.prev != 0 && !db.versions.at(v.prev).logged {
+	if v.prev != 0 && !db.versions.at(v.prev).is(logged) {
 		db.free(v.prev)
 		v.prev = 0
 	}
@@ -78,18 +77,18 @@ func (db *DB) free(ref arena.Ref) {
 	db.versions.Free(ref)
 }
 
-func (db *DB) versionMoved(_, to arena.Ref) {
+func (db *DB) versionMoved(from, to arena.Ref) {
 	v := db.versions.at(to)
-	if v.logged {
+	if v.is(logged) {
 		*db.log.slot(db.log.widen(v.position)) = to
 	}
-	if v.replaced {
+	if v.is(replaced) {
 		db.logged(db.log.widen(v.link)).prev = to
 		return
 	}
 	if v.Lease != 0 {
 		(*db.leased[v.Lease])[v.link] = to
 	}
-	db.index.seek(db.cursor, v.Key())
+	db.index.find(db.cursor, from)
 	db.cursor.leaf.entries[db.cursor.slot] = entryOf(to, v)
 }
