@@ -1,48 +1,43 @@
 package mvcc
 
 import (
-	"runtime"
 	"slices"
 	"unsafe"
 
 	"keyspace/internal/state/arena"
 )
 
-// Finding one key among millions is a chain of five or so reads from main memory,
+// Finding one key among millions is a chain of ten or so reads from main memory,
 // each of which waits for the last. The processor overlaps reads that do not
 // depend on each other, so the writer finds several keys together, a step at a time.
 
 // AheadKeys is the most keys that SeekAhead takes.
-const AheadKeys = 16
+const AheadKeys = 32
 
-const cacheLine = 64
-
-// fetch reads a byte from each cache line of a slice. The caller must keep the
-// result somewhere, or the compiler drops the reads.
-func fetch[T any](items []T) (sum byte) {
-	b := unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(items))), uintptr(len(items))*unsafe.Sizeof(items[0]))
-	for i := 0; i < len(b); i += cacheLine {
-		sum += b[i]
-	}
-	if len(b) > 0 {
-		sum += b[len(b)-1]
-	}
-	return sum
+// fetch has the processor begin to load a slice into its cache.
+func fetch[T any](items []T) {
+	prefetch(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(items[0]))
 }
 
-// fetch reads a version's header and the start of its key, without waiting for the one to find the other.
-func (vs *versions) fetch(ref arena.Ref) byte {
-	const minSlotBytes = headerBytes + 16
-	b := (*[minSlotBytes]byte)(vs.At(ref))
-	return b[0] + b[headerBytes/2] + b[minSlotBytes-1]
+func fetchOne[T any](item *T) { prefetch(unsafe.Pointer(item), unsafe.Sizeof(*item)) }
+
+// fetch fetches a version's header and a key of the usual length, without waiting for the one to find the other.
+func (vs *versions) fetch(ref arena.Ref) {
+	const usualKeyBytes = 64
+	prefetch(vs.At(ref), uintptr(headerBytes+usualKeyBytes))
 }
 
 func (vs *versions) fetchAll(entries []entry) {
-	var sum byte
 	for _, e := range entries {
-		sum += vs.fetch(e.ref())
+		vs.fetch(e.ref())
 	}
-	runtime.KeepAlive(sum)
+}
+
+// fetchAround fetches the child that a step leads to, even if its hint is off by one.
+func (s step) fetchAround() {
+	children := s.node.children
+	end := min(s.index+2, len(children))
+	fetch(children[max(end-3, 0):end])
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.
@@ -51,39 +46,72 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		return // nothing to overlap, and perhaps an empty leaf
 	}
 	x, cursors := &db.index, db.ahead[:len(keys)]
-	var found [AheadKeys]*child
-	var sum byte
+	var room [AheadKeys]step
+	steps := room[:len(keys)]
 	for i, key := range keys {
 		cursors[i].restart(x, key)
-		found[i] = x.root.childFor(key)
+		steps[i] = step{x.root, x.root.bounds.rank(key)}
 	}
-	level := found[:len(keys)]
-	for depth := 1; level[0].node != nil; depth++ {
-		if depth > 1 { // the upper levels stay in the cache
-			for _, ch := range level {
-				sum += ch.node.bounds.fetch()
-			}
-		}
-		for i, ch := range level {
-			level[i] = ch.node.childFor(keys[i])
-		}
+	for depth := 1; steps[0].child().node != nil; depth++ {
+		descend(steps, keys, depth > 1)
 	}
 	for i := range cursors {
-		cursors[i].leaf = x.leafAt(level[i].leaf)
-		sum += fetch(cursors[i].leaf.forks[:])
-	}
-	for i := range cursors {
-		cursors[i].slot = cursors[i].leaf.candidate(keys[i])
+		cursors[i].leaf = x.leafAt(steps[i].child().leaf)
+		prefetch(unsafe.Pointer(cursors[i].leaf), unsafe.Offsetof(leaf{}.entries))
 	}
 	for i := range cursors {
 		c := &cursors[i]
-		sum += db.versions.fetch(c.leaf.entries[c.slot].ref()) + byte(x.homes.at(c.leaf.home).above.index)
+		c.slot = c.leaf.candidate(keys[i])
+		fetchOne(&c.leaf.entries[c.slot])
+		fetchOne(x.homes.at(c.leaf.home))
+	}
+	for i := range cursors {
+		db.versions.fetch(cursors[i].leaf.entries[cursors[i].slot].ref())
 	}
 	for i := range cursors {
 		c := &cursors[i]
-		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
+		x.homes.at(c.leaf.home).above = steps[i]
+		if c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot)); !c.found {
+			fetch(c.leaf.entries[c.slot:min(c.leaf.n+1, leafKeys)]) // which an insertion will move
+		}
 	}
-	db.fetched = sum
+}
+
+// descend takes each key's step one level down. The upper levels stay in the cache, so only the lower are cold.
+func descend(steps []step, keys [][]byte, cold bool) {
+	for i := range steps {
+		steps[i].node = steps[i].child().node
+		prefetch(unsafe.Pointer(steps[i].node), unsafe.Offsetof(node{}.pastCounts))
+	}
+	for i := 0; cold && i < len(steps); i++ {
+		s := &steps[i].node.bounds
+		fetch(s.heads)
+		fetch(s.ends)
+		fetch(s.data[:s.shared])
+	}
+	var ranks [AheadKeys]rankRange
+	var room [AheadKeys]uint8
+	tied := room[:0]
+	// settle notes what is known of key i, and fetches what it needs next.
+	settle := func(i uint8, r rankRange) {
+		if n := steps[i].node; r.open() {
+			ranks[i], tied = r, append(tied, i)
+			fetch(n.bounds.at(r.middle()))
+		} else {
+			steps[i].index = r.low
+			fetchOne(&n.children[r.low])
+		}
+	}
+	for i, at := range steps {
+		settle(uint8(i), at.node.bounds.narrow(keys[i]))
+	}
+	for len(tied) > 0 {
+		round := tied
+		tied = tied[:0]
+		for _, i := range round {
+			settle(i, steps[i].node.bounds.halve(ranks[i], keys[i]))
+		}
+	}
 }
 
 // Expect says that the writer now turns to key i of the last SeekAhead.
@@ -92,23 +120,22 @@ func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 // eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
 func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
 	x := &db.index
-	for group := range slices.Chunk(refs, 2*AheadKeys) {
-		var sum byte
+	for group := range slices.Chunk(refs, AheadKeys) {
+		var homes [AheadKeys]*home
 		for _, ref := range group {
-			sum += db.versions.fetch(ref)
+			db.versions.fetch(ref)
 		}
-		for _, ref := range group {
-			sum += byte(x.homes.at(db.versions.at(ref).home).leaf)
+		for i, ref := range group {
+			homes[i] = x.homes.at(db.versions.at(ref).home)
+			fetchOne(homes[i])
 		}
-		for _, ref := range group {
-			h := x.homes.at(db.versions.at(ref).home)
-			sum += fetch(unsafe.Slice(x.leafAt(h.leaf), 1))
+		for _, h := range homes[:len(group)] {
+			fetchOne(x.leafAt(h.leaf))
+			fetchOne(&h.above.node.children)
 		}
-		for _, ref := range group {
-			at := x.homes.at(db.versions.at(ref).home).above
-			sum += byte(at.node.children[min(at.index, len(at.node.children)-1)].leaf)
+		for _, h := range homes[:len(group)] {
+			h.above.fetchAround()
 		}
-		db.fetched = sum
 		for _, ref := range group {
 			x.find(db.cursor, ref)
 			use(ref, db.versions.at(ref))

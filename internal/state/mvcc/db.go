@@ -44,7 +44,6 @@ type DB struct {
 	trimmed  int64                  // see Reclaim
 	cursor   *cursor                // the writer's, which is one of ahead
 	ahead    [AheadKeys]cursor
-	fetched  byte // see fetch
 	doomed   []arena.Ref
 	resized  func(key []byte, delta int64)
 }
@@ -162,7 +161,7 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 		db.doomed = append(db.doomed, *members...)
 	}
 	for _, ref := range db.doomed {
-		db.fetched += db.versions.fetch(ref)
+		db.versions.fetch(ref)
 	}
 	slices.SortFunc(db.doomed, func(a, b arena.Ref) int {
 		return bytes.Compare(db.versions.at(a).Key(), db.versions.at(b).Key())

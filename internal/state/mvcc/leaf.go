@@ -69,13 +69,17 @@ func (l *leaf) search(vs *versions, key []byte) place {
 func (l *leaf) candidate(key []byte) int {
 	slot, below := 0, fork(math.MaxUint32)
 	for i, f := range l.forks[1:l.n] {
-		if f > below {
-			continue
+		// Written so that the compiler needs no branch, which would often be guessed wrong.
+		next := -1
+		if d := f.depth(); d < len(key) {
+			next = int(key[d])
 		}
-		if d := f.depth(); d < len(key) && key[d] == byte(f) {
-			slot, below = i+1, math.MaxUint32
-		} else {
-			below = f | 0xff
+		slotAfter, belowAfter := slot, f|0xff
+		if next == int(byte(f)) {
+			slotAfter, belowAfter = i+1, math.MaxUint32
+		}
+		if f <= below {
+			slot, below = slotAfter, belowAfter
 		}
 	}
 	return slot

@@ -34,11 +34,11 @@ func (db *DB) dropOldest(horizon int64) (dropped int) {
 	refs := group[:min(int64(len(group)), db.log.end-db.log.first)]
 	for i := range refs {
 		refs[i] = *db.log.slot(db.log.first + int64(i))
-		db.fetched += db.versions.fetch(refs[i])
+		db.versions.fetch(refs[i])
 	}
 	for _, ref := range refs {
 		if prev := db.versions.at(ref).prev; prev != 0 {
-			db.fetched += db.versions.fetch(prev)
+			db.versions.fetch(prev)
 		}
 	}
 	deletedKeys := gone[:0]

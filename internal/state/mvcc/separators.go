@@ -3,6 +3,7 @@ package mvcc
 import (
 	"bytes"
 	"encoding/binary"
+	"math/bits"
 	"slices"
 )
 
@@ -35,26 +36,52 @@ func head(b []byte) uint64 {
 
 // rank returns how many separators are at or before key.
 func (s *separators) rank(key []byte) int {
-	low, high := 0, len(s.heads)
-	switch bytes.Compare(key[:min(s.shared, len(key))], s.data[:s.shared]) {
-	case -1:
-		return low
-	case 1:
-		return high
+	r := s.narrow(key)
+	for r.open() {
+		r = s.halve(r, key)
 	}
-	h := head(key[s.shared:])
-	for low < high {
-		mid := int(uint(low+high) / 2)
-		if other := s.heads[mid]; other < h || other == h && bytes.Compare(s.at(mid), key) <= 0 {
-			low = mid + 1
-		} else {
-			high = mid
-		}
-	}
-	return low
+	return r.low
 }
 
-func (s *separators) fetch() byte { return fetch(s.heads) + fetch(s.ends) + fetch(s.data[:s.shared]) }
+// A rankRange holds a key's rank. Both bounds are inclusive.
+type rankRange struct{ low, high int }
+
+func (r rankRange) open() bool  { return r.low < r.high }
+func (r rankRange) middle() int { return int(uint(r.low+r.high) / 2) }
+
+// narrow finds what the heads alone tell of a key's rank.
+func (s *separators) narrow(key []byte) rankRange {
+	switch bytes.Compare(key[:min(s.shared, len(key))], s.data[:s.shared]) {
+	case -1:
+		return rankRange{}
+	case 1:
+		return rankRange{len(s.heads), len(s.heads)}
+	}
+	h := head(key[s.shared:])
+	low := countBelow(s.heads, h)
+	high := low
+	for high < len(s.heads) && s.heads[high] == h {
+		high++
+	}
+	return rankRange{low, high}
+}
+
+// countBelow is a binary search with no branch that the processor could guess wrong.
+func countBelow(ascending []uint64, x uint64) (count int) {
+	for n := len(ascending); n > 0; n /= 2 {
+		_, below := bits.Sub64(ascending[count+n/2], x, 0)
+		count += (n - n/2) & -int(below)
+	}
+	return count
+}
+
+// halve compares key with the middle separator of an open range.
+func (s *separators) halve(r rankRange, key []byte) rankRange {
+	if bytes.Compare(s.at(r.middle()), key) <= 0 {
+		return rankRange{r.middle() + 1, r.high}
+	}
+	return rankRange{r.low, r.middle()}
+}
 
 func (s *separators) insert(i int, key []byte) {
 	start := s.start(i)
