@@ -19,11 +19,31 @@ type fields struct {
 	bad    bool
 }
 
-func (f *fields) next() bool {
+func (f *fields) next() bool { return len(f.rest) > 0 && f.read() }
+
+// read takes the usual field by itself: a tag of one byte, and a number or length of one or two.
+func (f *fields) read() bool {
 	b := f.rest
-	if len(b) == 0 {
-		return false
+	if len(b) < 3 || int8(b[0]) < 1<<3 || b[1]&b[2] >= 0x80 {
+		return f.readAny()
 	}
+	tag, n, rest := uint64(b[0]), int(b[1]), b[2:]
+	if n >= 0x80 {
+		n, rest = n&0x7f|int(b[2])<<7, b[3:]
+	}
+	switch {
+	case tag&7 == bytesField && n <= len(rest):
+		f.tag, f.data, f.rest = tag, rest[:n], rest[n:]
+	case tag&7 == varintField:
+		f.tag, f.number, f.rest = tag, int64(n), rest
+	default:
+		return f.readAny()
+	}
+	return true
+}
+
+func (f *fields) readAny() bool {
+	b := f.rest
 	tag, n := uint64(b[0]), 1
 	if tag >= 0x80 {
 		tag, n = protowire.ConsumeVarint(b)

@@ -117,7 +117,7 @@ func (o *Op) parseDelete(body []byte) error {
 func (c *Compare) parse(body []byte) error {
 	// The operand is a oneof whose fields follow the order of the targets.
 	const firstOperand = 4
-	var operand fields
+	var operand uint64 // the tag of its last field
 	f := fields{rest: body}
 	for f.next() {
 		switch f.tag {
@@ -130,13 +130,13 @@ func (c *Compare) parse(body []byte) error {
 		case 64<<3 | bytesField:
 			c.End = f.data
 		case 4<<3 | varintField, 5<<3 | varintField, 6<<3 | varintField, 8<<3 | varintField:
-			operand = fields{tag: f.tag, number: f.number}
+			operand, c.Number, c.Value = f.tag, f.number, nil
 		case 7<<3 | bytesField:
-			operand = fields{tag: f.tag, data: f.data}
+			operand, c.Number, c.Value = f.tag, 0, f.data
 		}
 	}
-	if int64(operand.tag>>3) == int64(c.Target)+firstOperand {
-		c.Number, c.Value = operand.number, operand.data
+	if int64(operand>>3) != int64(c.Target)+firstOperand {
+		c.Number, c.Value = 0, nil
 	}
 	return checkKeyed(&f, c.Key)
 }
@@ -151,63 +151,71 @@ func checkKeyed(f *fields, key []byte) error {
 	return nil
 }
 
-const (
-	compareTag = 1<<3 | bytesField
-	successTag = 2<<3 | bytesField
-	failureTag = 3<<3 | bytesField
-)
+// A list is one of a Txn's three. It remembers its first element, which is usually the only one.
+type list struct {
+	tag   uint64
+	count int
+	first []byte
+	rest  []byte // of the Txn, after the first
+}
+
+// take returns the next element.
+func (l *list) take() []byte {
+	element := l.first
+	if l.count--; l.count > 0 {
+		f := fields{rest: l.rest}
+		for f.tag != l.tag {
+			f.next() // the count says that there is one
+		}
+		l.first, l.rest = f.data, f.rest
+	}
+	return element
+}
 
 // parseTxn takes the three lists one after another, however they are
 // interleaved, so that the first fault that it finds is the one that etcd finds.
 func (r *Request) parseTxn(at int, body []byte, room int) error {
-	var compares, successes, failures int
+	var lists [3]list // by field number
 	f := fields{rest: body}
 	for f.next() {
-		switch f.tag {
-		case compareTag:
-			compares++
-		case successTag:
-			successes++
-		case failureTag:
-			failures++
+		if i := f.tag>>3 - 1; i < uint64(len(lists)) && f.tag&7 == bytesField {
+			l := &lists[i]
+			if l.count++; l.count == 1 {
+				l.tag, l.first, l.rest = f.tag, f.data, f.rest
+			}
 		}
 	}
 	if f.bad {
 		return ErrMalformed
 	}
-	room -= max(compares, successes, failures)
-	if room < 0 || len(r.Ops)+len(r.Compares)+compares+successes+failures > MaxTotalOps {
+	compares, success, failure := &lists[0], &lists[1], &lists[2]
+	room -= max(compares.count, success.count, failure.count)
+	if room < 0 || len(r.Ops)+len(r.Compares)+compares.count+success.count+failure.count > MaxTotalOps {
 		return rpctypes.ErrGRPCTooManyOps
 	}
 
 	first := len(r.Compares)
-	for f = (fields{rest: body}); len(r.Compares) < first+compares && f.next(); {
-		if f.tag == compareTag {
-			r.Compares = append(r.Compares, Compare{})
-			if err := r.Compares[len(r.Compares)-1].parse(f.data); err != nil {
-				return err
-			}
+	for compares.count > 0 {
+		r.Compares = append(r.Compares, Compare{})
+		if err := r.Compares[len(r.Compares)-1].parse(compares.take()); err != nil {
+			return err
 		}
 	}
 	r.Ops[at].FirstCompare, r.Ops[at].EndCompare = first, len(r.Compares)
-	if err := r.parseBranch(body, successTag, successes, room); err != nil {
+	if err := r.parseBranch(success, room); err != nil {
 		return err
 	}
 	r.Ops[at].Else = len(r.Ops)
-	if err := r.parseBranch(body, failureTag, failures, room); err != nil {
+	if err := r.parseBranch(failure, room); err != nil {
 		return err
 	}
 	r.Ops[at].Next = len(r.Ops)
 	return nil
 }
 
-func (r *Request) parseBranch(txn []byte, tag uint64, count, room int) error {
-	for f := (fields{rest: txn}); count > 0 && f.next(); {
-		if f.tag != tag {
-			continue
-		}
-		count--
-		kind, body, err := unwrapOp(f.data)
+func (r *Request) parseBranch(branch *list, room int) error {
+	for branch.count > 0 {
+		kind, body, err := unwrapOp(branch.take())
 		if err != nil {
 			return err
 		}

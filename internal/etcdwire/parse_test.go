@@ -181,3 +181,19 @@ func TestATxnIsStaleOnlyIfItsClientAsked(t *testing.T) {
 		}
 	}
 }
+
+// BenchmarkParse parses kube-apiserver's update, which a router, the leader's intake and each replica do for every write.
+func BenchmarkParse(b *testing.B) {
+	key := []byte("/registry/pods/team-17/web-7d4b9c6f8-x2k9p")
+	body := marshal(b, &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: 1 << 30}}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Value: make([]byte, 256)}}}},
+		Failure: []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key}}}},
+	})
+	var r Request
+	for b.Loop() {
+		if err := r.Parse(shardapi.OpTxn, body); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
