@@ -108,7 +108,7 @@ func (h *Hub) dropEndedWaiters() {
 // takeFedLocked removes and returns the barriers that need the feed no longer.
 func (h *Hub) takeFedLocked() []*barrier {
 	n := 0
-	for n < len(h.unfed) && (h.unfed[n].revision <= h.head || len(h.interests) == 0) {
+	for n < len(h.unfed) && (h.unfed[n].revision <= h.head || h.interests.size == 0) {
 		n++
 	}
 	fed := h.unfed[:n:n]

@@ -42,11 +42,9 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 	for _, w := range r.watchers {
 		if in := w.interest; loans[in] == nil {
 			loans[in] = &loan{trail: trail{since: r.from}}
-			request.PrevKV = request.PrevKV || in.name.prevKV()
-			for s := range in.name.spans() {
-				spans = append(spans, s)
-				wanted.insert(s, loans[in])
-			}
+			request.PrevKV = request.PrevKV || in.name.prevKV
+			spans = append(spans, in.name.span)
+			wanted.insert(*in.name).value = loans[in]
 		}
 	}
 	request.Ranges = coverOf(spans).ranges()
@@ -62,11 +60,11 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 	for _, l := range loans {
 		l.through, l.lost = c.through, c.lost
 	}
-	var found []*loan
+	var found []**loan
 	for i, key := range c.keys {
 		found = wanted.find(key, found[:0])
 		for _, l := range found {
-			l.extend(c.page, int32(i))
+			(*l).extend(c.page, int32(i))
 		}
 	}
 	wake(h.endRound(r, c, loans))

@@ -35,24 +35,19 @@ func coverOf(spans []span) cover {
 	return c
 }
 
-func (c cover) holds(name interestName) bool {
-	for s := range name.spans() {
-		i := sort.Search(len(c), func(i int) bool { return c[i].start > s.start }) - 1
-		if i < 0 || laterEnd(c[i].end, s.end) != c[i].end {
-			return false
-		}
-	}
-	return true
+func (c cover) holds(s span) bool {
+	i := sort.Search(len(c), func(i int) bool { return c[i].start > s.start }) - 1
+	return i >= 0 && laterEnd(c[i].end, s.end) == c[i].end
 }
 
-// including returns a cover of c and the interest's ranges that has at most
+// including returns a cover of c and s that has at most
 // limit spans. To get there it replaces the closest neighbours with all the keys
 // that share their prefix, so a crowd of similar watches soon needs no change.
-func (c cover) including(name interestName, limit int) cover {
-	if c.holds(name) {
+func (c cover) including(s span, limit int) cover {
+	if c.holds(s) {
 		return c
 	}
-	c = coverOf(slices.AppendSeq(slices.Clone(c), name.spans()))
+	c = coverOf(append(slices.Clone(c), s))
 	for len(c) > limit {
 		var longest string
 		for i := 1; i < len(c); i++ {

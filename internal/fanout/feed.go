@@ -47,13 +47,13 @@ func (p *poll) hurry() {
 
 func (h *Hub) widenFeedLocked(in *interest) {
 	f := &h.feed
-	f.cover = f.cover.including(in.name, maxFeedSpans)
-	if in.name.prevKV() {
+	f.cover = f.cover.including(in.name.span, maxFeedSpans)
+	if in.name.prevKV {
 		f.prevInterests++
 	}
 	if p := f.inFlight; p == nil {
 		h.feedWork.send()
-	} else if !p.cover.holds(in.name) || in.name.prevKV() && !p.prevKV {
+	} else if !p.cover.holds(in.name.span) || in.name.prevKV && !p.prevKV {
 		in.unpolled = true
 		p.unpolled = append(p.unpolled, in)
 		p.hurry()
@@ -63,10 +63,10 @@ func (h *Hub) widenFeedLocked(in *interest) {
 func (h *Hub) dropFromFeedLocked(in *interest) {
 	f := &h.feed
 	f.loose = true
-	if in.name.prevKV() {
+	if in.name.prevKV {
 		f.prevInterests--
 	}
-	if len(h.interests) == 0 {
+	if h.interests.size == 0 {
 		if f.inFlight != nil {
 			f.inFlight.cancel()
 		}
@@ -77,10 +77,10 @@ func (h *Hub) dropFromFeedLocked(in *interest) {
 }
 
 func (h *Hub) narrowCoverLocked() {
-	if f := &h.feed; f.loose && len(h.interests) <= narrowLimit {
+	if f := &h.feed; f.loose && h.interests.size <= narrowLimit {
 		f.cover, f.loose = nil, false
-		for name := range h.interests {
-			f.cover = f.cover.including(name, maxFeedSpans)
+		for in := range h.interests.all() {
+			f.cover = f.cover.including(in.name.span, maxFeedSpans)
 		}
 	}
 }
@@ -93,7 +93,7 @@ func (h *Hub) poll(ctx context.Context) bool {
 	read := shardclient.Read{MinRevision: h.revision()}
 
 	h.mu.Lock()
-	if len(h.interests) == 0 {
+	if h.interests.size == 0 {
 		fed := h.takeFedLocked()
 		h.mu.Unlock()
 		announceFed(fed)
@@ -144,7 +144,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 		h.options.Log.Warn("the watch feed skips history", "from", from, "to", c.lost, "too_large", c.tooLarge)
 		h.head = c.lost - 1
 		h.recent.clear()
-		for _, in := range h.interests {
+		for in := range h.interests.all() {
 			skip(in)
 		}
 	}
@@ -158,7 +158,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	}
 	var found []*interest
 	for i, key := range c.keys {
-		found = h.index.find(key, found[:0])
+		found = h.interests.find(key, found[:0])
 		for _, in := range found {
 			if !in.unpolled {
 				in.extend(c.page, int32(i))

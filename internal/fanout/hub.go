@@ -12,11 +12,14 @@ import (
 	"keyspace/internal/shardclient"
 )
 
-// Limits of one hub, that is, of one shard in one router.
-const (
-	MaxWatches    = 4_000_000
-	MaxRangeBytes = 1 << 30 // the keys that bound all distinct watched ranges
-)
+// limits bound what clients can take from a hub, that is, from one shard in one router. Tests lower them.
+type limits struct {
+	watches       int
+	rangeBytes    int // the keys that bound all distinct watched ranges
+	streamWatches int // on a stream that asks for one more here, of any shard
+}
+
+var defaultLimits = limits{watches: 4_000_000, rangeBytes: 1 << 30, streamWatches: 1_000_000}
 
 const (
 	defaultHistoryBytes     = 64 << 20
@@ -62,14 +65,14 @@ type Stats struct {
 // A Hub brings one shard's changes to its watchers.
 type Hub struct {
 	options Options
+	limits  limits
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
 	feedWork, catchUpWork, barrierWork signal
 
 	mu         sync.Mutex
-	interests  map[interestName]*interest
-	index      index[*interest]
+	interests  index[interest]
 	rangeBytes int
 	stats      Stats
 
@@ -94,11 +97,11 @@ func NewHub(o Options) *Hub {
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Hub{
 		options:     o,
+		limits:      defaultLimits,
 		stop:        stop,
 		feedWork:    newSignal(),
 		catchUpWork: newSignal(),
 		barrierWork: newSignal(),
-		interests:   make(map[interestName]*interest),
 		recent:      history{limit: o.HistoryBytes},
 		lent:        history{limit: o.HistoryBytes},
 		needLeader:  make(map[*stream]struct{}),

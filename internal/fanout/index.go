@@ -2,95 +2,123 @@ package fanout
 
 import (
 	"cmp"
+	"iter"
 	"math/rand/v2"
-	"slices"
 )
 
-// An index finds the spans that hold a key, in time that grows with the matches
-// and the logarithm of the rest. It is a treap ordered by span, in which each
-// node knows the furthest end below it.
-type index[T comparable] struct{ root *node[T] }
-
-type node[T comparable] struct {
-	span
-	reach       string // the greatest end in this subtree
-	left, right *node[T]
-	values      []T
-	priority    uint32
+// An index maps names to values, and finds those whose spans hold a key in time
+// that grows with the matches and the logarithm of the rest. It is a treap
+// ordered by name, in which each node knows the furthest end below it.
+type index[T any] struct {
+	root *node[T]
+	size int
 }
 
-func (x *index[T]) insert(s span, value T) { x.root = x.root.insert(s, value) }
+type node[T any] struct {
+	name        interestName
+	reach       string // the greatest end in this subtree
+	left, right *node[T]
+	priority    uint32
+	value       T
+}
 
-// delete removes a value that was inserted with that span.
-func (x *index[T]) delete(s span, value T) { x.root = x.root.delete(s, value) }
+// get returns nil if the name has no node.
+func (x *index[T]) get(name interestName) *node[T] {
+	for n := x.root; n != nil; {
+		switch order := name.compare(&n.name); {
+		case order < 0:
+			n = n.left
+		case order > 0:
+			n = n.right
+		default:
+			return n
+		}
+	}
+	return nil
+}
 
-// find appends the value of every span that holds key.
-func (x *index[T]) find(key []byte, found []T) []T { return x.root.find(key, found) }
+// insert returns a new node for a name that has none.
+func (x *index[T]) insert(name interestName) *node[T] {
+	n := &node[T]{name: name, reach: name.end, priority: rand.Uint32()}
+	x.root = x.root.insert(n)
+	x.size++
+	return n
+}
 
-func (n *node[T]) find(key []byte, found []T) []T {
+// delete removes a name that has a node.
+func (x *index[T]) delete(name interestName) {
+	x.root = x.root.delete(&name)
+	x.size--
+}
+
+// find appends the value of every name whose span holds key.
+func (x *index[T]) find(key []byte, found []*T) []*T { return x.root.find(key, found) }
+
+func (x *index[T]) all() iter.Seq[*T] {
+	return func(yield func(*T) bool) { x.root.each(yield) }
+}
+
+func (n *node[T]) each(yield func(*T) bool) bool {
+	return n == nil || n.left.each(yield) && yield(&n.value) && n.right.each(yield)
+}
+
+func (n *node[T]) find(key []byte, found []*T) []*T {
 	for n != nil && (n.reach == "" || string(key) < n.reach) {
-		if string(key) < n.start {
+		if string(key) < n.name.start {
 			n = n.left
 			continue
 		}
 		found = n.left.find(key, found)
-		if n.end == "" || string(key) < n.end {
-			found = append(found, n.values...)
+		if n.name.end == "" || string(key) < n.name.end {
+			found = append(found, &n.value)
 		}
 		n = n.right
 	}
 	return found
 }
 
-func (n *node[T]) order(s span) int {
-	if c := cmp.Compare(s.start, n.start); c != 0 {
-		return c
-	}
-	return cmp.Compare(s.end, n.end)
-}
-
-func (n *node[T]) insert(s span, value T) *node[T] {
+func (n *node[T]) insert(fresh *node[T]) *node[T] {
 	if n == nil {
-		return &node[T]{span: s, reach: s.end, values: []T{value}, priority: rand.Uint32()}
+		return fresh
 	}
-	switch order := n.order(s); {
-	case order == 0:
-		n.values = append(n.values, value)
-	case order < 0:
-		n.left = n.left.insert(s, value)
+	n.reach = laterEnd(n.reach, fresh.name.end)
+	if fresh.name.compare(&n.name) < 0 {
+		n.left = n.left.insert(fresh)
 		if top := n.left; top.priority > n.priority {
-			n.left = top.right
+			n.left, top.reach = top.right, n.reach
 			top.right = n.measure()
-			n = top
+			return top
 		}
-	default:
-		n.right = n.right.insert(s, value)
+	} else {
+		n.right = n.right.insert(fresh)
 		if top := n.right; top.priority > n.priority {
-			n.right = top.left
+			n.right, top.reach = top.left, n.reach
 			top.left = n.measure()
-			n = top
+			return top
 		}
 	}
-	return n.measure()
+	return n
 }
 
-func (n *node[T]) delete(s span, value T) *node[T] {
-	switch order := n.order(s); {
+func (n *node[T]) delete(name *interestName) *node[T] {
+	switch order := name.compare(&n.name); {
 	case order < 0:
-		n.left = n.left.delete(s, value)
+		n.left = n.left.delete(name)
 	case order > 0:
-		n.right = n.right.delete(s, value)
-	case len(n.values) == 1:
-		return join(n.left, n.right)
+		n.right = n.right.delete(name)
 	default:
-		i := slices.Index(n.values, value)
-		n.values = slices.Delete(n.values, i, i+1)
+		rest := join(n.left, n.right)
+		n.left, n.right = nil, nil // a page may keep this node alive
+		return rest
 	}
-	return n.measure()
+	if n.reach == name.end {
+		n.measure()
+	}
+	return n
 }
 
 // join makes one tree of two, of which all of left comes before all of right.
-func join[T comparable](left, right *node[T]) *node[T] {
+func join[T any](left, right *node[T]) *node[T] {
 	switch {
 	case left == nil || right == nil:
 		return cmp.Or(left, right)
@@ -105,7 +133,7 @@ func join[T comparable](left, right *node[T]) *node[T] {
 
 // measure sets the node's reach from its children's, and returns the node.
 func (n *node[T]) measure() *node[T] {
-	n.reach = n.end
+	n.reach = n.name.end
 	if n.left != nil {
 		n.reach = laterEnd(n.reach, n.left.reach)
 	}

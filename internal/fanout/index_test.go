@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"maps"
 	"slices"
 	"testing"
 
@@ -24,25 +25,38 @@ func (s span) has(key string) bool { return s.start <= key && (s.end == "" || ke
 
 func TestIndexFindsWhatAScanFinds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		var x index[int]
-		spans := rapid.SliceOfN(shortSpans, 0, 100).Draw(t, "spans")
-		for i, s := range spans {
-			x.insert(s, i)
+		var x index[interestName]
+		held := map[interestName]bool{}
+		for _, s := range rapid.SliceOfN(shortSpans, 0, 200).Draw(t, "spans") {
+			name := nameInterest(shardapi.KeyRange{Start: []byte(s.start), End: []byte(s.end)}, rapid.Bool().Draw(t, "prev_kv"))
+			if name.span != s || (x.get(name) != nil) != held[name] {
+				t.Fatalf("%q is named %v, and held: %v", s, name, held[name])
+			}
+			if held[name] {
+				x.delete(name)
+				delete(held, name)
+			} else {
+				x.insert(name).value, held[name] = name, true
+			}
 		}
-		gone := rapid.IntRange(0, len(spans)).Draw(t, "gone")
-		for i, s := range spans[:gone] {
-			x.delete(s, i)
+		for _, name := range slices.Collect(x.all()) {
+			if rapid.Bool().Draw(t, "gone") {
+				x.delete(*name)
+				delete(held, *name)
+			}
 		}
 		for _, key := range rapid.SliceOfN(shortKeys, 10, 10).Draw(t, "keys") {
-			var want []int
-			for i := gone; i < len(spans); i++ {
-				if spans[i].has(key) {
-					want = append(want, i)
-				}
-			}
+			want := maps.Clone(held)
+			maps.DeleteFunc(want, func(name interestName, _ bool) bool { return !name.has(key) })
 			got := x.find([]byte(key), nil)
-			if slices.Sort(got); !slices.Equal(got, want) {
-				t.Fatalf("%q: got %v, want %v", key, got, want)
+			for _, name := range got {
+				if !want[*name] {
+					t.Fatalf("%q: got %v, which is wrong or repeated", key, *name)
+				}
+				delete(want, *name)
+			}
+			if len(want) > 0 || x.size != len(held) {
+				t.Fatalf("%q: missed %v; %d names of %d", key, want, x.size, len(held))
 			}
 		}
 	})
@@ -54,7 +68,7 @@ func TestCoverStaysSmallAndLosesNoKey(t *testing.T) {
 		limit := rapid.IntRange(1, 5).Draw(t, "limit")
 		spans := rapid.SliceOf(shortSpans).Draw(t, "spans")
 		for _, s := range spans {
-			c = c.including(nameInterest([]shardapi.KeyRange{{Start: []byte(s.start), End: []byte(s.end)}}, false), limit)
+			c = c.including(s, limit)
 		}
 		if len(c) > limit {
 			t.Fatalf("%q has more than %d spans", c, limit)

@@ -1,51 +1,48 @@
 package fanout
 
 import (
-	"encoding/binary"
-	"iter"
+	"bytes"
+	"strings"
 
 	"keyspace/internal/shardapi"
 )
 
-// An interest is what the watchers of the same ranges share.
+// An interest is what the watchers of the same range share.
 type interest struct {
 	trail
-	name     interestName
-	parked   []*watcher // up to date, and to be woken by the next event
+	name     *interestName // its node's
+	parked   []*watcher    // up to date, and to be woken by the next event
 	watchers int32
 	unpolled bool // the poll in flight was sent without it
 }
 
-// An interestName is a byte that says whether prev_kv is wanted, then the start
-// and end of each range, each after its four-byte length. Spans are substrings
-// of it, so a watched key is held once.
-type interestName string
-
-func nameInterest(ranges []shardapi.KeyRange, prevKV bool) interestName {
-	b := append(make([]byte, 0, 256), 0)
-	if prevKV {
-		b[0] = 1
-	}
-	for _, r := range ranges {
-		b = append(binary.BigEndian.AppendUint32(b, uint32(len(r.Start))), r.Start...)
-		b = append(binary.BigEndian.AppendUint32(b, uint32(len(r.End))), r.End...)
-	}
-	return interestName(b)
+type interestName struct {
+	span
+	prevKV bool
 }
 
-func (n interestName) prevKV() bool { return n[0] == 1 }
-
-func (n interestName) spans() iter.Seq[span] {
-	return func(yield func(span) bool) {
-		rest := string(n[1:])
-		next := func() (key string) {
-			end := 4 + binary.BigEndian.Uint32([]byte(rest[:4]))
-			key, rest = rest[4:end], rest[end:]
-			return key
-		}
-		for rest != "" && yield(span{start: next(), end: next()}) {
-		}
+// nameInterest holds the key of a single-key watch once, as the beginning of its span's end.
+func nameInterest(r shardapi.KeyRange, prevKV bool) interestName {
+	text := string(r.End)
+	if !bytes.HasPrefix(r.End, r.Start) {
+		text = string(r.Start) + string(r.End)
 	}
+	return interestName{span{text[:len(r.Start)], text[len(text)-len(r.End):]}, prevKV}
+}
+
+func (n *interestName) bytes() int { return len(n.start) + len(n.end) }
+
+func (n *interestName) compare(other *interestName) int {
+	if order := strings.Compare(n.start, other.start); order != 0 {
+		return order
+	}
+	if n.end != other.end || n.prevKV == other.prevKV {
+		return strings.Compare(n.end, other.end)
+	}
+	if n.prevKV {
+		return 1
+	}
+	return -1
 }
 
 // add registers a watcher whose cursor is set. A barrier must have been read
@@ -53,25 +50,22 @@ func (n interestName) spans() iter.Seq[span] {
 func (h *Hub) add(w *watcher, name interestName) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	in := h.interests[name]
-	if h.stats.Watches >= MaxWatches || in == nil && h.rangeBytes+len(name) > MaxRangeBytes {
+	n := h.interests.get(name)
+	if h.stats.Watches >= h.limits.watches || n == nil && h.rangeBytes+name.bytes() > h.limits.rangeBytes {
 		return errTooManyWatches
 	}
-	if in == nil {
-		if len(h.interests) == 0 {
+	if n == nil {
+		if h.interests.size == 0 {
 			h.head = max(h.head, h.known)
 		}
-		in = &interest{name: name, trail: trail{since: h.head + 1}}
-		h.interests[name] = in
-		h.rangeBytes += len(name)
-		for s := range name.spans() {
-			h.index.insert(s, in)
-		}
-		h.widenFeedLocked(in)
+		n = h.interests.insert(name)
+		n.value = interest{name: &n.name, trail: trail{since: h.head + 1}}
+		h.rangeBytes += name.bytes()
+		h.widenFeedLocked(&n.value)
 	}
-	in.watchers++
+	w.interest = &n.value
+	w.interest.watchers++
 	h.stats.Watches++
-	w.interest = in
 	return nil
 }
 
@@ -85,11 +79,8 @@ func (h *Hub) remove(w *watcher) {
 	if in.watchers--; in.watchers > 0 {
 		return
 	}
-	delete(h.interests, in.name)
-	h.rangeBytes -= len(in.name)
-	for s := range in.name.spans() {
-		h.index.delete(s, in)
-	}
+	h.interests.delete(*in.name)
+	h.rangeBytes -= in.name.bytes()
 	in.runs = nil
 	h.dropFromFeedLocked(in)
 }

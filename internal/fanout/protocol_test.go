@@ -52,9 +52,9 @@ func (c *testClient) expect(want ...string) {
 
 func TestIDsAndRefusals(t *testing.T) {
 	withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
-		c := dial(t, func(key, end []byte) (*Hub, []shardapi.KeyRange, error) {
+		c := dial(t, func(key, end []byte) (*Hub, shardapi.KeyRange, error) {
 			if string(key) == "foreign" {
-				return nil, nil, errors.New("not here")
+				return nil, shardapi.KeyRange{}, errors.New("not here")
 			}
 			return s.resolve(key, end)
 		}, false)
@@ -121,7 +121,7 @@ func TestProgress(t *testing.T) {
 func TestProgressIsNeverBroadcastAcrossShards(t *testing.T) {
 	withShard(t, Options{}, func(t *testing.T, a *testShard, _ *testClient) {
 		b := newTestShard(t, Options{})
-		c := dial(t, func(key, end []byte) (*Hub, []shardapi.KeyRange, error) {
+		c := dial(t, func(key, end []byte) (*Hub, shardapi.KeyRange, error) {
 			return map[string]*testShard{"a": a, "b": b}[string(key)].resolve(key, end)
 		}, false)
 		c.watch(prefix("a", 0))

@@ -14,9 +14,6 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// MaxStreamWatches is the most watches that one stream may have.
-const MaxStreamWatches = 1_000_000
-
 // A stream reads no further while this many requests wait to be handled.
 const maxWaitingRequests = 128
 
@@ -93,9 +90,9 @@ func (r *request) route(create *pb.WatchCreateRequest, resolve Resolver) {
 	if r.refusal != nil {
 		end = nil // the key's hub supplies the refusal's header
 	}
-	hub, ranges, err := resolve(key, end)
+	hub, keys, err := resolve(key, end)
 	if err == nil {
-		r.hub, r.name = hub, nameInterest(ranges, create.PrevKv)
+		r.hub, r.name = hub, nameInterest(keys, create.PrevKv)
 	} else if r.refusal == nil {
 		r.refusal = err
 	}
@@ -153,7 +150,7 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		return nil, r.refusal
 	case create.WatchId != 0 && s.watchers[create.WatchId] != nil:
 		return nil, errDuplicateID
-	case len(s.watchers) >= MaxStreamWatches:
+	case len(s.watchers) >= r.hub.limits.streamWatches:
 		return nil, errStreamIsFull
 	}
 	w := &watcher{

@@ -76,7 +76,7 @@ func (e *encoder) release() {
 // sendEvents sends the events of e.runs that pass the watcher's filters, and reports whether there were any.
 func (e *encoder) sendEvents(w *watcher, through int64) bool {
 	r := response{hub: w.hub, id: w.id, revision: through}
-	prevKV := w.interest.name.prevKV()
+	prevKV := w.interest.name.prevKV
 	for _, run := range e.runs {
 		p := run.page
 		// Events from offset kept up to the current one go out as they are.

@@ -46,14 +46,14 @@ func newTestShard(tb testing.TB, o Options) *testShard {
 	return s
 }
 
-func (s *testShard) resolve(key, end []byte) (*Hub, []shardapi.KeyRange, error) {
+func (s *testShard) resolve(key, end []byte) (*Hub, shardapi.KeyRange, error) {
 	switch string(end) {
 	case "":
 		end = []byte(string(key) + "\x00")
 	case "\x00":
 		end = nil
 	}
-	return s.hub, []shardapi.KeyRange{{Start: key, End: end}}, nil
+	return s.hub, shardapi.KeyRange{Start: key, End: end}, nil
 }
 
 // apply commits one entry and returns the leader's revision.

@@ -24,8 +24,8 @@ type Stream interface {
 }
 
 // A Resolver maps a watch's key and range_end, in etcd's convention, to its hub
-// and to ascending, disjoint ranges. Its error refuses that watch alone.
-type Resolver func(key, end []byte) (*Hub, []shardapi.KeyRange, error)
+// and its range. Its error refuses that watch alone.
+type Resolver func(key, end []byte) (*Hub, shardapi.KeyRange, error)
 
 // Serve answers a Watch call. It returns when the call is first idle, and calls
 // ended once the call's context has ended and its watches are gone.

@@ -19,11 +19,11 @@ type watcher struct {
 	noPut, noDelete, fragment, notify bool
 	startsAtCompaction                bool // so the versions that its first revision replaced are gone
 
+	ready bool // in stream.inbox.ready, whose lock guards this
+
 	// The stream's sender's.
 	heard bool  // it was sent events since the last round of progress notices
 	owed  int64 // a progress request awaits its reaching this revision; 0 if none
-
-	ready bool // in stream.inbox.ready, whose lock guards this
 }
 
 // A place says who is to move a watcher next.

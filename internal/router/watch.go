@@ -27,7 +27,7 @@ func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 
 func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 	peer, doomed := stream.Peer(), false
-	return func(key, end []byte) (*fanout.Hub, []shardapi.KeyRange, error) {
+	return func(key, end []byte) (*fanout.Hub, shardapi.KeyRange, error) {
 		if handover := p.cluster.PendingHandover(); handover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
 			doomed = true
 			go endAtHandover(stream, handover)
@@ -35,14 +35,14 @@ func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 		spans := []etcdwire.Span{{Key: key, End: end}}
 		s, err := p.route("watch", spans)
 		if err != nil {
-			return nil, nil, err
+			return nil, shardapi.KeyRange{}, err
 		}
 		c, err := p.admit(peer, s, admission.Watch, spans, len(key)+len(end))
 		if err != nil {
-			return nil, nil, err
+			return nil, shardapi.KeyRange{}, err
 		}
 		c.count(shardapi.OK)
-		return s.hub, []shardapi.KeyRange{keyRange(key, end)}, nil
+		return s.hub, keyRange(key, end), nil
 	}
 }
 
