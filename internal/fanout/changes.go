@@ -28,6 +28,9 @@ func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request sh
 	request.MaxBytes = int(min(pageBytes, h.options.HistoryBytes/4+1))
 	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
 	reply := h.options.Source.Read(ctx, read)
+	if reply.Code == shardapi.Resend {
+		return changes{}, false // the source has paused already
+	}
 	if reply.Code != shardapi.NoLeader && reply.Code != shardapi.Refused {
 		c, err := parseChanges(reply, request.From)
 		if err == nil {

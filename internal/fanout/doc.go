@@ -1,7 +1,7 @@
 // Package fanout serves etcd's Watch call in a router.
 //
-// A Hub stands for one shard. While it has watchers, its feed long-polls a
-// replica for changes to the ranges that cover them, and keeps the replies as
+// A Hub stands for one shard. While it has watchers, its feed has a
+// replica stream the changes to the ranges that cover them, and keeps the replies as
 // pages of a shared, byte-bounded history. Watchers of the same range share an
 // interest, which an interval index finds for each event. An interest's trail
 // says where in the pages its events lie, and from which revision on that is

@@ -26,7 +26,8 @@ type feedState struct {
 	inFlight      *poll
 }
 
-// A poll is the feed's one request in flight. Its answer counts only while it is Hub.feed.inFlight.
+// A poll is the feed's one request in flight. One that waits gets a page whenever there are
+// events, until pollWait is over. Its pages count only while it is Hub.feed.inFlight.
 type poll struct {
 	cover    cover
 	prevKV   bool
@@ -108,28 +109,54 @@ func (h *Hub) poll(ctx context.Context) bool {
 
 	request.Ranges = p.cover.ranges()
 	if p.waits {
-		request.Wait = pollWait
+		request.Wait, request.Follow = pollWait, true
+		read.Partial = func(reply shardapi.Reply) { h.takePartial(p, reply) }
 	}
 	c, ok := h.readChanges(ctx, read, request)
 
-	var woken []*watcher
-	h.mu.Lock()
-	if f.inFlight == p {
-		f.inFlight, f.hurried = nil, p.hurried
+	h.update(p, func() (woken []*watcher) {
 		if c.tooLarge && p.waits {
-			f.hurried = true // the replica moved on as it waited, so ask again to learn which revision it was
+			p.hurried = true // the replica moved on as it waited, so ask again to learn which revision it was
 		} else if ok {
 			woken = h.advanceLocked(p, c)
 		}
-		for _, in := range p.unpolled {
-			in.unpolled = false
+		h.endPollLocked(p)
+		return woken
+	})
+	return true
+}
+
+// takePartial dispatches a page that is not the poll's last.
+func (h *Hub) takePartial(p *poll, reply shardapi.Reply) {
+	c, err := parseChanges(reply, 0)
+	h.update(p, func() []*watcher {
+		if err == nil {
+			return h.advanceLocked(p, c)
 		}
+		p.hurry() // its later pages would leave a gap, and a poll that does not wait reports the error
+		h.endPollLocked(p)
+		return nil
+	})
+}
+
+// update runs change under the lock if p is still in flight, and wakes all who can then go on.
+func (h *Hub) update(p *poll, change func() (woken []*watcher)) {
+	var woken []*watcher
+	h.mu.Lock()
+	if h.feed.inFlight == p {
+		woken = change()
 	}
 	fed := h.takeFedLocked()
 	h.mu.Unlock()
 	wake(woken)
 	announceFed(fed)
-	return true
+}
+
+func (h *Hub) endPollLocked(p *poll) {
+	h.feed.inFlight, h.feed.hurried = nil, p.hurried
+	for _, in := range p.unpolled {
+		in.unpolled = false
+	}
 }
 
 // advanceLocked moves head over a poll's answer, and returns the watchers that have something to do.

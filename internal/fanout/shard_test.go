@@ -149,23 +149,30 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 	}
 	s.mu.Unlock()
 
-	for timeout := time.After(request.Wait); ; {
-		reply := store.Read(shardapi.OpChanges, read.Body, nil)
-		if c, _ := shardapi.ParseChanges(reply.Body); reply.Code == shardapi.OK && len(c.Events) == 0 && request.Wait > 0 {
+	for deadline := time.Now().Add(request.Wait); ; {
+		ended := !time.Now().Before(deadline)
+		reply := store.Read(shardapi.OpChanges, request.Append(nil), nil)
+		c, _ := shardapi.ParseChanges(reply.Body)
+		if reply.Code == shardapi.OK && len(c.Events) == 0 && !ended {
 			select {
 			case <-store.Changed(reply.Revision):
 				continue
-			case <-timeout:
+			case <-time.After(time.Until(deadline)):
 			case <-ctx.Done():
 			}
+			ended = true
 		}
-		if !sleep(ctx, delay) || fail {
+		if !sleep(ctx, delay) || fail && (ended || len(reply.Body)%2 == 0) {
 			return shardapi.Reply{Code: shardapi.NoLeader}
 		}
 		if len(reply.Body) > maxReply {
 			return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 		}
-		return reply
+		if ended || reply.Code != shardapi.OK || !request.Follow {
+			return reply
+		}
+		read.Partial(reply)
+		request.From = c.Through + 1
 	}
 }
 

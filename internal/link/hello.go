@@ -12,7 +12,7 @@ import (
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 1
+const Version = 2
 
 const (
 	magic         = "keyspace"

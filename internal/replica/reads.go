@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyspace/internal/link"
@@ -31,6 +32,8 @@ type reader struct {
 	bulk bool
 
 	quickAnswers, otherAnswers chan struct{} // a slot for each that is being built or waits for room
+
+	latestPoll atomic.Uint64 // the ID of the newest request for changes that is not linearizable
 }
 
 func (c *core) serveReads(conn *link.Conn, purpose link.Purpose) {
@@ -81,6 +84,8 @@ func (r *reader) start(q shardapi.ReadRequest, allowed bool) {
 	switch {
 	case !allowed:
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
+	case q.Op == shardapi.OpChanges:
+		r.startChanges(q)
 	case r.isQuick(q.Op) && q.MinRevision <= r.store.Load().Stats().Revision:
 		r.answer(q)
 	default:
@@ -97,15 +102,18 @@ func (r *reader) isQuick(op shardapi.Op) bool {
 }
 
 func (r *reader) answerInTime(q shardapi.ReadRequest) {
-	if !r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed()) {
-		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
-		return
-	}
-	if q.Op == shardapi.OpChanges {
-		r.answerChanges(q)
-	} else {
+	if r.inTime(q) {
 		r.answer(q)
 	}
+}
+
+// inTime waits for the read's MinRevision, and sends the read elsewhere if that does not come soon.
+func (r *reader) inTime(q shardapi.ReadRequest) bool {
+	reached := r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed())
+	if !reached {
+		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
+	}
+	return reached
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
@@ -145,31 +153,6 @@ func (r *reader) build(op shardapi.Op, body, buf []byte) shardapi.Reply {
 
 func (r *reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {
 	_ = r.conn.QueuePaced(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append) // fails only if the router has gone
-}
-
-// answerChanges holds the request, up to its Wait, until there is an event for it.
-func (r *reader) answerChanges(q shardapi.ReadRequest) {
-	request, err := shardapi.ParseChangesRequest(q.Body)
-	if err != nil {
-		r.reply(q, shardapi.Reply{Code: shardapi.Malformed})
-		return
-	}
-	deadline := r.now() + request.Wait
-	for body, answered := q.Body, false; ; body = request.Append(nil) {
-		open := r.read(q.Op, body, func(reply shardapi.Reply) {
-			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
-			if answered = reply.Code != shardapi.OK || len(changes.Events) > 0 || r.now() >= deadline; answered {
-				r.reply(q, reply)
-			}
-			request.From = max(request.From, changes.Through+1)
-		})
-		if answered || !open {
-			return
-		}
-		if !r.awaitRevision(request.From, deadline-r.now(), r.conn.Closed()) {
-			deadline = 0
-		}
-	}
 }
 
 // awaitRevision reports whether the state has reached a revision, waiting up to limit for that.

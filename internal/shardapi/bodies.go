@@ -47,11 +47,14 @@ type ChangesRequest struct {
 	PrevKV   bool
 	MaxBytes int           // a reply ends with the revision that reaches this size
 	Wait     time.Duration // how long the replica may hold the request while nothing matches
+	// Follow makes the replica go on until Wait is over, or until the connection's next request
+	// for changes. Each reply starts where the last ended, and all but the last have the code Partial.
+	Follow bool
 }
 
 // Append appends the request's encoding to b.
 func (c ChangesRequest) Append(b []byte) []byte {
-	b = codec.AppendBool(codec.AppendInt(b, c.From), c.PrevKV)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendInt(b, c.From), c.PrevKV), c.Follow)
 	b = codec.AppendInt(codec.AppendInt(b, int64(c.MaxBytes)), int64(c.Wait))
 	b = codec.AppendUint(b, uint64(len(c.Ranges)))
 	for _, kr := range c.Ranges {
@@ -63,7 +66,7 @@ func (c ChangesRequest) Append(b []byte) []byte {
 // ParseChangesRequest decodes what ChangesRequest.Append wrote.
 func ParseChangesRequest(b []byte) (ChangesRequest, error) {
 	r := codec.NewReader(b)
-	c := ChangesRequest{From: r.Int(), PrevKV: r.Bool(), MaxBytes: int(r.Int()), Wait: time.Duration(r.Int())}
+	c := ChangesRequest{From: r.Int(), PrevKV: r.Bool(), Follow: r.Bool(), MaxBytes: int(r.Int()), Wait: time.Duration(r.Int())}
 	c.Ranges = make([]KeyRange, r.Count())
 	for i := range c.Ranges {
 		c.Ranges[i] = KeyRange{Start: r.Bytes(), End: r.Bytes()}

@@ -85,6 +85,7 @@ const (
 	NoLeader                  // no replica could serve the request in time
 	Resend                    // between replica and shard client only: try again, perhaps elsewhere
 	Denied                    // in a router only: a rule denies one of the keys
+	Partial                   // between replica and shard client only: OK, and the read has more replies
 )
 
 // DidNotRun reports whether the attempt that got this code never reached the state's rules.

@@ -20,6 +20,9 @@ type Read struct {
 	MinRevision  int64
 	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
 	Bulk bool
+	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
+	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
+	Partial func(shardapi.Reply)
 }
 
 // Read waits for the answer to a read, moving it to another replica when need
@@ -54,6 +57,9 @@ func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply {
 			return shardapi.Reply{Code: shardapi.NoLeader}
 		case <-c.ctx.Done():
 			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		if q.Partial != nil {
+			return shardapi.Reply{Code: shardapi.Resend}
 		}
 	}
 }

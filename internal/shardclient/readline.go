@@ -32,7 +32,7 @@ func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
 	switch {
 	case q.Bulk:
 		return r.bulk.pick(1), link.Bulk
-	case q.Op == shardapi.OpChanges:
+	case q.Op == shardapi.OpChanges && !q.Linearizable:
 		return &r.feed, link.Feed
 	default:
 		return r.reads.pick(readsPerLine), link.Reads
@@ -48,7 +48,13 @@ type readLine struct {
 	conn    *link.Conn
 	early   []shardapi.ReadRequest // asked while dialing
 	lastID  uint64
-	waiting map[uint64]chan<- shardapi.Reply // nil while neither dialing nor connected
+	waiting map[uint64]waiter // nil while neither dialing nor connected
+}
+
+// A waiter is where the replies to one read go.
+type waiter struct {
+	answer  chan<- shardapi.Reply
+	partial func(shardapi.Reply)
 }
 
 func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read) (uint64, <-chan shardapi.Reply) {
@@ -56,11 +62,11 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting == nil {
-		l.waiting = map[uint64]chan<- shardapi.Reply{}
+		l.waiting = map[uint64]waiter{}
 		go l.run(c, target, purpose)
 	}
 	l.lastID++
-	l.waiting[l.lastID] = answer
+	l.waiting[l.lastID] = waiter{answer, q.Partial}
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Body: q.Body}
 	if l.conn != nil {
 		l.conn.Send(shardapi.FrameRead, request.Append)
@@ -76,9 +82,19 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 func (l *readLine) forget(id uint64) chan<- shardapi.Reply {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	answer := l.waiting[id]
+	answer := l.waiting[id].answer
 	delete(l.waiting, id)
 	return answer
+}
+
+// passPartial hands over a reply that is not the read's last, unless nobody waits for it any more.
+func (l *readLine) passPartial(a shardapi.ReadAnswer) {
+	l.mu.Lock()
+	partial := l.waiting[a.ID].partial
+	l.mu.Unlock()
+	if partial != nil {
+		partial(shardapi.Reply{Revision: a.Reply.Revision, Body: bytes.Clone(a.Reply.Body)})
+	}
 }
 
 func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
@@ -107,7 +123,9 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 		if err != nil {
 			return
 		}
-		if answer := l.forget(a.ID); answer != nil {
+		if a.Reply.Code == shardapi.Partial {
+			l.passPartial(a)
+		} else if answer := l.forget(a.ID); answer != nil {
 			a.Reply.Body = keep(a.Reply.Body)
 			answer <- a.Reply
 		}
@@ -117,8 +135,8 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 func (l *readLine) hangUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for _, answer := range l.waiting {
-		answer <- shardapi.Reply{Code: shardapi.Resend}
+	for _, w := range l.waiting {
+		w.answer <- shardapi.Reply{Code: shardapi.Resend}
 	}
 	l.conn, l.early, l.waiting = nil, nil, nil
 }

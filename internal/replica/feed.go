@@ -1,0 +1,56 @@
+package replica
+
+import (
+	"bytes"
+
+	"keyspace/internal/shardapi"
+)
+
+// startChanges gives a request for changes a goroutine.
+func (r *reader) startChanges(q shardapi.ReadRequest) {
+	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
+	if err != nil {
+		r.reply(q, shardapi.Reply{Code: shardapi.Malformed})
+		return
+	}
+	if !q.Linearizable {
+		r.latestPoll.Store(q.ID)
+	}
+	go func() {
+		if r.inTime(q) {
+			r.answerChanges(q, request)
+		}
+		r.conn.Flush()
+	}()
+}
+
+// answerChanges holds the request, up to its Wait, until there is an event for it. A request
+// that follows is sent each page as soon as the connection takes it, with no round trip between.
+func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesRequest) {
+	deadline := r.now() + request.Wait
+	for body, ended := []byte(nil), false; ; {
+		if request.Follow && r.latestPoll.Load() != q.ID {
+			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
+			return
+		}
+		body = request.Append(body[:0])
+		open := r.read(q.Op, body, func(reply shardapi.Reply) {
+			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
+			found := len(changes.Events) > 0
+			if ended = reply.Code != shardapi.OK || found && !request.Follow || r.now() >= deadline; ended {
+				r.reply(q, reply)
+			} else if found {
+				reply.Code = shardapi.Partial
+				r.reply(q, reply)
+				r.conn.Flush()
+			}
+			request.From = max(request.From, changes.Through+1)
+		})
+		if ended || !open {
+			return
+		}
+		if !r.awaitRevision(request.From, deadline-r.now(), r.conn.Closed()) {
+			deadline = 0
+		}
+	}
+}
