@@ -2,7 +2,8 @@
 //
 // A frame is a little-endian length of 4 bytes, a CRC-32C of 4 bytes, a kind of
 // one byte and a payload. The length and checksum cover kind and payload. The
-// first frame each way is the handshake (see Hello).
+// first frame each way is the handshake (see Hello). After that, a frame of kind
+// 0 is a ping if it is empty, and otherwise a pack: whole frames, as an S2 block.
 //
 // Any goroutine may send, and sending never blocks: frames gather in a buffer
 // that one goroutine writes out, so a busy connection makes few system calls
@@ -18,6 +19,7 @@ import (
 	"hash/crc32"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,6 +50,8 @@ type Conn struct {
 	socket net.Conn // the TCP connection
 	stream net.Conn // socket, or TLS on top of it
 	frames frameReader
+	packed frameReader // what is left of the last pack
+	packs  atomic.Bool // set once the handshake is over
 	wake   chan struct{}
 	closed chan struct{}
 
@@ -113,7 +117,14 @@ func (c *Conn) QueuePaced(kind Kind, payload func([]byte) []byte) error {
 // An error closes the connection.
 func (c *Conn) Receive() (Kind, []byte, error) {
 	for {
-		kind, payload, err := c.frames.next()
+		from := &c.frames
+		if c.packed.start < c.packed.end {
+			from = &c.packed
+		}
+		kind, payload, err := from.next()
+		if err == nil && kind == 0 && len(payload) > 0 && from == &c.frames {
+			err = c.packed.unpack(payload)
+		}
 		if err != nil {
 			c.fail(err)
 			return 0, nil, err
@@ -125,7 +136,12 @@ func (c *Conn) Receive() (Kind, []byte, error) {
 }
 
 // More reports whether Receive would return a frame without waiting.
-func (c *Conn) More() bool { return c.frames.more() }
+func (c *Conn) More() bool {
+	if c.packed.start < c.packed.end {
+		return c.packed.more()
+	}
+	return c.frames.more()
+}
 
 // Closed returns a channel that is closed when the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
@@ -161,7 +177,7 @@ func (c *Conn) closeLocked(err error) {
 func (c *Conn) writeLoop() {
 	ping := time.NewTicker(pingEvery)
 	defer ping.Stop()
-	var out []byte
+	var out, packed []byte
 	largest := 0 // write since the last ping
 	for {
 		select {
@@ -171,7 +187,7 @@ func (c *Conn) writeLoop() {
 		case <-ping.C:
 			c.Queue(0, func(b []byte) []byte { return b })
 			if cap(out) > max(keepBufferBytes, 4*largest) {
-				out = nil
+				out, packed = nil, nil
 			}
 			largest = 0
 		}
@@ -183,7 +199,11 @@ func (c *Conn) writeLoop() {
 			continue
 		}
 		largest = max(largest, len(out))
-		if _, err := c.stream.Write(out); err != nil {
+		wire := out
+		if c.packs.Load() {
+			wire = pack(out, &packed)
+		}
+		if _, err := c.stream.Write(wire); err != nil {
 			c.fail(fmt.Errorf("link: %w", err))
 			return
 		}
