@@ -25,7 +25,7 @@ type storedEvent struct {
 }
 
 func newFilling(events int64, ttl time.Duration) *filling {
-	return &filling{Budget: NewBudget(events * eventBytes, true), ttl: ttl, held: map[uint64]int64{}}
+	return &filling{Budget: NewBudget(events*eventBytes, true), ttl: ttl, held: map[uint64]int64{}}
 }
 
 func (f *filling) put(tenant uint64) bool {
@@ -75,7 +75,7 @@ func TestQuietTenantsPassAFullBudget(t *testing.T) {
 			for i := range perTTL * 5 / 4 {
 				f.now += c.ttl / time.Duration(perTTL)
 				if c.newLeader && i%(perTTL/3) == 0 {
-					f.Budget = NewBudget(c.events * eventBytes, true)
+					f.Budget = NewBudget(c.events*eventBytes, true)
 				}
 				flooder, _ := slices.BinarySearch(shares, total*random.Float64())
 				f.put(uint64(flooder))
@@ -145,7 +145,7 @@ func TestFullBudgetTakesOnlyWhatAddsNothing(t *testing.T) {
 }
 
 func TestBudgetStateIsBounded(t *testing.T) {
-	b := NewBudget(1 << 40, true)
+	b := NewBudget(1<<40, true)
 	for tenant := range uint64(3 * maxFlows) {
 		b.Allow(0, 1<<40-1<<37, Growth{Tenant: tenant<<16 | tenant, Bytes: eventBytes, TTL: time.Minute})
 	}

@@ -19,6 +19,10 @@ const (
 	growingDelay  = 400 * time.Millisecond
 	growingSweeps = 4
 
+	// Among so many backlogged flows, an impatient level lets each have only so many items wait.
+	crowdFlows = 1024
+	crowdItems = 2
+
 	// A flooding flow may queue what will be served within floodDelay. It counts
 	// as flooding for floodMemory after a refusal, and longer in a crowd, where each sends seldom.
 	floodDelay    = 20 * time.Millisecond
@@ -86,7 +90,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 	}
 	cost := int64(t.Cost)
 	f.lastCost = cost
-	if l.mustRefuse(now, f, cost) {
+	if l.mustRefuse(now, f, cost) || !excused && l.crowdsIn(now, f) {
 		l.blame(now, f, excused)
 		return false
 	}
@@ -96,6 +100,10 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 	if idle {
 		heap.Push(&l.byStart, f)
 		heap.Push(&l.byEnd, f)
+	} else if f.start < l.clock && now >= f.floodingUntil {
+		// Asking again spends credit at once. When a crowd arrives, its flows thus fall behind
+		// the quiet ones at their second request, long before each has been served or refused.
+		l.delay(f, min(cost, l.clock-f.start))
 	} else {
 		l.byEnd.fix(f)
 	}
@@ -128,6 +136,12 @@ func (l *level[T]) mustRefuse(now time.Duration, f *flow[T], cost int64) bool {
 	default: // A lighter flow gets in, and shed takes the room from the heaviest.
 		return f.end()+cost >= l.byEnd.flows[0].end()
 	}
+}
+
+// crowdsIn reports whether a flow keeps asking while a crowd waits. Otherwise each of the
+// crowd would be found out only once the level was full, and all that it had queued refused late.
+func (l *level[T]) crowdsIn(now time.Duration, f *flow[T]) bool {
+	return l.impatient && len(l.byStart.flows) >= crowdFlows && f.len() >= crowdItems && now-f.front().since > floodDelay
 }
 
 // blame takes a flow that has been refused for a flooding one.

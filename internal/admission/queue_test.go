@@ -28,8 +28,8 @@ func TestQuietTenantPassesATenfoldFlood(t *testing.T) {
 			s.run(500 * ms)
 			onset := len(quiet.waits)
 			s.run(7500 * ms)
-			// In a crowd, a quiet flow's first request looks like each heavy flow's first, and waits among them.
-			if whole := p99(slices.Clone(quiet.waits)); heavyFlows <= 100 && whole > 10*ms {
+			// In a crowd, a quiet flow's first request waits among the heavy flows' first, until they ask again.
+			if whole := p99(slices.Clone(quiet.waits)); whole > 50*ms || heavyFlows <= 100 && whole > 10*ms {
 				t.Errorf("quiet tenants: p99 %v, with the onset", whole)
 			}
 			quiet.waits = quiet.waits[onset:]
@@ -85,6 +85,14 @@ func TestCrowdSettlesToAShortQueue(t *testing.T) {
 	s.run(4 * time.Second)
 	if p99(crowd.waits) > 250*ms || len(crowd.refusals) > crowd.refused/1000 || crowd.totalCost() < 0.99*4*s.capacity {
 		t.Errorf("p99 %v, %d refused after waiting, %d served", p99(crowd.waits), len(crowd.refusals), len(crowd.waits))
+	}
+}
+
+func TestCrowdIsRefusedWithoutWaiting(t *testing.T) {
+	crowd := &source{level: Bulk, flows: 10_000, cost: eventCost, rate: 75_000}
+	newSimulation(12, 7500*eventCost, crowd).run(12 * time.Second)
+	if late := slices.DeleteFunc(crowd.refusals, func(d time.Duration) bool { return d <= 100*ms }); len(late) > crowd.refused/100 {
+		t.Errorf("%d of %d refusals took over 100 ms", len(late), crowd.refused)
 	}
 }
 
