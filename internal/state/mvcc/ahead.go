@@ -1,15 +1,17 @@
 package mvcc
 
 import (
-	"slices"
 	"unsafe"
 
 	"keyspace/internal/state/arena"
 )
 
 // Finding one key among millions is a chain of ten or so reads from main memory,
-// each of which waits for the last. The processor overlaps reads that do not
-// depend on each other, so the writer finds several keys together, a step at a time.
+// each of which waits for the last. So the writer works on several keys together,
+// and has the processor fetch what one will need while it computes with another.
+//
+// A processor drops fetches once some forty cache lines are on their way.
+// They must therefore be spread among the work, not issued for a whole group at once.
 
 // AheadKeys is the most keys that SeekAhead takes.
 const AheadKeys = 32
@@ -27,9 +29,16 @@ func (vs *versions) fetch(ref arena.Ref) {
 	prefetch(vs.At(ref), uintptr(headerBytes+usualKeyBytes))
 }
 
-func (vs *versions) fetchAll(entries []entry) {
-	for _, e := range entries {
-		vs.fetch(e.ref())
+func (vs *versions) fetchHeader(ref arena.Ref) { prefetch(vs.At(ref), uintptr(headerBytes)) }
+
+// pipeline takes items 0 to n-1 through some stages, each of which runs lead items ahead of the next.
+func pipeline(n, lead int, stages ...func(i int)) {
+	for first := range n + lead*(len(stages)-1) {
+		for s, stage := range stages {
+			if i := first - s*lead; uint(i) < uint(n) {
+				stage(i)
+			}
+		}
 	}
 }
 
@@ -55,40 +64,27 @@ func (db *DB) SeekAhead(keys [][]byte) {
 	for depth := 1; steps[0].child().node != nil; depth++ {
 		descend(steps, keys, depth > 1)
 	}
-	for i := range cursors {
+	pipeline(len(keys), 4, func(i int) {
 		cursors[i].leaf = x.leafAt(steps[i].child().leaf)
 		prefetch(unsafe.Pointer(cursors[i].leaf), unsafe.Offsetof(leaf{}.entries))
-	}
-	for i := range cursors {
+	}, func(i int) {
 		c := &cursors[i]
 		c.slot = c.leaf.candidate(keys[i])
 		fetchOne(&c.leaf.entries[c.slot])
 		fetchOne(x.homes.at(c.leaf.home))
-	}
-	for i := range cursors {
+	}, func(i int) {
 		db.versions.fetch(cursors[i].leaf.entries[cursors[i].slot].ref())
-	}
-	for i := range cursors {
+	}, func(i int) {
 		c := &cursors[i]
 		x.homes.at(c.leaf.home).above = steps[i]
 		if c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot)); !c.found {
 			fetch(c.leaf.entries[c.slot:min(c.leaf.n+1, leafKeys)]) // which an insertion will move
 		}
-	}
+	})
 }
 
 // descend takes each key's step one level down. The upper levels stay in the cache, so only the lower are cold.
 func descend(steps []step, keys [][]byte, cold bool) {
-	for i := range steps {
-		steps[i].node = steps[i].child().node
-		prefetch(unsafe.Pointer(steps[i].node), unsafe.Offsetof(node{}.pastCounts))
-	}
-	for i := 0; cold && i < len(steps); i++ {
-		s := &steps[i].node.bounds
-		fetch(s.heads)
-		fetch(s.ends)
-		fetch(s.data[:s.shared])
-	}
 	var ranks [AheadKeys]rankRange
 	var room [AheadKeys]uint8
 	tied := room[:0]
@@ -96,21 +92,33 @@ func descend(steps []step, keys [][]byte, cold bool) {
 	settle := func(i uint8, r rankRange) {
 		if n := steps[i].node; r.open() {
 			ranks[i], tied = r, append(tied, i)
-			fetch(n.bounds.at(r.middle()))
+			fetch(n.bounds.ends[max(r.low-1, 0):r.high])
 		} else {
 			steps[i].index = r.low
 			fetchOne(&n.children[r.low])
 		}
 	}
-	for i, at := range steps {
-		settle(uint8(i), at.node.bounds.narrow(keys[i]))
-	}
+	pipeline(len(steps), 4, func(i int) {
+		steps[i].node = steps[i].child().node
+		prefetch(unsafe.Pointer(steps[i].node), unsafe.Offsetof(node{}.pastCounts))
+	}, func(i int) {
+		if s := &steps[i].node.bounds; cold {
+			fetch(s.heads)
+			fetch(s.data[:s.shared])
+		}
+	}, func(i int) {
+		settle(uint8(i), steps[i].node.bounds.narrow(keys[i]))
+	})
 	for len(tied) > 0 {
 		round := tied
 		tied = tied[:0]
-		for _, i := range round {
+		pipeline(len(round), 12, func(j int) {
+			i := round[j]
+			fetch(steps[i].node.bounds.at(ranks[i].middle()))
+		}, func(j int) {
+			i := round[j]
 			settle(i, steps[i].node.bounds.halve(ranks[i], keys[i]))
-		}
+		})
 	}
 }
 
@@ -120,25 +128,20 @@ func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 // eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
 func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
 	x := &db.index
-	for group := range slices.Chunk(refs, AheadKeys) {
-		var homes [AheadKeys]*home
-		for _, ref := range group {
-			db.versions.fetch(ref)
-		}
-		for i, ref := range group {
-			homes[i] = x.homes.at(db.versions.at(ref).home)
-			fetchOne(homes[i])
-		}
-		for _, h := range homes[:len(group)] {
-			fetchOne(x.leafAt(h.leaf))
-			fetchOne(&h.above.node.children)
-		}
-		for _, h := range homes[:len(group)] {
-			h.above.fetchAround()
-		}
-		for _, ref := range group {
-			x.find(db.cursor, ref)
-			use(ref, db.versions.at(ref))
-		}
-	}
+	// An earlier use may move a later key to another leaf, but leaves its version with a home.
+	homeOf := func(i int) *home { return x.homes.at(db.versions.at(refs[i]).home) }
+	pipeline(len(refs), 2, func(i int) {
+		db.versions.fetchHeader(refs[i])
+	}, func(i int) {
+		fetchOne(homeOf(i))
+	}, func(i int) {
+		h := homeOf(i)
+		fetchOne(x.leafAt(h.leaf))
+		prefetch(unsafe.Pointer(&h.above.node.children), unsafe.Offsetof(node{}.pastCounts)-unsafe.Offsetof(node{}.children))
+	}, func(i int) {
+		homeOf(i).above.fetchAround()
+	}, func(i int) {
+		x.find(db.cursor, refs[i])
+		use(refs[i], db.versions.at(refs[i]))
+	})
 }

@@ -17,6 +17,7 @@ package mvcc
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 
 	"keyspace/internal/etcdwire"
@@ -160,13 +161,14 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 	if members := db.leased[lease]; members != nil {
 		db.doomed = append(db.doomed, *members...)
 	}
-	for _, ref := range db.doomed {
-		db.versions.fetch(ref)
-	}
-	slices.SortFunc(db.doomed, func(a, b arena.Ref) int {
-		return bytes.Compare(db.versions.at(a).Key(), db.versions.at(b).Key())
-	})
+	db.sortByKey(db.doomed)
 	return db.deleteDoomed(revision)
+}
+
+func (db *DB) sortByKey(refs []arena.Ref) {
+	keyOf := func(ref arena.Ref) []byte { return db.versions.at(ref).Key() }
+	pipeline(len(refs), 12, func(i int) { db.versions.fetch(refs[i]) }, func(i int) { runtime.KeepAlive(keyOf(refs[i])[0]) })
+	slices.SortFunc(refs, func(a, b arena.Ref) int { return bytes.Compare(keyOf(a), keyOf(b)) })
 }
 
 func (db *DB) deleteDoomed(revision int64) int64 {

@@ -319,9 +319,13 @@ func (n *node) each(x *index, keys shardapi.KeyRange, since int64, yield func(en
 }
 
 func (x *index) eachEntry(entries []entry, yield func(entry) bool) bool {
+	const lead = 12
+	for _, e := range entries[:min(lead, len(entries))] {
+		x.versions.fetch(e.ref())
+	}
 	for i, e := range entries {
-		if i%AheadKeys == 0 {
-			x.versions.fetchAll(entries[i:min(i+AheadKeys, len(entries))])
+		if i+lead < len(entries) {
+			x.versions.fetch(entries[i+lead].ref())
 		}
 		if !yield(e) {
 			return false

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"keyspace/internal/state/arena"
 )
@@ -129,8 +130,11 @@ func (l *leaf) remove(slot int) {
 
 // take moves the entries of other, from a slot on, to the end of l.
 func (l *leaf) take(vs *versions, other *leaf, from int) {
-	vs.fetchAll(other.entries[from:other.n])
-	for _, e := range other.entries[from:other.n] {
+	moving := other.entries[from:other.n]
+	for _, e := range moving {
+		prefetch(unsafe.Add(vs.At(e.ref()), unsafe.Offsetof(Version{}.home)), 1)
+	}
+	for _, e := range moving {
 		vs.at(e.ref()).home = l.home
 	}
 	seam := l.n
