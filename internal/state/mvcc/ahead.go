@@ -1,52 +1,54 @@
 package mvcc
 
 import (
+	"runtime"
+	"slices"
 	"unsafe"
 
 	"keyspace/internal/state/arena"
 )
 
 // Finding one key among millions is a chain of ten or so reads from main memory,
-// each of which waits for the last. So the writer works on several keys together,
-// and has the processor fetch what one will need while it computes with another.
+// each of which waits for the last. The processor overlaps reads that do not
+// depend on each other, so the writer finds several keys together, a step at a time.
 //
-// A processor drops fetches once some forty cache lines are on their way.
-// They must therefore be spread among the work, not issued for a whole group at once.
+// It overlaps only what is within a few hundred instructions. So each step has a
+// loop that does nothing but fetch, and then one that computes.
 
 // AheadKeys is the most keys that SeekAhead takes.
 const AheadKeys = 32
 
-// fetch has the processor begin to load a slice into its cache.
+const cacheLine = 64
+
+// keep stops the compiler from dropping a read whose only purpose is to fill the cache.
+func keep[T ~uint8 | ~int16 | ~uint32 | ~int | ~uint64](read T) { runtime.KeepAlive(read) }
+
+// fetch reads a byte from each cache line of a slice.
 func fetch[T any](items []T) {
-	prefetch(unsafe.Pointer(unsafe.SliceData(items)), uintptr(len(items))*unsafe.Sizeof(items[0]))
-}
-
-func fetchOne[T any](item *T) { prefetch(unsafe.Pointer(item), unsafe.Sizeof(*item)) }
-
-// fetch fetches a version's header and a key of the usual length, without waiting for the one to find the other.
-func (vs *versions) fetch(ref arena.Ref) {
-	const usualKeyBytes = 64
-	prefetch(vs.At(ref), uintptr(headerBytes+usualKeyBytes))
-}
-
-func (vs *versions) fetchHeader(ref arena.Ref) { prefetch(vs.At(ref), uintptr(headerBytes)) }
-
-// pipeline takes items 0 to n-1 through some stages, each of which runs lead items ahead of the next.
-func pipeline(n, lead int, stages ...func(i int)) {
-	for first := range n + lead*(len(stages)-1) {
-		for s, stage := range stages {
-			if i := first - s*lead; uint(i) < uint(n) {
-				stage(i)
-			}
-		}
+	p, size := unsafe.Pointer(unsafe.SliceData(items)), len(items)*int(unsafe.Sizeof(items[0]))
+	for ; size > 0; size -= cacheLine {
+		keep(*(*byte)(unsafe.Add(p, size-1)))
+	}
+	if len(items) > 0 {
+		keep(*(*byte)(p))
 	}
 }
 
-// fetchAround fetches the child that a step leads to, even if its hint is off by one.
-func (s step) fetchAround() {
-	children := s.node.children
-	end := min(s.index+2, len(children))
-	fetch(children[max(end-3, 0):end])
+// fetchHeader reads both ends of a version's header.
+func (vs *versions) fetchHeader(ref arena.Ref) {
+	b := (*[headerBytes]byte)(vs.At(ref))
+	keep(b[0] + b[headerBytes-1])
+}
+
+// fetch reads a version's header and the start of its key, without waiting for the one to find the other.
+func (vs *versions) fetch(ref arena.Ref) {
+	const minSlotBytes = headerBytes + 16
+	b := (*[minSlotBytes]byte)(vs.At(ref))
+	keep(b[0] + b[headerBytes/2] + b[minSlotBytes-1])
+}
+
+func (v *Version) fetchKeyEnd() {
+	keep(*(*byte)(unsafe.Add(unsafe.Pointer(v), headerBytes+int(v.keyLen())-1)))
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.
@@ -62,63 +64,87 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		steps[i] = step{x.root, x.root.bounds.rank(key)}
 	}
 	for depth := 1; steps[0].child().node != nil; depth++ {
-		descend(steps, keys, depth > 1)
+		for i, at := range steps {
+			steps[i].node = at.child().node
+		}
+		if depth > 1 { // the upper levels stay in the cache
+			fetchBounds(steps)
+		}
+		rankAll(steps, keys)
 	}
-	pipeline(len(keys), 4, func(i int) {
-		cursors[i].leaf = x.leafAt(steps[i].child().leaf)
-		prefetch(unsafe.Pointer(cursors[i].leaf), unsafe.Offsetof(leaf{}.entries))
-	}, func(i int) {
+	for i, at := range steps {
+		cursors[i].leaf = x.leafAt(at.child().leaf)
+	}
+	for i := range cursors {
+		l := cursors[i].leaf
+		keep(fork(l.n) + l.forks[13] + l.forks[29] + l.forks[45])
+	}
+	for i := range cursors {
+		cursors[i].slot = cursors[i].leaf.candidate(keys[i])
+	}
+	var similar [AheadKeys]arena.Ref
+	for i := range cursors {
 		c := &cursors[i]
-		c.slot = c.leaf.candidate(keys[i])
-		fetchOne(&c.leaf.entries[c.slot])
-		fetchOne(x.homes.at(c.leaf.home))
-	}, func(i int) {
-		db.versions.fetch(cursors[i].leaf.entries[cursors[i].slot].ref())
-	}, func(i int) {
+		similar[i] = c.leaf.entries[c.slot].ref()
+		keep(x.homes.at(c.leaf.home).above.index)
+	}
+	for _, ref := range similar[:len(keys)] {
+		db.versions.fetch(ref)
+	}
+	for _, ref := range similar[:len(keys)] {
+		db.versions.at(ref).fetchKeyEnd()
+	}
+	for i := range cursors {
 		c := &cursors[i]
 		x.homes.at(c.leaf.home).above = steps[i]
-		if c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot)); !c.found {
-			fetch(c.leaf.entries[c.slot:min(c.leaf.n+1, leafKeys)]) // which an insertion will move
-		}
-	})
-}
-
-// descend takes each key's step one level down. The upper levels stay in the cache, so only the lower are cold.
-func descend(steps []step, keys [][]byte, cold bool) {
-	var ranks [AheadKeys]rankRange
-	var room [AheadKeys]uint8
-	tied := room[:0]
-	// settle notes what is known of key i, and fetches what it needs next.
-	settle := func(i uint8, r rankRange) {
-		if n := steps[i].node; r.open() {
-			ranks[i], tied = r, append(tied, i)
-			fetch(n.bounds.ends[max(r.low-1, 0):r.high])
-		} else {
-			steps[i].index = r.low
-			fetchOne(&n.children[r.low])
+		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
+	}
+	for i := range cursors {
+		if c := &cursors[i]; !c.found {
+			fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
 		}
 	}
-	pipeline(len(steps), 4, func(i int) {
-		steps[i].node = steps[i].child().node
-		prefetch(unsafe.Pointer(steps[i].node), unsafe.Offsetof(node{}.pastCounts))
-	}, func(i int) {
-		if s := &steps[i].node.bounds; cold {
-			fetch(s.heads)
-			fetch(s.data[:s.shared])
+}
+
+func fetchBounds(steps []step) {
+	for _, at := range steps {
+		n := at.node
+		heads := &n.room.heads
+		keep(uint64(n.bounds.shared+len(n.children)) + heads[0] + heads[8] + heads[16] + heads[24] + heads[32] + heads[40])
+	}
+	for _, at := range steps {
+		fetch(at.node.bounds.data[:at.node.bounds.shared])
+	}
+}
+
+// rankAll sets the index of each key's step.
+func rankAll(steps []step, keys [][]byte) {
+	var ranks [AheadKeys]rankRange
+	var room [AheadKeys]int
+	tied := room[:0]
+	for i, at := range steps {
+		if ranks[i] = at.node.bounds.narrow(keys[i]); ranks[i].open() {
+			tied = append(tied, i)
 		}
-	}, func(i int) {
-		settle(uint8(i), steps[i].node.bounds.narrow(keys[i]))
-	})
+	}
+	for _, i := range tied {
+		keep(steps[i].node.bounds.ends[ranks[i].middle()])
+	}
 	for len(tied) > 0 {
+		for _, i := range tied {
+			s, middle := &steps[i].node.bounds, ranks[i].middle()
+			keep(s.data[s.start(middle)] + s.data[s.ends[middle]-1])
+		}
 		round := tied
 		tied = tied[:0]
-		pipeline(len(round), 12, func(j int) {
-			i := round[j]
-			fetch(steps[i].node.bounds.at(ranks[i].middle()))
-		}, func(j int) {
-			i := round[j]
-			settle(i, steps[i].node.bounds.halve(ranks[i], keys[i]))
-		})
+		for _, i := range round {
+			if ranks[i] = steps[i].node.bounds.halve(ranks[i], keys[i]); ranks[i].open() {
+				tied = append(tied, i)
+			}
+		}
+	}
+	for i := range steps {
+		steps[i].index = ranks[i].low
 	}
 }
 
@@ -128,20 +154,27 @@ func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 // eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
 func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
 	x := &db.index
-	// An earlier use may move a later key to another leaf, but leaves its version with a home.
-	homeOf := func(i int) *home { return x.homes.at(db.versions.at(refs[i]).home) }
-	pipeline(len(refs), 2, func(i int) {
-		db.versions.fetchHeader(refs[i])
-	}, func(i int) {
-		fetchOne(homeOf(i))
-	}, func(i int) {
-		h := homeOf(i)
-		fetchOne(x.leafAt(h.leaf))
-		prefetch(unsafe.Pointer(&h.above.node.children), unsafe.Offsetof(node{}.pastCounts)-unsafe.Offsetof(node{}.children))
-	}, func(i int) {
-		homeOf(i).above.fetchAround()
-	}, func(i int) {
-		x.find(db.cursor, refs[i])
-		use(refs[i], db.versions.at(refs[i]))
-	})
+	for group := range slices.Chunk(refs, AheadKeys) {
+		var room [AheadKeys]home
+		homes := room[:len(group)]
+		for _, ref := range group {
+			keep(db.versions.at(ref).home)
+		}
+		for i, ref := range group {
+			homes[i] = *x.homes.at(db.versions.at(ref).home)
+		}
+		for _, h := range homes {
+			l := x.leafAt(h.leaf)
+			e := &l.entries
+			keep(entry(l.n) + e[0] + e[7] + e[15] + e[23] + e[31] + e[39])
+		}
+		for _, h := range homes {
+			n := h.above.node
+			keep(len(n.children) + n.above.index + int(n.room.children[h.above.index].leaf))
+		}
+		for _, ref := range group {
+			x.find(db.cursor, ref)
+			use(ref, db.versions.at(ref))
+		}
+	}
 }

@@ -17,7 +17,6 @@ package mvcc
 
 import (
 	"bytes"
-	"runtime"
 	"slices"
 
 	"keyspace/internal/etcdwire"
@@ -167,7 +166,9 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 
 func (db *DB) sortByKey(refs []arena.Ref) {
 	keyOf := func(ref arena.Ref) []byte { return db.versions.at(ref).Key() }
-	pipeline(len(refs), 12, func(i int) { db.versions.fetch(refs[i]) }, func(i int) { runtime.KeepAlive(keyOf(refs[i])[0]) })
+	for _, ref := range refs {
+		db.versions.fetch(ref)
+	}
 	slices.SortFunc(refs, func(a, b arena.Ref) int { return bytes.Compare(keyOf(a), keyOf(b)) })
 }
 

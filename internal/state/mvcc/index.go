@@ -29,6 +29,19 @@ type node struct {
 	// pastCounts remembers how many keys were live here at a few past revisions.
 	// Readers fill it, and it is cleared when the node gains or loses keys to another.
 	pastCounts [8]atomic.Pointer[pastCount]
+
+	// The slices above live here, so that a search touches few pages.
+	room struct {
+		heads    [nodeChildren]uint64
+		ends     [nodeChildren]uint32
+		children [nodeChildren]child
+	}
+}
+
+func newNode(children ...child) *node {
+	n := new(node)
+	n.bounds.heads, n.bounds.ends, n.children = n.room.heads[:0], n.room.ends[:0], append(n.room.children[:0], children...)
+	return n
 }
 
 type pastCount struct{ revision, keys int64 }
@@ -71,8 +84,8 @@ func (c *cursor) entry() entry {
 
 func (x *index) init(vs *versions) {
 	x.versions, x.shape = vs, 1
-	x.root = &node{}
-	x.root.children = []child{{leaf: x.newLeaf(x.root)}}
+	x.root = newNode()
+	x.root.children = append(x.root.children, child{leaf: x.newLeaf(x.root)})
 }
 
 func (x *index) leafAt(ref arena.Ref) *leaf { return (*leaf)(x.leaves.At(ref)) }
@@ -135,15 +148,15 @@ func (x *index) edited(l *leaf) {
 func (x *index) splitLeaf(c *cursor) {
 	c.leaf.splits++
 	x.edited(c.leaf)
-	at, keep := x.above(c.leaf), leafKeys/2
+	at, kept := x.above(c.leaf), leafKeys/2
 	if c.slot == leafKeys && at.rightmost() {
-		keep = leafKeys * 7 / 8 // keys are arriving in order, as they do from a snapshot
+		kept = leafKeys * 7 / 8 // keys are arriving in order, as they do from a snapshot
 	}
 	left := at.child()
-	right := child{leaf: x.newLeaf(at.node), live: countLive(c.leaf.entries[keep:]), changed: left.changed}
+	right := child{leaf: x.newLeaf(at.node), live: countLive(c.leaf.entries[kept:]), changed: left.changed}
 	left.live -= right.live
-	first, depth := c.leaf.entries[keep], c.leaf.forks[keep].depth()
-	x.leafAt(right.leaf).take(x.versions, c.leaf, keep)
+	first, depth := c.leaf.entries[kept], c.leaf.forks[kept].depth()
+	x.leafAt(right.leaf).take(x.versions, c.leaf, kept)
 	bound := x.keyOf(first)[:depth+1]
 
 	for {
@@ -154,7 +167,7 @@ func (x *index) splitLeaf(c *cursor) {
 			return
 		}
 		if n == x.root {
-			x.root = &node{children: []child{{node: n}}}
+			x.root = newNode(child{node: n})
 			x.adopt(x.root)
 		}
 		at = n.up()
@@ -167,10 +180,10 @@ func (x *index) splitLeaf(c *cursor) {
 }
 
 func (n *node) split() (upper *node, bound []byte) {
-	const keep = nodeChildren / 2
-	upper = &node{children: append(make([]child, 0, nodeChildren), n.children[keep:]...)}
-	n.children = slices.Delete(n.children, keep, len(n.children))
-	upper.bounds, bound = n.bounds.split(keep - 1)
+	const kept = nodeChildren / 2
+	upper = newNode(n.children[kept:]...)
+	n.children = slices.Delete(n.children, kept, len(n.children))
+	bound = n.bounds.split(kept-1, &upper.bounds)
 	n.forgetCounts()
 	return upper, bound
 }
@@ -319,13 +332,11 @@ func (n *node) each(x *index, keys shardapi.KeyRange, since int64, yield func(en
 }
 
 func (x *index) eachEntry(entries []entry, yield func(entry) bool) bool {
-	const lead = 12
-	for _, e := range entries[:min(lead, len(entries))] {
-		x.versions.fetch(e.ref())
-	}
 	for i, e := range entries {
-		if i+lead < len(entries) {
-			x.versions.fetch(entries[i+lead].ref())
+		if i%AheadKeys == 0 {
+			for _, next := range entries[i:min(i+AheadKeys, len(entries))] {
+				x.versions.fetch(next.ref())
+			}
 		}
 		if !yield(e) {
 			return false

@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"math"
 	"math/bits"
-	"unsafe"
 
 	"keyspace/internal/state/arena"
 )
@@ -132,7 +131,7 @@ func (l *leaf) remove(slot int) {
 func (l *leaf) take(vs *versions, other *leaf, from int) {
 	moving := other.entries[from:other.n]
 	for _, e := range moving {
-		prefetch(unsafe.Add(vs.At(e.ref()), unsafe.Offsetof(Version{}.home)), 1)
+		keep(vs.at(e.ref()).home)
 	}
 	for _, e := range moving {
 		vs.at(e.ref()).home = l.home

@@ -30,22 +30,24 @@ func (db *DB) Reclaim(horizon int64, budget int) bool {
 
 // dropOldest drops a few versions before the horizon from the log, and returns their number.
 func (db *DB) dropOldest(horizon int64) (dropped int) {
-	var group, gone [128]arena.Ref
+	var group, gone [2 * AheadKeys]arena.Ref
 	refs := group[:min(int64(len(group)), db.log.end-db.log.first)]
 	for i := range refs {
 		refs[i] = *db.log.slot(db.log.first + int64(i))
 	}
-	deletedKeys := gone[:0]
-	pipeline(len(refs), 8, func(i int) {
-		db.versions.fetchHeader(refs[i])
-	}, func(i int) {
-		if prev := db.versions.at(refs[i]).prev; prev != 0 {
-			db.versions.fetchHeader(prev)
+	for _, ref := range refs {
+		db.versions.fetchHeader(ref)
+	}
+	for _, ref := range refs {
+		if prev := db.versions.at(ref).prev; prev != 0 {
+			keep(db.versions.at(prev).keyLenAndFlags)
 		}
-	}, func(i int) {
-		ref, v := refs[i], db.versions.at(refs[i])
+	}
+	deletedKeys := gone[:0]
+	for _, ref := range refs {
+		v := db.versions.at(ref)
 		if v.Mod >= horizon {
-			return
+			break
 		}
 		db.freeReplaced(v)
 		db.log.dropFirst(v)
@@ -56,7 +58,7 @@ func (db *DB) dropOldest(horizon int64) (dropped int) {
 		} else if v.Deleted() {
 			deletedKeys = append(deletedKeys, ref)
 		}
-	})
+	}
 	db.eachAhead(deletedKeys, func(ref arena.Ref, _ *Version) {
 		db.index.remove(db.cursor)
 		db.free(ref)

@@ -103,8 +103,8 @@ func (s *separators) remove(i int) {
 	s.setHeads()
 }
 
-// split keeps the keys before i, and returns those after it and key i itself.
-func (s *separators) split(i int) (upper separators, middle []byte) {
+// split keeps the keys before i, moves those after it to upper, and returns key i itself.
+func (s *separators) split(i int, upper *separators) (middle []byte) {
 	for j := i + 1; j < len(s.ends); j++ {
 		upper.push(s.at(j))
 	}
@@ -112,7 +112,7 @@ func (s *separators) split(i int) (upper separators, middle []byte) {
 	middle = bytes.Clone(s.at(i))
 	s.data, s.ends = s.data[:s.start(i)], s.ends[:i]
 	s.setHeads()
-	return upper, middle
+	return middle
 }
 
 // join is the reverse of split.
