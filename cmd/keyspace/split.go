@@ -25,7 +25,7 @@ func splitCommand() *cobra.Command {
 	return onCluster(cmd, func(client *host.Client, args []string) error {
 		shard.Prefix, shard.Name = args[0], args[1]
 		if err := kubeflags.CheckPrefix(shard.Name, shard.Prefix); err != nil && !noKubernetes {
-			return fmt.Errorf("nothing has moved, since afterwards %w. It would see the moved keys as deleted. If none uses this cluster, add --no-kubernetes", err)
+			return fmt.Errorf("nothing has moved, since afterwards %w. If none uses this cluster, add --no-kubernetes", err)
 		}
 		return rolling.Split(cmd.Context(), client, shard, cmd.OutOrStdout())
 	})

@@ -24,6 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/host"
 )
 
 const (
@@ -32,6 +33,8 @@ const (
 )
 
 var (
+	widerPrefixes = []string{"/registry/example.com/", "/"}
+
 	splitArgs = []string{"split", sales, "sales", "--dir"}
 	splitKeys = flag.Int("split-keys", 3000, "TestSplit: how many values of 1 to 2 KB move; a multiple of 100")
 )
@@ -113,6 +116,20 @@ func follow(ctx context.Context, client *clientv3.Client, key string, seen *atom
 	return nil
 }
 
+// watchWidely watches more than the keys that move. It must be told that it cannot go on, and never that they were deleted.
+func watchWidely(ctx context.Context, client *clientv3.Client, prefix string, from int64) (err error) {
+	for changes := range client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(from)) {
+		if i := slices.IndexFunc(changes.Events, func(e *clientv3.Event) bool { return e.Type == clientv3.EventTypeDelete }); i >= 0 {
+			return fmt.Errorf("a watch of %s heard that %s was deleted", prefix, changes.Events[i].Kv.Key)
+		}
+		err = changes.Err()
+	}
+	if !strings.Contains(fmt.Sprint(err), "must stay within one shard") {
+		return fmt.Errorf("a watch of %s ended with: %w", prefix, err)
+	}
+	return nil
+}
+
 // underLoad runs change beside counters in and outside the prefix, on both ports
 // that reach it, and then checks that the new shard has every key.
 func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func()) (counters []*counter) {
@@ -144,6 +161,11 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 			watchers.Go(func() error { return follow(watching, c.client, key, &seen[i]) })
 		}
 	}
+	var wide errgroup.Group
+	apart := cluster.Client(from) // clientv3 repeats one watch's refusal to others on its stream as they end
+	for _, wider := range widerPrefixes {
+		wide.Go(func() error { return watchWidely(t.Context(), apart, wider, before.Header.Revision) })
+	}
 	change()
 	stop.Store(true)
 	must(t, writers.Wait())
@@ -158,9 +180,19 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 	if after.Header = before.Header; !proto.Equal((*pb.RangeResponse)(before), (*pb.RangeResponse)(after)) {
 		t.Errorf("the new shard has %d keys of %d, or has changed some", after.Count, before.Count)
 	}
-	if left := keysOf(get(t, bySource, "/", clientv3.WithPrefix())); len(left) != 1 {
-		t.Errorf("the old shard is left with %d keys", len(left))
+	cluster.WaitFor("the old shard to be left with one key", func(s host.Status) bool {
+		return !slices.ContainsFunc(harness.Shard(s, from).Replicas, func(r host.ReplicaStatus) bool { return r.Keys != 1 })
+	})
+	for _, wider := range widerPrefixes {
+		// All but the node's lease, which is in a shard that this port never served.
+		if got, want := keysOf(get(t, bySource, wider, clientv3.WithPrefix())), *splitKeys+len(leases)+len(counters)-1; len(got) != want || !slices.IsSorted(got) {
+			t.Errorf("the old port lists %d keys under %s, want %d in order", len(got), wider, want)
+		}
+		_, err := bySource.Delete(within(t), wider, clientv3.WithPrefix())
+		expectWords(t, fmt.Sprint(err), "must stay within one shard")
+		must(t, watchWidely(within(t), apart, wider, before.Header.Revision))
 	}
+	must(t, wide.Wait())
 	for client, lease := range leases {
 		_, err := client.Revoke(within(t), lease)
 		must(t, err)

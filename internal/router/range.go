@@ -38,9 +38,11 @@ func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*q
 	q := &query{op: request.Ops[0]}
 	spans := request.Spans()
 	s, err := p.route("read at a given revision", spans)
-	if err != nil && p.unified && q.op.Revision <= 0 {
-		q.pieces, err = p.cluster.Split(q.op.Key, q.op.End), nil
-		s = p.shards[firstAmong(p.owners(spans), p.home.Shard)]
+	if err != nil && q.op.Revision <= 0 {
+		if owners := p.servedOwners(spans); len(owners) > 1 {
+			q.pieces, err = p.servedPieces(q.op.Key, q.op.End), nil
+			s = p.shards[firstAmong(owners, p.home.Shard)]
+		}
 	}
 	if err != nil {
 		return nil, err

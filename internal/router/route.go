@@ -18,35 +18,43 @@ const kubeHealthKey = "/registry/health"
 // route returns the one shard that serves all the spans of a request at this
 // port. what names the request in an error.
 func (p *port) route(what string, spans []etcdwire.Span) (*shard, error) {
-	if !p.unified {
-		if s := p.splitOffOwner(spans); s != nil {
-			return s, nil
-		}
-		return p.home, p.checkOwn(spans)
-	}
-	if len(spans) == 0 {
-		return p.home, nil
+	if !p.reachesOthers || len(spans) == 0 {
+		return p.home, p.checkOwn(p.home, spans)
 	}
 	owner := p.cluster.Owner(spans[0].Key)
-	for i := range spans {
-		if !p.ownsAll(owner, &spans[i]) {
-			return nil, crossShardError(what, p.owners(spans))
-		}
+	if p.serves(owner) && !slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return !p.ownsAll(owner, &s) }) {
+		return p.shards[owner], nil
 	}
-	return p.shards[owner], nil
+	// Keys that were split off are still this port's, so no answer may leave them out.
+	s := p.home
+	if served := p.servedOwners(spans); len(served) > 1 {
+		return nil, crossShardError(what, served)
+	} else if len(served) == 1 {
+		s = p.shards[served[0]]
+	}
+	return s, p.checkOwn(s, spans)
 }
 
-// splitOffOwner returns the shard that owns all the spans, if it was split off this port's.
-func (p *port) splitOffOwner(spans []etcdwire.Span) *shard {
-	if !p.reachesOthers || len(spans) == 0 {
-		return nil
+func (p *port) serves(s *topology.Shard) bool {
+	return p.unified || topology.Port{Shard: p.home.Shard}.Serves(s)
+}
+
+func (p *port) keepServed(shards []*topology.Shard) []*topology.Shard {
+	return slices.DeleteFunc(slices.Clone(shards), func(s *topology.Shard) bool { return !p.serves(s) })
+}
+
+func (p *port) servedOwners(spans []etcdwire.Span) []*topology.Shard {
+	return p.keepServed(p.owners(spans))
+}
+
+// servedPieces cuts a range up by owner, and leaves out the shards that this port does not serve.
+func (p *port) servedPieces(key, end []byte) (pieces []topology.Piece) {
+	for _, piece := range p.cluster.Split(key, end) {
+		if piece.Shards = p.keepServed(piece.Shards); len(piece.Shards) > 0 {
+			pieces = append(pieces, piece)
+		}
 	}
-	owner := p.cluster.Owner(spans[0].Key)
-	if owner == p.home.Shard || !(topology.Port{Shard: p.home.Shard}).Serves(owner) ||
-		slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return !p.ownsAll(owner, &s) }) {
-		return nil
-	}
-	return p.shards[owner]
+	return pieces
 }
 
 func (p *port) ownsAll(owner *topology.Shard, span *etcdwire.Span) bool {
@@ -57,21 +65,21 @@ func (p *port) ownsAll(owner *topology.Shard, span *etcdwire.Span) bool {
 	return len(owners) == 1 && owners[0] == owner
 }
 
-// checkOwn refuses a key, or a whole range, that the port's shard cannot hold.
+// checkOwn refuses a key, or a whole range, that s cannot hold.
 // A wider range passes, and the shard finds only its own keys in it.
-func (p *port) checkOwn(spans []etcdwire.Span) error {
+func (p *port) checkOwn(s *shard, spans []etcdwire.Span) error {
 	for i := range spans {
 		span := &spans[i]
 		switch {
 		case len(span.End) > 0:
-			if owners := p.owners(spans[i : i+1]); !slices.Contains(owners, p.home.Shard) {
+			if owners := p.owners(spans[i : i+1]); !slices.Contains(owners, s.Shard) {
 				return p.wrongPortError(span.Key, owners)
 			}
-		case topology.EveryShardKey(span.Key):
+		case s == p.home && topology.EveryShardKey(span.Key):
 			if span.Put && p.answersItself(span.Key) {
 				return status.Errorf(codes.InvalidArgument, "keyspace: %s is reserved on this port", kubeHealthKey)
 			}
-		case p.cluster.Owner(span.Key) != p.home.Shard:
+		case p.cluster.Owner(span.Key) != s.Shard:
 			return p.wrongPortError(span.Key, p.owners(spans[i:i+1]))
 		}
 	}
