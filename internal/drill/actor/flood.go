@@ -52,6 +52,7 @@ type Flood struct {
 	unwatch  context.CancelFunc
 
 	stored, inDoubt atomic.Int64
+	withoutPrev     atomic.Int64 // the last revision whose previous values were found to be compacted
 }
 
 // Prepare implements Actor.

@@ -2,9 +2,11 @@ package actor
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"keyspace/internal/drill/client"
 	"keyspace/internal/drill/record"
@@ -26,21 +28,37 @@ func (f *Flood) watch(ctx context.Context) error {
 		}
 		f.watches[i] = &client.Watch{Pool: f.pool, Prefix: prefixes[i], Recorder: f.recorder, Busy: true, List: present, Handle: func(c *client.Change) {
 			if ctx.Err() == nil { // afterwards, Settle is deleting the keys
-				f.changed(c)
+				f.changed(ctx, c)
 			}
 		}}
 		return f.watches[i].Start(ctx)
 	})
 }
 
-func (f *Flood) changed(c *client.Change) {
+func (f *Flood) changed(ctx context.Context, c *client.Change) {
 	if c.Deleted {
-		if !f.Purged && (f.leases == nil || !f.leases.mayHaveExpired(c.Prev.Lease, c.Arrived)) {
+		if !f.Purged && (f.leases == nil || !f.mayHaveExpired(ctx, c)) {
 			f.recorder.Wrong("%s: %q was deleted before its time", f.Flow, c.KV.Key)
 		}
 	} else if stamp, ok := f.verify(c.KV.Key, c.KV.Value); ok {
 		f.delivered(c, stamp)
 	}
+}
+
+// mayHaveExpired judges a deletion by the TTL lease of its previous value. As in etcd, it has none
+// if the revision before it is compacted, and then only the age of the oldest lease can tell.
+func (f *Flood) mayHaveExpired(ctx context.Context, c *client.Change) bool {
+	if len(c.Prev.Key) > 0 {
+		return f.leases.mayHaveExpired(c.Prev.Lease, c.Arrived)
+	}
+	if f.withoutPrev.Load() != c.KV.Mod {
+		_, err := f.pool.Range(ctx, &pb.RangeRequest{Key: c.KV.Key, Revision: c.KV.Mod - 1})
+		if !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			return ctx.Err() != nil
+		}
+		f.withoutPrev.Store(c.KV.Mod)
+	}
+	return c.Arrived.Sub(f.leases.began) >= f.TTL
 }
 
 // Settle implements Actor. Unless keys may have gone, it also counts them.
