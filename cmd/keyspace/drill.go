@@ -110,6 +110,7 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.DurationVar(&p.Flood, "duration", p.Flood, "how long the flood lasts")
 	flags.IntVar(&p.Nodes, "nodes", p.Nodes, "node agents, in place of the scale's share")
 	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
+	flags.DurationVar(&p.FloodTTL, "event-ttl", p.FloodTTL, "how long the flood's events live")
 	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
 	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
 	flags.IntVar(&p.OtherObjects, "other-objects", p.OtherObjects, "objects to store in the default shard beforehand")

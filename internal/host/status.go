@@ -68,6 +68,9 @@ type ReplicaStatus struct {
 	Bytes       int64  `json:"bytes"`
 	BudgetBytes int64  `json:"budget_bytes"`
 
+	CompactRevision int64 `json:"compact_revision"`
+	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
+
 	progressing bool
 	epoch       uint64
 }
@@ -167,6 +170,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.epoch = own.Term, own.Applied, own.Revision, own.Epoch
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
+		status.CompactRevision, status.SnapshotBytes = own.CompactRevision, own.SnapshotBytes
 	}
 	return status
 }

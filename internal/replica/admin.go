@@ -47,6 +47,9 @@ type Status struct {
 	Bytes       int64 `json:"bytes"`
 	BudgetBytes int64 `json:"budget_bytes"`
 	DiskBytes   int64 `json:"disk_bytes"`
+
+	CompactRevision int64 `json:"compact_revision"`
+	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
 }
 
 func (p *process) addAdminRoutes() {
@@ -107,6 +110,7 @@ func (p *process) status() Status {
 	s.Waiting, s.Healthy = node.Waiting, role.healthy
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.LiveBytes+stats.HistoryBytes, c.log.Sizes().Total
+	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
 	if check := c.lastCheck.Load(); check != nil && role.serving {
 		s.Differing = check.Differing
 	}

@@ -66,6 +66,7 @@ type Plan struct {
 	Keep      bool      `json:"keep,omitempty"` // leave the drill's keys in the store
 
 	Load
+	FloodTTL time.Duration `json:"flood_ttl_ns"` // of the flood's events
 
 	// A run is Calm, then Flood, then Recovery. Nodes renew their leases throughout.
 	Calm     time.Duration `json:"calm_ns"`
@@ -85,7 +86,8 @@ type Partition struct {
 func New(fraction float64) *Plan {
 	return &Plan{
 		Seed: 1, Run: "drill-" + strings.ToLower(rand.Text()[:8]), Root: "/registry", Connections: 8,
-		Load: scaled(fraction), Calm: 5 * time.Second, Flood: 45 * time.Second, Recovery: 3 * time.Second, GateP99: LocalGateP99,
+		Load: scaled(fraction), FloodTTL: EventTTL,
+		Calm: 5 * time.Second, Flood: 45 * time.Second, Recovery: 3 * time.Second, GateP99: LocalGateP99,
 	}
 }
 
@@ -153,6 +155,7 @@ func (p *Plan) Validate() error {
 		{"events per second", p.EventRate, 0, 10_000_000},
 		{"pod writes per second", p.PodRate, 0, 1_000_000},
 		{"connections", float64(p.Connections), 1, 10_000},
+		{"seconds that events live", p.FloodTTL.Seconds(), 5, 24 * 3600},
 		{"seconds of flood", p.Flood.Seconds(), 1, 6 * 3600},
 	} {
 		if !(limit.value >= limit.low && limit.value <= limit.high) {

@@ -78,8 +78,7 @@ func eventHousekeeping() Scenario {
 		Name:    "events-housekeeping",
 		About:   "events expire as fast as they arrive and are compacted away, while a follower is wiped and rebuilt from a snapshot",
 		Cluster: "shards: [leases, {name: events, history: 5s}, pods, nodes, default]",
-		Shape:   func(p *plan.Plan) { p.Flood = time.Minute },
-		Parts:   floodParts(func(_ *plan.Plan, f *actor.Flood) { f.TTL = 10 * time.Second }),
+		Shape:   func(p *plan.Plan) { p.Flood, p.FloodTTL = time.Minute, 10*time.Second },
 		Script: func(ctx context.Context, s *Stage) error {
 			status, err := s.DescribeAt(ctx, s.Plan.Calm+s.Plan.Flood/3)
 			if err != nil {

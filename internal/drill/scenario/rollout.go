@@ -1,6 +1,8 @@
 package scenario
 
 import (
+	"context"
+	"fmt"
 	"time"
 
 	"keyspace/internal/drill/actor"
@@ -8,19 +10,62 @@ import (
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
+	"keyspace/internal/host"
 )
 
 func badRollout() Scenario {
 	return Scenario{
 		Name:  "bad-rollout",
 		About: "crash-looping pods flood the store with events while every node renews its lease",
+		Judge: judgeRollout,
+	}
+}
+
+func judgeRollout(r *report.Report) {
+	events := r.Seconds.Flow(record.Events)
+	r.CheckShare(report.Target, "events stored", events.Success(), 1)
+	r.CheckTime(report.Target, "event write p99", events.Write.Percentile(99), 50*time.Millisecond)
+	r.CheckTime(report.Target, "event delivery p99", events.Delivery.Percentile(99), 100*time.Millisecond)
+	judgeQuietTenant(r)
+}
+
+// longRollout is the bad rollout as it is after an hour, once its first events have expired. Until then
+// the event shard has no history to compact, and its log is as small as a snapshot would be.
+func longRollout() Scenario {
+	const compactions, snapshots = "compactions of the event shard", "snapshots saved by event replicas"
+	return Scenario{
+		Name:  "long-rollout",
+		About: "a bad rollout whose events live 10 s, so that they expire as fast as they arrive, and compactions and snapshots fall due",
+		Shape: func(p *plan.Plan) { p.Flood, p.FloodTTL = 90*time.Second, 10*time.Second },
+		Script: func(ctx context.Context, s *Stage) error {
+			last := map[string]host.ReplicaStatus{}
+			for at := s.Plan.Calm; at <= s.Plan.FloodEnd(); at += time.Second {
+				status, err := s.DescribeAt(ctx, at)
+				if err != nil {
+					return err
+				}
+				for _, shard := range status.Shards {
+					for _, r := range shard.Replicas {
+						if shard.Name != "events" || !r.Voting() {
+							continue
+						}
+						before, seen := last[r.ID]
+						if last[r.ID] = r; seen && r.SnapshotBytes != before.SnapshotBytes {
+							s.Recorder.Count(snapshots, 1)
+							s.Mark(r.ID + " saved a snapshot")
+						}
+						if seen && r.Role == "leader" && r.CompactRevision != before.CompactRevision {
+							s.Recorder.Count(compactions, 1)
+						}
+					}
+				}
+			}
+			return nil
+		},
 		Judge: func(r *report.Report) {
-			events, quiet := r.Seconds.Flow(record.Events), r.Seconds.Flow(record.Quiet)
-			r.CheckShare(report.Target, "events stored", events.Success(), 1)
-			r.CheckTime(report.Target, "event write p99", events.Write.Percentile(99), 50*time.Millisecond)
-			r.CheckTime(report.Target, "event delivery p99", events.Delivery.Percentile(99), 100*time.Millisecond)
-			r.CheckShare(report.Target, "quiet tenant's events stored", quiet.Success(), 0.999)
-			r.CheckTime(report.Target, "quiet tenant's write p99", quiet.Write.Percentile(99), 50*time.Millisecond)
+			judgeRollout(r)
+			r.Check(report.Target, "the event shard is compacted during the flood", fmt.Sprint(r.Counts[compactions], " times"), r.Counts[compactions] > 0)
+			r.Check(report.Target, "event replicas save at least 3 snapshots", fmt.Sprint(r.Counts[snapshots]), r.Counts[snapshots] >= 3)
 		},
 	}
 }
@@ -40,7 +85,7 @@ func workloadPart() Part { return Part{"workloads", []actor.Actor{&actor.NodeSta
 
 func eventFlood(p *plan.Plan) *actor.Flood {
 	return &actor.Flood{
-		Flow: record.Events, Resource: plan.Events, Kind: objects.Event(), TTL: plan.EventTTL,
+		Flow: record.Events, Resource: plan.Events, Kind: objects.Event(), TTL: p.FloodTTL,
 		Tenant: "rollout", Namespaces: p.Namespaces, Skew: 1.1,
 		Schedule: actor.Steady(p.Calm, p.FloodEnd(), p.EventRate), PeakRate: p.EventRate,
 	}

@@ -41,6 +41,7 @@ type Part struct {
 func All() []Scenario {
 	return slices.Concat([]Scenario{
 		badRollout(),
+		longRollout(),
 		leaseShardPaused(),
 		leaderKilled(),
 		leaderPaused(),
