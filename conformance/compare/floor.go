@@ -78,7 +78,7 @@ func (r *replay) answer(call *rpc.Call) {
 }
 
 func (r *replay) stream(stream *rpc.Stream) error {
-	const chunkKeys = shardapi.PageBytes / podBytes
+	const chunkKeys = shardapi.PageBytes / (podBytes + mostOverhead)
 	for from := 0; from < r.keys; from += chunkKeys {
 		parts, size := r.page(from, min(from+chunkKeys, r.keys), r.keys), 0
 		for _, part := range parts {

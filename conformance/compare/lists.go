@@ -18,6 +18,8 @@ import (
 const (
 	listsName = "full list"
 	listRuns  = 3
+	// mostOverhead bounds what a key-value takes beyond its value.
+	mostOverhead = 128
 	// maxUnpagedPods keeps one response within gRPC's 2 GiB.
 	maxUnpagedPods = 250_000
 )
@@ -85,6 +87,7 @@ func (f *fixture) timeListings(ctx context.Context, s *store, endpoints []string
 }
 
 func medianTime(do func() error) (time.Duration, error) {
+	emptyPools()
 	var times []time.Duration
 	for range listRuns {
 		began := time.Now()
@@ -138,7 +141,6 @@ func (c *caller) listDecoded(ctx context.Context, l listing) error {
 
 // listUndecoded makes the same requests, and can check only the size of the answers.
 func (c *caller) listUndecoded(ctx context.Context, l listing) error {
-	const mostOverhead = 128 // of a key-value, with its key
 	first, err := c.client.Get(ctx, c.key(0), clientv3.WithKeysOnly())
 	if err != nil {
 		return err

@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -50,6 +51,12 @@ func timeCall(ctx context.Context, s *store, t target, c call) (timing, error) {
 	}, nil
 }
 
+// emptyPools drops grpc-go's buffers, so that the huge ones of one measurement do not slow the next.
+func emptyPools() {
+	runtime.GC()
+	runtime.GC()
+}
+
 // quantile sorts its argument.
 func quantile(latencies []time.Duration, q float64) time.Duration {
 	slices.Sort(latencies)
@@ -89,6 +96,7 @@ func repeat(ctx context.Context, s *store, endpoints []string, c call, callers i
 		return sample{}, err
 	}
 
+	emptyPools()
 	var steps, refused atomic.Int64
 	latencies := make([][]time.Duration, callers)
 	start := time.Now()

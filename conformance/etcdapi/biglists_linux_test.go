@@ -4,6 +4,8 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"net"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -71,6 +73,84 @@ func TestManyBigLists(t *testing.T) {
 	if bound := 3 * (256<<20 + *bigListKeys*valueBytes); served.Load() == 0 || peak > bound {
 		t.Errorf("want some lists served within %d MiB", bound>>20)
 	}
+}
+
+// TestManyBigReplies asks one router for gigabytes at once, in replies whose size it cannot know beforehand.
+func TestManyBigReplies(t *testing.T) {
+	const keys, valueBytes = 20, 1 << 20
+	sorted := []clientv3.OpOption{clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByModRevision, clientv3.SortDescend)}
+	fourGets := make([]clientv3.Op, 4)
+	for i := range fourGets {
+		fourGets[i] = clientv3.OpGet(fmt.Sprint(podKey, i))
+	}
+	for name, c := range map[string]struct {
+		calls, values int
+		op            clientv3.Op
+	}{
+		"gets":          {2400, 1, fourGets[0]},
+		"txns":          {600, len(fourGets), clientv3.OpTxn(nil, fourGets, nil)},
+		"sorted lists":  {150, keys, clientv3.OpGet(podKey, sorted...)},
+		"sorted merges": {150, keys, clientv3.OpGet("/registry/", sorted...)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			cluster := harness.Start(t, harness.Options{Config: "shards: [default, pods]"})
+			endpoint := cluster.Endpoints("")[0]
+			writer := cluster.Dial(nil, endpoint)
+			for i := range keys {
+				put(t, writer, fmt.Sprint(podKey, i), strings.Repeat("x", valueBytes))
+			}
+			// A slow network keeps the replies in the router.
+			client := cluster.Dial(nil, slowly(t, endpoint))
+			var calls errgroup.Group
+			var served atomic.Int64
+			for range c.calls {
+				calls.Go(func() error {
+					r, err := client.Do(t.Context(), c.op)
+					if errors.Is(err, rpctypes.ErrTooManyRequests) {
+						return nil
+					}
+					if err == nil && (r.Get() == nil || len(r.Get().Kvs) != c.values) && (r.Txn() == nil || len(r.Txn().Responses) != c.values) {
+						err = errors.New("a reply lacks values")
+					}
+					served.Add(1)
+					return err
+				})
+			}
+			must(t, calls.Wait())
+			peak := peakBytes(t, harness.Find(cluster.Status(), "main-a").PID)
+			t.Logf("%d of %d served; router's peak %d MiB", served.Load(), c.calls, peak>>20)
+			// The collector may let the 512 MiB double, and needs some slack.
+			if bound := 3 * 512 << 20; served.Load() == 0 || peak > bound {
+				t.Errorf("want some calls served within %d MiB", bound>>20)
+			}
+		})
+	}
+}
+
+// slowly returns the address of a relay for one connection, which soon stops passing replies on for a while.
+func slowly(t *testing.T, endpoint string) string {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	go func() {
+		client, err := listener.Accept()
+		if err != nil {
+			return
+		}
+		defer client.Close()
+		server, err := net.Dial("tcp", endpoint)
+		if err != nil {
+			return
+		}
+		go func() {
+			_, _ = io.Copy(server, client)
+			_ = server.Close()
+		}()
+		_, _ = io.CopyN(client, server, 1<<10)
+		time.Sleep(4 * time.Second)
+		_, _ = io.Copy(client, server)
+	}()
+	return listener.Addr().String()
 }
 
 func peakBytes(t *testing.T, pid int) int {

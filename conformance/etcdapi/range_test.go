@@ -215,3 +215,44 @@ func TestListsBesideCompaction(t *testing.T) {
 	}
 	must(t, lists.Wait())
 }
+
+// TestListsOfManyPages lists values of mixed sizes, whose pages a router reads several at a time, at a past revision.
+func TestListsOfManyPages(t *testing.T) {
+	const keys = 1500
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	client, random := cluster.Dial(nil, cluster.Endpoints("")[0]), rand.New(rand.NewPCG(1, 2))
+	key := func(i int) string { return fmt.Sprintf("%s%04d", podKey, i) }
+	values := make([]string, keys)
+	var revision int64
+	for i := range values {
+		size := random.IntN(60_000)
+		if i%300 == 7 {
+			size = 1_200_000 // more than a page
+		}
+		values[i] = strings.Repeat(string(rune('a'+i%26)), size)
+		revision = put(t, client, key(i), values[i])
+	}
+	for i := 0; i < keys; i += 50 {
+		_, err := client.Txn(within(t)).Then(clientv3.OpDelete(key(i)), clientv3.OpPut(key(i+1), "later"), clientv3.OpPut(key(i)+"x", "new")).Commit()
+		must(t, err)
+	}
+	for _, limit := range []int{0, 40, 333, 1200, keys} {
+		first := random.IntN(100)
+		options := []clientv3.OpOption{clientv3.WithRange(key(keys)), clientv3.WithRev(revision), clientv3.WithLimit(int64(limit))}
+		chunks, err := client.GetStream(within(t), key(first), options...)
+		must(t, err)
+		streamed, err := clientv3.GetStreamToGetResponse(chunks)
+		must(t, err)
+		want := min(cmp.Or(limit, keys), keys-first)
+		for _, list := range []*clientv3.GetResponse{get(t, client, key(first), options...), (*clientv3.GetResponse)(streamed)} {
+			if len(list.Kvs) != want || int(list.Count) != keys-first || list.More != (want < keys-first) {
+				t.Fatalf("limit %d from %d: %d keys, count %d, more %t", limit, first, len(list.Kvs), list.Count, list.More)
+			}
+			for i, kv := range list.Kvs {
+				if string(kv.Key) != key(first+i) || string(kv.Value) != values[first+i] {
+					t.Fatalf("limit %d from %d: item %d is %s, with %d bytes", limit, first, i, kv.Key, len(kv.Value))
+				}
+			}
+		}
+	}
+}

@@ -61,6 +61,34 @@ func (g *Gate) Enter(ctx context.Context, t Ticket, bytes int) (*Pass, error) {
 	return p, nil
 }
 
+// Empty returns a pass that holds nothing yet.
+func (g *Gate) Empty(t Ticket) *Pass { return &Pass{gate: g, ticket: t, wake: make(chan error, 1)} }
+
+// TryHold has the pass hold at least so many bytes, unless others have filled the gate. The flow pays either way.
+func (p *Pass) TryHold(bytes int) bool {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if bytes > p.held && g.unbounded != p && g.held-p.held >= g.capacity {
+		g.entering.Charge(Ticket{Level: p.ticket.Level, Flow: p.ticket.Flow, Cost: bytes - p.held})
+		return false
+	}
+	p.holdLocked(max(p.held, bytes))
+	return true
+}
+
+// TryGrow adds bytes that the read could do without, if the gate has plenty to spare.
+func (p *Pass) TryGrow(bytes int) bool {
+	g := p.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	spare := g.unbounded == p || g.held+bytes <= g.capacity/2
+	if spare {
+		p.holdLocked(p.held + bytes)
+	}
+	return spare
+}
+
 // Grow waits for room for a further step. It fails only with the context's
 // error, after which the pass is good for nothing but Leave.
 func (p *Pass) Grow(ctx context.Context, bytes int) error {

@@ -31,6 +31,9 @@ func (kv *KeyValue) size() int {
 		sizeBytes(len(kv.Value)) + sizeInt(kv.Lease)
 }
 
+// FieldSize returns how many bytes Append adds.
+func (kv *KeyValue) FieldSize() int { return sizeBytes(kv.size()) }
+
 // Append appends kv as a message field. The field's number must be below 16.
 func (kv *KeyValue) Append(b []byte, field byte) []byte {
 	b = AppendBytes(AppendLength(b, field, kv.size()), 1, kv.Key)

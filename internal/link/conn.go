@@ -55,6 +55,8 @@ type Conn struct {
 	wake   chan struct{}
 	closed chan struct{}
 
+	writing sync.Mutex // held through each write to stream
+
 	mu struct {
 		sync.Mutex
 		written sync.Cond // signalled when the writer has taken pending
@@ -111,6 +113,18 @@ func (c *Conn) QueuePaced(kind Kind, payload func([]byte) []byte) error {
 		c.mu.pending = appendFrame(c.mu.pending, kind, payload)
 	}
 	return c.mu.err
+}
+
+// QueueLarge is QueuePaced for a payload that ends in tail. If that is large it is not
+// copied: the call then waits until it has been written, perhaps ahead of queued frames.
+func (c *Conn) QueueLarge(kind Kind, head func([]byte) []byte, tail []byte) error {
+	if len(tail) < largeFrameBytes {
+		return c.QueuePaced(kind, func(b []byte) []byte { return append(head(b), tail...) })
+	}
+	frame := appendFrame(nil, kind, head)
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-headerBytes+len(tail)))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Update(binary.LittleEndian.Uint32(frame[4:]), castagnoli, tail))
+	return c.write(frame, tail)
 }
 
 // Receive waits for the next frame. Its payload is valid until a call for which More is false.
@@ -203,11 +217,21 @@ func (c *Conn) writeLoop() {
 		if c.packs.Load() {
 			wire = pack(out, &packed)
 		}
-		if _, err := c.stream.Write(wire); err != nil {
-			c.fail(fmt.Errorf("link: %w", err))
+		if c.write(wire) != nil {
 			return
 		}
 	}
+}
+
+func (c *Conn) write(parts ...[]byte) error {
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	_, err := (*net.Buffers)(&parts).WriteTo(c.stream)
+	if err != nil {
+		err = fmt.Errorf("link: %w", err)
+		c.fail(err)
+	}
+	return err
 }
 
 func appendFrame(b []byte, kind Kind, payload func([]byte) []byte) []byte {

@@ -65,6 +65,41 @@ func TestFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
+func TestKeptFramesOutlastLaterOnes(t *testing.T) {
+	dialer, listener, err := connect(t, acceptAll)
+	if err != nil {
+		t.Fatal(err)
+	}
+	random := rand.NewChaCha8([32]byte{2})
+	var sent, kept [][]byte
+	for range 3 {
+		for _, size := range []int{largeFrameBytes, 5, 1<<20 - 2, 1 << 20, largeFrameBytes, largeFrameBytes - 1, 0} {
+			p := make([]byte, size)
+			_, _ = random.Read(p)
+			sent = append(sent, p)
+		}
+	}
+	go func() {
+		for i, p := range sent {
+			_ = dialer.QueueLarge(1, payloadOf([]byte{byte(i)}), p) // a failure shows below
+			dialer.Flush()
+		}
+	}()
+	kept = make([][]byte, len(sent))
+	for range sent {
+		_, payload, err := listener.Receive()
+		if err != nil {
+			t.Fatal(err)
+		}
+		kept[payload[0]], _ = listener.Keep(payload[1:])
+	}
+	for i := range sent {
+		if !bytes.Equal(kept[i], sent[i]) {
+			t.Errorf("frame %d of %d bytes has changed", i, len(sent[i]))
+		}
+	}
+}
+
 func TestRefusalReachesTheDialer(t *testing.T) {
 	var heard Hello
 	_, _, err := connect(t, func(h Hello) error {

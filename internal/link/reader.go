@@ -18,12 +18,14 @@ const (
 )
 
 // A frameReader cuts a byte stream into frames. Its buffer grows with the bytes
-// that have really arrived, never with the length that a header claims.
+// that have really arrived. The length that a header claims earns a Buffer at most.
 type frameReader struct {
 	source     io.Reader
 	limit      int // of one frame
 	buf        []byte
-	start, end int // buf[start:end] is unread
+	start, end int     // buf[start:end] is unread
+	large      *Buffer // holds the last frame that was not buf's, unless it was taken
+	afterLarge bool    // so the next frame may be large too, and little of it should pass through buf
 }
 
 func (f *frameReader) next() (Kind, []byte, error) {
@@ -34,16 +36,34 @@ func (f *frameReader) next() (Kind, []byte, error) {
 	if size == 0 || size > f.limit {
 		return 0, nil, fmt.Errorf("%w: length %d", ErrBadFrame, size)
 	}
-	if err := f.need(headerBytes + size); err != nil {
+	sum := binary.LittleEndian.Uint32(f.buf[f.start+4:])
+	body, err := f.body(size)
+	if err != nil {
 		return 0, nil, err
 	}
-	frame := f.buf[f.start : f.start+headerBytes+size]
-	f.start += len(frame)
-	body := frame[headerBytes:]
-	if crc32.Checksum(body, castagnoli) != binary.LittleEndian.Uint32(frame[4:]) {
+	if crc32.Checksum(body, castagnoli) != sum {
 		return 0, nil, fmt.Errorf("%w: wrong checksum", ErrBadFrame)
 	}
 	return Kind(body[0]), body[1:], nil
+}
+
+// body consumes the frame whose header is next, and returns what follows that header.
+func (f *frameReader) body(size int) ([]byte, error) {
+	arrived := f.buf[f.start+headerBytes : f.end]
+	if f.afterLarge = len(arrived) < size && size >= largeFrameBytes && size <= maxBufferBytes; f.afterLarge {
+		f.large.Recycle()
+		f.large, f.start, f.end = newBuffer(size), 0, 0
+		body := f.large.b[:size]
+		if _, err := io.ReadFull(f.source, body[copy(body, arrived):]); err != nil {
+			return nil, fmt.Errorf("link: %w", err)
+		}
+		return body, nil
+	}
+	if err := f.need(headerBytes + size); err != nil {
+		return nil, err
+	}
+	f.start += headerBytes + size
+	return f.buf[f.start-size : f.start], nil
 }
 
 // more reports whether a whole frame other than a ping is next in the buffer.
@@ -56,8 +76,14 @@ func (f *frameReader) more() bool {
 // need reads until n bytes are unread.
 func (f *frameReader) need(n int) error {
 	for f.end-f.start < n {
+		f.large.Recycle()
+		f.large = nil
 		f.makeRoom()
-		read, err := f.source.Read(f.buf[f.end:])
+		room := f.buf[f.end:]
+		if f.afterLarge {
+			room = room[:min(len(room), minReadBytes)]
+		}
+		read, err := f.source.Read(room)
 		f.end += read
 		if err != nil && f.end-f.start < n {
 			return fmt.Errorf("link: %w", err)

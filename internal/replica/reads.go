@@ -117,7 +117,11 @@ func (r *reader) inTime(q shardapi.ReadRequest) bool {
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
-	r.read(q.Op, q.Body, func(reply shardapi.Reply) { r.reply(q, reply) })
+	r.read(q.Op, q.Body, func(reply shardapi.Reply) {
+		body := reply.Body
+		reply.Body = nil
+		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
+	})
 }
 
 // read lends use the state's reply, unless the connection closes before its turn.

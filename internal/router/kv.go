@@ -60,29 +60,13 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 		submit(call, c, op, call.Body(), lender)
 		return nil
 	}
-	c.readTxn(call, shardclient.Read{
+	read := shardclient.Read{
 		Op: shardapi.OpReadTxn, Body: call.Body(), Linearizable: !request.Serializable(), Bulk: c.verb == admission.List,
+	}
+	c.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) {
+		reply, buffer := s.read(ctx, read)
+		room.keep(buffer)
+		return s.respond(reply)
 	})
 	return nil
-}
-
-func (c claim) readTxn(call *rpc.Call, read shardclient.Read) {
-	c.serve(call, func(ctx context.Context) (response, error) {
-		if !read.Bulk {
-			return c.shard.respond(c.shard.read(ctx, read))
-		}
-		pass, err := c.shard.lists.Enter(ctx, c.ticket, shardapi.PageBytes)
-		if err != nil {
-			return response{}, err
-		}
-		reply := c.shard.read(ctx, read)
-		r, err := c.shard.respond(reply)
-		if err != nil {
-			pass.Leave()
-			return r, err
-		}
-		pass.Hold(len(reply.Body))
-		r.sent = pass.Leave
-		return r, nil
-	})
 }

@@ -59,7 +59,7 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 		return
 	}
 	id, withKeys := fields[0], fields[1] != 0
-	c.serve(call, func(ctx context.Context) (response, error) {
+	c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
 		if withKeys {
 			return p.leaseWithKeys(ctx, trust.Identity(call.Peer().TLS), admission.Get, id)
 		}
@@ -69,7 +69,7 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 
 func (p *port) leaseLeases(call *rpc.Call) {
 	if c, _, ok := p.admitKeyless(call, admission.Lease); ok {
-		c.serve(call, func(ctx context.Context) (response, error) {
+		c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
 			return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseLeases, nil))
 		})
 	}

@@ -9,7 +9,9 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
+	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 )
@@ -22,6 +24,7 @@ import (
 // any other order each shard sorts its pieces, and all are interleaved at once.
 type merge struct {
 	*query
+	room      *room
 	unread    []topology.Piece
 	heads     []*head // the open cursors that have a key-value left, in order
 	revisions map[*shard]int64
@@ -36,33 +39,23 @@ type head struct {
 	rest []byte
 }
 
-func newMerge(q *query) *merge {
-	return &merge{query: q, unread: q.pieces, revisions: map[*shard]int64{}}
+func newMerge(q *query, room *room) *merge {
+	return &merge{query: q, room: room, unread: q.pieces, revisions: map[*shard]int64{}}
 }
 
-func (m *merge) totals() totals { return m.sum }
-func (m *merge) buffer() []byte { return nil }
+func (m *merge) totals() totals                             { return m.sum }
+func (m *merge) readAhead(context.Context, *admission.Pass) {}
+func (m *merge) aheadBytes() int                            { return 0 }
 
-func (m *merge) stepBytes() int {
-	widest, all := 0, 0
-	for _, piece := range m.pieces {
-		widest, all = max(widest, len(piece.Shards)), all+len(piece.Shards)
-	}
-	if !m.op.InKeyOrder() {
-		widest = all
-	}
-	return (1 + widest) * shardapi.PageBytes
-}
-
-func (m *merge) next(ctx context.Context) (kvs []byte, err error) {
-	for len(kvs) < shardapi.PageBytes && err == nil {
+func (m *merge) next(ctx context.Context) (kvs []byte, _ *link.Buffer, err error) {
+	for err == nil {
 		switch {
 		case len(m.unread) > 0 && (len(m.heads) == 0 || !m.op.InKeyOrder()):
 			err = m.open(ctx, m.unread[0])
 			m.unread = m.unread[1:]
 		case len(m.heads) == 0:
 			m.sum.revision, m.sum.done = m.revisions[m.shard], true
-			return kvs, nil
+			return kvs, nil, nil
 		case m.op.Limit > 0 && m.taken == m.op.Limit:
 			m.sum.more, m.heads = true, nil // later pieces are still opened, for their counts
 		default:
@@ -70,13 +63,16 @@ func (m *merge) next(ctx context.Context) (kvs []byte, err error) {
 			if m.op.KeysOnly {
 				first.kv.Value = nil
 			}
+			if len(kvs) > 0 && len(kvs)+first.kv.FieldSize() > shardapi.PageBytes {
+				return kvs, nil, nil
+			}
 			kvs = first.kv.Append(kvs, 2)
 			m.taken++
 			m.heads = slices.Delete(m.heads, 0, 1)
 			err = m.advance(ctx, first)
 		}
 	}
-	return kvs, err
+	return kvs, nil, err
 }
 
 func (m *merge) open(ctx context.Context, piece topology.Piece) error {
@@ -109,7 +105,12 @@ func (m *merge) advance(ctx context.Context, h *head) (err error) {
 			m.sum.more = m.sum.more || h.sum.more
 			return nil
 		}
-		if h.rest, err = h.next(ctx); err != nil {
+		var buffer *link.Buffer
+		if h.rest, buffer, err = h.next(ctx); err == nil && !m.op.InKeyOrder() {
+			m.room.keep(buffer)
+			err = m.room.fit(len(h.rest))
+		}
+		if err != nil {
 			return err
 		}
 	}

@@ -21,8 +21,6 @@ import (
 const (
 	// maxResponseBytes keeps a response within what a gRPC client can accept.
 	maxResponseBytes = math.MaxInt32 - 1<<10
-	// maxRangeAttempts bounds how often compaction can make a range start again.
-	maxRangeAttempts = 4
 	// maxStall is how long a client may leave a page unread, and so keep other lists waiting.
 	maxStall = 30 * time.Second
 )
@@ -63,16 +61,16 @@ func firstAmong(owners []*topology.Shard, preferred *topology.Shard) *topology.S
 	return owners[0]
 }
 
-// small reports whether the answer is at most one key from one shard, which needs no pass.
+// small reports whether the answer is at most one key from one shard.
 func (q *query) small() bool {
 	return q.pieces == nil && (len(q.op.End) == 0 || q.op.CountOnly || q.op.Limit == 1)
 }
 
-func (q *query) enter(ctx context.Context, bytes int) (*admission.Pass, error) {
+func (q *query) gate() *admission.Gate {
 	if q.pieces != nil {
-		return q.shard.router.merges.Enter(ctx, q.ticket, bytes)
+		return q.shard.router.merges
 	}
-	return q.shard.lists.Enter(ctx, q.ticket, bytes)
+	return q.shard.lists
 }
 
 // summary encodes all of a RangeResponse but its key-values.
@@ -90,65 +88,50 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		return err
 	}
 	q.detour = d
-	q.serve(call, func(ctx context.Context) (r response, err error) {
-		for range maxRangeAttempts {
-			// The client asked for the current revision, so it must not hear that one was compacted.
-			if r, err = q.collect(ctx); q.op.Revision > 0 || outcomeOf(err).code != shardapi.Compacted {
-				return r, err
-			}
+	if q.small() || q.pieces == nil && !q.op.InKeyOrder() {
+		read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
+		q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) { return q.readOnePage(ctx, room, read) })
+		return nil
+	}
+	q.serveRead(call, q.gate(), q.stepBytes(), func(ctx context.Context, room *room) (response, error) {
+		r, err := q.collect(ctx, room)
+		if q.op.Revision <= 0 && outcomeOf(err).code == shardapi.Compacted {
+			err = errStartAgain // the client asked for the current revision, so it must not hear that one was compacted
 		}
-		return r, outcome{shardapi.Refused, crowdedRetryAfter}
+		return r, err
 	})
 	return nil
 }
 
-// collect reads the whole range into one response.
-func (q *query) collect(ctx context.Context) (r response, err error) {
-	scan := q.scan()
-	if q.small() {
-		return q.gather(ctx, scan, func(int) error { return nil })
-	}
-	pass, err := q.enter(ctx, scan.stepBytes())
-	if err != nil {
-		return r, err
-	}
-	var buffers [][]byte
-	r, err = q.gather(ctx, scan, func(held int) error {
-		buffers = append(buffers, scan.buffer())
-		if pass.Hold(held); scan.totals().done {
-			return nil
-		}
-		return pass.Grow(ctx, scan.stepBytes())
-	})
-	if err != nil {
-		pass.Leave()
-		return r, err
-	}
-	r.sent = func() {
-		for _, b := range buffers {
-			shardclient.Recycle(b)
-		}
-		pass.Leave()
-	}
-	return r, nil
+func (q *query) readOnePage(ctx context.Context, room *room, read shardclient.Read) (response, error) {
+	p := q.shard.readPage(ctx, read)
+	room.keep(p.buffer)
+	return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
 }
 
-func (q *query) gather(ctx context.Context, scan scan, hold func(bytes int) error) (response, error) {
-	parts, held := make([][]byte, 1, 2), 0
-	for !scan.totals().done {
-		kvs, err := scan.next(ctx)
+// collect reads the whole range into one response.
+func (q *query) collect(ctx context.Context, room *room) (response, error) {
+	scan, parts, held := q.scan(room), make([][]byte, 1, 2), 0
+	for {
+		kvs, buffer, err := scan.next(ctx)
 		if err != nil {
 			return response{}, err
 		}
+		room.keep(buffer)
 		if parts, held = append(parts, kvs), held+len(kvs); held > maxResponseBytes {
 			return response{}, outcome{code: shardapi.ResponseTooLarge}
 		}
-		if err := hold(held); err != nil {
-			return response{}, err
+		room.hold(held + scan.aheadBytes())
+		if t := scan.totals(); t.done {
+			parts[0] = q.summary(t)
+			return response{parts: parts}, nil
+		}
+		if scan.readAhead(ctx, room.pass); scan.aheadBytes() == 0 {
+			if err := room.pass.Grow(ctx, q.stepBytes()); err != nil {
+				return response{}, err
+			}
 		}
 	}
-	parts[0] = q.summary(scan.totals())
-	return response{parts: parts}, nil
 }
 
 func (p *port) rangeStream(stream *rpc.Stream) error {
@@ -182,18 +165,19 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 }
 
 // stream sends the range a page at a time. The last message alone has the summary.
-func (q *query) stream(stream *rpc.Stream) error {
-	ctx, scan := stream.Context(), q.scan()
-	pass, err := q.enter(ctx, scan.stepBytes())
-	if err != nil {
+func (q *query) stream(stream *rpc.Stream) (err error) {
+	ctx, room := stream.Context(), &room{gate: q.gate(), ticket: q.ticket}
+	if room.pass, err = room.gate.Enter(ctx, q.ticket, q.stepBytes()); err != nil {
 		return err
 	}
-	defer pass.Leave()
-	for !scan.totals().done {
-		kvs, err := scan.next(ctx)
+	defer room.leave()
+	for scan := q.scan(room); !scan.totals().done; {
+		kvs, buffer, err := scan.next(ctx)
 		if err != nil {
 			return err
 		}
+		room.hold(q.stepBytes() + scan.aheadBytes())
+		scan.readAhead(ctx, room.pass)
 		var summary []byte
 		if t := scan.totals(); t.done {
 			summary = q.summary(t)
@@ -203,19 +187,13 @@ func (q *query) stream(stream *rpc.Stream) error {
 				return err
 			}
 		}
-		shardclient.Recycle(scan.buffer())
+		buffer.Recycle()
 	}
 	return nil
 }
 
-// sendPromptly gives up on a client that has stopped reading. The Send ends with the stream.
+// sendPromptly gives up on a client that has stopped reading.
 func sendPromptly(stream *rpc.Stream, parts ...[]byte) error {
-	sent := make(chan error, 1)
-	go func() { sent <- stream.Send(parts...) }()
-	select {
-	case err := <-sent:
-		return err
-	case <-time.After(maxStall):
-		return context.DeadlineExceeded
-	}
+	defer time.AfterFunc(maxStall, func() { stream.Abort(outcome{code: shardapi.Unknown}) }).Stop()
+	return stream.Send(parts...)
 }

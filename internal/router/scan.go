@@ -4,20 +4,25 @@ import (
 	"bytes"
 	"context"
 
+	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 )
 
+// maxPagesAhead is how many pages one list reads at once, while its gate has room to spare.
+const maxPagesAhead = 6
+
 // A scan reads a range in steps of bounded size.
 type scan interface {
-	// next returns more of RangeResponse's kvs field, perhaps none. The caller owns the bytes.
-	next(context.Context) ([]byte, error)
+	// next returns more of RangeResponse's kvs field, perhaps none, and the buffer that it is in, if any. The caller owns both.
+	next(context.Context) ([]byte, *link.Buffer, error)
 	totals() totals
-	// stepBytes is about the most memory that one step needs.
-	stepBytes() int
-	// buffer returns the shard's reply of which the last step is a part, if it is one, for recycling.
-	buffer() []byte
+	// readAhead begins later steps, if it can and as far as the pass has room to spare.
+	readAhead(context.Context, *admission.Pass)
+	// aheadBytes is the memory for the steps that were begun and not yet returned.
+	aheadBytes() int
 }
 
 // totals describe a scan. They are complete once it is done.
@@ -26,11 +31,40 @@ type totals struct {
 	more, done      bool
 }
 
-func (q *query) scan() scan {
+func (q *query) scan(room *room) scan {
 	if q.pieces != nil {
-		return newMerge(q)
+		return newMerge(q, room)
 	}
 	return &cursor{shard: q.shard, op: q.op, bulk: !q.small()}
+}
+
+// stepBytes is about the most memory that one step of the scan needs.
+func (q *query) stepBytes() int {
+	widest, all := 0, 0
+	for _, piece := range q.pieces {
+		widest, all = max(widest, len(piece.Shards)), all+len(piece.Shards)
+	}
+	if !q.op.InKeyOrder() {
+		widest = all
+	}
+	return (1 + widest) * shardapi.PageBytes
+}
+
+// A page is a shard's answer to a read of a range.
+type page struct {
+	shardapi.Page
+	revision int64
+	buffer   *link.Buffer
+	err      error
+}
+
+func (s *shard) readPage(ctx context.Context, read shardclient.Read) page {
+	reply, buffer := s.read(ctx, read)
+	p := page{revision: reply.Revision, buffer: buffer, err: errorOf(reply)}
+	if p.err == nil {
+		p.Page, p.err = shardapi.ParsePage(reply.Body)
+	}
+	return p
 }
 
 // A cursor pages through a range of one shard, at one revision.
@@ -41,42 +75,77 @@ type cursor struct {
 	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
 	begun  bool
 	sum    totals
-	reply  []byte
+
+	// cuts are what a replica foretold of the next pages. Each is checked against its page when that comes.
+	cuts []shardapi.Cut
+	// ahead[i] brings the page that starts at cuts[i-1], and ahead[0] the one that starts at op.Key.
+	ahead []chan page
 }
 
-func (c *cursor) totals() totals { return c.sum }
-func (c *cursor) buffer() []byte { return c.reply }
-func (c *cursor) stepBytes() int { return shardapi.PageBytes }
+func (c *cursor) totals() totals  { return c.sum }
+func (c *cursor) aheadBytes() int { return len(c.ahead) * shardapi.PageBytes }
 
-func (c *cursor) next(ctx context.Context) ([]byte, error) {
-	read := shardclient.Read{Op: shardapi.OpRange, Body: encodeRange(&c.op), Linearizable: !c.op.Serializable, Bulk: c.bulk}
-	if c.begun {
-		read.Op = shardapi.OpRangeMore
+// request returns the read of the page that comes after skipping some.
+func (c *cursor) request(skip int) shardclient.Read {
+	op := c.op
+	for _, cut := range c.cuts[:skip] {
+		movePast(&op, cut)
+	}
+	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: encodeRange(&op), Linearizable: !op.Serializable, Bulk: c.bulk}
+	switch {
+	case !c.begun:
+		read.Op = shardapi.OpRange
+	case skip == len(c.cuts):
+		read.Op = shardapi.OpRangeAhead
 	}
 	if c.pinned {
-		read.Linearizable, read.MinRevision = false, c.op.Revision
+		read.Linearizable, read.MinRevision = false, op.Revision
 	}
-	reply := c.shard.read(ctx, read)
-	if err := errorOf(reply); err != nil {
-		return nil, err
+	return read
+}
+
+func movePast(op *etcdwire.Op, cut shardapi.Cut) {
+	if op.Key = cut.Next; op.Limit > 0 {
+		op.Limit -= cut.Items
 	}
-	page, err := shardapi.ParsePage(reply.Body)
-	if err != nil {
-		return nil, err
+}
+
+func (c *cursor) readAhead(ctx context.Context, pass *admission.Pass) {
+	for !c.sum.done && len(c.ahead) < min(maxPagesAhead, 1+len(c.cuts)) && pass.TryGrow(shardapi.PageBytes) {
+		read, arrived := c.request(len(c.ahead)), make(chan page, 1)
+		c.ahead = append(c.ahead, arrived)
+		go func() { arrived <- c.shard.readPage(ctx, read) }()
+	}
+}
+
+func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
+	var p page
+	if len(c.ahead) > 0 {
+		p, c.ahead = <-c.ahead[0], c.ahead[1:]
+	} else {
+		p = c.shard.readPage(ctx, c.request(0))
+	}
+	if p.err != nil {
+		return nil, nil, p.err
 	}
 	if !c.begun {
-		c.sum.revision, c.sum.count = reply.Revision, page.Count
+		c.sum.revision, c.sum.count = p.revision, p.Count
 		if c.op.Revision <= 0 {
-			c.op.Revision = reply.Revision
+			c.op.Revision = p.revision
 		}
 	}
 	c.begun, c.pinned = true, true
-	c.sum.more, c.sum.done = page.More, len(page.Next) == 0
-	c.op.Key, c.reply = bytes.Clone(page.Next), reply.Body
-	if c.op.Limit > 0 {
-		c.op.Limit -= page.Items
+	c.sum.more, c.sum.done = p.More, len(p.Next) == 0
+	movePast(&c.op, shardapi.Cut{Items: p.Items, Next: bytes.Clone(p.Next)})
+	if len(c.cuts) > 0 && c.cuts[0].Items == p.Items && bytes.Equal(c.cuts[0].Next, p.Next) {
+		c.cuts = c.cuts[1:]
+	} else {
+		c.cuts, c.ahead = p.Ahead, nil
+		for i := range c.cuts {
+			c.cuts[i].Next = bytes.Clone(c.cuts[i].Next) // out of the buffer
+		}
 	}
-	return page.KVs, nil
+	return p.KVs, p.buffer, nil
 }
 
 // encodeRange makes a RangeRequest.

@@ -9,6 +9,7 @@ import (
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/fanout"
+	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
@@ -16,7 +17,7 @@ import (
 	"keyspace/internal/trust"
 )
 
-// listBytes is the memory that the lists of one shard may hold, apart from one response of any size.
+// listBytes is the memory that the lists and other large reads of one shard may hold, apart from one response of any size.
 const listBytes = 512 << 20
 
 // maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
@@ -92,21 +93,21 @@ func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) sha
 
 // read serves a client's read. A serializable one goes to the leader after all
 // if it names a revision that the replica has not reached.
-func (s *shard) read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+func (s *shard) read(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Bulk {
 		select {
 		case s.pageReads <- struct{}{}:
 			defer func() { <-s.pageReads }()
 		case <-ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return shardapi.Reply{Code: shardapi.NoLeader}, nil
 		}
 	}
-	reply := s.client.Read(ctx, read)
+	reply, buffer := s.client.Borrow(ctx, read)
 	if reply.Code == shardapi.FutureRevision && !read.Linearizable {
 		read.Linearizable = true
-		reply = s.client.Read(ctx, read)
+		return s.client.Borrow(ctx, read)
 	}
-	return reply
+	return reply, buffer
 }
 
 // housekeeping is the ticket of a write that Keyspace makes for itself.

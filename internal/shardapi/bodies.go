@@ -6,9 +6,9 @@ import (
 	"keyspace/internal/codec"
 )
 
-// A Page answers OpRange and OpRangeMore.
+// A Page answers OpRange, OpRangeMore and OpRangeAhead.
 //
-// A range in key order is cut into pages of about PageBytes. The caller asks for
+// A range in key order is cut into pages of up to PageBytes. The caller asks for
 // the rest with OpRangeMore: the same request with Next as its key, its limit
 // less Items, and its revision or else the first Reply.Revision. Any replica can
 // answer. A range in any other order comes in one page.
@@ -17,23 +17,39 @@ type Page struct {
 	More  bool   // etcd's flag; set on the last page only
 	Items int64  // key-values in KVs
 	Next  []byte // empty on the last page
+	Ahead []Cut  // the ends of some of the pages after this one, so that they can be read at once
 	KVs   []byte // RangeResponse's kvs field, tags included
 }
 
-// PageBytes is the size at which a page is cut.
-const PageBytes = 1 << 20
+// A Cut foretells the Items and Next of a page that is not the last.
+type Cut struct {
+	Items int64
+	Next  []byte
+}
+
+// PageBytes bounds the key-values of a page that has more than one. As a streamed message it then stays within
+// 1 MiB. For a larger one, grpc-go's client clears a buffer as large as the largest that it has received of late.
+const PageBytes = 1<<20 - 1<<10
 
 // Append appends the page's encoding to b. KVs runs to the end of the message.
 func (p Page) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendInt(b, p.Count), p.More)
 	b = codec.AppendBytes(codec.AppendInt(b, p.Items), p.Next)
+	b = codec.AppendUint(b, uint64(len(p.Ahead)))
+	for _, c := range p.Ahead {
+		b = codec.AppendBytes(codec.AppendInt(b, c.Items), c.Next)
+	}
 	return append(b, p.KVs...)
 }
 
 // ParsePage decodes what Page.Append wrote.
 func ParsePage(b []byte) (Page, error) {
 	r := codec.NewReader(b)
-	p := Page{Count: r.Int(), More: r.Bool(), Items: r.Int(), Next: r.Bytes(), KVs: r.Rest()}
+	p := Page{Count: r.Int(), More: r.Bool(), Items: r.Int(), Next: r.Bytes()}
+	for range r.Count() {
+		p.Ahead = append(p.Ahead, Cut{Items: r.Int(), Next: r.Bytes()})
+	}
+	p.KVs = r.Rest()
 	return p, r.Err()
 }
 

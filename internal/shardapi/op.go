@@ -51,6 +51,7 @@ const (
 	OpHeldCopies                     // a varint lease ID, to a holder; replies with some of its LeaseCopies from that ID up, without Shard; none at the end
 	OpGate                           // no body; replies with the Gate
 	OpMoveRange                      // as OpRange, but it passes the gate, and may read in a compaction's grace
+	OpRangeAhead                     // as OpRangeMore, but like OpRange it fills in Page.Ahead
 )
 
 // IsWrite reports whether the operation goes through the log.

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 )
 
@@ -28,7 +29,23 @@ type Read struct {
 // Read waits for the answer to a read, moving it to another replica when need
 // be. It returns NoLeader if ctx ends or if no replica can answer in time. The
 // caller owns the reply's body.
-func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply {
+func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply { return c.read(ctx, q).Reply }
+
+// Borrow is Read for a caller that will recycle the buffer that the body is in, if there is one.
+func (c *Client) Borrow(ctx context.Context, q Read) (shardapi.Reply, *link.Buffer) {
+	r := c.read(ctx, q)
+	return r.Reply, r.buffer
+}
+
+// A result is a reply, and the buffer that its body is in or nil.
+type result struct {
+	shardapi.Reply
+	buffer *link.Buffer
+}
+
+func failure(code shardapi.Code) result { return result{Reply: shardapi.Reply{Code: code}} }
+
+func (c *Client) read(ctx context.Context, q Read) result {
 	if c.options.RestAfter > 0 {
 		c.rest.reads.Add(1)
 		defer c.rest.reads.Add(-1)
@@ -48,18 +65,18 @@ func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply {
 			}
 		}
 		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > maxWait {
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return failure(shardapi.NoLeader)
 		}
 		select {
 		case <-routes.replaced:
 		case <-time.After(readRetryEvery):
 		case <-ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return failure(shardapi.NoLeader)
 		case <-c.ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return failure(shardapi.NoLeader)
 		}
 		if q.Partial != nil {
-			return shardapi.Reply{Code: shardapi.Resend}
+			return failure(shardapi.Resend)
 		}
 	}
 }
@@ -73,7 +90,7 @@ func (r *routes) primary(q Read) *replica {
 }
 
 // ask puts q to one replica. It returns Resend if that replica is no longer the one to ask.
-func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Read, offload bool) shardapi.Reply {
+func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Read, offload bool) result {
 	line, purpose := target.lineFor(q)
 	line.load.Add(1)
 	defer line.load.Add(-1)
@@ -84,11 +101,11 @@ func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Rea
 		case reply := <-answer:
 			return reply
 		case <-ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}
+			return failure(shardapi.NoLeader)
 		case <-routes.replaced:
 			routes = c.routes.Load()
 			if target != routes.primary(q) && (!offload || !slices.Contains(routes.followers, target)) {
-				return shardapi.Reply{Code: shardapi.Resend}
+				return failure(shardapi.Resend)
 			}
 		}
 	}

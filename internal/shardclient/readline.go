@@ -53,12 +53,12 @@ type readLine struct {
 
 // A waiter is where the replies to one read go.
 type waiter struct {
-	answer  chan<- shardapi.Reply
+	answer  chan<- result
 	partial func(shardapi.Reply)
 }
 
-func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read) (uint64, <-chan shardapi.Reply) {
-	answer := make(chan shardapi.Reply, 1)
+func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read) (uint64, <-chan result) {
+	answer := make(chan result, 1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting == nil {
@@ -79,7 +79,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 }
 
 // forget stops waiting for a read, and returns where its answer was to go, or nil.
-func (l *readLine) forget(id uint64) chan<- shardapi.Reply {
+func (l *readLine) forget(id uint64) chan<- result {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	answer := l.waiting[id].answer
@@ -126,8 +126,9 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 		if a.Reply.Code == shardapi.Partial {
 			l.passPartial(a)
 		} else if answer := l.forget(a.ID); answer != nil {
-			a.Reply.Body = keep(a.Reply.Body)
-			answer <- a.Reply
+			r := result{Reply: a.Reply}
+			r.Body, r.buffer = conn.Keep(r.Body)
+			answer <- r
 		}
 	}
 }
@@ -136,7 +137,7 @@ func (l *readLine) hangUp() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	for _, w := range l.waiting {
-		w.answer <- shardapi.Reply{Code: shardapi.Resend}
+		w.answer <- failure(shardapi.Resend)
 	}
 	l.conn, l.early, l.waiting = nil, nil, nil
 }

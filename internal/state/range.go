@@ -89,7 +89,7 @@ func (x *execution) measure(op *etcdwire.Op, most int64) (size int64) {
 	return size
 }
 
-func (x *execution) appendKeyValue(op *etcdwire.Op, v *mvcc.Version) {
+func keyValueOf(op *etcdwire.Op, v *mvcc.Version) etcdwire.KeyValue {
 	kv := v.KeyValue()
 	if op.KeysOnly {
 		kv.Value = nil
@@ -97,8 +97,40 @@ func (x *execution) appendKeyValue(op *etcdwire.Op, v *mvcc.Version) {
 			kv.Lease = 0 // etcd answers from its index, which does not know leases
 		}
 	}
+	return kv
+}
+
+func encodedSize(op *etcdwire.Op, v *mvcc.Version) int {
+	kv := keyValueOf(op, v)
+	return kv.FieldSize()
+}
+
+func (x *execution) appendKeyValue(op *etcdwire.Op, v *mvcc.Version) {
+	kv := keyValueOf(op, v)
 	x.out = kv.Append(x.out, 2)
 	x.reader.Copied(len(kv.Key) + len(kv.Value))
+}
+
+// cutsAfter finds, without copying a value, where list will cut the pages that follow one. It looks
+// at few keys: small values take the client far longer to decode than it takes to fetch their pages in turn.
+func (x *execution) cutsAfter(op *etcdwire.Op, page shardapi.Page) (cuts []shardapi.Cut) {
+	const mostCuts, mostKeys, mostKeyBytes = 32, 8192, 16 << 10
+	if page.Next == nil || op.Filtered() || page.Items > mostKeys/4 {
+		return nil
+	}
+	left, items, size, keyBytes := min(limitOf(op)-page.Items, mostKeys), int64(0), 0, 0
+	x.scan(page.Next, op.End, x.viewOf(op), func(v *mvcc.Version) bool {
+		own := encodedSize(op, v)
+		if items > 0 && size+own > shardapi.PageBytes {
+			if keyBytes += len(v.Key()); keyBytes > mostKeyBytes {
+				return false
+			}
+			cuts, items, size = append(cuts, shardapi.Cut{Items: items, Next: bytes.Clone(v.Key())}), 0, 0
+		}
+		left, items, size = left-1, items+1, size+own
+		return left > 0 && len(cuts) < mostCuts
+	})
+	return cuts
 }
 
 // list appends a Range's key-values, and describes them. In key order, it cuts the page at pageBytes.
@@ -113,7 +145,7 @@ func (x *execution) list(op *etcdwire.Op, pageBytes int, counted bool) (page sha
 			case !passesFilters(op, v):
 			case page.Items == limit:
 				page.More = true
-			case len(x.out)-start >= pageBytes:
+			case page.Items > 0 && len(x.out)-start+encodedSize(op, v) > pageBytes:
 				page.Next = bytes.Clone(v.Key())
 			default:
 				x.appendKeyValue(op, v)

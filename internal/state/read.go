@@ -94,7 +94,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpGate:
 		x.out = x.store.gate.Append(x.out)
 		return shardapi.OK
-	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpMoveRange:
+	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
 		return x.readPage(op, body)
 	case shardapi.OpReadTxn:
 		return x.readTxn(body)
@@ -157,6 +157,9 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	}
 	var room [64]byte
 	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange || request.CountOnly)
+	if op == shardapi.OpRange || op == shardapi.OpRangeAhead {
+		page.Ahead = x.cutsAfter(request, page)
+	}
 	x.prepend(page.Append(room[:0]))
 	return shardapi.OK
 }

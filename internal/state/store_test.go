@@ -232,12 +232,15 @@ func TestPagesJoinUp(t *testing.T) {
 	request := &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Limit: limit, Revision: s.Stats().Revision}
 	s.do(shardapi.OpDeleteRange, encode(&pb.DeleteRangeRequest{Key: []byte("k2"), RangeEnd: []byte("k3")}), shardapi.OK)
 	page, all := s.page(shardapi.OpRange, request)
-	same(t, "first page", []any{page.Count, page.Items, page.More}, []any{int64(keys), int64(11), false})
+	same(t, "first page", []any{page.Count, page.Items, page.More}, []any{int64(keys), int64(10), false})
+	foretold := page.Ahead
+	var cuts []shardapi.Cut
 	for len(page.Next) > 0 {
 		request.Key, request.Limit = page.Next, request.Limit-page.Items
 		next, kvs := s.page(shardapi.OpRangeMore, request)
-		page, all = next, append(all, kvs...)
+		page, all, cuts = next, append(all, kvs...), append(cuts, shardapi.Cut{Items: next.Items, Next: next.Next})
 	}
+	same(t, "cuts", foretold, cuts[:len(cuts)-1])
 	same(t, "whole list", []any{len(all), string(all[limit-1].Key), page.More}, []any{limit, "k44", true})
 }
 

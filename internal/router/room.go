@@ -1,0 +1,112 @@
+package router
+
+import (
+	"context"
+	"errors"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/link"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+)
+
+const (
+	// A reply of up to freeReplyBytes needs no room. The port's own limit bounds those.
+	freeReplyBytes = 64 << 10
+	// maxReadAttempts bounds how often want of room, or compaction, can make a read start again.
+	maxReadAttempts = 4
+)
+
+var errStartAgain = errors.New("the read must start again")
+
+// A room is what one read holds of a gate's memory.
+//
+// A range in key order asks for room before each page. Any other reply comes in
+// one piece, of a size that only its arrival tells. If there is no room for it
+// then, it is dropped, and the read waits for that much and starts again.
+type room struct {
+	gate    *admission.Gate
+	ticket  admission.Ticket
+	pass    *admission.Pass // nil until it holds anything
+	pieces  int             // the bytes of the replies that came in one piece
+	buffers []*link.Buffer
+}
+
+// fit takes in a reply that came in one piece.
+func (r *room) fit(bytes int) error {
+	if r.pieces += bytes; r.pass == nil {
+		if r.pieces <= freeReplyBytes {
+			return nil
+		}
+		r.pass = r.gate.Empty(r.ticket)
+	}
+	if !r.pass.TryHold(r.pieces) {
+		return errStartAgain
+	}
+	return nil
+}
+
+// hold corrects the room to what the read holds: its pieces, and so many bytes of pages.
+func (r *room) hold(pages int) {
+	if r.pass != nil {
+		r.pass.Hold(r.pieces + pages)
+	}
+}
+
+// keep has a buffer, which may be nil, recycled when the room is left.
+func (r *room) keep(b *link.Buffer) {
+	if b != nil {
+		r.buffers = append(r.buffers, b)
+	}
+}
+
+func (r *room) leave() {
+	for _, b := range r.buffers {
+		b.Recycle()
+	}
+	if r.pass != nil {
+		r.pass.Leave()
+	}
+}
+
+// serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
+func (c claim) serveRead(call *rpc.Call, gate *admission.Gate, expected int, read func(context.Context, *room) (response, error)) {
+	c.serve(call, func(ctx context.Context) (_ response, err error) {
+		for range maxReadAttempts {
+			room := &room{gate: gate, ticket: c.ticket}
+			if expected > 0 {
+				if room.pass, err = gate.Enter(ctx, c.ticket, expected); err != nil {
+					return response{}, err
+				}
+			}
+			r, err := read(ctx, room)
+			if err == nil {
+				r.sent = room.leave
+				return r, nil
+			}
+			if room.leave(); !errors.Is(err, errStartAgain) {
+				return response{}, err
+			}
+			expected = max(expected, room.pieces)
+		}
+		return response{}, outcome{shardapi.Refused, crowdedRetryAfter}
+	})
+}
+
+// serveWhole is serveRead for an answer that comes in one piece.
+func (c claim) serveWhole(call *rpc.Call, bulk bool, read func(context.Context, *room) (response, error)) {
+	expected := 0
+	if bulk {
+		expected = shardapi.PageBytes
+	}
+	c.serveRead(call, c.shard.lists, expected, func(ctx context.Context, room *room) (response, error) {
+		r, err := read(ctx, room)
+		if err == nil {
+			err = room.fit(r.size())
+		}
+		if err == nil {
+			room.hold(0)
+		}
+		return r, err
+	})
+}
