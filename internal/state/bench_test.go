@@ -43,10 +43,12 @@ type workload struct {
 	objects []int
 	applied time.Duration
 	waits   []time.Duration
+
+	historyBytes int64 // beyond which it compacts; 0 for never
 }
 
 func newWorkload(b *testing.B, keys int) *workload {
-	w := &workload{shard: newShard(b), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 64<<20)}
+	w := &workload{shard: newShard(b), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 64<<20), historyBytes: 256 << 20}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.noise) // never fails
 	w.apply(shardapi.Command{Session: 1, Op: shardapi.OpOpenSession})
 	for range keys {
@@ -107,7 +109,7 @@ func (w *workload) flush() {
 	}
 	w.applied, w.waits = w.applied+took, append(w.waits, took)
 	w.batch, w.objects = w.batch[:0], w.objects[:0]
-	if due := w.CompactionDue(0, 256<<20); due > 0 {
+	if due := w.CompactionDue(0, w.historyBytes); due > 0 {
 		w.compact(due)
 	}
 }
@@ -155,6 +157,20 @@ func BenchmarkApply(b *testing.B) {
 		w.measure(b, b.N, w.update)
 		done.Store(true)
 		readers.Wait()
+	})
+	b.Run("snapshot-of-history", func(b *testing.B) { // an op is one version
+		few := newWorkload(b, *benchKeys/20)
+		few.historyBytes = 0
+		for i := range b.N {
+			few.update(i)
+		}
+		few.flush()
+		snapshot := few.Snapshot()
+		defer snapshot.Close()
+		b.ResetTimer()
+		if _, err := snapshot.WriteTo(io.Discard); err != nil {
+			b.Error(err)
+		}
 	})
 	b.Run("create", func(b *testing.B) { w.measure(b, b.N, func(int) { w.create() }) })
 	b.Run("create-expire-compact", func(b *testing.B) { // each write also pays for one key's end

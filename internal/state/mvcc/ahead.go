@@ -178,3 +178,24 @@ func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
 		}
 	}
 }
+
+// fetchChains fetches some keys' versions back to a revision, one of each key at a time, as far as two steps will go.
+func (db *DB) fetchChains(newest []arena.Ref, since int64) {
+	const mostBytes = 512 // of one version; the processor sees for itself that the rest is wanted
+	var room [AheadKeys]arena.Ref
+	refs := append(room[:0], newest...)
+	for work := int64(0); len(refs) > 0 && work < 2*StepBytes; {
+		for _, ref := range refs {
+			db.versions.fetchHeader(ref)
+		}
+		round := refs
+		refs = refs[:0]
+		for _, ref := range round {
+			v := db.versions.at(ref)
+			fetch(v.data()[:min(v.Size(), mostBytes)])
+			if work += visitCost + v.Size(); v.prev != 0 && v.Mod >= since {
+				refs = append(refs, v.prev)
+			}
+		}
+	}
+}

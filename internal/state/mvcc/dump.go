@@ -36,16 +36,25 @@ func (r *Reader) Dump(compacted, revision int64, yield func(v *Version, rank int
 		}
 		return -1
 	}
-	for {
-		position := int64(-1)
-		r.entries(keys, 0, func(e entry) bool {
-			position = chain(r.back(db.versions.at(e.ref()), At(revision)))
-			return position < 0
+	group := make([]arena.Ref, 0, AheadKeys)
+	for r.proceed() {
+		group = group[:0]
+		db.index.root.each(&db.index, keys, 0, func(e entry) bool {
+			group = append(group, e.ref())
+			return len(group) < cap(group)
 		})
-		if position < 0 {
+		if len(group) == 0 {
 			return
 		}
-		keys.Start = append(bytes.Clone(db.logged(position).Key()), 0)
+		db.fetchChains(group, compacted)
+		position := int64(-1)
+		for i, ref := range group {
+			newest := db.versions.at(ref)
+			if position = chain(r.back(newest, At(revision))); r.tired() || i == len(group)-1 {
+				keys.Start = append(append(keys.Start[:0], newest.Key()...), 0)
+				break
+			}
+		}
 		for position >= 0 && r.proceed() {
 			position = chain(db.before(db.logged(position), compacted))
 		}
