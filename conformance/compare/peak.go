@@ -50,6 +50,7 @@ var loops = []loop{{256, swaps}, {2048, swaps}, {8192, swaps}, {8192, puts}}
 type peak struct {
 	loop
 	perSecond float64
+	lateRate  float64 // per second, in the second half
 	p99       time.Duration
 	cpu       time.Duration // per stored write, in all the store's processes
 	refused   int
@@ -155,6 +156,7 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, l loop, length time.Du
 	time.AfterFunc(length, func() { stop.Store(true) })
 	running.Add(inFlight)
 	for _, w := range swappers {
+		w.halfway = start.Add(length / 2)
 		w.start()
 	}
 	running.Wait()
@@ -168,6 +170,7 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, l loop, length time.Du
 			return p, w.err
 		}
 		latencies, p.refused = append(latencies, w.latencies...), p.refused+w.refused
+		p.lateRate += float64(w.late) / (elapsed - length/2).Seconds()
 	}
 	if len(latencies) == 0 {
 		return p, errors.New("every write was refused")
@@ -200,6 +203,8 @@ type swapper struct {
 	get      pb.RangeRequest
 
 	latencies []time.Duration
+	halfway   time.Time
+	late      int // stored writes that began after halfway
 	refused   int
 	err       error
 }
@@ -247,6 +252,9 @@ func (w *swapper) answered(reply []byte, st *status.Status) {
 	default:
 		w.key.revision, w.key.value = r.Header.Revision, w.nextValue
 		w.latencies = append(w.latencies, time.Since(w.began))
+		if w.began.After(w.halfway) {
+			w.late++
+		}
 	}
 	if w.err != nil || w.stop.Load() {
 		w.stopped()

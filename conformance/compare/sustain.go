@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +12,9 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"keyspace/conformance/harness"
 	"keyspace/internal/rpc"
@@ -20,6 +23,9 @@ import (
 const (
 	sustainInFlight = 16384
 	sustainKeys     = 1 << 20
+
+	// kube-apiserver compacts every five minutes, to the revision that it saw the time before. A run is shorter.
+	compactEvery = 5 * time.Second
 
 	// Events end so soon that, for most of a run, as many expire as are created.
 	eventSeconds    = 10
@@ -31,28 +37,36 @@ const (
 func sustain(ctx context.Context, o options, certs *certificates) error {
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(w, "Writes of %d bytes to one shard for %v, on %d cores with %d routers\n", peakValueBytes, o.sustain, o.storeCores, o.routers)
-	fmt.Fprintln(w, "in flight\tstored/s\tp99 ms\tCPU us/write\trefused\trenewals/s\tfailed\tp99 ms\t")
+	fmt.Fprintln(w, "in flight\tstored/s\tin second half\tp99 ms\tCPU us/write\trefused\tsnapshots\trenewals/s\tfailed\tp99 ms\t")
 	for _, kind := range []string{swaps, creates} {
 		if !o.only.MatchString(kind) {
 			continue
 		}
-		p, r, err := sustainOne(ctx, &store{options: o, certs: certs}, loop{sustainInFlight, kind})
+		row, err := sustainOne(ctx, &store{options: o, certs: certs}, loop{sustainInFlight, kind})
 		if err != nil {
 			return fmt.Errorf("%s: %w", kind, err)
 		}
-		fmt.Fprintf(w, "%v\t%.0f\t%.1f\t%.1f\t%d\t%.0f\t%d\t%.1f\t\n",
-			p.loop, p.perSecond, p.p99.Seconds()*1e3, p.cpu.Seconds()*1e6, p.refused, r.perSecond, r.failed, r.p99.Seconds()*1e3)
+		fmt.Fprintf(w, "%v\t%.0f\t%.0f\t%.1f\t%.1f\t%d\t%d\t%.0f\t%d\t%.1f\t\n",
+			row.loop, row.perSecond, row.lateRate, row.p99.Seconds()*1e3, row.cpu.Seconds()*1e6, row.refused, row.snapshots,
+			row.leases.perSecond, row.leases.failed, row.leases.p99.Seconds()*1e3)
 	}
 	return w.Flush()
 }
 
-func sustainOne(ctx context.Context, s *store, l loop) (p peak, r renewals, err error) {
+// A sustained is one row of the report.
+type sustained struct {
+	peak
+	snapshots int // that the shard's replicas saved
+	leases    renewals
+}
+
+func sustainOne(ctx context.Context, s *store, l loop) (row sustained, err error) {
 	defer func() {
 		s.stop()
 		err = errors.Join(err, os.RemoveAll(filepath.Join(s.dir, "keyspace")))
 	}()
 	if err := startKeyspace(ctx, s); err != nil {
-		return p, r, err
+		return row, err
 	}
 	shard, load := "pods", updatePods
 	if l.kind == creates {
@@ -61,25 +75,62 @@ func sustainOne(ctx context.Context, s *store, l loop) (p peak, r renewals, err 
 	endpoints := harness.Shard(s.status, shard).Endpoints
 	client, err := s.connect(endpoints)
 	if err != nil {
-		return p, r, err
+		return row, err
 	}
 	defer client.Close()
 	conns, err := s.dial(ctx, endpoints, 2*len(endpoints))
 	if err != nil {
-		return p, r, err
+		return row, err
 	}
 	defer hangUp(conns)
 	agents, err := s.dial(ctx, harness.Shard(s.status, "leases").Endpoints, 2)
 	if err != nil {
-		return p, r, err
+		return row, err
 	}
 	defer hangUp(agents)
 
-	f, renewed := newFixture(peakValueBytes), make(chan renewals, 1)
+	f := newFixture(peakValueBytes)
 	noise() // made before the clock starts
-	go func() { renewed <- renew(ctx, f, agents, s.sustain) }()
-	p, err = load(ctx, s, f, client, conns, l)
-	return p, <-renewed, err
+	group, running := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		row.leases = renew(running, f, agents, s.sustain)
+		return nil
+	})
+	group.Go(func() error { return compactFor(running, client, s.sustain) })
+	group.Go(func() (err error) {
+		row.peak, err = load(running, s, f, client, conns, l)
+		return err
+	})
+	if err := group.Wait(); err != nil {
+		return row, err
+	}
+	for _, replica := range harness.Shard(s.status, shard).Replicas {
+		log, err := os.ReadFile(filepath.Join(s.dir, "keyspace", "logs", replica.ID+".log"))
+		if err != nil {
+			return row, err
+		}
+		row.snapshots += bytes.Count(log, []byte("saved a snapshot"))
+	}
+	return row, nil
+}
+
+func compactFor(ctx context.Context, client *clientv3.Client, length time.Duration) error {
+	var seen int64
+	for range length/compactEvery - 1 {
+		time.Sleep(compactEvery)
+		if seen > 0 {
+			// The shard compacts further by itself when history passes its budget.
+			if _, err := client.Compact(ctx, seen); err != nil && !errors.Is(err, rpctypes.ErrCompacted) {
+				return err
+			}
+		}
+		status, err := client.Status(ctx, client.Endpoints()[0])
+		if err != nil {
+			return err
+		}
+		seen = status.Header.Revision
+	}
+	return nil
 }
 
 func updatePods(ctx context.Context, s *store, f *fixture, client *clientv3.Client, conns []*rpc.Conn, l loop) (peak, error) {
