@@ -2,6 +2,7 @@ package state
 
 import (
 	"errors"
+	"time"
 
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
@@ -117,6 +118,9 @@ func (s *Store) parseAhead(commands []shardapi.Command) {
 	s.db.SeekAhead(keys[:len(commands)])
 }
 
+// memorySettleTime is how long spare memory is kept in case it is needed again.
+const memorySettleTime = 30 * time.Second
+
 func (s *Store) doChores(budget int) {
 	expiring := !s.gate.frozen()
 	if expiring {
@@ -125,6 +129,10 @@ func (s *Store) doChores(budget int) {
 	s.leases.forgetEndedCopies(s.clock)
 	s.sessions.forgetIdle(s.clock)
 	s.kept = s.timeline.settle(s.clock, s.kept)
+	if s.clock-s.memorySettled >= memorySettleTime {
+		s.memorySettled = s.clock
+		s.db.Settle()
+	}
 	unfinished := s.db.Reclaim(s.pins.horizon(s.kept), budget)
 	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
 }

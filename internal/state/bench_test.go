@@ -269,6 +269,13 @@ func BenchmarkScale(b *testing.B) {
 		w.update(i)
 	}
 	memory("rewritten")
+	settle := func(name string) {
+		for range 4 {
+			w.pass(memorySettleTime)
+		}
+		memory(name + "-and-settled")
+	}
+	settle("rewritten")
 	for n := range keys {
 		if n%10 != 0 {
 			w.swap(n, true)
@@ -280,4 +287,5 @@ func BenchmarkScale(b *testing.B) {
 		w.pass(compactionGrace)
 	})
 	memory("tenth-left")
+	settle("tenth-left")
 }

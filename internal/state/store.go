@@ -47,6 +47,8 @@ type Store struct {
 	leases   leases
 	sessions sessions
 	gate     gate
+	// memorySettled is the clock at the last db.Settle. It differs between replicas.
+	memorySettled time.Duration
 
 	writer  writer
 	pins    pins

@@ -2,7 +2,7 @@
 //
 // Blocks of one size class share slabs, each a mapping of its own. Free only
 // marks a slot. Tidy moves the blocks out of a class's emptiest slab once the
-// class has too many free slots, and gives that slab back to the system.
+// class has too many free slots, or has not needed them for long, and gives that slab back to the system.
 //
 // Blocks must not hold Go pointers. An Arena has no lock: At may run beside
 // itself, and nothing else may run beside anything. Short-lived goroutines make
@@ -49,6 +49,8 @@ type class struct {
 	slotBytes, slabSlots int
 	slabs                int
 	used, touched        int     // sums over the slabs
+	leastFree            int     // the fewest free slots since the last Settle
+	unwanted             int     // free slots that Settle has given up on
 	open                 []*slab // slabs with a free slot, except the one being emptied
 }
 
@@ -60,11 +62,12 @@ type Arena struct {
 	classes  []*class // by classOf; nil until used
 	resident int64
 
-	reserve chan unsafe.Pointer // slabs that are ready for use
-	ordered int                 // those in reserve, or being made ready
+	reserve     chan unsafe.Pointer // slabs that are ready for use
+	reserveUsed bool                // since the last Settle
+	ordered     int                 // those in reserve, or being made ready
 
 	emptying *slab
-	wasteful []*class // classes that Free has pushed past the tolerable waste
+	wasteful []*class // classes that are past the tolerable waste
 }
 
 func classOf(size int) (index, slotBytes int) {
@@ -86,7 +89,11 @@ func (a *Arena) Alloc(size int) Ref {
 	if a.classes[index] == nil {
 		a.classes[index] = &class{slotBytes: slotBytes, slabSlots: max(slabBytes/slotBytes, 1)}
 	}
-	return a.allocIn(a.classes[index])
+	c := a.classes[index]
+	r := a.allocIn(c)
+	c.leastFree = min(c.leastFree, c.touched-c.used)
+	c.unwanted = min(c.unwanted, c.leastFree)
+	return r
 }
 
 func (a *Arena) allocIn(c *class) Ref {
@@ -130,14 +137,20 @@ func (a *Arena) Free(r Ref) {
 	s.search = min(s.search, slot/64)
 	s.used--
 	c.used--
-	if wasTidy && !c.tidy() && !slices.Contains(a.wasteful, c) {
+	if wasTidy {
+		a.noteWaste(c)
+	}
+}
+
+func (a *Arena) noteWaste(c *class) {
+	if !c.tidy() && !slices.Contains(a.wasteful, c) {
 		a.wasteful = append(a.wasteful, c)
 	}
 }
 
 func (c *class) tidy() bool {
 	free := c.touched - c.used
-	return free*c.slotBytes <= tolerableWasteBytes || free <= c.used/tolerableWasteShare
+	return free*c.slotBytes <= tolerableWasteBytes || free <= c.used/tolerableWasteShare && c.unwanted == 0
 }
 
 // Untidy reports whether Tidy has work to do.
@@ -175,6 +188,8 @@ func (a *Arena) chooseSlabToEmpty() {
 		}
 	}
 	a.emptying = c.open[best]
+	regained := a.emptying.touched - a.emptying.used
+	c.unwanted, c.leastFree = max(0, c.unwanted-regained), max(0, c.leastFree-regained)
 	c.open = slices.Delete(c.open, best, best+1)
 }
 

@@ -58,3 +58,41 @@ func TestBlocksKeepTheirContentWhileMemoryReturns(t *testing.T) {
 		t.Errorf("%d bytes are resident for %d in use", a.Resident(), kept)
 	}
 }
+
+func TestOnlyLastingWasteOfSmallBlocksIsTidied(t *testing.T) {
+	const blocks, size = 200_000, 384
+	var a Arena
+	defer a.Close()
+	moves := 0
+	settle := func() {
+		for a.Settle(); a.Untidy(); {
+			a.Tidy(1000, func(_, _ Ref) { moves++ })
+		}
+	}
+	refs := make([]Ref, blocks)
+	for i := range refs {
+		refs[i] = a.Alloc(size)
+	}
+	freeATenth := func() {
+		for i := 0; i < blocks; i += 10 {
+			a.Free(refs[i])
+		}
+	}
+	for range 3 {
+		freeATenth()
+		settle()
+		for i := 0; i < blocks; i += 10 {
+			refs[i] = a.Alloc(size)
+		}
+	}
+	if moves > 0 {
+		t.Errorf("%d blocks moved, though every free slot was soon used again", moves)
+	}
+	freeATenth()
+	for range 3 {
+		settle()
+	}
+	if used := int64(blocks * 9 / 10 * size); a.Resident() > used+used/lastingWasteShare {
+		t.Errorf("%d bytes are resident for %d in use", a.Resident(), used)
+	}
+}

@@ -58,6 +58,7 @@ func (a *Arena) takeReserve() unsafe.Pointer {
 		}(a.reserve)
 	}
 	a.ordered--
+	a.reserveUsed = true
 	return <-a.reserve
 }
 
@@ -69,7 +70,11 @@ func (a *Arena) unmapSlab(s *slab) {
 	a.resident -= int64(s.touched * c.slotBytes)
 	c.touched -= s.touched
 	c.slabs--
-	for ; a.ordered > a.reserveWanted(); a.ordered-- {
+	a.trimReserve(a.reserveWanted())
+}
+
+func (a *Arena) trimReserve(keep int) {
+	for ; a.ordered > keep; a.ordered-- {
 		unmap(<-a.reserve, slabBytes)
 	}
 }
