@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -35,8 +36,8 @@ func (r *router) newPort(of *topology.Shard) *port {
 }
 
 // newServer returns a server whose Watch and LeaseKeepAlive streams end with ctx.
-func (p *port) newServer(ctx context.Context, config *tls.Config) *rpc.Server {
-	server := rpc.NewServer(rpc.ServerOptions{TLS: config, HTTP: p.httpHandler(), Log: p.log})
+func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted) *rpc.Server {
+	server := rpc.NewServer(rpc.ServerOptions{TLS: config, Files: files, HTTP: p.httpHandler(), Log: p.log})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },
 		pb.KV_Put_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpPut) },

@@ -86,13 +86,17 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	r.handleAdmin(o.Admin)
+	files, err := r.clientFiles()
+	if err != nil {
+		return err
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	streams, endStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer endStreams()
 	context.AfterFunc(ctx, func() { time.AfterFunc(streamDrainTime, endStreams) })
 	for i, p := range r.self.Ports {
-		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client))
+		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
 		group.Go(func() error { return server.Serve(listeners[i]) })
 		group.Go(func() error {
 			<-ctx.Done()

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+	"golang.org/x/sync/semaphore"
 )
 
 // DefaultMaxRequestBytes is etcd's limit on one gRPC message.
@@ -51,6 +53,8 @@ type ServerOptions struct {
 	// HTTP, if not nil, serves the plain HTTP requests, of either version, that arrive
 	// on the same port. It must not block, and may be given only the method and the path.
 	HTTP http.Handler
+	// Files counts the open files that connections may take, which servers can share. Nil is no limit.
+	Files *semaphore.Weighted
 	// Log is nil to log nothing.
 	Log *slog.Logger
 }
@@ -93,6 +97,9 @@ func NewServer(o ServerOptions) *Server { return newServer(o, defaultLimits) }
 func newServer(o ServerOptions, l limits) *Server {
 	if o.MaxRequestBytes == 0 {
 		o.MaxRequestBytes = DefaultMaxRequestBytes
+	}
+	if o.Files == nil {
+		o.Files = semaphore.NewWeighted(math.MaxInt64)
 	}
 	if o.Log == nil {
 		o.Log = slog.New(slog.DiscardHandler)
@@ -150,14 +157,23 @@ func (s *Server) Serve(l net.Listener) error {
 }
 
 func (s *Server) admit(socket net.Conn) {
-	if s.budget.connections.Add(1) > s.limits.connections {
+	if !s.options.Files.TryAcquire(1) {
+		s.warn("refused a connection: raise this process's limit on open files, or add routers", "client", socket.RemoteAddr())
+		_ = socket.Close()
+		return
+	}
+	release := func() {
 		s.budget.connections.Add(-1)
+		s.options.Files.Release(1)
+	}
+	if s.budget.connections.Add(1) > s.limits.connections {
+		release()
 		s.warn("refused a connection: too many are open", "client", socket.RemoteAddr(), "limit", s.limits.connections)
 		_ = socket.Close()
 		return
 	}
 	s.running.Go(func() {
-		defer s.budget.connections.Add(-1)
+		defer release()
 		s.serveSocket(socket)
 	})
 }
