@@ -12,6 +12,13 @@ import (
 // leastHeadroom is the garbage that any process may make between collections.
 const leastHeadroom = 128 << 20
 
+// A heap is allowed to double only while that takes no more than ampleHeadroom. A larger
+// one, such as a router's with a million watches, gets that or largeHeapPercent of itself.
+const (
+	ampleHeadroom    = 256 << 20
+	largeHeapPercent = 50
+)
+
 // tuneCollector keeps the heap's room for garbage at a part of the live heap,
 // but never below leastHeadroom. A fixed GOGC would collect a small heap
 // hundreds of times a second, or double a large one. A GOGC in the environment wins.
@@ -40,5 +47,6 @@ func retune(least, current int) {
 
 func gcPercent(least int, liveBytes uint64) int {
 	const smallestHeap = 4 << 20 // the runtime treats smaller ones as this size
-	return max(least, int(100*leastHeadroom/max(liveBytes, smallestHeap)))
+	percentOfLive := func(bytes uint64) int { return int(100 * bytes / max(liveBytes, smallestHeap)) }
+	return max(percentOfLive(leastHeadroom), min(least, max(largeHeapPercent, percentOfLive(ampleHeadroom))))
 }
