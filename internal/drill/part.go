@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"runtime"
 	"runtime/debug"
 	"sync"
 	"syscall"
@@ -38,9 +39,14 @@ type update struct {
 // partGCPercent trades memory, of which a part needs little, for fewer collections during its measurements.
 const partGCPercent = 300
 
+// partMaxProcs is a router's share. With more, a part's collections take every core of the
+// machine from the store, whose processes have a lower priority.
+const partMaxProcs = 8
+
 // PlayPart is the whole of a process that Run has started.
 func PlayPart(ctx context.Context, in io.Reader, out io.Writer) error {
 	debug.SetGCPercent(partGCPercent)
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), partMaxProcs))
 	orders, updates := json.NewDecoder(in), json.NewEncoder(out)
 	var a assignment
 	if err := orders.Decode(&a); err != nil {

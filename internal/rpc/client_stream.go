@@ -13,6 +13,7 @@ import (
 type ClientStream struct {
 	duplex
 	stopWatching func() bool
+	each         func(message []byte) // set by Each, under t.mu
 }
 
 // NewStream begins a streaming call, which is canceled when ctx ends.
@@ -64,6 +65,31 @@ func (s *ClientStream) CloseSend() {
 		s.dataFrameLocked(0, true)
 	}
 }
+
+// Each takes the place of Recv. It calls each for the messages that have come, and
+// then for later ones on the goroutine that reads the connection, so each must not block.
+func (s *ClientStream) Each(each func(message []byte)) {
+	for {
+		s.t.mu.Lock()
+		message, ok, _ := s.takeLocked()
+		if !ok {
+			s.each = each
+		}
+		s.t.unlock()
+		if !ok {
+			return
+		}
+		each(message)
+	}
+}
+
+func (s *ClientStream) messageLocked(message []byte) {
+	if s.duplex.messageLocked(message); s.each != nil && len(s.inbox) == 1 {
+		s.t.notifyLocked(&s.stream)
+	}
+}
+
+func (s *ClientStream) notify() { s.Each(s.each) }
 
 // Close cancels the stream, unless it has ended.
 func (s *ClientStream) Close() {

@@ -95,6 +95,22 @@ func TestClientStream(t *testing.T) {
 	checkMirror(t, must(dial(t, address, nil).NewStream(t.Context(), methodMirror)))
 }
 
+func TestEachTakesMessagesOldAndNewInOrder(t *testing.T) {
+	const messages = 2000
+	stream := must(dial(t, startPlainServer(t).address, nil).NewStream(t.Context(), methodMirror))
+	got := make(chan []byte, messages)
+	for i := range uint64(messages) {
+		if do(stream.Send(randomBytes(i, 10))); i == messages/2 {
+			stream.Each(func(message []byte) { got <- message })
+		}
+	}
+	for i := range uint64(messages) {
+		if !bytes.Equal(await(t, got), randomBytes(i, 10)) {
+			t.Fatalf("message %d is out of place", i)
+		}
+	}
+}
+
 func checkMirror(t *testing.T, stream *ClientStream) {
 	go func() {
 		for i, size := range awkwardSizes {

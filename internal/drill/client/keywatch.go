@@ -13,6 +13,7 @@ import (
 // WatchKeys watches each key from now on, all on one stream, and returns once the
 // store has created the watches. It then calls each for every event, with the
 // index of the key that was watched, until the stream or ctx ends. It does not resume.
+// The stream then has no goroutine: waking 60,000 in one process costs more than the store spends on them.
 func (p *Pool) WatchKeys(ctx context.Context, keys []string, each func(key int, e *mvccpb.Event)) error {
 	conn := p.conn()
 	if conn == nil {
@@ -22,12 +23,9 @@ func (p *Pool) WatchKeys(ctx context.Context, keys []string, each func(key int, 
 	if err != nil {
 		return err
 	}
-	receive := func() (created bool, err error) {
-		message, err := stream.Recv()
+	handle := func(message []byte) (created bool, err error) {
 		var response pb.WatchResponse
-		if err == nil {
-			err = proto.Unmarshal(message, &response)
-		}
+		err = proto.Unmarshal(message, &response)
 		if response.Canceled {
 			return false, fmt.Errorf("canceled by the store: %q", response.CancelReason)
 		}
@@ -45,20 +43,20 @@ func (p *Pool) WatchKeys(ctx context.Context, keys []string, each func(key int, 
 			err = stream.Send(request)
 		}
 		for created := false; err == nil && !created; {
-			created, err = receive()
+			var message []byte
+			if message, err = stream.Recv(); err == nil {
+				created, err = handle(message)
+			}
 		}
 		if err != nil {
 			stream.Close()
 			return fmt.Errorf("watch %s: %w", key, err)
 		}
 	}
-	go func() {
-		defer stream.Close()
-		for {
-			if _, err := receive(); err != nil {
-				return
-			}
+	stream.Each(func(message []byte) {
+		if _, err := handle(message); err != nil {
+			stream.Close()
 		}
-	}()
+	})
 	return nil
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"keyspace/internal/drill/client"
 	"keyspace/internal/host"
 )
 
@@ -25,16 +26,39 @@ func countReplicaMemory(ctx context.Context, s *Stage, at time.Duration) error {
 	shard, err := podShardAt(ctx, s, at)
 	var resident, held int64
 	for _, r := range shard.Replicas {
-		process, err := procfs.NewProc(r.PID)
-		if err != nil {
-			continue // it is not running here, or there is no /proc
-		}
-		if stat, err := process.Stat(); err == nil && int64(stat.ResidentMemory()) > resident {
-			resident, held = int64(stat.ResidentMemory()), r.Bytes
+		if bytes := residentBytes(r.PID); bytes > resident {
+			resident, held = bytes, r.Bytes
 		}
 	}
 	s.Recorder.Count(replicaResident, resident)
 	s.Recorder.Count(replicaHeld, held)
+	return err
+}
+
+// residentBytes returns 0 if the process is not running here, or there is no /proc.
+func residentBytes(pid int) int64 {
+	process, err := procfs.NewProc(pid)
+	if err != nil {
+		return 0
+	}
+	stat, _ := process.Stat() // zero after an error
+	return int64(stat.ResidentMemory())
+}
+
+// countResidentGrowth records by how much the pod shard's routers, at their largest in a window, exceed their size at its start.
+func countResidentGrowth(ctx context.Context, s *Stage, count string, w window) error {
+	routers, _, err := routersAt(ctx, s, w.from)
+	resident := func() (total int64) {
+		for _, r := range routers {
+			total += residentBytes(r.PID)
+		}
+		return total
+	}
+	before, peak := resident(), int64(0)
+	for err == nil && time.Since(s.Start) < w.to-time.Second && client.Sleep(ctx, statusPeriod) {
+		peak = max(peak, resident())
+	}
+	s.Recorder.Count(count, peak-before)
 	return err
 }
 

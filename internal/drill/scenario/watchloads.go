@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
@@ -47,8 +49,9 @@ func podLists() act {
 
 func millionWatches() act {
 	const (
-		growth  = "routers' growth for the watches, bytes"
-		created = 40 * time.Second
+		growth   = "routers' growth for the watches, bytes"
+		resident = "routers' resident growth for the watches, bytes"
+		created  = 40 * time.Second
 	)
 	return act{
 		name: "million-watches", about: "every agent has 18 watches, one of a key that all share", length: 50 * time.Second,
@@ -57,13 +60,18 @@ func millionWatches() act {
 			return []Part{{"config watchers", []actor.Actor{watches}}}
 		},
 		script: func(ctx context.Context, s *Stage, w window) error {
-			return countRouterGrowth(ctx, s, growth, w.from, w.from+created)
+			var both errgroup.Group
+			both.Go(func() error { return countRouterGrowth(ctx, s, growth, w.from, w.from+created) })
+			both.Go(func() error { return countResidentGrowth(ctx, s, resident, w) })
+			return both.Wait()
 		},
 		judge: func(r *report.Report, w window) {
 			w.checkAllDone(r, actor.ConfigStreams, created-2*time.Second)
 			allThere := r.Seconds.Between(w.from, w.from+created).Flow(actor.ConfigStreams).Stored == int64(r.Plan.Nodes)
 			each := r.Counts[growth] / int64(r.Plan.Nodes*actor.ConfigWatchesPerNode)
 			r.Check(report.Target, w.name+": an idle watch and its share of a stream take under 1 KB", fmt.Sprint(each, " bytes"), allThere && each < 1000)
+			each = r.Counts[resident] / int64(r.Plan.Nodes*actor.ConfigWatchesPerNode)
+			r.Check(report.Target, w.name+": the routers' resident size grows by under 1 KB for each", fmt.Sprint(each, " bytes"), allThere && 0 < each && each < 1000)
 			w.checkAllDone(r, actor.SharedKey, 250*time.Millisecond)
 			shared := r.Seconds.Flow(actor.SharedKey)
 			last := shared.Delivery.Percentile(100)
