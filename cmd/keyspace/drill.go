@@ -23,11 +23,11 @@ import (
 
 func drillCommand() *cobra.Command {
 	var (
-		options                  drill.Options
-		files                    reportFiles
-		name, cluster, partition string
-		scale                    float64
-		endpoints, perResource   []string
+		options                            drill.Options
+		files                              reportFiles
+		name, cluster                      string
+		scale                              float64
+		endpoints, perResource, partitions []string
 	)
 	cmd := &cobra.Command{
 		Use:   "drill",
@@ -47,7 +47,7 @@ compacts. It exits with 0 only if every promise was kept.`,
 	flags.StringSliceVar(&endpoints, "endpoints", nil, "drill the store at these addresses")
 	flags.StringArrayVar(&perResource, "shard-endpoints", nil, "where one resource is, as leases|events|pods|nodes=ADDRESS,...; may be repeated")
 	flags.StringVar(&cluster, "cluster", "", "drill the running cluster that this cluster file describes")
-	flags.StringVar(&partition, "partition", "", "with --cluster, send all events to this partition's own ports, such as events-p3")
+	flags.StringSliceVar(&partitions, "partition", nil, "with --cluster, share the events equally among these partitions' own ports, such as events-p3,events-p4")
 	flags.IntSliceVar(&options.StorePIDs, "store-pids", nil, "with --endpoints, the store's processes, to record their CPU and memory")
 	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
 	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
@@ -73,8 +73,8 @@ compacts. It exits with 0 only if every promise was kept.`,
 			return err
 		}
 		if cluster != "" {
-			err = drill.AimAtFile(options.Plan, cluster, partition)
-		} else if partition != "" {
+			err = drill.AimAtFile(options.Plan, cluster, partitions...)
+		} else if len(partitions) > 0 {
 			err = errors.New("--partition needs --cluster")
 		}
 		if err != nil {

@@ -9,26 +9,26 @@ import (
 	"keyspace/internal/topology"
 )
 
-// AimAtFile takes a plan's endpoints from a cluster file. If partition is not
-// empty, it names the one shard that is to get all the events.
-func AimAtFile(p *plan.Plan, file, partition string) error {
+// AimAtFile takes a plan's endpoints from a cluster file. If partitions are named, they get all the events.
+func AimAtFile(p *plan.Plan, file string, partitions ...string) error {
 	cluster, err := topology.Load(file)
 	if err != nil {
 		return err
 	}
 	aim(p, cluster)
-	if partition == "" {
-		return nil
+	for i, name := range partitions {
+		shard := cluster.Shard(name)
+		switch {
+		case !slices.Contains(owners(p, plan.Events, cluster), shard) || shard.PartitionBy == topology.ByKey:
+			return fmt.Errorf("%s has no shard %q that holds events by namespace", file, name)
+		case len(cluster.Endpoints(shard)) == 0:
+			return fmt.Errorf("no lane in %s has a port for %s", file, name)
+		case slices.Contains(partitions[:i], name):
+			return fmt.Errorf("the partition %s is named twice", name)
+		}
+		p.Partitions = append(p.Partitions, plan.Partition{Index: shard.Partition, Of: shard.Partitions, Endpoints: cluster.Endpoints(shard)})
+		p.Partitioned, p.Endpoints[plan.Events] = false, p.Partitions[0].Endpoints
 	}
-	shard := cluster.Shard(partition)
-	switch {
-	case !slices.Contains(owners(p, plan.Events, cluster), shard) || shard.PartitionBy == topology.ByKey:
-		return fmt.Errorf("%s has no shard %q that holds events by namespace", file, partition)
-	case len(cluster.Endpoints(shard)) == 0:
-		return fmt.Errorf("no lane in %s has a port for %s", file, partition)
-	}
-	p.Endpoints[plan.Events] = cluster.Endpoints(shard)
-	p.Partitioned, p.Partition = false, plan.Partition{Index: shard.Partition, Of: shard.Partitions}
 	return nil
 }
 

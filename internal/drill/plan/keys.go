@@ -13,11 +13,11 @@ const podNamespaces = 100
 func (p *Plan) Prefix(r Resource) string { return p.Root + "/" + string(r) + "/" + p.Run + "-" }
 
 // NamespacePrefix selects the objects in one of the drill's namespaces. If the plan
-// keeps to one partition, the namespace gets the first suffix that puts it there.
+// has partitions, the namespace gets a suffix that puts it in the first.
 func (p *Plan) NamespacePrefix(r Resource, namespace string) string {
 	name := namespace
-	if r == Events && p.Partition.Of > 0 {
-		for i := 0; topology.PartitionOf([]byte(p.Run+"-"+name), p.Partition.Of) != p.Partition.Index; i++ {
+	if r == Events && len(p.Partitions) > 0 {
+		for i := 0; topology.PartitionOf([]byte(p.Run+"-"+name), p.Partitions[0].Of) != p.Partitions[0].Index; i++ {
 			name = fmt.Sprintf("%s-%d", namespace, i)
 		}
 	}

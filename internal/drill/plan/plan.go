@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"strings"
 	"time"
 )
@@ -61,9 +62,9 @@ type Plan struct {
 	Connections int                   `json:"connections"` // from each process to each set of endpoints
 	// Partitioned says that events are spread over shards by namespace, so no one watch sees them all.
 	Partitioned bool `json:"partitioned,omitempty"`
-	// Partition, if it is set, keeps all events to one partition, whose own ports are the events' endpoints.
-	Partition Partition `json:"partition,omitzero"`
-	Keep      bool      `json:"keep,omitempty"` // leave the drill's keys in the store
+	// Partitions, if there are any, share the flood equally, each on its own ports. Other events go to the first.
+	Partitions []Partition `json:"partitions,omitempty"`
+	Keep       bool        `json:"keep,omitempty"` // leave the drill's keys in the store
 
 	Load
 	FloodTTL time.Duration `json:"flood_ttl_ns"` // of the flood's events
@@ -78,8 +79,23 @@ type Plan struct {
 
 // A Partition is one of the shards that events are spread over by namespace.
 type Partition struct {
-	Index int `json:"index"`
-	Of    int `json:"of"`
+	Index     int      `json:"index"`
+	Of        int      `json:"of"`
+	Endpoints []string `json:"endpoints"`
+}
+
+// ByPartition returns a plan for each of p's partitions, with its share of the events, or else p alone.
+func (p *Plan) ByPartition() (plans []*Plan) {
+	for _, partition := range p.Partitions {
+		one := *p
+		one.Partitions, one.Endpoints = []Partition{partition}, maps.Clone(p.Endpoints)
+		one.Endpoints[Events], one.EventRate = partition.Endpoints, p.EventRate/float64(len(p.Partitions))
+		plans = append(plans, &one)
+	}
+	if plans == nil {
+		return []*Plan{p}
+	}
+	return plans
 }
 
 // New returns the plan of a bad rollout at a fraction of the full size, with no endpoints yet.
