@@ -173,3 +173,19 @@ func (n *Node) AppliedBy(id uint64) uint64 {
 	}
 	return 0
 }
+
+// AppliedWithoutLeader returns the index that a quorum has applied, not counting
+// this replica. If there is no quorum without it, that is its own.
+func (n *Node) AppliedWithoutLeader() uint64 {
+	var applied []uint64
+	for _, id := range n.voters {
+		if id != n.id {
+			applied = append(applied, n.peers[id].applied)
+		}
+	}
+	if len(applied) < n.quorum() {
+		return n.applied.Index
+	}
+	slices.Sort(applied)
+	return applied[len(applied)-n.quorum()]
+}

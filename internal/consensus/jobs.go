@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"errors"
+	"iter"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -50,6 +51,26 @@ func Write(log Log, jobs []DiskJob) error {
 		}
 	}
 	return nil
+}
+
+// Groups cuts jobs into runs that append at most the given bytes, or that are one job.
+func Groups(jobs []DiskJob, mostBytes int) iter.Seq[[]DiskJob] {
+	return func(yield func([]DiskJob) bool) {
+		start, bytes := 0, 0
+		for i, job := range jobs {
+			size := 0
+			for _, e := range job.append.GetEntries() {
+				size += len(e.GetData())
+			}
+			if bytes += size; bytes > mostBytes && i > start {
+				if !yield(jobs[start:i]) {
+					return
+				}
+				start, bytes = i, size
+			}
+		}
+		yield(jobs[start:])
+	}
 }
 
 func (n *Node) persist(job DiskJob) {

@@ -45,6 +45,9 @@ func (f faultyFile) WriteAt(b []byte, offset int64) (int, error) {
 			return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
 		}
 	}
+	if f.panel.On(faults.SlowWrite) {
+		time.Sleep(time.Duration(len(b)) * time.Second / faults.SlowWriteRate)
+	}
 	return f.File.WriteAt(b, offset)
 }
 

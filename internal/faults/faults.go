@@ -20,13 +20,17 @@ type Switch string
 const (
 	HangSync  Switch = "hang-sync"  // syncs wait until the switch is off
 	SlowSync  Switch = "slow-sync"  // syncs take SlowSyncDelay longer
+	SlowWrite Switch = "slow-write" // a file takes SlowWriteRate bytes a second
 	FailSync  Switch = "fail-sync"  // syncs fail with EIO
 	DiskFull  Switch = "disk-full"  // making or lengthening a file fails with ENOSPC
 	HangApply Switch = "hang-apply" // committed entries wait until the switch is off
 )
 
-// SlowSyncDelay is what SlowSync adds.
-const SlowSyncDelay = time.Second
+// How slow the slow faults are.
+const (
+	SlowSyncDelay = time.Second
+	SlowWriteRate = 4 << 20
+)
 
 // A Panel is the switches of one replica.
 type Panel struct{ path string }

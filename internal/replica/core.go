@@ -19,7 +19,13 @@ import (
 	"keyspace/internal/wal"
 )
 
-const handoverWithin = time.Second
+const (
+	handoverWithin = time.Second
+
+	// A follower that is catching up acknowledges this much at a time, so that the network,
+	// its disk and its state all work at once. A paced write of more is synced in steps anyway.
+	maxWriteBytes = 2 << 20
+)
 
 var errStopping = errors.New("stopping")
 
@@ -49,6 +55,7 @@ type core struct {
 	ticks    *metronome
 	role     role
 	proposer proposer
+	brake    brake
 	routers  map[*router]struct{}
 }
 
@@ -178,14 +185,16 @@ func (c *core) await(timer <-chan time.Time) bool {
 
 func (c *core) diskLoop() {
 	for jobs := range c.diskJobs.batches(c.ctx) {
-		began := time.Now()
-		err := consensus.Write(c.log, jobs)
-		c.metrics.sync.Observe(time.Since(began).Seconds())
-		if err != nil {
-			c.fail(err)
-			return
+		for group := range consensus.Groups(jobs, maxWriteBytes) {
+			began := time.Now()
+			err := consensus.Write(c.log, group)
+			c.metrics.sync.Observe(time.Since(began).Seconds())
+			if err != nil {
+				c.fail(err)
+				return
+			}
+			c.drive(func(n *consensus.Node) { n.Persisted(group...) })
 		}
-		c.drive(func(n *consensus.Node) { n.Persisted(jobs...) })
 	}
 }
 

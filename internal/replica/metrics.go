@@ -8,7 +8,10 @@ import (
 )
 
 // metrics are those that the replica updates as it works. The rest are read when scraped.
-type metrics struct{ sync, commit prometheus.Histogram }
+type metrics struct {
+	sync, commit prometheus.Histogram
+	braked       prometheus.Counter
+}
 
 func (p *process) registerMetrics() metrics {
 	labels := prometheus.Labels{"shard": p.self.Shard.Name, "class": string(p.self.Shard.Class), "replica": p.ID}
@@ -44,6 +47,7 @@ func (p *process) registerMetrics() metrics {
 	return metrics{
 		sync:   histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),
 		commit: histogram("commit_seconds", "Time from a batch of writes reaching the leader to its answers."),
+		braked: factory.NewCounter(prometheus.CounterOpts{Name: "braked_seconds_total", Help: "Time for which this leader has held writes back so that a follower keeps up."}),
 	}
 }
 

@@ -138,6 +138,7 @@ func (c *core) proposeNext() {
 		b.add(nil, shardapi.WriteRequest{Term: b.term, Command: own})
 	}
 	entry := state.EncodeEntry(stamp, b.commands)
+	defer c.brakeAfter(len(entry))
 
 	c.drive(func(n *consensus.Node) {
 		p := &c.proposer

@@ -73,6 +73,7 @@ func (c *core) tickLoop() {
 		c.drive(func(n *consensus.Node) {
 			n.SetIdle(c.idleLocked())
 			c.ticks.ring(n, c.now())
+			c.watchFollowersLocked()
 			c.sendBeaconsLocked(false)
 		})
 	}

@@ -132,12 +132,31 @@ func (l *Log) Sizes() Sizes {
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	s := Sizes{Snapshot: v.snapshot.size, Total: v.snapshot.size + v.written - v.segments[0].start}
-	if covered := v.manifest.snapshot.index - v.base.index; covered < uint64(len(v.slots)) {
-		next := v.slots[covered]
-		s.SinceSnapshot = v.written - v.segments[l.findSegmentLocked(next.segment)].start - sectorOffset(next.offset)
+	return Sizes{
+		SinceSnapshot: v.written - l.bytesThroughLocked(v.manifest.snapshot.index),
+		Snapshot:      v.snapshot.size,
+		Total:         v.snapshot.size + v.written - v.segments[0].start,
 	}
-	return s
+}
+
+// BytesThrough returns where an entry ends, to within a sector, on a scale that
+// holds until Close. An entry that has been dropped ends at 0.
+func (l *Log) BytesThrough(index uint64) int64 {
+	l.view.Lock()
+	defer l.view.Unlock()
+	return l.bytesThroughLocked(index)
+}
+
+func (l *Log) bytesThroughLocked(index uint64) int64 {
+	switch v := &l.view; {
+	case index < v.base.index:
+		return 0
+	case index >= l.lastIndexLocked():
+		return v.written
+	default:
+		next := v.slots[index-v.base.index]
+		return v.segments[l.findSegmentLocked(next.segment)].start + sectorOffset(next.offset)
+	}
 }
 
 // Close stores the commit index if it has moved, and unlocks the directory.

@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"testing"
+	"time"
+)
+
+const mib = 1 << 20
+
+// A floodModel is a leader that could write 60 MiB a second, and a follower that applies in steps of 2 MiB.
+type floodModel struct {
+	brake
+	now             time.Duration
+	leader, written float64 // bytes
+	worstLag        float64
+}
+
+// run plays a minute, and returns the leader's MiB a second overall, and in its worst quarter of a second.
+func (m *floodModel) run(followerRate float64) (mean, worst float64) {
+	const step, entryBytes, freeRate = time.Millisecond, 60 * mib / 1000, 60
+	began, quarter, resumeAt := m.leader, m.leader, m.now
+	worst, m.worstLag = freeRate, 0
+	for range time.Minute / step {
+		if m.now += step; m.now >= resumeAt {
+			m.leader += entryBytes
+			resumeAt = m.now + m.pauseAfter(m.now, entryBytes)
+		}
+		m.written = min(m.leader, m.written+followerRate*mib*step.Seconds())
+		m.worstLag = max(m.worstLag, (m.leader-m.written)/mib)
+		if m.now%(50*time.Millisecond) == 0 {
+			m.observe(lagSample{m.now, int64(m.leader), int64(m.written) &^ (2*mib - 1)})
+		}
+		if m.now%(time.Second/4) == 0 {
+			worst, quarter = min(worst, (m.leader-quarter)*4/mib), m.leader
+		}
+	}
+	return (m.leader - began) / mib / 60, worst
+}
+
+func TestBrakeKeepsASlowFollowerNear(t *testing.T) {
+	for _, rate := range []float64{25, 40, 55} {
+		var m floodModel
+		mean, worst := m.run(rate)
+		if catchUp := m.worstLag / rate; catchUp > 2.5 || mean < 0.95*rate || worst < 0.6*rate {
+			t.Errorf("with a follower of %v MiB/s: %.1f s to catch up, %.1f MiB/s, and %.1f at worst", rate, catchUp, mean, worst)
+		}
+	}
+}
+
+func TestBrakeIgnoresAFollowerThatIsQuickOrHopeless(t *testing.T) {
+	for _, rate := range []float64{0, 1, 10, 60, 200} {
+		var m floodModel
+		m.run(100)
+		if _, worst := m.run(rate); worst < 59 {
+			t.Errorf("a follower of %v MiB/s held the leader to %.1f", rate, worst)
+		}
+	}
+}
+
+func TestBrakeLetsAFollowerCatchUpAfterAnOutage(t *testing.T) {
+	var m floodModel
+	m.run(0)
+	for range 5 {
+		if _, worst := m.run(60); worst < 30 {
+			t.Errorf("the leader was held to %.1f MiB/s", worst)
+		}
+	}
+	if lag := (m.leader - m.written) / mib; lag > 60 {
+		t.Errorf("a follower as quick as its leader is still %.0f MiB behind", lag)
+	}
+}
+
+func TestBrakeLetsGoOfAFollowerThatStops(t *testing.T) {
+	var m floodModel
+	m.run(30)
+	if mean, worst := m.run(0); mean < 57 || worst < 10 {
+		t.Errorf("%.1f MiB/s, and %.1f at worst", mean, worst)
+	}
+}
