@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -11,19 +12,46 @@ import (
 const turnTicks = 2
 
 type election struct {
-	heardLeaderAt int
+	heardLeaderAt int  // or when the term began, if that is later
+	gaveUp        bool // on waiting, since then
 	campaignAt    int
 	fruitless     int // terms begun since a leader was last heard
+
+	// The last silence that this replica gave up on, though the leader was heard again.
+	falseAlarmTicks, falseAlarmAt int
+
+	quorumSilence int  // a leader's, at the last tick
+	resigned      bool // for want of a quorum, and has heard no leader since
+	quorumHeardAt int  // before that
 }
 
 func (n *Node) heardLeader() {
-	n.election = election{heardLeaderAt: n.heardNow(), campaignAt: n.heardNow() + electionTicks + n.turn()*turnTicks}
+	e := &n.election
+	if waited := n.now - e.heardLeaderAt; e.gaveUp {
+		e.falseAlarmTicks, e.falseAlarmAt = waited, n.now
+	} else {
+		n.outlasted(waited)
+	}
+	e.heardLeaderAt, e.gaveUp, e.fruitless, e.resigned = n.heardNow(), false, 0, false
+	e.campaignAt = n.heardNow() + n.patience + n.ticksToTurn()
 }
 
-// turn returns this replica's place, from 0, in the order of succession to the leader.
-func (n *Node) turn() int {
+// ticksToTurn returns how long this replica leaves to those before it in the order of succession.
+func (n *Node) ticksToTurn() int {
 	size := len(n.voters)
-	return (slices.Index(n.voters, n.id) - slices.Index(n.voters, n.leader) - 1 + size) % size
+	place := (slices.Index(n.voters, n.id) - slices.Index(n.voters, n.leader) - 1 + size) % size
+	return place * turnTicks * n.patience / electionTicks
+}
+
+// leaderResigned handles a leader that heard no quorum. If we have just missed it
+// too, then nobody failed: the stall was everyone's, and may come again.
+func (n *Node) leaderResigned(id uint64) {
+	if e := &n.election; e.gaveUp {
+		n.outlasted(n.now - e.heardLeaderAt)
+	} else if n.now-e.falseAlarmAt < n.patience {
+		n.outlasted(e.falseAlarmTicks)
+	}
+	n.leaderGone(id, "it resigned")
 }
 
 // leaderGone skips the wait for silence when id, if it leads, is known to have stopped.
@@ -31,7 +59,7 @@ func (n *Node) leaderGone(id uint64, why string) {
 	if id != n.leader || n.role != raft.StateFollower {
 		return
 	}
-	n.election.campaignAt = n.now + n.turn()*turnTicks
+	n.election.campaignAt = n.now + n.ticksToTurn()
 	n.forgetLeader(why)
 	n.tickFollower()
 }
@@ -39,35 +67,44 @@ func (n *Node) leaderGone(id uint64, why string) {
 // forgetLeader lets this replica vote for another: Raft refuses to while it knows a leader.
 func (n *Node) forgetLeader(why string) {
 	n.log.Info("lost the leader", "leader", n.name(n.leader), "term", n.term, "why", why)
+	n.election.gaveUp = true
 	_ = n.raft.ForgetLeader() // never fails on a follower
 	n.flush()
 }
 
 func (n *Node) tickFollower() {
 	// A little ahead of the first campaign, since replicas' ticks are out of phase.
-	if n.leader != 0 && n.now-n.election.heardLeaderAt >= electionTicks-turnTicks {
+	if n.leader != 0 && n.now-n.election.heardLeaderAt >= n.patience-turnTicks {
 		n.forgetLeader("it has gone silent")
 	}
 	due := n.election.campaignAt
 	if n.backlogTicks() > electionTicks {
 		due += 2 * electionTicks // let a replica that is keeping up go first
 	}
-	if n.now >= due && n.mayLead() {
-		n.postponeCampaign()
+	if n.now < due {
+		return
+	}
+	if n.election.gaveUp = true; n.mayLead() {
+		n.postponeCampaign(0)
 		_ = n.raft.Campaign() // never fails
 	}
 }
 
 // postponeCampaign gives the election under way time to finish. The time doubles
 // with each term that found no leader, so that it outgrows a slow disk's syncs.
-func (n *Node) postponeCampaign() {
-	ticks := 2 * turnTicks << min(max(n.election.fruitless-1, 0), 5)
+func (n *Node) postponeCampaign(leastTicks int) {
+	ticks := max(leastTicks, 2*turnTicks<<min(max(n.election.fruitless-1, 0), 5))
 	n.election.campaignAt = n.now + ticks + n.rand.IntN(ticks)
 }
 
 func (n *Node) tickLeader() {
-	if !n.quorumHeardWithin(electionTicks) {
+	silence := n.quorumSilence()
+	if silence <= n.election.quorumSilence {
+		n.outlasted(n.election.quorumSilence)
+	}
+	if n.election.quorumSilence = silence; silence >= n.patience {
 		n.resign("no quorum has answered")
+		n.election.resigned, n.election.quorumHeardAt = true, n.now-silence
 		return
 	}
 	if n.now%n.heartbeatEvery() == 0 {
@@ -77,14 +114,24 @@ func (n *Node) tickLeader() {
 	n.renewTermForRecovery()
 }
 
-func (n *Node) quorumHeardWithin(ticks int) bool {
-	heard := 0
-	for _, id := range n.voters {
-		if id == n.id || n.now-n.peers[id].heardAt < ticks {
-			heard++
+// quorumSilence returns the fewest ticks within which a quorum has been heard.
+func (n *Node) quorumSilence() int {
+	return n.now - reachedBy(n.quorum(), n.voters, func(id uint64) int {
+		if id == n.id {
+			return n.now
 		}
+		return n.peers[id].heardAt
+	})
+}
+
+// reachedBy returns the highest value that count of the replicas have reached.
+func reachedBy[T cmp.Ordered](count int, ids []uint64, value func(id uint64) T) T {
+	values := make([]T, 0, 8)
+	for _, id := range ids {
+		values = append(values, value(id))
 	}
-	return heard >= n.quorum()
+	slices.Sort(values)
+	return values[len(values)-count]
 }
 
 // resign steps down and says so, since the followers may still be hearing us.
@@ -93,25 +140,39 @@ func (n *Node) resign(why string) {
 	for _, id := range n.others {
 		n.send(id, Message{Resigned: n.term})
 	}
+	n.stepDown()
+	n.election.campaignAt, n.election.gaveUp = n.now+n.patience, true
+}
+
+// stepDown makes the leader a follower in its own term.
+func (n *Node) stepDown() {
 	// The first check marks every follower inactive, and the second acts on that.
 	n.stepLocal(raftpb.MsgCheckQuorum, 0)
 	n.stepLocal(raftpb.MsgCheckQuorum, 0)
-	n.election.campaignAt = n.now + electionTicks
+	if n.role == raft.StateLeader { // the only voter is its own quorum
+		n.raiseTerm(n.term + 1)
+	}
 }
 
 // leadershipChanged runs when the role, the term or the known leader has changed.
 func (n *Node) leadershipChanged(newTerm bool) {
+	e := &n.election
 	n.failReads()
 	n.idle = false
 	n.health.stall, n.health.handoverTo, n.proposedAt = stall{}, 0, 0
 	if newTerm {
-		n.election.fruitless++
-		n.postponeCampaign()
+		e.heardLeaderAt, e.gaveUp, e.falseAlarmTicks = n.now, false, 0
+		e.fruitless++
+		n.postponeCampaign(n.extraPatience() / 2)
 	}
 	switch {
 	case n.role == raft.StateLeader:
 		n.log.Info("elected leader", "term", n.term)
-		n.election.fruitless = 0
+		n.outlasted(n.now - e.heardLeaderAt) // the votes took a round trip
+		if e.resigned {                      // in vain
+			n.outlasted(n.now - e.quorumHeardAt)
+		}
+		*e = election{}
 		n.recovery.forced = false
 		for _, p := range n.peers {
 			p.heardAt = n.now // they get a full timeout to answer

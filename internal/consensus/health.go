@@ -28,6 +28,7 @@ type health struct {
 	appliedAt   int
 	readableAt  uint64 // the state is too old to read until it has applied this index
 
+	answering              bool // since the last look at the stall
 	stall                  stall
 	doublings, lastStallAt int
 	handoverTo             uint64
@@ -42,6 +43,9 @@ type stall struct {
 	index     uint64 // a follower had applied this at tick since, and we had not; 0 if none had
 	since     int
 	slowTicks int
+	// sharedTicks is how old our oldest job was when no follower was last ahead. What
+	// took them all that long may well end that much later here.
+	sharedTicks int
 }
 
 // A backlog holds the tick at which each unfinished job was given out, oldest first.
@@ -62,7 +66,7 @@ func (n *Node) backlogTicks() int { return max(n.health.disk.age(n.now), n.healt
 func (n *Node) watchOwnProgress() {
 	h := &n.health
 	if h.handoverTo != 0 {
-		if n.now-h.handoverAt >= electionTicks {
+		if n.now-h.handoverAt >= n.patience {
 			n.log.Warn("the handover did not complete", "to", n.name(h.handoverTo))
 			n.raft.TransferLeader(n.id) // calls it off
 			h.handoverTo, h.stall = 0, stall{}
@@ -76,7 +80,16 @@ func (n *Node) watchOwnProgress() {
 		h.stall.index, h.stall.since = 0, n.now
 		if id := n.successor(); id != 0 && n.peers[id].applied > n.applied.Index {
 			h.stall.index = n.peers[id].applied
+		} else {
+			h.stall.sharedTicks = min(n.backlogTicks(), mostPatienceTicks)
 		}
+		return
+	}
+	if h.answering {
+		h.answering, h.stall.since = false, n.now
+		return
+	}
+	if n.now-h.stall.since <= h.stall.sharedTicks+n.extraPatience() {
 		return
 	}
 	if n.now-h.lastStallAt > calmTicks {
@@ -93,6 +106,10 @@ func (n *Node) watchOwnProgress() {
 		}
 	}
 }
+
+// Answering tells a leader that its state is at work on large replies. Followers
+// are spared that work and so get ahead, but whichever of them led would get it all again.
+func (n *Node) Answering() { n.health.answering = true }
 
 // successor returns the proven, responsive follower that has applied most, or 0.
 func (n *Node) successor() uint64 {
@@ -135,6 +152,7 @@ type Status struct {
 	Readable            bool   // proven, and the state is no older than it was before the restart
 	Healthy             bool   // readable, and applying new entries
 	ApplyTicks          int    // the age of the oldest unapplied job
+	PatienceTicks       int    // the silence after which it takes its leader or quorum to be gone
 	Waiting             string // what keeps it from being proven
 }
 
@@ -143,7 +161,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		Epoch: n.epoch, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
-		ApplyTicks: n.health.apply.age(n.now), Waiting: n.recovery.waiting,
+		ApplyTicks: n.health.apply.age(n.now), PatienceTicks: n.patience, Waiting: n.recovery.waiting,
 	}
 	if n.founding() {
 		s.Epoch = 0 // not in force yet, so nobody should shun the replicas of an earlier one
@@ -177,15 +195,9 @@ func (n *Node) AppliedBy(id uint64) uint64 {
 // AppliedWithoutLeader returns the index that a quorum has applied, not counting
 // this replica. If there is no quorum without it, that is its own.
 func (n *Node) AppliedWithoutLeader() uint64 {
-	var applied []uint64
-	for _, id := range n.voters {
-		if id != n.id {
-			applied = append(applied, n.peers[id].applied)
-		}
-	}
-	if len(applied) < n.quorum() {
+	followers := slices.DeleteFunc(slices.Clone(n.voters), func(id uint64) bool { return id == n.id })
+	if len(followers) < n.quorum() {
 		return n.applied.Index
 	}
-	slices.Sort(applied)
-	return applied[len(applied)-n.quorum()]
+	return reachedBy(n.quorum(), followers, n.AppliedBy)
 }

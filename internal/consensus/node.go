@@ -24,7 +24,7 @@ import (
 // Timers, in ticks.
 const (
 	heartbeatTicks = 2
-	electionTicks  = 12 // of silence, after which a leader or a quorum is taken to be gone
+	electionTicks  = 12 // of silence, after which a leader or a quorum is taken to be gone; but see patience.go
 )
 
 const (
@@ -84,6 +84,7 @@ type Node struct {
 	peers        map[uint64]*peer
 
 	membership
+	patience int // see patience.go
 	election election
 	recovery recovery
 	health   health
@@ -111,7 +112,7 @@ func New(c Config) (*Node, error) {
 	}
 	n := &Node{
 		id: c.ID, name: c.Name, out: c.Outputs, rand: c.Rand, log: c.Logger,
-		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{},
+		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{}, patience: electionTicks,
 	}
 	n.configured = slices.Sorted(slices.Values(c.Members))
 	n.setConf(conf, snapshot.GetMetadata().GetIndex())
@@ -137,7 +138,7 @@ func New(c Config) (*Node, error) {
 	}
 	n.health.readableAt = n.commit
 	n.startRecovery(c.Log.Standing())
-	n.election.campaignAt = 2*heartbeatTicks + n.rand.IntN(electionTicks)
+	n.election = election{gaveUp: true, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
 	return n, nil
 }
 
@@ -147,6 +148,7 @@ func (n *Node) Tick() {
 		return
 	}
 	n.now++
+	n.fadePatience()
 	n.tickRecovery()
 	if n.role == raft.StateLeader {
 		n.tickLeader()
@@ -182,7 +184,7 @@ func (n *Node) Step(m Message) {
 	case m.Welcome != nil:
 		n.hearWelcome(m.From, *m.Welcome)
 	case m.Resigned != 0 && m.Resigned == n.term:
-		n.leaderGone(m.From, "it resigned")
+		n.leaderResigned(m.From)
 	}
 	n.flush()
 }

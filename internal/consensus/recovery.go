@@ -141,7 +141,7 @@ func (n *Node) hearReport(from uint64, report Report) {
 	}
 	p.heardAt = n.now
 	r.pleas[from] = p
-	n.peers[from].heardAt = n.now - electionTicks // its former self is no part of our quorum
+	n.peers[from].heardAt = n.now - n.patience // its former self is no part of our quorum
 	if n.Serving() && p.term < n.term {
 		n.send(from, Message{Welcome: &Welcome{Nonce: p.nonce, Term: n.term}})
 	}
@@ -150,13 +150,13 @@ func (n *Node) hearReport(from uint64, report Report) {
 // renewTermForRecovery has the leader stand again if a silent peer needs a new term.
 // The term also resets Raft's record of what that peer holds, which it never lowers.
 func (n *Node) renewTermForRecovery() {
-	if !n.Accepting() || !n.quorumHeardWithin(2*heartbeatTicks) {
+	if !n.Accepting() || n.quorumSilence() >= 2*heartbeatTicks {
 		return
 	}
 	for _, id := range n.others {
 		if p, ok := n.recovery.pleas[id]; ok && p.term == n.term && n.now-p.heardAt <= heartbeatTicks {
 			n.log.Info("standing for a new term", "term", n.term, "why", "a replica must rejoin", "replica", n.name(id))
-			n.raiseTerm(n.term + 1)
+			n.stepDown()
 			n.stepLocal(raftpb.MsgTimeoutNow, 0)
 			return
 		}

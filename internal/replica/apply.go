@@ -14,7 +14,12 @@ import (
 	"keyspace/internal/topology"
 )
 
-const compactEvery = time.Second
+const (
+	compactEvery = time.Second
+
+	// Building and sending a reply of this size costs more than the write that it answers.
+	largeReplyBytes = 16 << 10
+)
 
 // An applyJob is committed entries, each with the batch that awaits it on the leader that proposed it.
 type applyJob struct {
@@ -85,7 +90,11 @@ func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
 	}
 	var answer func(int, shardapi.Reply)
 	if b != nil {
-		answer = b.answer
+		answer = func(i int, reply shardapi.Reply) {
+			if b.answer(i, reply); len(reply.Body) >= largeReplyBytes {
+				a.answering.Store(true)
+			}
+		}
 		defer b.flush()
 	}
 	return a.store.Load().Apply(entry.GetData(), answer)

@@ -41,6 +41,7 @@ type core struct {
 	applyJobs      *mailbox[applyJob]
 	snapshotOrders chan chan<- takenSnapshot // for the applier
 	bulkReads      chan struct{}             // a slot for each that is running
+	answering      atomic.Bool               // a large reply has been built since the last tick
 	readable       atomic.Bool
 	lastCheck      atomic.Pointer[Check]
 	tickedAt       atomic.Int64

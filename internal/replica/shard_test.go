@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,6 +34,7 @@ type testShard struct {
 	dir       string
 	budget    int64
 	client    *shardclient.Client
+	stalls    atomic.Int64 // leaders that logged that they had fallen behind
 	running   map[*topology.Replica]*testReplica
 }
 
@@ -114,7 +117,13 @@ func (s *testShard) replicas() []*topology.Replica      { return s.cluster.Defau
 func (s *testShard) dataDir(r *topology.Replica) string { return filepath.Join(s.dir, r.ID) }
 
 func (s *testShard) logger(name string) *slog.Logger {
-	return slog.New(slog.NewTextHandler(s.t.Output(), nil)).With("in", name)
+	count := func(_ []string, a slog.Attr) slog.Attr {
+		if strings.Contains(a.Value.String(), "fallen behind") {
+			s.stalls.Add(1)
+		}
+		return a
+	}
+	return slog.New(slog.NewTextHandler(s.t.Output(), &slog.HandlerOptions{ReplaceAttr: count})).With("in", name)
 }
 
 func (s *testShard) start(r *topology.Replica) {
