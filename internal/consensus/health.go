@@ -28,7 +28,7 @@ type health struct {
 	appliedAt   int
 	readableAt  uint64 // the state is too old to read until it has applied this index
 
-	answering              bool // since the last look at the stall
+	answering              bool
 	stall                  stall
 	doublings, lastStallAt int
 	handoverTo             uint64
@@ -86,7 +86,7 @@ func (n *Node) watchOwnProgress() {
 		return
 	}
 	if h.answering {
-		h.answering, h.stall.since = false, n.now
+		h.stall.since = n.now
 		return
 	}
 	if n.now-h.stall.since <= h.stall.sharedTicks+n.extraPatience() {
@@ -107,9 +107,9 @@ func (n *Node) watchOwnProgress() {
 	}
 }
 
-// Answering tells a leader that its state is at work on large replies. Followers
+// SetAnswering tells a leader whether its state is at work on large replies. Followers
 // are spared that work and so get ahead, but whichever of them led would get it all again.
-func (n *Node) Answering() { n.health.answering = true }
+func (n *Node) SetAnswering(answering bool) { n.health.answering = answering }
 
 // successor returns the proven, responsive follower that has applied most, or 0.
 func (n *Node) successor() uint64 {

@@ -19,6 +19,8 @@ const (
 
 	// Building and sending a reply of this size costs more than the write that it answers.
 	largeReplyBytes = 16 << 10
+	// An entry that has had such a reply is taken to be at work on the next for this long.
+	longestReply = 2 * time.Second
 )
 
 // An applyJob is committed entries, each with the batch that awaits it on the leader that proposed it.
@@ -91,10 +93,13 @@ func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
 	var answer func(int, shardapi.Reply)
 	if b != nil {
 		answer = func(i int, reply shardapi.Reply) {
-			if b.answer(i, reply); len(reply.Body) >= largeReplyBytes {
-				a.answering.Store(true)
+			if len(reply.Body) >= largeReplyBytes {
+				a.answeringAt.Store(int64(a.now()))
+				defer b.flushTo(i) // an entry's worth of them would overflow the link
 			}
+			b.answer(i, reply)
 		}
+		defer a.answeringAt.Store(0)
 		defer b.flush()
 	}
 	return a.store.Load().Apply(entry.GetData(), answer)
@@ -142,4 +147,10 @@ func (a *applier) planCompaction() {
 		}
 		a.compactTo.Store(store.CompactionDue(a.self.Shard.HistoryAge, room))
 	}
+}
+
+// answering reports whether the applier is busy with large replies.
+func (c *core) answering() bool {
+	at := time.Duration(c.answeringAt.Load())
+	return at != 0 && c.now()-at < longestReply
 }

@@ -96,6 +96,13 @@ func (b *batch) answer(i int, reply shardapi.Reply) {
 	}
 }
 
+// flushTo is flush for the router of the i-th write alone.
+func (b *batch) flushTo(i int) {
+	if from := b.writes[i].from; from != nil {
+		from.conn.Flush()
+	}
+}
+
 func (b *batch) flush() {
 	for _, r := range b.routers() {
 		r.conn.Flush()

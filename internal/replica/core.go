@@ -41,7 +41,7 @@ type core struct {
 	applyJobs      *mailbox[applyJob]
 	snapshotOrders chan chan<- takenSnapshot // for the applier
 	bulkReads      chan struct{}             // a slot for each that is running
-	answering      atomic.Bool               // a large reply has been built since the last tick
+	answeringAt    atomic.Int64              // when the entry being applied last had a large reply, or 0
 	readable       atomic.Bool
 	lastCheck      atomic.Pointer[Check]
 	tickedAt       atomic.Int64

@@ -72,9 +72,7 @@ func (c *core) tickLoop() {
 		c.tickedAt.Store(int64(c.now()))
 		c.drive(func(n *consensus.Node) {
 			n.SetIdle(c.idleLocked())
-			if c.answering.Swap(false) {
-				n.Answering()
-			}
+			n.SetAnswering(c.answering())
 			c.ticks.ring(n, c.now())
 			c.watchFollowersLocked()
 			c.sendBeaconsLocked(false)

@@ -28,11 +28,13 @@ const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
 
-	// Requests wait this long for a leader, and after that fail at once until there
-	// is one. A flood gets less when too few replicas answer to elect one, since all
-	// that waits holds memory and callers' slots.
-	leaderGrace     = 3 * time.Second
-	bulkQuorumGrace = time.Second
+	// Requests wait for a leader, and after that fail at once until there is one. They wait
+	// longer while enough replicas answer to elect one, which on starved machines takes seconds.
+	// A flood gets less, since all that waits holds memory and callers' slots.
+	electionGrace     = 6 * time.Second
+	quorumGrace       = 3 * time.Second
+	bulkElectionGrace = 3 * time.Second
+	bulkQuorumGrace   = time.Second
 
 	maxAnswersAtOnce = 512
 
@@ -83,7 +85,7 @@ func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.writer = writer{queue: o.Queue, floor: 1}
-	c.routes.Store(&routes{grace: leaderGrace, replaced: make(chan struct{})})
+	c.routes.Store(&routes{grace: quorumGrace, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
 	}

@@ -162,3 +162,18 @@ func TestDeadlineIsOnTheLeadersClockAndNeverLate(t *testing.T) {
 		t.Errorf("the attempt may be appended until %s, and the limit is %s", attempt.AppendBy, latest)
 	}
 }
+
+func TestAttemptsOutliveASlowRoundTrip(t *testing.T) {
+	const roundTrip = attemptLife * 3 / 2
+	l := startLeader(t)
+	late, outcome := l.write(t.Context())
+	time.Sleep(roundTrip)
+	answeredAt := l.clock()
+	l.answer(late, shardapi.Resend)
+	second := <-l.attempts
+	if life := second.AppendBy - answeredAt; life < roundTrip {
+		t.Errorf("the second attempt has %s, so it will be late too", life)
+	}
+	l.answer(second, shardapi.OK)
+	outcome(shardapi.OK)
+}

@@ -72,7 +72,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		epoch = max(epoch, r.contact.beacon.Epoch)
 	}
 	old := c.routes.Load()
-	next := &routes{news: old.news, replaced: old.replaced, grace: leaderGrace}
+	next := &routes{news: old.news, replaced: old.replaced}
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
@@ -91,9 +91,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		}
 	}
 
-	if c.options.Shard.Class == topology.Bulk && usable <= len(c.replicas)/2 {
-		next.grace = bulkQuorumGrace
-	}
+	next.grace = graceFor(c.options.Shard.Class, usable > len(c.replicas)/2)
 
 	var leader *contact
 	if next.leader != nil {
@@ -113,5 +111,18 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	c.routes.Store(next)
 	if moved {
 		close(old.replaced)
+	}
+}
+
+func graceFor(class topology.Class, canElect bool) time.Duration {
+	switch {
+	case class == topology.Bulk && canElect:
+		return bulkElectionGrace
+	case class == topology.Bulk:
+		return bulkQuorumGrace
+	case canElect:
+		return electionGrace
+	default:
+		return quorumGrace
 	}
 }

@@ -45,8 +45,9 @@ type progress struct {
 	session, seq     uint64
 
 	// conn and term name the attempt that awaits its answer. conn is nil if there is none.
-	conn *link.Conn
-	term uint64
+	conn   *link.Conn
+	term   uint64
+	sentAt time.Duration
 
 	inDoubt bool // an earlier attempt was given up without an answer
 }

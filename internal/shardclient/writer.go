@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// An attempt must be appended within this long of being sent. It bounds how
-	// late a write can land whose caller has gone without a deadline.
+	// An attempt must be appended within this long of being sent, or within twice the last round
+	// trip if that is longer. It bounds how late a write can land whose caller has gone without a deadline.
 	attemptLife = 500 * time.Millisecond
 
 	// With writes outstanding and no answer for this long, the shard is stalled, not overloaded.
@@ -37,7 +37,8 @@ type writer struct {
 	conn       *link.Conn
 	term       uint64
 	leaderLost time.Duration
-	failFast   bool // the grace without a leader is over, or the Client is closed
+	roundTrip  time.Duration // of the last attempt that it answered
+	failFast   bool          // the grace without a leader is over, or the Client is closed
 
 	session uint64 // 0 until one is open
 	opening *Write
@@ -169,11 +170,11 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 			return
 		}
 	}
-	p.conn, p.term = w.conn, w.term
+	p.conn, p.term, p.sentAt = w.conn, w.term, now
 	w.unflushed += max(1, write.Ticket.Cost)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
-		AppendBy: w.leader.clockAt(min(p.sendBy, now+attemptLife)),
+		AppendBy: w.leader.clockAt(min(p.sendBy, now+max(attemptLife, 2*w.roundTrip))),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Command:  shardapi.Command{Session: p.session, Seq: p.seq, Floor: w.floor, Op: write.Op, Body: write.Body},
@@ -190,7 +191,7 @@ func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Dura
 	if code.DidNotRun() && (p.conn != conn || p.term != a.Term) {
 		return // says nothing about the attempt that is under way
 	}
-	p.conn = nil
+	p.conn, w.roundTrip = nil, now-p.sentAt
 	if code == shardapi.NoSession && p.session == w.session {
 		w.session = 0
 	}
