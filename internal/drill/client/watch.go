@@ -19,8 +19,11 @@ import (
 	"keyspace/internal/rpc"
 )
 
-// resumePause is the longest that clientv3 waits before it resumes a watch.
-const resumePause = 100 * time.Millisecond
+// Before it resumes a watch, clientv3 waits 1.25 ms, and then a quarter longer each time, up to a limit.
+const (
+	firstResumePause   = 1250 * time.Microsecond
+	longestResumePause = 100 * time.Millisecond
+)
 
 var errCompacted = errors.New("the watch's revision has been compacted")
 
@@ -136,10 +139,13 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 		if broken {
 			w.Recorder.Count(record.WatchBreaks, 1)
 		}
-		for err != nil {
+		for pause := firstResumePause; err != nil; pause = min(pause+pause/4, longestResumePause) {
+			if w.Pool.conn() == nil {
+				pause = longestResumePause // clientv3 would be waiting for a connection
+			}
 			if errors.Is(err, errCompacted) && w.list(ctx) == nil {
 				w.Recorder.Count(record.Relists, 1)
-			} else if !Sleep(ctx, resumePause) {
+			} else if !Sleep(ctx, pause) {
 				return
 			}
 			stream, err = w.open(ctx)
