@@ -32,6 +32,8 @@ const homesInChunk = 256
 
 func (hs *homes) at(id homeID) *home { return &hs.chunks[id/homesInChunk][id%homesInChunk] }
 
+func (hs *homes) used() int { return len(hs.chunks)*homesInChunk - len(hs.spare) }
+
 func (hs *homes) add(h home) homeID {
 	if len(hs.spare) == 0 {
 		hs.chunks = append(hs.chunks, new([homesInChunk]home))

@@ -20,6 +20,9 @@ type index struct {
 	root     *node
 	homes    homes
 	shape    uint64 // changes whenever a leaf goes or moves
+
+	mostLeaves int    // since the last repack
+	repackFrom []byte // the key that a repack has come to, or nil if there is none
 }
 
 type node struct {
@@ -94,6 +97,7 @@ func (x *index) newLeaf(parent *node) arena.Ref {
 	ref := x.leaves.Alloc(int(unsafe.Sizeof(leaf{})))
 	l := x.leafAt(ref)
 	l.n, l.home = 0, x.homes.add(home{leaf: ref, above: step{node: parent}})
+	x.mostLeaves = max(x.mostLeaves, x.homes.used())
 	return ref
 }
 

@@ -186,7 +186,9 @@ func TestAgreesWithModel(tt *testing.T) {
 			t.reader.Reset(t.db)
 			t.reader.Pause = func() {
 				t.write()
-				t.db.Reclaim(t.horizon, 200)
+				if t.db.Reclaim(t.horizon, 200); t.revision%16 == 0 {
+					t.db.Settle()
+				}
 				t.reader.Copied(StepBytes - t.IntN(200*visitCost) - 1)
 			}
 			for round := range 16 {
@@ -241,6 +243,12 @@ func TestMemoryReturnsAfterScatteredDeletes(t *testing.T) {
 	if left := db.MemoryBytes(); left > full/12 {
 		t.Errorf("a twentieth of the keys hold %d of %d bytes", left, full)
 	}
+	for db.Settle(); db.Reclaim(keys+2, 10); {
+		continue
+	}
+	if leaves := db.index.homes.used(); leaves*leafKeys*5/8 > keys/20 {
+		t.Errorf("%d leaves hold %d keys", leaves, keys/20)
+	}
 	var r Reader
 	r.Reset(db)
 	n := 0
@@ -282,4 +290,21 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 			t.Errorf("Changes ended at %d", through)
 		}
 	})
+}
+
+func TestRepackingASmallIndexKeepsItsKeys(t *testing.T) {
+	const keys = 1000
+	db := filled(t, keys)
+	db.DeleteRange(shardapi.KeyRange{Start: []byte("/pods/000100")}, keys+1)
+	for range 2 {
+		for db.Settle(); db.Reclaim(keys+2, 10); {
+			continue
+		}
+	}
+	db.Write(&etcdwire.KeyValue{Key: []byte("/pods/new"), Mod: keys + 2, Version: 1})
+	var r Reader
+	r.Reset(db)
+	if n := r.Count(shardapi.KeyRange{}, At(keys+2)); n != 101 || db.Latest([]byte("/pods/000099")) == nil || db.index.mostLeaves > 4 {
+		t.Errorf("%d keys are left, and there have been %d leaves since the repack", n, db.index.mostLeaves)
+	}
 }

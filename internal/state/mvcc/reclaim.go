@@ -22,10 +22,11 @@ func (db *DB) Reclaim(horizon int64, budget int) bool {
 	if steps <= 0 {
 		return true // moving blocks that are about to be freed would be wasted work
 	}
+	db.index.repack(budget)
 	db.versions.Tidy(budget, db.versionMoved)
 	db.index.leaves.Tidy(budget/4, db.index.leafMoved)
 	db.log.memory.Tidy(budget/4, db.log.chunkMoved)
-	return db.versions.Untidy() || db.index.leaves.Untidy() || db.log.memory.Untidy()
+	return db.index.repackFrom != nil || db.versions.Untidy() || db.index.leaves.Untidy() || db.log.memory.Untidy()
 }
 
 // dropOldest drops a few versions before the horizon from the log, and returns their number.
