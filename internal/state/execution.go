@@ -212,13 +212,13 @@ func satisfies(v *mvcc.Version, c *etcdwire.Compare) bool {
 	order := 0
 	switch c.Target {
 	case pb.Compare_VERSION:
-		order = cmp.Compare(v.Version, c.Number)
+		order = cmp.Compare(v.Version(), c.Number)
 	case pb.Compare_CREATE:
-		order = cmp.Compare(v.Create, c.Number)
+		order = cmp.Compare(v.Create(), c.Number)
 	case pb.Compare_MOD:
 		order = cmp.Compare(v.ModRevision(), c.Number)
 	case pb.Compare_LEASE:
-		order = cmp.Compare(v.Lease, c.Number)
+		order = cmp.Compare(v.Lease(), c.Number)
 	case pb.Compare_VALUE:
 		order = bytes.Compare(v.Value(), c.Value)
 	}
@@ -292,7 +292,7 @@ func (x *execution) put(op *etcdwire.Op) {
 	db := x.store.db
 	kv := etcdwire.KeyValue{Key: op.Key, Value: op.Value, Lease: op.Lease, Create: x.revision + 1, Mod: x.revision + 1, Version: 1}
 	if old := db.Latest(op.Key); old != nil {
-		kv.Create, kv.Version = old.Create, old.Version+1
+		kv.Create, kv.Version = old.Create(), old.Version()+1
 	}
 	if op.IgnoreValue || op.IgnoreLease {
 		// The key was there when the request began, though the request may have deleted it since.
@@ -301,7 +301,7 @@ func (x *execution) put(op *etcdwire.Op) {
 			kv.Value = old.Value()
 		}
 		if op.IgnoreLease {
-			kv.Lease = old.Lease
+			kv.Lease = old.Lease()
 		}
 	}
 	db.Write(&kv)

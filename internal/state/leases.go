@@ -201,7 +201,7 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	if !few {
 		// A lease's list cannot be read across a pause, but all keys at one revision can.
 		x.reader.Scan(shardapi.KeyRange{}, x.view(), func(v *mvcc.Version) bool {
-			if v.Lease == id {
+			if v.Lease() == id {
 				x.out = etcdwire.AppendBytes(x.out, 5, v.Key())
 			}
 			return len(x.out) <= MaxResponseBytes

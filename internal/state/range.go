@@ -60,7 +60,7 @@ func limitOf(op *etcdwire.Op) int64 {
 func passesFilters(op *etcdwire.Op, v *mvcc.Version) bool {
 	mod := v.ModRevision()
 	return mod >= op.MinMod && (op.MaxMod == 0 || mod <= op.MaxMod) &&
-		v.Create >= op.MinCreate && (op.MaxCreate == 0 || v.Create <= op.MaxCreate)
+		v.Create() >= op.MinCreate && (op.MaxCreate == 0 || v.Create() <= op.MaxCreate)
 }
 
 func replySize(op *etcdwire.Op, v *mvcc.Version) int64 {
@@ -188,9 +188,9 @@ func candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Version) candidate {
 	case pb.RangeRequest_VALUE:
 		c.text = bytes.Clone(v.Value())
 	case pb.RangeRequest_VERSION:
-		c.number = v.Version
+		c.number = v.Version()
 	case pb.RangeRequest_CREATE:
-		c.number = v.Create
+		c.number = v.Create()
 	case pb.RangeRequest_MOD:
 		c.number = v.ModRevision()
 	}

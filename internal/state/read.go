@@ -222,7 +222,7 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 		}
 		start, kv := len(x.out), v.KeyValue()
 		var prev *etcdwire.KeyValue
-		if request.PrevKV && v.Create != v.Mod && v.Mod > x.kept {
+		if request.PrevKV && v.Create() != v.Mod && v.Mod > x.kept {
 			if old := x.reader.Replaced(v); old != nil {
 				prev = new(old.KeyValue())
 			}

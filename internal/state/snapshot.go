@@ -162,7 +162,7 @@ func appendVersion(b []byte, v *mvcc.Version, rank int64) []byte {
 		b = append(b, versionRecord)
 	}
 	b = codec.AppendInt(codec.AppendInt(b, rank), v.Mod)
-	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.ModRevision()-v.Create), v.Version), v.Lease)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.ModRevision()-v.Create()), v.Version()), v.Lease())
 	return codec.AppendBytes(codec.AppendBytes(b, v.Key()), v.Value())
 }
 

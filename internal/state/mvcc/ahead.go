@@ -48,7 +48,7 @@ func (vs *versions) fetch(ref arena.Ref) {
 }
 
 func (v *Version) fetchKeyEnd() {
-	keep(*(*byte)(unsafe.Add(unsafe.Pointer(v), headerBytes+int(v.keyLen())-1)))
+	keep(*(*byte)(v.afterHeader(v.extended() + int(v.keyLen()) - 1)))
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.

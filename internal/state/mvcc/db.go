@@ -33,6 +33,9 @@ type Totals struct {
 	RetiredBytes int64
 }
 
+// retiredHeaderBytes does not follow the real header, since replicas must agree on RetiredBytes whatever their build.
+const retiredHeaderBytes = 64
+
 // A DB is a multi-version map from keys to values.
 type DB struct {
 	Totals
@@ -126,7 +129,7 @@ func (db *DB) retire(v *Version) {
 
 func (db *DB) addHistory(v *Version) {
 	db.HistoryBytes += v.Size()
-	db.RetiredBytes += v.Size() + int64(headerBytes)
+	db.RetiredBytes += v.Size() + retiredHeaderBytes
 }
 
 // chain records that v, which is in the log, replaces old.
@@ -202,27 +205,27 @@ func (db *DB) LeasedKeys(lease int64, most int) (keys [][]byte, ok bool) {
 }
 
 func (db *DB) attach(ref arena.Ref, v *Version) {
-	if v.Lease == 0 {
+	if v.Lease() == 0 {
 		return
 	}
-	members := db.leased[v.Lease]
+	members := db.leased[v.Lease()]
 	if members == nil {
 		members = new([]arena.Ref)
-		db.leased[v.Lease] = members
+		db.leased[v.Lease()] = members
 	}
 	v.link = uint32(len(*members))
 	*members = append(*members, ref)
 }
 
 func (db *DB) detach(v *Version) {
-	if v.Lease == 0 {
+	if v.Lease() == 0 {
 		return
 	}
-	members := db.leased[v.Lease]
+	members := db.leased[v.Lease()]
 	last := len(*members) - 1
 	moved := (*members)[last]
 	(*members)[v.link], db.versions.at(moved).link = moved, v.link
 	if *members = (*members)[:last]; last == 0 {
-		delete(db.leased, v.Lease)
+		delete(db.leased, v.Lease())
 	}
 }

@@ -89,8 +89,8 @@ func (db *DB) versionMoved(from, to arena.Ref) {
 		db.logged(db.log.widen(v.link)).prev = to
 		return
 	}
-	if v.Lease != 0 {
-		(*db.leased[v.Lease])[v.link] = to
+	if v.Lease() != 0 {
+		(*db.leased[v.Lease()])[v.link] = to
 	}
 	db.index.find(db.cursor, from)
 	db.cursor.leaf.entries[db.cursor.slot] = entryOf(to, v)

@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"encoding/binary"
 	"unsafe"
 
 	"keyspace/internal/etcdwire"
@@ -10,8 +9,13 @@ import (
 
 // A Version is a key's state from revision Mod on. A pointer to one, and the
 // slices that it returns, are good until the next Reclaim or Reader's pause.
+//
+// In memory it is this header, as much of an extension as it needs, the key and the value.
 type Version struct {
-	Mod, Create, Version, Lease int64 // as in etcd; a deletion has only Mod
+	Mod int64
+	// lineage is 0 in a deletion. Otherwise, unless there is a whole extension, it is
+	// the revisions since the key's creation, and then countBits of etcd's version.
+	lineage uint64
 
 	prev                     arena.Ref // the version that this one replaced, while that is held
 	keyLenAndFlags, valueLen uint32
@@ -26,13 +30,14 @@ type Version struct {
 	home homeID // of the leaf that holds its key, until it is replaced
 }
 
-// A version's flags are above its key's length.
+// An extension holds what most versions do without. One that needs only a lease has only that.
+type extension struct{ lease, create, count, modRevision int64 }
+
+// A version's flags are above its key's length, and its extension's length is above them.
 const (
 	logged = (MaxKeyBytes + 1) << iota
 	replaced
-	// A loaded version came from another store. Its Mod orders it here, and the
-	// revision that it had there follows its value.
-	loaded
+	extensionUnit
 )
 
 func (v *Version) is(flag uint32) bool { return v.keyLenAndFlags&flag != 0 }
@@ -41,19 +46,34 @@ func (v *Version) unmark(flag uint32)  { v.keyLenAndFlags &^= flag }
 func (v *Version) keyLen() uint32      { return v.keyLenAndFlags & MaxKeyBytes }
 
 const (
-	headerBytes  = int(unsafe.Sizeof(Version{}))
-	trailerBytes = 8
-	skipSpan     = 2048
+	headerBytes    = int(unsafe.Sizeof(Version{}))
+	leaseBytes     = int(unsafe.Sizeof(extension{}.lease))
+	extensionBytes = int(unsafe.Sizeof(extension{}))
+	countBits      = 24
+	skipSpan       = 2048
 )
 
+func (v *Version) extended() int { return int(v.keyLenAndFlags / extensionUnit) }
+
+// afterHeader returns the address that is so many bytes past the header.
+func (v *Version) afterHeader(bytes int) unsafe.Pointer {
+	return unsafe.Add(unsafe.Pointer(v), headerBytes+bytes)
+}
+
+// whole returns nil unless the version has a whole extension.
+func (v *Version) whole() *extension {
+	if v.extended() < extensionBytes {
+		return nil
+	}
+	return (*extension)(v.afterHeader(0))
+}
+
 func (v *Version) data() []byte {
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(v), headerBytes)), v.keyLen()+v.valueLen)
+	return unsafe.Slice((*byte)(v.afterHeader(v.extended())), v.keyLen()+v.valueLen)
 }
 
 // Key returns the version's key.
-func (v *Version) Key() []byte {
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(v), headerBytes)), v.keyLen())
-}
+func (v *Version) Key() []byte { return unsafe.Slice((*byte)(v.afterHeader(v.extended())), v.keyLen()) }
 
 // Value returns the version's value.
 func (v *Version) Value() []byte { return v.data()[v.keyLen():] }
@@ -62,26 +82,49 @@ func (v *Version) Value() []byte { return v.data()[v.keyLen():] }
 func (v *Version) Size() int64 { return int64(v.keyLen() + v.valueLen) }
 
 // Deleted reports whether the version is a deletion.
-func (v *Version) Deleted() bool { return v.Version == 0 }
+func (v *Version) Deleted() bool { return v.lineage == 0 }
 
-func (v *Version) trailer() []byte {
-	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(v), int64(headerBytes)+v.Size())), trailerBytes)
+// Create returns the revision that created the key, or 0 for a deletion.
+func (v *Version) Create() int64 {
+	if e := v.whole(); e != nil {
+		return e.create
+	}
+	if v.Deleted() {
+		return 0
+	}
+	return v.Mod - int64(v.lineage>>countBits)
 }
 
-// Loaded reports whether the version came from another store.
-func (v *Version) Loaded() bool { return v.is(loaded) }
+// Version returns etcd's count of the key's writes since its creation, or 0 for a deletion.
+func (v *Version) Version() int64 {
+	if e := v.whole(); e != nil {
+		return e.count
+	}
+	return int64(v.lineage % (1 << countBits))
+}
+
+// Lease returns the version's lease, or 0.
+func (v *Version) Lease() int64 {
+	if v.extended() == 0 {
+		return 0
+	}
+	return *(*int64)(v.afterHeader(0))
+}
+
+// Loaded reports whether the version came from another store. Its Mod then only orders it here.
+func (v *Version) Loaded() bool { return v.ModRevision() != v.Mod }
 
 // ModRevision returns the revision that clients are told.
 func (v *Version) ModRevision() int64 {
-	if v.is(loaded) {
-		return int64(binary.LittleEndian.Uint64(v.trailer()))
+	if e := v.whole(); e != nil {
+		return e.modRevision
 	}
 	return v.Mod
 }
 
 // KeyValue returns the version in etcd's form.
 func (v *Version) KeyValue() etcdwire.KeyValue {
-	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create, Mod: v.ModRevision(), Version: v.Version, Lease: v.Lease}
+	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease()}
 }
 
 type versions struct{ arena.Arena }
@@ -96,21 +139,37 @@ func (vs *versions) at(ref arena.Ref) *Version {
 
 // add makes a version of this revision. It is a loaded one if kv.Mod is another.
 func (vs *versions) add(kv *etcdwire.KeyValue, revision int64) (arena.Ref, *Version) {
-	size := headerBytes + len(kv.Key) + len(kv.Value)
-	if kv.Mod != revision {
-		size += trailerBytes
+	lineage, fits := lineageOf(kv)
+	extended := 0
+	if !fits || kv.Mod != revision {
+		extended = extensionBytes
+	} else if kv.Lease != 0 {
+		extended = leaseBytes
 	}
-	ref := vs.Alloc(size)
+	ref := vs.Alloc(headerBytes + extended + len(kv.Key) + len(kv.Value))
 	v := vs.at(ref)
 	*v = Version{
-		Mod: revision, Create: kv.Create, Version: kv.Version, Lease: kv.Lease,
-		keyLenAndFlags: uint32(len(kv.Key)), valueLen: uint32(len(kv.Value)),
+		Mod: revision, lineage: lineage,
+		keyLenAndFlags: uint32(len(kv.Key)) + uint32(extended)*extensionUnit, valueLen: uint32(len(kv.Value)),
+	}
+	if e := v.whole(); e != nil {
+		*e = extension{kv.Lease, kv.Create, kv.Version, kv.Mod}
+	} else if extended > 0 {
+		*(*int64)(v.afterHeader(0)) = kv.Lease
 	}
 	data := v.data()
 	copy(data[copy(data, kv.Key):], kv.Value)
-	if kv.Mod != revision {
-		v.mark(loaded)
-		binary.LittleEndian.PutUint64(v.trailer(), uint64(kv.Mod))
-	}
 	return ref, v
+}
+
+// lineageOf reports false if the lineage tells no more than whether kv is a deletion.
+func lineageOf(kv *etcdwire.KeyValue) (lineage uint64, fits bool) {
+	age, count := uint64(kv.Mod-kv.Create), uint64(kv.Version)
+	switch {
+	case count == 0:
+		return 0, kv.Create == 0
+	case age>>(64-countBits) != 0 || count>>countBits != 0:
+		return 1, false
+	}
+	return age<<countBits | count, true
 }
