@@ -26,6 +26,26 @@ func (n *Node) Read(done func(ok bool)) {
 	n.flush()
 }
 
+// A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters.
+type Reign struct {
+	Epoch, Term, Leader uint64
+	Voters              int
+}
+
+// Vouches stands in for a round of Read, for a reader that asks the replicas itself. If a reign's leader and
+// enough of its voters for a majority each vouch after a read began, no later leader had been elected by
+// then, and the leader's state holds all that Read would have waited for. It takes no clock.
+func (n *Node) Vouches(r Reign) bool {
+	if r.Leader == 0 || r.Leader != n.leader || r.Term != n.term || r.Epoch != n.epoch || n.recovery.stage != proven || n.retired {
+		return false
+	}
+	if r.Leader != n.id {
+		return n.id <= uint64(r.Voters)
+	}
+	// With the whole log applied, no change of members is under way.
+	return n.Serving() && n.applied.Index == n.last.Index && len(n.voters) == r.Voters && n.voters[r.Voters-1] == uint64(r.Voters)
+}
+
 // startReadRound asks a quorum on behalf of the reads that are waiting. Raft
 // repeats the question with each heartbeat, and forgets it when the term ends.
 func (n *Node) startReadRound() {

@@ -10,6 +10,9 @@ import (
 	"keyspace/internal/shardclient"
 )
 
+// barrierReaders barriers may be read at once, so that a request seldom waits for one that began before it.
+const barrierReaders = 4
+
 // A barrier is one linearizable read of the shard's revision, shared by all the
 // requests that arrived before it began. It is retried until it succeeds.
 type barrier struct {

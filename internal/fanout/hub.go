@@ -86,7 +86,7 @@ type Hub struct {
 	lent    history
 
 	nextBarrier *barrier   // not yet begun
-	unfed       []*barrier // read, and waiting for head to reach them; ascending
+	unfed       []*barrier // read, and waiting for head to reach them; about ascending
 	needLeader  map[*stream]struct{}
 }
 
@@ -107,7 +107,9 @@ func NewHub(o Options) *Hub {
 		needLeader:  make(map[*stream]struct{}),
 	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
-	h.running.Go(func() { h.barrierWork.serve(ctx, h.readBarrier) })
+	for range barrierReaders {
+		h.running.Go(func() { h.barrierWork.serve(ctx, h.readBarrier) })
+	}
 	for range catchUpReaders {
 		h.running.Go(func() { h.catchUpWork.serve(ctx, h.catchUp) })
 	}

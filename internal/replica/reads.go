@@ -51,11 +51,18 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose) {
 		if err != nil {
 			return
 		}
-		if q.Linearizable {
+		switch {
+		case q.Op == shardapi.OpVouch && c.vouches(q.Reign):
+			r.reply(q, shardapi.Reply{})
+		case q.Op == shardapi.OpVouch:
+			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
+		case !q.Linearizable:
+			r.start(q, c.readable.Load())
+		case q.Reign.Leader == c.self.RaftID && c.vouches(q.Reign):
+			r.start(q, true)
+		default:
 			q.Body = bytes.Clone(q.Body)
 			linearizable = append(linearizable, q)
-		} else {
-			r.start(q, c.readable.Load())
 		}
 		if !conn.More() {
 			r.startAfterWrites(linearizable)

@@ -65,19 +65,35 @@ type ReadRequest struct {
 	Op           Op
 	Linearizable bool
 	MinRevision  int64
-	Body         []byte
+	// Reign is what OpVouch asks about. On a linearizable read it says that the
+	// router is asking the followers, so a leader that vouches for it need not.
+	Reign Reign
+	Body  []byte
 }
+
+// A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters. The zero Reign is nobody's.
+type Reign struct {
+	Epoch, Term, Leader uint64
+	Voters              int
+}
+
+// Witnesses returns how many other voters make a majority with the leader.
+func (r Reign) Witnesses() int { return r.Voters / 2 }
 
 // Append appends the request's encoding to b.
 func (q ReadRequest) Append(b []byte) []byte {
 	b = codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable)
-	return append(codec.AppendInt(b, q.MinRevision), q.Body...)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.Epoch), q.Reign.Term)
+	return append(codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters)), q.Body...)
 }
 
 // ParseReadRequest decodes what ReadRequest.Append wrote.
 func ParseReadRequest(b []byte) (ReadRequest, error) {
 	r := codec.NewReader(b)
-	q := ReadRequest{ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), MinRevision: r.Int(), Body: r.Rest()}
+	q := ReadRequest{
+		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), MinRevision: r.Int(),
+		Reign: Reign{Epoch: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
+	}
 	return q, r.Err()
 }
 

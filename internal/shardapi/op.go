@@ -52,6 +52,7 @@ const (
 	OpGate                           // no body; replies with the Gate
 	OpMoveRange                      // as OpRange, but it passes the gate, and may read in a compaction's grace
 	OpRangeAhead                     // as OpRangeMore, but like OpRange it fills in Page.Ahead
+	OpVouch                          // no body either way; OK if the replica vouches for ReadRequest.Reign, or else Resend
 )
 
 // IsWrite reports whether the operation goes through the log.

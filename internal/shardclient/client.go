@@ -76,6 +76,8 @@ type Client struct {
 	running  sync.WaitGroup
 	rest     rest
 
+	linearizable atomic.Int64 // reads under way
+
 	mu     sync.Mutex // guards writer, and each replica's contact
 	writer writer
 }

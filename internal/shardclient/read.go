@@ -24,6 +24,8 @@ type Read struct {
 	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
 	Partial func(shardapi.Reply)
+
+	reign shardapi.Reign
 }
 
 // Read waits for the answer to a read, moving it to another replica when need
@@ -52,6 +54,14 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		c.update(c.useLocked)
 	}
 	began := c.now()
+	if q.Linearizable {
+		defer c.linearizable.Add(-1)
+		if routes := c.routes.Load(); c.worthWitnessing(routes, c.linearizable.Add(1)) {
+			if reply := c.askWitnessed(ctx, routes, q); reply.Code != shardapi.Resend {
+				return reply
+			}
+		}
+	}
 	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
 	for ; ; offload = false {
 		routes := c.routes.Load()
@@ -91,14 +101,35 @@ func (r *routes) primary(q Read) *replica {
 
 // ask puts q to one replica. It returns Resend if that replica is no longer the one to ask.
 func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Read, offload bool) result {
+	asked := c.send(target, q, make(chan result, 1))
+	defer asked.forget()
+	return c.await(ctx, asked, routes, q, offload)
+}
+
+// A question is a read that has been put to a replica. It must be forgotten.
+type question struct {
+	target *replica
+	line   *readLine
+	id     uint64
+	answer <-chan result
+}
+
+// send needs room in answer for one result.
+func (c *Client) send(target *replica, q Read, answer chan result) question {
 	line, purpose := target.lineFor(q)
 	line.load.Add(1)
-	defer line.load.Add(-1)
-	id, answer := line.send(c, target, purpose, q)
-	defer line.forget(id)
-	for {
+	return question{target, line, line.send(c, target, purpose, q, answer), answer}
+}
+
+func (q question) forget() {
+	q.line.forget(q.id)
+	q.line.load.Add(-1)
+}
+
+func (c *Client) await(ctx context.Context, asked question, routes *routes, q Read, offload bool) result {
+	for target := asked.target; ; {
 		select {
-		case reply := <-answer:
+		case reply := <-asked.answer:
 			return reply
 		case <-ctx.Done():
 			return failure(shardapi.NoLeader)

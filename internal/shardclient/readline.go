@@ -57,8 +57,7 @@ type waiter struct {
 	partial func(shardapi.Reply)
 }
 
-func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read) (uint64, <-chan result) {
-	answer := make(chan result, 1)
+func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read, answer chan<- result) (id uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting == nil {
@@ -67,7 +66,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	}
 	l.lastID++
 	l.waiting[l.lastID] = waiter{answer, q.Partial}
-	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Body: q.Body}
+	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	if l.conn != nil {
 		l.conn.Send(shardapi.FrameRead, request.Append)
 	} else {
@@ -75,7 +74,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 		early.Body = bytes.Clone(q.Body)
 		l.early = append(l.early, early)
 	}
-	return l.lastID, answer
+	return l.lastID
 }
 
 // forget stops waiting for a read, and returns where its answer was to go, or nil.

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"keyspace/internal/consensus"
 )
 
 // idleShard returns a shard of three whose clients have stopped, and its leader.
@@ -53,5 +55,30 @@ func TestAnIdleLeaderThatPausesIsReplaced(t *testing.T) {
 		if !w.runUntil(600*time.Millisecond, replaced) {
 			t.Errorf("seed %d: no new leader after 600 ms", seed)
 		}
+	}
+}
+
+func TestNoMajorityVouchesForALeaderThatWasReplaced(t *testing.T) {
+	w, leader := idleShard(t, 2)
+	status := leader.process.node.Status()
+	reign := consensus.Reign{Epoch: status.Epoch, Term: status.Term, Leader: leader.id, Voters: 3}
+	vouching := func(r consensus.Reign) (count int) {
+		for _, m := range w.machines {
+			if m.process.node.Vouches(r) {
+				count++
+			}
+		}
+		return count
+	}
+	if !w.runUntil(time.Second, func() bool { return vouching(reign) == 3 }) {
+		t.Fatal("the replicas do not vouch for their leader")
+	}
+	if smaller := (consensus.Reign{Epoch: reign.Epoch, Term: reign.Term, Leader: reign.Leader, Voters: 1}); leader.process.node.Vouches(smaller) {
+		t.Error("the leader vouches to a reader that would ask too few voters")
+	}
+	leader.paused++
+	w.runFor(2 * time.Second)
+	if !leader.process.node.Vouches(reign) || vouching(reign) != 1 {
+		t.Errorf("%d replicas vouch for the old leader; want only itself", vouching(reign))
 	}
 }
