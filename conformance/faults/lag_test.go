@@ -29,6 +29,22 @@ func (s *stage) pour(bytesPerSecond int, d time.Duration) {
 	writing.Wait()
 }
 
+// Every message is late, as on machines that are starved of CPU. Nothing has failed, so the shard must settle and serve.
+func TestSlowNetworkKeepsItsLeader(t *testing.T) {
+	play(t, layout{proxied: true, rate: 50, long: true}, func(s *stage) {
+		s.network.delay.Store(int64(300 * time.Millisecond))
+		for range 3 {
+			s.serves()
+		}
+		term := s.replica(s.leader()).Term
+		s.seamlessly(func() { time.Sleep(5 * time.Second) })
+		if now := s.replica(s.leader()).Term; now != term {
+			s.t.Errorf("the term went from %d to %d", term, now)
+		}
+		s.network.delay.Store(0)
+	})
+}
+
 // A follower's disk takes half of a flood. Left to itself it would be 12 s behind when it is needed.
 func TestSlowFollowerDoesNotDelayAFailover(t *testing.T) {
 	play(t, layout{shard: "events"}, func(s *stage) {

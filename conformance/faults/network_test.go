@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyspace/internal/host"
@@ -24,8 +25,9 @@ import (
 // when it is healed. The other direction flows on, as it would not for long
 // under a packet filter, where TCP's acknowledgements are lost too.
 type network struct {
-	s   *stage
-	cut sync.Map // of direction
+	s     *stage
+	cut   sync.Map     // of direction
+	delay atomic.Int64 // nanoseconds, of all bytes
 }
 
 type direction struct{ from, to string }
@@ -103,8 +105,11 @@ func (n *network) connect(dialer net.Conn, d direction, direct map[string]string
 
 func (n *network) carry(d direction, from io.Reader, to net.Conn) {
 	defer to.Close()
-	for buffer := make([]byte, 32<<10); ; {
+	for buffer := make([]byte, 256<<10); ; {
 		size, err := from.Read(buffer)
+		if delay := time.Duration(n.delay.Load()); delay > 0 && err == nil {
+			time.Sleep(delay) // what comes meanwhile goes in the next turn, so bytes take up to twice this
+		}
 		n.wait(d)
 		if _, failed := to.Write(buffer[:size]); err != nil || failed != nil {
 			return
