@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
+	"sync"
 
-	"github.com/klauspost/compress/s2"
+	"github.com/klauspost/compress/zstd"
 )
 
 // A write of this size is compressed, on a connection that packs. Less fits a packet or two as it is.
@@ -15,12 +15,25 @@ const (
 	maxPackBytes = 16 << 20
 )
 
+// Both are made at first use, since most processes never need them, and fail only on a bad option.
+var (
+	packer = sync.OnceValue(func() *zstd.Encoder {
+		e, _ := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithAllLitEntropyCompression(true),
+			zstd.WithEncoderCRC(false), zstd.WithWindowSize(256<<10))
+		return e
+	})
+	unpacker = sync.OnceValue(func() *zstd.Decoder {
+		d, _ := zstd.NewReader(nil, zstd.WithDecoderMaxMemory(maxPackBytes))
+		return d
+	})
+)
+
 // packs reports whether large writes are worth compressing. Between machines the network costs more for a byte than
-// S2 does. Raft's entries and snapshots are compressed already.
+// zstd does. Raft's entries are compressed already, but with no entropy coding, which takes off a fifth.
 func packs(socket net.Conn, purpose Purpose) bool {
 	local, _, _ := net.SplitHostPort(socket.LocalAddr().String())
 	remote, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	return (purpose == Writes || purpose == Feed) && local != remote
+	return purpose != Snapshots && local != remote
 }
 
 // pack returns frames as one pack, built in buf, or as they are if that gains little.
@@ -29,8 +42,7 @@ func pack(frames []byte, buf *[]byte) []byte {
 		return frames
 	}
 	*buf = appendFrame((*buf)[:0], 0, func(b []byte) []byte {
-		b = slices.Grow(b, s2.MaxEncodedLen(len(frames)))
-		return b[:len(b)+len(s2.Encode(b[len(b):cap(b)], frames))]
+		return packer().EncodeAll(frames, b)
 	})
 	if len(*buf) > len(frames)*7/8 {
 		return frames
@@ -40,10 +52,7 @@ func pack(frames []byte, buf *[]byte) []byte {
 
 // unpack makes a pack's frames the reader's input, in place of any earlier pack's.
 func (f *frameReader) unpack(block []byte) error {
-	if size, err := s2.DecodedLen(block); err != nil || size > maxPackBytes {
-		return fmt.Errorf("%w: a pack has a bad length", ErrBadFrame)
-	}
-	frames, err := s2.Decode(f.buf[:cap(f.buf)], block)
+	frames, err := unpacker().DecodeAll(block, f.buf[:0])
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrBadFrame, err)
 	}

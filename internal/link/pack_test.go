@@ -5,8 +5,6 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
-
-	"github.com/klauspost/compress/s2"
 )
 
 // A receiver may keep payloads for as long as More is true, so the next pack must not overwrite them.
@@ -55,8 +53,8 @@ func TestPackedFramesArriveWholeAndInOrder(t *testing.T) {
 
 func TestBadPacksAreRefused(t *testing.T) {
 	for name, block := range map[string][]byte{
-		"not S2":    {5, 0xff, 0xff},
-		"too large": s2.Encode(nil, make([]byte, maxPackBytes+1)),
+		"not zstd":  {5, 0xff, 0xff},
+		"too large": packer().EncodeAll(make([]byte, maxPackBytes+1), nil),
 	} {
 		if err := new(frameReader).unpack(block); !errors.Is(err, ErrBadFrame) {
 			t.Errorf("%s: %v", name, err)
