@@ -26,6 +26,7 @@ func (r *reader) startChanges(q shardapi.ReadRequest) {
 
 // answerChanges holds the request, up to its Wait, until there is an event for it. A request
 // that follows is sent each page as soon as the connection takes it, with no round trip between.
+// Pages do not say where they start, so they must be queued in order, which QueueLarge would not do.
 func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesRequest) {
 	deadline := r.now() + request.Wait
 	for body, ended := []byte(nil), false; ; {

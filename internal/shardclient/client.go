@@ -75,6 +75,7 @@ type Client struct {
 	stop     context.CancelFunc
 	running  sync.WaitGroup
 	rest     rest
+	feeder   feeder
 
 	linearizable atomic.Int64 // reads under way
 

@@ -7,6 +7,7 @@ import (
 
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
 )
 
 const readRetryEvery = 10 * time.Millisecond
@@ -63,14 +64,22 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		}
 	}
 	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
+	floodFeed := q.Partial != nil && c.options.Shard.Class == topology.Bulk
 	for ; ; offload = false {
 		routes := c.routes.Load()
 		target := routes.primary(q)
 		if offload && len(routes.followers) > 0 {
 			target = routes.followers[c.turn.Add(1)%uint64(len(routes.followers))]
 		}
+		if floodFeed {
+			target = c.feeder.pick(routes)
+		}
 		if target != nil {
-			if reply := c.ask(ctx, target, routes, q, offload); reply.Code != shardapi.Resend {
+			reply := c.ask(ctx, target, routes, q, offload || floodFeed)
+			if floodFeed {
+				c.feeder.judge(c.routes.Load(), reply.Reply)
+			}
+			if reply.Code != shardapi.Resend {
 				return reply
 			}
 		}

@@ -25,6 +25,8 @@ type contact struct {
 	beacon  shardapi.Beacon
 	heardAt time.Duration
 
+	earlierRevision int64 // in the beacon before
+
 	// ahead is a lower bound on the replica's clock less ours, as of aheadAt.
 	ahead, aheadAt time.Duration
 }
@@ -39,6 +41,7 @@ func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duratio
 	if c.conn == nil || ahead > known || now-c.aheadAt > silentAfter {
 		c.ahead, c.aheadAt = ahead, now
 	}
+	c.earlierRevision = c.beacon.Revision
 	c.conn, c.beacon, c.heardAt = conn, beacon, now
 }
 
@@ -56,6 +59,8 @@ type routes struct {
 	followers  []*replica      // healthy and readable
 	fallback   *replica        // the most advanced readable replica, healthy or not
 	replaced   chan struct{}   // closed when requests should go elsewhere
+
+	earlierRevision int64 // in the beacon before news
 }
 
 func (c *Client) forgiveSilenceLocked(now time.Duration) {
@@ -98,7 +103,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		leader, next.fallback = &next.leader.contact, next.leader
 	}
 	if next.fallback != nil {
-		next.news = next.fallback.contact.beacon
+		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision
 	}
 	c.writer.follow(leader, now, next.grace)
 	next.leaderLost = c.writer.leaderLost
