@@ -25,7 +25,7 @@ between two tables that were both built at start, so the hot path gains a nil ch
   the second round of restarts took down the first router before clients had reconnected to the last. With a 1.5 s wait
   between the rounds the longest gap was 39 ms.
 - **Leases.** Copying a lease with its remaining time would leave two timers, and keep-alives reach only one. The keys
-  get copies of the default shard's leases, as on the unified port. That is why only the default shard can be split,
+  get copies of the default shard's leases, as on the unified port. That is why at first only the default shard could be split,
   and why this does not share the importer's copier.
 
 One function compares source and target and repairs the difference. It is the first copy, the resumption after a crash,
@@ -33,3 +33,26 @@ and the verification, which passes when it finds nothing to do.
 
 The test kills the command at later and later moments of the handover, usually with one of the two leaders, while clients
 check versions, revisions and watches.
+
+## Out of any shard
+
+The state never knew that lending leases was the default shard's job; only routers did. So the lender became the home of whichever port a call came to, and the
+file records which shard a split came `from`. Deriving that from the prefixes was the first idea, and fails when a wider prefix is split off later.
+A shard can then hold copies from several lenders, so the audit asks them all before it ends one, and a backup records the `from`: restored under a file without it,
+the audit would have taken live copies for orphans and deleted their keys.
+
+Refused, since each would need more than one source or would delete too much: keys spread over partitions, and a prefix inside which the same shard lists another.
+
+## A wrong answer that we had documented
+
+The old port passed the prefix on, but a wider range there lacked it, and a wider watch saw the old copy being deleted. The manual said so, and it was still
+wrong: split one namespace off `/registry/secrets/`, and kube-apiserver tells every controller that those objects are gone.
+
+| Option | Verdict |
+|---|---|
+| Leave the moved keys out of wider watches, and compact so that they list again | The list then has keys that the watch never reports |
+| Keep "only this shard's keys" for the whole keyspace alone | That watch still needs the filter, and the revision of the handover, which routers do not have |
+| **Treat any call that spans the two shards as the unified port does** | Chosen (6a6b595): ranges are merged, and the rest refused. One rule, and no new state |
+
+The price is that a watch of everything on that port stops working. `split` also refuses a part of a built-in resource, which kube-apiserver could then not watch.
+The new test first failed for a reason in clientv3: it keeps one watch's refusal on the stream, and hands it to the next watch there that ends.

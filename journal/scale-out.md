@@ -21,7 +21,7 @@ This does nothing for a flood that really goes from every router to every partit
 1,453,000 when each partition is reached through its own port. The offered rates differed (1.5 and 3.9 million), and both were well above what was stored.
 So the drill got `--partition`, which picks namespaces that hash to one partition. It spreads load evenly over partitions, which real namespaces would not.
 
-## An idle replica: missed
+## An idle replica
 
 48 replicas on one busy machine, 8 s of scheduler time. Event replicas:
 
@@ -32,8 +32,29 @@ So the drill got `--partition`, which picks namespaces that hash to one partitio
 | That, and GOMAXPROCS=1 | 1.00% | 1.11% | 250 |
 
 Another run of the first variant gave 1.43% and 1.61%, so the second is within the noise. The cost is being woken: 20 ticks and 10 heartbeats a second, each
-of which wakes several of the runtime's threads. Getting under 1% needs slower failover or a quiescent Raft group, whose followers would need some other way
-to notice a dead leader. We kept the timers, and committed neither variant.
+of which wakes several of the runtime's threads. We concluded that getting under 1% needed slower failover, and left it. That was wrong: only an idle shard's failover has to change.
+
+| Option | Verdict |
+|---|---|
+| A quiescent group with no heartbeats | Not built: followers would need some other way to notice a paused leader |
+| Each replica slows its own ticks once it has seen no write | Not built: a follower that is replaying old writes would run fast under a leader that runs slow, and every timeout, health included, would stretch |
+| **The leader beats every eighth tick once it has had no write for a second, and says so in its messages** | Chosen (a2b1806) |
+
+Both ends count silence from when the next beat is due, so a late beat has the same margin as under load. Ticks are not dropped: a replica sleeps through
+them and makes them up before its next step, so health is still judged in real time, and the simulation runs the same timers. The first write ends it. A killed
+leader is noticed as quickly as before, and a paused idle one up to 150 ms later (300 ms in a bulk shard).
+
+Four clusters of 24 replicas side by side on a busy machine, 10 s, in percent of a core:
+
+| Variant | Event follower, leader | Lease follower, leader | The default shard's leader | An event follower's wake-ups/s |
+|---|---|---|---|---|
+| Before | 1.09, 1.22 | 1.70, 1.98 | 2.14 | 421 |
+| Slow beats | 0.50, 0.55 | 0.62, 0.71 | 0.87 | 183 |
+| And half the probes | 0.44, 0.47 | 0.58, 0.60 | 0.85 | 165 |
+| Slow beats, and all of a process's links pinging together | 0.41, 0.46 | 0.54, 0.66 | 0.78 | 141 |
+
+Neither extra was kept. Fewer probes make TTL leases expire later, and a router with 3,000 links would ping them in one burst. The default shard's leader
+also answers each unified router five times a second about ended TTL leases.
 
 ## `status` said that everything was down
 
