@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -25,6 +26,15 @@ const (
 	// leader. So the window may grow to this multiple of what the leader holds.
 	unseenFactor = 16
 
+	// On a quick disk a window holds the mean of the last rounds to this part of the target, so that few
+	// writes take much longer. It moves gently, since routers hear of it late.
+	meanPart = 0.6
+	gain     = 0.15
+
+	// Where writes usually take this many times the target, only a queue that is such a part of their time matters.
+	noisyFactor = 3
+	usualRounds = 32
+
 	minRound       = 10 * time.Millisecond
 	standingRounds = 6
 	probeEvery     = 100 // rounds
@@ -40,7 +50,7 @@ const (
 //
 // It is sized so that a write takes a target time from arrival to apply. Two
 // rules keep it from closing when that would only make batches smaller and lose
-// throughput. It goes by the best of the last few rounds, since a queue delays
+// throughput. Where latency is noisy it goes by the best of the last few rounds, since a queue delays
 // them all, and a slow sync or a wait for a core only some. And its target is
 // never below a multiple of the latency that the shard has when nearly empty.
 type Window struct {
@@ -48,6 +58,7 @@ type Window struct {
 	target time.Duration
 	factor float64
 	idle   time.Duration // the latency with next to nothing outstanding; only such a round can raise it
+	usual  time.Duration // the mean latency of about usualRounds
 	recent [standingRounds]time.Duration
 
 	rounds     int // ended since the last probe of the idle latency
@@ -67,7 +78,8 @@ func NewWindow(critical bool) *Window {
 
 // Observe records an applied entry: the cost of its requests, and how long ago they reached the leader.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
-	if cost == 0 {
+	if cost == 0 { // an idle leader's own entry
+		w.idle += (latency - w.idle) / 8
 		return
 	}
 	w.cost += float64(cost)
@@ -84,8 +96,9 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	probed := w.probing()
 	w.rounds++
 	if probed {
-		if w.rounds %= probeEvery + probeLength; w.rounds == 0 && 3*latency < w.idle {
-			w.idle /= 3
+		if w.rounds %= probeEvery + probeLength; w.rounds == 0 {
+			// One round is a poor sample, so it counts for a part, unless the disk has become far quicker.
+			w.idle = min(w.idle+(min(latency, 2*w.idle)-w.idle)/3, 3*latency)
 		}
 		return
 	}
@@ -105,15 +118,26 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.rounds = min(w.rounds, probeEvery-1)
 	}
 
-	target := max(float64(w.target), idleTarget)
+	w.usual += (latency - w.usual) / usualRounds
+	target := max(float64(w.target), idleTarget, float64(w.usual)/noisyFactor)
 	switch {
 	case float64(standing) > target:
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
+	case idleTarget <= float64(w.target) && w.usual < noisyFactor*w.target:
+		room := max(meanPart*target, idleTarget) / float64(w.recentMean())
+		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
 	case float64(latency) < target:
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
 	}
+}
+
+func (w *Window) recentMean() (mean time.Duration) {
+	for _, latency := range w.recent {
+		mean += latency
+	}
+	return max(mean/standingRounds, 1)
 }
 
 func (w *Window) probing() bool { return w.rounds >= probeEvery }
