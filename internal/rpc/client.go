@@ -37,8 +37,7 @@ type Conn struct {
 	greeted           chan struct{}
 
 	// The rest is guarded by t.mu.
-	deadlines deadlineHeap
-	timer     *time.Timer
+	timer *time.Timer
 	// alarm is when timer fires, or zero if it is not set.
 	alarm time.Time
 	// Calls mostly repeat the last request's headers and the last failure, so those are kept converted.
@@ -138,6 +137,9 @@ func (c *Conn) beginLocked(method string, timeout time.Duration) (id uint32, err
 }
 
 func (c *Conn) greetedLocked() { close(c.greeted) }
+
+// pingAckedLocked has nothing to do, since a client sends no pings.
+func (c *Conn) pingAckedLocked() {}
 
 func (c *Conn) goAwayLocked(lastID uint32) {
 	c.t.draining = true

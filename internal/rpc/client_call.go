@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"bytes"
-	"container/heap"
 	"sync"
 	"time"
 
@@ -11,17 +10,17 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+// expireEvery is the least time between two searches for calls that have timed out.
+const expireEvery = 10 * time.Millisecond
+
 var statusDeadline = status.New(codes.DeadlineExceeded, "context deadline exceeded")
 
 // clientCall is the client's side of a unary call.
 type clientCall struct {
 	unary
-	conn    *Conn
-	done    func(reply []byte, st *status.Status)
-	failure *status.Status
-	// deadline is zero, or the call is at heapIndex in conn.deadlines.
-	deadline  time.Time
-	heapIndex int
+	done     func(reply []byte, st *status.Status)
+	failure  *status.Status
+	deadline time.Time // zero for none
 }
 
 var clientCalls = sync.Pool{New: func() any { return new(clientCall) }}
@@ -44,13 +43,12 @@ func (c *Conn) Go(method string, body []byte, timeout time.Duration, done func(r
 		return false
 	}
 	call := clientCalls.Get().(*clientCall)
-	call.conn, call.done, call.deadline, call.lastMessage = c, done, deadline, true
+	call.done, call.deadline, call.lastMessage = done, deadline, true
 	call.openLocked(&c.t, id, call)
 	if !call.trySendLocked(len(body), [][]byte{body}) {
 		call.queueLocked(len(body), bytes.Clone(body))
 	}
 	if timeout > 0 {
-		heap.Push(&c.deadlines, call)
 		c.wakeByLocked(deadline)
 	}
 	return true
@@ -63,12 +61,9 @@ func (c *clientCall) sentLocked() {}
 func (c *clientCall) abortLocked(why *status.Status) { c.resetLocked(http2.ErrCodeCancel, why) }
 
 func (c *clientCall) closedLocked(why *status.Status) {
-	if !c.deadline.IsZero() {
-		heap.Remove(&c.conn.deadlines, c.heapIndex)
-		// grpc-go's servers reset a stream at its deadline, and may be first to notice.
-		if why == statusCanceled && time.Until(c.deadline) <= 0 {
-			why = statusDeadline
-		}
+	// grpc-go's servers reset a stream at its deadline, and may be first to notice.
+	if why == statusCanceled && !c.deadline.IsZero() && time.Until(c.deadline) <= 0 {
+		why = statusDeadline
 	}
 	if why == nil && !c.hasBody {
 		why = statusNotOne
@@ -96,40 +91,21 @@ func (c *Conn) wakeByLocked(deadline time.Time) {
 	}
 }
 
+// expireCalls looks at every call. On a connection whose calls are answered, that is about once in a timeout.
 func (c *Conn) expireCalls() {
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	c.alarm = time.Time{}
-	for now := time.Now(); len(c.deadlines) > 0; {
-		first := c.deadlines[0]
-		if first.deadline.After(now) {
-			c.wakeByLocked(first.deadline)
-			return
+	now, next := time.Now(), time.Time{}
+	for _, s := range c.t.streams {
+		switch call, ok := s.exchange.(*clientCall); {
+		case !ok || call.deadline.IsZero():
+		case !call.deadline.After(now):
+			call.abortLocked(statusDeadline)
+		case next.IsZero() || call.deadline.Before(next):
+			next = call.deadline
 		}
-		first.abortLocked(statusDeadline)
 	}
-}
-
-// deadlineHeap implements heap.Interface, earliest deadline first.
-type deadlineHeap []*clientCall
-
-func (h deadlineHeap) Len() int           { return len(h) }
-func (h deadlineHeap) Less(i, j int) bool { return h[i].deadline.Before(h[j].deadline) }
-
-func (h deadlineHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].heapIndex, h[j].heapIndex = i, j
-}
-
-func (h *deadlineHeap) Push(x any) {
-	call := x.(*clientCall)
-	call.heapIndex = len(*h)
-	*h = append(*h, call)
-}
-
-func (h *deadlineHeap) Pop() any {
-	last := len(*h) - 1
-	call := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return call
+	if c.alarm = (time.Time{}); !next.IsZero() {
+		c.wakeByLocked(now.Add(max(next.Sub(now), expireEvery)))
+	}
 }

@@ -65,7 +65,9 @@ func (t *transport) handleFrame(h http2.FrameHeader, payload []byte) error {
 			}
 		}
 	case http2.FramePing:
-		if !h.Flags.Has(http2.FlagPingAck) {
+		if h.Flags.Has(http2.FlagPingAck) {
+			t.side.pingAckedLocked()
+		} else {
 			t.frameLocked(http2.FramePing, http2.FlagPingAck, 0, len(payload)).add(payload)
 		}
 	case http2.FrameGoAway:

@@ -128,8 +128,8 @@ func FuzzClient(f *testing.F) {
 				_, err = stream.Recv()
 			}
 		})
-		if len(done) != 2 || len(c.deadlines) != 0 {
-			t.Errorf("two calls had %d outcomes and left %d deadlines", len(done), len(c.deadlines))
+		if len(done) != 2 || len(c.t.streams) != 0 {
+			t.Errorf("two calls had %d outcomes and left %d streams", len(done), len(c.t.streams))
 		}
 	})
 }

@@ -28,6 +28,7 @@ type serverConn struct {
 	// watchingStalls says that dropStalledReplies is going to run.
 	watchingStalls bool
 	usual          usualResponses
+	brake          brake
 }
 
 func (s *Server) newConn(conn, socket net.Conn, peer Peer, impatience *time.Timer) *serverConn {
@@ -56,6 +57,7 @@ func (c *serverConn) drain() {
 	defer c.t.unlock()
 	if c.t.err == nil {
 		c.t.draining = true
+		c.releaseRefusalsLocked()
 		c.t.wordsFrameLocked(http2.FrameGoAway, 0, c.t.lastAcceptedID, uint32(http2.ErrCodeNo))
 	}
 }

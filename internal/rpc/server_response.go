@@ -45,11 +45,15 @@ func (c *serverConn) respondLocked(s *stream) {
 
 // finishLocked closes a stream with a status, which is nil for success.
 func (c *serverConn) finishLocked(s *stream, st *status.Status, retryAfter time.Duration) {
-	if s.closed {
-		return
+	if !s.closed {
+		c.trailersLocked(s.id, s.responding, st, retryAfter, s.peerEnded)
+		s.closeLocked(st)
 	}
-	start := c.t.beginHeadersLocked(s.id, http2.FlagHeadersEndStream)
-	if !s.responding {
+}
+
+func (c *serverConn) trailersLocked(id uint32, responding bool, st *status.Status, retryAfter time.Duration, peerEnded bool) {
+	start := c.t.beginHeadersLocked(id, http2.FlagHeadersEndStream)
+	if !responding {
 		c.openingFieldsLocked()
 	}
 	c.statusFieldsLocked(st)
@@ -58,8 +62,7 @@ func (c *serverConn) finishLocked(s *stream, st *status.Status, retryAfter time.
 		// Sensitive keeps a value that never repeats from evicting those that do.
 		c.t.fieldLocked(hpack.HeaderField{Name: "retry-after-ms", Value: strconv.FormatInt(ms, 10), Sensitive: true})
 	}
-	c.endResponseLocked(s.id, start, s.peerEnded)
-	s.closeLocked(st)
+	c.endResponseLocked(id, start, peerEnded)
 }
 
 // refuseLocked answers a request that gets no stream.

@@ -3,6 +3,7 @@ package record
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -36,7 +37,7 @@ func (r *Recorder) Flow(name string) *Flow {
 		r.flows = map[string]*Flow{}
 	}
 	if r.flows[name] == nil {
-		r.flows[name] = &Flow{period: newPeriod()}
+		r.flows[name] = new(Flow)
 	}
 	return r.flows[name]
 }
@@ -70,22 +71,48 @@ func (r *Recorder) Take() Sample {
 	r.mu.Unlock()
 
 	for name, f := range flows {
-		p := f.swap(newPeriod())
-		p.Write, p.Refusal = freeze(p.write), freeze(p.refusal)
-		p.Delivery, p.Lateness = freeze(p.delivery), freeze(p.lateness)
-		s.Flows[name] = p.Tally
-		for message, n := range p.errors {
-			s.Errors[name+": "+message] = n
+		var tallies []Tally
+		for i := range f.stripes {
+			if p := f.stripes[i].take(); p != nil {
+				p.Write, p.Refusal = freeze(p.write), freeze(p.refusal)
+				p.Delivery, p.Lateness = freeze(p.delivery), freeze(p.lateness)
+				tallies = append(tallies, p.Tally)
+				for message, n := range p.errors {
+					s.Errors[name+": "+message] += n
+				}
+			}
 		}
+		s.Flows[name] = sum(tallies)
 	}
 	return s
 }
 
 // A Flow records one stream of like requests.
 type Flow struct {
-	mu         sync.Mutex
-	period     *period
-	lastStored time.Time
+	stripes    [8]stripe
+	lastStored time.Time // guarded by the first stripe's lock
+}
+
+// A stripe holds a part of a Flow's counts. Under one lock, an overload's refusals would queue in the generator.
+type stripe struct {
+	mu     sync.Mutex
+	period *period // nil until it is needed
+	_      [48]byte
+}
+
+// lock locks the first stripe, or any if that is busy and any will do.
+func (f *Flow) lock(anyWillDo bool) *stripe {
+	s := &f.stripes[0]
+	if !s.mu.TryLock() {
+		if anyWillDo {
+			s = &f.stripes[1+rand.IntN(len(f.stripes)-1)]
+		}
+		s.mu.Lock()
+	}
+	if s.period == nil {
+		s.period = newPeriod()
+	}
+	return s
 }
 
 // period is a Tally in the making.
@@ -99,28 +126,28 @@ func newPeriod() *period {
 	return &period{write: newCounts(), refusal: newCounts(), delivery: newCounts(), lateness: newCounts(), errors: map[string]int64{}}
 }
 
-func (f *Flow) swap(next *period) *period {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	last := f.period
-	f.period = next
+func (s *stripe) take() *period {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	last := s.period
+	s.period = nil
 	return last
 }
 
 // Offer counts n requests that have fallen due, the first of them that long ago.
 func (f *Flow) Offer(n int64, late time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.period.Offered += n
-	observe(f.period.lateness, late, n)
+	s := f.lock(true)
+	defer s.mu.Unlock()
+	s.period.Offered += n
+	observe(s.period.lateness, late, n)
 }
 
 // Finish records how an offered request ended and, unless it was stored, why.
 func (f *Flow) Finish(due time.Time, outcome Outcome, why string) {
 	latency := time.Since(due)
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	p := f.period
+	s := f.lock(outcome != Stored)
+	defer s.mu.Unlock()
+	p := s.period
 	switch outcome {
 	case Stored:
 		p.Stored++
@@ -154,8 +181,8 @@ func (f *Flow) Time(began time.Time) {
 
 // Deliver records that a watcher got a write that long after it was due.
 func (f *Flow) Deliver(latency time.Duration) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	f.period.Delivered++
-	observe(f.period.delivery, latency, 1)
+	s := f.lock(true)
+	defer s.mu.Unlock()
+	s.period.Delivered++
+	observe(s.period.delivery, latency, 1)
 }
