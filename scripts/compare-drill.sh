@@ -90,12 +90,12 @@ play() { # STORE NAME
 	fi
 }
 
-row() { printf '%-13s %8s %8s %8s %8s %9s %8s %8s %5s %6s %6s %6s %5s %5s %s\n' "$@"; }
+row() { printf '%-13s %8s %8s %8s %8s %9s %8s %8s %5s %6s %6s %6s %5s %8s %5s %s\n' "$@"; }
 
 mkdir -p "$OUT"
 (($#)) || set -- keyspace etcd etcd-split
 echo "Store on cores $STORE_CORES, generator on $DRILL_CORES. Times are p99s, in ms."
-row store events/s stored/s write delivery lease-ok% write delivery dead quiet% cores GB gen gate verdict
+row store events/s stored/s write delivery lease-ok% write delivery dead quiet% cores GB gen withheld gate verdict
 for run in $(seq "$RUNS"); do
 	for store; do
 		play "$store" "$OUT/$store-$run"
@@ -105,7 +105,7 @@ for run in $(seq "$RUNS"); do
 			(.flows.events | .write_p99_ms, .delivery_p99_ms | tenths),
 			(.flows.leases | (.success * 1e5 | floor / 1e3), (.write_p99_ms, .delivery_p99_ms | tenths)),
 			.counts["nodes declared dead"] // 0, (.flows["quiet tenant"].success * 100 | tenths),
-			(.store_cores, ([.seconds[] | [.store[]?.resident_bytes] | add] | max / 1e9), .generator_cores | tenths),
+			(.store_cores, ([.seconds[] | [.store[]?.resident_bytes] | add] | max / 1e9), .generator_cores, .withheld_cores | tenths),
 			(if .gate_held then "held" else "no" end), (if .passed then "pass" else "FAIL" end)] | @tsv' "$OUT/$store-$run.json")
 	done
 done

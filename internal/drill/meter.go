@@ -17,6 +17,7 @@ import (
 func meterStore(ctx context.Context, o Options, s *score) {
 	used := map[int]float64{} // CPU seconds, by process id
 	var pids map[string]int
+	var withheld time.Duration
 	for second := 0; second <= int(o.Plan.Length()/time.Second); second++ {
 		if len(pids) == 0 { // at first, and after one has ended
 			pids = storeProcesses(ctx, o)
@@ -25,6 +26,11 @@ func meterStore(ctx context.Context, o Options, s *score) {
 			return
 		}
 		sample := s.stage.Recorder.Take()
+		total := withheldCPU()
+		if second > 0 {
+			sample.Withheld = total - withheld
+		}
+		withheld = total
 		sample.Store = map[string]record.Usage{}
 		for name, pid := range pids {
 			stat, err := processStat(pid)
@@ -40,6 +46,16 @@ func meterStore(ctx context.Context, o Options, s *score) {
 		}
 		s.add(max(0, second-1), sample)
 	}
+}
+
+// withheldCPU returns the machine's steal time since it started, or 0 where there is no /proc.
+func withheldCPU() time.Duration {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	stat, _ := proc.Stat() // zero after an error
+	return time.Duration(stat.CPUTotal.Steal * 1e9)
 }
 
 func processStat(pid int) (procfs.ProcStat, error) {

@@ -87,6 +87,8 @@ type Sample struct {
 
 	Generator map[string]time.Duration `json:"generator_cpu_ns,omitempty"` // by part
 	Store     map[string]Usage         `json:"store,omitempty"`            // by process, if the store is on the drill's machine
+	// Withheld is the CPU time that the drill's machine, if it is virtual, wanted and did not get from its host.
+	Withheld time.Duration `json:"withheld_cpu_ns,omitempty"`
 }
 
 // Usage is what one of the store's processes took during a second.
@@ -113,6 +115,7 @@ func (r *Record) Add(second int, s Sample) {
 	addCounts(into.Counts, s.Counts)
 	addCounts(into.Errors, s.Errors)
 	addCounts(into.Generator, s.Generator)
+	into.Withheld += s.Withheld
 	maps.Copy(into.Store, s.Store)
 	into.Wrong = append(into.Wrong, s.Wrong...)
 }

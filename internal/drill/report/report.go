@@ -67,6 +67,7 @@ type Report struct {
 	// Cores are averages over the flood. StoreCores is 0 if the store's processes could not be seen.
 	GeneratorCores float64 `json:"generator_cores"`
 	StoreCores     float64 `json:"store_cores"`
+	WithheldCores  float64 `json:"withheld_cores"` // by the host of a virtual machine
 
 	Run
 }
@@ -115,6 +116,7 @@ func New(run Run) *Report {
 
 	flood := r.Flood()
 	for _, sample := range flood {
+		r.WithheldCores += sample.Withheld.Seconds() / run.Plan.Flood.Seconds()
 		for _, cpu := range sample.Generator {
 			r.GeneratorCores += cpu.Seconds() / run.Plan.Flood.Seconds()
 		}

@@ -71,6 +71,9 @@ func (r *Report) Notes() []string {
 	if r.StoreCores > 0 {
 		cores += fmt.Sprintf(", %.1f in the store", r.StoreCores)
 	}
+	if r.WithheldCores >= 0.05 {
+		cores += fmt.Sprintf("; this machine's host withheld %.1f", r.WithheldCores)
+	}
 	notes = append(notes, cores)
 	for i, note := range notes {
 		notes[i] = printable(note)
