@@ -184,6 +184,21 @@ func (n *Node) NeededFrom() uint64 {
 	return from
 }
 
+// Unsent returns the committed entries [lo, hi) that this leader has yet to send
+// a follower, if that is far behind. Otherwise both are 0.
+func (n *Node) Unsent(follower uint64) (lo, hi uint64) {
+	const nearEntries = 64
+	if n.role != raft.StateLeader || n.AppliedBy(follower)+nearEntries >= n.applied.Index {
+		return 0, 0
+	}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if id == follower && p.Next <= n.applied.Index {
+			lo, hi = p.Next, n.applied.Index+1
+		}
+	})
+	return lo, hi
+}
+
 // AppliedBy returns the index that a peer last said it had applied.
 func (n *Node) AppliedBy(id uint64) uint64 {
 	if p := n.peers[id]; p != nil {

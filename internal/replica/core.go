@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"keyspace/internal/admission"
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
@@ -33,6 +35,7 @@ var errStopping = errors.New("stopping")
 type core struct {
 	*process
 	log    *wal.Log
+	ahead  *readAheadLog
 	store  atomic.Pointer[state.Store]
 	peers  map[uint64]*peer
 	budget *admission.Budget
@@ -73,6 +76,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](),
 		snapshotOrders: make(chan chan<- takenSnapshot), bulkReads: make(chan struct{}, bulkReaders()),
 	}
+	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
 	c.budget = admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk)
@@ -86,7 +90,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	}
 	var err error
 	c.node, err = consensus.New(consensus.Config{
-		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: log,
+		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
 		InflightBytes: c.inflightBytes(),
 	})

@@ -79,12 +79,21 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 			n.PeerLost(from)
 		}
 	})
-	for {
+	defer c.ahead.readAhead(from, 0, 0, 0)
+	for wasBehind := false; ; {
 		m, err := receiveMessage(conn)
 		if err != nil || m.From != from {
 			return
 		}
-		c.drive(func(n *consensus.Node) { n.Step(m) })
+		var lo, hi uint64
+		c.drive(func(n *consensus.Node) {
+			n.Step(m)
+			lo, hi = n.Unsent(from)
+		})
+		if wasBehind || lo < hi {
+			c.ahead.readAhead(from, lo, hi, c.inflightBytes())
+		}
+		wasBehind = lo < hi
 	}
 }
 

@@ -73,6 +73,9 @@ func (l *Log) findSegmentLocked(write uint64) int {
 // entryOverheadBytes is at least what protobuf adds to an entry's data.
 const entryOverheadBytes = 32
 
+// EntryBytes returns what an entry counts toward the limit of Entries.
+func EntryBytes(e *raftpb.Entry) uint64 { return uint64(len(e.GetData())) + entryOverheadBytes }
+
 // Entries implements raft.Storage. Entries that are no longer cached are read
 // from their segments; damage found there is ErrCorrupt, and fails the log.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
