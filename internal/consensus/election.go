@@ -15,7 +15,9 @@ type election struct {
 	heardLeaderAt int  // or when the term began, if that is later
 	gaveUp        bool // on waiting, since then
 	campaignAt    int
-	fruitless     int // terms begun since a leader was last heard
+	fruitless     int  // terms begun since a leader was last heard
+	yielded       bool // to another's campaign, in this term
+	withdrawn     bool // from its own last campaign
 
 	// The last silence that this replica gave up on, though the leader was heard again.
 	falseAlarmTicks, falseAlarmAt int
@@ -32,7 +34,7 @@ func (n *Node) heardLeader() {
 	} else {
 		n.outlasted(waited)
 	}
-	e.heardLeaderAt, e.gaveUp, e.fruitless, e.resigned = n.heardNow(), false, 0, false
+	e.heardLeaderAt, e.gaveUp, e.fruitless, e.resigned, e.yielded = n.heardNow(), false, 0, false, false
 	e.campaignAt = n.heardNow() + n.patience + n.ticksToTurn()
 }
 
@@ -85,8 +87,24 @@ func (n *Node) tickFollower() {
 		return
 	}
 	if n.election.gaveUp = true; n.mayLead() {
+		n.election.withdrawn = false
 		n.postponeCampaign(0)
 		_ = n.raft.Campaign() // never fails
+	}
+}
+
+// yieldTo makes way for a replica that asks for a pre-vote and would get ours. Two
+// that campaign together would each grant the other's, and then split the vote.
+// It yields only once, since the other may be unable to reach a quorum.
+func (n *Node) yieldTo(m *raftpb.Message) {
+	e, theirs := &n.election, Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	if e.yielded || n.leader != 0 || m.GetTerm() <= n.term || theirs.Before(n.last) {
+		return
+	}
+	if n.role == raft.StateFollower || (n.role == raft.StatePreCandidate && (n.last.Before(theirs) || m.GetFrom() < n.id)) {
+		due := e.campaignAt
+		n.postponeCampaign(0)
+		e.yielded, e.withdrawn, e.campaignAt = true, true, max(e.campaignAt, due)
 	}
 }
 
@@ -161,7 +179,7 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	n.idle = false
 	n.health.stall, n.health.handoverTo, n.proposedAt = stall{}, 0, 0
 	if newTerm {
-		e.heardLeaderAt, e.gaveUp, e.falseAlarmTicks = n.now, false, 0
+		e.heardLeaderAt, e.gaveUp, e.yielded, e.falseAlarmTicks = n.now, false, false, 0
 		e.fruitless++
 		n.postponeCampaign(n.extraPatience() / 2)
 	}

@@ -194,6 +194,12 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 		return
 	}
 	from.heardAt = n.heardNow()
+	switch t := m.GetType(); {
+	case t == raftpb.MsgPreVote:
+		n.yieldTo(m)
+	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
+		return
+	}
 	n.admitSelf(m)
 	_ = n.raft.Step(m) // fails only for a message that Raft should ignore
 	n.flush()
