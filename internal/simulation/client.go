@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
+	"keyspace/internal/consensus"
 	"keyspace/internal/shardapi"
 )
 
@@ -83,6 +84,36 @@ func (c *client) read(key string) {
 	r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: body}, reply: c.history.beginRead(key)}
 	for _, m := range c.machines {
 		c.send(m, r)
+	}
+	c.readWitnessed(r)
+}
+
+// readWitnessed asks every replica to vouch for the reign that one of them knows of, which may be over.
+func (c *client) readWitnessed(r request) {
+	source := pick(c.world, c.machines...).process
+	if source == nil {
+		return
+	}
+	status := source.node.Status()
+	reign := shardapi.Reign{Epoch: status.Epoch, Term: status.Term, Leader: status.Leader, Voters: len(source.members)}
+	var answer *shardapi.Reply
+	witnesses := 0
+	for _, m := range c.machines {
+		c.network.send(clientSide, m.id, func() {
+			m.receive(func(p *process) {
+				switch {
+				case !p.inEpoch() || !p.node.Vouches(consensus.Reign(reign)):
+					return
+				case p.id == reign.Leader:
+					answer = new(p.store.Read(r.Op, r.Body, nil))
+				default:
+					witnesses++
+				}
+				if answer != nil && witnesses >= reign.Witnesses() {
+					r.answer(*answer)
+				}
+			})
+		})
 	}
 }
 

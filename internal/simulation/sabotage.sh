@@ -34,6 +34,7 @@ without "the read barrier" internal/consensus/reads.go 's/if !n\.Serving() {/if 
 without "the duplicate check" internal/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 
 without "the quorum round of a read" internal/consensus/reads.go 's/n\.raft\.ReadIndex(nil)/n.readRoundConfirmed()/'
+without "the witnesses of a read" internal/shardapi/frames.go 's/return r\.Voters \/ 2/return 0/'
 without "the directory's sync" internal/wal/files.go 's/return d\.fs\.SyncDir(d\.path)/return nil/'
 without "the rewrite after a failed sync" internal/wal/open.go 's/WriteAt(sectors, /ReadAt(sectors, /'
 without "the witness's comparison" internal/wal/open.go 's/return behind/return current/'
