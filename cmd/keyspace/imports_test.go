@@ -13,10 +13,11 @@ var mayImport = map[string]string{
 	// Parts that know nothing of the store.
 	"codec":  "",
 	"faults": "",
-	"rpc":    "",
+	"tlsio":  "",
+	"rpc":    "tlsio",
 	"trust":  "",
 	"disk":   "faults",
-	"link":   "codec",
+	"link":   "tlsio codec",
 
 	// What routers and replicas agree on.
 	"shardapi":  "codec",

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/tlsio"
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
@@ -77,7 +78,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 	if config != nil {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // it parses, since it dialed
-		stream = tls.Client(socket, config)
+		stream = tlsio.Client(socket, config)
 	}
 	c := newConn(socket, stream)
 	defer context.AfterFunc(ctx, c.Close)()
@@ -99,7 +100,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn, Hello, error) {
 	stream := socket
 	if config != nil {
-		stream = tls.Server(socket, config)
+		stream = tlsio.Server(socket, config)
 	}
 	c := newConn(socket, stream)
 	defer time.AfterFunc(silenceLimit, c.Close).Stop()

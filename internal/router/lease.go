@@ -2,20 +2,14 @@ package router
 
 import (
 	"context"
-	"errors"
-	"io"
 	"math"
 	"math/rand/v2"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/trust"
 )
-
-// maxRenewals is how many keep-alives of one stream may be on their way through the log.
-const maxRenewals = 256
 
 func (p *port) leaseGrant(call *rpc.Call) {
 	c, fields, ok := p.admitKeyless(call, admission.Lease)
@@ -75,63 +69,3 @@ func (p *port) leaseLeases(call *rpc.Call) {
 	}
 }
 
-// A renewal is one keep-alive. Its other fields are set before done is closed.
-type renewal struct {
-	done chan struct{}
-	response
-	err error
-}
-
-// leaseKeepAlive answers in order, but does not wait for one renewal before it
-// starts the next: a client renews all its leases on one stream.
-func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
-	peer, renewals := stream.Peer(), make(chan *renewal, maxRenewals)
-	var ended error
-	go func() {
-		defer close(renewals)
-		for {
-			var body []byte
-			if body, ended = stream.Recv(); ended != nil {
-				return
-			}
-			r := &renewal{done: make(chan struct{})}
-			select {
-			case renewals <- r:
-			case <-ctx.Done():
-				return
-			}
-			go func() {
-				defer close(r.done)
-				r.response, r.err = p.renew(ctx, peer, body)
-			}()
-		}
-	}()
-	for r := range renewals {
-		if <-r.done; r.err != nil {
-			return r.err
-		}
-		if err := stream.Send(r.parts...); err != nil {
-			return err
-		}
-	}
-	if errors.Is(ended, io.EOF) {
-		return nil
-	}
-	return ended
-}
-
-func (p *port) renew(ctx context.Context, peer *rpc.Peer, body []byte) (response, error) {
-	id, ok := etcdwire.Int(body, 1)
-	if !ok {
-		return response{}, etcdwire.ErrMalformed
-	}
-	c, err := p.admit(peer, p.home, admission.Lease, nil, len(body))
-	if err != nil {
-		return response{}, err
-	}
-	reply := p.home.client.Do(ctx, shardapi.OpLeaseKeepAlive, encodeInts(id), c.ticket)
-	c.count(reply.Code)
-	return p.home.respond(reply)
-}

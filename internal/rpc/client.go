@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"keyspace/internal/tlsio"
 )
 
 // maxBacklogBytes of unsent requests make a Conn refuse more.
@@ -62,7 +64,7 @@ func Dial(ctx context.Context, address string, config *tls.Config) (*Conn, error
 		if config.ServerName == "" {
 			config.ServerName, _, _ = net.SplitHostPort(address) // valid, since it was dialled
 		}
-		scheme, conn = "https", tls.Client(socket, config)
+		scheme, conn = "https", tlsio.Client(socket, config)
 	}
 	c := newConn(conn, socket, scheme, address)
 	c.t.mu.Lock()

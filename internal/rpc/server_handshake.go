@@ -3,7 +3,6 @@ package rpc
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -13,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"keyspace/internal/tlsio"
 )
 
 var lastPeerID atomic.Uint64
@@ -44,7 +45,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 func (s *Server) handshake(socket net.Conn) (conn net.Conn, peer Peer, opening []byte, err error) {
 	conn, peer.ID = socket, lastPeerID.Add(1)
 	if s.options.TLS != nil {
-		secure := tls.Server(socket, s.options.TLS)
+		secure := tlsio.Server(socket, s.options.TLS)
 		if err := secure.Handshake(); err != nil {
 			if !errors.Is(err, io.EOF) { // as after a probe that only connects
 				s.warn("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)

@@ -1,0 +1,94 @@
+package router
+
+import (
+	"errors"
+	"io"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+// maxRenewals is how many keep-alives of one stream may be on their way through the log.
+const maxRenewals = 256
+
+// A renewal is one keep-alive.
+type renewal struct {
+	shardclient.Write
+	claim  claim
+	stream *rpc.Stream
+
+	done   chan struct{} // closed once the fields below are set
+	answer []byte
+	err    error
+}
+
+// Canceled reports whether the client has given up.
+func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }
+
+// Done takes the shard's reply.
+func (r *renewal) Done(reply shardapi.Reply) {
+	r.claim.count(reply.Code)
+	r.answer, r.err = append(r.claim.shard.header(reply.Revision), reply.Body...), errorOf(reply)
+	close(r.done)
+}
+
+// leaseKeepAlive answers in order, but does not wait for one renewal before it
+// starts the next: a client renews all its leases on one stream.
+func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
+	ctx, renewals := stream.Context(), make(chan *renewal, maxRenewals)
+	var ended error
+	go func() {
+		defer close(renewals)
+		for ended == nil {
+			var r *renewal
+			if r, ended = p.startRenewal(stream); ended == nil {
+				select {
+				case renewals <- r:
+				case <-ctx.Done():
+					ended = ctx.Err()
+				}
+			}
+		}
+	}()
+	for r := range renewals {
+		select {
+		case <-r.done:
+		case <-ctx.Done():
+			return outcome{code: shardapi.Unknown}
+		}
+		if r.err != nil {
+			return r.err
+		}
+		if err := stream.Send(r.answer); err != nil {
+			return err
+		}
+	}
+	if errors.Is(ended, io.EOF) {
+		return nil
+	}
+	return ended
+}
+
+// startRenewal waits for the stream's next request.
+func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
+	body, err := stream.Recv()
+	if err != nil {
+		return nil, err
+	}
+	id, ok := etcdwire.Int(body, 1)
+	if !ok {
+		return nil, etcdwire.ErrMalformed
+	}
+	r := &renewal{stream: stream, done: make(chan struct{})}
+	if r.claim, err = p.admit(stream.Peer(), p.home, admission.Lease, nil, len(body)); err != nil {
+		return nil, err
+	}
+	r.Write = shardclient.Write{
+		Op: shardapi.OpLeaseKeepAlive, Body: encodeInts(id), Deadline: stream.Deadline(), Ticket: r.claim.ticket, Caller: r,
+	}
+	p.home.client.Submit(&r.Write)
+	return r, nil
+}

@@ -1,0 +1,86 @@
+// Package tlsio is TLS whose large writes take few system calls. crypto/tls
+// makes one for each record of 16 KiB, which costs more than the encryption.
+package tlsio
+
+import (
+	"crypto/tls"
+	"net"
+	"sync"
+)
+
+const (
+	recordBytes = 16 << 10
+	// gatherBytes of records are written at once. With more, the peer would wait for the sender's cipher.
+	gatherBytes = 128 << 10
+)
+
+var buffers = sync.Pool{New: func() any { return new([gatherBytes + 2*recordBytes]byte) }}
+
+// A Conn is a tls.Conn on which only one goroutine at a time may call Write.
+type Conn struct {
+	*tls.Conn
+	socket gatherer
+}
+
+// Client is tls.Client.
+func Client(socket net.Conn, config *tls.Config) *Conn {
+	c := &Conn{socket: gatherer{Conn: socket}}
+	c.Conn = tls.Client(&c.socket, config)
+	return c
+}
+
+// Server is tls.Server.
+func Server(socket net.Conn, config *tls.Config) *Conn {
+	c := &Conn{socket: gatherer{Conn: socket}}
+	c.Conn = tls.Server(&c.socket, config)
+	return c
+}
+
+// Write returns once all of p has gone to the socket. After an error, some of what it counts may not have.
+func (c *Conn) Write(p []byte) (int, error) {
+	if len(p) <= recordBytes {
+		return c.Conn.Write(p)
+	}
+	if err := c.Handshake(); err != nil { // whose messages must not wait
+		return 0, err
+	}
+	buffer := buffers.Get().(*[gatherBytes + 2*recordBytes]byte)
+	defer buffers.Put(buffer)
+	_ = c.socket.gatherIn(buffer[:0]) // there is nothing to write yet
+	n, err := c.Conn.Write(p)
+	if last := c.socket.gatherIn(nil); err == nil {
+		err = last
+	}
+	return n, err
+}
+
+// A gatherer lies between TLS and the socket.
+type gatherer struct {
+	net.Conn
+	mu      sync.Mutex // since a Read may write too
+	records []byte     // nil unless it is gathering
+}
+
+// gatherIn writes what has gathered, and has further records go to buffer, or straight out if that is nil.
+func (g *gatherer) gatherIn(buffer []byte) (err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if len(g.records) > 0 {
+		_, err = g.Conn.Write(g.records)
+	}
+	g.records = buffer
+	return err
+}
+
+func (g *gatherer) Write(record []byte) (n int, err error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.records == nil {
+		return g.Conn.Write(record)
+	}
+	if g.records = append(g.records, record...); len(g.records) >= gatherBytes {
+		_, err = g.Conn.Write(g.records)
+		g.records = g.records[:0]
+	}
+	return len(record), err
+}
