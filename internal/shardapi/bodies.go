@@ -1,6 +1,7 @@
 package shardapi
 
 import (
+	"encoding/binary"
 	"time"
 
 	"keyspace/internal/codec"
@@ -31,25 +32,32 @@ type Cut struct {
 // 1 MiB. For a larger one, grpc-go's client clears a buffer as large as the largest that it has received of late.
 const PageBytes = 1<<20 - 1<<10
 
-// Append appends the page's encoding to b. KVs runs to the end of the message.
+// Append appends the page's encoding to b: KVs, the other fields, and their length in four bytes.
+// So a replica can make a page by appending one without KVs to the key-values that it has read.
 func (p Page) Append(b []byte) []byte {
+	b = append(b, p.KVs...)
+	start := len(b)
 	b = codec.AppendBool(codec.AppendInt(b, p.Count), p.More)
 	b = codec.AppendBytes(codec.AppendInt(b, p.Items), p.Next)
 	b = codec.AppendUint(b, uint64(len(p.Ahead)))
 	for _, c := range p.Ahead {
 		b = codec.AppendBytes(codec.AppendInt(b, c.Items), c.Next)
 	}
-	return append(b, p.KVs...)
+	return binary.LittleEndian.AppendUint32(b, uint32(len(b)-start))
 }
 
 // ParsePage decodes what Page.Append wrote.
 func ParsePage(b []byte) (Page, error) {
-	r := codec.NewReader(b)
-	p := Page{Count: r.Int(), More: r.Bool(), Items: r.Int(), Next: r.Bytes()}
+	end := len(b) - 4
+	if end < 0 || int(binary.LittleEndian.Uint32(b[end:])) > end {
+		return Page{}, codec.ErrMalformed
+	}
+	start := end - int(binary.LittleEndian.Uint32(b[end:]))
+	r := codec.NewReader(b[start:end])
+	p := Page{KVs: b[:start], Count: r.Int(), More: r.Bool(), Items: r.Int(), Next: r.Bytes()}
 	for range r.Count() {
 		p.Ahead = append(p.Ahead, Cut{Items: r.Int(), Next: r.Bytes()})
 	}
-	p.KVs = r.Rest()
 	return p, r.Err()
 }
 

@@ -155,12 +155,11 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	if !request.InKeyOrder() && x.tooLarge() {
 		return shardapi.ResponseTooLarge
 	}
-	var room [64]byte
 	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange || request.CountOnly)
 	if op == shardapi.OpRange || op == shardapi.OpRangeAhead {
 		page.Ahead = x.cutsAfter(request, page)
 	}
-	x.prepend(page.Append(room[:0]))
+	x.out = page.Append(x.out)
 	return shardapi.OK
 }
 
