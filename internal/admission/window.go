@@ -28,10 +28,12 @@ const (
 
 	// On a quick disk a window holds the mean of the last rounds to this part of the target, so that few
 	// writes take much longer. It moves gently, since routers hear of it late.
-	meanPart = 0.6
-	gain     = 0.15
+	// A mean that is over stallFactor times the best round comes of stalls, which a smaller window would not cure.
+	meanPart    = 0.6
+	stallFactor = 2
+	gain        = 0.15
 
-	// Where writes usually take this many times the target, only a queue that is such a part of their time matters.
+	// Where writes usually take this many times the target, that is noise. A queue then matters only if it is half their time.
 	noisyFactor = 3
 	usualRounds = 32
 
@@ -57,9 +59,9 @@ type Window struct {
 	size   float64
 	target time.Duration
 	factor float64
-	idle   time.Duration // the latency with next to nothing outstanding; only such a round can raise it
-	usual  time.Duration // the mean latency of about usualRounds
-	recent [standingRounds]time.Duration
+	idle   time.Duration   // the latency with next to nothing outstanding; only such a round can raise it
+	usual  time.Duration   // the mean latency of about usualRounds
+	recent []time.Duration // the last standingRounds
 
 	rounds     int // ended since the last probe of the idle latency
 	roundStart time.Duration
@@ -76,7 +78,8 @@ func NewWindow(critical bool) *Window {
 	return w
 }
 
-// Observe records an applied entry: the cost of its requests, and how long ago they reached the leader.
+// Observe records an applied entry: the cost of its requests, and how long they have taken,
+// including any wait on their way to the leader.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 	if cost == 0 { // an idle leader's own entry
 		w.idle += (latency - w.idle) / 8
@@ -98,17 +101,20 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	if probed {
 		if w.rounds %= probeEvery + probeLength; w.rounds == 0 {
 			// One round is a poor sample, so it counts for a part, unless the disk has become far quicker.
-			w.idle = min(w.idle+(min(latency, 2*w.idle)-w.idle)/3, 3*latency)
+			if 10*latency < w.idle && w.usual < 2*slices.Min(w.recent) {
+				w.idle = latency
+			} else if latency < w.idle || outstanding <= 2*minWindow {
+				w.idle += (min(latency, 3*w.idle) - w.idle) / 3
+			}
 		}
 		return
 	}
-	copy(w.recent[1:], w.recent[:])
-	w.recent[0] = latency
-	standing := slices.Min(w.recent[:])
+	w.recent = append(w.recent[max(0, len(w.recent)+1-standingRounds):], latency)
+	standing := slices.Min(w.recent)
 	if w.size == minWindow || outstanding <= minWindow {
 		w.idle = standing * 3 / 2 // the best of a few rounds is better than the mean
 	}
-	w.idle = min(w.idle, slices.Max(w.recent[:]))
+	w.idle = min(w.idle, slices.Max(w.recent))
 
 	idleTarget := w.factor * float64(w.idle)
 
@@ -119,14 +125,14 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	}
 
 	w.usual += (latency - w.usual) / usualRounds
-	target := max(float64(w.target), idleTarget, float64(w.usual)/noisyFactor)
+	target := max(float64(w.target), idleTarget, float64(w.usual)/2)
 	switch {
 	case float64(standing) > target:
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
 	case idleTarget <= float64(w.target) && w.usual < noisyFactor*w.target:
-		room := max(meanPart*target, idleTarget) / float64(w.recentMean())
+		room := max(meanPart*target, idleTarget) / float64(min(w.recentMean(), stallFactor*max(standing, 1)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
 	case float64(latency) < target:
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
@@ -137,7 +143,7 @@ func (w *Window) recentMean() (mean time.Duration) {
 	for _, latency := range w.recent {
 		mean += latency
 	}
-	return max(mean/standingRounds, 1)
+	return max(mean/time.Duration(len(w.recent)), 1)
 }
 
 func (w *Window) probing() bool { return w.rounds >= probeEvery }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"time"
 
 	"keyspace/internal/admission"
@@ -24,6 +25,7 @@ type router struct {
 	// The core's lock guards these.
 	flows             int // with writes waiting there
 	wroteAt, beaconAt time.Duration
+	quickest          time.Duration // the least time that a write has taken to get here
 }
 
 func (r *router) answer(seq, term uint64, reply shardapi.Reply) {
@@ -34,7 +36,7 @@ func (r *router) busy(now time.Duration) bool { return r.wroteAt != 0 && now-r.w
 
 // serveRouter takes a router's writes until the connection ends.
 func (c *core) serveRouter(conn *link.Conn) {
-	r := &router{conn: conn}
+	r := &router{conn: conn, quickest: math.MaxInt64}
 	c.mu.Lock()
 	c.routers[r] = struct{}{}
 	c.sendBeaconsLocked(false)
@@ -88,6 +90,9 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 	}
 	if w.Term != in.received.term {
 		in.pass()
+	}
+	if len(in.received.writes) == 0 {
+		in.received.sentAt = w.SentAt
 	}
 	in.received.add(in.from, w)
 	return nil

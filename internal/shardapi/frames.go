@@ -23,21 +23,25 @@ type WriteRequest struct {
 	// read settles a write that timed out.
 	Term     uint64
 	AppendBy time.Duration
-	Cost     int  // against the router's window
-	InDoubt  bool // an earlier attempt may have been appended
+	SentAt   time.Duration // on the same clock, or a little earlier
+	Cost     int           // against the router's window
+	InDoubt  bool          // an earlier attempt may have been appended
 	Command  Command
 }
 
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
+	b = codec.AppendInt(b, int64(w.AppendBy-w.SentAt))
 	return w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt))
 }
 
 // ParseWriteRequest decodes what WriteRequest.Append wrote.
 func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
-	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Cost: int(r.Int()), InDoubt: r.Bool(), Command: ReadCommand(&r)}
+	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int())}
+	w.SentAt = w.AppendBy - time.Duration(r.Int())
+	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	return w, r.Err()
 }
 

@@ -31,7 +31,7 @@ func roundTrip[T appender](t *testing.T, parse func([]byte) (T, error), want T) 
 func TestRoundTrips(t *testing.T) {
 	body := []byte("body")
 	reply := Reply{Code: Refused, Revision: 9, RetryAfter: 8, Body: body}
-	roundTrip(t, ParseWriteRequest, WriteRequest{Term: 1, AppendBy: -2, Cost: 3, InDoubt: true, Command: Command{Session: 4, Seq: 6, Floor: 5, Op: OpTxn, Body: body}})
+	roundTrip(t, ParseWriteRequest, WriteRequest{Term: 1, AppendBy: -2, SentAt: -7, Cost: 3, InDoubt: true, Command: Command{Session: 4, Seq: 6, Floor: 5, Op: OpTxn, Body: body}})
 	roundTrip(t, ParseWriteAnswer, WriteAnswer{Seq: 1, Term: 2, Reply: reply})
 	roundTrip(t, ParseReadRequest, ReadRequest{ID: 1, Op: OpRange, Linearizable: true, MinRevision: 2, Reign: Reign{3, 4, 5, 6}, Body: body})
 	roundTrip(t, ParseReadAnswer, ReadAnswer{ID: 1, Reply: reply})

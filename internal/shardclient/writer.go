@@ -175,6 +175,7 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
 		AppendBy: w.leader.clockAt(min(p.sendBy, now+max(attemptLife, 2*w.roundTrip))),
+		SentAt:   w.leader.clockAt(now),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Command:  shardapi.Command{Session: p.session, Seq: p.seq, Floor: w.floor, Op: write.Op, Body: write.Body},
