@@ -25,6 +25,7 @@ type session struct {
 	usedAt   time.Duration
 	floor    uint64
 	outcomes []numbered // ascending, and none below floor
+	room     []numbered // the array that outcomes slides along
 }
 
 type numbered struct {
@@ -96,6 +97,12 @@ func (s *session) find(seq uint64) (at int, found bool) {
 }
 
 func (s *session) remember(at int, seq uint64, o outcome) {
+	if n := len(s.outcomes); n == cap(s.outcomes) {
+		if len(s.room) <= 2*n || len(s.room) > 16*n+64 {
+			s.room = make([]numbered, 3*n+1)
+		}
+		s.outcomes = s.room[:copy(s.room, s.outcomes)]
+	}
 	s.outcomes = slices.Insert(s.outcomes, at, numbered{seq, o})
 	if len(s.outcomes) > maxOutcomes {
 		s.floor, s.outcomes = s.outcomes[0].seq+1, s.outcomes[1:]
