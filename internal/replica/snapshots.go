@@ -63,7 +63,8 @@ func (c *core) snapshotLoop() {
 // It differs between replicas, so that they do not all save at once.
 func (c *core) diskAllowance() int64 {
 	stats := c.store.Load().Stats()
-	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes
+	// A state that is mostly history is soon replaced, so each snapshot of it buys little.
+	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes)
 	return allowance + allowance/8*int64(c.self.RaftID%4)
 }
 
