@@ -69,7 +69,8 @@ func calls() (all []call) {
 		call{name: "put+event", valueBytes: 100, caller: (*caller).putAndSee},
 		call{name: "grant", limit: 50_000, caller: (*caller).grant},
 		call{name: "keep-alive", leases: 1000, caller: (*caller).keepAlive},
-		call{name: "revoke", leases: 10_000, limit: 10_000, caller: (*caller).revoke})
+		call{name: "revoke", leases: 10_000, limit: 10_000, caller: (*caller).revoke},
+		call{name: "members", caller: (*caller).members})
 }
 
 func (c *caller) holds(kv *mvccpb.KeyValue, key, value int) bool {
@@ -213,5 +214,13 @@ func (c *caller) revoke() step {
 	return func(ctx context.Context, i int) error {
 		_, err := c.client.Revoke(ctx, c.leases[i]) // fails unless the lease was there
 		return err
+	}
+}
+
+// members is answered from the endpoint's own memory, so it shows what the client and the connection cost.
+func (c *caller) members() step {
+	return func(ctx context.Context, _ int) error {
+		r, err := c.client.MemberList(ctx, clientv3.WithSerializable())
+		return check(err, func() bool { return len(r.Members) > 0 })
 	}
 }

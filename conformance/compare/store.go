@@ -147,7 +147,7 @@ func useRunning(_ context.Context, s *store) error {
 }
 
 func startEtcd(ctx context.Context, s *store) error {
-	scheme, flags := "http://", []string{"--quota-backend-bytes", strconv.Itoa(8 << 30)}
+	scheme, flags := "http://", []string{"--quota-backend-bytes", strconv.Itoa(32 << 30)}
 	if s.certs != nil {
 		scheme = "https://"
 		for _, side := range []string{"--", "--peer-"} {
