@@ -3,7 +3,7 @@
 // A frame is a little-endian length of 4 bytes, a CRC-32C of 4 bytes, a kind of
 // one byte and a payload. The length and checksum cover kind and payload. The
 // first frame each way is the handshake (see Hello). After that, a frame of kind
-// 0 is a ping if it is empty, and otherwise a pack: whole frames, compressed with zstd.
+// 0 is a ping if it is empty, and otherwise a pack: whole frames, compressed (see pack.go).
 //
 // Any goroutine may send, and sending never blocks: frames gather in a buffer
 // that one goroutine writes out, so a busy connection makes few system calls

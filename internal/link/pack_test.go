@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"testing"
 )
 
@@ -51,13 +52,27 @@ func TestPackedFramesArriveWholeAndInOrder(t *testing.T) {
 	}
 }
 
-func TestBadPacksAreRefused(t *testing.T) {
-	for name, block := range map[string][]byte{
-		"not zstd":  {5, 0xff, 0xff},
-		"too large": packer().EncodeAll(make([]byte, maxPackBytes+1), nil),
-	} {
-		if err := new(frameReader).unpack(block); !errors.Is(err, ErrBadFrame) {
-			t.Errorf("%s: %v", name, err)
-		}
+func TestAPackTooLargeIsRefused(t *testing.T) {
+	if err := new(frameReader).unpack(appendPack(nil, make([]byte, maxPackBytes+1))); !errors.Is(err, ErrBadFrame) {
+		t.Error(err)
 	}
+}
+
+// Any bytes come back from a pack, and taken for a pack they are unpacked or refused.
+func FuzzPack(f *testing.F) {
+	var text []byte
+	for i := range 100_000 {
+		text = strconv.AppendInt(text, int64(i*i*i), 32)
+	}
+	f.Add(text)
+	f.Add(appendPack(nil, text[:2000]))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var reader frameReader
+		if err := reader.unpack(appendPack(nil, input)); err != nil || !bytes.Equal(reader.buf, input) {
+			t.Fatalf("%d bytes came back as %d, with error %v", len(input), len(reader.buf), err)
+		}
+		if err := reader.unpack(input); err != nil && !errors.Is(err, ErrBadFrame) {
+			t.Fatal(err)
+		}
+	})
 }
