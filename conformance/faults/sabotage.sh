@@ -3,26 +3,14 @@
 # program without one safeguard, and the test that it names must object.
 set -eu
 cd "$(dirname "$0")/../.."
-scratch=$(mktemp -d)
-trap 'rm -rf "$scratch"' EXIT
-missed=0
+. scripts/sabotage-common.sh
 
 # without WHAT TEST OBJECTION FILE SED-SCRIPT
 without() {
-	sed "$5" "$4" >"$scratch/patched.go"
-	if cmp -s "$4" "$scratch/patched.go"; then
-		echo "the patch that removes $1 no longer fits $4" >&2
-		exit 2
-	fi
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$4" "$scratch/patched.go" >"$scratch/overlay.json"
-	go build -tags faults -overlay "$scratch/overlay.json" -o "$scratch/keyspace" ./cmd/keyspace
+	remove "$1" "$4" "$5"
+	go build -tags faults -overlay "$overlay" -o "$scratch/keyspace" ./cmd/keyspace
 	KEYSPACE_BINARY=$scratch/keyspace go -C conformance test ./faults -count 1 -long -run "$2" -rate 2000 >"$scratch/output" 2>&1 || true
-	if caught=$(grep -m 1 -o "$3.*" "$scratch/output"); then
-		printf 'without %s: %.170s\n' "$1" "$caught"
-	else
-		echo "without $1: NOT CAUGHT"
-		missed=1
-	fi
+	judge "$1" "$3"
 }
 
 without "the duplicate check" 'NoWriteDoes/three' 'a write runs at most once' \
@@ -43,4 +31,6 @@ without "a lease's timely end" 'Constantly' 'a TTL lease ends' \
 	internal/state/leases.go 's/l\.deadline = now + /l.deadline = now + time.Second + /'
 without "one revision of a watch feed" 'NoWriteDoes/three' 'a watch has no gap' \
 	internal/fanout/feed.go 's/ChangesRequest{From: h\.head + 1,/ChangesRequest{From: h.head + 1 + h.head%512\/511,/'
+without "the brake" 'SlowFollower' 'to serve again' \
+	internal/replica/ticks.go 's/c\.watchFollowersLocked()//'
 exit $missed

@@ -6,26 +6,14 @@
 set -eu
 cd "$(dirname "$0")/../.."
 seeds=${1:-20000}
-scratch=$(mktemp -d)
-trap 'rm -rf "$scratch"' EXIT
-missed=0
+. scripts/sabotage-common.sh
 
 # without WHAT FILE SED-SCRIPT
 without() {
-	sed "$3" "$2" >"$scratch/patched.go"
-	if cmp -s "$2" "$scratch/patched.go"; then
-		echo "the patch that removes $1 no longer fits $2" >&2
-		exit 2
-	fi
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/patched.go" >"$scratch/overlay.json"
-	go test -vet=off -overlay "$scratch/overlay.json" -c -o "$scratch/simulation" ./internal/simulation
+	remove "$@"
+	go test -vet=off -overlay "$overlay" -c -o "$scratch/simulation" ./internal/simulation
 	"$scratch/simulation" -test.run Seeds -test.timeout 0 -seeds "$seeds" -failures 1 >"$scratch/output" 2>&1 || true
-	if caught=$(grep -m 1 -o 'seed [0-9]* at .*' "$scratch/output"); then
-		printf 'without %s: caught by %.150s\n' "$1" "$caught"
-	else
-		echo "without $1: NOT CAUGHT in $seeds seeds"
-		missed=1
-	fi
+	judge "$1" 'seed [0-9]* at '
 }
 
 without "the log's sync" internal/wal/append.go 's/t\.file\.Sync()/error(nil)/'
