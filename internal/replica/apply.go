@@ -34,13 +34,15 @@ type applier struct {
 	*core
 	at        consensus.Position
 	conf      *raftpb.ConfState // at at, or nil if unknown
-	checkedAt time.Duration     // for history to compact
+	ahead     decoder
+	checkedAt time.Duration // for history to compact
 }
 
 func (c *core) applyLoop() {
 	a, switches := applier{core: c}, faults.For(c.RunDir, c.DataDir)
 	for jobs := range c.applyJobs.batches(c.ctx) {
 		switches.Wait(faults.HangApply)
+		a.ahead.expect(jobs)
 		for _, job := range jobs {
 			if err := a.run(job); err != nil {
 				c.fail(err)
@@ -83,6 +85,7 @@ func (a *applier) run(job applyJob) error {
 }
 
 func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
+	decoded := a.ahead.take()
 	if entry.GetIndex() <= a.at.Index {
 		return nil // a snapshot has covered it
 	}
@@ -101,6 +104,9 @@ func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
 		}
 		defer a.answeringAt.Store(0)
 		defer b.flush()
+	}
+	if decoded != nil {
+		return a.store.Load().ApplyDecoded(decoded, answer)
 	}
 	return a.store.Load().Apply(entry.GetData(), answer)
 }

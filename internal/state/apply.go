@@ -26,7 +26,8 @@ const (
 
 // writer is the memory that Apply reuses.
 type writer struct {
-	entry    decodedEntry
+	decoded  DecodedEntry
+	entry    *DecodedEntry
 	run      execution
 	requests [mvcc.AheadKeys]etcdwire.Request
 	parsed   [mvcc.AheadKeys]*etcdwire.Request // nil for a command that is no valid key-value write
@@ -45,13 +46,18 @@ type pendingReply struct {
 // once reads see its effect and with no lock held; the reply's body is valid
 // only during the call. An entry that cannot be decoded changes nothing.
 func (s *Store) Apply(entry []byte, answer func(i int, r shardapi.Reply)) error {
-	w := &s.writer
-	if err := w.entry.decode(entry); err != nil {
+	if err := s.writer.decoded.Decode(entry); err != nil {
 		return err
 	}
-	commands := w.entry.commands
+	return s.ApplyDecoded(&s.writer.decoded, answer)
+}
+
+// ApplyDecoded is Apply for an entry that has been decoded already.
+func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.Reply)) error {
+	w, commands := &s.writer, entry.commands
+	w.entry = entry
 	for done := 0; done < len(commands); done += len(w.replies) {
-		if !s.write(func() { s.runStep(commands[done:], answer == nil) }) {
+		if !s.write(func() { s.runStep(done, answer == nil) }) {
 			return ErrClosed
 		}
 		for i, start := 0, 0; answer != nil && i < len(w.replies); i++ {
@@ -84,8 +90,9 @@ func (s *Store) write(change func()) bool {
 	return true
 }
 
-func (s *Store) runStep(commands []shardapi.Command, quiet bool) {
+func (s *Store) runStep(first int, quiet bool) {
 	w := &s.writer
+	commands := w.entry.commands[first:]
 	x := &w.run
 	x.reset(s, x.out)
 	x.quiet = quiet
@@ -93,7 +100,7 @@ func (s *Store) runStep(commands []shardapi.Command, quiet bool) {
 	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
 		inGroup := i % mvcc.AheadKeys
 		if inGroup == 0 {
-			s.parseAhead(commands[i:min(i+mvcc.AheadKeys, len(commands))])
+			s.parseAhead(commands[i:min(i+mvcc.AheadKeys, len(commands))], w.entry.requests[min(first+i, len(w.entry.requests)):])
 		}
 		x.request = w.parsed[inGroup]
 		s.db.Expect(inGroup)
@@ -103,13 +110,18 @@ func (s *Store) runStep(commands []shardapi.Command, quiet bool) {
 }
 
 // parseAhead parses a group of commands, and finds the first key of each.
-func (s *Store) parseAhead(commands []shardapi.Command) {
+func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Request) {
 	w := &s.writer
 	var keys [mvcc.AheadKeys][]byte
 	for i, c := range commands {
 		r := &w.requests[i]
-		if w.parsed[i] = nil; isKeyValueWrite(c.Op) && r.Parse(c.Op, c.Body) == nil {
-			w.parsed[i], keys[i] = r, r.Ops[0].Key
+		if i < len(parsed) && len(parsed[i].Ops) > 0 {
+			r = &parsed[i]
+		} else if !isKeyValueWrite(c.Op) || r.Parse(c.Op, c.Body) != nil {
+			r = nil
+		}
+		if w.parsed[i] = r; r != nil {
+			keys[i] = r.Ops[0].Key
 			if len(r.Compares) > 0 {
 				keys[i] = r.Compares[0].Key
 			}

@@ -10,6 +10,7 @@ import (
 	"github.com/klauspost/compress/s2"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 )
 
@@ -44,14 +45,31 @@ func EncodeEntry(clock time.Duration, commands []byte) []byte {
 	return slices.Concat(prefix, commands)
 }
 
-// A decodedEntry's commands alias the entry or its own buffer.
-type decodedEntry struct {
+// A DecodedEntry is what can be done with an entry without the store, and so
+// beside Apply. Its commands alias the entry or its own buffer. It may be reused.
+type DecodedEntry struct {
 	clock    time.Duration
 	commands []shardapi.Command
 	buffer   []byte
+	requests []etcdwire.Request // of the first commands; one with no Ops is left for Apply to parse
 }
 
-func (d *decodedEntry) decode(entry []byte) error {
+// ParseAll spares Apply the parsing of the usual writes.
+func (d *DecodedEntry) ParseAll() {
+	const mostCommands, mostParts = 4096, 8 // which bound the memory that is kept
+	n := min(len(d.commands), mostCommands)
+	d.requests = slices.Grow(d.requests[:0], n)[:n]
+	for i := range d.requests {
+		c, r := &d.commands[i], &d.requests[i]
+		if !isKeyValueWrite(c.Op) || r.Parse(c.Op, c.Body) != nil || cap(r.Ops)+cap(r.Compares) > mostParts {
+			*r = etcdwire.Request{}
+		}
+	}
+}
+
+// Decode reads an entry.
+func (d *DecodedEntry) Decode(entry []byte) error {
+	d.requests = d.requests[:0]
 	r := codec.NewReader(entry)
 	format := r.Byte()
 	d.clock = time.Duration(r.Int())
