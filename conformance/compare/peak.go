@@ -15,8 +15,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
 )
 
@@ -241,16 +243,16 @@ func (w *swapper) swap() {
 }
 
 func (w *swapper) answered(reply []byte, st *status.Status) {
-	var r pb.TxnResponse // A PutResponse has its header in the same place.
+	revision, succeeded := readReply(reply)
 	switch {
 	case st.Message() == rpctypes.ErrTooManyRequests.Error(): // etcd gives it more than one code
 		w.refused++
 	case st != nil:
 		w.err = st.Err()
-	case proto.Unmarshal(reply, &r) != nil || !w.blind && !r.Succeeded || r.GetHeader().GetRevision() <= w.key.revision:
-		w.err = fmt.Errorf("%w: swap of %s at revision %d: %v", errWrong, w.key.name, w.key.revision, &r)
+	case !w.blind && !succeeded || revision <= w.key.revision:
+		w.err = fmt.Errorf("%w: swap of %s at revision %d: %x", errWrong, w.key.name, w.key.revision, reply)
 	default:
-		w.key.revision, w.key.value = r.Header.Revision, w.nextValue
+		w.key.revision, w.key.value = revision, w.nextValue
 		w.latencies = append(w.latencies, time.Since(w.began))
 		if w.began.After(w.halfway) {
 			w.late++
@@ -261,6 +263,19 @@ func (w *swapper) answered(reply []byte, st *status.Status) {
 	} else {
 		w.swap()
 	}
+}
+
+// readReply reads a TxnResponse or a PutResponse, and gives revision 0 for a malformed one. It
+// leaves no garbage, since this program's collector would show in the latencies that it measures.
+func readReply(reply []byte) (revision int64, succeeded bool) {
+	field, _, n := protowire.ConsumeTag(reply)
+	branch, ok := etcdwire.Int(reply, 2)
+	if !ok || field != 1 {
+		return 0, false
+	}
+	header, _ := protowire.ConsumeBytes(reply[n:])
+	revision, _ = etcdwire.Int(header, 3)
+	return revision, branch != 0
 }
 
 // readBack checks that the store holds each key's last acknowledged write, and nothing else.

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"sync/atomic"
 	"text/tabwriter"
 	"time"
@@ -35,6 +36,7 @@ const (
 
 // sustain prints what one shard takes for a long time, and what that does to the lease shard. Each row has a new cluster.
 func sustain(ctx context.Context, o options, certs *certificates) error {
+	debug.SetGCPercent(400) // each collection here delays the renewals
 	w := tabwriter.NewWriter(os.Stdout, 0, 0, 1, ' ', tabwriter.AlignRight)
 	fmt.Fprintf(w, "Writes of %d bytes to one shard for %v, on %d cores with %d routers\n", peakValueBytes, o.sustain, o.storeCores, o.routers)
 	fmt.Fprintln(w, "in flight\tstored/s\tin second half\tp99 ms\tCPU us/write\trefused\tsnapshots\trenewals/s\tfailed\tp99 ms\t")
