@@ -26,9 +26,11 @@ const (
 	// leader. So the window may grow to this multiple of what the leader holds.
 	unseenFactor = 16
 
-	// On a quick disk a window holds the mean of the last rounds to this part of the target, so that few
-	// writes take much longer. It moves gently, since routers hear of it late.
+	// Where an entry can take under one part in quickFactor of the target, a window holds the mean of the last
+	// rounds to meanPart of it, so that few writes take much longer. It moves gently, since routers hear of it late.
+	// A slower disk or network takes about that long under any load, so there it would only lose throughput.
 	// A mean that is over stallFactor times the best round comes of stalls, which a smaller window would not cure.
+	quickFactor = 12
 	meanPart    = 0.6
 	stallFactor = 2
 	gain        = 0.15
@@ -56,12 +58,13 @@ const (
 // them all, and a slow sync or a wait for a core only some. And its target is
 // never below a multiple of the latency that the shard has when nearly empty.
 type Window struct {
-	size   float64
-	target time.Duration
-	factor float64
-	idle   time.Duration   // the latency with next to nothing outstanding; only such a round can raise it
-	usual  time.Duration   // the mean latency of about usualRounds
-	recent []time.Duration // the last standingRounds
+	size     float64
+	target   time.Duration
+	factor   float64
+	idle     time.Duration   // the latency with next to nothing outstanding; only such a round can raise it
+	quickest time.Duration   // of any entry
+	usual    time.Duration   // the mean latency of about usualRounds
+	recent   []time.Duration // the last standingRounds
 
 	rounds     int // ended since the last probe of the idle latency
 	roundStart time.Duration
@@ -71,7 +74,7 @@ type Window struct {
 
 // NewWindow returns the window of a new leader.
 func NewWindow(critical bool) *Window {
-	w := &Window{size: firstWindow, target: normalLatency, factor: normalIdleFactor}
+	w := &Window{size: firstWindow, target: normalLatency, factor: normalIdleFactor, quickest: math.MaxInt64}
 	if critical {
 		w.target, w.factor = criticalLatency, criticalIdleFactor
 	}
@@ -81,6 +84,7 @@ func NewWindow(critical bool) *Window {
 // Observe records an applied entry: the cost of its requests, and how long they have taken,
 // including any wait on their way to the leader.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
+	w.quickest = min(w.quickest, latency)
 	if cost == 0 { // an idle leader's own entry
 		w.idle += (latency - w.idle) / 8
 		return
@@ -131,7 +135,7 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case idleTarget <= float64(w.target) && w.usual < noisyFactor*w.target:
+	case quickFactor*w.quickest < w.target && idleTarget <= float64(w.target) && w.usual < noisyFactor*w.target:
 		room := max(meanPart*target, idleTarget) / float64(min(w.recentMean(), stallFactor*max(standing, 1)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
 	case float64(latency) < target:
