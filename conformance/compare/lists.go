@@ -18,6 +18,8 @@ import (
 const (
 	listsName = "full list"
 	listRuns  = 3
+	// A listing that takes longer than longList is run once.
+	longList = 20 * time.Second
 	// mostOverhead bounds what a key-value takes beyond its value.
 	mostOverhead = 128
 	// maxUnpagedPods keeps one response within gRPC's 2 GiB.
@@ -94,7 +96,9 @@ func medianTime(do func() error) (time.Duration, error) {
 		if err := do(); err != nil {
 			return 0, err
 		}
-		times = append(times, time.Since(began))
+		if times = append(times, time.Since(began)); times[0] > longList {
+			break
+		}
 	}
 	return quantile(times, 0.5), nil
 }
