@@ -31,6 +31,7 @@ func (p *process) registerMetrics() metrics {
 	flag("leader", "1 if the replica leads its shard.", func(s Status) bool { return s.Role == RoleLeader })
 	flag("recovering", "1 while the replica neither votes nor answers.", func(s Status) bool { return s.Role == RoleRecovering })
 	gauge("term", "The Raft term, which rises with each election.", func() int64 { return int64(p.status().Term) })
+	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "election_timeout_seconds", Help: "The silence after which the replica takes its leader or quorum to be gone."}, p.electionTimeout)
 	gauge("applied_index", "The last log entry applied.", func() int64 { return int64(p.status().Applied) })
 	gauge("revision", "The shard's revision here.", func() int64 { return p.storeStats().Revision })
 	gauge("keys", "Keys stored.", func() int64 { return p.storeStats().Keys })
@@ -69,4 +70,14 @@ func (p *process) windowSize() int64 {
 		return 0
 	}
 	return int64(c.proposer.window.Size())
+}
+
+func (p *process) electionTimeout() float64 {
+	c := p.core.Load()
+	if c == nil {
+		return 0
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return float64(c.node.Status().PatienceTicks) * c.ticks.every.Seconds()
 }
