@@ -38,9 +38,18 @@ one flow, 62 ns with 10,000 and 110 ns with a million (`BenchmarkQueue`, busy ma
 | With 100 flows, each had to fill the level by itself to be found out, and the last had 16,000 queued | Heavy p99 2.2 s; some refused after 3.2 s | For a second after an overflow, no flow may get as far ahead as the one that overflowed. p99 354 ms, all of it at the onset |
 | After a 4 s stall, the lease flow's expired requests marked it as flooding | 4,151 new renewals refused during the drain | No blame during a stall or for 500 ms after |
 
-With those the quiet p99 over the whole run was still 134 ms beside 10,000 flows, all from the first half second. That part cannot be
-fixed: a quiet flow's first request and 10,000 heavy flows' first requests look the same. The test now leaves the first 500 ms out of
-the latency, though not out of the refusals, and the manual says so.
+With those the quiet p99 over the whole run was still 134 ms beside 10,000 flows, all from the first half second. We wrote that this
+could not be fixed, since a quiet flow's first request and 10,000 heavy flows' first requests look the same, and left 500 ms out of the test.
+That was wrong. They differ as soon as a heavy flow asks again, 25 ms later, but the queue took no notice until it had served the first.
+
+| 10,000 flows, 12 s, three seeds | Quiet requests over 50 ms, at a capacity of 40,000/s | At 7,500/s | Refusals over 100 ms, at 7,500/s |
+|---|---|---|---|
+| Before | 4 to 12 of 490 | 49 to 59 of 590 | 5.2% |
+| Asking again spends credit at once | 0 to 2 | 21 to 27 | 3.6% |
+| And in a crowd of 1,024, a third waiting request is refused at once. Kept | 0 to 2 | 21 to 27 | 0.7% |
+| The same for a second request | 0 to 2, and one refused | 19 to 25, and one refused | 0.2% |
+
+The test holds the whole run to 50 ms again. On a slow shard the onset still costs a quiet tenant about half a second.
 
 ## What real processes found
 
@@ -56,7 +65,7 @@ the latency, though not out of the refusals, and the manual says so.
   now takes longer in a crowd. The simulated queue settles at about 200 requests, not 4,500.
 - What a flow queued before it was blamed is served late or expires at 3 s. Beside 10,000 flows that is over 1% of all refusals, so their p99 is
   3 s. We tried dropping that backlog at the next sweep. In simulation the crowd's refusal p99 fell to 976 ms, but that of one flow and of 200
-  rose from 0 to 105 and 226 ms, and the crowd no longer settled. Not kept.
+  rose from 0 to 105 and 226 ms, and the crowd no longer settled. Not kept; finding the crowd out sooner, as above, cured it.
 - With clients that retry at once and keep 200,000 writes in flight, refusals took 2.6 s at p99 on a very busy machine and 1.2 to 2 s on
   8 cores. That is about the writes in flight over the rate of refusing, so the queue is in the connections, where admission cannot reach it.
 - A lease leader paused during `lease-flood` (100,000/s, busy machine): a gap of 311 ms, and all 132,000 renewals stored.
@@ -64,8 +73,5 @@ the latency, though not out of the refusals, and the manual says so.
   request a second takes half a minute to show that it is greedy. The quiet flows wait 1 to 2 s meanwhile.
 - A generator with a bound on writes in flight is a closed loop. Small drills therefore show long waits and few refusals, as designed.
 
-## The byte budget
-
-A tenant may hold 8 times the space that is free below 90%, like a dynamic threshold in a switch's buffer. Alone that fails with
-10,000 equal tenants: the free space settles at 1/80,000 of the budget, less than one window, and then everybody is refused. So the last
-tenth is handed out by comparison with the mean instead.
+The byte budget is in [the-end-of-the-budget.md](the-end-of-the-budget.md), and clients that retry at once are in
+[retry-storms.md](retry-storms.md).

@@ -97,14 +97,15 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, excused bool) bool 
 	f.pushBack(waiter[T]{item: item, cost: cost, since: now})
 	l.items++
 	l.cost += cost
-	if idle {
+	switch {
+	case idle:
 		heap.Push(&l.byStart, f)
 		heap.Push(&l.byEnd, f)
-	} else if f.start < l.clock && now >= f.floodingUntil {
+	case f.start < l.clock && now >= f.floodingUntil:
 		// Asking again spends credit at once. When a crowd arrives, its flows thus fall behind
 		// the quiet ones at their second request, long before each has been served or refused.
 		l.delay(f, min(cost, l.clock-f.start))
-	} else {
+	default:
 		l.byEnd.fix(f)
 	}
 	return true

@@ -1,0 +1,25 @@
+# Clients that retry at once
+
+## The problem
+
+In `overload-retry` every refused write is offered again at once, up to 200,000 in flight. Refusals took 860 ms at p99, and so did the quiet
+tenant's writes. The routers used 1.1 cores each, and their fair queues were short. By Little's law, 200,000 writes at 450,000 refusals a second take
+440 ms, and they spent it in the generator's buffers and the sockets, first come, first served.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Cheaper refusals | 100 ms needs over 2 million a second, and the quiet tenant's 50 ms twice that. A router spends 4.4 µs on one, on one goroutine for each of 8 connections |
+| A cheaper generator | It was the narrower end. One recorder lock was 70% of its waiting, and a heap of deadlines 13% of its CPU. Without them it sent 807,000/s |
+| Fewer streams on a connection | The client queues the rest, the quiet tenant's too. Not built |
+| Hold every refusal for a fixed 60 ms | Clears the connection only up to about 30,000 in flight, and slows refusals that were quick. Not built |
+| Hold refusals for as long as the connection's queue. Kept | Below |
+
+## The brake
+
+A router cannot see a queue inside its client, but an HTTP/2 ping waits in the same buffers. While it refuses, a router pings. For as long as a ping is
+over 5 ms late, the time for which refusals are held grows with the clock; otherwise it falls at half that speed. The writes in flight then wait as 48 bytes
+each in the router, where others can pass them. Their refusals come no later than they did, since the rate of refusing is the same.
+
+A client that does not retry gets nothing from a hold, so the hold must not creep up on it. It grows only if pings are late over a third of the time.
