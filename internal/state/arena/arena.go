@@ -1,6 +1,6 @@
 // Package arena allocates memory that the garbage collector never sees.
 //
-// Blocks of one size class share slabs, each a mapping of its own. Free only
+// Blocks of one size class share slabs of 2 MiB. Free only
 // marks a slot. Tidy moves the blocks out of a class's emptiest slab once the
 // class has too many free slots, or has not needed them for long, and gives that slab back to the system.
 //
@@ -38,6 +38,7 @@ type Ref uint64
 
 type slab struct {
 	class   *class
+	space   *space // nil for a block so large that it has a mapping of its own
 	id      uint32
 	used    int      // slots
 	touched int      // slots that were ever used; the pages of the others are not resident
@@ -61,6 +62,8 @@ type Arena struct {
 	spareIDs []uint32
 	classes  []*class // by classOf; nil until used
 	resident int64
+
+	plain, huge space
 
 	reserve     chan unsafe.Pointer // slabs that are ready for use
 	reserveUsed bool                // since the last Settle
@@ -220,5 +223,7 @@ func (a *Arena) Close() {
 			a.unmapSlab(s)
 		}
 	}
+	a.plain.close()
+	a.huge.close()
 	*a = Arena{}
 }

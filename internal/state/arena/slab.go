@@ -1,11 +1,6 @@
 package arena
 
-import (
-	"fmt"
-	"unsafe"
-
-	"golang.org/x/sys/unix"
-)
+import "unsafe"
 
 // The first touch of a huge page takes 100 µs, or 7 ms in a virtual machine
 // whose host has taken the memory back. So a large arena keeps some slabs ready:
@@ -30,9 +25,12 @@ func (a *Arena) mapSlab(c *class) *slab {
 		}
 	}
 	a.slabs[s.id] = s
-	if c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes && a.reserveWanted() > 0 {
-		a.bases[s.id] = a.takeReserve()
-	} else {
+	switch {
+	case c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes && a.reserveWanted() > 0:
+		s.space, a.bases[s.id] = &a.huge, a.takeReserve()
+	case c.slotBytes <= slabBytes:
+		s.space, a.bases[s.id] = &a.plain, a.plain.take(false)
+	default:
 		a.bases[s.id] = mapAligned(c.mappedBytes(), false)
 	}
 	c.slabs++
@@ -49,13 +47,10 @@ func (a *Arena) takeReserve() unsafe.Pointer {
 		a.reserve = make(chan unsafe.Pointer, maxReserve+1)
 	}
 	for ; a.ordered <= a.reserveWanted(); a.ordered++ {
-		go func(reserve chan<- unsafe.Pointer) {
-			base := mapAligned(slabBytes, true)
-			for offset := 0; offset < slabBytes; offset += unix.Getpagesize() {
-				*(*byte)(unsafe.Add(base, offset)) = 0
-			}
+		go func(base unsafe.Pointer, reserve chan<- unsafe.Pointer) {
+			makeResident(slabMemory(base))
 			reserve <- base
-		}(a.reserve)
+		}(a.huge.take(true), a.reserve)
 	}
 	a.ordered--
 	a.reserveUsed = true
@@ -64,7 +59,11 @@ func (a *Arena) takeReserve() unsafe.Pointer {
 
 func (a *Arena) unmapSlab(s *slab) {
 	c := s.class
-	unmap(a.bases[s.id], c.mappedBytes())
+	if s.space != nil {
+		s.space.release(a.bases[s.id])
+	} else {
+		unmap(a.bases[s.id], c.mappedBytes())
+	}
 	a.slabs[s.id], a.bases[s.id] = nil, nil
 	a.spareIDs = append(a.spareIDs, s.id)
 	a.resident -= int64(s.touched * c.slotBytes)
@@ -75,29 +74,6 @@ func (a *Arena) unmapSlab(s *slab) {
 
 func (a *Arena) trimReserve(keep int) {
 	for ; a.ordered > keep; a.ordered-- {
-		unmap(<-a.reserve, slabBytes)
-	}
-}
-
-// mapAligned maps a huge page more than it needs, and trims both ends. It keeps
-// the higher part, which touches the last mapping, so that the system counts them as one.
-func mapAligned(size uintptr, huge bool) unsafe.Pointer {
-	raw, err := unix.MmapPtr(-1, 0, nil, size+slabBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_ANON|unix.MAP_PRIVATE)
-	if err != nil {
-		panic(fmt.Sprintf("arena: cannot map %d bytes: %v", size, err))
-	}
-	tail := uintptr(raw) % slabBytes
-	base := unsafe.Add(raw, slabBytes-tail)
-	unmap(raw, slabBytes-tail)
-	if tail > 0 {
-		unmap(unsafe.Add(base, size), tail)
-	}
-	advisePageSize(unsafe.Slice((*byte)(base), size), huge)
-	return base
-}
-
-func unmap(p unsafe.Pointer, size uintptr) {
-	if err := unix.MunmapPtr(p, size); err != nil {
-		panic(fmt.Sprintf("arena: cannot unmap %d bytes: %v", size, err))
+		a.huge.release(<-a.reserve)
 	}
 }
