@@ -49,6 +49,7 @@ var (
 type Conn struct {
 	socket net.Conn // the TCP connection
 	stream net.Conn // socket, or TLS on top of it
+	remote bool
 	frames frameReader
 	packed frameReader // what is left of the last pack
 	packs  atomic.Bool // set once the handshake is over
@@ -68,6 +69,9 @@ type Conn struct {
 func newConn(socket, stream net.Conn) *Conn {
 	c := &Conn{socket: socket, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	c.frames = frameReader{source: impatientReader{stream}, limit: maxHelloBytes}
+	here, _, _ := net.SplitHostPort(socket.LocalAddr().String())
+	there, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	c.remote = here != there
 	c.mu.written.L = &c.mu
 	go c.writeLoop()
 	return c
@@ -156,6 +160,9 @@ func (c *Conn) More() bool {
 	}
 	return c.frames.more()
 }
+
+// Remote reports whether the two ends have different addresses, and so are taken to be on different machines.
+func (c *Conn) Remote() bool { return c.remote }
 
 // Closed returns a channel that is closed when the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }

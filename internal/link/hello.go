@@ -91,7 +91,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 		c.Close()
 		return nil, err
 	}
-	c.packs.Store(packs(socket, hello.Purpose))
+	c.packs.Store(packs(c, hello.Purpose))
 	return c, nil
 }
 
@@ -120,7 +120,7 @@ func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn
 		return nil, hello, err
 	}
 	c.Send(0, func(b []byte) []byte { return append(b, magic...) })
-	c.packs.Store(packs(socket, hello.Purpose))
+	c.packs.Store(packs(c, hello.Purpose))
 	return c, hello, nil
 }
 

@@ -3,7 +3,6 @@ package link
 import (
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync"
 
@@ -35,11 +34,7 @@ func newPacker() any { return &packer{huffman: huff0.Scratch{Reuse: huff0.ReuseP
 
 // packs reports whether large writes are worth compressing. Between machines the network costs more for a byte
 // than packing does. Raft's entries are S2 blocks already, but Huffman coding takes a fifth off those too.
-func packs(socket net.Conn, purpose Purpose) bool {
-	local, _, _ := net.SplitHostPort(socket.LocalAddr().String())
-	remote, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	return purpose != Snapshots && local != remote
-}
+func packs(c *Conn, purpose Purpose) bool { return purpose != Snapshots && c.remote }
 
 // pack returns frames as one frame that holds a pack, built in buf, or as they are if that gains little.
 func pack(frames []byte, buf *[]byte) []byte {

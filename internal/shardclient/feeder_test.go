@@ -8,7 +8,7 @@ import (
 
 func TestTheFeederStaysWhileItKeepsUp(t *testing.T) {
 	leader, first, second := &replica{id: 1}, &replica{id: 2}, &replica{id: 3}
-	r := &routes{leader: leader, fallback: leader, followers: []*replica{first, second}, earlierRevision: 100}
+	r := &routes{leader: leader, fallback: leader, followers: []*replica{first, second}, earlierRevision: 100, leaderRemote: true}
 	var f feeder
 	for i, step := range []struct {
 		reply shardapi.Reply
@@ -25,7 +25,10 @@ func TestTheFeederStaysWhileItKeepsUp(t *testing.T) {
 			t.Fatalf("after step %d it picks replica %d", i, f.pick(r).id)
 		}
 	}
-	if r.followers = nil; f.pick(r) != leader {
+	if r.leaderRemote = false; f.pick(r) != leader {
+		t.Error("it does not pick a leader on this machine")
+	}
+	if r.followers, r.leaderRemote = nil, true; f.pick(r) != leader {
 		t.Error("with no follower it does not pick the leader")
 	}
 }

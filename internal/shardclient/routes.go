@@ -61,6 +61,7 @@ type routes struct {
 	replaced   chan struct{}   // closed when requests should go elsewhere
 
 	earlierRevision int64 // in the beacon before news
+	leaderRemote    bool
 }
 
 func (c *Client) forgiveSilenceLocked(now time.Duration) {
@@ -101,6 +102,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	var leader *contact
 	if next.leader != nil {
 		leader, next.fallback = &next.leader.contact, next.leader
+		next.leaderRemote = leader.conn.Remote()
 	}
 	if next.fallback != nil {
 		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision
