@@ -54,5 +54,8 @@ type File interface {
 	io.Closer
 	Size() (int64, error)
 	Truncate(size int64) error
+	// Push hands what has been written to the device, and waits for that. It is cheaper
+	// than Sync, and promises nothing. After an error, treat the file as if Sync had failed.
+	Push() error
 	Sync() error
 }

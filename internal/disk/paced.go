@@ -85,22 +85,25 @@ func (f timedFile) Sync() error {
 	return f.File.Sync()
 }
 
-// A pacedFile waits for each step of a write, and syncs it before the next, so
+// A pacedFile waits for each step of a write, and pushes it before the next, so
 // that the page cache never holds a backlog to drop on the disk at once.
 type pacedFile struct {
 	File
-	pace     *pace
-	lead     time.Duration
-	unsynced atomic.Int64
+	pace               *pace
+	lead               time.Duration
+	unpushed, unsynced atomic.Int64
 }
+
+// mostUnsyncedBytes bounds what the device's own cache can hold for a critical sync to flush.
+const mostUnsyncedBytes = 4 << 20
 
 func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 	written := 0
 	for written < len(b) {
 		step := f.pace.stepBytes(time.Now())
-		room := step - int(f.unsynced.Load())
+		room := step - int(f.unpushed.Load())
 		if room <= 0 {
-			if err := f.Sync(); err != nil {
+			if err := f.endStep(); err != nil {
 				return written, err
 			}
 			room = step
@@ -109,6 +112,7 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 		time.Sleep(f.pace.reserve(time.Now(), len(piece)) - f.lead)
 		n, err := f.File.WriteAt(piece, offset+int64(written))
 		written += n
+		f.unpushed.Add(int64(n))
 		f.unsynced.Add(int64(n))
 		if err != nil {
 			return written, err
@@ -117,9 +121,22 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 	return written, nil
 }
 
+func (f *pacedFile) endStep() error {
+	if f.unsynced.Load() >= mostUnsyncedBytes {
+		return f.Sync()
+	}
+	return f.timed(f.File.Push)
+}
+
 func (f *pacedFile) Sync() error {
-	bytes, start := f.unsynced.Swap(0), time.Now()
-	if err := f.File.Sync(); err != nil {
+	f.unsynced.Store(0)
+	return f.timed(f.File.Sync)
+}
+
+// timed tells the pace how long the disk took over the last step.
+func (f *pacedFile) timed(store func() error) error {
+	bytes, start := f.unpushed.Swap(0), time.Now()
+	if err := store(); err != nil {
 		return err
 	}
 	f.pace.synced(bytes, time.Since(start))

@@ -1,0 +1,4 @@
+package disk
+
+// Push is a whole sync here: macOS cannot write out a file's data alone.
+func (f osFile) Push() error { return f.Sync() }
