@@ -11,13 +11,14 @@ import (
 // also import what those may, and a directory's subpackages count as it.
 var mayImport = map[string]string{
 	// Parts that know nothing of the store.
-	"codec":  "",
-	"faults": "",
-	"tlsio":  "",
-	"rpc":    "tlsio",
-	"trust":  "",
-	"disk":   "faults",
-	"link":   "tlsio codec",
+	"codec":   "",
+	"faults":  "",
+	"tlsio":   "",
+	"rpc":     "tlsio",
+	"trust":   "",
+	"disk":    "faults",
+	"netpace": "",
+	"link":    "codec netpace tlsio",
 
 	// What routers and replicas agree on.
 	"shardapi":  "codec",

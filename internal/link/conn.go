@@ -21,6 +21,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"keyspace/internal/netpace"
 )
 
 // A Kind says what a frame holds. Kind 0 is the link's own.
@@ -57,6 +59,7 @@ type Conn struct {
 	closed chan struct{}
 
 	writing sync.Mutex // held through each write to stream
+	pacer   atomic.Pointer[netpace.Pacer]
 
 	mu struct {
 		sync.Mutex
@@ -76,6 +79,9 @@ func newConn(socket, stream net.Conn) *Conn {
 	go c.writeLoop()
 	return c
 }
+
+// Pace has this end keep out of the way of critical traffic, as far as that class should.
+func (c *Conn) Pace(class netpace.Class) { c.pacer.Store(netpace.New(c.socket, class)) }
 
 // Send queues a frame and has it written at once. Payload appends the frame's
 // payload to its argument. On a closed connection the frame is dropped.
@@ -233,6 +239,9 @@ func (c *Conn) writeLoop() {
 func (c *Conn) write(parts ...[]byte) error {
 	c.writing.Lock()
 	defer c.writing.Unlock()
+	for _, part := range parts {
+		c.pacer.Load().Count(len(part))
+	}
 	_, err := (*net.Buffers)(&parts).WriteTo(c.stream)
 	if err != nil {
 		err = fmt.Errorf("link: %w", err)

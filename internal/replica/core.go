@@ -219,6 +219,7 @@ func (c *core) serveConnection(socket net.Conn) {
 	}
 	defer release()
 	defer conn.Close()
+	c.pace(conn, hello.Purpose)
 	switch hello.Purpose {
 	case link.Writes:
 		c.serveRouter(conn)

@@ -11,6 +11,7 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
+	"keyspace/internal/netpace"
 	"keyspace/internal/topology"
 )
 
@@ -45,6 +46,15 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 	return conn, release, nil
 }
 
+// pace has a connection give way by the shard's class, except that snapshots and lists are never critical.
+func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
+	class := netpace.Class(c.self.Shard.Class)
+	if class == netpace.Critical && (purpose == link.Snapshots || purpose == link.Bulk) {
+		class = netpace.Normal
+	}
+	conn.Pace(class)
+}
+
 // admitPeer refuses the old self of a replica that has moved, which would be a
 // second voter with one ID. It calls hangUp if the peer moves before release.
 func (c *core) admitPeer(h link.Hello, hangUp func()) (release func(), err error) {
@@ -63,6 +73,7 @@ func (c *core) admitPeer(h link.Hello, hangUp func()) (release func(), err error
 
 func (c *core) keepConnected(p *peer) {
 	link.Maintain(c.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
+		c.pace(conn, link.Raft)
 		c.mu.Lock()
 		p.conn = conn
 		c.mu.Unlock()
@@ -112,6 +123,7 @@ func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
 		return err
 	}
 	defer hangUp()
+	c.pace(conn, link.Snapshots)
 	meta, file, err := c.log.OpenSnapshot()
 	if err != nil {
 		return err

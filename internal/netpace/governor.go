@@ -1,0 +1,139 @@
+package netpace
+
+import (
+	"slices"
+	"time"
+)
+
+// Rates are in bytes a second.
+const (
+	stepEvery = 10 * time.Millisecond
+
+	unlimited = 2e9
+
+	// A queue counts once it has stood for this many steps. A stall of either machine is shorter.
+	standingSteps = 3
+
+	// The kernel sends segments in pairs, and a receiver acknowledges them in pairs. That much
+	// of a round trip is no queue, nor are so few in flight. It matters only where segments are huge.
+	pairedSegments = 2
+	fewSegments    = 3
+
+	// A cut is deeper for a longer queue. It starts from the limit, or from
+	// burstiness times the rate achieved if that is less.
+	gentlestCut, deepestCut = 0.9, 0.6
+	cutPerSecond            = 20
+	burstiness              = 1.3
+
+	// The limit creeps up, so that it passes the hop's rate by little before a queue shows.
+	// The longer none does, the faster it grows, up to a share of leap in each step.
+	creep     = 100e3
+	leap      = 0.04
+	leapSteps = 150
+
+	// A queue that outlasts this many steps at the floor is somebody else's.
+	foreignSteps = 50
+
+	// A socket that stays this slow and unlimited is left unwatched.
+	restRate  = 1e6
+	restSteps = 5
+)
+
+// A sample is what TCP knows of a socket.
+type sample struct {
+	acknowledged, received uint64 // bytes, ever
+	inFlight, segmentBytes float64
+	roundTrip, shortest    time.Duration
+	stale                  bool // nothing was acknowledged since the last, so roundTrip is old
+}
+
+// A governor chooses the limit for one direction of a socket.
+type governor struct {
+	inbound   bool
+	tolerated time.Duration // of queue
+	floor     float64
+
+	limit   float64
+	rate    float64                      // achieved over the last few steps
+	queues  [standingSteps]time.Duration // the newest first
+	foreign time.Duration                // queue that is there whatever we do
+
+	// Counts of steps.
+	sinceCut, calm, floored, slow int
+}
+
+// newGovernor has a bulk socket give way before a normal one, and further.
+func newGovernor(class Class, inbound bool) governor {
+	if class == Bulk {
+		return governor{inbound: inbound, tolerated: 2 * time.Millisecond, floor: 2e6, limit: unlimited}
+	}
+	return governor{inbound: inbound, tolerated: 4 * time.Millisecond, floor: 16e6, limit: unlimited}
+}
+
+// step takes a sample and the rate since the one before, and reports whether the limit has changed.
+func (g *governor) step(s sample, rate float64) (changed bool) {
+	before := g.limit
+	g.rate += (rate - g.rate) / 4
+	g.sinceCut++
+	if !s.stale {
+		queue := g.queueIn(s)
+		g.foreign = min(g.foreign, queue)
+		copy(g.queues[1:], g.queues[:])
+		g.queues[0] = queue - g.foreign
+	}
+	if queue := slices.Min(g.queues[:]); !s.stale && queue > g.tolerated+s.shortest/4 && g.rate > restRate {
+		g.giveWay(queue, s.roundTrip)
+	} else {
+		g.calm, g.floored = min(g.calm+1, leapSteps), 0
+		boldness := float64(g.calm) / leapSteps
+		g.limit = min(g.limit*(1+leap*boldness*boldness)+creep, unlimited)
+	}
+	if g.slow++; rate > restRate || g.limit < unlimited {
+		g.slow = 0
+	}
+	return g.limit != before
+}
+
+// queueIn returns how much of a sample's round trip is spent in a queue.
+func (g *governor) queueIn(s sample) time.Duration {
+	timeFor := func(bytes float64) time.Duration {
+		return time.Duration(bytes / max(g.rate, g.floor) * float64(time.Second))
+	}
+	trip := s.roundTrip
+	if !g.inbound {
+		if s.inFlight <= fewSegments*s.segmentBytes {
+			return 0
+		}
+		// TCP's average remembers a late acknowledgement for a while. What is in flight does not.
+		trip = min(trip, timeFor(s.inFlight))
+	}
+	return max(trip-s.shortest-timeFor(pairedSegments*s.segmentBytes), 0)
+}
+
+// giveWay cuts the limit, unless the last cut has yet to show or is draining the queue.
+func (g *governor) giveWay(queue, roundTrip time.Duration) {
+	g.calm = 0
+	if g.limit <= g.floor {
+		if g.floored++; g.floored >= foreignSteps {
+			g.foreign, g.queues = g.foreign+queue, [standingSteps]time.Duration{}
+		}
+		return
+	}
+	draining := g.queues[0] < g.queues[standingSteps-1]*9/10
+	if draining || g.sinceCut < standingSteps+int(roundTrip/stepEvery) {
+		return
+	}
+	cut := max(gentlestCut-cutPerSecond*(queue-g.tolerated).Seconds(), deepestCut)
+	g.limit, g.sinceCut = max(min(g.limit, burstiness*g.rate)*cut, g.floor), 0
+}
+
+func (g *governor) resting() bool { return g.slow >= restSteps }
+
+// window returns the bytes in flight at which a peer sends at the limit, once the queue is as long as is tolerated.
+func (g *governor) window(s sample) int {
+	const widest = 1 << 30
+	if g.limit == unlimited {
+		return widest
+	}
+	return int(min(max(g.limit*(s.shortest+g.foreign+g.tolerated).Seconds(), pairedSegments*s.segmentBytes), widest))
+}

@@ -1,0 +1,190 @@
+package netpace
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+)
+
+const (
+	ms   = time.Millisecond
+	tick = 250 * time.Microsecond // of the model
+)
+
+// A hop is a model of a network's slowest part: one queue, first come first served.
+type hop struct {
+	capacity  float64
+	roundTrip time.Duration
+	// stall stops it for up to that long, about ten times a second.
+	stall time.Duration
+	// foreign is a queue that stands from the tenth second, whatever is sent.
+	foreign time.Duration
+}
+
+// A flow is a model of a socket. As TCP does, it sends until a megabyte is in flight.
+type flow struct {
+	class       Class
+	demand      float64 // 0 for all that it can send
+	from, until time.Duration
+	client      bool // it is held by its window and not by its rate
+
+	governor
+	sample
+	backlog, lately, total float64
+}
+
+type parcel struct {
+	flow         *flow
+	bytes        float64
+	sent, leaves time.Duration
+}
+
+// run returns the p99 of the hop's queue, and each flow's mean rate while it had something to send.
+func (h hop) run(paced bool, flows ...flow) (time.Duration, []float64) {
+	const length = 60 * time.Second
+	random := rand.New(rand.NewPCG(1, 1))
+	for i := range flows {
+		f := &flows[i]
+		f.governor, f.sample = newGovernor(f.class, f.client), sample{segmentBytes: 1448, shortest: h.roundTrip, roundTrip: h.roundTrip}
+		if f.until == 0 {
+			f.until = length
+		}
+	}
+	var (
+		parcels []parcel
+		queues  []time.Duration
+		free    time.Duration
+	)
+	for now := time.Duration(0); now < length; now += tick {
+		free = max(free, now)
+		if h.stall > 0 && random.IntN(int(100*ms/tick)) == 0 {
+			free += time.Duration(random.Int64N(int64(h.stall)))
+		}
+		queues = append(queues, free-now)
+		for i := range flows {
+			f := &flows[i]
+			if bytes := f.send(now); bytes > 0 {
+				free += time.Duration(bytes / h.capacity * float64(time.Second))
+				parcels = append(parcels, parcel{f, bytes, now, free})
+			}
+		}
+		trip := h.roundTrip
+		if now > 10*time.Second {
+			trip += h.foreign
+		}
+		for ; len(parcels) > 0 && parcels[0].leaves+trip <= now; parcels = parcels[1:] {
+			p, f := parcels[0], parcels[0].flow
+			f.inFlight, f.lately, f.total = f.inFlight-p.bytes, f.lately+p.bytes, f.total+p.bytes
+			f.roundTrip += (now - p.sent - f.roundTrip) / 8
+		}
+		for i := range flows {
+			if f := &flows[i]; paced && (now+time.Duration(i)*ms)%stepEvery == 0 {
+				f.stale = f.lately == 0
+				f.step(f.sample, f.lately/stepEvery.Seconds())
+				f.lately = 0
+			}
+		}
+	}
+	slices.Sort(queues)
+	rates := make([]float64, len(flows))
+	for i, f := range flows {
+		rates[i] = f.total / (f.until - f.from).Seconds()
+	}
+	return queues[len(queues)*99/100], rates
+}
+
+func (f *flow) send(now time.Duration) float64 {
+	if now < f.from || now >= f.until {
+		return 0
+	}
+	if f.backlog += f.demand * tick.Seconds(); f.demand == 0 {
+		f.backlog = 1 << 20
+	}
+	room := min(1<<20-f.inFlight, f.limit*tick.Seconds())
+	if f.client {
+		room = float64(min(1<<20, f.window(f.sample))) - f.inFlight
+	}
+	bytes := max(min(f.backlog, room), 0)
+	f.backlog, f.inFlight = f.backlog-bytes, f.inFlight+bytes
+	return bytes
+}
+
+func sum(rates []float64) (total float64) {
+	for _, rate := range rates {
+		total += rate
+	}
+	return total
+}
+
+var gigabit = hop{capacity: 125e6, roundTrip: ms}
+
+func TestAFullHopKeepsAShortQueue(t *testing.T) {
+	bulk, client := flow{class: Bulk}, flow{class: Bulk, client: true}
+	for _, c := range []struct {
+		name     string
+		hop      hop
+		flows    []flow
+		maxQueue time.Duration
+	}{
+		{"two senders", gigabit, []flow{bulk, bulk}, 6 * ms},
+		{"four", gigabit, slices.Repeat([]flow{bulk}, 4), 6 * ms},
+		{"twenty", gigabit, slices.Repeat([]flow{bulk}, 20), 12 * ms},
+		{"clients", gigabit, slices.Repeat([]flow{client}, 8), 8 * ms},
+		{"a quarter of the speed", hop{capacity: 30e6, roundTrip: ms}, []flow{bulk, bulk}, 10 * ms},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			unpaced, _ := c.hop.run(false, slices.Clone(c.flows)...)
+			queue, rates := c.hop.run(true, slices.Clone(c.flows)...)
+			t.Logf("queue p99 %v, or %v unpaced; %.0f%% of the hop", queue, unpaced, 100*sum(rates)/c.hop.capacity)
+			if queue > c.maxQueue || queue > unpaced/2 || sum(rates) < 0.85*c.hop.capacity || slices.Min(rates) < slices.Max(rates)/3 {
+				t.Errorf("want a queue of at most %v, 85%% of the hop and nobody starved; the rates are %.0f", c.maxQueue, rates)
+			}
+		})
+	}
+}
+
+func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
+	queue, rates := gigabit.run(true, flow{class: Bulk}, flow{class: Bulk}, flow{class: Bulk, from: 20 * time.Second, until: 30 * time.Second})
+	t.Logf("queue p99 %v, rates %.0f", queue, rates)
+	if queue > 6*ms || rates[0]+rates[1] < 100e6 || rates[2] < 25e6 {
+		t.Fail()
+	}
+}
+
+func TestBulkGivesWayToNormal(t *testing.T) {
+	_, rates := gigabit.run(true, flow{class: Normal, demand: 60e6}, flow{class: Bulk}, flow{class: Bulk}, flow{class: Bulk})
+	if rates[0] < 59e6 || sum(rates) < 100e6 {
+		t.Errorf("the rates are %.0f", rates)
+	}
+}
+
+func TestDelayThatIsNotOursCostsLittle(t *testing.T) {
+	for name, h := range map[string]hop{
+		"stalls":           {capacity: 1250e6, roundTrip: ms, stall: 10 * ms},
+		"a standing queue": {capacity: 1250e6, roundTrip: ms, foreign: 6 * ms},
+		"a long way":       {capacity: 1250e6, roundTrip: 8 * ms},
+	} {
+		if _, rates := h.run(true, flow{class: Bulk, demand: 100e6}); rates[0] < 95e6 {
+			t.Errorf("with %s, only %.0f of 100 MB/s were sent", name, rates[0]/1e6)
+		}
+	}
+}
+
+func TestAGovernorRestsOnlyWithoutALimit(t *testing.T) {
+	g := newGovernor(Bulk, false)
+	for range 20 {
+		g.step(sample{inFlight: 1 << 20, roundTrip: 20 * ms, shortest: ms}, 50e6)
+	}
+	if g.limit > 50e6 {
+		t.Fatalf("the limit is %.0f behind a queue", g.limit)
+	}
+	for steps := 0; !g.resting(); steps++ {
+		if g.step(sample{stale: true}, 0); steps > 500 {
+			t.Fatal("an idle socket is watched for ever")
+		}
+	}
+	if g.limit != unlimited {
+		t.Errorf("it rests at a limit of %.0f", g.limit)
+	}
+}

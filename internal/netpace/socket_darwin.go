@@ -1,0 +1,12 @@
+package netpace
+
+import (
+	"errors"
+	"syscall"
+)
+
+func inspect(syscall.RawConn) (sample, error) { return sample{}, errors.ErrUnsupported }
+
+func limitRate(syscall.RawConn, float64) error { return errors.ErrUnsupported }
+
+func limitWindow(syscall.RawConn, int) error { return errors.ErrUnsupported }

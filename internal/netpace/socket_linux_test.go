@@ -1,0 +1,74 @@
+package netpace
+
+import (
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// connect returns a paced server's end and a client's. Another loopback address stands for another machine.
+func connect(t *testing.T, class Class, from string) (server, client net.Conn) {
+	t.Helper()
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer l.Close()
+	client, err = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", l.Addr().String())
+	must(t, err)
+	server, err = Listen(l, class).Accept()
+	must(t, err)
+	t.Cleanup(func() { _, _ = server.Close(), client.Close() })
+	return server, client
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestCriticalAndLocalSocketsAreLeftAlone(t *testing.T) {
+	for class, from := range map[Class]string{Critical: "127.0.0.2", Bulk: "127.0.0.1"} {
+		server, _ := connect(t, class, from)
+		if _, plain := server.(*net.TCPConn); !plain {
+			t.Errorf("a %s socket from %s is paced", class, from)
+		}
+	}
+}
+
+func TestTheKernelTakesLimitsAndLiftsThem(t *testing.T) {
+	server, _ := connect(t, Bulk, "127.0.0.2")
+	socket := server.(pacedConn).pacer.socket
+	for limit, want := range map[float64]uint64{5e6: 5e6, unlimited: 1<<64 - 1} {
+		must(t, limitRate(socket, limit))
+		must(t, limitWindow(socket, 100_000))
+		must(t, socket.Control(func(fd uintptr) {
+			rate, _ := unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
+			window, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP)
+			if rate != want || window != 100_000 {
+				t.Errorf("a limit of %.0f gave a rate of %d and a window of %d", limit, rate, window)
+			}
+		}))
+	}
+}
+
+func TestWatchingEndsWhenASocketFallsQuiet(t *testing.T) {
+	server, client := connect(t, Bulk, "127.0.0.2")
+	go func() { _, _ = io.Copy(io.Discard, client) }()
+	pacer := server.(pacedConn).pacer
+	for range 2 {
+		_, err := server.Write(make([]byte, 4*wakeBytes))
+		must(t, err)
+		for deadline := time.Now().Add(time.Minute); pacer.unwatched.Load() != 0; time.Sleep(stepEvery) {
+			if time.Now().After(deadline) {
+				t.Fatal("it is still watched")
+			}
+		}
+	}
+	if s, err := inspect(pacer.socket); err != nil || s.acknowledged == 0 || s.shortest == 0 || s.segmentBytes == 0 {
+		t.Errorf("the kernel said %+v, %v", s, err)
+	}
+}
