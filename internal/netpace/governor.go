@@ -1,6 +1,7 @@
 package netpace
 
 import (
+	"math"
 	"slices"
 	"time"
 )
@@ -27,7 +28,7 @@ const (
 
 	// The limit creeps up, so that it passes the hop's rate by little before a queue shows.
 	// The longer none does, the faster it grows, up to a share of leap in each step.
-	creep     = 100e3
+	creep     = 18 // times its square root, in each step: 100 kB/s at 30 MB/s. Slow sockets so gain on quick ones.
 	leap      = 0.04
 	leapSteps = 150
 
@@ -81,12 +82,12 @@ func (g *governor) step(s sample, rate float64) (changed bool) {
 		copy(g.queues[1:], g.queues[:])
 		g.queues[0] = queue - g.foreign
 	}
-	if queue := slices.Min(g.queues[:]); !s.stale && queue > g.tolerated+s.shortest/4 && g.rate > restRate {
+	if queue := slices.Min(g.queues[:]); queue > g.tolerated+s.shortest/4 && g.rate > restRate {
 		g.giveWay(queue, s.roundTrip)
 	} else {
 		g.calm, g.floored = min(g.calm+1, leapSteps), 0
 		boldness := float64(g.calm) / leapSteps
-		g.limit = min(g.limit*(1+leap*boldness*boldness)+creep, unlimited)
+		g.limit = min(g.limit*(1+leap*boldness*boldness)+creep*math.Sqrt(g.limit), unlimited)
 	}
 	if g.slow++; rate > restRate || g.limit < unlimited {
 		g.slow = 0
