@@ -68,3 +68,43 @@ the replica's lock, which must never wait for the network.
 - Clearing up through the unified port compacted the default shard, not the one measured, and failed with a future revision.
 - etcd refuses with "too many requests" under more than one gRPC code, so the message is what is matched.
 - Four local runs at loads of 17 to 98 ranked two builds both ways round. Only the quiet machine could decide.
+
+## Second round: fewer trips
+
+Figures here are from an 8-core virtual machine, the store on four cores, with builds run in turn. Its speed drifts by a third within minutes.
+A call that the router answers from memory (`members`) takes 183 µs, and each further hop costs about as much. So hops count, and little else does.
+
+**The router asks the followers itself.** A linearizable read took three trips in a row: to the router, to the leader, and from there to a follower.
+The third only shows that no later leader had been elected when the read began, and anybody can ask that. With four reads or fewer under way, the
+router now asks the followers beside the read. Each vouches only if it is proven and follows that leader in that term and epoch. The leader skips its round only
+if its whole log is applied and its voters are the ones that the router counts. Any doubt, or 10 ms without a majority, falls back to the leader's round.
+
+| Six runs each | Before | After |
+|---|---|---|
+| Lone get | 810 to 985 µs | 478 to 570 µs |
+| Lone watch creation | 683 to 858 µs | 416 to 580 µs |
+| Watches created by 128 callers, who also gained four barriers at once | 6,300 to 7,300/s | 8,400 to 15,000/s |
+
+It gains nothing while the shard is writing, since the read then waits for a commit anyway. A leader's lease would save the same trip, but needs
+clocks, and forbids the immediate election that makes failover quick. Without the witnesses the simulation found a stale read at seed 3238, but none
+in the first 2,000, so two direct tests cover the rule as well. Adding these reads shifted the simulation's dice and showed a slow failover that was already there.
+
+| Tried and dropped | Result |
+|---|---|
+| Witnesses for every read, under load too | 50,500 gets/s against 52,800 |
+| 256 reads to a connection, not 16 | 53,100 against 52,800 |
+| Writing to the socket from the sender's goroutine, in links and in `rpc` | Lone get 398 to 554 µs against 523 to 611, put 746 to 914 against 815 to 930; four runs each. The trial could block. A safe one needs non-blocking writes under TLS, and a rule for when to batch |
+| Yielding before a write, so that more gathers | Gets 60,200/s against 53,300 with both writers yielding, no gain with either alone, and none for puts. The ranges overlap widely |
+| No pacing of the log, to see if it slows a put of 1 MB | No difference beyond the noise |
+
+Kept: TLS records are written 128 KiB at a time (`tlsio`), where crypto/tls makes a system call for each 16 KiB. `rpc` writes 512 KiB at a time, not 128: an undecoded
+stream of 40,000 pods went from 188 to 134 ms, and a lone get of 1 MB from 2,140 to 1,620 µs (medians of six). A keep-alive no longer has a goroutine of its own.
+
+**Still slower, and why.** etcd answers a keep-alive and a watch creation in one hop. Each way to match that changes an answer:
+
+| Idea | What it breaks |
+|---|---|
+| Answer a keep-alive from the router, with the time that is already logged | It reports a shorter TTL, and a revoked lease as alive |
+| Log a renewal with slack, and skip those that follow soon | It helps a benchmark that renews one lease often, and no client: they renew at a third of the TTL |
+| Answer from the leader's memory, and have a new leader extend every lease | Leases end up to a whole TTL late after each election |
+| Confirm a watch that names its revision at once, and check compaction afterwards | The confirmation's header has a stale revision, where etcd's is current. The differential test compares it |

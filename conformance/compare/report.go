@@ -42,12 +42,12 @@ type halves struct{ name, left, right any }
 
 // printHalves prints a table that has each target once in each half. It leaves out targets with no figures.
 func printHalves(w io.Writer, title string, columns []column, rowsOf func(column) []halves) {
-	var names string
+	var names strings.Builder
 	var table []halves
 	for _, c := range columns {
 		rows := rowsOf(c)
 		if len(rows) > 0 {
-			names += c.name + "\t"
+			names.WriteString(c.name + "\t")
 		}
 		for i, row := range rows {
 			if i == len(table) {
@@ -57,7 +57,7 @@ func printHalves(w io.Writer, title string, columns []column, rowsOf func(column
 		}
 	}
 	if len(table) > 0 {
-		fmt.Fprintf(w, "%s\n\t%s|\t%[2]s\n", title, names)
+		fmt.Fprintf(w, "%s\n\t%s|\t%[2]s\n", title, &names)
 	}
 	for _, row := range table {
 		fmt.Fprintf(w, "%s\t%s|\t%s\n", row.name, row.left, row.right)

@@ -244,7 +244,7 @@ func TestListsOfManyPages(t *testing.T) {
 		streamed, err := clientv3.GetStreamToGetResponse(chunks)
 		must(t, err)
 		want := min(cmp.Or(limit, keys), keys-first)
-		for _, list := range []*clientv3.GetResponse{get(t, client, key(first), options...), (*clientv3.GetResponse)(streamed)} {
+		for _, list := range []*clientv3.GetResponse{get(t, client, key(first), options...), streamed} {
 			if len(list.Kvs) != want || int(list.Count) != keys-first || list.More != (want < keys-first) {
 				t.Fatalf("limit %d from %d: %d keys, count %d, more %t", limit, first, len(list.Kvs), list.Count, list.More)
 			}

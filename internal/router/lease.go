@@ -68,4 +68,3 @@ func (p *port) leaseLeases(call *rpc.Call) {
 		})
 	}
 }
-

@@ -312,7 +312,10 @@ func TestPagesOnTheSamePort(t *testing.T) {
 				code         int
 				body         string
 			}{{"GET", "/health?x=1", 503, long}, {"HEAD", "/health", 503, ""}, {"GET", "/other", 404, "404 page not found\n"}} {
-				response := must(client.Do(must(http.NewRequestWithContext(t.Context(), want.method, url+want.path, nil))))
+				response, err := client.Do(must(http.NewRequestWithContext(t.Context(), want.method, url+want.path, nil)))
+				if err != nil {
+					t.Fatal(err)
+				}
 				body := string(must(io.ReadAll(response.Body)))
 				_ = response.Body.Close()
 				typed := want.code == 404 || response.Header.Get("Content-Type") == "text/x"

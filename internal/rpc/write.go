@@ -12,7 +12,7 @@ const (
 	directBytes = 256 << 10
 	// turnBytes is how much queued data one write takes. It is all that a small
 	// message can find ahead of it in this process.
-	turnBytes = 128 << 10
+	turnBytes = 512 << 10
 )
 
 // frameBuffer holds encoded frames. Connections borrow one only while they have output.
