@@ -192,7 +192,12 @@ func (p *process) applyEntry(e *raftpb.Entry) {
 	if len(e.Data) > 0 {
 		requests := p.waiting[p.applied]
 		delete(p.waiting, p.applied)
-		must(p.store.Apply(e.Data, func(i int, r shardapi.Reply) {
+		var decoded state.DecodedEntry
+		must(decoded.Decode(e.Data))
+		if (p.id+e.GetIndex())%2 == 0 {
+			decoded.ParseAll() // as a replica does when entries are waiting
+		}
+		must(p.store.ApplyDecoded(&decoded, func(i int, r shardapi.Reply) {
 			if i < len(requests) {
 				requests[i].answer(r)
 			}

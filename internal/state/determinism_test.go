@@ -59,7 +59,7 @@ func randomRead(r *randomreq.Source) (shardapi.Op, []byte) {
 	}
 }
 
-// Four replicas get the same commands. One is restored from its own snapshots,
+// Five replicas get the same commands. One has them parsed ahead, one is restored from its own snapshots,
 // one builds no replies and never frees history, and one gets each command again
 // and again. All must answer alike, and end with the same snapshot.
 func TestReplicasAgree(t *testing.T) {
@@ -68,6 +68,8 @@ func TestReplicasAgree(t *testing.T) {
 			t.Parallel()
 			r := randomreq.New(seed)
 			plain, restored, quiet, repeated := newShard(t), newShard(t), newShard(t), newShard(t)
+			ahead := newShard(t)
+			ahead.ahead = new(DecodedEntry)
 			defer quiet.Snapshot().Close()
 			var sent []shardapi.Command
 			var answers []shardapi.Reply
@@ -80,12 +82,13 @@ func TestReplicasAgree(t *testing.T) {
 					commands, sent = append(commands, c), append(sent, c)
 				}
 				now := plain.now + time.Duration(r.Int64N(int64(400*time.Millisecond)))
-				plain.now, restored.now, repeated.now = now, now, now
+				plain.now, restored.now, repeated.now, ahead.now = now, now, now, now
 				want := plain.apply(commands...)
 				answers, r.Revision = append(answers, want[1:]...), plain.Stats().Revision
 				if err := quiet.Apply(entryOf(now, commands...), nil); err != nil {
 					t.Fatal(err)
 				}
+				same(t, "parsed ahead", ahead.apply(commands...), want)
 				same(t, "after a restore", restored.apply(commands...), want)
 				same(t, "with duplicates", repeated.apply(commands...), want)
 				if len(sent) > 0 {
@@ -96,11 +99,11 @@ func TestReplicasAgree(t *testing.T) {
 					restored.restore(restored.save(restored.Snapshot()))
 				}
 				op, body := randomRead(r)
-				for _, other := range []*shard{restored, quiet, repeated} {
+				for _, other := range []*shard{restored, quiet, repeated, ahead} {
 					same(t, fmt.Sprint("read ", op), other.Read(op, body, nil), plain.Read(op, body, nil))
 				}
 			}
-			for _, other := range []*shard{restored, quiet, repeated} {
+			for _, other := range []*shard{restored, quiet, repeated, ahead} {
 				same(t, "snapshot", other.save(other.Snapshot()), plain.save(plain.Snapshot()))
 			}
 			if rebuilt < 450 {

@@ -16,7 +16,8 @@ import (
 type shard struct {
 	testing.TB
 	*Store
-	now time.Duration
+	now   time.Duration
+	ahead *DecodedEntry // if set, entries are parsed into it first
 }
 
 func newShard(tb testing.TB) *shard {
@@ -43,7 +44,11 @@ func entryOf(now time.Duration, commands ...shardapi.Command) []byte {
 
 func (s *shard) apply(commands ...shardapi.Command) (replies []shardapi.Reply) {
 	s.Helper()
-	err := s.Apply(entryOf(s.now, commands...), func(i int, r shardapi.Reply) {
+	apply := s.Apply
+	if s.ahead != nil {
+		apply = s.applyAhead
+	}
+	err := apply(entryOf(s.now, commands...), func(i int, r shardapi.Reply) {
 		if i != len(replies) || s.Stats().Revision < r.Revision {
 			s.Errorf("reply %d came as number %d, or before its revision was published", len(replies), i)
 		}
@@ -54,6 +59,14 @@ func (s *shard) apply(commands ...shardapi.Command) (replies []shardapi.Reply) {
 		s.Fatal(err)
 	}
 	return replies
+}
+
+func (s *shard) applyAhead(entry []byte, answer func(int, shardapi.Reply)) error {
+	if err := s.ahead.Decode(entry); err != nil {
+		return err
+	}
+	s.ahead.ParseAll()
+	return s.ApplyDecoded(s.ahead, answer)
 }
 
 // pass moves the clock, and applies empty entries until the store has nothing left to do.
