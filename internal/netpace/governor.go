@@ -32,6 +32,9 @@ const (
 	leap      = 0.04
 	leapSteps = 150
 
+	// A hop that falters is soon itself again. So each step regains a part of the way back to most of the former limit.
+	regain, regainShare = 0.1, 0.85
+
 	// A queue that outlasts this many steps at the floor is somebody else's.
 	foreignSteps = 50
 
@@ -55,6 +58,7 @@ type governor struct {
 	floor     float64
 
 	limit   float64
+	former  float64                      // the limit before the last run of cuts
 	rate    float64                      // achieved over the last few steps
 	queues  [standingSteps]time.Duration // the newest first
 	foreign time.Duration                // queue that is there whatever we do
@@ -85,9 +89,7 @@ func (g *governor) step(s sample, rate float64) (changed bool) {
 	if queue := slices.Min(g.queues[:]); queue > g.tolerated+s.shortest/4 && g.rate > restRate {
 		g.giveWay(queue, s.roundTrip)
 	} else {
-		g.calm, g.floored = min(g.calm+1, leapSteps), 0
-		boldness := float64(g.calm) / leapSteps
-		g.limit = min(g.limit*(1+leap*boldness*boldness)+creep*math.Sqrt(g.limit), unlimited)
+		g.grow()
 	}
 	if g.slow++; rate > restRate || g.limit < unlimited {
 		g.slow = 0
@@ -111,8 +113,18 @@ func (g *governor) queueIn(s sample) time.Duration {
 	return max(trip-s.shortest-timeFor(pairedSegments*s.segmentBytes), 0)
 }
 
+func (g *governor) grow() {
+	g.calm, g.floored = min(g.calm+1, leapSteps), 0
+	boldness := float64(g.calm) / leapSteps
+	growth := g.limit*leap*boldness*boldness + creep*math.Sqrt(g.limit)
+	g.limit = min(g.limit+max(growth, regain*(regainShare*g.former-g.limit)), unlimited)
+}
+
 // giveWay cuts the limit, unless the last cut has yet to show or is draining the queue.
 func (g *governor) giveWay(queue, roundTrip time.Duration) {
+	if g.calm >= standingSteps {
+		g.former = min(g.limit, burstiness*g.rate)
+	}
 	g.calm = 0
 	if g.limit <= g.floor {
 		if g.floored++; g.floored >= foreignSteps {

@@ -18,6 +18,8 @@ type hop struct {
 	roundTrip time.Duration
 	// stall stops it for up to that long, about ten times a second.
 	stall time.Duration
+	// dips slow it to a fifth for 200 ms in every three seconds.
+	dips bool
 	// foreign is a queue that stands from the tenth second, whatever is sent.
 	foreign time.Duration
 }
@@ -62,10 +64,14 @@ func (h hop) run(paced bool, flows ...flow) (time.Duration, []float64) {
 			free += time.Duration(random.Int64N(int64(h.stall)))
 		}
 		queues = append(queues, free-now)
+		capacity := h.capacity
+		if h.dips && now%(3*time.Second) > 2800*ms {
+			capacity /= 5
+		}
 		for i := range flows {
 			f := &flows[i]
 			if bytes := f.send(now); bytes > 0 {
-				free += time.Duration(bytes / h.capacity * float64(time.Second))
+				free += time.Duration(bytes / capacity * float64(time.Second))
 				parcels = append(parcels, parcel{f, bytes, now, free})
 			}
 		}
@@ -148,6 +154,13 @@ func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
 	queue, rates := gigabit.run(true, flow{class: Bulk}, flow{class: Bulk}, flow{class: Bulk, from: 20 * time.Second, until: 30 * time.Second})
 	t.Logf("queue p99 %v, rates %.0f", queue, rates)
 	if queue > 6*ms || rates[0]+rates[1] < 100e6 || rates[2] < 25e6 {
+		t.Fail()
+	}
+}
+
+func TestTheRateReturnsAfterADip(t *testing.T) {
+	_, rates := hop{capacity: 125e6, roundTrip: ms, dips: true}.run(true, flow{class: Bulk}, flow{class: Bulk})
+	if t.Logf("rates %.0f", rates); sum(rates) < 100e6 {
 		t.Fail()
 	}
 }
