@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 	"go.etcd.io/raft/v3/raftpb"
@@ -104,7 +105,7 @@ func newBlockReader(r io.Reader, path string, id Identity) (*blockReader, error)
 		return nil, err
 	}
 	b.preamble = append(b.preamble, block...)
-	plain, err := b.decode(nil, block)
+	plain, err := decodeBlock(nil, block, path, headerBytes)
 	if err != nil || proto.Unmarshal(plain, b.meta) != nil || b.meta.GetIndex() == 0 {
 		return nil, corrupt(path, headerBytes, "bad snapshot metadata")
 	}
@@ -146,31 +147,46 @@ func (b *blockReader) next() ([]byte, error) {
 	return b.block, nil
 }
 
-// decode decompresses the block that next returned, into buf if it fits.
-func (b *blockReader) decode(buf, block []byte) ([]byte, error) {
-	if b.ended {
-		return nil, io.EOF
-	}
+// decodeBlock decompresses the block at an offset of a file, into buf if it fits.
+func decodeBlock(buf, block []byte, path string, offset int64) ([]byte, error) {
 	if size, err := s2.DecodedLen(block[blockHeaderBytes:]); err == nil && size <= blockBytes {
 		if plain, err := s2.Decode(buf[:cap(buf)], block[blockHeaderBytes:]); err == nil {
 			return plain, nil
 		}
 	}
-	return nil, corrupt(b.path, b.offset-int64(len(block)), "bad compressed block")
+	return nil, corrupt(path, offset, "bad compressed block")
 }
 
 // file returns a reader of the whole file as it is stored.
 func (b *blockReader) file() *chunkReader { return &chunkReader{rest: b.preamble, next: b.next} }
 
-// state returns a reader of the state that the file holds.
+// A decoding is a block that another goroutine decompresses.
+type decoding struct {
+	done         sync.WaitGroup
+	block, plain []byte
+	err          error
+}
+
+// state returns a reader of the state that the file holds. It decompresses some blocks ahead, side by side.
 func (b *blockReader) state() *chunkReader {
-	var plain []byte
+	var ring [2 * readsAtOnce]decoding
+	var begun, taken int
+	var ended bool
 	return &chunkReader{next: func() ([]byte, error) {
-		block, err := b.next()
-		if err == nil {
-			plain, err = b.decode(plain, block)
+		for ; !ended && begun < taken+len(ring); begun++ {
+			d, offset := &ring[begun%len(ring)], b.offset
+			b.block = d.block
+			if d.block, d.err = b.next(); d.err == nil && b.ended {
+				d.err = io.EOF
+			}
+			if ended = d.err != nil; !ended {
+				d.done.Go(func() { d.plain, d.err = decodeBlock(d.plain, d.block, b.path, offset) })
+			}
 		}
-		return plain, err
+		d := &ring[taken%len(ring)]
+		taken++
+		d.done.Wait()
+		return d.plain, d.err
 	}}
 }
 

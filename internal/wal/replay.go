@@ -2,7 +2,9 @@ package wal
 
 import (
 	"fmt"
+	"iter"
 	"slices"
+	"sync"
 )
 
 // A history is the segments that the newest manifest needs, oldest first. Only
@@ -25,10 +27,8 @@ func (d directory) readHistory(numbers []uint64) (history, manifest, error) {
 	var (
 		newestFirst history
 		newest      manifest
-		buf         []byte
 	)
-	for _, number := range slices.Backward(numbers) {
-		s, err := d.scanSegment(number, &buf)
+	for s, err := range d.scanBackward(numbers) {
 		if err != nil {
 			return nil, newest, err
 		}
@@ -42,12 +42,46 @@ func (d directory) readHistory(numbers []uint64) (history, manifest, error) {
 			return nil, newest, err
 		}
 		newestFirst = append(newestFirst, s)
-		if newest.firstWrite >= number {
+		if newest.firstWrite >= s.number {
 			slices.Reverse(newestFirst)
 			return newestFirst, newest, nil
 		}
 	}
 	return nil, newest, corrupt(d.file(numbers[0], segmentSuffix), 0, "the writes before this point are missing")
+}
+
+// readsAtOnce is how many long reads are made side by side. Checking them takes a core each.
+const readsAtOnce = 4
+
+// scanBackward yields the segments from the newest back. Once it has met a long one, it scans several at a time.
+func (d directory) scanBackward(numbers []uint64) iter.Seq2[*scan, error] {
+	const longBytes = 16 << 20
+	return func(yield func(*scan, error) bool) {
+		var (
+			bufs  [readsAtOnce][]byte
+			scans [readsAtOnce]*scan
+			errs  [readsAtOnce]error
+		)
+		for rest := numbers; len(rest) > 0; {
+			n := 1
+			if cap(bufs[0]) >= longBytes {
+				n = min(readsAtOnce, len(rest))
+			}
+			scanOne := func(i int) { scans[i], errs[i] = d.scanSegment(rest[len(rest)-1-i], &bufs[i]) }
+			var others sync.WaitGroup
+			for i := 1; i < n; i++ {
+				others.Go(func() { scanOne(i) })
+			}
+			scanOne(0)
+			others.Wait()
+			for i := range n {
+				if !yield(scans[i], errs[i]) {
+					return
+				}
+			}
+			rest = rest[:len(rest)-n]
+		}
+	}
 }
 
 // checkLink checks that s leads on to the segments after it, given newest first.

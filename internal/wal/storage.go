@@ -1,10 +1,12 @@
 package wal
 
 import (
+	"cmp"
 	"sort"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -80,10 +82,8 @@ func EntryBytes(e *raftpb.Entry) uint64 { return uint64(len(e.GetData())) + entr
 // from their segments; damage found there is ErrCorrupt, and fails the log.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	uncached, entries, err := l.locate(lo, hi, maxSize)
-	for done := 0; err == nil && done < len(uncached); {
-		var n int
-		n, err = l.readEntries(lo+uint64(done), uncached[done:], entries[done:])
-		done += n
+	if err == nil && len(uncached) > 0 {
+		err = l.readEntries(lo, uncached, entries)
 	}
 	if err == nil {
 		return entries, nil
@@ -121,18 +121,36 @@ func (l *Log) locate(lo, hi, maxSize uint64) (uncached []slot, entries []*raftpb
 	return uncached, entries, nil
 }
 
-// readEntries fills in as many entries as one read of a segment yields, one at least.
-func (l *Log) readEntries(firstIndex uint64, slots []slot, entries []*raftpb.Entry) (int, error) {
-	const mostBytes = 4 << 20
-	first, n := slots[0], 1
-	for n < len(slots) && slots[n].segment == first.segment && slots[n].offset-first.offset < mostBytes {
-		n++
+// readEntries fills in the entries that have these slots. Long reads, as in a replay, go on side by side.
+func (l *Log) readEntries(firstIndex uint64, slots []slot, entries []*raftpb.Entry) error {
+	const mostBytes, longBytes = 2 << 20, 1 << 20
+	var long errgroup.Group
+	long.SetLimit(readsAtOnce)
+	var err error
+	for done := 0; done < len(slots) && err == nil; {
+		from, first := done, slots[done]
+		for done++; done < len(slots) && slots[done].segment == first.segment && slots[done].offset-first.offset < mostBytes; {
+			done++
+		}
+		piece := slots[from:done]
+		read := func() error { return l.readPiece(firstIndex+uint64(from), piece, entries[from:]) }
+		if done < len(slots) && slots[done-1].offset+int64(slots[done-1].size)-first.offset >= longBytes {
+			long.Go(read)
+		} else {
+			err = read()
+		}
 	}
-	payload, err := l.dir.readPayload(first.segment, first.offset, slots[n-1].offset+int64(slots[n-1].size))
+	return cmp.Or(long.Wait(), err)
+}
+
+// readPiece fills in entries with one read of a segment.
+func (l *Log) readPiece(firstIndex uint64, slots []slot, entries []*raftpb.Entry) error {
+	first, last := slots[0], slots[len(slots)-1]
+	payload, err := l.dir.readPayload(first.segment, first.offset, last.offset+int64(last.size))
 	if err != nil {
-		return 0, err
+		return err
 	}
-	for i, s := range slots[:n] {
+	for i, s := range slots {
 		entries[i] = &raftpb.Entry{Index: new(firstIndex + uint64(i)), Term: new(s.term)}
 		if s.kind != raftpb.EntryNormal {
 			entries[i].Type = s.kind.Enum()
@@ -141,5 +159,5 @@ func (l *Log) readEntries(firstIndex uint64, slots []slot, entries []*raftpb.Ent
 			entries[i].Data = payload[s.offset-first.offset:][:s.size:s.size]
 		}
 	}
-	return n, nil
+	return nil
 }
