@@ -15,6 +15,9 @@ const (
 	// A ping that takes this much longer than the quickest has met a queue.
 	pingSlack = 5 * time.Millisecond
 
+	// With no late ping for this long the storm is over, or there was only a stall.
+	calmAfter = 100 * time.Millisecond
+
 	longestHold     = time.Second
 	maxHeldRefusals = 1 << 17
 	releaseEvery    = time.Millisecond
@@ -30,15 +33,16 @@ const (
 //
 // The transport's lock guards it.
 type brake struct {
-	hold time.Duration
+	hold time.Duration // as of lateAt
 	held []heldRefusal // oldest first
 	// releasing says that releaseRefusals is going to run.
 	releasing bool
 
-	pinging           bool
-	pingedAt, ackedAt time.Time
-	quickest          time.Duration // 0 before the first answer
-	refusals          int           // since the last ping
+	pinging  bool
+	pingedAt time.Time
+	lateAt   time.Time     // when a late ping was last answered
+	quickest time.Duration // 0 before the first answer
+	refusals int           // since the last ping
 }
 
 // A heldRefusal is all that is left of its stream.
@@ -46,7 +50,7 @@ type heldRefusal struct {
 	id         uint32
 	why        *status.Status
 	retryAfter time.Duration
-	due        time.Time
+	at         time.Time
 }
 
 // queued returns how long the ping under way has so far waited in queues.
@@ -57,12 +61,12 @@ func (b *brake) queued(now time.Time) time.Duration {
 	return max(0, now.Sub(b.pingedAt)-b.quickest-pingSlack)
 }
 
-// holdNow returns how long to hold a refusal. While no ping is late, that falls by half the time that passes.
+// holdNow returns how long to hold a refusal. That grows with the clock while a ping is late.
+// Otherwise it falls at half that speed, and quickly once the connection is calm.
 func (b *brake) holdNow(now time.Time) time.Duration {
-	if late := b.queued(now); late > 0 {
-		return min(b.hold+late, longestHold)
-	}
-	return max(0, b.hold-now.Sub(b.ackedAt)/2)
+	late := b.queued(now)
+	calm := min(now.Sub(b.lateAt), longestHold+late) - late
+	return min(max(0, b.hold-calm/2-4*max(0, calm-calmAfter))+late, longestHold)
 }
 
 func (c *serverConn) pingAckedLocked() {
@@ -70,29 +74,29 @@ func (c *serverConn) pingAckedLocked() {
 	if !b.pinging {
 		return
 	}
-	b.hold = b.holdNow(now)
+	if b.queued(now) > 0 {
+		b.hold, b.lateAt = b.holdNow(now), now
+	}
 	if took := max(1, now.Sub(b.pingedAt)); b.quickest == 0 || took < b.quickest {
 		b.quickest = took
 	}
-	b.pinging, b.ackedAt = false, now
+	b.pinging = false
 }
 
 // shedLocked closes a call with a refusal that invites a retry, and sends that now or later.
 func (c *serverConn) shedLocked(call *Call, why *status.Status, retryAfter time.Duration) {
 	b, now := &c.brake, time.Now()
 	if b.refusals++; !b.pinging && b.refusals >= refusalsPerPing && now.Sub(b.pingedAt) >= pingEvery {
-		b.hold, b.ackedAt = b.holdNow(now), now
 		b.pinging, b.pingedAt, b.refusals = true, now, 0
 		c.t.wordsFrameLocked(http2.FramePing, 0, 0, 0)
 	}
-	hold := b.holdNow(now)
 	// A refusal that came after its deadline would leave the client in doubt.
-	late := !call.deadline.IsZero() && call.deadline.Sub(now) < hold+longestHold
-	if hold == 0 || late || call.closed || c.t.draining || len(b.held) >= maxHeldRefusals {
+	late := !call.deadline.IsZero() && call.deadline.Sub(now) < 2*longestHold
+	if b.holdNow(now) == 0 || late || call.closed || c.t.draining || len(b.held) >= maxHeldRefusals {
 		c.finishLocked(&call.stream, why, retryAfter)
 		return
 	}
-	b.held = append(b.held, heldRefusal{call.id, why, retryAfter, now.Add(hold)})
+	b.held = append(b.held, heldRefusal{call.id, why, retryAfter, now})
 	call.closeLocked(why)
 	if !b.releasing {
 		b.releasing = true
@@ -112,7 +116,8 @@ func (c *serverConn) releaseRefusals() {
 // releaseRefusalsLocked sends the refusals that are due, or all if the connection is ending.
 func (c *serverConn) releaseRefusalsLocked() {
 	b, now := &c.brake, time.Now()
-	for ; len(b.held) > 0 && c.t.err == nil && (c.t.draining || !b.held[0].due.After(now)); b.held = b.held[1:] {
+	due := now.Add(-b.holdNow(now))
+	for ; len(b.held) > 0 && c.t.err == nil && (c.t.draining || !b.held[0].at.After(due)); b.held = b.held[1:] {
 		r := &b.held[0]
 		c.trailersLocked(r.id, false, r.why, r.retryAfter, true)
 	}

@@ -33,7 +33,7 @@ func TestRefusalsWaitWhileAPingIsLate(t *testing.T) {
 	c.sync()
 	quickest := time.Since(began)
 	refuseUntilPinged()
-	time.Sleep(quickest + longestHold/2)
+	time.Sleep(quickest + 2*pingSlack)
 
 	// Others overtake a held refusal, and so does a refusal that its deadline could not wait for.
 	began = time.Now()
@@ -56,8 +56,8 @@ func TestRefusalsWaitWhileAPingIsLate(t *testing.T) {
 
 func TestBrakeLetsGoWhenPingsAreQuick(t *testing.T) {
 	now := time.Now()
-	b := brake{hold: longestHold, ackedAt: now, quickest: time.Millisecond}
-	if before, after := b.holdNow(now), b.holdNow(now.Add(2*longestHold)); before != longestHold || after != 0 {
+	b := brake{hold: longestHold, lateAt: now, quickest: time.Millisecond}
+	if before, after := b.holdNow(now), b.holdNow(now.Add(longestHold/2)); before != longestHold || after != 0 {
 		t.Errorf("the hold fell from %v to %v", before, after)
 	}
 }
