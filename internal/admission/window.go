@@ -85,8 +85,7 @@ func NewWindow(critical bool) *Window {
 // including any wait on their way to the leader.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 	w.quickest = min(w.quickest, latency)
-	if cost == 0 { // an idle leader's own entry
-		w.idle += (latency - w.idle) / 8
+	if cost == 0 {
 		return
 	}
 	w.cost += float64(cost)
@@ -115,8 +114,11 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	}
 	w.recent = append(w.recent[max(0, len(w.recent)+1-standingRounds):], latency)
 	standing := slices.Min(w.recent)
-	if w.size == minWindow || outstanding <= minWindow {
+	switch {
+	case w.size == minWindow || outstanding <= minWindow && w.noisy():
 		w.idle = standing * 3 / 2 // the best of a few rounds is better than the mean
+	case outstanding <= minWindow: // but perhaps the other rounds were loaded
+		w.idle = min(standing*3/2, 2*max(w.idle, w.quickest))
 	}
 	w.idle = min(w.idle, slices.Max(w.recent))
 
@@ -135,8 +137,9 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case quickFactor*w.quickest < w.target && idleTarget <= float64(w.target) && w.usual < noisyFactor*w.target:
-		room := max(meanPart*target, idleTarget) / float64(min(w.recentMean(), stallFactor*max(standing, 1)))
+	case quickFactor*w.quickest < w.target && idleTarget <= float64(w.target) && !w.noisy():
+		goal := max(meanPart*target, idleTarget)
+		room := min(goal/float64(min(w.recentMean(), stallFactor*max(standing, 1))), max(1, goal/float64(latency)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
 	case float64(latency) < target:
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
@@ -149,6 +152,8 @@ func (w *Window) recentMean() (mean time.Duration) {
 	}
 	return max(mean/time.Duration(len(w.recent)), 1)
 }
+
+func (w *Window) noisy() bool { return w.usual >= noisyFactor*w.target }
 
 func (w *Window) probing() bool { return w.rounds >= probeEvery }
 

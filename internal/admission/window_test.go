@@ -120,6 +120,38 @@ func TestWaitsForACoreDoNotCloseTheWindow(t *testing.T) {
 	}
 }
 
+func TestOneEmptyRoundIsNotTakenForASlowDisk(t *testing.T) {
+	w, now := NewWindow(false), time.Duration(0)
+	round := func(cost int, latency time.Duration) {
+		now += latency + minRound
+		w.Observe(now, cost, latency)
+	}
+	round(1000, ms)
+	for range 2 * standingRounds {
+		round(1<<20, 30*ms)
+	}
+	round(1000, 30*ms)
+	before := w.Size()
+	for range standingRounds {
+		round(1<<20, 30*ms)
+	}
+	if w.Size() >= before {
+		t.Errorf("with a standing queue the window went from %d to %d", before, w.Size())
+	}
+}
+
+func TestWindowStaysOpenAcrossMachines(t *testing.T) {
+	w, now := NewWindow(false), time.Duration(0)
+	w.Observe(now, 0, 3*ms)
+	for range 100 {
+		now += 2 * minRound
+		w.Observe(now, w.Size(), 11*ms)
+	}
+	if w.Size() < 2*firstWindow {
+		t.Errorf("writes take 11 ms whatever their number, and the window is %d", w.Size())
+	}
+}
+
 func TestShareFollowsBackloggedFlows(t *testing.T) {
 	for _, c := range []struct{ flows, allFlows, want int }{{0, 0, 400}, {0, 5, 400}, {5, 5, 800}, {3, 4, 600}, {1, 10_000, 100}} {
 		if got := Share(800, c.flows, c.allFlows, 2); got != c.want {
