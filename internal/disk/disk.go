@@ -58,4 +58,6 @@ type File interface {
 	// than Sync, and promises nothing. After an error, treat the file as if Sync had failed.
 	Push() error
 	Sync() error
+	// Uncache advises the system that the first size bytes, which are synced, will not be read soon.
+	Uncache(size int64)
 }

@@ -100,6 +100,8 @@ func (f *memFile) Truncate(size int64) error {
 
 func (f *memFile) Push() error { return nil }
 
+func (f *memFile) Uncache(int64) {}
+
 func (f *memFile) Sync() error {
 	fault := f.mem.callHook(OpSync, f.path)
 	return f.locked(func(d *memData) error {

@@ -22,3 +22,7 @@ func (f osFile) Push() error {
 	}
 	return nil
 }
+
+func (f osFile) Uncache(size int64) {
+	_ = unix.Fadvise(int(f.Fd()), 0, size, unix.FADV_DONTNEED) // advice that fails costs only speed
+}

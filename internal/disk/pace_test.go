@@ -50,6 +50,8 @@ func (f *deviceFile) Close() error { return nil }
 
 func latest(a, b time.Time) time.Time { return a.Add(max(b.Sub(a), 0)) }
 
+func (f *deviceFile) Uncache(int64) {}
+
 func (f *deviceFile) Push() error { return f.Sync() }
 
 func (f *deviceFile) Sync() error {

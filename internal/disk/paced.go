@@ -11,12 +11,13 @@ type pacedFS struct {
 	FS
 	pace     *pace
 	critical bool
+	bulk     bool
 	logLead  time.Duration // how long before they are due the log's bytes may go
 }
 
 func newPacedFS(files FS, p *pace, o Options) *pacedFS {
 	// A lead puts a log ahead of snapshots, and a normal shard ahead of a bulk one.
-	fs := &pacedFS{FS: files, pace: p, critical: o.Critical, logLead: 12 * time.Millisecond}
+	fs := &pacedFS{FS: files, pace: p, critical: o.Critical, bulk: o.Bulk, logLead: 12 * time.Millisecond}
 	if o.Bulk {
 		fs.logLead = 4 * time.Millisecond
 	}
@@ -42,11 +43,11 @@ func (p *pacedFS) Open(path string) (File, error) {
 func (p *pacedFS) wrap(f File, use Use) File {
 	switch {
 	case use == Background:
-		return &pacedFile{File: f, pace: p.pace}
+		return &pacedFile{File: f, pace: p.pace, uncaches: p.bulk}
 	case p.critical:
 		return timedFile{f, p.pace}
 	default:
-		return &pacedFile{File: f, pace: p.pace, lead: p.logLead}
+		return &pacedFile{File: f, pace: p.pace, lead: p.logLead, uncaches: p.bulk}
 	}
 }
 
@@ -92,7 +93,15 @@ type pacedFile struct {
 	pace               *pace
 	lead               time.Duration
 	unpushed, unsynced atomic.Int64
+
+	// A flood's files give their pages back, so that the next writes reuse them. A page that is new to
+	// a virtual machine costs more than the write does, and a cache of gigabytes is all new pages.
+	uncaches      bool
+	end, uncached atomic.Int64 // offsets: of the last write's end, and up to which the pages are gone
 }
+
+// uncacheBytes is the largest page of the cache, which can only be dropped whole.
+const uncacheBytes = 2 << 20
 
 // mostUnsyncedBytes bounds what the device's own cache can hold for a critical sync to flush.
 const mostUnsyncedBytes = 4 << 20
@@ -112,6 +121,7 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 		time.Sleep(f.pace.reserve(time.Now(), len(piece)) - f.lead)
 		n, err := f.File.WriteAt(piece, offset+int64(written))
 		written += n
+		f.end.Store(offset + int64(written))
 		f.unpushed.Add(int64(n))
 		f.unsynced.Add(int64(n))
 		if err != nil {
@@ -130,7 +140,12 @@ func (f *pacedFile) endStep() error {
 
 func (f *pacedFile) Sync() error {
 	f.unsynced.Store(0)
-	return f.timed(f.File.Sync)
+	synced := f.end.Load() / uncacheBytes * uncacheBytes
+	err := f.timed(f.File.Sync)
+	if err == nil && f.uncaches && f.uncached.Swap(synced) < synced {
+		f.Uncache(synced)
+	}
+	return err
 }
 
 // timed tells the pace how long the disk took over the last step.
