@@ -32,7 +32,12 @@ type placer struct {
 	on map[*Machine]*tenancy
 	// evenShare is the most replicas on a machine if they are spread evenly.
 	evenShare int
+	// roomy says that critical replicas are few enough to be given whole machines.
+	roomy bool
 }
+
+// machinesPerCritical makes a cluster roomy: bulk shards then lose a tenth of the machines at most.
+const machinesPerCritical = 10
 
 func (b *builder) place() error {
 	pins, err := b.readPins()
@@ -48,6 +53,13 @@ func (b *builder) place() error {
 		}
 	}
 	p.evenShare = (len(b.cluster.replicas)-1)/max(stores, 1) + 1
+	critical := 0
+	for _, s := range b.cluster.Shards {
+		if s.Class == Critical {
+			critical += len(s.Replicas)
+		}
+	}
+	p.roomy = critical*machinesPerCritical <= stores
 	for _, g := range b.groups {
 		if err := b.placePinned(&p, g, pins); err != nil {
 			return err
@@ -144,7 +156,11 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 	case Normal:
 	}
 	if g.replicas {
-		return cost{siblingsOnMachine, siblingsInZone, max(t.replicas+1-p.evenShare, 0), rivals, t.replicas, t.firsts}
+		excess := max(t.replicas+1-p.evenShare, 0)
+		if p.roomy {
+			excess = 0
+		}
+		return cost{siblingsOnMachine, siblingsInZone, excess, rivals, t.replicas, t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
 }

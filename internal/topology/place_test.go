@@ -45,7 +45,11 @@ func TestPlacementIsEven(t *testing.T) {
 				t.Errorf("%v: one machine or zone can take %s down", size, shard.Name)
 			}
 		}
-		if most, share := slices.Max(slices.Collect(maps.Values(replicas))), (len(c.replicas)-1)/size.machines+1; most > share {
+		sharing := size.machines
+		if sharing >= 50 {
+			sharing -= len(c.Shard("leases").Replicas) // they are kept free of events
+		}
+		if most, share := slices.Max(slices.Collect(maps.Values(replicas))), (len(c.replicas)-1)/sharing+1; most > share {
 			t.Errorf("%v: a machine has %d replicas, and an even share is %d", size, most, share)
 		}
 		if most, share := slices.Max(slices.Collect(maps.Values(firsts))), (len(c.Shards)-1)/size.machines+1; most > share+1 {
@@ -61,7 +65,12 @@ func TestPlacementIsEven(t *testing.T) {
 }
 
 func TestCriticalKeepsAwayFromBulk(t *testing.T) {
-	c := mustParse(t, machines(12, 3)+"shards: [leases, pods, nodes, {name: events, partitions: 4}]")
+	for count, partitions := range map[int]int{12: 4, 50: 160} {
+		checkApart(t, mustParse(t, machines(count, 3)+fmt.Sprintf("shards: [leases, pods, nodes, {name: events, partitions: %d}]", partitions)))
+	}
+}
+
+func checkApart(t *testing.T, c *Cluster) {
 	classes := map[*Machine][]Class{}
 	for _, r := range c.replicas {
 		classes[r.Machine] = append(classes[r.Machine], r.Shard.Class)
