@@ -58,6 +58,8 @@ const (
 // them all, and a slow sync or a wait for a core only some. And its target is
 // never below a multiple of the latency that the shard has when nearly empty.
 type Window struct {
+	critical, swamped bool
+
 	size     float64
 	target   time.Duration
 	factor   float64
@@ -74,12 +76,16 @@ type Window struct {
 
 // NewWindow returns the window of a new leader.
 func NewWindow(critical bool) *Window {
-	w := &Window{size: firstWindow, target: normalLatency, factor: normalIdleFactor, quickest: math.MaxInt64}
+	w := &Window{critical: critical, size: firstWindow, target: normalLatency, factor: normalIdleFactor, quickest: math.MaxInt64}
 	if critical {
 		w.target, w.factor = criticalLatency, criticalIdleFactor
 	}
 	return w
 }
+
+// SetSwamped says whether routers refuse most of what they are offered. Only then, or on a critical shard, is the
+// mean held below the target. That costs throughput, and so would refuse part of a load that the shard can carry.
+func (w *Window) SetSwamped(swamped bool) { w.swamped = swamped }
 
 // Observe records an applied entry: the cost of its requests, and how long they have taken,
 // including any wait on their way to the leader.
@@ -137,7 +143,7 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case quickFactor*w.quickest < w.target && idleTarget <= float64(w.target) && !w.noisy():
+	case (w.critical || w.swamped) && quickFactor*w.quickest < w.target && idleTarget <= float64(w.target) && !w.noisy():
 		goal := max(meanPart*target, idleTarget)
 		room := min(goal/float64(min(w.recentMean(), stallFactor*max(standing, 1))), max(1, goal/float64(latency)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)

@@ -68,7 +68,9 @@ func (p *pipeline) startSync() {
 }
 
 func newPipeline(critical bool, sync time.Duration, writesPerSecond float64) *pipeline {
-	return &pipeline{window: NewWindow(critical), random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
+	window := NewWindow(critical)
+	window.SetSwamped(true)
+	return &pipeline{window: window, random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
 }
 
 func TestWindowFillsTheShardAndNoMore(t *testing.T) {
@@ -149,6 +151,23 @@ func TestWindowStaysOpenAcrossMachines(t *testing.T) {
 	}
 	if w.Size() < 2*firstWindow {
 		t.Errorf("writes take 11 ms whatever their number, and the window is %d", w.Size())
+	}
+}
+
+// Slow syncs, as beside a snapshot, take the mean over 9 ms with no queue at all.
+func TestAShardThatKeepsUpKeepsItsWindow(t *testing.T) {
+	for _, swamped := range []bool{false, true} {
+		w := NewWindow(false)
+		w.SetSwamped(swamped)
+		w.Observe(0, 0, ms/2)
+		least := w.Size()
+		for now := ms; now < 3*time.Second; now += ms {
+			w.Observe(now, 80<<10, 12*ms)
+			least = min(least, w.Size())
+		}
+		if open := least >= 12*80<<10; open == swamped {
+			t.Errorf("swamped %v: the window fell to %d bytes", swamped, least)
+		}
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
@@ -23,7 +22,7 @@ type router struct {
 	conn *link.Conn
 
 	// The core's lock guards these.
-	flows             int // with writes waiting there
+	demand            shardapi.Demand
 	wroteAt, beaconAt time.Duration
 	quickest          time.Duration // the least time that a write has taken to get here
 }
@@ -73,11 +72,11 @@ type intake struct {
 
 func (in *intake) take(kind link.Kind, payload []byte) error {
 	if kind == shardapi.FrameDemand {
-		r := codec.NewReader(payload)
+		demand, err := shardapi.ParseDemand(payload)
 		in.mu.Lock()
-		in.from.flows = int(uint32(r.Uint()))
+		in.from.demand = demand
 		in.mu.Unlock()
-		return r.Err()
+		return err
 	}
 	w, err := shardapi.ParseWriteRequest(payload)
 	if err != nil {
@@ -144,11 +143,14 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.
 func (c *core) sendBeaconsLocked(all bool) {
-	now, flows, busy := c.now(), 0, 0
+	now, flows, busy, swamped := c.now(), 0, 0, false
 	for r := range c.routers {
 		if r.busy(now) {
-			flows, busy = flows+r.flows, busy+1
+			flows, busy, swamped = flows+r.demand.Flows, busy+1, swamped || r.demand.Swamped
 		}
+	}
+	if c.role.serving {
+		c.proposer.window.SetSwamped(swamped)
 	}
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	beacon := shardapi.Beacon{
@@ -165,7 +167,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 			continue
 		}
 		if c.role.serving {
-			beacon.Window = admission.Share(c.proposer.window.Size(), r.flows, flows, max(busy, 1))
+			beacon.Window = admission.Share(c.proposer.window.Size(), r.demand.Flows, flows, max(busy, 1))
 		}
 		r.beaconAt = now
 		r.conn.Send(shardapi.FrameBeacon, beacon.Append)

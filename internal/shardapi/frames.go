@@ -13,7 +13,7 @@ const (
 	FrameRead                   // ReadRequest
 	FrameReadAnswer             // ReadAnswer
 	FrameBeacon                 // Beacon
-	FrameDemand                 // a varint: how many flows have writes waiting at the router
+	FrameDemand                 // Demand
 )
 
 // A WriteRequest is one attempt to have a command appended.
@@ -148,4 +148,22 @@ func ParseBeacon(b []byte) (Beacon, error) {
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
 	}
 	return n, r.Err()
+}
+
+// A Demand is what a router tells the leader of the writes that it holds back.
+type Demand struct {
+	Flows   int  // that have writes waiting
+	Swamped bool // it refuses three writes in four, or more
+}
+
+// Append appends the demand's encoding to b.
+func (d Demand) Append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendUint(b, uint64(d.Flows)), d.Swamped)
+}
+
+// ParseDemand decodes what Demand.Append wrote.
+func ParseDemand(b []byte) (Demand, error) {
+	r := codec.NewReader(b)
+	d := Demand{Flows: int(uint32(r.Uint())), Swamped: r.Bool()}
+	return d, r.Err()
 }

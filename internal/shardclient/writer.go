@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/codec"
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 )
@@ -23,6 +22,7 @@ const (
 	flushParts = 16
 
 	demandEvery = 50 * time.Millisecond
+	countEvery  = 200 * time.Millisecond
 	sweepEvery  = 25 * time.Millisecond
 )
 
@@ -51,8 +51,12 @@ type writer struct {
 	unsent      bool // some of numbered have no attempt under way
 
 	progressAt, sweptAt, demandAt time.Duration
-	demand                        int
+	demand                        shardapi.Demand
 	ticking                       bool // the housekeeper is on its busy tick
+
+	submitted, refused int // since countedAt
+	countedAt          time.Duration
+	swamped            bool // as in Demand, over the last count
 }
 
 type ended struct {
@@ -69,6 +73,7 @@ func (w *writer) submit(write *Write, now time.Duration) {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 		return
 	}
+	w.submitted++
 	if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
 		w.refuse(write, retryAfter)
 		return
@@ -88,7 +93,7 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 	if leader == nil || (leader.conn == w.conn && leader.beacon.Term == w.term) {
 		return
 	}
-	w.conn, w.term, w.demand = leader.conn, leader.beacon.Term, 0
+	w.conn, w.term, w.demand = leader.conn, leader.beacon.Term, shardapi.Demand{}
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
 			write.progress.conn, write.progress.inDoubt = nil, true
@@ -239,6 +244,7 @@ func (w *writer) end(write *Write, reply shardapi.Reply) {
 }
 
 func (w *writer) refuse(write *Write, retryAfter time.Duration) {
+	w.refused++
 	w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 }
 
@@ -269,9 +275,13 @@ func (w *writer) tick(now time.Duration) {
 	stalled := w.leader == nil || (len(w.numbered) > 0 && now-w.progressAt > stalledAfter)
 	w.queue.Shed(now, stalled, w.refuse)
 
-	if flows := w.queue.Flows(); w.leader != nil && flows != w.demand && now-w.demandAt >= demandEvery {
-		w.demand, w.demandAt = flows, now
-		w.conn.Send(shardapi.FrameDemand, func(b []byte) []byte { return codec.AppendUint(b, uint64(flows)) })
+	if now-w.countedAt >= countEvery {
+		w.swamped = w.refused > 0 && 4*w.refused >= 3*w.submitted
+		w.submitted, w.refused, w.countedAt = 0, 0, now
+	}
+	if d := (shardapi.Demand{Flows: w.queue.Flows(), Swamped: w.swamped}); w.leader != nil && d != w.demand && now-w.demandAt >= demandEvery {
+		w.demand, w.demandAt = d, now
+		w.conn.Send(shardapi.FrameDemand, d.Append)
 	}
 }
 
