@@ -8,13 +8,17 @@ import (
 )
 
 const (
-	// The brake goes on when the follower is brakeOnLag behind, and off when it is within brakeOffLag.
+	// The brake goes on when the follower would need brakeOnLag to catch up. It then steers
+	// for heldLag, and goes off at brakeOffLag. A steady rate lets the window settle.
 	brakeOnLag  = time.Second
-	brakeOffLag = 500 * time.Millisecond
+	heldLag     = 700 * time.Millisecond
+	brakeOffLag = 200 * time.Millisecond
 
-	// Meanwhile the leader writes this share of what the follower has managed over rateSpan.
-	brakedShare = 0.75
-	rateSpan    = 3 * time.Second
+	// The leader writes at the rate that the follower has managed over rateSpan, less what would
+	// bring it to heldLag within steerSpan, but at least leastRateShare of that rate.
+	rateSpan       = 3 * time.Second
+	steerSpan      = 2 * time.Second
+	leastRateShare = 0.75
 
 	// A follower that manages less than this share of the unbraked rate is left behind.
 	leastFollowerShare = 0.25
@@ -47,40 +51,41 @@ type lagSample struct {
 // observe takes a sample, and sets the rate.
 func (b *brake) observe(now lagSample) {
 	b.samples = append(slices.DeleteFunc(b.samples, func(s lagSample) bool { return now.at-s.at > rateSpan }), now)
-	if b.rate == 0 {
-		then, ok := b.sampleBefore(now.at - brakeOnLag)
-		if !ok || now.follower >= then.leader {
-			return
-		}
-		if leader, follower := ratesBetween(then, now); follower > 0 && follower >= leastFollowerShare*leader {
-			b.unbraked = leader
-			b.follow(follower)
-		}
+	if b.rate == 0 && !b.engage(now) {
 		return
 	}
 	_, follower := ratesBetween(b.samples[0], now)
-	then, ok := b.sampleBefore(now.at - brakeOffLag)
+	least := leastFollowerShare * b.unbraked
 	// Acknowledgements come in bursts, so a short span cannot show that a follower is too slow.
-	hopeless := follower < leastFollowerShare*b.unbraked && now.at-b.samples[0].at >= 2*brakeOnLag
-	if !ok || now.follower >= then.leader || hopeless {
+	hopeless := follower < least && now.at-b.samples[0].at >= 2*brakeOnLag
+	follower = max(follower, least)
+	lag := float64(now.leader-now.follower) / follower
+	if hopeless || lag < brakeOffLag.Seconds() {
 		*b = brake{}
 		return
 	}
-	b.follow(follower)
+	b.rate = max(follower*max(1-(lag-heldLag.Seconds())/steerSpan.Seconds(), leastRateShare), leastBrakedRate)
 }
 
-func (b *brake) follow(followerRate float64) {
-	b.rate = max(brakedShare*max(followerRate, leastFollowerShare*b.unbraked), leastBrakedRate)
-}
-
-// sampleBefore returns the last sample taken by a time.
-func (b *brake) sampleBefore(at time.Duration) (lagSample, bool) {
-	for _, s := range slices.Backward(b.samples) {
-		if s.at <= at {
-			return s, true
-		}
+// engage reports whether the follower is behind, and has been quick enough throughout the last brakeOnLag.
+// If so, it forgets the samples from before that.
+func (b *brake) engage(now lagSample) bool {
+	after := slices.IndexFunc(b.samples, func(s lagSample) bool { return now.at-s.at < brakeOnLag })
+	if after == 0 {
+		return false
 	}
-	return lagSample{}, false
+	then, midway := b.samples[after-1], b.samples[(after+len(b.samples))/2]
+	if now.follower >= midway.leader || midway == now {
+		return false // as at the start of a flood, when the rates say little
+	}
+	leader, follower := ratesBetween(then, now)
+	_, lately := ratesBetween(midway, now)
+	throughout := b.samples[after].follower > then.follower && min(follower, lately) >= leastFollowerShare*leader
+	if !throughout || leader <= 0 || float64(now.leader-now.follower) < follower*brakeOnLag.Seconds() {
+		return false
+	}
+	b.samples, b.unbraked = slices.Delete(b.samples, 0, after-1), leader
+	return true
 }
 
 func ratesBetween(from, to lagSample) (leader, follower float64) {

@@ -44,6 +44,9 @@ func TestBrakeKeepsASlowFollowerNear(t *testing.T) {
 		if catchUp := m.worstLag / rate; catchUp > 2.5 || mean < 0.95*rate || worst < 0.6*rate {
 			t.Errorf("with a follower of %v MiB/s: %.1f s to catch up, %.1f MiB/s, and %.1f at worst", rate, catchUp, mean, worst)
 		}
+		if _, worst := m.run(rate); m.worstLag > rate || worst < 0.9*rate {
+			t.Errorf("with a follower of %v MiB/s it has not settled: %.0f MiB behind, and %.1f MiB/s at worst", rate, m.worstLag, worst)
+		}
 	}
 }
 
