@@ -35,13 +35,32 @@ watches existed, because creating them took 25 s of an 18 s window and the lists
 fail unless there was something to measure. The honest figures were 713 ms and 980 bytes. Creating a watch takes a linearizable read and two socket
 writes, about 35,000 a second over two routers when each stream waits for its last creation as clientv3 does.
 
-## What still misses, and why
+## Which misses were the store's
 
-- **A full list is no faster than etcd's.** One list is one chain of 1 MiB round trips, each copied and checksummed in the replica, copied in the router
-  and written to the client before the next is asked for. The store itself reads all pods in 2.8 s. To go faster, a list must
-  read several pages at once, which needs a replica to name split keys ahead; it was not built.
-- **A restart depends on free CPU**: 16 s on a quiet machine and 54 s on a crowded one. A snapshot is taken only when it would free disk space, so a
-  replica can have its whole history to replay, on one core. A rule that bounds replay time was not tried.
-- **Rebuilding a replica takes two new terms**, in each of four runs, though no write failed. One is by design; the second was not traced.
-- **One key to 60,000 streams** takes 71 to 87 ms without sockets and up to 713 ms with them, on a busy machine with one process reading all the streams. Whether the routers or that reader is the limit was not found.
-- **Stalled watchers** raised the others' delivery p99 to 55 ms. In that run a full list and the million watches overran into their window, so the cause is not established.
+The first full-size figures missed six targets. Laying each second's latencies beside each process's CPU showed whose they were.
+
+| Miss | Cause | Whose |
+|---|---|---|
+| Spikes every 6 s: lease p99 from 2 to 10 ms, pod p99 from 4 to 40 ms | The collector of the drill's process with 60,000 goroutines took all 32 cores, at a higher priority than the store. A router's collections hardly showed. Each part now has 8 | The drill's |
+| One key to 60,000 streams in 713 ms | A goroutine for each stream, in the routers and in the drill, where it cost 20 µs a delivery. See [watches](watches.md) | Both |
+| Lease delivery p99 of 54 ms while routers restart | The drill waited 100 ms before it resumed a watch. That is clientv3's longest pause; its first is 1.25 ms | The drill's |
+| Others' p99 of 55 ms beside stalled watchers, and 48 ms with 60,000 connections | 15 and 14 ms once the rows above were fixed, and nothing else overran into the window | The drill's, and noise |
+| 2 KB resident for an idle watch | Stacks, and a heap that doubled | The store's |
+
+When the 1,000 stalled watchers wake, they read 8 GB in 5 s through the process and connections that the agents use. The others' p99 is then
+40 to 400 ms, and two thirds or more of that is usually the generator's own lateness. Nothing paces catch-up by what else a connection carries.
+
+## A restart passed only because the drill is short
+
+The scenario kills a replica whose log holds little more than the load. In service the log grows to the size of the state or more before a snapshot,
+and it is compressed. A log of 11 GB (3.3 million pod writes) took 30 to 37 s. One replica, on a busy machine:
+
+| | Restart |
+|---|---|
+| Before | 36.7 s, 29.8 s |
+| Page faults side by side ([state-layout](state-layout.md)) | 25.6 s |
+| Segments checked, entries read and decompressed side by side (e9a55b2) | 20.7 s, 16.5 s, 16.2 s |
+| The same state from a snapshot alone | 6.6 s |
+
+The log could still reach 18 GB, so a shard that is not bulk now also saves a snapshot once its log passes 5 GiB and the last snapshot's size.
+For the pods that is every four or five minutes instead of six to eight.

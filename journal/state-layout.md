@@ -54,6 +54,37 @@ decompression need no state, and could move to another goroutine if a shard is e
 - **Small values miss 1.4.** With 256 B the 64-byte header and the index leave no room for free slots: 1.43 after
   rewrites, 1.7 after scattered deletes. Packing the header would save 4 bytes on average, and was not done.
 
+## Small values within 1.4 after all
+
+Counting each part, for 312 bytes of key and value after nine in ten of 4M keys were deleted, showed that the header was not the largest loss.
+
+| Bytes for each key left | Slots | Free slots and reserve | Leaves | Go heap and runtime | Ratio |
+|---|---|---|---|---|---|
+| Before | 384 | 72 | 26 | 64 | 1.75 |
+| Give up spare slots that went unused for 30 s (f305aac) | 384 | 0 | 26 | 66 | 1.52 |
+| Repack an index that has halved (72168ef) | 384 | 0 | 18 | 44 | 1.43 |
+| A 48-byte header (ec939e4) | 368 | 0 | 18 | 47 | 1.39 |
+
+- Tidying at once to one free slot in 32 was not built: emptying a slab that is 97% full takes 32 moves for each slot regained, and every
+  compaction frees slots that are about to be used again. Waiting costs nothing in a steady state.
+- The Go heap hardly shrank because a tenth of the index's nodes survived in most of its spans. Copying the survivors frees them.
+- The header keeps the creation revision as a 40-bit distance. 32 bits would have run out in eight days of lease renewals.
+- `RetiredBytes` still counts 64 bytes a header. It decides where periods end, and so what a compaction by age does: replicas of two builds would have diverged.
+
+## Page faults took turns
+
+A replay spent 80% of its CPU in the goroutines that make slabs resident, yet never had more than two cores in them. Each slab was a
+mapping of its own that the kernel merged with its neighbour, which waits for any fault in that neighbour. A probe, on a machine whose host takes free memory back:
+
+| 800 MB of huge pages, 8 threads | MB/s |
+|---|---|
+| A mapping for each | 734, 750 |
+| One mapping, touched | 2,861, 3,716 |
+| One mapping, `MADV_POPULATE_WRITE` | 3,001; 4,527 with 16 threads |
+
+The system call was chosen, since a goroutine in a fault holds its thread's turn and the collector spins on it. Addresses are now
+mapped a quarter ahead and never unmapped (de19977). A reserve of 48 slabs instead of 16 gained nothing.
+
 ## What the comparison with etcd showed
 
 `conformance/differential` found no fault of ours in 24 seeds of 3,000 requests, and caught each of three that were

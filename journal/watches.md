@@ -57,3 +57,31 @@ behind could starve the rest; if a round did nothing for the oldest waiter, the 
 Each stream first had a receiving and a sending goroutine. With 17 watches a stream, the drill measured 1,295 bytes a watch,
 of which the watch itself was a third. The sender is now started when there is work and ends when there is none. Waking
 60,000 streams took the same time either way (87 and 82 ms).
+
+## A stream with no goroutine at all
+
+The receiving goroutine that was left still weighed as much as a stream's 17 watches, and one change to 60,000 streams
+started 60,000 senders, each of which needed a stack. Three steps, each measured with `million-watches` on a busy machine
+(load average 25 to 55; two pods a node), one run each:
+
+| | Heap and stacks for a watch | Resident growth for a watch | The shared key's last delivery |
+|---|---|---|---|
+| Before | 929 B | 1.9 KB | 492 ms |
+| No goroutine while idle; one goroutine serves 256 woken watchers (3d04737) | 614 B | 1.3 KB | 348 ms |
+| One node for a range (a5e1254), a large heap grows by half (cde79e7), a cheaper reader in the drill (e4cbac5) | 489 B | 895 B | 206 ms |
+
+- **Serving a crowd from one goroutine** is safe only if a stalled client cannot stop it. So a send first tries not to wait, and one
+  that must wait hands the rest of its list to a new goroutine. A fixed pool of senders would have needed a queue for each blocked
+  stream, which is the private backlog that a cursor avoids.
+- **A stream's requests are now read by its sender.** One that is blocked on its client reads none, where it used to read 128. The
+  transport holds a megabyte of them either way, and the condition variable between the two goroutines went.
+- **The index was general for no user.** An interest could have several ranges, so it needed a map, a name and a list in each node.
+  Routers only ever gave it one. Without sockets a watch went from 424 to 314 bytes.
+- **The collector.** Heaps up to 256 MB still double, so the event routers are as they were.
+
+## The limit that users meet is open files
+
+The stated limit of 200,000 connections was tested, but a router under a usual file limit never reached it. `accept` failed, new
+clients waited in the backlog, and the router had no file left for a link to a new leader. It now keeps some files for itself and
+closes the connections past the rest. Answering them with a gRPC error would say more, but a client's balancer would then take the
+connection for a good one and send it calls; one that is closed makes it use the other routers. The router's log has the reason.
