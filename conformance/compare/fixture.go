@@ -6,9 +6,12 @@ import (
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/status"
 )
 
 // noise is where values come from. It does not compress, and differs in each run.
@@ -92,9 +95,25 @@ func (f *fixture) clear(ctx context.Context, s *store) error {
 		return err
 	}
 	defer c.Close()
-	deleted, err := c.Delete(ctx, f.prefix, clientv3.WithPrefix())
-	if err == nil && deleted.Deleted > 0 {
-		_, err = c.Compact(ctx, deleted.Header.Revision, clientv3.WithCompactPhysical())
+	var deleted *clientv3.DeleteResponse
+	err = untilAdmitted(func() (err error) {
+		deleted, err = c.Delete(ctx, f.prefix, clientv3.WithPrefix())
+		return err
+	})
+	if err != nil || deleted.Deleted == 0 {
+		return err
 	}
-	return err
+	return untilAdmitted(func() error {
+		_, err := c.Compact(ctx, deleted.Header.Revision, clientv3.WithCompactPhysical())
+		return err
+	})
+}
+
+// untilAdmitted repeats a call that is refused, as it is by a member of etcd that has yet to apply what a peak left.
+func untilAdmitted(call func() error) error {
+	for began := time.Now(); ; time.Sleep(100 * time.Millisecond) {
+		if err := call(); status.Convert(err).Message() != rpctypes.ErrTooManyRequests.Error() || time.Since(began) > callTimeout {
+			return err
+		}
+	}
 }
