@@ -86,7 +86,7 @@ A lone put took 934 to 1,120 µs after all this, and 943 to 1,094 before (three 
 ## What limits it now
 
 For 25 s with no snapshot due, the shared machine took 648,000 swaps/s; the old code, with three snapshots, took 522,000.
-The published minute shows what the snapshots do. These are the leader's counters for spans of five seconds:
+Its published minute shows what the snapshots do. These are the leader's counters for spans of five seconds:
 
 | | Swaps/s | A log write | The log's loop is busy | The leader's window |
 |---|---|---|---|---|
@@ -94,7 +94,10 @@ The published minute shows what the snapshots do. These are the leader's counter
 | The worst span, with all three replicas saving | 152,000 | 1.9 ms | 89% | 0.3 MB |
 | Later, with smaller snapshots | 297,000 to 486,000 | 0.8 to 1.0 ms | 65 to 75% | 1.6 to 4 MB |
 
-So the limit for swaps has moved from apply to the disk that three logs and three snapshots share, and to the window's answer to it.
+So on that machine the limit for swaps has moved from apply to the disk that three logs and three snapshots share, and to the window's
+answer to it. On a fresh one the minute gave 234,000 to 344,000/s, which is below its 30 s runs of 9fbfb15. Those had fewer snapshots, and
+the window and the pacing changed in between, so we cannot say which it was, nor rule out the decoder.
+
 Three things are worth trying next:
 
 - **Keep replicas from saving together.** Their allowances differ by an eighth, but a compaction lowers all of them at once. Two began within a second.
