@@ -63,7 +63,7 @@ func TestABackupFromAFollowerHoldsWritesThatTookNoRevision(t *testing.T) {
 		}
 		store, err := state.Restore(bytes.NewReader(s.copyState(s.replicas()[id%3])))
 		s.must(err)
-		if got := store.Stats().Leases; int64(got) != id+1 {
+		if got := store.Stats().Leases; got != id+1 {
 			t.Errorf("the backup has %d TTL leases of %d", got, id+1)
 		}
 		store.Close()
