@@ -37,3 +37,8 @@ not a counter: two overrides on different replicas would otherwise both produce 
 
 **The price.** Three replicas with one dead and one rebooted wait for the dead one or the operator, and a new
 shard starts only once all its replicas are up. Critical shards get five replicas where there are five machines.
+
+**A caution that stays.** While a shard grows, the tally counts the next voter whether or not the best log holds its promotion. Checking would be
+sound: a committed promotion is on a majority of the old voters, so if fewer have lost data it is in the best log. (It need not be that log's *last* entry, since
+each new leader adds one.) But the caution changes the verdict only with two or four voters, exactly half of them lost and the newcomer not yet proven,
+and the check needs a new field in the reports. Nobody has reviewed that argument, and the gain is one override in a triple fault, so it was left.

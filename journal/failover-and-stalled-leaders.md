@@ -33,13 +33,35 @@ independent check stalled the leader ten times in a row and measured gaps of 2,0
 of 600. A leader that applies *nothing* while a follower is ahead is never a false alarm, so now only the limit
 on mere slowness doubles.
 
-## Left open: a lagging follower makes a bulk shard's failover slow
+## Starved machines: timeouts that learn
 
-Under a flood on separate machines, the event shard elected a new leader in 0.13 s and then acknowledged nothing for
-12 s. The follower that the new majority needed was 12 s into a paced snapshot that took 31 s, and its log shares that
-pace. We think that its log had fallen behind while the other two committed without it; we did not confirm that.
+Three black-box tests had failed on two shared cores. With the suite beside six busy loops on two cores, the logs showed
+50 terms in 80 s and never a leader: each new one gave up after 300 ms, before its first answer came. Nothing was learned from
+that, so a round trip over 300 ms stopped a shard for good. Routers had the same flaw at 500 ms, the life of an attempt.
 
-Holding the leader to its slowest follower would bound the lag, but lets one slow disk set the shard's rate, and a
-follower that is back from an outage would stop writes until it had caught up. It needs to be built both ways and
-measured on throttled disks, which was not done. Giving a replica's log precedence over its snapshot is the cheaper thing
-to try first. Leases are not exposed in the same way: their log is never paced.
+| Rule for raising the timeout | Verdict |
+|---|---|
+| Double it at each election | The wrong guess above again: ten real pauses in a row must each cost under 600 ms |
+| Raise it at any false alarm | One follower's own outage would slow its vote in the next real failover |
+| Keep leading in doubt, and let the followers decide | Avoids even the first election, but a leader that has lost its quorum holds its routers' writes. Not built |
+| **Twice any wait that ended well** | Chosen. Those are a gap that came close to the timeout, an election's own round trip, and a silence that the leader shared |
+
+A first shared stall still costs one election. Routers now wait 6 s for a leader while they can reach a majority.
+
+| Case | Before | After |
+|---|---|---|
+| Simulated links of 250 to 500 ms, for 20 s | About 20 terms and no write, in four seeds of six | No term |
+| Nine more stalls of 700 ms that all share | 9 to 14 terms | None |
+| Real processes behind a proxy that delays by 300 to 600 ms | No write in 60 s | Serves, under one leader |
+| A shared stall of 2 s that the leader leaves 0.8 s late | A handover | None: it is allowed as long again as they all took |
+| 1,000 failing compare-and-swaps that each return 1 MB, five times over | 12 terms in 8 s | None: time spent on large replies is not held against the leader |
+
+The first fix for large replies marked one tick, and an idle leader makes eight ticks at once; the mark is now a state.
+Those replies also overflowed their link, which was flushed only at the end of an entry.
+
+**What this does not cure.** Two of the tests were run 12 times on each build, beside one to six busy loops on two cores. The old build failed once
+with `no leader` and did not finish once. The new one failed once and did not finish once. In its failure the recorder had starved: calls with a 10 s deadline of
+their own returned after 14 s, while the cluster that had no proxy changed leaders only when the test struck. No store can pass that.
+
+**Split votes.** With links of 15 ms, two round trips outlast the 50 ms between turns. Both candidates granted the other's pre-vote, and
+14 of 300 simulated shards had a failover over 600 ms among their ten. A replica now makes way, once a term, for one that it would vote for: none of 300.

@@ -1,0 +1,42 @@
+# A bulk leader brakes for the follower that a failover needs
+
+**Problem.** Under a flood on separate machines, the event shard elected a new leader in 0.13 s and then acknowledged nothing for 12 s.
+
+**A wrong guess.** The needed follower had been saving a snapshot, so we blamed that for taking its log's share of the disk. But a log already goes
+ahead of snapshots. With three disks capped alike at 40 MiB/s, and snapshots running most of the time, no follower was ever more than 0.3 s behind.
+
+**The cause** is any lasting difference in speed. A flood takes all that the quickest majority can give, so the third replica falls behind without
+bound, and after a failover nothing commits until it has caught up. In the first record that follower's snapshot had run at 10 MB/s, and its peer's at 25.
+
+| Option | Verdict |
+|---|---|
+| More precedence for the log over snapshots | Does not touch the cause |
+| Lift the pace of a follower that the majority needs | Harms the leases on its disk, and does nothing if the disk, network or CPU is the limit |
+| Wait for every follower's acknowledgement, within a bound | Each stall of one disk becomes the shard's, and a replica that returns stops all writes. Not built |
+| Write at three quarters of the follower's rate from 1 s of lag until 0.5 s (14f18a4) | Bounds the lag. But the rate jumped every two seconds, and the leader's window never settled |
+| **Steer the rate smoothly, for 0.7 s of lag** | Chosen |
+
+Three 4-core store machines, one follower's disk capped at 22 MiB/s, 120,000 events/s offered. Single runs.
+
+| Brake | Gap when the leader goes silent | Events stored/s | Quiet tenant's p50 |
+|---|---|---|---|
+| None | 20 s, ended by the old leader's return | About 65,000 until then | 44 ms |
+| On and off | 1.5 s | 39,000 | 190 ms |
+| Steady | GAP | 49,000 | 25 ms, and a p99 of 49 ms |
+
+`TestSlowFollowerDoesNotDelayAFailover` shows the same on one machine: 17 s without the brake, and 0.9 s with it.
+
+**The price** is that a flooded shard stores what its slowest needed replica can. To bound that, a follower under a quarter of the shard's rate is left
+behind, and a failover is then as slow as before. The first floor was a third, judged on one second. A follower acknowledges in bursts, so one at 42% kept
+being let go, and the test failed. Only bulk shards brake: a lease or a pod write must not be refused because one disk of three is bad.
+
+## A rebuild read the disk under the leader's lock
+
+Rebuilding a pod replica gave pod writes a p99 of 71 ms, and cost two terms.
+
+- One term was waste: the leader stepped down by raising its term, and then raised it again to stand.
+- Raft fetches a follower's entries inside a step. A timer on the lock showed it held 60% of the time, and for 40 ms at once, with every byte in the page
+  cache. The connection's goroutine now reads them ahead. With 480,000 pods and 5,000 writes/s, the p99 went from 17.2 to 7.5 ms (one run each).
+
+The other term stays. The safety argument needs only a commit without the newcomer, but the library never lowers what it thinks a follower holds, and only
+a term tells that replica's old messages from its new ones. It takes 1 ms on one machine, and leadership does not move.
