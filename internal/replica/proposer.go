@@ -42,6 +42,7 @@ type proposer struct {
 	unapplied int      // entries proposed in this term
 
 	proposedAt time.Duration
+	lastIndex  uint64        // of the last proposal
 	busyAt     time.Duration // when a write last came, or leadership changed
 }
 
@@ -164,6 +165,7 @@ func (c *core) proposeNext() {
 		}
 		p.proposed = append(p.proposed, b)
 		p.unapplied++
+		p.lastIndex = b.index
 		for _, done := range b.reads {
 			n.Read(done)
 		}
@@ -194,6 +196,12 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 		own = shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
 	}
 	return b, p.clock.Stamp(now), own
+}
+
+// supersedes reports whether a message only tells a follower of a commit, as the entry that is about to be
+// proposed will too. On a busy shard, such messages and their answers would be half of all packets.
+func (p *proposer) supersedes(m *raftpb.Message) bool {
+	return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && m.GetIndex() == p.lastIndex && (len(p.queue) > 0 || p.encoding != nil)
 }
 
 // committed returns, for each entry, the batch that awaits its answers, or nil.
