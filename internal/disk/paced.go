@@ -135,7 +135,7 @@ func (f *pacedFile) endStep() error {
 	if f.unsynced.Load() >= mostUnsyncedBytes {
 		return f.Sync()
 	}
-	return f.timed(f.File.Push)
+	return f.timed(f.Push)
 }
 
 func (f *pacedFile) Sync() error {

@@ -140,7 +140,7 @@ func (g *governor) giveWay(queue, roundTrip time.Duration) {
 	g.limit, g.sinceCut = max(min(g.limit, burstiness*g.rate)*cut, g.floor), 0
 }
 
-func (g *governor) resting() bool { return g.slow >= restSteps }
+func (g *governor) busy() bool { return g.slow < restSteps }
 
 // window returns the bytes in flight at which a peer sends at the limit, once the queue is as long as is tolerated.
 func (g *governor) window(s sample) int {

@@ -192,7 +192,7 @@ func TestAGovernorRestsOnlyWithoutALimit(t *testing.T) {
 	if g.limit > 50e6 {
 		t.Fatalf("the limit is %.0f behind a queue", g.limit)
 	}
-	for steps := 0; !g.resting(); steps++ {
+	for steps := 0; g.busy(); steps++ {
 		if g.step(sample{stale: true}, 0); steps > 500 {
 			t.Fatal("an idle socket is watched for ever")
 		}

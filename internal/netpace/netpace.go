@@ -76,7 +76,7 @@ func (p *Pacer) watch() error {
 	defer ticker.Stop()
 	out, in := newGovernor(p.class, false), newGovernor(p.class, true)
 	last, err := inspect(p.socket)
-	for lastAt := time.Now(); err == nil && !(out.resting() && (in.resting() || !p.inbound)); {
+	for lastAt := time.Now(); err == nil && (out.busy() || p.inbound && in.busy()); {
 		<-ticker.C
 		var s sample
 		if s, err = inspect(p.socket); err != nil {
