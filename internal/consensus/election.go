@@ -42,7 +42,7 @@ func (n *Node) heardLeader() {
 func (n *Node) ticksToTurn() int {
 	size := len(n.voters)
 	place := (slices.Index(n.voters, n.id) - slices.Index(n.voters, n.leader) - 1 + size) % size
-	return place * turnTicks * n.patience / electionTicks
+	return place * turnTicks * n.patience / n.leastPatience
 }
 
 // leaderResigned handles a leader that heard no quorum. If we have just missed it

@@ -25,6 +25,7 @@ import (
 const (
 	heartbeatTicks = 2
 	electionTicks  = 12 // of silence, after which a leader or a quorum is taken to be gone; but see patience.go
+	hastyTicks     = 8  // the same, with Config.Hasty
 )
 
 const (
@@ -57,6 +58,8 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger
 	Outputs Outputs
+	// Hasty gives up on a silent leader sooner. It is for a shard whose processes never wait long for a core.
+	Hasty bool
 	// InflightBytes is the most that a leader sends a follower unacknowledged. When one returns from
 	// an absence, that much is read from the log within one step, and queued ahead of any heartbeat.
 	InflightBytes uint64
@@ -84,11 +87,11 @@ type Node struct {
 	peers        map[uint64]*peer
 
 	membership
-	patience int // see patience.go
-	election election
-	recovery recovery
-	health   health
-	reads    reads
+	patience, leastPatience int // see patience.go
+	election                election
+	recovery                recovery
+	health                  health
+	reads                   reads
 }
 
 // A peer is what another replica last said of itself.
@@ -112,8 +115,12 @@ func New(c Config) (*Node, error) {
 	}
 	n := &Node{
 		id: c.ID, name: c.Name, out: c.Outputs, rand: c.Rand, log: c.Logger,
-		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{}, patience: electionTicks,
+		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{}, leastPatience: electionTicks,
 	}
+	if c.Hasty {
+		n.leastPatience = hastyTicks
+	}
+	n.patience = n.leastPatience
 	n.configured = slices.Sorted(slices.Values(c.Members))
 	n.setConf(conf, snapshot.GetMetadata().GetIndex())
 	if n.last.Index, err = c.Log.LastIndex(); err != nil {

@@ -1,7 +1,7 @@
 package consensus
 
 // A replica's patience is the silence after which it takes a leader, or a
-// leader's quorum, to be gone. It is electionTicks where messages are prompt.
+// leader's quorum, to be gone. It is leastPatience where messages are prompt.
 // On starved machines or a congested network that would depose every leader
 // before its first answer came, so it is also twice any recent wait that ended well.
 //
@@ -21,9 +21,9 @@ func (n *Node) outlasted(ticks int) {
 
 func (n *Node) fadePatience() {
 	if n.now%patienceFadeTicks == 0 {
-		n.patience = max(n.patience-1, electionTicks)
+		n.patience = max(n.patience-1, n.leastPatience)
 	}
 }
 
 // extraPatience is what recent waits have added.
-func (n *Node) extraPatience() int { return n.patience - electionTicks }
+func (n *Node) extraPatience() int { return n.patience - n.leastPatience }

@@ -92,7 +92,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.node, err = consensus.New(consensus.Config{
 		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
-		InflightBytes: c.inflightBytes(),
+		InflightBytes: c.inflightBytes(), Hasty: p.self.Shard.Class == topology.Critical,
 	})
 	return c, err
 }

@@ -41,6 +41,7 @@ func startProcess(m *machine, log *wal.Log) {
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.id, Members: p.members, Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("replica ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id), InflightBytes: 1 << 20,
+		Hasty: len(m.machines) > 3, // as a critical shard is
 	})
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)
