@@ -9,11 +9,15 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/state"
+	"keyspace/internal/topology"
 )
 
 const (
 	// spareLogBytes of log are never worth a snapshot.
 	spareLogBytes = 8 << 20
+
+	// longLogBytes take several seconds to replay.
+	longLogBytes = 5 << 30
 
 	snapshotCheckEvery = time.Second
 	snapshotRetryAfter = 10 * time.Second
@@ -60,18 +64,23 @@ func (c *core) snapshotLoop() {
 }
 
 // diskAllowance is the size that the files may reach before a snapshot is due.
-// It differs between replicas, so that they do not all save at once.
 func (c *core) diskAllowance() int64 {
 	stats := c.store.Load().Stats()
 	// A state that is mostly history is soon replaced, so each snapshot of it buys little.
 	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes)
-	return allowance + allowance/8*int64(c.self.RaftID%4)
+	return c.stagger(allowance)
 }
 
-// snapshotDue reports whether a snapshot would free enough to be worth writing.
+// stagger makes a limit differ between replicas, so that they do not all save at once.
+func (c *core) stagger(bytes int64) int64 { return bytes + bytes/8*int64(c.self.RaftID%4) }
+
+// snapshotDue reports whether a snapshot would free enough, or save enough replay, to be worth writing.
 // A log of keys that are all still there is as small as their snapshot would be.
 func (c *core) snapshotDue() bool {
 	sizes, allowance := c.log.Sizes(), c.diskAllowance()
+	if c.self.Shard.Class != topology.Bulk && sizes.SinceSnapshot > max(c.stagger(longLogBytes), sizes.Snapshot) {
+		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
+	}
 	return sizes.Snapshot+sizes.SinceSnapshot > allowance &&
 		(sizes.SinceSnapshot > sizes.Snapshot/2 || sizes.Snapshot > 2*allowance)
 }
