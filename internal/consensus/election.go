@@ -89,7 +89,7 @@ func (n *Node) tickFollower() {
 	if n.election.gaveUp = true; n.mayLead() {
 		n.election.withdrawn = false
 		n.postponeCampaign(0)
-		_ = n.raft.Campaign() // never fails
+		n.stepLocal(raftpb.MsgHup, 0)
 	}
 }
 

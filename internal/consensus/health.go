@@ -96,7 +96,11 @@ func (n *Node) watchOwnProgress() {
 		h.doublings = 0
 	}
 	h.stall.slowTicks++
-	if n.now-max(h.stall.since, h.appliedAt) >= stallTicks || h.stall.slowTicks >= slowTicks<<h.doublings {
+	progressAt := h.stall.since
+	if n.Serving() { // until then its progress serves nobody, as when it replays its log
+		progressAt = max(progressAt, h.appliedAt)
+	}
+	if n.now-progressAt >= stallTicks || h.stall.slowTicks >= slowTicks<<h.doublings {
 		why := "applying has fallen behind a follower's"
 		if h.disk.age(n.now) > h.apply.age(n.now) {
 			why = "syncing the log has fallen behind a follower's"

@@ -17,6 +17,7 @@ var ErrSuperseded = errors.New("consensus: the shard was recovered from another 
 // A Log is the durable half of a replica. *wal.Log is one.
 type Log interface {
 	raft.Storage
+	Outline(lo, hi uint64) ([]*raftpb.Entry, error)
 	Append([]*raftpb.Message) error
 	Standing() wal.Standing
 	MarkProven() error

@@ -67,13 +67,14 @@ type Config struct {
 
 // A Node is one replica's part in its shard's consensus.
 type Node struct {
-	name func(id uint64) string
-	id   uint64
-	raft *raft.RawNode
-	out  Outputs
-	rand *rand.Rand
-	log  *slog.Logger
-	now  int // ticks
+	name    func(id uint64) string
+	id      uint64
+	raft    *raft.RawNode
+	storage *storage
+	out     Outputs
+	rand    *rand.Rand
+	log     *slog.Logger
+	now     int // ticks
 
 	epoch   uint64
 	retired bool // superseded by a higher epoch; waits to be closed
@@ -121,6 +122,7 @@ func New(c Config) (*Node, error) {
 		n.leastPatience = hastyTicks
 	}
 	n.patience = n.leastPatience
+	n.storage = &storage{Log: c.Log}
 	n.configured = slices.Sorted(slices.Values(c.Members))
 	n.setConf(conf, snapshot.GetMetadata().GetIndex())
 	if n.last.Index, err = c.Log.LastIndex(); err != nil {
@@ -130,7 +132,7 @@ func New(c Config) (*Node, error) {
 		return nil, err
 	}
 	n.raft, err = raft.NewRawNode(&raft.Config{
-		ID: c.ID, Storage: c.Log, Applied: snapshot.GetMetadata().GetIndex(),
+		ID: c.ID, Storage: n.storage, Applied: snapshot.GetMetadata().GetIndex(),
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: min(maxMessageBytes, c.InflightBytes/4), MaxCommittedSizePerReady: maxApplyingBytes,
@@ -208,7 +210,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 		return
 	}
 	n.admitSelf(m)
-	_ = n.raft.Step(m) // fails only for a message that Raft should ignore
+	n.stepLibrary(m)
 	n.flush()
 	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
 		n.idle = idle
@@ -223,7 +225,7 @@ func isFromLeader(m *raftpb.Message) bool {
 
 // stepLocal gives Raft a message that it would otherwise make for itself when ticked.
 func (n *Node) stepLocal(t raftpb.MessageType, term uint64) {
-	_ = n.raft.Step(&raftpb.Message{Type: t.Enum(), From: new(raft.LocalAppendThread), Term: &term}) // these never fail
+	n.stepLibrary(&raftpb.Message{Type: t.Enum(), From: new(raft.LocalAppendThread), Term: &term})
 	n.flush()
 }
 

@@ -126,3 +126,23 @@ func TestARejoiningReplicaCostsOneTerm(t *testing.T) {
 		}
 	})
 }
+
+func TestALeaderWithALongReplayMakesWay(t *testing.T) {
+	eachShard(t, func(w *world, seed uint64) {
+		old := w.leader()
+		slow := w.machines[int(old.id)%len(w.machines)]
+		slow.applyStalled++
+		w.runFor(20 * time.Second)
+		old.process.node.Handover(slow.id, "asked to")
+		for range 10 { // it applies a little every 100 ms
+			w.runFor(70 * time.Millisecond)
+			applied := slow.process.applied
+			slow.applyStalled--
+			w.runUntil(30*time.Millisecond, func() bool { return slow.process.applied != applied })
+			slow.applyStalled++
+		}
+		if w.leader() == nil {
+			t.Errorf("seed %d: nobody serves", seed)
+		}
+	})
+}

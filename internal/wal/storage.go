@@ -100,11 +100,8 @@ func (l *Log) locate(lo, hi, maxSize uint64) (uncached []slot, entries []*raftpb
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	if lo <= v.base.index {
-		return nil, nil, raft.ErrCompacted
-	}
-	if hi > l.lastIndexLocked()+1 {
-		return nil, nil, raft.ErrUnavailable
+	if err := l.checkSpanLocked(lo, hi); err != nil {
+		return nil, nil, err
 	}
 	var size uint64
 	for index := lo; index < hi; index++ {
@@ -160,4 +157,30 @@ func (l *Log) readPiece(firstIndex uint64, slots []slot, entries []*raftpb.Entry
 		}
 	}
 	return nil
+}
+
+// Outline returns the entries [lo, hi) without their data. It never waits for the disk.
+func (l *Log) Outline(lo, hi uint64) ([]*raftpb.Entry, error) {
+	v := &l.view
+	v.Lock()
+	defer v.Unlock()
+	if err := l.checkSpanLocked(lo, hi); err != nil {
+		return nil, err
+	}
+	entries := make([]*raftpb.Entry, hi-lo)
+	for i, s := range v.slots[lo-v.base.index-1 : hi-v.base.index-1] {
+		entries[i] = &raftpb.Entry{Index: new(lo + uint64(i)), Term: new(s.term), Type: s.kind.Enum()}
+	}
+	return entries, nil
+}
+
+func (l *Log) checkSpanLocked(lo, hi uint64) error {
+	switch {
+	case lo <= l.view.base.index:
+		return raft.ErrCompacted
+	case hi > l.lastIndexLocked()+1:
+		return raft.ErrUnavailable
+	default:
+		return nil
+	}
 }

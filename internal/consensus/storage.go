@@ -1,0 +1,29 @@
+package consensus
+
+import "go.etcd.io/raft/v3/raftpb"
+
+// storage is the log as the Raft library sees it.
+//
+// Before each campaign the library looks through all that is committed and not yet
+// applied for a change of members. After a restart that is gigabytes, and the Node would
+// do nothing else while they were read. It needs only the entries' types, so it gets only those.
+type storage struct {
+	Log
+	campaigning bool
+}
+
+func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	const pageEntries = 4096
+	if s.campaigning {
+		return s.Outline(lo, min(hi, lo+pageEntries))
+	}
+	return s.Log.Entries(lo, hi, maxSize)
+}
+
+// stepLibrary gives Raft a message. One that starts a campaign makes it send and apply no
+// entries within the step: even an only voter leads no sooner than its own vote is synced.
+func (n *Node) stepLibrary(m *raftpb.Message) {
+	n.storage.campaigning = m.GetType() == raftpb.MsgHup || m.GetType() == raftpb.MsgTimeoutNow
+	_ = n.raft.Step(m) // fails only for a message that Raft should ignore
+	n.storage.campaigning = false
+}
