@@ -22,13 +22,23 @@ Three 4-core store machines, one follower's disk capped at 22 MiB/s, 120,000 eve
 |---|---|---|---|
 | None | 20 s, ended by the old leader's return | About 65,000 until then | 44 ms |
 | On and off | 1.5 s | 39,000 | 190 ms |
-| Steady | GAP | 49,000 | 25 ms, and a p99 of 49 ms |
+| Steady | 0.6 s and 1.3 s, with real losses of power | 49,000 | 25 ms, and a p99 of 49 ms |
 
 `TestSlowFollowerDoesNotDelayAFailover` shows the same on one machine: 17 s without the brake, and 0.9 s with it.
 
 **The price** is that a flooded shard stores what its slowest needed replica can. To bound that, a follower under a quarter of the shard's rate is left
 behind, and a failover is then as slow as before. The first floor was a third, judged on one second. A follower acknowledges in bursts, so one at 42% kept
 being let go, and the test failed. Only bulk shards brake: a lease or a pod write must not be refused because one disk of three is bad.
+
+## When all lose power
+
+That gap has another cause: a replica must rebuild its state before it can serve. Two faults added to it.
+
+- The best log was elected, and kept leading while it replayed, for 3 s after a follower had finished. A leader that does not yet serve now gives way after 0.5 s.
+- Before each campaign the Raft library reads all the unapplied log, looking for a change of members, and so held the lock for about a second a gigabyte. It now gets the entries' types alone.
+
+What is left is the replay. With 3.3 million events and no snapshot, the gap was 13 s: 2 s without power, 2 s to start and check the log, and 9 s for the quickest
+replica to apply it. The other two needed 16 s. More snapshots would gain little while the events are all alive, since one loads at 150,000 to 700,000 keys a second on those machines.
 
 ## A rebuild read the disk under the leader's lock
 

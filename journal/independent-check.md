@@ -118,7 +118,7 @@ All replicas' hashes agreed after each, and the drills saw no wrong answer and n
   events when the drill stopped waiting. It had passed over none. This is the limit in `docs/sizing.md`, and the drill's wider
   stream window has not removed it.
 
-Finding 5 is still open: the event shard took 8.7 s to return after all machines lost power, and the lease shard 3.1 s.
+Finding 5 was still open ([since fixed](braking-for-a-slow-follower.md)): the event shard took 8.7 s to return after all machines lost power, and the lease shard 3.1 s.
 
 ### What went wrong in the checking
 
