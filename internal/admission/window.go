@@ -85,7 +85,12 @@ func NewWindow(critical bool) *Window {
 
 // SetSwamped says whether routers refuse most of what they are offered. Only then, or on a critical shard, is the
 // mean held below the target. That costs throughput, and so would refuse part of a load that the shard can carry.
-func (w *Window) SetSwamped(swamped bool) { w.swamped = swamped }
+func (w *Window) SetSwamped(swamped bool) {
+	if swamped && !w.swamped && w.quick() && len(w.recent) > 0 { // in one step, not the second that gain would take
+		w.size = max(minWindow, w.size*min(1, meanPart*float64(w.target)/w.queued()))
+	}
+	w.swamped = swamped
+}
 
 // Observe records an applied entry: the cost of its requests, and how long they have taken,
 // including any wait on their way to the leader.
@@ -143,20 +148,26 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case (w.critical || w.swamped) && quickFactor*w.quickest < w.target && idleTarget <= float64(w.target) && !w.noisy():
+	case (w.critical || w.swamped) && w.quick() && !w.noisy():
 		goal := max(meanPart*target, idleTarget)
-		room := min(goal/float64(min(w.recentMean(), stallFactor*max(standing, 1))), max(1, goal/float64(latency)))
+		room := min(goal/w.queued(), max(1, goal/float64(latency)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
 	case float64(latency) < target:
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
 	}
 }
 
-func (w *Window) recentMean() (mean time.Duration) {
+// queued is the latency of the last rounds, less what comes of stalls.
+func (w *Window) queued() float64 {
+	var sum time.Duration
 	for _, latency := range w.recent {
-		mean += latency
+		sum += latency
 	}
-	return max(mean/time.Duration(len(w.recent)), 1)
+	return float64(max(min(sum/time.Duration(len(w.recent)), stallFactor*slices.Min(w.recent)), 1))
+}
+
+func (w *Window) quick() bool {
+	return w.quickest < w.target/quickFactor && w.factor*float64(w.idle) <= float64(w.target)
 }
 
 func (w *Window) noisy() bool { return w.usual >= noisyFactor*w.target }

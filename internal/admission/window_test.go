@@ -67,13 +67,20 @@ func (p *pipeline) startSync() {
 	}
 }
 
-func newPipeline(critical bool, sync time.Duration, writesPerSecond float64) *pipeline {
+func newPipeline(critical, swamped bool, sync time.Duration, writesPerSecond float64) *pipeline {
 	window := NewWindow(critical)
-	window.SetSwamped(true)
+	window.SetSwamped(swamped)
 	return &pipeline{window: window, random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
 }
 
-func TestWindowFillsTheShardAndNoMore(t *testing.T) {
+func inBothModes(t *testing.T, test func(t *testing.T, swamped bool)) {
+	t.Run("keeping up", func(t *testing.T) { test(t, false) })
+	t.Run("swamped", func(t *testing.T) { test(t, true) })
+}
+
+func TestWindowFillsTheShardAndNoMore(t *testing.T) { inBothModes(t, testWindowFillsTheShardAndNoMore) }
+
+func testWindowFillsTheShardAndNoMore(t *testing.T, swamped bool) {
 	for _, c := range []struct {
 		critical   bool
 		sync       time.Duration
@@ -88,7 +95,7 @@ func TestWindowFillsTheShardAndNoMore(t *testing.T) {
 		{true, ms / 5, 150_000, 4 * ms},
 		{true, 2 * ms, 150_000, 12 * ms},
 	} {
-		p := newPipeline(c.critical, c.sync, c.rate)
+		p := newPipeline(c.critical, swamped, c.sync, c.rate)
 		p.run(3 * time.Second)
 		used, latency := p.run(60 * time.Second)
 		t.Logf("%+v: %.2f of capacity at %v", c, used, latency)
@@ -98,8 +105,10 @@ func TestWindowFillsTheShardAndNoMore(t *testing.T) {
 	}
 }
 
-func TestWindowFollowsAChangingDisk(t *testing.T) {
-	p := newPipeline(false, ms/5, 150_000)
+func TestWindowFollowsAChangingDisk(t *testing.T) { inBothModes(t, testWindowFollowsAChangingDisk) }
+
+func testWindowFollowsAChangingDisk(t *testing.T, swamped bool) {
+	p := newPipeline(false, swamped, ms/5, 150_000)
 	p.run(5 * time.Second)
 	p.sync = 50 * ms
 	p.run(5 * time.Second)
@@ -114,7 +123,11 @@ func TestWindowFollowsAChangingDisk(t *testing.T) {
 }
 
 func TestWaitsForACoreDoNotCloseTheWindow(t *testing.T) {
-	p := newPipeline(false, 2*ms, 30_000)
+	inBothModes(t, testWaitsForACoreDoNotCloseTheWindow)
+}
+
+func testWaitsForACoreDoNotCloseTheWindow(t *testing.T, swamped bool) {
+	p := newPipeline(false, swamped, 2*ms, 30_000)
 	p.starved = 100 * ms
 	p.run(3 * time.Second)
 	if used, latency := p.run(60 * time.Second); used < 0.5 {
@@ -168,6 +181,16 @@ func TestAShardThatKeepsUpKeepsItsWindow(t *testing.T) {
 		if open := least >= 12*80<<10; open == swamped {
 			t.Errorf("swamped %v: the window fell to %d bytes", swamped, least)
 		}
+	}
+}
+
+func TestSwampedWindowClosesAtOnce(t *testing.T) {
+	p := newPipeline(false, false, ms/5, 150_000)
+	p.run(3 * time.Second)
+	p.window.SetSwamped(true)
+	p.run(30 * ms)
+	if used, latency := p.run(30 * ms); used < 0.9 || latency > 10*ms {
+		t.Errorf("%.2f of capacity at %v", used, latency)
 	}
 }
 

@@ -22,7 +22,7 @@ const (
 	flushParts = 16
 
 	demandEvery = 50 * time.Millisecond
-	countEvery  = 200 * time.Millisecond
+	countEvery  = 100 * time.Millisecond
 	sweepEvery  = 25 * time.Millisecond
 )
 

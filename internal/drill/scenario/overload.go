@@ -126,6 +126,8 @@ func judgeOverload(r *report.Report) {
 	late := r.Seconds.Between(r.Plan.FloodEnd()+2*time.Second, 24*time.Hour).Flow(record.Events)
 	r.CheckNone(report.Target, "events answered over 2 s after the flood", late.Stored+late.Refused+late.Unknown)
 	judgeQuietTenant(r)
+	tenfold := r.Seconds.Between(searchEnd, 24*time.Hour).Flow(record.Quiet)
+	r.CheckTime(report.Target, "the same from the start of the tenfold load", tenfold.Write.Percentile(99), 50*time.Millisecond)
 }
 
 func judgeQuietTenant(r *report.Report) {
