@@ -29,7 +29,7 @@ type election struct {
 
 func (n *Node) heardLeader() {
 	e := &n.election
-	if waited := n.now - e.heardLeaderAt; e.gaveUp {
+	if waited := n.now - e.heardLeaderAt; e.gaveUp && waited >= n.patience {
 		e.falseAlarmTicks, e.falseAlarmAt = waited, n.now
 	} else {
 		n.outlasted(waited)
@@ -186,8 +186,9 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	switch {
 	case n.role == raft.StateLeader:
 		n.log.Info("elected leader", "term", n.term)
-		n.outlasted(n.now - e.heardLeaderAt) // the votes took a round trip
-		if e.resigned {                      // in vain
+		// The votes took a round trip, and a resignation that nobody profited by was in vain.
+		n.outlasted(n.now - e.heardLeaderAt)
+		if e.resigned {
 			n.outlasted(n.now - e.quorumHeardAt)
 		}
 		*e = election{}

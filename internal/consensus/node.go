@@ -147,7 +147,7 @@ func New(c Config) (*Node, error) {
 	}
 	n.health.readableAt = n.commit
 	n.startRecovery(c.Log.Standing())
-	n.election = election{gaveUp: true, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
+	n.election = election{heardLeaderAt: -mostPatienceTicks, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
 	return n, nil
 }
 
