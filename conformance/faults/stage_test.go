@@ -47,6 +47,7 @@ type layout struct {
 	shard    string
 	replicas int
 	rate     int
+	mix      workload.Mix
 	proxied  bool // the shard's replicas and routers talk through a network that can be cut
 	long     bool // only the long form plays it
 	plain    bool // the build has no fault switches
@@ -90,7 +91,7 @@ func newStage(t testing.TB, l layout) *stage {
 		s.WaitReady()
 	}
 	var err error
-	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Seed: *seed})
+	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Seed: *seed})
 	s.must(err)
 	t.Cleanup(s.load.Abandon)
 	s.flood()

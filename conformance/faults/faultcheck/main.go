@@ -30,6 +30,7 @@ func run() error {
 	endpoints := flag.String("endpoints", "", "the shard's ports, separated by commas")
 	flag.StringVar(&o.Prefix, "prefix", "/registry/leases/", "a prefix that the shard owns")
 	flag.IntVar(&o.Renewals, "rate", 6000, "compare-and-swaps a second, beside the other requests")
+	flag.Var(&o.Mix, "mix", "sparse for few calls at a time, or bulky for large values and lists (default: a busy load of small values)")
 	flag.Uint64Var(&o.Seed, "seed", 1, "decides the requests")
 	duration := flag.Duration("duration", time.Minute, "how long the load lasts")
 	evidence := flag.String("evidence", "history.json", "where the record goes if it breaks a promise")
@@ -79,4 +80,5 @@ func report(h *history.History, began time.Time, duration time.Duration) {
 	}
 	show("in all", h.Service(0, duration))
 	fmt.Println(h)
+	fmt.Println("lists of over 1,000 keys, and failed lists:", h.Lists())
 }

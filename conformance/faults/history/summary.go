@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -69,4 +70,15 @@ func (h *History) String() string {
 	}
 	return fmt.Sprintf("writes: %d answered, %d refused, %d timed out (%d to settle), %d lost; %d reads; %d watches (%d compacted) with %d events; %d TTL leases",
 		writes[Answered], writes[Refused], writes[TimedOut], settled, writes[Lost], reads, len(h.Watches), compacted, events, len(h.Leases))
+}
+
+// Lists counts the answered lists of over 1,000 keys, and by their errors, the failed lists of any size.
+func (h *History) Lists() map[string]int {
+	counts := map[string]int{}
+	for _, op := range h.Ops {
+		if op.Kind == List && (op.Outcome != Answered || len(op.Saw) > 1000) {
+			counts[cmp.Or(op.Error, string(Answered))]++
+		}
+	}
+	return counts
 }

@@ -23,15 +23,16 @@ const (
 	renewEvery = 10 * time.Second
 )
 
+// spawn starts an actor that has dice of its own.
+func (r *Run) spawn(act func(dice *rand.Rand)) {
+	r.spawned++
+	dice := rand.New(rand.NewPCG(r.Seed, r.spawned))
+	r.actors.Go(func() { act(dice) })
+}
+
 func (r *Run) startActors() {
-	streams := uint64(0)
-	random := func() *rand.Rand {
-		streams++
-		return rand.New(rand.NewPCG(r.Seed, streams))
-	}
 	for i := range contenders {
-		dice := random()
-		r.actors.Go(func() { r.contend(r.pinned[i%len(r.pinned)], dice) })
+		r.spawn(func(dice *rand.Rand) { r.contend(r.pinned[i%len(r.pinned)], dice) })
 	}
 	revisions := make([]atomic.Int64, r.Renewals*int(renewEvery/time.Second))
 	r.every(time.Second/time.Duration(r.Renewals), func(n int) { r.renew(n%len(revisions), &revisions[n%len(revisions)]) })
@@ -39,8 +40,7 @@ func (r *Run) startActors() {
 	r.every(20*time.Millisecond, r.writeInHaste)
 	r.every(300*time.Millisecond, r.holdLease)
 	r.every(2*time.Second, r.compact)
-	dice := random()
-	r.actors.Go(func() { r.roam(dice) })
+	r.spawn(r.roam)
 }
 
 // every starts act on a schedule, whatever became of the earlier ones.

@@ -18,13 +18,21 @@ import (
 	"keyspace/conformance/faults/history"
 )
 
-// valueBytes is about the size of a node's lease.
-const valueBytes = 544
+const (
+	// valueBytes is about the size of a node's lease.
+	valueBytes = 544
+	// Values from firstBulkyID on are longer, by anything up to mostExtraBytes.
+	firstBulkyID, mostExtraBytes = 1 << 40, 16 << 10
+)
 
 // value returns an ID, followed by noise that only that ID gives.
 func value(id int64) []byte {
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, valueBytes), uint64(id))
-	for noise := rand.NewPCG(uint64(id), 0); len(b) < valueBytes; {
+	size, noise := valueBytes, rand.NewPCG(uint64(id), 0)
+	if id >= firstBulkyID {
+		size += int(noise.Uint64() % mostExtraBytes)
+	}
+	b := binary.BigEndian.AppendUint64(make([]byte, 0, size+8), uint64(id))
+	for len(b) < size {
 		b = binary.BigEndian.AppendUint64(b, noise.Uint64())
 	}
 	return b
@@ -32,7 +40,7 @@ func value(id int64) []byte {
 
 func version(kv *mvccpb.KeyValue) history.Version {
 	v := history.Version{Key: string(kv.Key), ID: -1, Revision: kv.ModRevision}
-	if len(kv.Value) == valueBytes {
+	if len(kv.Value) >= valueBytes {
 		if id := int64(binary.BigEndian.Uint64(kv.Value)); bytes.Equal(kv.Value, value(id)) {
 			v.ID = id
 		}

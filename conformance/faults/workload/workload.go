@@ -33,6 +33,7 @@ type Options struct {
 	Endpoints []string // one shard's ports
 	Prefix    string   // one that the shard owns
 	Renewals  int      // compare-and-swaps a second on keys that nobody contends for
+	Mix       Mix
 	Seed      uint64
 }
 
@@ -48,6 +49,7 @@ type Run struct {
 	stopping, ended context.Context // no new requests; no requests at all
 	stop, end       context.CancelFunc
 	actors, watches sync.WaitGroup
+	spawned         uint64
 
 	lastID    atomic.Int64
 	lastWrite atomic.Int64 // when the latest write that has been acknowledged was sent
@@ -76,7 +78,7 @@ func Start(o Options) (*Run, error) {
 	for i := range r.pinned {
 		r.watches.Go(func() { r.watchWhole(i) })
 	}
-	r.startActors()
+	r.startMix()
 	return r, nil
 }
 

@@ -1,0 +1,163 @@
+package workload
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/faults/history"
+)
+
+// A Mix is a kind of load. The store takes other paths when calls are few, or replies large.
+// The zero value is a busy load of small values.
+type Mix string
+
+// The other mixes.
+const (
+	// Sparse has at most four reads under way at a router, and leaves the shard without writes for seconds.
+	Sparse Mix = "sparse"
+	// Bulky is the busy load with values of up to 17 KB, and clients that list all of them.
+	Bulky Mix = "bulky"
+)
+
+func (m *Mix) String() string { return string(*m) }
+
+// Set makes a Mix a flag.Value.
+func (m *Mix) Set(name string) error {
+	if *m = Mix(name); *m != Sparse && *m != Bulky {
+		return errors.New("the mixes are sparse and bulky")
+	}
+	return nil
+}
+
+func (r *Run) startMix() {
+	switch r.Mix {
+	case Sparse:
+		for _, client := range r.pinned {
+			r.spawn(func(dice *rand.Rand) { r.writeInBursts(client, dice) })
+			// A slow reader is likely to be free when a failover has left the others waiting.
+			for _, pause := range []time.Duration{10 * time.Millisecond, 400 * time.Millisecond, time.Second} {
+				r.spawn(func(dice *rand.Rand) { r.readAlone(client, pause, dice) })
+			}
+		}
+		r.spawn(r.roam)
+	case Bulky:
+		r.lastID.Store(firstBulkyID)
+		for _, client := range r.pinned {
+			r.spawn(func(dice *rand.Rand) { r.listAll(client, dice) })
+		}
+		r.startActors()
+	default:
+		r.startActors()
+	}
+}
+
+func (r *Run) writeInBursts(client *clientv3.Client, dice *rand.Rand) {
+	const cycle, burst = 3 * time.Second, time.Second
+	for sleep(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
+		if r.Now()%cycle < burst {
+			r.do(client, history.Op{Kind: history.Put, Key: fmt.Sprint(r.contended(), dice.IntN(contendedKeys))})
+		}
+	}
+}
+
+func (r *Run) readAlone(client *clientv3.Client, longestPause time.Duration, dice *rand.Rand) {
+	for sleep(r.stopping, time.Duration(dice.Int64N(int64(longestPause)))) {
+		op := history.Op{Kind: history.Get, Key: fmt.Sprint(r.contended(), dice.IntN(contendedKeys))}
+		if dice.IntN(4) == 0 {
+			op = history.Op{Kind: history.List, Key: r.contended()}
+		}
+		r.do(client, op)
+	}
+}
+
+// A listing is one list of the whole prefix, which may take several replies.
+type listing struct {
+	history.Op
+	client *clientv3.Client
+	dawdle time.Duration // after each reply
+	total  int64         // the count that the store gave
+}
+
+// listAll lists in one reply, as a stream, and in pages. Some lists are of the
+// past, and some are read so slowly that a compaction overtakes them.
+func (r *Run) listAll(client *clientv3.Client, dice *rand.Rand) {
+	for sleep(r.stopping, 200*time.Millisecond) {
+		l := &listing{Op: history.Op{Kind: history.List, Key: r.Prefix}, client: client}
+		if dice.IntN(3) == 0 {
+			l.Stale, l.Revision = true, max(r.first, r.slowestWatch()-dice.Int64N(int64(2*r.Renewals)))
+		}
+		if dice.IntN(3) == 0 {
+			l.dawdle = time.Duration(dice.IntN(150)) * time.Millisecond
+		}
+		limit := []int64{0, 0, 0, 500, 1500}[dice.IntN(5)]
+		fetch := func(ctx context.Context) error { return l.inPages(ctx, limit) }
+		if limit == 0 && dice.IntN(3) > 0 {
+			fetch = l.asStream
+		}
+		l.Call, _ = r.call(r.ended, patience, fetch) // the Call has the error
+		if l.Outcome != history.Answered {
+			l.Saw, l.Revision = nil, 0
+		} else if l.total != int64(len(l.Saw)) {
+			l.miscounted(l.total)
+		}
+		r.note(l.Op)
+	}
+}
+
+// miscounted adds a version that no log has.
+func (l *listing) miscounted(count int64) {
+	l.Saw = append(l.Saw, history.Version{Key: fmt.Sprint("a count of ", count), ID: -1})
+}
+
+func (l *listing) add(kvs []*mvccpb.KeyValue) {
+	for _, kv := range kvs {
+		l.Saw = append(l.Saw, version(kv))
+	}
+	time.Sleep(l.dawdle)
+}
+
+func (l *listing) inPages(ctx context.Context, limit int64) error {
+	end := clientv3.WithRange(clientv3.GetPrefixRangeEnd(l.Key))
+	for from := l.Key; ; from = l.Saw[len(l.Saw)-1].Key + "\x00" {
+		page, err := l.client.Get(ctx, from, end, clientv3.WithLimit(limit), clientv3.WithRev(l.Revision))
+		if err != nil {
+			return err
+		}
+		if l.Revision == 0 {
+			l.Revision = page.Header.Revision
+		}
+		if len(l.Saw) == 0 {
+			l.total = page.Count
+		} else if page.Count != l.total-int64(len(l.Saw)) {
+			l.miscounted(page.Count)
+			return nil
+		}
+		if l.add(page.Kvs); !page.More {
+			return nil
+		}
+	}
+}
+
+func (l *listing) asStream(ctx context.Context) error {
+	chunks, err := l.client.GetStream(ctx, l.Key, clientv3.WithPrefix(), clientv3.WithRev(l.Revision))
+	if err != nil {
+		return err
+	}
+	for chunk := range chunks {
+		if err := chunk.Err(); err != nil {
+			return err
+		}
+		if l.Revision == 0 {
+			l.Revision = chunk.GetHeader().GetRevision()
+		}
+		l.total = chunk.Count
+		l.add(chunk.Kvs)
+	}
+	return ctx.Err()
+}
