@@ -17,6 +17,10 @@ without "the duplicate check" 'NoWriteDoes/three' 'a write runs at most once' \
 	internal/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "the read barrier" 'SplitBrain|NoWriteDoes/three' 'BROKEN' \
 	internal/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
+without "a lone read's second witness" 'LoneCalls/five' 'BROKEN' \
+	internal/shardapi/frames.go 's/return r\.Voters \/ 2/return 1/'
+without "a witness's look at the term" 'LoneCalls/three' 'BROKEN' \
+	internal/consensus/reads.go 's/r\.Leader != n\.leader || r\.Term != n\.term || //'
 without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
 	internal/consensus/recovery.go 's/if s\.Proven {/if true {/'
 without "the log's sync" 'FailingDisk' 'a write was acknowledged' \
