@@ -71,8 +71,9 @@ func (d dir) writeFile(name string, content []byte) error {
 
 // A site is the part of a cluster that runs from one directory.
 type site struct {
-	dir     dir
-	cluster *topology.Cluster
+	dir       dir
+	cluster   *topology.Cluster
+	readAfter os.FileInfo // of the cluster file, just before openSite read it
 
 	Executable string   `json:"executable"`
 	Machines   []string `json:"machines"`
@@ -84,6 +85,7 @@ func openSite(path string) (*site, error) {
 		return nil, err
 	}
 	s := &site{dir: d}
+	s.readAfter, _ = os.Stat(d.clusterFile()) // Load reports a failure
 	s.cluster, err = topology.Load(d.clusterFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no cluster in %s: name its directory with --dir", d)

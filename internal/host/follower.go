@@ -38,7 +38,7 @@ type follower struct {
 }
 
 func newFollower(s *site, self member, log *slog.Logger) (f *follower, err error) {
-	f = &follower{site: s, self: self, log: log}
+	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster}
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = measureMachine(s.dir)
 	return f, err
