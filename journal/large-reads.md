@@ -43,6 +43,12 @@ It reads ahead only while the lists' memory is under half full, so a storm of li
 Three copies of each byte went too. A large reply goes to the socket from the buffer that it was built in, arrives in a pooled buffer of its own, and has
 the page's fields after its key-values, not before. With all this the stream took 552 ms against a floor of 596, and pages of 10,000 took 1,267 against 1,235.
 
+## The count at a past revision
+
+A list's first page at a past revision counted, key by key, every leaf that had changed since. Most writes to pods are updates, which change no count, so
+each subtree now also keeps the revision of its last create or delete. With 1.2 million keys and 25,000 updates since, that page went from 37 ms to 0.2 ms
+(`BenchmarkScale`, two runs each). Creates and deletes since the revision still cost a leaf each, once.
+
 ## Replies of unknown size
 
 A read-only Txn, a sorted Range and a get come in one piece, so the router cannot wait for room first.

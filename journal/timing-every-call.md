@@ -91,9 +91,9 @@ in the first 2,000, so two direct tests cover the rule as well. Adding these rea
 
 | Tried and dropped | Result |
 |---|---|
-| Witnesses for every read, under load too | 50,500 gets/s against 52,800 |
+| Witnesses for every read, under load too | 50,500 gets/s against 52,800. On 24 quiet cores, 131,000 against 118,000, for three times the messages |
 | 256 reads to a connection, not 16 | 53,100 against 52,800 |
-| Writing to the socket from the sender's goroutine, in links and in `rpc` | Lone get 398 to 554 µs against 523 to 611, put 746 to 914 against 815 to 930; four runs each. The trial could block. A safe one needs non-blocking writes under TLS, and a rule for when to batch |
+| Writing to the socket from the sender's goroutine, in links and in `rpc` | On 24 quiet cores a lone put took 786 µs against 808, a watch creation 388 against 410, and 128 callers put 5% less; medians of eight. The trial could block. A safe one needs non-blocking writes under TLS, and a rule for when to batch |
 | Yielding before a write, so that more gathers | Gets 60,200/s against 53,300 with both writers yielding, no gain with either alone, and none for puts. The ranges overlap widely |
 | No pacing of the log, to see if it slows a put of 1 MB | No difference beyond the noise |
 

@@ -55,6 +55,7 @@ type child struct {
 	leaf    arena.Ref
 	live    int64 // keys
 	changed int64 // no version below has a later revision
+	resized int64 // no key below was created or deleted at a later revision
 }
 
 // A cursor is the result of a seek.
@@ -131,8 +132,10 @@ func (x *index) set(c *cursor, ref arena.Ref, v *Version) {
 	gained := int64(e>>63) - int64(c.entry()>>63)
 	for at := x.above(c.leaf); at.node != nil; at = at.node.up() {
 		ch := at.child()
-		ch.live += gained
 		ch.changed = max(ch.changed, v.Mod)
+		if gained != 0 {
+			ch.live, ch.resized = ch.live+gained, max(ch.resized, v.Mod)
+		}
 	}
 	if c.found {
 		c.leaf.entries[c.slot] = e
@@ -157,7 +160,7 @@ func (x *index) splitLeaf(c *cursor) {
 		kept = leafKeys * 7 / 8 // keys are arriving in order, as they do from a snapshot
 	}
 	left := at.child()
-	right := child{leaf: x.newLeaf(at.node), live: countLive(c.leaf.entries[kept:]), changed: left.changed}
+	right := child{leaf: x.newLeaf(at.node), live: countLive(c.leaf.entries[kept:]), changed: left.changed, resized: left.resized}
 	left.live -= right.live
 	first, depth := c.leaf.entries[kept], c.leaf.forks[kept].depth()
 	x.leafAt(right.leaf).take(x.versions, c.leaf, kept)
@@ -196,7 +199,7 @@ func (n *node) summary() child {
 	sum := child{node: n}
 	for _, ch := range n.children {
 		sum.live += ch.live
-		sum.changed = max(sum.changed, ch.changed)
+		sum.changed, sum.resized = max(sum.changed, ch.changed), max(sum.resized, ch.resized)
 	}
 	return sum
 }
@@ -253,7 +256,7 @@ func (x *index) shrink(at step) bool {
 func (x *index) join(n *node, i int) {
 	left, right := &n.children[i], &n.children[i+1]
 	left.live += right.live
-	left.changed = max(left.changed, right.changed)
+	left.changed, left.resized = max(left.changed, right.changed), max(left.resized, right.resized)
 	if left.node == nil {
 		x.leafAt(left.leaf).take(x.versions, x.leafAt(right.leaf), 0)
 	} else {

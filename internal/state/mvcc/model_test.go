@@ -284,6 +284,7 @@ func TestReadsCostWhatTheyReturn(t *testing.T) {
 	r.Pause = nil
 	costs("a later page's count", nodeChildren*leafKeys, func() { r.Count(shardapi.KeyRange{Start: []byte("/pods/01")}, At(keys/2)) })
 	costs("an old version of a hot key", skipSpan+rewrites/skipSpan+2, func() { r.Get([]byte("/hot"), At(keys+1)) })
+	costs("a count from before updates alone", 0, func() { r.Count(shardapi.KeyRange{}, At(keys+1)) })
 	costs("the changes of ten keys", probeVersions+100, func() {
 		ranges := []shardapi.KeyRange{{Start: []byte("/pods/00001"), End: []byte("/pods/00002")}}
 		if through := r.Changes(ranges, 1, keys+rewrites, func(*Version) bool { return true }); through != keys+rewrites {

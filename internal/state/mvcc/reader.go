@@ -135,8 +135,8 @@ func (r *Reader) Scan(keys shardapi.KeyRange, view View, yield func(*Version) bo
 
 // Count returns the number of a range's keys in the view.
 //
-// A subtree that has not changed since the view is counted by its total. One
-// that has is counted key by key, once: the later pages of a list find the result.
+// A subtree in which no key has come or gone since the view is counted by its total. Any
+// other is counted key by key, once: the later pages of a list find the result.
 func (r *Reader) Count(keys shardapi.KeyRange, view View) (total int64) {
 	for r.proceed() {
 		n, finished := r.countIn(r.db.index.root, keys, view)
@@ -174,7 +174,7 @@ func (r *Reader) countIn(n *node, keys shardapi.KeyRange, view View) (total int6
 }
 
 func (r *Reader) countChild(ch *child, keys shardapi.KeyRange, view View) (total int64, finished bool) {
-	current := ch.changed < view.revision || ch.changed == view.revision && !view.partial
+	current := ch.resized < view.revision || ch.resized == view.revision && !view.partial
 	switch {
 	case current && len(keys.Start) == 0 && len(keys.End) == 0:
 		return ch.live, true
