@@ -14,6 +14,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
@@ -84,6 +85,11 @@ func findPeaks(ctx context.Context, s *store, t target) ([]peak, error) {
 		f := newFixture(peakValueBytes)
 		keys := swapKeys(f, peakKeys)
 		p, err := swapFlatOut(s, f, conns, l, 3*s.duration, shareOut(keys, l.inFlight))
+		if s.endpoints != "" && status.Code(err) == codes.Unavailable {
+			// Across machines a full network can cost a store its leader. That spoils this loop alone.
+			fmt.Fprintln(os.Stderr, t.name+": no figure:", err)
+			continue
+		}
 		if err == nil {
 			err = readBack(ctx, client, f, keys)
 		}
