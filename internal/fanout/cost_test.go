@@ -95,11 +95,11 @@ func TestStalledStreamsHoldUpNoneOfACrowd(t *testing.T) {
 			crowd[i] = dial(t, s.resolve, false)
 			crowd[i].watch(prefix("a", 0))
 		}
-		first, second := s.put("a", ""), int64(0)
+		first := s.put("a", "")
 		for i := 1; i < len(crowd); i += 2 {
 			crowd[i].expect(fmt.Sprintf("0@%d a", first))
 		}
-		second = s.put("a", "")
+		second := s.put("a", "")
 		for i := 1; i < len(crowd); i += 2 {
 			crowd[i].expect(fmt.Sprintf("0@%d a", second))
 		}

@@ -346,12 +346,27 @@ func TestConnectionLimit(t *testing.T) {
 	checkEcho(t, dial(t, server.address, nil), nil)
 }
 
+func TestCallsThatCrossTheNoticeOfAShutdownAreServed(t *testing.T) {
+	l := defaultLimits
+	l.notice = time.Hour
+	server := startServer(t, ServerOptions{}, l)
+	c := dialRaw(t, server.address)
+	c.sync()
+	go server.Shutdown(t.Context())
+	if f := readUntil[*http2.GoAwayFrame](c, nil); f.LastStreamID != maxStreamID || f.ErrCode != http2.ErrCodeNo {
+		t.Fatalf("got %v", f)
+	}
+	c.call(1, methodEcho, []byte("late"))
+	c.expectReply(1, []byte("late"))
+}
+
 func TestStreamsAfterGoAwayAreRefused(t *testing.T) {
 	server := startPlainServer(t)
 	c := dialRaw(t, server.address)
 	c.call(1, methodHold, nil)
 	call := await(t, server.held)
 	go server.Shutdown(context.WithoutCancel(t.Context()))
+	readUntil[*http2.GoAwayFrame](c, nil) // the notice
 	if f := readUntil[*http2.GoAwayFrame](c, nil); f.LastStreamID != 1 || f.ErrCode != http2.ErrCodeNo {
 		t.Fatalf("got %v", f)
 	}

@@ -34,6 +34,8 @@ type limits struct {
 	// stall is the time, or up to twice that, after which a unary reply that
 	// the client does not read is dropped. Streams may stall for ever.
 	stall time.Duration
+	// notice is how long a server that is shutting down still takes new calls.
+	notice time.Duration
 }
 
 var defaultLimits = limits{
@@ -42,6 +44,7 @@ var defaultLimits = limits{
 	heldBytes:      1 << 30,
 	handshake:      30 * time.Second,
 	stall:          15 * time.Second,
+	notice:         100 * time.Millisecond,
 }
 
 // ServerOptions configures a Server.

@@ -45,9 +45,19 @@ func (c *serverConn) serve() {
 	c.t.greetLocked(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.streamsPerConn)})
 	c.t.unlock()
 
-	defer context.AfterFunc(s.draining, c.drain)()
+	defer context.AfterFunc(s.draining, c.giveNotice)()
 	if violation, ok := errors.AsType[http2.ConnectionError](c.t.read()); ok {
 		s.warn("closed a connection that broke HTTP/2's rules or a limit", "client", c.t.socket.RemoteAddr(), "code", http2.ErrCode(violation).String())
+	}
+}
+
+// giveNotice asks the client to open no more streams, and still serves those that cross the notice on their way.
+func (c *serverConn) giveNotice() {
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	if c.t.err == nil {
+		c.t.wordsFrameLocked(http2.FrameGoAway, 0, maxStreamID, uint32(http2.ErrCodeNo))
+		time.AfterFunc(c.server.limits.notice, c.drain)
 	}
 }
 
