@@ -5,9 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"syscall"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyspace/internal/drill/client"
 	"keyspace/internal/drill/plan"
@@ -64,7 +67,12 @@ func podReplicaRebuilt() act {
 			if err := signal(syscall.SIGSTOP, []Process{process}); err != nil {
 				return err
 			}
-			if err := errors.Join(os.RemoveAll(victim.DataDir), killAndAwait(ctx, s, process, rebuild)); err != nil {
+			lost := victim.DataDir + ".lost"
+			var removal errgroup.Group
+			if err = os.Rename(victim.DataDir, lost); err == nil {
+				removal.Go(func() error { return removeSlowly(ctx, lost) })
+			}
+			if err := errors.Join(err, killAndAwait(ctx, s, process, rebuild), removal.Wait()); err != nil {
 				return err
 			}
 			after, err := podShardAt(ctx, s, 0)
@@ -82,6 +90,21 @@ func podReplicaRebuilt() act {
 			w.checkZero(r, "failed pod writes", pods.Refused+pods.Unknown+pods.Unsent)
 		},
 	}
+}
+
+// removeSlowly removes a directory of files. Freeing gigabytes at once stalls
+// every sync on the disk, which the loss of another disk would not.
+func removeSlowly(ctx context.Context, dir string) error {
+	const stepBytes, stepPause = 8 << 20, 20 * time.Millisecond
+	files, _ := os.ReadDir(dir) // RemoveAll meets any error again
+	for _, file := range files {
+		if info, err := file.Info(); err == nil {
+			for size := info.Size() - stepBytes; size > -stepBytes && client.Sleep(ctx, stepPause); size -= stepBytes {
+				_ = os.Truncate(filepath.Join(dir, file.Name()), max(size, 0))
+			}
+		}
+	}
+	return os.RemoveAll(dir)
 }
 
 func podShardAt(ctx context.Context, s *Stage, at time.Duration) (host.ShardStatus, error) {
