@@ -25,11 +25,29 @@ func cpuShareOf(class topology.Class) cpuShare {
 	}
 }
 
+// crowdedNice is a bulk process's on a crowded machine. Ten at the usual niceness outweigh a critical one.
+const crowdedNice = 19
+
+// crowded reports whether processes hold replicas of more than a few bulk shards, and of more than there are cores.
+func crowded(processes []member, cores int) bool {
+	const few = 4
+	shards := map[*topology.Shard]bool{}
+	for _, m := range processes {
+		if m.kind == Replica && m.class == topology.Bulk {
+			shards[m.shard] = true
+		}
+	}
+	return len(shards) > max(few, cores)
+}
+
 // takeCPUShare applies a class's share to the calling process. A machine runs
 // many processes, and each would otherwise spin and collect on every core. A
 // GOMAXPROCS in the environment wins.
-func takeCPUShare(class topology.Class) error {
+func takeCPUShare(class topology.Class, neighbours []member) error {
 	share := cpuShareOf(class)
+	if class == topology.Bulk && crowded(neighbours, runtime.NumCPU()) {
+		share.nice = crowdedNice
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), share.maxProcs)))
 	}

@@ -67,7 +67,7 @@ func findMember(path string, kind Kind, id string) (*site, member, error) {
 
 func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run func(context.Context, Process) error) (err error) {
 	p := Process{Cluster: s.cluster, ID: m.id, DataDir: s.dir.dataDir(m.id), RunDir: s.dir.path("run"), Log: log}
-	if err := takeCPUShare(m.class); err != nil {
+	if err := takeCPUShare(m.class, s.members()); err != nil {
 		log.Warn("the CPU priority could not be set", "error", err)
 	}
 	tuneCollector(m)
