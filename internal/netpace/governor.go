@@ -33,7 +33,9 @@ const (
 	leapSteps = 150
 
 	// A hop that falters is soon itself again. So each step regains a part of the way back to most of the former limit.
-	regain, regainShare = 0.1, 0.85
+	// That falls only by degrees, since a hop may falter several times in a row.
+	regain, regainShare = 0.1, 0.88
+	formerKept          = 0.92
 
 	// A queue that outlasts this many steps at the floor is somebody else's.
 	foreignSteps = 50
@@ -58,7 +60,7 @@ type governor struct {
 	floor     float64
 
 	limit   float64
-	former  float64                      // the limit before the last run of cuts
+	former  float64                      // the limit before the last runs of cuts
 	rate    float64                      // achieved over the last few steps
 	queues  [standingSteps]time.Duration // the newest first
 	foreign time.Duration                // queue that is there whatever we do
@@ -123,7 +125,7 @@ func (g *governor) grow() {
 // giveWay cuts the limit, unless the last cut has yet to show or is draining the queue.
 func (g *governor) giveWay(queue, roundTrip time.Duration) {
 	if g.calm >= standingSteps {
-		g.former = min(g.limit, burstiness*g.rate)
+		g.former = max(min(g.limit, burstiness*g.rate), formerKept*g.former)
 	}
 	g.calm = 0
 	if g.limit <= g.floor {

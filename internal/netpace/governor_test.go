@@ -20,6 +20,8 @@ type hop struct {
 	stall time.Duration
 	// dips slow it to a fifth for 200 ms in every three seconds.
 	dips bool
+	// stutters make each dip three, with 100 ms between them.
+	stutters bool
 	// foreign is a queue that stands from the tenth second, whatever is sent.
 	foreign time.Duration
 }
@@ -65,7 +67,7 @@ func (h hop) run(paced bool, flows ...flow) (time.Duration, []float64) {
 		}
 		queues = append(queues, free-now)
 		capacity := h.capacity
-		if h.dips && now%(3*time.Second) > 2800*ms {
+		if left := 3*time.Second - now%(3*time.Second); h.dips && left < 200*ms || h.stutters && left < 800*ms && left%(300*ms) < 200*ms {
 			capacity /= 5
 		}
 		for i := range flows {
@@ -161,6 +163,13 @@ func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
 func TestTheRateReturnsAfterADip(t *testing.T) {
 	_, rates := hop{capacity: 125e6, roundTrip: ms, dips: true}.run(true, flow{class: Bulk}, flow{class: Bulk})
 	if t.Logf("rates %.0f", rates); sum(rates) < 100e6 {
+		t.Fail()
+	}
+}
+
+func TestTheRateReturnsAfterSeveralDips(t *testing.T) {
+	_, rates := hop{capacity: 125e6, roundTrip: ms, stutters: true}.run(true, flow{class: Bulk}, flow{class: Bulk})
+	if t.Logf("rates %.0f", rates); sum(rates) < 0.8*105e6 { // of the hop's mean
 		t.Fail()
 	}
 }
