@@ -28,6 +28,7 @@ answer, a limit that counted one kind of thing, a rule enforced at one door of t
 - **A write is charged for its request, not its reply.** With 1,000 failing compare-and-swaps in flight that each return 1 MB, the
   leader, which alone builds replies, fell behind its followers. There were nine elections in 7 s, and a quiet writer waited
   2.6 s. No call failed. Charging the mean reply would not stop the first burst, and each new leader gets the whole burst again.
+  The elections have since been stopped: see [failover-and-stalled-leaders.md](failover-and-stalled-leaders.md).
 - **Routers hold large unary replies outside the lists' 512 MiB.** The same 600 Txns took a router to 2.3 GB, where the server's
   own limit dropped 48 replies. 150 sorted lists of 20 MB then took it to 3.3 GB. Since fixed: see [large-reads.md](large-reads.md).
 
