@@ -266,6 +266,7 @@ func TestIdleShard(t *testing.T) {
 					t.Errorf("the first write after an idle leader is %s: %v", m.name, err)
 				}
 				t.Logf("an idle leader is %s: the first write took %v", m.name, time.Since(struck).Round(time.Millisecond))
+				q.moveOn()
 				q.interrogate(m.name, mend)
 			}
 		})
