@@ -61,13 +61,16 @@ Fixed windows, changed every 3 s in two runs, gave the trade-off. The ranges are
 | To 9 ms (7c16290) | 44 ms in one run. In another the p50 was 340 ms for seconds. In a third, stalls of the disk closed the window to 46 KiB |
 | Count a write's wait before the leader reads it, and take a mean over twice the best round for stalls (514bf04) | We never caught the 340 ms in a log. It is what a window of 16 times the leader's holding gives, so we think that the queue was in the socket |
 | The same on three machines 3 ms apart | **Stored fell from 150,000/s to 79,000 and 42,000**, with everything half idle. There a write takes 8 ms under any load |
-| The 9 ms rule only where some entry has committed in 1.25 ms (d09526d) | Kept |
+| The 9 ms rule only where some entry has committed in 1.25 ms (d09526d) | The 340 ms came back, so the socket was not its cause, or not the only one. And a flood that fitted was still refused, beside two snapshots or on two near machines |
+| One nearly empty round may at most double the idle latency (b1e3411) | It had set it from the loaded rounds around it. Not seen again under a tenfold load |
+| The 9 ms rule only while a router refuses three quarters (f4fabe3), and entered in one step | Kept. Quiet p99 48 ms under a tenfold load, but 60 to 300 ms at 1.3 times capacity, where throughput comes first |
 
 One rule for all disks failed the model of a slow disk at each of three gains, so the old rule still governs those.
 
 The model's tests turned out to pass by their seed. Over 16 seeds, the old window used 23 to 83% of a starved shard, where the test asks for 50, and
-took 26 to 76 ms on a 10 ms disk, where it asks for 60. Letting probes refine the idle latency brought the second to 44 to 53 ms. The first is
-still a lottery (23 to 72%), and of two variants with like spreads we kept the one that passes. Probing again soon after a surprise ran away to 700 ms: the
+took 26 to 76 ms on a 10 ms disk, where it asks for 60. Letting probes refine the idle latency brought the second to 44 to 53 ms. The first stayed
+a lottery through several attempts, and for an hour we kept a variant only because it passed. Two rules ended that: slow and uneven rounds at a small window
+set the idle latency, and a window that a slow disk has closed doubles. The starved shard now uses 65 to 89%. Probing again soon after a surprise ran away to 700 ms: the
 rounds just after a probe are quick, and open the window.
 
 **Touching fresh memory takes 33 to 58% of an event replica's CPU here**, about 7 ms for a huge page, most likely because the host backs a page at its first use.

@@ -35,9 +35,10 @@ const (
 	stallFactor = 2
 	gain        = 0.15
 
-	// Where writes usually take this many times the target, that is noise. A queue then matters only if it is half their time.
-	noisyFactor = 3
-	usualRounds = 32
+	// Where writes usually take this many times the target, that is noise.
+	noisyFactor  = 3
+	longestRound = 8 // times the usual, so that one stall makes no noise
+	usualRounds  = 32
 
 	minRound       = 10 * time.Millisecond
 	standingRounds = 6
@@ -63,7 +64,7 @@ type Window struct {
 	size     float64
 	target   time.Duration
 	factor   float64
-	idle     time.Duration   // the latency with next to nothing outstanding; only such a round can raise it
+	idle     time.Duration   // the latency with next to nothing outstanding
 	quickest time.Duration   // of any entry
 	usual    time.Duration   // the mean latency of about usualRounds
 	recent   []time.Duration // the last standingRounds
@@ -132,6 +133,10 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.idle = min(standing*3/2, 2*max(w.idle, w.quickest))
 	}
 	w.idle = min(w.idle, slices.Max(w.recent))
+	// Rounds that are slow, and so unlike each other, do not come of so small a window.
+	if mean := w.mean(); !w.critical && w.noisy() && w.size < firstWindow/2 && mean > max(noisyFactor*w.target, stallFactor*standing) {
+		w.idle = max(w.idle, min(w.usual, mean))
+	}
 
 	idleTarget := w.factor * float64(w.idle)
 
@@ -141,8 +146,8 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.rounds = min(w.rounds, probeEvery-1)
 	}
 
-	w.usual += (latency - w.usual) / usualRounds
-	target := max(float64(w.target), idleTarget, float64(w.usual)/2)
+	w.usual += (min(latency, longestRound*max(w.usual, w.target)) - w.usual) / usualRounds
+	target := max(float64(w.target), idleTarget)
 	switch {
 	case float64(standing) > target:
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
@@ -152,18 +157,25 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		goal := max(meanPart*target, idleTarget)
 		room := min(goal/w.queued(), max(1, goal/float64(latency)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
+	case !w.critical && w.size < firstWindow && idleTarget > float64(w.target) && float64(standing) < idleTarget/2:
+		w.size *= 2 // a slow disk has closed it, and its rounds are too long to open it by small steps
 	case float64(latency) < target:
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
 	}
 }
 
-// queued is the latency of the last rounds, less what comes of stalls.
-func (w *Window) queued() float64 {
+// mean is the latency of the last rounds.
+func (w *Window) mean() time.Duration {
 	var sum time.Duration
 	for _, latency := range w.recent {
 		sum += latency
 	}
-	return float64(max(min(sum/time.Duration(len(w.recent)), stallFactor*slices.Min(w.recent)), 1))
+	return sum / time.Duration(len(w.recent))
+}
+
+// queued is mean, less what comes of stalls.
+func (w *Window) queued() float64 {
+	return float64(max(min(w.mean(), stallFactor*slices.Min(w.recent)), 1))
 }
 
 func (w *Window) quick() bool {

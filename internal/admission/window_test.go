@@ -184,6 +184,18 @@ func TestAShardThatKeepsUpKeepsItsWindow(t *testing.T) {
 	}
 }
 
+func TestSlowShardGetsItsLatencyBackAfterWaitsForACore(t *testing.T) {
+	p := newPipeline(false, false, ms/5, 15_000)
+	p.run(3 * time.Second)
+	p.starved = 100 * ms
+	p.run(20 * time.Second)
+	p.starved = 0
+	p.run(60 * time.Second)
+	if _, latency := p.run(5 * time.Second); latency > 20*ms {
+		t.Errorf("latency is %v", latency)
+	}
+}
+
 func TestSwampedWindowClosesAtOnce(t *testing.T) {
 	p := newPipeline(false, false, ms/5, 150_000)
 	p.run(3 * time.Second)

@@ -136,7 +136,11 @@ func eventBudget() Scenario {
 		About:   "the flood fills the event shard's byte budget, and goes on as its events expire",
 		Cluster: "shards: [leases, {name: events, budget: 128MiB}, pods, nodes, default]",
 		Shape:   func(p *plan.Plan) { p.Flood, p.Namespaces = 100*time.Second, 10 },
-		Parts:   floodParts(func(p *plan.Plan, f *actor.Flood) { f.TTL = ttl(p) }),
+		Parts: func(p *plan.Plan) []Part {
+			flood := eventFlood(p)
+			flood.TTL = ttl(p)
+			return []Part{leasePart(), workloadPart(), {"events", []actor.Actor{flood, quietTenants(p)}}}
+		},
 		Script: func(ctx context.Context, s *Stage) error {
 			pids := map[string]int{}
 			for at := time.Duration(0); at < s.Plan.Length(); at += time.Second {

@@ -50,10 +50,7 @@ func overload(name, by string, namespaces int, adjust func(*actor.Flood)) Scenar
 			if adjust != nil {
 				adjust(flood)
 			}
-			// Beside 10,000 namespaces a fair share is a few events a second.
-			quiet := quietTenant(p)
-			quiet.Namespaces = 1 + p.Namespaces/20
-			return []Part{leasePart(), workloadPart(), {"events", []actor.Actor{search, flood, quiet}}}
+			return []Part{leasePart(), workloadPart(), {"events", []actor.Actor{search, flood, quietTenants(p)}}}
 		},
 		Script: func(ctx context.Context, s *Stage) error {
 			replicas, err := s.ReplicasAt(ctx, 0, "events")
@@ -69,6 +66,13 @@ func overload(name, by string, namespaces int, adjust func(*actor.Flood)) Scenar
 		},
 		Judge: judgeOverload,
 	}
+}
+
+// quietTenants spreads the quiet events over more namespaces the more there are that flood: beside 10,000, a fair share is a few events a second.
+func quietTenants(p *plan.Plan) *actor.Flood {
+	quiet := quietTenant(p)
+	quiet.Namespaces = 1 + p.Namespaces/20
+	return quiet
 }
 
 // A capacitySearch is the rate of an overload.
