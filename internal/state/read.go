@@ -212,6 +212,12 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
 	var revision int64 // of the last event
 	revisionStart := 0
+	// A busy writer lets a reader take one step for each of its own, in which it may expire a thousand keys.
+	// So a live feed takes longer steps than other reads, or it would fall behind whenever the writer is busy.
+	discount := 1
+	if request.Follow {
+		discount = 16
+	}
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
 		if len(x.out) > MaxResponseBytes {
 			return false
@@ -227,7 +233,7 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 			}
 		}
 		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
-		x.reader.Copied(len(x.out) - start)
+		x.reader.Copied((len(x.out) - start) / discount)
 		return len(x.out) < min(request.MaxBytes, MaxResponseBytes)
 	})
 	if len(x.out) <= MaxResponseBytes {
