@@ -72,7 +72,7 @@ The same test then had elections only for lost leaders, and a p99 of 109 ms. Tha
 silent failovers in 60 s, and each delays about 0.5% of that minute's renewals by over 100 ms. We did not run it again. Reading the log outside the lock would
 be the better fix, and would help the other classes, which still have 16 MiB.
 
-## What else missed
+## What else missed in the first round
 
 - Ten flooded replicas beside a lease replica on two cores: p99 155 ms. A guess, not tested: ten processes at niceness 10 together weigh as much as one at 0.
 - A million agents: 148 ms with the nodes shard on the same machines, 23 ms without. Leases and node statuses had the same median, 50.7 ms, with CPU at 53% or
@@ -86,3 +86,64 @@ be the better fix, and would help the other classes, which still have 16 MiB.
 
 Four runs were lost to start times that came before the objects were stored: a million nodes take over two minutes, and etcd needs over a minute for the
 full-size drill's. In two of them etcd got the flood with no agents, and one stored 13,660 events/s.
+
+# The second round
+
+The three-machine runs above stored 138,678 events/s with the routers beside the clients and 119,923 with them on the stores, against etcd's 5,475. The one watcher
+of all events fell 36 s and 47 s behind. docs/performance.md has what replaced them.
+
+## The machines that we did not get
+
+We planned 300 one-core stores with ten replicas each, at about 170 core-hours. Requests for 18 and 35 machines gave 11 and 21, and two later ones, for 76 and 60, gave none.
+So this round ran on 17 stores, each loaded as one of 78 would be. It says nothing new about what happens only in a large cluster, except for 3,002 idle replicas.
+
+A drill for each of 1,000 partitions would have cost more cores than the store, so one drill now floods several (5fdd78b).
+
+## Failover was the whole miss
+
+With 17 stores of ten replicas the fault run gave 114 ms, much as 78 had. Most seconds had a p99 of 35 to 80 ms, and a failover's had 389 ms. Two of those in a
+minute put 2 × 290 / 60,000 of the renewals over 100 ms, which is 1% before anything else goes wrong. No isolation could have cured that.
+
+| Option | Verdict |
+|---|---|
+| Change the order of succession, or the zones | No use: the first in turn was alive both times |
+| A shorter tick for critical shards | Not built: it shortens the limits on health and stalls too, and idle replicas would wake more |
+| **A critical shard gives up on silence after 200 ms, not 300** | Chosen (325d1f3). The wait had just been made to grow with recent delays, which made a lower floor safe to try |
+
+The next run gave 82 ms, and did not count: leadership had returned to the first replica 0.2 s before the cut, so there was only one failover. With the faults moved clear of that
+timer there were two again, and the p99 was 56 ms, with a slowest write of 264 ms. The build had also gained fewer packets for each lease entry, so not all of the gain is the timeout's.
+No run had a needless election. One came near: as the cut was made, all four followers gave up on a live leader, and two heard it again before they campaigned.
+
+## Small virtual machines
+
+A lease leader with four followers made about 450 entries and 12,000 packets a second, and used up its two cores' quota with no flood at all: a third of one was withheld, and the p99 was 32 ms.
+On one core it was 60 to 145 ms. No priority inside the machine helps with that, so from 50 machines on placement gives critical replicas whole machines (13891a3).
+That rule has run only in tests, since our runs were smaller, and were meant to share.
+
+Tried, one run each, and not committed:
+
+| Variant | Machines | Result |
+|---|---|---|
+| A bulk leader waits 27 ms between small entries | 7 of one core, ten replicas each | 32,061 events/s against 32,367 |
+| A router gathers a bulk shard's writes for 27 ms, or 50 | The same | 33,079 and 32,975 |
+| The same 27 ms, with data on the machines' own disks in place of a loop device | The same | 45,336 against 42,286 |
+| The lease leader waits 4 ms between entries | 17 of two cores | Lease p99 17 ms against 37 when calm, and 51 against 58 in the flood |
+
+We expected much of the first two. But a saturated machine was already down to about 40 entries a second for each replica, so there was nothing left to gather. The last
+would add up to 4 ms on machines that have cores to spare, and the promise does not need it.
+
+The loop device, which is what lets a machine lose unsynced writes, cost a quarter of the throughput. After that only the machines that were to lose power used it.
+The first round's rates may have paid that cost, so the rise from 18,600 to 23,000 events/s for each machine is not all the code's.
+
+Ten flooded replicas beside a lease replica gave 51, 183 and 58 ms on aae58d5, 720d2ab and 13891a3. We did not find out whether the second was its build, the first with network pacing,
+or its machines. A million agents beside the nodes shard went from 148 ms to 15 ms, with nothing changed for their sake that we can point to.
+
+## 3,002 real replicas
+
+The first try put 170 to 200 on each two-core machine, which saturated them, and `status` showed 5 to 13% as down. Spread by cores, all answered. They were 31 MB each,
+since every process read the cluster file twice and kept both copies; one copy saved 2.5 MB (b6f9536).
+
+## More mistakes of ours
+
+Five runs were lost to a script that stopped the last cluster only if its program was named `keyspace`. The old processes went on in deleted directories, and we first
+blamed the variant under test. One more missed its start time.
