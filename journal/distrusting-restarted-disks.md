@@ -42,3 +42,7 @@ shard starts only once all its replicas are up. Critical shards get five replica
 sound: a committed promotion is on a majority of the old voters, so if fewer have lost data it is in the best log. (It need not be that log's *last* entry, since
 each new leader adds one.) But the caution changes the verdict only with two or four voters, exactly half of them lost and the newcomer not yet proven,
 and the check needs a new field in the reports. Nobody has reviewed that argument, and the gain is one override in a triple fault, so it was left.
+
+**The proof is in the log, not the state.** At first a replica was proven when it had *applied* an entry of the new term. The independent check rebooted an
+event replica under a flood, and it did not vote for the 39 s that its replay took, so the shard had no spare. Votes rest on the log alone, and a crashed process
+always voted before its replay. Now the entry need only be committed and synced; reads still wait for it to be applied.

@@ -74,11 +74,14 @@ func (n *Node) forgetLeader(why string) {
 	n.flush()
 }
 
-func (n *Node) tickFollower() {
-	// A little ahead of the first campaign, since replicas' ticks are out of phase.
-	if n.leader != 0 && n.now-n.election.heardLeaderAt >= n.patience-turnTicks {
+func (n *Node) forgetSilentLeader(ticks int) {
+	if n.role == raft.StateFollower && n.leader != 0 && n.now-n.election.heardLeaderAt >= ticks {
 		n.forgetLeader("it has gone silent")
 	}
+}
+
+func (n *Node) tickFollower() {
+	n.forgetSilentLeader(n.patience)
 	due := n.election.campaignAt
 	if n.backlogTicks() > electionTicks {
 		due += 2 * electionTicks // let a replica that is keeping up go first

@@ -133,7 +133,6 @@ func (n *Node) Applied(job ApplyJob, at Position) {
 	for _, m := range job.responses {
 		_ = n.raft.Step(m) // Raft's own message
 	}
-	n.checkProof()
 	n.releaseReads()
 	n.flush()
 }

@@ -205,6 +205,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	from.heardAt = n.heardNow()
 	switch t := m.GetType(); {
 	case t == raftpb.MsgPreVote:
+		n.forgetSilentLeader(n.patience * 2 / 3) // replicas' ticks differ in phase and rate
 		n.yieldTo(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return
@@ -298,6 +299,7 @@ func (n *Node) flush() {
 		for range ready.ReadStates {
 			n.readRoundConfirmed()
 		}
+		n.checkProof()
 	}
 }
 
@@ -307,9 +309,11 @@ func (n *Node) dispatch(m *raftpb.Message) {
 		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 {
 			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
 			n.setConf(meta.GetConfState(), meta.GetIndex())
+			n.logReplaced(0)
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])
+			n.logReplaced(entries[0].GetIndex())
 		}
 		n.persist(DiskJob{append: m})
 	case raftpb.MsgStorageApply:

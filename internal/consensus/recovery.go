@@ -22,7 +22,8 @@ import (
 // lost data. Each committed entry is then in the best log reported. The replica
 // takes a term above all of theirs and helps to elect only a log as good as that.
 //
-// Either way it is proven once it has applied an entry of the new term.
+// Either way it is proven once its disk holds a committed entry of the new term. A
+// vote needs only the log. Reads wait until the state has applied that entry.
 type stage uint8
 
 const (
@@ -41,7 +42,8 @@ type recovery struct {
 	marking  bool   // the proof is on its way to the disk
 	lost     bool
 	forced   bool     // an operator chose this log, and it has not led since
-	term     uint64   // an applied entry of this term or later is the proof
+	term     uint64   // a committed entry of this term or later is the proof
+	proofAt  uint64   // the index of such an entry in the log, committed or not, or 0
 	floor    Position // while electing
 	waiting  string
 
@@ -165,7 +167,7 @@ func (n *Node) renewTermForRecovery() {
 
 func (n *Node) hearWelcome(from uint64, w Welcome) {
 	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce {
-		r.stage, r.term = catchingUp, w.Term
+		r.stage, r.term, r.proofAt = catchingUp, w.Term, 0
 		n.waitFor("catching up from " + n.name(from))
 		n.raiseTerm(w.Term)
 	}
@@ -183,6 +185,8 @@ func (n *Node) weighReports() {
 	t := n.tally(reports)
 	switch {
 	case r.forced:
+	case r.stage == catchingUp && n.leader != 0: // whose report may be queued behind its entries
+		n.waitFor("catching up from " + n.name(n.leader))
 	case t.leader != 0:
 		if r.stage == silent {
 			n.waitFor(fmt.Sprintf("waiting for the leader, %s, to commit in a new term", n.name(t.leader)))
@@ -263,7 +267,7 @@ func (n *Node) joinElection(floor Position, term uint64) {
 	r := &n.recovery
 	r.floor = floor
 	if r.stage != electing {
-		r.stage, r.term = electing, max(term, n.term)+1
+		r.stage, r.term, r.proofAt = electing, max(term, n.term)+1, 0
 		n.raiseTerm(r.term)
 	}
 	n.waitFor("electing a leader with the most current log")
@@ -276,17 +280,28 @@ func (n *Node) waitFor(what string) {
 	}
 }
 
+// logReplaced notes that the log from an index on is being replaced, and now ends at n.last.
+func (n *Node) logReplaced(from uint64) {
+	if r := &n.recovery; r.proofAt == 0 || r.proofAt >= from {
+		if r.proofAt = 0; n.last.Term >= r.term {
+			r.proofAt = n.last.Index
+		}
+	}
+}
+
+// checkProof must follow the disk jobs for all of the log, so that its own comes after them.
 func (n *Node) checkProof() {
 	r := &n.recovery
-	if r.stage == silent || r.stage == proven || r.marking || n.applied.Term < r.term {
+	if r.stage == silent || r.stage == proven || r.marking || r.proofAt == 0 || n.commit < r.proofAt {
 		return
 	}
+	n.health.readableAt = max(n.health.readableAt, r.proofAt)
 	// Nobody hears of the proof until it is on disk. They might act on it, by
 	// promoting this replica or wiping the next, and a power cut then undo it.
 	r.marking = true
 	n.persist(DiskJob{change: Log.MarkProven, then: func() {
 		r.stage, r.marking, r.lost, r.forced, r.waiting = proven, false, false, false, ""
 		clear(r.reports)
-		n.log.Info("proven current; voting again", "term", n.term, "index", n.applied.Index)
+		n.log.Info("proven current; voting again", "term", n.term, "index", r.proofAt)
 	}})
 }

@@ -27,6 +27,7 @@ without "the directory's sync" internal/wal/files.go 's/return d\.fs\.SyncDir(d\
 without "the rewrite after a failed sync" internal/wal/open.go 's/WriteAt(sectors, /ReadAt(sectors, /'
 without "the witness's comparison" internal/wal/open.go 's/return behind/return current/'
 without "the new term before a welcome" internal/consensus/recovery.go 's/p\.term < n\.term/true/'
+without "the new term in a proof" internal/consensus/recovery.go 's/n\.last\.Term >= r\.term/true/'
 without "the wait for absent replicas" internal/consensus/recovery.go 's/case len(t\.absent) > 0:/case len(t.absent) >= t.quorum:/'
 without "the refusal when most are lost" internal/consensus/recovery.go 's/case t\.lost >= t\.quorum:/case false:/'
 without "the floor of an election" internal/consensus/recovery.go 's/r\.floor = floor//'

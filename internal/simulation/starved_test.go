@@ -146,3 +146,22 @@ func TestALeaderWithALongReplayMakesWay(t *testing.T) {
 		}
 	})
 }
+
+func TestARebootedReplicaVotesBeforeItHasReplayed(t *testing.T) {
+	for seed := range uint64(6) {
+		w := newWorld(seed, nil)
+		t.Cleanup(w.stop)
+		w.start(3, 3)
+		w.awaitRecovery()
+		leader := w.leader()
+		rebooted := w.machines[leader.id%3]
+		rebooted.cutPower()
+		rebooted.applyStalled++
+		rebooted.startAfter(0)
+		w.runFor(2 * time.Second)
+		leader.cutPower()
+		if !w.runUntil(5*time.Second, w.writesSince(w.now)) || rebooted.process.node.Status().Readable {
+			t.Errorf("seed %d: %+v", seed, rebooted.process.node.Status())
+		}
+	}
+}
