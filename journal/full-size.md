@@ -50,6 +50,9 @@ The first full-size figures missed six targets. Laying each second's latencies b
 When the 1,000 stalled watchers wake, they read 8 GB in 5 s through the process and connections that the agents use. The others' p99 is then
 40 to 400 ms, and two thirds or more of that is usually the generator's own lateness. Nothing paces catch-up by what else a connection carries.
 
+Two smaller things. A stopping router refused the calls that crossed its GOAWAY, up to 9 of 72,000 renewals; it now gives 100 ms of notice.
+And the drill emptied a replica by deleting 12 GB at once from the disk that all share, which stalled every sync for a second; it now frees them slowly.
+
 ## A restart passed only because the drill is short
 
 The scenario kills a replica whose log holds little more than the load. In service the log grows to the size of the state or more before a snapshot,

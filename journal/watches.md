@@ -70,6 +70,9 @@ started 60,000 senders, each of which needed a stack. Three steps, each measured
 | No goroutine while idle; one goroutine serves 256 woken watchers (3d04737) | 614 B | 1.3 KB | 348 ms |
 | One node for a range (a5e1254), a large heap grows by half (cde79e7), a cheaper reader in the drill (e4cbac5) | 489 B | 895 B | 206 ms |
 
+On a quiet machine, with the new drill against both builds, three runs each: resident growth fell from 1,701–1,718 to 847–925 bytes,
+and the last delivery from 155–340 to 115–157 ms. So most of the first 713 ms had been the drill and the busy machine.
+
 - **Serving a crowd from one goroutine** is safe only if a stalled client cannot stop it. So a send first tries not to wait, and one
   that must wait hands the rest of its list to a new goroutine. A fixed pool of senders would have needed a queue for each blocked
   stream, which is the private backlog that a cursor avoids.
