@@ -116,8 +116,8 @@ No run had a needless election. One came near: as the cut was made, all four fol
 
 ## Small virtual machines
 
-A lease leader with four followers made about 450 entries and 12,000 packets a second, and used up its two cores' quota with no flood at all: a third of one was withheld, and the p99 was 32 ms.
-On one core it was 60 to 145 ms. No priority inside the machine helps with that, so from 50 machines on placement gives critical replicas whole machines (13891a3).
+On one core, with no flood at all, a lease leader with four followers used up its machine's quota: a quarter of its time was withheld, and the p99 was 60 to 145 ms.
+On two it was 32 ms, and in a flood that machine handled 13,000 packets a second and lost a sixth of its time. No priority inside the machine helps with that, so from 50 machines on placement gives critical replicas whole machines (13891a3).
 That rule has run only in tests, since our runs were smaller, and were meant to share.
 
 Tried, one run each, and not committed:
@@ -135,7 +135,7 @@ would add up to 4 ms on machines that have cores to spare, and the promise does 
 The loop device, which is what lets a machine lose unsynced writes, cost a quarter of the throughput. After that only the machines that were to lose power used it.
 The first round's rates may have paid that cost, so the rise from 18,600 to 23,000 events/s for each machine is not all the code's.
 
-Ten flooded replicas beside a lease replica gave 51, 183 and 58 ms on aae58d5, 720d2ab and 13891a3. We did not find out whether the second was its build, the first with network pacing,
+Ten flooded replicas beside a lease replica gave 51, 183 and 58 ms on aae58d5, 720d2ab and 13891a3 (the last with the shorter timeout). We did not find out whether the second was its build, the first with network pacing,
 or its machines. A million agents beside the nodes shard went from 148 ms to 15 ms, with nothing changed for their sake that we can point to.
 
 ## 3,002 real replicas
