@@ -22,6 +22,9 @@ const (
 	maxEntries     = 64
 	fullBatchBytes = 256 << 10
 
+	// Where a commit takes long, a critical batch does not wait for one: it goes this soon after the last.
+	criticalBatchEvery = 2 * time.Millisecond
+
 	// Routers' windows keep the queue far shorter than this.
 	maxQueuedBatches = 256
 	queueFullRetry   = 100 * time.Millisecond
@@ -120,7 +123,8 @@ func (c *core) proposalDueLocked() bool {
 	case !c.node.Accepting():
 		return false
 	case len(p.queue) > 0:
-		return p.unapplied < eagerEntries || (p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes)
+		overdue := c.self.Shard.Class == topology.Critical && p.unapplied < maxEntries/4 && c.now()-p.proposedAt >= criticalBatchEvery
+		return p.unapplied < eagerEntries || overdue || (p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes)
 	default:
 		return p.unapplied == 0 && (!c.role.serving || c.now()-p.proposedAt >= probeEvery || c.store.Load().Behind())
 	}
