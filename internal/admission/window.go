@@ -93,8 +93,7 @@ func (w *Window) SetSwamped(swamped bool) {
 	w.swamped = swamped
 }
 
-// Observe records an applied entry: the cost of its requests, and how long they have taken,
-// including any wait on their way to the leader.
+// Observe records an applied entry: the cost of its requests, and how long they have taken. See Strict.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 	w.quickest = min(w.quickest, latency)
 	if cost == 0 {
@@ -153,7 +152,7 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case (w.critical || w.swamped) && w.quick() && !w.noisy():
+	case w.Strict():
 		goal := max(meanPart*target, idleTarget)
 		room := min(goal/w.queued(), max(1, goal/float64(latency)))
 		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
@@ -177,6 +176,10 @@ func (w *Window) mean() time.Duration {
 func (w *Window) queued() float64 {
 	return float64(max(min(w.mean(), stallFactor*slices.Min(w.recent)), 1))
 }
+
+// Strict reports whether the mean latency is being held below the target. Only then should a write's wait on its way
+// to the leader count as latency: between busy machines it does not shrink with the window.
+func (w *Window) Strict() bool { return (w.critical || w.swamped) && w.quick() && !w.noisy() }
 
 func (w *Window) quick() bool {
 	return w.quickest < w.target/quickFactor && w.factor*float64(w.idle) <= float64(w.target)

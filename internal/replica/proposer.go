@@ -224,7 +224,11 @@ func (p *proposer) committed(entries []*raftpb.Entry) []*batch {
 func (c *core) appliedLocked(b *batch) {
 	if p, now := &c.proposer, c.now(); b.term == c.role.term && p.unapplied > 0 {
 		p.unapplied--
-		p.window.Observe(now, b.cost, now-b.sentAt)
+		began := b.receivedAt
+		if p.window.Strict() {
+			began = b.sentAt
+		}
+		p.window.Observe(now, b.cost, now-began)
 		c.metrics.commit.Observe((now - b.receivedAt).Seconds())
 	}
 	b.release()
