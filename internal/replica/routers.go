@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"keyspace/internal/admission"
@@ -146,11 +147,13 @@ func (c *core) sendBeaconsLocked(all bool) {
 	now, flows, busy, swamped := c.now(), 0, 0, false
 	for r := range c.routers {
 		if r.busy(now) {
-			flows, busy, swamped = flows+r.demand.Flows, busy+1, swamped || r.demand.Swamped
+			flows, busy, swamped = flows+r.demand.Flows, busy+1, swamped || r.demand.Swamped && !r.conn.Remote()
 		}
 	}
 	if c.role.serving {
-		c.proposer.window.SetSwamped(swamped)
+		// Across machines a strict window loses so much throughput that the routers would stay swamped.
+		elsewhere := func(r *topology.Replica) bool { return r.Machine != c.self.Machine }
+		c.proposer.window.SetSwamped(swamped && !slices.ContainsFunc(c.self.Shard.Replicas, elsewhere))
 	}
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	beacon := shardapi.Beacon{
