@@ -44,4 +44,7 @@ refused. Equal floods pass at 12.
 
 - The first version refused from 80% on every shard. A lone tenant had been able to reach 90%, and 60,000 nodes are 81% of the node shard's least
   budget, so the first real run could not even load them. Only bulk shards reserve a fifth now.
+- Each put was first projected over its own TTL. In `events-full` the flood's events live for seconds and the quiet tenant's for an hour, so beside 10,000
+  floods it looked like one, and lost 6%. We blamed noise in the ranking, and tuned that in vain: the simulation had one TTL for all. The plan now looks
+  no further ahead than the usual TTL of recent puts.
 - Refusing at the routers would be cheaper, but the leader would then see a flood's few probes and take it for a quiet tenant. Not built.

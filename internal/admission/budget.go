@@ -52,10 +52,11 @@ type Growth struct {
 type Budget struct {
 	bytes, reserve float64
 
-	mu           sync.Mutex
-	tenants      map[uint64]*claimant
-	reviewedAt   time.Duration
-	reviewedFree float64
+	mu            sync.Mutex
+	tenants       map[uint64]*claimant
+	reviewedAt    time.Duration
+	reviewedFree  float64
+	usualLifetime float64 // of the last few hundred puts
 }
 
 // A claimant is a tenant that has lately asked to grow.
@@ -100,7 +101,7 @@ func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter
 	defer b.mu.Unlock()
 	free := b.bytes - float64(usedBytes)
 	c := b.claimant(g.Tenant)
-	c.ask(now, g, b.bytes)
+	c.ask(now, g, b.horizon(g.TTL), b.bytes)
 	if now-b.reviewedAt >= reviewEvery || math.Abs(free-b.reviewedFree) > reviewStep*max(free, b.bytes/100) {
 		b.review(now, free)
 	}
@@ -109,6 +110,15 @@ func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter
 		return jitter(budgetRetryHint), false
 	}
 	return 0, true
+}
+
+// horizon returns how far ahead to plan for a put: its lifetime, or the flood's if that is shorter, since space frees then.
+func (b *Budget) horizon(ttl time.Duration) float64 {
+	const puts = 256
+	lifetime := float64(min(cmp.Or(ttl, longestLifetime), longestLifetime))
+	b.usualLifetime = cmp.Or(b.usualLifetime, lifetime)
+	b.usualLifetime += (lifetime - b.usualLifetime) / puts
+	return min(lifetime, b.usualLifetime)
 }
 
 func (b *Budget) claimant(tenant uint64) *claimant {
@@ -150,8 +160,7 @@ func (c *claimant) rank() float64 { return c.projected() + c.held/4 }
 func (c *claimant) projected() float64 { return max(c.short, c.long) }
 
 // ask counts a put, stored or not. No claim is over most, so that a flood is soon forgotten.
-func (c *claimant) ask(now time.Duration, g Growth, most float64) {
-	lifetime := float64(min(cmp.Or(g.TTL, longestLifetime), longestLifetime))
+func (c *claimant) ask(now time.Duration, g Growth, lifetime, most float64) {
 	c.held, c.lifetime, c.askedAt = float64(g.Held), max(c.lifetime, lifetime), now
 	c.fade(now)
 	bytes := float64(g.Bytes) * lifetime / c.lifetime

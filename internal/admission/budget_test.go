@@ -127,6 +127,20 @@ func TestOffenderGetsInAgainOnceItIsCalm(t *testing.T) {
 	}
 }
 
+func TestLongLivedQuietEventsPassAShortLivedFlood(t *testing.T) {
+	const budget, used = 100_000 * eventBytes, 85_000 * eventBytes
+	b := NewBudget(budget, true)
+	for i := range int64(3000) {
+		now := time.Duration(i) * 10 * time.Millisecond
+		if _, ok := b.Allow(now, used, Growth{1, i * eventBytes, eventBytes, time.Hour}); !ok {
+			t.Fatalf("quiet event %d is refused", i)
+		}
+		for range 500 {
+			b.Allow(now, used, Growth{2, used, eventBytes, 30 * time.Second})
+		}
+	}
+}
+
 func TestFullBudgetTakesOnlyWhatAddsNothing(t *testing.T) {
 	const budget = 1 << 20
 	b := NewBudget(budget, true)
