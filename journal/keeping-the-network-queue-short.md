@@ -1,7 +1,7 @@
 # Keeping the network's queue short
 
 **Problem.** Across three machines the lease p99 was 31 ms beside a flood, 79 ms on capped disks, 95 ms on 1 Gbit/s links and 133 ms with
-routers on the store machines. The gate is 25 ms. [docs/overload.md](../docs/overload.md#across-machines) has the figures that stand.
+routers on the store machines. The gate is 25 ms. [docs/isolation.md](../docs/isolation.md) has the figures that stand.
 
 The machines were virtual, 1.5 ms apart when idle, with 60,000-byte packets carried through a tunnel. Its capacity differs from pair to
 pair and from minute to minute, so single runs differ by 15% in events. Unless it says otherwise, each figure here is one run.
@@ -54,6 +54,18 @@ With nothing capped and routers beside the clients, runs of 14 s stored 127,000 
 - For a while we suspected the pacer of causing those dips, since three runs with it had them and two without did not. Alternating runs had them either way.
 - We blamed it for a fall to 40,000/s that came from a change to the leader's window made at the same time.
 
+## Two more milliseconds
+
+With routers on the store machines and 1 Gbit/s, in runs of 16 s:
+
+| Variant | Lease write p99, ms | Events stored/s |
+|---|---|---|
+| As above | 19.5, 21.0 | 69,000, 57,000 |
+| Tolerating a queue of 1 ms, not 2 | 19.2, 20.4 | 67,000, 54,000 |
+| A lease batch goes about 2 ms after the last, without waiting for an earlier commit | 22.3, 16.6; 17.8 with both | 63,000, 64,000; 48,000 |
+
+We kept the last. It took about 3 ms off the usual second's p99, though its first run had two bad seconds that hide that.
+
 ## What is left
 
 - A virtual machine's whole network stops for 30 to 70 ms, every 2.07 s, for a while after a process frees much memory, as a wiped replica does. It happens with no load too.
@@ -61,4 +73,5 @@ With nothing capped and routers beside the clients, runs of 14 s stored 127,000 
 - A limit takes 30 ms or more to bite, and by then a dip has queued all that TCP allows in flight. Only a window on the sender would prevent that.
 - Sockets get equal rates, whatever they carry. So a watcher of all events, which is not compressed, falls behind on a full link.
 - What a narrowed window holds back waits in the client's socket, where no fair queue sees it. A quiet tenant on that connection waits too, and refusals come late.
+- Normal traffic that fills a link leaves bulk little: in the model, two lists left two event sockets 7 MB/s each.
 - No real network was measured. The tests have a model of one with 1,500-byte packets.

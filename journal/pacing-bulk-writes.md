@@ -55,5 +55,10 @@ A trace showed the real cause: the usual sync time crept up on every sync that w
 then waited longer, from 0.23 ms to 1.4 ms in under two minutes. A long flood would have worn the protection away. The usual time now
 rises only while bulk is quiet. The first model gives 6 ms from either start, and the fast one fell from 6 ms to 4.
 
-**Left open.** Only bytes are paced, not operations, so a disk
+**A step need not commit the journal (46bb516).** Two runs across machines had sat at 35 MB/s, and we blamed the sync after each step. Steps now end with `sync_file_range`,
+and a real sync comes every 4 MiB. That commit's message claims too much: we never reproduced those runs, in which our own probe was syncing on the same disk. Alone, the two
+ways were level. Beside a program that syncs 50 times a second, the new one stored 127,000 and 137,000 events/s against 120,000 twice, with a lease p99 of 12 and 14 ms against 17 and 14.
+
+**Left open.** The ceiling is forgotten between snapshots, so each one begins with a stop or two of 20 to 45 ms on a capped disk. After a stall of 1.5 s that was not ours, a pod
+log was seen to stay slow for 8 s; we did not trace it. Only bytes are paced, not operations, so a disk
 capped by IOPS is not protected. Reads are not paced. Two file systems on one device get a pace each.

@@ -29,7 +29,35 @@ Two things about Linux would have made niceness do nothing:
 - With autogroups, the kernel divides cores between sessions first. So the supervisor keeps its children in one session,
   and a process that leads its own lowers its autogroup too.
 
-The limits of 4 and 8 on `GOMAXPROCS` are a judgement, and were not measured.
+The limits of 4 and 8 on `GOMAXPROCS` do nothing for leases. With 150,000 events/s on 18 cores of a busy machine, the lease p99 was 7.3, 7.6 and 5.2 ms
+with them, and 4.3, 6.8 and 4.5 without. Four further pairs, with a critical limit of 4 and of 8, ranged from 3 to 11 ms either way. Limits of 2 and 4 lost events
+in one run of two. They stay for what else they save: 3% of the CPU, and on 32 cores 6 MB and seven threads in each process.
+
+## Ten flooded replicas on two cores
+
+Three virtual machines of two cores each held a lease replica and ten event replicas. They got 6,000 renewals and 100,000 events a second for 15 s, and stored
+35,000 to 60,000, which varied more from run to run than between most variants. On pinned cores of one machine nothing went wrong (9 ms), so packets and their interrupts are part of it.
+
+| Variant | Lease write p99, ms |
+|---|---|
+| Niceness 1 | 795 |
+| Niceness 10, with commit-only appends, a sync after each paced step and no network pacing | 178 |
+| Niceness 10 | 71, 49 |
+| Niceness 10, and a 100 µs slice for critical threads | 128 |
+| Niceness 10, and `GOMAXPROCS=1` for events | 44 |
+| `SCHED_IDLE` | 43, 40 |
+| **Niceness 19** (84ee78d) | 40, 40, 42, 40, 42 |
+| Niceness 19, with commit-only appends | 73, 38; then 47, 45, 47 against 41, 39, 39 in turns |
+| Niceness 19, with no network pacing | 42, 39 |
+| Niceness 19, and `GOMAXPROCS=1` for events; for leases; one lease entry in flight | 40; 40; 46 |
+| Niceness 19, and events kept off one core | 31, 35, for about a quarter fewer events |
+
+- Ten processes at niceness 10 do outweigh one at 0. So a crowded machine's bulk processes take 19. Others keep 10, since at 19 any busy neighbour starves them.
+  `SCHED_IDLE` would starve them more, and gained nothing.
+- A leader used to send every follower an empty append for each commit, and get an answer. When another entry is about to carry the commit index, it no longer does (205e884).
+- Most variants stop at 40 ms, and that is the virtual machine. At full load its host takes 15% of the time away, and a real-time thread wakes 19 ms late at p99.
+  With no flood at all the lease p99 there is 10 to 30 ms. Leaving a core free gets under 40 by using less of the host's allowance, but not to 25, so we did not keep it.
+- On pinned cores, `SCHED_BATCH` gave 17 ms where five other variants gave 8 to 9.
 
 ## Memory
 

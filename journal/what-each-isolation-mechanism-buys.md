@@ -25,12 +25,14 @@ late at p99. Each figure is one run of 20 s, at 80f9c4d.
 | Three machines, 125 MiB/s each, expiry and a rebuild | 79 | 40 | 81,000 events/s | 58,000 |
 | `events-housekeeping`, one machine, 30 MiB/s | 401, 83, 81 | 82, 397, 82 | about 16,700 events/s | the same |
 
-Pacing stays, on the strength of the first row, but no drill showed its worth. In the second and third rows we believe that cores or
+Only the first row shows its worth. In the second and third rows we believe that cores or
 the network ran out before the disk did; we did not measure the disk's load. The fourth was meant to make the disk the limit and was our
-mistake: the pace has a floor of 32 MiB/s, above that cap. So a disk that slow is not protected, and a drill that saturates a 125 MiB/s
-disk with a large snapshot is still to be run.
+mistake: the pace has a floor of 32 MiB/s, above that cap. So a disk that slow is not protected.
 
-## Nothing isolates the network
+A later drill did fill the disks: three machines, 125 MiB/s each, with snapshots of 350 MB beside the flood. With no pace and no steps, lease syncs waited up to 1.7 s,
+the lease p99 was **224 ms**, and 93,000 events/s were stored. With them it was **15 ms**, and 101,000.
+
+## Before anything isolated the network
 
 Three store machines and two generators of 8 cores each, 3 ms apart, with all traffic of a machine passing through one tunnel process.
 An idle lease p99 was 12 ms. The gate of 25 ms was missed in every run, and the promise of 100 ms kept, once barely. No renewal failed.
@@ -48,7 +50,7 @@ help when the queue is in the link. The window even aims for 15 ms of queue, whe
 
 Small socket buffers bound what events can put in that queue, and did bring the p99 down. We did not keep them: the rebuild took 23 s, not 8, and
 50,752 event writes timed out, where none had. What should work is a pace for bulk network bytes that follows the critical shards' round trips, as the
-disk's follows their syncs; or marking critical packets, on networks that honour marks.
+disk's follows their syncs; or marking critical packets, on networks that honour marks. [What we built](keeping-the-network-queue-short.md) is close to the first.
 
 ## Fairness failed on real processes, twice
 
