@@ -3,9 +3,10 @@
 //
 // # Concurrency
 //
-// A Log starts no goroutines and reads no clock. Any method may be called from
-// any goroutine. Those that change the log take turns; the methods of
-// raft.Storage, Standing and Sizes never wait for a write or a sync.
+// A Log reads no clock, and no goroutine outlives the call that starts it.
+// Any method may be called from any goroutine. Those that change the log take
+// turns; the methods of raft.Storage, Standing and Sizes never wait for a write
+// or a sync.
 //
 // # Files
 //
