@@ -26,17 +26,9 @@ const (
 	// leader. So the window may grow to this multiple of what the leader holds.
 	unseenFactor = 16
 
-	// Where an entry can take under one part in quickFactor of the target, a window holds the mean of the last
-	// rounds to meanPart of it, so that few writes take much longer. It moves gently, since routers hear of it late.
-	// A slower disk or network takes about that long under any load, so there it would only lose throughput.
-	// A mean that is over stallFactor times the best round comes of stalls, which a smaller window would not cure.
-	quickFactor = 12
-	meanPart    = 0.6
-	stallFactor = 2
-	gain        = 0.15
-
 	// Where writes usually take this many times the target, that is noise.
 	noisyFactor  = 3
+	stallFactor  = 2 // a mean that is this many times the best round comes of stalls
 	longestRound = 8 // times the usual, so that one stall makes no noise
 	usualRounds  = 32
 
@@ -59,7 +51,7 @@ const (
 // them all, and a slow sync or a wait for a core only some. And its target is
 // never below a multiple of the latency that the shard has when nearly empty.
 type Window struct {
-	critical, swamped bool
+	critical bool
 
 	size     float64
 	target   time.Duration
@@ -84,16 +76,7 @@ func NewWindow(critical bool) *Window {
 	return w
 }
 
-// SetSwamped says whether routers refuse most of what they are offered. Only then, or on a critical shard, is the
-// mean held below the target. That costs throughput, and so would refuse part of a load that the shard can carry.
-func (w *Window) SetSwamped(swamped bool) {
-	if swamped && !w.swamped && w.quick() && len(w.recent) > 0 { // in one step, not the second that gain would take
-		w.size = max(minWindow, w.size*min(1, meanPart*float64(w.target)/w.queued()))
-	}
-	w.swamped = swamped
-}
-
-// Observe records an applied entry: the cost of its requests, and how long they have taken. See Strict.
+// Observe records an applied entry: the cost of its requests, and how long ago they reached the leader.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 	w.quickest = min(w.quickest, latency)
 	if cost == 0 {
@@ -152,10 +135,6 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case w.Strict():
-		goal := max(meanPart*target, idleTarget)
-		room := min(goal/w.queued(), max(1, goal/float64(latency)))
-		w.size = min(max(w.size*min(steepestRise, math.Pow(room, gain)), minWindow), maxWindow)
 	case !w.critical && w.size < firstWindow && idleTarget > float64(w.target) && float64(standing) < idleTarget/2:
 		w.size *= 2 // a slow disk has closed it, and its rounds are too long to open it by small steps
 	case float64(latency) < target:
@@ -170,19 +149,6 @@ func (w *Window) mean() time.Duration {
 		sum += latency
 	}
 	return sum / time.Duration(len(w.recent))
-}
-
-// queued is mean, less what comes of stalls.
-func (w *Window) queued() float64 {
-	return float64(max(min(w.mean(), stallFactor*slices.Min(w.recent)), 1))
-}
-
-// Strict reports whether the mean latency is being held below the target. Only then should a write's wait on its way
-// to the leader count as latency: between busy machines it does not shrink with the window.
-func (w *Window) Strict() bool { return (w.critical || w.swamped) && w.quick() && !w.noisy() }
-
-func (w *Window) quick() bool {
-	return w.quickest < w.target/quickFactor && w.factor*float64(w.idle) <= float64(w.target)
 }
 
 func (w *Window) noisy() bool { return w.usual >= noisyFactor*w.target }

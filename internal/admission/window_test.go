@@ -67,20 +67,11 @@ func (p *pipeline) startSync() {
 	}
 }
 
-func newPipeline(critical, swamped bool, sync time.Duration, writesPerSecond float64) *pipeline {
-	window := NewWindow(critical)
-	window.SetSwamped(swamped)
-	return &pipeline{window: window, random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
+func newPipeline(critical bool, sync time.Duration, writesPerSecond float64) *pipeline {
+	return &pipeline{window: NewWindow(critical), random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
 }
 
-func inBothModes(t *testing.T, test func(t *testing.T, swamped bool)) {
-	t.Run("keeping up", func(t *testing.T) { test(t, false) })
-	t.Run("swamped", func(t *testing.T) { test(t, true) })
-}
-
-func TestWindowFillsTheShardAndNoMore(t *testing.T) { inBothModes(t, testWindowFillsTheShardAndNoMore) }
-
-func testWindowFillsTheShardAndNoMore(t *testing.T, swamped bool) {
+func TestWindowFillsTheShardAndNoMore(t *testing.T) {
 	for _, c := range []struct {
 		critical   bool
 		sync       time.Duration
@@ -95,7 +86,7 @@ func testWindowFillsTheShardAndNoMore(t *testing.T, swamped bool) {
 		{true, ms / 5, 150_000, 4 * ms},
 		{true, 2 * ms, 150_000, 12 * ms},
 	} {
-		p := newPipeline(c.critical, swamped, c.sync, c.rate)
+		p := newPipeline(c.critical, c.sync, c.rate)
 		p.run(3 * time.Second)
 		used, latency := p.run(60 * time.Second)
 		t.Logf("%+v: %.2f of capacity at %v", c, used, latency)
@@ -105,10 +96,8 @@ func testWindowFillsTheShardAndNoMore(t *testing.T, swamped bool) {
 	}
 }
 
-func TestWindowFollowsAChangingDisk(t *testing.T) { inBothModes(t, testWindowFollowsAChangingDisk) }
-
-func testWindowFollowsAChangingDisk(t *testing.T, swamped bool) {
-	p := newPipeline(false, swamped, ms/5, 150_000)
+func TestWindowFollowsAChangingDisk(t *testing.T) {
+	p := newPipeline(false, ms/5, 150_000)
 	p.run(5 * time.Second)
 	p.sync = 50 * ms
 	p.run(5 * time.Second)
@@ -123,11 +112,7 @@ func testWindowFollowsAChangingDisk(t *testing.T, swamped bool) {
 }
 
 func TestWaitsForACoreDoNotCloseTheWindow(t *testing.T) {
-	inBothModes(t, testWaitsForACoreDoNotCloseTheWindow)
-}
-
-func testWaitsForACoreDoNotCloseTheWindow(t *testing.T, swamped bool) {
-	p := newPipeline(false, swamped, 2*ms, 30_000)
+	p := newPipeline(false, 2*ms, 30_000)
 	p.starved = 100 * ms
 	p.run(3 * time.Second)
 	if used, latency := p.run(60 * time.Second); used < 0.5 {
@@ -169,23 +154,17 @@ func TestWindowStaysOpenAcrossMachines(t *testing.T) {
 
 // Slow syncs, as beside a snapshot, take the mean over 9 ms with no queue at all.
 func TestAShardThatKeepsUpKeepsItsWindow(t *testing.T) {
-	for _, swamped := range []bool{false, true} {
-		w := NewWindow(false)
-		w.SetSwamped(swamped)
-		w.Observe(0, 0, ms/2)
-		least := w.Size()
-		for now := ms; now < 3*time.Second; now += ms {
-			w.Observe(now, 80<<10, 12*ms)
-			least = min(least, w.Size())
-		}
-		if open := least >= 12*80<<10; open == swamped {
-			t.Errorf("swamped %v: the window fell to %d bytes", swamped, least)
+	w := NewWindow(false)
+	w.Observe(0, 0, ms/2)
+	for now := ms; now < 3*time.Second; now += ms {
+		if w.Observe(now, 80<<10, 12*ms); w.Size() < 12*80<<10 {
+			t.Fatalf("the window fell to %d bytes", w.Size())
 		}
 	}
 }
 
 func TestSlowShardGetsItsLatencyBackAfterWaitsForACore(t *testing.T) {
-	p := newPipeline(false, false, ms/5, 15_000)
+	p := newPipeline(false, ms/5, 15_000)
 	p.run(3 * time.Second)
 	p.starved = 100 * ms
 	p.run(20 * time.Second)
@@ -193,16 +172,6 @@ func TestSlowShardGetsItsLatencyBackAfterWaitsForACore(t *testing.T) {
 	p.run(60 * time.Second)
 	if _, latency := p.run(5 * time.Second); latency > 20*ms {
 		t.Errorf("latency is %v", latency)
-	}
-}
-
-func TestSwampedWindowClosesAtOnce(t *testing.T) {
-	p := newPipeline(false, false, ms/5, 150_000)
-	p.run(3 * time.Second)
-	p.window.SetSwamped(true)
-	p.run(30 * ms)
-	if used, latency := p.run(30 * ms); used < 0.9 || latency > 10*ms {
-		t.Errorf("%.2f of capacity at %v", used, latency)
 	}
 }
 

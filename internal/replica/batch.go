@@ -15,7 +15,6 @@ type batch struct {
 	term       uint64
 	cost       int
 	receivedAt time.Duration // of the first write
-	sentAt     time.Duration // when that would have been received, had it met no queue on its way
 
 	// reads arrived after these writes, and start once they are in the log.
 	reads []func(ok bool)

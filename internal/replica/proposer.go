@@ -75,11 +75,10 @@ func (c *core) enqueue(from *router, received *batch) {
 		return
 	}
 	from.wroteAt = c.now()
-	from.quickest = min(from.quickest, from.wroteAt-received.sentAt)
 	p.busyAt = from.wroteAt
 	if len(p.queue) == 0 || len(p.queue[len(p.queue)-1].commands) >= fullBatchBytes {
 		b := newBatch()
-		b.term, b.receivedAt, b.sentAt = received.term, from.wroteAt, received.sentAt+from.quickest
+		b.term, b.receivedAt = received.term, from.wroteAt
 		p.queue = append(p.queue, b)
 	}
 	p.queue[len(p.queue)-1].absorb(received)
@@ -189,7 +188,7 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 		p.queue = slices.Delete(p.queue, 0, 1)
 	} else {
 		b = newBatch()
-		b.term, b.receivedAt, b.sentAt = c.node.Term(), now, now
+		b.term, b.receivedAt = c.node.Term(), now
 	}
 	p.encoding, p.proposedAt = b, now
 
@@ -224,11 +223,7 @@ func (p *proposer) committed(entries []*raftpb.Entry) []*batch {
 func (c *core) appliedLocked(b *batch) {
 	if p, now := &c.proposer, c.now(); b.term == c.role.term && p.unapplied > 0 {
 		p.unapplied--
-		began := b.receivedAt
-		if p.window.Strict() {
-			began = b.sentAt
-		}
-		p.window.Observe(now, b.cost, now-began)
+		p.window.Observe(now, b.cost, now-b.receivedAt)
 		c.metrics.commit.Observe((now - b.receivedAt).Seconds())
 	}
 	b.release()

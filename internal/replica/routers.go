@@ -1,8 +1,6 @@
 package replica
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"keyspace/internal/admission"
@@ -25,7 +23,6 @@ type router struct {
 	// The core's lock guards these.
 	demand            shardapi.Demand
 	wroteAt, beaconAt time.Duration
-	quickest          time.Duration // the least time that a write has taken to get here
 }
 
 func (r *router) answer(seq, term uint64, reply shardapi.Reply) {
@@ -36,7 +33,7 @@ func (r *router) busy(now time.Duration) bool { return r.wroteAt != 0 && now-r.w
 
 // serveRouter takes a router's writes until the connection ends.
 func (c *core) serveRouter(conn *link.Conn) {
-	r := &router{conn: conn, quickest: math.MaxInt64}
+	r := &router{conn: conn}
 	c.mu.Lock()
 	c.routers[r] = struct{}{}
 	c.sendBeaconsLocked(false)
@@ -91,9 +88,6 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 	if w.Term != in.received.term {
 		in.pass()
 	}
-	if len(in.received.writes) == 0 {
-		in.received.sentAt = w.SentAt
-	}
 	in.received.add(in.from, w)
 	return nil
 }
@@ -144,16 +138,11 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.
 func (c *core) sendBeaconsLocked(all bool) {
-	now, flows, busy, swamped := c.now(), 0, 0, false
+	now, flows, busy := c.now(), 0, 0
 	for r := range c.routers {
 		if r.busy(now) {
-			flows, busy, swamped = flows+r.demand.Flows, busy+1, swamped || r.demand.Swamped && !r.conn.Remote()
+			flows, busy = flows+r.demand.Flows, busy+1
 		}
-	}
-	if c.role.serving {
-		// Across machines a strict window loses so much throughput that the routers would stay swamped.
-		elsewhere := func(r *topology.Replica) bool { return r.Machine != c.self.Machine }
-		c.proposer.window.SetSwamped(swamped && !slices.ContainsFunc(c.self.Shard.Replicas, elsewhere))
 	}
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	beacon := shardapi.Beacon{

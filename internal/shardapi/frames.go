@@ -23,16 +23,14 @@ type WriteRequest struct {
 	// read settles a write that timed out.
 	Term     uint64
 	AppendBy time.Duration
-	SentAt   time.Duration // on the same clock, or a little earlier
-	Cost     int           // against the router's window
-	InDoubt  bool          // an earlier attempt may have been appended
+	Cost     int  // against the router's window
+	InDoubt  bool // an earlier attempt may have been appended
 	Command  Command
 }
 
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
-	b = codec.AppendInt(b, int64(w.AppendBy-w.SentAt))
 	return w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt))
 }
 
@@ -40,7 +38,6 @@ func (w WriteRequest) Append(b []byte) []byte {
 func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
 	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int())}
-	w.SentAt = w.AppendBy - time.Duration(r.Int())
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	return w, r.Err()
 }
@@ -152,18 +149,17 @@ func ParseBeacon(b []byte) (Beacon, error) {
 
 // A Demand is what a router tells the leader of the writes that it holds back.
 type Demand struct {
-	Flows   int  // that have writes waiting
-	Swamped bool // it refuses three writes in four, or more
+	Flows int // that have writes waiting
 }
 
 // Append appends the demand's encoding to b.
 func (d Demand) Append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendUint(b, uint64(d.Flows)), d.Swamped)
+	return codec.AppendUint(b, uint64(d.Flows))
 }
 
 // ParseDemand decodes what Demand.Append wrote.
 func ParseDemand(b []byte) (Demand, error) {
 	r := codec.NewReader(b)
-	d := Demand{Flows: int(uint32(r.Uint())), Swamped: r.Bool()}
+	d := Demand{Flows: int(uint32(r.Uint()))}
 	return d, r.Err()
 }

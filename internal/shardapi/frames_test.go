@@ -31,13 +31,13 @@ func roundTrip[T appender](t *testing.T, parse func([]byte) (T, error), want T) 
 func TestRoundTrips(t *testing.T) {
 	body := []byte("body")
 	reply := Reply{Code: Refused, Revision: 9, RetryAfter: 8, Body: body}
-	roundTrip(t, ParseWriteRequest, WriteRequest{Term: 1, AppendBy: -2, SentAt: -7, Cost: 3, InDoubt: true, Command: Command{Session: 4, Seq: 6, Floor: 5, Op: OpTxn, Body: body}})
+	roundTrip(t, ParseWriteRequest, WriteRequest{Term: 1, AppendBy: -2, Cost: 3, InDoubt: true, Command: Command{Session: 4, Seq: 6, Floor: 5, Op: OpTxn, Body: body}})
 	roundTrip(t, ParseWriteAnswer, WriteAnswer{Seq: 1, Term: 2, Reply: reply})
 	roundTrip(t, ParseReadRequest, ReadRequest{ID: 1, Op: OpRange, Linearizable: true, MinRevision: 2, Reign: Reign{3, 4, 5, 6}, Body: body})
 	roundTrip(t, ParseReadAnswer, ReadAnswer{ID: 1, Reply: reply})
 	roundTrip(t, ParseBeacon, Beacon{Epoch: 1, Term: 2, Index: 3, Serving: true, Healthy: true, Clock: 4, Window: 5, Revision: 6, Bytes: 7, BudgetBytes: 8})
 	roundTrip(t, ParsePage, Page{Count: 1, More: true, Items: 2, Next: body, Ahead: []Cut{{3, body}}, KVs: body})
-	roundTrip(t, ParseDemand, Demand{Flows: 1, Swamped: true})
+	roundTrip(t, ParseDemand, Demand{Flows: 1})
 	roundTrip(t, ParseChangesRequest, ChangesRequest{From: 1, Ranges: []KeyRange{{body, body}}, PrevKV: true, MaxBytes: 2, Wait: 3, Follow: true})
 	roundTrip(t, ParseChanges, Changes{Through: 1, Compacted: 2, Events: body})
 }

@@ -22,7 +22,6 @@ const (
 	flushParts = 16
 
 	demandEvery = 50 * time.Millisecond
-	countEvery  = 100 * time.Millisecond
 	sweepEvery  = 25 * time.Millisecond
 )
 
@@ -53,10 +52,6 @@ type writer struct {
 	progressAt, sweptAt, demandAt time.Duration
 	demand                        shardapi.Demand
 	ticking                       bool // the housekeeper is on its busy tick
-
-	submitted, refused int // since countedAt
-	countedAt          time.Duration
-	swamped            bool // as in Demand, over the last count
 }
 
 type ended struct {
@@ -73,7 +68,6 @@ func (w *writer) submit(write *Write, now time.Duration) {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 		return
 	}
-	w.submitted++
 	if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
 		w.refuse(write, retryAfter)
 		return
@@ -180,7 +174,6 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
 		AppendBy: w.leader.clockAt(min(p.sendBy, now+max(attemptLife, 2*w.roundTrip))),
-		SentAt:   w.leader.clockAt(now),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Command:  shardapi.Command{Session: p.session, Seq: p.seq, Floor: w.floor, Op: write.Op, Body: write.Body},
@@ -244,7 +237,6 @@ func (w *writer) end(write *Write, reply shardapi.Reply) {
 }
 
 func (w *writer) refuse(write *Write, retryAfter time.Duration) {
-	w.refused++
 	w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 }
 
@@ -275,11 +267,7 @@ func (w *writer) tick(now time.Duration) {
 	stalled := w.leader == nil || (len(w.numbered) > 0 && now-w.progressAt > stalledAfter)
 	w.queue.Shed(now, stalled, w.refuse)
 
-	if now-w.countedAt >= countEvery {
-		w.swamped = w.refused > 0 && 4*w.refused >= 3*w.submitted
-		w.submitted, w.refused, w.countedAt = 0, 0, now
-	}
-	if d := (shardapi.Demand{Flows: w.queue.Flows(), Swamped: w.swamped}); w.leader != nil && d != w.demand && now-w.demandAt >= demandEvery {
+	if d := (shardapi.Demand{Flows: w.queue.Flows()}); w.leader != nil && d != w.demand && now-w.demandAt >= demandEvery {
 		w.demand, w.demandAt = d, now
 		w.conn.Send(shardapi.FrameDemand, d.Append)
 	}
