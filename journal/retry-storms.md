@@ -23,3 +23,7 @@ over 5 ms late, the time for which refusals are held grows with the clock; other
 each in the router, where others can pass them. Their refusals come no later than they did, since the rate of refusing is the same.
 
 A client that does not retry gets nothing from a hold, so the hold must not creep up on it. It grows only if pings are late over a third of the time.
+It did wind up twice in `overload-crowd`, when other work starved the generator for a second or two: refusals took about a second at p99, and the quiet tenant 130 to 290 ms.
+So a hold now ends quickly after 100 ms of calm, which did not prevent the second of those.
+
+With the brake, and the stricter window that we had at the time, the quiet tenant's p99 was 99 to 109 ms in three runs, where it had been 905. Refusals took 290 to 630 ms.

@@ -63,8 +63,13 @@ Fixed windows, changed every 3 s in two runs, gave the trade-off. The ranges are
 | The same on three machines 3 ms apart | **Stored fell from 150,000/s to 79,000 and 42,000**, with everything half idle. There a write takes 8 ms under any load |
 | The 9 ms rule only where some entry has committed in 1.25 ms (d09526d) | The 340 ms came back, so the socket was not its cause, or not the only one. And a flood that fitted was still refused, beside two snapshots or on two near machines |
 | One nearly empty round may at most double the idle latency (b1e3411) | It had set it from the loaded rounds around it. Not seen again under a tenfold load |
-| The 9 ms rule only while a router refuses three quarters (f4fabe3), and entered in one step | Quiet p99 48 ms under a tenfold load, but 60 to 300 ms at 1.3 times capacity, where throughput comes first. On three busy machines it **latched**: a cold start refused three quarters, the window fell to 117 KB and stored 25,000/s for 77,000, and so the refusals went on |
-| That rule, and the wait before the leader, only with all replicas and the router on one machine | Kept |
+| The 9 ms rule only while a router refuses three quarters (f4fabe3), entered in one step, and only on one machine (633acd3) | Quiet p99 of 47, 48, 48 and 93 ms in four runs under a tenfold load. But offered 900,000/s, a shard that had stored 250,000 twice stored 105,000 once, refusing 76%: the rule's own refusals seem to have kept it in force |
+| No such rule (7dee88e). **Kept** | The quiet tenant's 50 ms is missed |
+
+We first blamed the same latch for a run on three machines. That was where the leader happened to be, and the old code did as badly there.
+
+To let go when throughput falls, the rule needs to know what the shard can do without it. A flood that is tenfold from its first second never shows that, and on one core the rule
+costs 15 to 25% by itself, less than capacity drifts. What might work is a leader that lets a quiet tenant's writes pass its queued batches.
 
 One rule for all disks failed the model of a slow disk at each of three gains, so the old rule still governs those.
 
