@@ -34,7 +34,7 @@ without "a lease's last tenth of a second" 'Constantly' 'never ends early' \
 without "a lease's timely end" 'Constantly' 'a TTL lease ends' \
 	internal/state/leases.go 's/l\.deadline = now + /l.deadline = now + time.Second + /'
 without "one revision of a watch feed" 'NoWriteDoes/three' 'a watch has no gap' \
-	internal/fanout/feed.go 's/ChangesRequest{From: h\.head + 1,/ChangesRequest{From: h.head + 1 + h.head%512\/511,/'
+	internal/fanout/feed.go 's/if !in\.unpolled {/if !in.unpolled \&\& c.page.marks[i].revision%512 != 511 {/'
 without "the brake" 'SlowFollower' 'to serve again' \
 	internal/replica/ticks.go 's/c\.watchFollowersLocked()//'
 exit $missed
