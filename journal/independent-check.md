@@ -1,6 +1,7 @@
 # Checking the promises from outside
 
 The checks in `conformance/faults` were written from the requirements and `docs/`, by someone who wrote none of the store.
+There have been three checks. The [last](#after-the-work-on-speed) has the current list of promises and results.
 
 ## Method
 
@@ -47,7 +48,7 @@ No write in that run of pauses took over 582 ms, so the recorder itself must hav
    wait now applies only when a majority is out of reach. The fixed build has not been run as starved as that.
 4. `TestPace` had been changed to start the critical log first, which hid a failure: 11.3 ms against a limit of 10. The
    pace was fixed, and the test now runs both starts with the old limits.
-5. **Open:** under a flood an event shard acknowledged nothing for 12 s after its leader lost power, though the election
+5. Since mended by the brake: under a flood an event shard acknowledged nothing for 12 s after its leader lost power, though the election
    took 0.13 s, and for 17.5 s after all machines did. The likely cause, not confirmed, is that nothing holds a leader
    back for a follower that lags in writing or applying, so a failover pays off the backlog.
 
@@ -85,7 +86,7 @@ Reads are now open-loop, and a minority sleeps through the election.
 - The whole suite took over 4.5 minutes on two shared cores. The short form leaves variants to `-long`, among them the
   event-shard one that found fault 3, and takes 92 s on two cores with the race detector.
 
-## Repeated on the final code
+## The second check
 
 Commit `ca13d09`, by a second checker who wrote neither the store nor these checks. **No record that could be judged showed a wrong answer.**
 
@@ -137,3 +138,97 @@ Finding 5 was still open ([since fixed](braking-for-a-slow-follower.md)): the ev
 | Flooding tenants may fill 95% of a budget, not 91% | Sound: it follows the documented rule, and the checks on the quiet tenant and on a full shard stand |
 | `c4ac7b2`: the flood's watch has a window of 16 MiB | That is grpc-go's ceiling, which it reaches only if its estimate grows so far. So it is a stock client's best case |
 | `c1405dc`: longer periods for a million watches | Stricter on memory and on delivery, which could pass with nothing delivered. The time allowed for creating them rose from 18 s to 38 s |
+
+## After the work on speed
+
+Commit `7dee88e`, by a third checker who wrote none of the store. **No record that could be judged showed a wrong answer.**
+Two records of a flooded event shard failed because the store compacted a watch of the recorder's own: see finding 7.
+
+### Does the record take the new paths?
+
+The old load has many reads at a time and small values, so it says little about lone reads, idle shards or large lists. New loads and tests
+were added, and a build with coverage showed that they reach witnessed reads, idle beats, pages read ahead, streamed feeds and merged ranges.
+Compression needs separate machines; there the routers were remote from two replicas of three, but no counter confirms its use.
+
+Reaching a path was not enough. With no witnesses at all, the first `LoneCallsMeetADeposedLeader` saw one stale answer, and it passed with one witness
+of two. A leader that wakes from a pause seldom vouches for itself, and questions that wait for it stop being lone. So the questions are now brief, and the leader hands
+over while it is deaf: its successor serves at once, and it believes for 200 ms more. Now those faults, and a witness that ignores the term, each give five or more stale answers in two rounds.
+This step needed a reading of the read path; the promises came from the manual alone. Letting an unproven replica vouch was not caught.
+
+### The promises
+
+| Promise | Checked by | Result |
+|---|---|---|
+| The first 14 rows of the first table | The same tests, and separate machines | Kept. The manual now lets a TTL lease end 0.5 s late; the check still allows 0.3 |
+| A lone get, list, compare, watch creation, TimeToLive or keep-alive is never answered from before an acknowledged write | `LoneCallsMeetADeposedLeader`: eight traps, with three, five and bulk replicas; the sparse load | Kept |
+| An idle shard keeps its leader, ends leases, and fails over with no error | `IdleShard`: 11 faults on each of those shards | Kept. Leases ended 94 to 258 ms late. The slowest first write took 937 ms, on a busy machine |
+| A large list, whole, streamed or paged, shows one revision with the right counts, or fails | The bulky load: values of up to 17 KB, compactions, failovers | Kept in 191 lists; 30 more got the compaction error |
+| Watches of single keys miss nothing as a feed widens, narrows and changes replica; progress covers what was acknowledged | `NarrowWatchesComeAndGo`: 1,636 watches | Kept |
+| During a split no wider list is short or stale, and a wider watch hears no deletion and is ended | `SplitBesideWiderCallsAndFaults`: 369 lists, 16 kills and pauses | Kept |
+| A backup has every earlier write, at one revision; after a restore watches get the compaction error | `BackupBesideFaults`: seven backups, each restored and compared with the record | Kept |
+| A rebooted replica votes once its log has caught up | `LeaderIsLostWhileARebootedReplicaReplays`; separate machines | Kept after fix 6 |
+| Leases keep 99.9% and a p99 under 100 ms beside an overloaded event shard, or one with no quorum | Run 4 below | Kept, at about four times capacity. Ten times was not reached |
+| A quiet tenant's events are stored | The drills below | **Not when the shard is short of CPU**: finding 8 |
+| The table of failover times; other figures of speed and memory; byte budgets, caps, certificates, moves of replicas, import and export; leases lent on the unified port | | Not checked here. Other suites have them |
+
+On one busy machine, eight cores:
+
+| Check | Result |
+|---|---|
+| The long form: 33 records, 154,113 answered writes, and the tests that keep no record | Passed |
+| The short form with the race detector | Passed |
+| Random faults and lone calls with seeds 2, 3 and 4, two rounds each | Passed |
+| `sabotage.sh` | Eleven of twelve caught, and the twelfth once its patch was aimed anew |
+
+### Separate machines
+
+Three virtual machines of 4, 4 and 6 cores held the store, and a fourth the drill and up to five recorders. Two of the three also ran the routers, and two
+replicas each of the shards that have five. The recorders were on leases, on events, on a bulk shard with the bulky load, and on two shards with the sparse load.
+They take CPU too, so only 20,000 to 60,000 events/s were stored in most seconds.
+
+| Run | Events offered/s | Faults | Leases: answered writes, longest gap | Events: the same |
+|---|---|---|---|---|
+| 1 | 75,000, living 10 s | Two cuts, a one-way cut, a pause; power loss of each machine in turn, which came back with its own, an old and an empty disk | 365,269; 292 ms | 36,684; 894 ms. **One watch was compacted**; nothing else was broken |
+| 2 | 150,000, living 10 s | Power loss of the event leader's machine, then of all for 3 s | 234,773; 4.3 s | 27,125; 610 ms, then 6.5 s. **Could not be judged** |
+| 3 | 150,000, not expiring | Power loss of two machines 11 s apart, then of all for 3 s | 143,771; 4.5 s | 15,933; 641 ms, then 8.9 s |
+| 4 | 150,000, living 10 s | Two event replicas paused for 15 s | 421,673; 192 ms. No renewal failed; the drill's p99 was 45 ms | Not recorded |
+
+Every other record kept every promise, and after runs 1 to 3 all replicas' hashes agreed. The drills saw no wrong answer and no dead node. In runs 1 to 3 they
+stored only 93 to 98% of renewals, because routers were cut off or lost power, and twice the whole store did. Run 3 was added to get a verdict that run 2 could not give.
+
+### What it found
+
+6. After 2 s without power, a flooded event replica did not vote for 39 s, until the flood had ended. Its proof waited for the replay of its log, which a vote
+   does not need. With `5172b9f` it voted after 2 to 3 s, and after 13 s from an empty disk.
+7. **Open:** a router has one feed for all its watchers of a shard. When that falls behind the history of an expiring flood, all get the compaction error, even one that
+   reads promptly and watches a quiet prefix. The promise allows it. It happened in three of four such runs, with 240 MiB of history. The check was left as strict as it was.
+8. **Open, and older than this work:** with the event leader on a machine that routers keep busy, a third as much is stored. A tenant with 100 events/s is then
+   over its fair share among 200 flooding ones, and is refused.
+
+| Event leader on | Build | Stored/s | Quiet tenant refused |
+|---|---|---|---|
+| The busy machine | `482d7cd` | 24,000 | 44% |
+| The busy machine | `93cc2a1` | 21,000 | 40% |
+| The idle one | `93cc2a1` | 60,000 | None |
+
+### The checker's own mistakes
+
+- It reported finding 8 as a regression, and then "bisected" it to the window's strict mode, from single runs in which the leader was wherever the election put it.
+  Pinning the leader gave the table above, and the report was withdrawn. That mode was removed for a stall seen separately, on one machine.
+- `IdleShard` failed because it asked whether a lease was gone without having revoked it. The step was added, and a second person checked the change.
+- The test of a rebooted replica first took "not voting until this disk is proven current" for the proof, and killed the leader too soon.
+
+### Existing tests that changed since `482d7cd`
+
+All changes to tests, the drill and the simulation were read. No limit, load or seed of a fault test was eased. These are looser, or measure something else:
+
+| Change | Verdict |
+|---|---|
+| The window's model tests ran only in the strict mode | Less strict, and reported. With that mode gone they are as they were |
+| `TestPlacementIsEven` leaves the lease machines out from 50 machines on | Looser by design, and documented. A new case requires those machines to be free of events |
+| The drill judges a deletion with no previous value by the oldest lease's age | Looser, only where the store confirms that the value is compacted. Nothing stricter can be known |
+| The budget's test asks for a newcomer, not a small holder | Replaced by `QuietTenantsPassAFullBudget`, which has more cases but lets 0.1% be refused |
+| `TestSplit` waits for the old shard to be emptied, where it looked once | The port now merges, so it cannot look. It asks every replica instead, and much else is new |
+| The drill's parts use 8 cores at most, resume watches sooner, time shared-key events without a wake-up, and free a lost disk slowly | The limits stand, but each flatters a figure. Old and new figures are not comparable |
+| `compare` reads a peak's replies with the store's own parser, and skips a loop in which a remote store loses its leader | A little weaker. clientv3 still reads every key back after each loop that gives a figure |
+| The sabotage of the watch feed drops a revision at dispatch | Sound. The old one struck one start of a feed in 512, and streams made starts rare. At one in four it is caught |
