@@ -43,7 +43,7 @@ millisecond's requests from one sender, about 50, take one connection (117f2ea):
 watch an event, and a lateness of 3 ms. That also eases the routers (from 4.0 cores to 2.5), which is why `docs/performance.md`
 states it, and measures etcd and `first-working` with the same generator.
 
-## What is left
+## What was left then
 
 - **The first run on a new machine is the worst.** Its first four seconds stored 73,000 to 138,000/s. Followers used 1.6 cores where later runs
   used 0.9, and a fifth of the leader's profile on such a run was touching new pages. We think that the host backs memory and disk blocks at first use.
@@ -54,3 +54,31 @@ states it, and measures etcd and `first-working` with the same generator.
   a quiet tenant's p99 of 1 s. Leases were untouched (7.7 ms). With answers taken under one lock (bac595a) and the wider window, they stored 238,000/s, but answered only
   443,000, and the quiet tenant still waited 1 s. Not profiled. We suspect that requests wait in the sockets, where no fair queue sees them.
 - **Small flows are dear.** The lease shard takes 4 cores for 6,000 writes/s, and the pod shard 2 for 1,000/s.
+
+## A second look at the bad runs
+
+**The run that stored 99,476/s.** The drill now records the CPU time that the host withholds, second by second. In three runs of one build on one machine, the host withheld
+3.5, 0 and 6.9 cores, and they stored 139,506, 149,891 and 142,423 a second. Within a run, long spells of refusals fell in the seconds with 5 to 13 cores withheld.
+The other part was the first seconds on a new machine. A system-wide profile had the log's `pwrite` at a third of a core, in the commit path, and allocating page cache was its largest part.
+A bulk shard now gives synced pages back, so that they are reused: the mean log write went from 0.70 to 0.47 ms and from 1.65 to 0.85 on two replicas, and from 1.07 to 1.26 on the third (one run each).
+
+**Delivery that lags when writes do not.** We never caught the 446 ms itself on the old code, but made the same shape at will with 240,000 expiring events a second. The router did no catch-up, so the watcher was not slow.
+A trace had the feed waiting for the state's lock for 69% of the time: a busy writer gives a reader one step for each of its own, and a step of 400 changes is less than one
+lease's expiry. A live feed now takes steps about three times as long.
+
+| 240,000/s offered, one run each, on a shared machine | Stored/s | Delivered/s | Write p99 | Delivery p99 |
+|---|---|---|---|---|
+| Short steps | 222,057 | 192,732 | 346 ms | 5.5 s and growing |
+| Short steps, from a follower when it keeps up | 217,298 | 217,298 | 373 ms | 832 ms |
+| Long steps | 175,862 | 175,862 | 799 ms | 860 ms |
+
+The last run had a busier machine, so the table does not say what long steps cost. We kept them because past capacity they refuse events, where short ones let the watcher fall behind without bound.
+At 150,000/s on a quiet machine, the delivery p99 went from 6.8 and 7.1 s to 0.4 to 0.5 s with about as many stored. Feeding from a follower on one machine deserves a second try.
+
+**With compaction and snapshots.** Events that outlive the run give neither anything to do, so `long-rollout` lets them live 10 s. In 420 goroutine dumps of the leader,
+the apply loop was at work in 72% and waiting for the lock in 13%, or 65% and 27% once snapshots had begun. It is the limit. Readers could copy values outside the lock, which would need the
+arena to move nothing meanwhile; we did not build that. A 36 s flood that ended before any snapshot had p99s of 13 and 21 ms.
+
+**A late stall spoils the p99 of a 60 s run**, and we found it too late to fix. In the one that we sampled, the log was asleep in the disk's pace in 13 of 20 dumps, and the apply loop idle in 15.
+Leases had a p99 of 28 ms in the second before. A trial cuts bulk bytes to 60% for 0.8 s, which at this load alone delays over 1% of a minute's events. `first-working` stalled
+near the same second in all three of its runs, so something on the disk may fall due then. Not found.

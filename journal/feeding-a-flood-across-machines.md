@@ -29,8 +29,9 @@ Each row is one run of the full-size drill, with a flood of 20 or 25 s. The gene
 | S2 and then Huffman coding in place of zstd, two runs | 150,000 | 72 and 249 ms | 285 and 428 ms | Stalls of the network; see below |
 
 Between the last two rows the leader's window learned to hold writes to a mean of 9 ms, and stored events fell to 79,000 and 42,000 a second with
-everything half idle. A trace of the window showed it closing from 20 MB to 1 MB while the latency stayed at 8 ms. The rule now applies only while
-a router refuses three writes in four. It had done the same on one machine, whenever two snapshots slowed the syncs.
+everything half idle. A trace of the window showed it closing from 20 MB to 1 MB while the latency stayed at 8 ms. It did the same on one machine, whenever two
+snapshots slowed the syncs. We applied the rule only while a router refused three writes in four (f4fabe3). That was a wrong fix: the rule's own refusals could then keep it on.
+It was removed (7dee88e).
 
 ## Options
 
