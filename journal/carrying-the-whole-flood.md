@@ -73,7 +73,7 @@ lease's expiry. A live feed now takes steps about three times as long.
 | Long steps | 175,862 | 175,862 | 799 ms | 860 ms |
 
 The last run had a busier machine, so the table does not say what long steps cost. We kept them because past capacity they refuse events, where short ones let the watcher fall behind without bound.
-At 150,000/s on a quiet machine, the delivery p99 went from 6.8 and 7.1 s to 0.4 to 0.5 s with about as many stored. Feeding from a follower on one machine deserves a second try.
+At 150,000/s on a quiet machine, the delivery p99 went from 6.8 and 7.1 s to 0.4 to 0.5 s with about as many stored, though other changes came between. Feeding from a follower on one machine deserves a second try.
 
 **With compaction and snapshots.** Events that outlive the run give neither anything to do, so `long-rollout` lets them live 10 s. In 420 goroutine dumps of the leader,
 the apply loop was at work in 72% and waiting for the lock in 13%, or 65% and 27% once snapshots had begun. It is the limit. Readers could copy values outside the lock, which would need the
