@@ -98,6 +98,9 @@ func (d directory) checkLink(s *scan, later history) error {
 
 // slots returns the entries that stand after all overwrites, from m.base on.
 func (d directory) slots(h history, m manifest) ([]slot, error) {
+	if m.firstWrite > h.lastWrite() {
+		return nil, corrupt(d.file(h.lastWritten().number, segmentSuffix), h.lastWritten().lastStart, "the log begins after its last write")
+	}
 	var backward []slot
 	lowest := m.base.index + 1 // the index of the last slot taken, if any is
 	for _, s := range slices.Backward(h) {
