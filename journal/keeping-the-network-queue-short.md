@@ -69,7 +69,10 @@ We kept the last. It took about 3 ms off the usual second's p99, though its firs
 ## What is left
 
 - A virtual machine's whole network stops for 30 to 70 ms, every 2.07 s, for a while after a process frees much memory, as a wiped replica does. It happens with no load too.
-  We think that the host is taking the pages back. Those seconds are most of what is over 25 ms with routers on the store machines.
+  We think that the host is taking the pages back. In the final runs, seconds with a p99 of 50 to 160 ms came two apart in the same way, late in the run,
+  and cost the gate twice with routers beside the clients. A log that was read back for a rebuild stays in the page cache until it is deleted; dropping those pages as they are read is the thing to try.
+- With routers on the store machines, a renewal's path from router to leader has no quorum to hide a dip, and the usual second's p99 is already 15 to 25 ms. Three runs
+  with nothing capped, twenty minutes before the final ones, gave 37, 35 and 14 ms.
 - A limit takes 30 ms or more to bite, and by then a dip has queued all that TCP allows in flight. Only a window on the sender would prevent that.
 - Sockets get equal rates, whatever they carry. So a watcher of all events, which is not compressed, falls behind on a full link.
 - What a narrowed window holds back waits in the client's socket, where no fair queue sees it. A quiet tenant on that connection waits too, and refusals come late.
