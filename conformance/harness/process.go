@@ -1,9 +1,13 @@
 package harness
 
 import (
+	"bytes"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
+	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -104,10 +108,27 @@ func (c *Cluster) Kill(ids ...string) {
 	})
 }
 
-// Pause freezes replicas or routers.
+// Pause freezes replicas or routers, and waits until they have stopped. One thread
+// takes the signal, and the others run on for as long as that one waits for a core.
 func (c *Cluster) Pause(ids ...string) {
 	c.t.Helper()
-	c.Signal(syscall.SIGSTOP, ids...)
+	status, deadline := c.Signal(syscall.SIGSTOP, ids...), time.Now().Add(Patience)
+	for _, id := range ids {
+		for ; hasThreadAwake(Find(status, id).PID); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				c.t.Fatalf("%s outruns SIGSTOP", id)
+			}
+		}
+	}
+}
+
+// hasThreadAwake finds no threads where there is no /proc.
+func hasThreadAwake(pid int) bool {
+	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", pid)) // the pattern is sound
+	return slices.ContainsFunc(threads, func(path string) bool {
+		status, err := os.ReadFile(path)
+		return err == nil && !bytes.Contains(status, []byte("State:\tT"))
+	})
 }
 
 // Resume wakes paused replicas or routers.
