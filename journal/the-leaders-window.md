@@ -81,3 +81,8 @@ rounds just after a probe are quick, and open the window.
 
 **Touching fresh memory takes 33 to 58% of an event replica's CPU here**, about 7 ms for a huge page, most likely because the host backs a page at its first use.
 That is most of the quiet tenant's tail on one core. We also take it for the reason that capacity drifts between 50,000 and 80,000 a second within a run.
+
+## Not solved: a collapse of capacity
+
+In one of three runs of `events-no-quorum` the shard came back storing 20,000 events a second on idle cores, just after a late lease sync; pods were slow too, so we suspect the disk's pace.
+Every write then took 2 s, the quiet tenant's too. A window that was open for 150,000 a second closes by 15% a round, and a round lasts as long as a write. We have no log of that run's window.
