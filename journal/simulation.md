@@ -33,13 +33,21 @@ The second, on later code, whose seeds therefore take other courses, had one fai
 found it too cautious, since it counts the next voter whether or not any log ends in that promotion. That costs time and no data.
 The third run of 100,000, on b7c69f8 with that fix, passed.
 
+The fourth, on 6e462e8 after the timeouts, the brake and the earlier proof, acknowledged 9.8 million writes and found no wrong answer or lost write.
+**Seed 81616 fails, and is left failing.** A shard grew to five, four replicas lost their disks, and the override chose a log from before the growth. The shard served
+with its three old voters, but the fifth replica never came back: only an operator adds members, and the simulated one had finished. With a throw-away
+patch that has it grow the shard again, as a second `keyspace apply` would, the seed passes. `recover` should do that itself, or say so.
+
+Fuzzing the same code found a log whose manifest, under sound checksums, began after its own last write. It opened, and lost what was then appended; it now counts as damage.
+An earlier run of 20 s had tried only four inputs. With `-fuzzminimizetime 0` the fault took 2 s to find.
+
 ## Can the checks fail?
 
 `internal/simulation/sabotage.sh` removes fourteen safeguards in turn. Thirteen were caught at once, all but one within 70 seeds.
 **A read without its quorum round passed 5,000 seeds.** A paused leader answers late, and its client had
 by then been served elsewhere and dropped the reply. Clients now send each read to every replica and check every answer, and a pause can
 come with a partition. That sabotage has since been caught within a few hundred seeds. Without the script we would have
-trusted a check that saw nothing.
+trusted a check that saw nothing. It now removes sixteen, and all are caught; a proof without its new term needs 9,204 seeds.
 
 ## Failover in simulated time
 
