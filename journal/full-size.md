@@ -53,8 +53,8 @@ When the 1,000 stalled watchers wake, they read 8 GB in 5 s through the process 
 Two smaller things. A stopping router refused the calls that crossed its GOAWAY, up to 9 of 72,000 renewals; it now gives 100 ms of notice.
 And the drill emptied a replica by deleting 12 GB at once from the disk that all share, which stalled every sync for a second; it now frees them slowly.
 
-The relist storm's pod write p99 was 34 ms in one run and 68 and 90 ms in two later ones, all on a busy machine. The excess is in the first
-seconds, while 60,000 agents list and create watches through the routers that carry the writes. What it waits for there was not traced.
+The relist storm's pod write p99 was 34 ms in one run and 68 and 90 ms in two later ones, all on a busy machine. Most seconds had 20 to 40 ms. The excess came
+from a few seconds of 80 to 210 ms, at the storm's start in one run and in its middle in the other. What writes wait for then was not traced.
 
 ## A restart passed only because the drill is short
 
