@@ -179,6 +179,7 @@ On one busy machine, eight cores:
 | The short form with the race detector | Passed |
 | Random faults and lone calls with seeds 2, 3 and 4, two rounds each | Passed |
 | `sabotage.sh` | Eleven of twelve caught, and the twelfth once its patch was aimed anew |
+| The first three again on `95df211`, after a last check was added to the opening of a log | Passed. Separate machines were not used again |
 
 ### Separate machines
 
