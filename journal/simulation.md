@@ -34,9 +34,9 @@ found it too cautious, since it counts the next voter whether or not any log end
 The third run of 100,000, on b7c69f8 with that fix, passed.
 
 The fourth, on 6e462e8 after the timeouts, the brake and the earlier proof, acknowledged 9.8 million writes and found no wrong answer or lost write.
-**Seed 81616 fails, and is left failing.** A shard grew to five, four replicas lost their disks, and the override chose a log from before the growth. The shard served
-with its three old voters, but the fifth replica never came back: only an operator adds members, and the simulated one had finished. With a throw-away
-patch that has it grow the shard again, as a second `keyspace apply` would, the seed passes. `recover` should do that itself, or say so.
+**Seed 81616 failed.** A shard grew to five, four replicas lost their disks, and the override chose a log from before the growth. The shard served
+with its three old voters, but the fifth replica never came back: only an operator adds members, and the simulated one had finished. `recover` now grows
+the shard again itself (`TestRecoverFromALogOlderThanTheGrowth`), and the simulated operator does as the command does.
 
 Fuzzing the same code found a log whose manifest, under sound checksums, began after its own last write. It opened, and lost what was then appended; it now counts as damage.
 An earlier run of 20 s had tried only four inputs. With `-fuzzminimizetime 0` the fault took 2 s to find.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -228,6 +229,49 @@ func TestGrowToFiveReplicasUnderLoad(t *testing.T) {
 	f.stop("a")
 	f.stop("b") // two of the first three
 	finish()
+}
+
+func TestRecoverFromALogOlderThanTheGrowth(t *testing.T) {
+	f, client := startFleet(t)
+	put(t, client, leaseKey, "old")
+	dirs, saved := map[string]string{}, filepath.Join(t.TempDir(), "old")
+	findDirs := func(names ...string) {
+		for _, name := range names {
+			for _, r := range harness.Shard(f.statusOn(name), "leases").Replicas {
+				if r.Machine == name {
+					dirs[name] = r.DataDir
+				}
+			}
+		}
+	}
+	findDirs("a")
+	f.waitUntil("a to have the write", func() bool {
+		return !slices.ContainsFunc(harness.Shard(f.waitReady(), "leases").Replicas, func(r host.ReplicaStatus) bool { return r.Keys == 0 })
+	})
+	f.stop("a")
+	check(t, os.CopyFS(saved, os.DirFS(dirs["a"])))
+	f.start("a")
+	f.add("d", "e")
+	f.edit("shards: [leases]", "shards: [{name: leases, replicas: 5}]")
+	f.change("apply")
+
+	all := []string{"a", "b", "c", "d", "e"}
+	findDirs(all...)
+	for _, name := range all {
+		f.stop(name)
+		check(t, os.RemoveAll(dirs[name]))
+	}
+	check(t, os.CopyFS(dirs["a"], os.DirFS(saved)))
+	for _, name := range all {
+		f.start(name)
+	}
+	f.change("recover", "--shard", "leases", "--accept-data-loss")
+
+	// Only with both newcomers voting do these three make a majority.
+	f.waitReady()
+	f.stop("a")
+	f.stop("b")
+	expect(t, client, leaseKey, "old")
 }
 
 func TestRestartOntoANewProgram(t *testing.T) {

@@ -67,12 +67,29 @@ func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, ac
 		leader, status, err := AwaitLeader(ctx, client, shard)
 		if err == nil {
 			say("%s leads %s at revision %d; every client will list afresh", leader.ID, shard.Name, status.Revision)
-			return nil
+			return regrow(ctx, client, shard, say)
 		}
 		if ctx.Err() != nil {
 			return err
 		}
 		say("still waiting for a majority to have the data; it is safe to interrupt")
+	}
+}
+
+// regrow makes voters of the replicas that joined after the chosen log ends.
+func regrow(ctx context.Context, client *host.Client, shard *topology.Shard, say func(string, ...any)) error {
+	for deadline := time.Now().Add(leaderWithin); ; time.Sleep(pollEvery) {
+		leader, _, err := AwaitLeader(ctx, client, shard)
+		if err != nil {
+			return err
+		}
+		if err = client.Post(ctx, leader.AdminAddress, "/members", nil, nil); err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			say("not every replica votes yet (%v): run `keyspace apply` to finish", err)
+			return nil
+		}
 	}
 }
 

@@ -157,7 +157,7 @@ func (w *world) awaitRecovery() {
 }
 
 // forceRecovery plays the operator, who chooses the most current log that can
-// be forced. It reports false if there is none.
+// be forced, and then makes every replica a voter, as the command does. It reports false if there is none.
 func (w *world) forceRecovery() bool {
 	byLog := slices.SortedStableFunc(slices.Values(w.machines), func(a, b *machine) int {
 		x, y := a.process.node.Status().Last, b.process.node.Status().Last
@@ -169,6 +169,10 @@ func (w *world) forceRecovery() bool {
 			w.history.beginEpoch()
 			for _, c := range w.clients {
 				c.restart()
+			}
+			if w.grown() { // but that log may be from before
+				w.voting = 1
+				w.changeMembers()
 			}
 			return true
 		}
