@@ -25,8 +25,11 @@ peak: build
 	bin/compare -sustain 60s -routers 6 -cores 24 $(COMPARE)
 
 # The conformance tests run the program as a subprocess, whose changes go test's cache cannot see.
+# The fault tests run alone: their clients and proxy keep to a fixed rate, and on two cores cannot share them.
+TEST := go test -race -count=1 -timeout 30m
 test:
-	@$(call each,go test -race -count=1 -timeout 30m ./...)
+	@$(call each,$(TEST) $$(go list ./... | grep -vx keyspace/conformance/faults))
+	cd conformance && $(TEST) ./faults
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)
