@@ -179,7 +179,7 @@ On one busy machine, eight cores:
 | The short form with the race detector | Passed |
 | Random faults and lone calls with seeds 2, 3 and 4, two rounds each | Passed |
 | `sabotage.sh` | Eleven of twelve caught, and the twelfth once its patch was aimed anew |
-| The first three again on `95df211`, after a last check was added to the opening of a log | Passed. Separate machines were not used again |
+| The first three again on `95df211` (a new check when a log opens), and on `641af0d` (`recover` adds members again) | Passed. Separate machines were not used again |
 
 ### Separate machines
 
@@ -233,3 +233,5 @@ All changes to tests, the drill and the simulation were read. No limit, load or 
 | The drill's parts use 8 cores at most, resume watches sooner, time shared-key events without a wake-up, and free a lost disk slowly | The limits stand, but each flatters a figure. Old and new figures are not comparable |
 | `compare` reads a peak's replies with the store's own parser, and skips a loop in which a remote store loses its leader | A little weaker. clientv3 still reads every key back after each loop that gives a figure |
 | The sabotage of the watch feed drops a revision at dispatch | Sound. The old one struck one start of a feed in 512, and streams made starts rare. At one in four it is caught |
+| `Pause` in the harness waits until every thread has stopped | As strict: the fault is now complete before a test judges its effect |
+| The simulated operator adds members again after a forced recovery | Sound: the command now does the same, a new test shows that on real processes, and the shard must still regain all its voters |
