@@ -235,3 +235,4 @@ All changes to tests, the drill and the simulation were read. No limit, load or 
 | The sabotage of the watch feed drops a revision at dispatch | Sound. The old one struck one start of a feed in 512, and streams made starts rare. At one in four it is caught |
 | `Pause` in the harness waits until every thread has stopped | As strict: the fault is now complete before a test judges its effect |
 | The simulated operator adds members again after a forced recovery | Sound: the command now does the same, a new test shows that on real processes, and the shard must still regain all its voters |
+| `make test` runs the fault tests alone, after two timed out beside another package on two cores | The checks, limits, rates and seeds stand, but **the conditions are easier, and the failure is avoided, not explained**. In one, a proxied shard with all three replicas up was still down after 75 s. A starved proxy is likely, since the shards without one were healthy, but a fault in the store is not ruled out. Neither record was judged |
