@@ -65,3 +65,16 @@ their own returned after 14 s, while the cluster that had no proxy changed leade
 
 **Split votes.** With links of 15 ms, two round trips outlast the 50 ms between turns. Both candidates granted the other's pre-vote, and
 14 of 300 simulated shards had a failover over 600 ms among their ten. A replica now makes way, once a term, for one that it would vote for: none of 300.
+
+## Two cores, again
+
+| The fault tests ran on two cores | Result |
+|---|---|
+| Shared with other work, and beside another test package | Four timed out or failed writes |
+| Of their own, beside another test package | Two timed out. In one, all three replicas were up and the shard had no leader after 75 s |
+| Of their own, alone | All passed, those two in 12 and 13 s |
+
+No run gave a wrong answer. The two race-built test processes took two thirds of the CPU, and the replicas talk through a proxy in one of them:
+a replica heard of a closed connection ten seconds late, while the event shard, which has no proxy, stayed healthy. So `make test` now runs
+these tests alone. That avoids the condition and cures nothing. Round trips beyond the longest timeout, 2.4 s, still stop a shard, and we did
+not show that the proxy was the only cause.
