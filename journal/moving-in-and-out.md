@@ -20,6 +20,11 @@ Under real apiservers, their restart is nearly all of the 1.7 s that a node goes
 each way, and checks after each that at most one store takes writes. About nine kills each way left both frozen until
 the next run. That is the price of never having two, and is why a run begins by lifting a fence that guards nothing.
 
+The test once found an interrupt that left no store in service, with the words "the source is as it was". We read two ways to that in the code, and the
+output cannot tell them apart. A kill inside the handover leaves the cluster fenced for good; the next run's interrupt then called off a cutover that had nothing
+to go back to. And an export's fence, cut short by the interrupt, could land after the call that lifted it, which only the import guarded against. Now no fence
+is cut short, and a run with no way back finishes its freeze.
+
 **Caught on rereading, before any test.**
 
 - Etcds were first told apart by cluster ID. Two with the same peer URLs and token have the same ID, and an override's

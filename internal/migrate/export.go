@@ -213,6 +213,8 @@ func (s *shardSide) fenceAll(ctx context.Context, level shardapi.FenceLevel) err
 	})
 }
 
+func (m *exporter) committed() bool { return m.handedOver }
+
 func (m *exporter) fence(ctx context.Context) error {
 	if m.handedOver {
 		return m.shards.fenceAll(ctx, shardapi.NoAccess)

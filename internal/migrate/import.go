@@ -213,9 +213,11 @@ func (m *importer) setAlarm(ctx context.Context, action pb.AlarmRequest_AlarmAct
 	})
 }
 
+// committed is false, since a run that finds a shard open has no cutover to make.
+func (m *importer) committed() bool { return false }
+
 func (m *importer) fence(ctx context.Context) error {
-	// An alarm whose call was cut short could be raised after the call that lifts it.
-	return m.setAlarm(context.WithoutCancel(ctx), pb.AlarmRequest_ACTIVATE)
+	return m.setAlarm(ctx, pb.AlarmRequest_ACTIVATE)
 }
 
 func (m *importer) unfence(ctx context.Context) error {

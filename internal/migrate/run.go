@@ -20,6 +20,8 @@ const (
 	maxFreeze = 20 * time.Second
 )
 
+var errStillFenced = errors.New("an earlier run has fenced the source for good; repeat the command to open the target")
+
 // Options configure an import or an export.
 type Options struct {
 	Cluster *topology.Cluster
@@ -32,6 +34,8 @@ type Options struct {
 
 // A cutover is what differs between the two directions, once the copy is current.
 type cutover interface {
+	// committed reports whether an earlier run has fenced the source for good.
+	committed() bool
 	// fence stops the source's writes, and unfence undoes that.
 	fence(ctx context.Context) error
 	unfence(ctx context.Context) error
@@ -41,15 +45,17 @@ type cutover interface {
 	open(ctx context.Context) error
 }
 
-func run(ctx context.Context, o Options, t *transfer, c cutover) error {
-	ctx, stop := context.WithCancelCause(ctx)
+func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(interrupt))
 	defer stop(nil)
+	ignoreInterrupt := context.AfterFunc(interrupt, func() { stop(context.Cause(interrupt)) })
+	defer ignoreInterrupt()
 	err := t.begin(ctx, stop)
 	if err == nil {
 		err = prepare(ctx, o, t)
 	}
 	if err == nil && o.CutOver {
-		err = cutOver(ctx, o, t, c)
+		err = cutOver(ctx, o, t, c, ignoreInterrupt)
 	} else if err == nil {
 		fmt.Fprintln(o.Progress, "The source is untouched and still in use. Repeat with --cut-over to finish the move.")
 	}
@@ -101,15 +107,22 @@ func closeIn(ctx context.Context, t *transfer) error {
 	return errors.New("the source changes faster than the copy can follow, so it was not fenced")
 }
 
-func cutOver(ctx context.Context, o Options, t *transfer, c cutover) error {
+func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInterrupt func() bool) error {
 	if err := closeIn(ctx, t); err != nil {
 		return err
+	}
+	// With no source to go back to, only finishing puts a store in service.
+	if c.committed() && !ignoreInterrupt() {
+		return errStillFenced
 	}
 	fmt.Fprintln(o.Progress, "Fencing the source.")
 	start := time.Now()
 	keys, err := freeze(ctx, t, c)
 	// From here on an interrupt would leave no store in service, so it is not obeyed.
 	ctx = context.WithoutCancel(ctx)
+	if err != nil && c.committed() {
+		return errors.Join(err, errStillFenced)
+	}
 	if err != nil {
 		if undoErr := c.unfence(ctx); undoErr != nil {
 			return errors.Join(err, fmt.Errorf("the source may still be fenced; repeat the command: %w", undoErr))
@@ -127,7 +140,11 @@ func cutOver(ctx context.Context, o Options, t *transfer, c cutover) error {
 func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, maxFreeze, fmt.Errorf("the freeze reached %v", maxFreeze))
 	defer cancel()
-	for _, step := range []func(context.Context) error{c.fence, t.catchUp, c.settle} {
+	// A fence whose call was cut short could go up after the call that lifts it.
+	if err := c.fence(context.WithoutCancel(ctx)); err != nil {
+		return 0, err
+	}
+	for _, step := range []func(context.Context) error{t.catchUp, c.settle} {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}

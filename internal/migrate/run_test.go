@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 
 	"keyspace/internal/shardapi"
 )
@@ -80,7 +81,10 @@ func (m *memory) write(_ context.Context, batch []keyValue) error {
 type script struct {
 	steps []string
 	hooks map[string]func() error
+	final bool
 }
+
+func (s *script) committed() bool { return s.final }
 
 func (s *script) step(name string) error {
 	if s.steps = append(s.steps, name); s.hooks[name] != nil {
@@ -127,6 +131,35 @@ func TestTheTargetOpensOnlyWithARightCopy(t *testing.T) {
 			}
 			if keys := slices.Sorted(maps.Keys(to.kvs)); err == nil && !slices.Equal(keys, []string{"a", "c", "d", "late"}) {
 				t.Errorf("the target has %q", keys)
+			}
+		})
+	}
+}
+
+// An interrupted is a cutover that is interrupted as its fence goes up, and heeds its context.
+type interrupted struct {
+	script
+	interrupt func()
+}
+
+func (c *interrupted) fence(ctx context.Context) error {
+	c.interrupt()
+	return errors.Join(ctx.Err(), c.step("fence"))
+}
+
+func (c *interrupted) settle(ctx context.Context) error {
+	synctest.Wait() // for the interrupt to spread
+	return errors.Join(ctx.Err(), c.step("settle"))
+}
+
+func TestAnInterruptLeavesOneStoreInService(t *testing.T) {
+	for final, last := range map[bool]string{false: "unfence", true: "open"} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			c := &interrupted{script{final: final}, cancel}
+			err := run(ctx, Options{CutOver: true, Progress: io.Discard}, &transfer{from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
+			if c.steps[len(c.steps)-1] != last || (err == nil) != final {
+				t.Errorf("with the source fenced for good: %v, took the steps %q and returned %v", final, c.steps, err)
 			}
 		})
 	}
