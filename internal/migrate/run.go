@@ -138,10 +138,13 @@ func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInter
 }
 
 func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, maxFreeze, fmt.Errorf("the freeze reached %v", maxFreeze))
+	deadline, tooLong := time.Now().Add(maxFreeze), fmt.Errorf("the freeze reached %v", maxFreeze)
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, tooLong)
 	defer cancel()
-	// A fence whose call was cut short could go up after the call that lifts it.
-	if err := c.fence(context.WithoutCancel(ctx)); err != nil {
+	// A fence whose call was interrupted could go up after the call that lifts it.
+	fencing, fenced := context.WithDeadlineCause(context.WithoutCancel(ctx), deadline, tooLong)
+	defer fenced()
+	if err := c.fence(fencing); err != nil {
 		return 0, err
 	}
 	for _, step := range []func(context.Context) error{t.catchUp, c.settle} {

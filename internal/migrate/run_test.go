@@ -164,3 +164,21 @@ func TestAnInterruptLeavesOneStoreInService(t *testing.T) {
 		})
 	}
 }
+
+// A refusing is a cutover whose fence is never accepted.
+type refusing struct{ script }
+
+func (*refusing) fence(ctx context.Context) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAFenceThatIsRefusedEndsWithTheFreeze(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &refusing{}
+		err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
+		if err == nil || !slices.Equal(c.steps, []string{"unfence"}) {
+			t.Errorf("took the steps %q and returned %v", c.steps, err)
+		}
+	})
+}
