@@ -11,14 +11,12 @@ import (
 // also import what those may, and a directory's subpackages count as it.
 var mayImport = map[string]string{
 	// Parts that know nothing of the store.
-	"codec":   "",
-	"faults":  "",
-	"tlsio":   "",
-	"rpc":     "tlsio",
-	"trust":   "",
-	"disk":    "faults",
-	"netpace": "",
-	"link":    "codec netpace tlsio",
+	"codec":  "",
+	"faults": "",
+	"tlsio":  "",
+	"rpc":    "tlsio",
+	"trust":  "",
+	"disk":   "faults",
 
 	// What routers and replicas agree on.
 	"shardapi":  "codec",
@@ -26,10 +24,12 @@ var mayImport = map[string]string{
 	"admission": "etcdwire",
 	"traffic":   "admission",
 	"topology":  "admission trust",
+	"netpace":   "topology",
+	"link":      "netpace tlsio",
 
 	// The replica's side and the router's side, which never import each other.
 	"wal":         "codec disk",
-	"consensus":   "wal",
+	"consensus":   "shardapi wal",
 	"state":       "etcdwire",
 	"replica":     "consensus link state topology traffic",
 	"shardclient": "link topology",

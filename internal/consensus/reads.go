@@ -1,5 +1,7 @@
 package consensus
 
+import "keyspace/internal/shardapi"
+
 // reads holds linearizable reads. Each passes through the three lists in turn.
 type reads struct {
 	next      []read // arrived after the round under way began
@@ -26,16 +28,10 @@ func (n *Node) Read(done func(ok bool)) {
 	n.flush()
 }
 
-// A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters.
-type Reign struct {
-	Epoch, Term, Leader uint64
-	Voters              int
-}
-
 // Vouches stands in for a round of Read, for a reader that asks the replicas itself. If a reign's leader and
 // enough of its voters for a majority each vouch after a read began, no later leader had been elected by
 // then, and the leader's state holds all that Read would have waited for. It takes no clock.
-func (n *Node) Vouches(r Reign) bool {
+func (n *Node) Vouches(r shardapi.Reign) bool {
 	if r.Leader == 0 || r.Leader != n.leader || r.Term != n.term || r.Epoch != n.epoch || n.recovery.stage != proven || n.retired {
 		return false
 	}

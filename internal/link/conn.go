@@ -23,6 +23,7 @@ import (
 	"time"
 
 	"keyspace/internal/netpace"
+	"keyspace/internal/topology"
 )
 
 // A Kind says what a frame holds. Kind 0 is the link's own.
@@ -70,18 +71,15 @@ type Conn struct {
 }
 
 func newConn(socket, stream net.Conn) *Conn {
-	c := &Conn{socket: socket, stream: stream, wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	c := &Conn{socket: socket, stream: stream, remote: netpace.Remote(socket), wake: make(chan struct{}, 1), closed: make(chan struct{})}
 	c.frames = frameReader{source: impatientReader{stream}, limit: maxHelloBytes}
-	here, _, _ := net.SplitHostPort(socket.LocalAddr().String())
-	there, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
-	c.remote = here != there
 	c.mu.written.L = &c.mu
 	go c.writeLoop()
 	return c
 }
 
 // Pace has this end keep out of the way of critical traffic, as far as that class should.
-func (c *Conn) Pace(class netpace.Class) { c.pacer.Store(netpace.New(c.socket, class)) }
+func (c *Conn) Pace(class topology.Class) { c.pacer.Store(netpace.New(c.socket, class)) }
 
 // Send queues a frame and has it written at once. Payload appends the frame's
 // payload to its argument. On a closed connection the frame is dropped.
@@ -167,7 +165,7 @@ func (c *Conn) More() bool {
 	return c.frames.more()
 }
 
-// Remote reports whether the two ends have different addresses, and so are taken to be on different machines.
+// Remote reports whether the peer is on another machine.
 func (c *Conn) Remote() bool { return c.remote }
 
 // Closed returns a channel that is closed when the connection is.

@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"keyspace/internal/topology"
 )
 
 // Rates are in bytes a second.
@@ -70,8 +72,8 @@ type governor struct {
 }
 
 // newGovernor has a bulk socket give way before a normal one, and further.
-func newGovernor(class Class, inbound bool) governor {
-	if class == Bulk {
+func newGovernor(class topology.Class, inbound bool) governor {
+	if class == topology.Bulk {
 		return governor{inbound: inbound, tolerated: 2 * time.Millisecond, floor: 2e6, limit: unlimited}
 	}
 	return governor{inbound: inbound, tolerated: 4 * time.Millisecond, floor: 16e6, limit: unlimited}

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"keyspace/internal/topology"
 )
 
 const (
@@ -28,7 +30,7 @@ type hop struct {
 
 // A flow is a model of a socket. As TCP does, it sends until a megabyte is in flight.
 type flow struct {
-	class       Class
+	class       topology.Class
 	demand      float64 // 0 for all that it can send
 	from, until time.Duration
 	client      bool // it is held by its window and not by its rate
@@ -128,7 +130,7 @@ func sum(rates []float64) (total float64) {
 var gigabit = hop{capacity: 125e6, roundTrip: ms}
 
 func TestAFullHopKeepsAShortQueue(t *testing.T) {
-	bulk, client := flow{class: Bulk}, flow{class: Bulk, client: true}
+	bulk, client := flow{class: topology.Bulk}, flow{class: topology.Bulk, client: true}
 	for _, c := range []struct {
 		name     string
 		hop      hop
@@ -153,7 +155,7 @@ func TestAFullHopKeepsAShortQueue(t *testing.T) {
 }
 
 func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
-	queue, rates := gigabit.run(true, flow{class: Bulk}, flow{class: Bulk}, flow{class: Bulk, from: 20 * time.Second, until: 30 * time.Second})
+	queue, rates := gigabit.run(true, flow{class: topology.Bulk}, flow{class: topology.Bulk}, flow{class: topology.Bulk, from: 20 * time.Second, until: 30 * time.Second})
 	t.Logf("queue p99 %v, rates %.0f", queue, rates)
 	if queue > 6*ms || rates[0]+rates[1] < 100e6 || rates[2] < 25e6 {
 		t.Fail()
@@ -161,21 +163,21 @@ func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
 }
 
 func TestTheRateReturnsAfterADip(t *testing.T) {
-	_, rates := hop{capacity: 125e6, roundTrip: ms, dips: true}.run(true, flow{class: Bulk}, flow{class: Bulk})
+	_, rates := hop{capacity: 125e6, roundTrip: ms, dips: true}.run(true, flow{class: topology.Bulk}, flow{class: topology.Bulk})
 	if t.Logf("rates %.0f", rates); sum(rates) < 100e6 {
 		t.Fail()
 	}
 }
 
 func TestTheRateReturnsAfterSeveralDips(t *testing.T) {
-	_, rates := hop{capacity: 125e6, roundTrip: ms, stutters: true}.run(true, flow{class: Bulk}, flow{class: Bulk})
+	_, rates := hop{capacity: 125e6, roundTrip: ms, stutters: true}.run(true, flow{class: topology.Bulk}, flow{class: topology.Bulk})
 	if t.Logf("rates %.0f", rates); sum(rates) < 0.8*105e6 { // of the hop's mean
 		t.Fail()
 	}
 }
 
 func TestBulkGivesWayToNormal(t *testing.T) {
-	_, rates := gigabit.run(true, flow{class: Normal, demand: 60e6}, flow{class: Bulk}, flow{class: Bulk}, flow{class: Bulk})
+	_, rates := gigabit.run(true, flow{class: topology.Normal, demand: 60e6}, flow{class: topology.Bulk}, flow{class: topology.Bulk}, flow{class: topology.Bulk})
 	if rates[0] < 59e6 || sum(rates) < 100e6 {
 		t.Errorf("the rates are %.0f", rates)
 	}
@@ -187,14 +189,14 @@ func TestDelayThatIsNotOursCostsLittle(t *testing.T) {
 		"a standing queue": {capacity: 1250e6, roundTrip: ms, foreign: 6 * ms},
 		"a long way":       {capacity: 1250e6, roundTrip: 8 * ms},
 	} {
-		if _, rates := h.run(true, flow{class: Bulk, demand: 100e6}); rates[0] < 95e6 {
+		if _, rates := h.run(true, flow{class: topology.Bulk, demand: 100e6}); rates[0] < 95e6 {
 			t.Errorf("with %s, only %.0f of 100 MB/s were sent", name, rates[0]/1e6)
 		}
 	}
 }
 
 func TestAGovernorRestsOnlyWithoutALimit(t *testing.T) {
-	g := newGovernor(Bulk, false)
+	g := newGovernor(topology.Bulk, false)
 	for range 20 {
 		g.step(sample{inFlight: 1 << 20, roundTrip: 20 * ms, shortest: ms}, 50e6)
 	}

@@ -18,16 +18,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
-)
 
-// A Class says how readily traffic gives way. The values are those of the cluster file.
-type Class string
-
-// The classes.
-const (
-	Critical Class = "critical" // is never held back
-	Normal   Class = "normal"
-	Bulk     Class = "bulk"
+	"keyspace/internal/topology"
 )
 
 // wakeBytes of traffic start the watching.
@@ -36,16 +28,16 @@ const wakeBytes = 256 << 10
 // A Pacer paces one socket. A nil Pacer leaves it alone.
 type Pacer struct {
 	socket  syscall.RawConn
-	class   Class
+	class   topology.Class
 	inbound bool // the peer is paced too
 	// unwatched counts bytes since the watching last ended. It goes on while they are wakeBytes or more.
 	unwatched atomic.Int64
 }
 
 // New returns a Pacer for what is sent on a socket, or nil if that is critical or stays on this machine.
-func New(socket net.Conn, class Class) *Pacer {
+func New(socket net.Conn, class topology.Class) *Pacer {
 	tcp, ok := socket.(*net.TCPConn)
-	if !ok || class == Critical || tcp.LocalAddr().(*net.TCPAddr).IP.Equal(tcp.RemoteAddr().(*net.TCPAddr).IP) {
+	if !ok || class == topology.Critical || !Remote(socket) {
 		return nil
 	}
 	raw, err := tcp.SyscallConn()
@@ -53,6 +45,13 @@ func New(socket net.Conn, class Class) *Pacer {
 		return nil // it is closed
 	}
 	return &Pacer{socket: raw, class: class}
+}
+
+// Remote reports whether a socket's two ends have different addresses, and so are taken to be on different machines.
+func Remote(socket net.Conn) bool {
+	here, _, _ := net.SplitHostPort(socket.LocalAddr().String())
+	there, _, _ := net.SplitHostPort(socket.RemoteAddr().String())
+	return here != there
 }
 
 // Count says that some bytes are about to be written, or have been read.
@@ -97,11 +96,11 @@ func (p *Pacer) watch() error {
 }
 
 // Listen has the connections that a listener accepts paced in both directions.
-func Listen(l net.Listener, class Class) net.Listener { return listener{l, class} }
+func Listen(l net.Listener, class topology.Class) net.Listener { return listener{l, class} }
 
 type listener struct {
 	net.Listener
-	class Class
+	class topology.Class
 }
 
 func (l listener) Accept() (net.Conn, error) {

@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"keyspace/internal/topology"
+
 	"golang.org/x/sys/unix"
 )
 
 // connect returns a paced server's end and a client's. Another loopback address stands for another machine.
-func connect(t *testing.T, class Class, from string) (server, client net.Conn) {
+func connect(t *testing.T, class topology.Class, from string) (server, client net.Conn) {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
@@ -31,7 +33,7 @@ func must(t *testing.T, err error) {
 }
 
 func TestCriticalAndLocalSocketsAreLeftAlone(t *testing.T) {
-	for class, from := range map[Class]string{Critical: "127.0.0.2", Bulk: "127.0.0.1"} {
+	for class, from := range map[topology.Class]string{topology.Critical: "127.0.0.2", topology.Bulk: "127.0.0.1"} {
 		server, _ := connect(t, class, from)
 		if _, plain := server.(*net.TCPConn); !plain {
 			t.Errorf("a %s socket from %s is paced", class, from)
@@ -40,7 +42,7 @@ func TestCriticalAndLocalSocketsAreLeftAlone(t *testing.T) {
 }
 
 func TestTheKernelTakesLimitsAndLiftsThem(t *testing.T) {
-	server, _ := connect(t, Bulk, "127.0.0.2")
+	server, _ := connect(t, topology.Bulk, "127.0.0.2")
 	socket := server.(pacedConn).pacer.socket
 	for limit, want := range map[float64]uint64{5e6: 5e6, unlimited: 1<<64 - 1} {
 		must(t, limitRate(socket, limit))
@@ -56,7 +58,7 @@ func TestTheKernelTakesLimitsAndLiftsThem(t *testing.T) {
 }
 
 func TestWatchingEndsWhenASocketFallsQuiet(t *testing.T) {
-	server, client := connect(t, Bulk, "127.0.0.2")
+	server, client := connect(t, topology.Bulk, "127.0.0.2")
 	go func() { _, _ = io.Copy(io.Discard, client) }()
 	pacer := server.(pacedConn).pacer
 	for range 2 {

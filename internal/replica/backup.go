@@ -52,9 +52,12 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()
-	for ; !c.readable.Load() || c.status().Applied < since; time.Sleep(c.ticks.every) {
+	for ; ; time.Sleep(c.ticks.every) {
 		if ctx.Err() != nil || !c.readable.Load() {
 			return errors.New("this replica is behind")
+		}
+		if c.status().Applied >= since {
+			break
 		}
 	}
 	snapshot, err := c.takeSnapshot(ctx)

@@ -11,7 +11,6 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
-	"keyspace/internal/netpace"
 	"keyspace/internal/topology"
 )
 
@@ -48,9 +47,9 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 
 // pace has a connection give way by the shard's class, except that snapshots and lists are never critical.
 func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
-	class := netpace.Class(c.self.Shard.Class)
-	if class == netpace.Critical && (purpose == link.Snapshots || purpose == link.Bulk) {
-		class = netpace.Normal
+	class := c.self.Shard.Class
+	if class == topology.Critical && (purpose == link.Snapshots || purpose == link.Bulk) {
+		class = topology.Normal
 	}
 	conn.Pace(class)
 }

@@ -106,7 +106,7 @@ func (c *core) readAfterWrites(done func(ok bool)) {
 // vouches is the Node's answer. A leader must also have no write that is not yet in its log.
 func (c *core) vouches(r shardapi.Reign) (ok bool) {
 	c.drive(func(n *consensus.Node) {
-		ok = c.role.healthy && len(c.proposer.queue) == 0 && c.proposer.encoding == nil && n.Vouches(consensus.Reign(r))
+		ok = c.role.healthy && len(c.proposer.queue) == 0 && c.proposer.encoding == nil && n.Vouches(r)
 	})
 	return ok
 }

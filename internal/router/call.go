@@ -26,13 +26,6 @@ type response struct {
 	sent  func() // if set, it is called once the parts are no longer needed
 }
 
-func (r response) size() (bytes int) {
-	for _, part := range r.parts {
-		bytes += len(part)
-	}
-	return bytes
-}
-
 // reject answers a call that was not admitted. err is a gRPC status or a refusal.
 func reject(call *rpc.Call, err error) {
 	st, ok := status.FromError(err)

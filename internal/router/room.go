@@ -102,7 +102,7 @@ func (c claim) serveWhole(call *rpc.Call, bulk bool, read func(context.Context, 
 	c.serveRead(call, c.shard.lists, expected, func(ctx context.Context, room *room) (response, error) {
 		r, err := read(ctx, room)
 		if err == nil {
-			err = room.fit(r.size())
+			err = room.fit(rpc.Size(r.parts))
 		}
 		if err == nil {
 			room.hold(0)

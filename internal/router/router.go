@@ -98,7 +98,7 @@ func Run(ctx context.Context, o Options) error {
 	context.AfterFunc(ctx, func() { time.AfterFunc(streamDrainTime, endStreams) })
 	for i, p := range r.self.Ports {
 		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
-		group.Go(func() error { return server.Serve(netpace.Listen(listeners[i], netpace.Class(r.self.Class))) })
+		group.Go(func() error { return server.Serve(netpace.Listen(listeners[i], r.self.Class)) })
 		group.Go(func() error {
 			<-ctx.Done()
 			drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)

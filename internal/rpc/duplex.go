@@ -74,7 +74,7 @@ func (d *duplex) sendLocked(parts [][]byte) error {
 	if d.closed {
 		return d.endErrorLocked()
 	}
-	size := totalBytes(parts)
+	size := Size(parts)
 	if d.trySendLocked(size, parts) {
 		return nil
 	}

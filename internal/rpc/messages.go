@@ -182,7 +182,8 @@ func (s *stream) reopenWindowLocked() {
 
 func (s *stream) sendWindowLocked() int { return s.t.peerStreamWindow + s.sendCredit }
 
-func totalBytes(parts [][]byte) (n int) {
+// Size returns the bytes of a message that is given in parts.
+func Size(parts [][]byte) (n int) {
 	for _, part := range parts {
 		n += len(part)
 	}

@@ -70,7 +70,7 @@ func (c *Call) Context() context.Context {
 
 // Reply answers with the concatenation of parts, which it copies.
 func (c *Call) Reply(parts ...[]byte) {
-	t, size := c.t, totalBytes(parts)
+	t, size := c.t, Size(parts)
 	var whole []byte
 	if size > maxFrameBytes {
 		whole = join(size, parts) // outside the lock, as it may be large
@@ -98,7 +98,7 @@ func join(size int, parts [][]byte) []byte {
 // unchanged until sent is called: once, when they have been written or dropped,
 // and perhaps before ReplyOwned returns. sent may be nil, and must not block.
 func (c *Call) ReplyOwned(parts [][]byte, sent func()) {
-	t, size := c.t, totalBytes(parts)
+	t, size := c.t, Size(parts)
 	t.mu.Lock()
 	defer t.unlock()
 	c.sent = sent

@@ -33,5 +33,5 @@ func (s *Stream) TrySend(parts ...[]byte) bool {
 	s.t.mu.Lock()
 	defer s.t.unlock()
 	s.conn.respondLocked(&s.stream)
-	return !s.closed && s.unsentBytes == 0 && s.trySendLocked(totalBytes(parts), parts)
+	return !s.closed && s.unsentBytes == 0 && s.trySendLocked(Size(parts), parts)
 }

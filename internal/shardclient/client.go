@@ -19,7 +19,6 @@ import (
 
 	"keyspace/internal/admission"
 	"keyspace/internal/link"
-	"keyspace/internal/netpace"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
@@ -191,7 +190,7 @@ func (c *Client) keepHouse() {
 
 // listen takes beacons and answers from a replica until the connection ends.
 func (c *Client) listen(r *replica, conn *link.Conn) {
-	conn.Pace(netpace.Class(c.options.Shard.Class))
+	conn.Pace(c.options.Shard.Class)
 	defer c.update(func(now time.Duration) {
 		r.contact = contact{}
 		c.chooseRoutesLocked(now)

@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/consensus"
 	"keyspace/internal/shardapi"
 )
 
@@ -102,7 +101,7 @@ func (c *client) readWitnessed(r request) {
 		c.network.send(clientSide, m.id, func() {
 			m.receive(func(p *process) {
 				switch {
-				case !p.inEpoch() || !p.node.Vouches(consensus.Reign(reign)):
+				case !p.inEpoch() || !p.node.Vouches(reign):
 					return
 				case p.id == reign.Leader:
 					answer = new(p.store.Read(r.Op, r.Body, nil))
