@@ -25,11 +25,12 @@ peak: build
 	bin/compare -sustain 60s -routers 6 -cores 24 $(COMPARE)
 
 # The conformance tests run the program as a subprocess, whose changes go test's cache cannot see.
-# The fault tests run alone: their clients and proxy keep to a fixed rate, and on two cores cannot share them.
-TEST := go test -race -count=1 -timeout 30m
+# There the race detector sees only the clients. Those of the fault tests keep to a fixed rate, which
+# it makes too much for two cores, so it checks them in one test.
+TEST := go test -count=1 -timeout 30m
 test:
-	@$(call each,$(TEST) $$(go list ./... | grep -vx keyspace/conformance/faults))
-	cd conformance && $(TEST) ./faults
+	@$(call each,$(TEST) -race $$(go list ./... | grep -vx keyspace/conformance/faults))
+	cd conformance && $(TEST) ./faults && $(TEST) -race ./faults -run EverythingIsKilled
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)

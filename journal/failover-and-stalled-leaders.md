@@ -68,13 +68,20 @@ their own returned after 14 s, while the cluster that had no proxy changed leade
 
 ## Two cores, again
 
-| The fault tests ran on two cores | Result |
-|---|---|
-| Shared with other work, and beside another test package | Four timed out or failed writes |
-| Of their own, beside another test package | Two timed out. In one, all three replicas were up and the shard had no leader after 75 s |
-| Of their own, alone | All passed, those two in 12 and 13 s |
+On two cores beside another test package, fault tests timed out, once with all three replicas up and no leader after 75 s. Running them
+alone hid that. To find the cause, a goroutine in the test process timed a loopback echo, as a stand-in for the proxy that lived there too.
 
-No run gave a wrong answer. The two race-built test processes took two thirds of the CPU, and the replicas talk through a proxy in one of them:
-a replica heard of a closed connection ten seconds late, while the event shard, which has no proxy, stayed healthy. So `make test` now runs
-these tests alone. That avoids the condition and cures nothing. Round trips beyond the longest timeout, 2.4 s, still stop a shard, and we did
-not show that the proxy was the only cause.
+| Clients | Proxy | Most goroutines | Slowest echo | Result beside `conformance/operate`, on two shared cores |
+|---|---|---|---|---|
+| With the race detector | In their process | 25,000 | 5.3 s | Both of the first two tests failed; one had three replicas up and no leader after 68 s |
+| With the race detector | In its own | 10,000 | 3.3 s | No shard stayed without a leader. One test of the first twelve failed, by the clients' own deadlines |
+| Without | In their process | 2,100 | 0.6 s | Passed |
+
+So there were two causes, and neither was in the store.
+
+- **A loop in the test.** The load is open, so during any outage calls pile up, and clientv3 repeats the reads. They delayed the proxy past the 4 s after
+  which a link is closed. The shard then had no network, and more calls piled up. The proxy now has a process of its own.
+- **The race detector** makes the clients too slow for their fixed rate. It never saw the store, which the tests build without it. `make test` now
+  uses it on one fault test, for the recorder's sake. No rate, limit or seed changed.
+
+A round trip beyond the longest timeout, 2.4 s, still stops a shard for as long as it lasts.

@@ -32,7 +32,7 @@ func (s *stage) pour(bytesPerSecond int, d time.Duration) {
 // Every message is late, as on machines that are starved of CPU. Nothing has failed, so the shard must settle and serve.
 func TestSlowNetworkKeepsItsLeader(t *testing.T) {
 	play(t, layout{proxied: true, rate: 50, long: true}, func(s *stage) {
-		s.network.delay.Store(int64(300 * time.Millisecond))
+		s.delay(300 * time.Millisecond)
 		for range 3 {
 			s.serves()
 		}
@@ -41,7 +41,7 @@ func TestSlowNetworkKeepsItsLeader(t *testing.T) {
 		if now := s.replica(s.leader()).Term; now != term {
 			s.t.Errorf("the term went from %d to %d", term, now)
 		}
-		s.network.delay.Store(0)
+		s.delay(0)
 	})
 }
 

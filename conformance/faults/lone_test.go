@@ -153,14 +153,6 @@ func (q *quiet) sleepThrough(cast []string) (minority []string, wake func()) {
 	return minority, func() { q.signal(syscall.SIGCONT, sleepers...) }
 }
 
-func (q *quiet) connect(from, to []string) {
-	for _, a := range from {
-		for _, b := range to {
-			q.network.cut.Delete(direction{a, b})
-		}
-	}
-}
-
 // handOverUnheard has the leader hand over, and hear nothing of what follows. That is far
 // quicker than an election by timeout, so the old leader goes on believing for a while.
 func (q *quiet) handOverUnheard(routerHearsFollowers bool) (wake func()) {

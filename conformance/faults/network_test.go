@@ -1,17 +1,14 @@
 package faults
 
 import (
-	"bytes"
-	"encoding/binary"
+	"encoding/json"
 	"fmt"
-	"hash/crc32"
 	"io"
-	"net"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"regexp"
-	"sync"
-	"sync/atomic"
+	"slices"
 	"time"
 
 	"keyspace/internal/host"
@@ -25,12 +22,11 @@ import (
 // when it is healed. The other direction flows on, as it would not for long
 // under a packet filter, where TCP's acknowledgements are lost too.
 type network struct {
-	s     *stage
-	cut   sync.Map     // of direction
-	delay atomic.Int64 // nanoseconds, of all bytes
+	s *stage
+	weather
+	orders   *json.Encoder // to the proxy
+	receipts io.Reader
 }
-
-type direction struct{ from, to string }
 
 func newNetwork(s *stage) *network {
 	n := &network{s: s}
@@ -55,18 +51,15 @@ func newNetwork(s *stage) *network {
 			s.must(os.Symlink(filepath.Join(s.Dir, shared), filepath.Join(n.view(from), shared)))
 		}
 	}
+	var routes []route
 	for d, port := range ports {
-		listener, err := net.Listen("tcp", fmt.Sprint("127.0.0.1:", port))
-		s.must(err)
-		s.t.Cleanup(func() { listener.Close() })
-		go func() {
-			for dialer, err := listener.Accept(); err == nil; dialer, err = listener.Accept() {
-				go n.connect(dialer, d, direct, fmt.Sprint("127.0.0.1:", ports[direction{d.to, d.from}]))
-			}
-		}()
+		routes = append(routes, route{
+			Direction: d, Listen: fmt.Sprint("127.0.0.1:", port), Target: direct[d.To],
+			Own: direct[d.From], Alias: fmt.Sprint("127.0.0.1:", ports[direction{d.To, d.From}]),
+		})
 	}
+	n.startProxy(routes)
 	s.t.Cleanup(func() {
-		n.cut.Clear()
 		for _, id := range s.members {
 			_ = host.Release(n.view(id)) // at worst a few bytes stay in shared memory
 		}
@@ -74,63 +67,48 @@ func newNetwork(s *stage) *network {
 	return n
 }
 
+func (n *network) startProxy(routes []route) {
+	program, err := os.Executable()
+	n.s.must(err)
+	cmd := exec.CommandContext(n.s.t.Context(), program)
+	cmd.Env, cmd.Stderr = append(os.Environ(), proxyVariable+"=1"), os.Stderr
+	orders, err := cmd.StdinPipe()
+	n.s.must(err)
+	n.receipts, err = cmd.StdoutPipe()
+	n.s.must(err)
+	n.s.must(cmd.Start())
+	n.s.t.Cleanup(func() { _ = cmd.Wait() }) // the test's end kills it
+	n.orders = json.NewEncoder(orders)
+	n.s.must(n.orders.Encode(routes))
+	n.enforce()
+}
+
+// enforce returns once the proxy has the present weather.
+func (n *network) enforce() {
+	n.s.must(n.orders.Encode(n.weather))
+	_, err := n.receipts.Read(make([]byte, 1))
+	n.s.must(err)
+}
+
 func (n *network) view(id string) string { return filepath.Join(n.s.Dir, "views", id) }
-
-// connect joins a dialer to its target. A replica's greeting has its address,
-// which becomes the alias by which the target knows it.
-func (n *network) connect(dialer net.Conn, d direction, direct map[string]string, alias string) {
-	defer dialer.Close()
-	header := make([]byte, 8) // a length and a checksum
-	if _, err := io.ReadFull(dialer, header); err != nil {
-		return
-	}
-	greeting := make([]byte, binary.LittleEndian.Uint32(header))
-	if _, err := io.ReadFull(dialer, greeting); err != nil {
-		return
-	}
-	if own, isReplica := direct[d.from]; isReplica {
-		greeting = bytes.Replace(greeting, []byte(own), []byte(alias), 1) // of the same length
-		binary.LittleEndian.PutUint32(header[4:], crc32.Checksum(greeting, crc32.MakeTable(crc32.Castagnoli)))
-	}
-	n.wait(d)
-	target, err := net.Dial("tcp", direct[d.to])
-	if err != nil {
-		return
-	}
-	var carrying sync.WaitGroup
-	carrying.Go(func() { n.carry(d, io.MultiReader(bytes.NewReader(append(header, greeting...)), dialer), target) })
-	n.carry(direction{d.to, d.from}, target, dialer)
-	carrying.Wait()
-}
-
-func (n *network) carry(d direction, from io.Reader, to net.Conn) {
-	defer to.Close()
-	for buffer := make([]byte, 256<<10); ; {
-		size, err := from.Read(buffer)
-		if delay := time.Duration(n.delay.Load()); delay > 0 && err == nil {
-			time.Sleep(delay) // what comes meanwhile goes in the next turn, so bytes take up to twice this
-		}
-		n.wait(d)
-		if _, failed := to.Write(buffer[:size]); err != nil || failed != nil {
-			return
-		}
-	}
-}
-
-func (n *network) wait(d direction) {
-	for _, cut := n.cut.Load(d); cut; _, cut = n.cut.Load(d) {
-		time.Sleep(10 * time.Millisecond)
-	}
-}
 
 // drop stops what some processes send to others.
 func (s *stage) drop(from, to []string) {
 	s.t.Logf("%v: cut from %v to %v", s.now(), from, to)
 	for _, a := range from {
 		for _, b := range to {
-			s.network.cut.Store(direction{a, b}, true)
+			s.network.Cuts = append(s.network.Cuts, direction{a, b})
 		}
 	}
+	s.network.enforce()
+}
+
+// connect undoes drop.
+func (s *stage) connect(from, to []string) {
+	s.network.Cuts = slices.DeleteFunc(s.network.Cuts, func(d direction) bool {
+		return slices.Contains(from, d.From) && slices.Contains(to, d.To)
+	})
+	s.network.enforce()
 }
 
 func (s *stage) separate(a, b []string) {
@@ -140,5 +118,11 @@ func (s *stage) separate(a, b []string) {
 
 func (s *stage) heal() {
 	s.t.Logf("%v: heal", s.now())
-	s.network.cut.Clear()
+	s.connect(s.everyone(), s.everyone())
+}
+
+// delay makes all bytes late.
+func (s *stage) delay(d time.Duration) {
+	s.network.Delay = d
+	s.network.enforce()
 }

@@ -32,10 +32,15 @@ var (
 	seed      = flag.Uint64("seed", 1, "decides the requests and the random faults")
 )
 
-// TestMain runs two clusters at a time unless -parallel says otherwise. Under the
-// race detector, one process cannot be the clients of many more: on a busy machine
-// its calls returned most of a minute after their own deadlines.
+// TestMain runs two clusters at a time unless -parallel says otherwise: on a small
+// or busy machine, one process cannot be the clients of many more.
 func TestMain(m *testing.M) {
+	if os.Getenv(proxyVariable) != "" {
+		if err := runProxy(); err != nil {
+			panic(err)
+		}
+		return
+	}
 	if err := flag.Set("test.parallel", "2"); err != nil {
 		panic(err)
 	}

@@ -43,11 +43,8 @@ const (
 	fullPodRate   = 1_000
 )
 
-// The lease gate's limit on latency: on one machine, and across machines or on a throttled disk.
-const (
-	LocalGateP99  = 10 * time.Millisecond
-	RemoteGateP99 = 25 * time.Millisecond
-)
+// LocalGateP99 is the lease gate's limit on latency on one machine.
+const LocalGateP99 = 10 * time.Millisecond
 
 // A Plan is everything that the processes of one drill must agree on.
 type Plan struct {
@@ -74,7 +71,7 @@ type Plan struct {
 	Flood    time.Duration `json:"flood_ns"`
 	Recovery time.Duration `json:"recovery_ns"`
 
-	GateP99 time.Duration `json:"gate_p99_ns"` // LocalGateP99 or RemoteGateP99
+	GateP99 time.Duration `json:"gate_p99_ns"`
 }
 
 // A Partition is one of the shards that events are spread over by namespace.
