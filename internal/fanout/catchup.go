@@ -24,6 +24,9 @@ type loan struct {
 	lost    int64 // as in changes
 }
 
+// holds reports whether the loan, which may be nil, can move a cursor that is at next.
+func (l *loan) holds(next int64) bool { return l != nil && l.since <= next && next <= l.through }
+
 // catchUp serves a round of lagging watchers with one read. It reports false if there are none.
 func (h *Hub) catchUp(ctx context.Context) bool {
 	r := h.beginRound()
@@ -35,20 +38,11 @@ func (h *Hub) catchUp(ctx context.Context) bool {
 }
 
 func (h *Hub) readRound(ctx context.Context, r round) {
-	loans := make(map[*interest]*loan)
-	request := shardapi.ChangesRequest{From: r.from}
-	var spans []span
-	var wanted index[*loan]
-	for _, w := range r.watchers {
-		if in := w.interest; loans[in] == nil {
-			loans[in] = &loan{trail: trail{since: r.from}}
-			request.PrevKV = request.PrevKV || in.name.prevKV
-			spans = append(spans, in.name.span)
-			wanted.insert(*in.name).value = loans[in]
-		}
+	interests := make([]*interest, len(r.watchers))
+	for i, w := range r.watchers {
+		interests[i] = w.interest
 	}
-	request.Ranges = coverOf(spans).ranges()
-	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: r.head, Bulk: true}, request)
+	c, loans := h.readLoans(ctx, interests, r.from, r.head)
 	if c.tooLarge && len(loans) > 1 {
 		// Only a watcher for which the revision is too large by itself may be ended.
 		half := len(r.watchers) / 2
@@ -56,6 +50,26 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 		h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
 		return
 	}
+	wake(h.endRound(r, c, loans))
+}
+
+// readLoans reads one page of the changes to exactly these interests, from a replica that has
+// reached minRevision. If the read fails, the loans hold nothing.
+func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRevision int64) (changes, map[*interest]*loan) {
+	loans := make(map[*interest]*loan)
+	request := shardapi.ChangesRequest{From: from}
+	var spans []span
+	var wanted index[*loan]
+	for _, in := range interests {
+		if loans[in] == nil {
+			loans[in] = &loan{trail: trail{since: from}}
+			request.PrevKV = request.PrevKV || in.name.prevKV
+			spans = append(spans, in.name.span)
+			wanted.insert(*in.name).value = loans[in]
+		}
+	}
+	request.Ranges = coverOf(spans).ranges()
+	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: minRevision, Bulk: true}, request)
 
 	for _, l := range loans {
 		l.through, l.lost = c.through, c.lost
@@ -67,7 +81,14 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 			(*l).extend(c.page, int32(i))
 		}
 	}
-	wake(h.endRound(r, c, loans))
+	return c, loans
+}
+
+// keepLentLocked takes in a page whose loans have gone to watchers.
+func (h *Hub) keepLentLocked(p *page) {
+	h.stats.CatchUpReads++
+	h.stats.CatchUpBytes += int64(len(p.events))
+	h.lent.add(p)
 }
 
 type round struct {
@@ -120,9 +141,7 @@ func (h *Hub) endRound(r round, c changes, loans map[*interest]*loan) (served []
 	h.passed = r.watchers[0].place == lagging
 	h.lagging = slices.Insert(h.lagging, 0, unserved...)
 	if c.page != nil && len(served) > 0 {
-		h.stats.CatchUpReads++
-		h.stats.CatchUpBytes += int64(len(c.page.events))
-		h.lent.add(c.page)
+		h.keepLentLocked(c.page)
 	}
 	return served
 }

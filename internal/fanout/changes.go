@@ -9,8 +9,8 @@ import (
 	"keyspace/internal/shardclient"
 )
 
-// pageBytes is the size at which a replica is asked to cut a reply.
-const pageBytes = 4 << 20
+// pageBytes returns the size at which a replica is asked to cut a reply.
+func (h *Hub) pageBytes() int { return int(min(4<<20, h.options.HistoryBytes/4+1)) }
 
 // changes is a replica's answer to a request for history.
 type changes struct {
@@ -25,7 +25,7 @@ type changes struct {
 
 // readChanges reports false, after a pause unless ctx has ended, if it got no answer.
 func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request shardapi.ChangesRequest) (changes, bool) {
-	request.MaxBytes = int(min(pageBytes, h.options.HistoryBytes/4+1))
+	request.MaxBytes = h.pageBytes()
 	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
 	reply := h.options.Source.Read(ctx, read)
 	if reply.Code == shardapi.Resend {

@@ -11,6 +11,7 @@
 // one step, deliver, whatever its lag. A cursor that the trail does not reach
 // joins a queue, and one catch-up read serves many queued cursors by lending
 // each a trail of its own, or the news that its revision is compacted.
+// While a flood makes the feed late, such reads also take quiet watchers past it.
 //
 // Every read names the revision that it starts from and says which one it ran
 // through, so a change of replica, or one that lags, can only cost time.

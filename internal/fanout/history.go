@@ -74,6 +74,14 @@ type trail struct {
 	runs  []run // ascending
 }
 
+// size is the bytes of its events.
+func (t *trail) size() (bytes int) {
+	for _, r := range t.runs {
+		bytes += r.size()
+	}
+	return bytes
+}
+
 // extend adds event i of the newest page.
 func (t *trail) extend(p *page, i int32) {
 	if last := len(t.runs) - 1; last < 0 || t.runs[last].page != p {

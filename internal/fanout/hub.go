@@ -69,7 +69,7 @@ type Hub struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	feedWork, catchUpWork, barrierWork signal
+	feedWork, catchUpWork, overtakeWork, barrierWork signal
 
 	mu         sync.Mutex
 	interests  index[interest]
@@ -78,6 +78,7 @@ type Hub struct {
 
 	head   int64 // every interest's trail is complete from its since through head
 	known  int64 // the newest revision that a barrier has read
+	due    int64 // a revision that the shard had a tick ago or more; the feed is late if head is before it
 	recent history
 	feed   feedState
 
@@ -96,15 +97,16 @@ func NewHub(o Options) *Hub {
 	o.ProgressInterval = cmp.Or(o.ProgressInterval, defaultProgressInterval)
 	ctx, stop := context.WithCancel(context.Background())
 	h := &Hub{
-		options:     o,
-		limits:      defaultLimits,
-		stop:        stop,
-		feedWork:    newSignal(),
-		catchUpWork: newSignal(),
-		barrierWork: newSignal(),
-		recent:      history{limit: o.HistoryBytes},
-		lent:        history{limit: o.HistoryBytes},
-		needLeader:  make(map[*stream]struct{}),
+		options:      o,
+		limits:       defaultLimits,
+		stop:         stop,
+		feedWork:     newSignal(),
+		catchUpWork:  newSignal(),
+		overtakeWork: newSignal(),
+		barrierWork:  newSignal(),
+		recent:       history{limit: o.HistoryBytes},
+		lent:         history{limit: o.HistoryBytes},
+		needLeader:   make(map[*stream]struct{}),
 	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
 	for range barrierReaders {
@@ -113,6 +115,7 @@ func NewHub(o Options) *Hub {
 	for range catchUpReaders {
 		h.running.Go(func() { h.catchUpWork.serve(ctx, h.catchUp) })
 	}
+	h.running.Go(func() { h.overtakeWork.serve(ctx, h.overtake) })
 	h.running.Go(func() { h.tick(ctx) })
 	return h
 }
@@ -157,11 +160,14 @@ func (h *Hub) forget(s *stream) {
 }
 
 func (h *Hub) tick(ctx context.Context) {
-	for sleep(ctx, tickInterval) {
+	for due := int64(0); sleep(ctx, tickInterval); due = h.options.Source.View().Revision {
 		leaderless := h.leaderless()
 		var alarmed []*stream
 		h.mu.Lock()
 		h.narrowCoverLocked()
+		if h.due = due; h.feedIsLateLocked() {
+			h.overtakeWork.send()
+		}
 		if leaderless {
 			for s := range h.needLeader {
 				alarmed = append(alarmed, s)

@@ -18,14 +18,22 @@ import (
 	"keyspace/internal/shardapi"
 )
 
-var seeds = flag.Uint64("seeds", 25, "how many seeds TestStreamsMatchTheModel runs")
+var seeds = flag.Uint64("seeds", 25, "how many seeds the tests against the model run")
 
 // Random writes, compactions, watches and slow readers, over a feed that fails
 // and reads from a lagging replica. Every response is checked against a model.
 func TestStreamsMatchTheModel(t *testing.T) {
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { runModel(t, seed) })
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, 0) })
+		})
+	}
+}
+
+func TestStreamsMatchTheModelBehindALateFeed(t *testing.T) {
+	for seed := range *seeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) { runModel(t, seed, 3*tickInterval) })
 		})
 	}
 }
@@ -55,7 +63,7 @@ type modelWatch struct {
 	canceling          bool
 }
 
-func runModel(t *testing.T, seed uint64) {
+func runModel(t *testing.T, seed uint64, feedPause time.Duration) {
 	random := rand.New(rand.NewPCG(seed, 0))
 	shard := newTestShard(t, Options{HistoryBytes: 1 << (8 + random.IntN(14)), ProgressInterval: 300 * time.Millisecond})
 	shard.mu.Lock()
@@ -65,9 +73,13 @@ func runModel(t *testing.T, seed uint64) {
 	for range 4 {
 		m.streams = append(m.streams, m.dial())
 	}
+	shard.slowFeed(feedPause)
 	for range 600 {
-		m.act()
+		if m.act(); feedPause > 0 {
+			time.Sleep(feedPause / 20)
+		}
 	}
+	shard.slowFeed(0)
 	// At rest, a progress request must bring every surviving watch to the last revision.
 	shard.replicate(1 << 30)
 	for _, s := range m.streams {

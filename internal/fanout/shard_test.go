@@ -30,6 +30,7 @@ type testShard struct {
 	chaos      *rand.Rand // if set, reads are delayed, fail, and go to the follower however far behind it is
 	leaderLost time.Time
 	maxReply   int                       // if set, stands in for the store's far larger limit
+	feedPause  time.Duration             // added to each of the feed's pages that has events
 	requests   []shardapi.ChangesRequest // but for barriers
 }
 
@@ -111,6 +112,12 @@ func (s *testShard) setLeader(present bool) {
 	}
 }
 
+func (s *testShard) slowFeed(pause time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.feedPause = pause
+}
+
 func (s *testShard) takeRequests() []shardapi.ChangesRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -123,7 +130,7 @@ func (s *testShard) View() shardclient.View {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.leaderLost.IsZero() {
-		return shardclient.View{}
+		return shardclient.View{Revision: s.leader.Stats().Revision}
 	}
 	return shardclient.View{LeaderlessFor: time.Since(s.leaderLost)}
 }
@@ -144,6 +151,10 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 			store = s.follower
 		}
 	}
+	var pause time.Duration
+	if !read.Linearizable && !read.Bulk {
+		pause = s.feedPause
+	}
 	if !read.Linearizable {
 		s.requests = append(s.requests, request)
 	}
@@ -161,6 +172,9 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 			case <-ctx.Done():
 			}
 			ended = true
+		}
+		if len(c.Events) > 0 && pause > 0 {
+			sleep(ctx, pause)
 		}
 		if !sleep(ctx, delay) || fail && (ended || len(reply.Body)%2 == 0) {
 			return shardapi.Reply{Code: shardapi.NoLeader}

@@ -10,7 +10,7 @@ type watcher struct {
 	interest *interest
 
 	// Guarded by Hub.mu.
-	next  int64 // nothing before this revision is owed; it stands still while parked
+	next  int64 // nothing before this revision is owed; while parked, nothing through Hub.head is either
 	loan  *loan
 	slot  int32 // in interest.parked
 	place place
@@ -62,11 +62,11 @@ func (h *Hub) advance(w *watcher, runs []run) step {
 
 	t, through := &in.trail, h.head
 	switch l := w.loan; {
-	case w.next >= in.since:
+	case w.next >= in.since && (!l.holds(w.next) || l.through <= h.head):
 		w.loan = nil
 	case l != nil && w.next < l.lost:
 		return step{runs: runs, compacted: l.lost}
-	case l != nil && l.since <= w.next && w.next <= l.through:
+	case l.holds(w.next):
 		t, through = &l.trail, l.through
 	default:
 		w.place, w.loan = lagging, nil
