@@ -22,6 +22,7 @@ type Gate struct {
 	entering  *Queue[*Pass]
 	growing   []*Pass // in order of arrival
 	unbounded *Pass
+	sweeping  bool // a timer is set to look for those that have waited too long
 }
 
 // A Pass is the right to hold some bytes. It belongs to one goroutine at a time.
@@ -32,6 +33,7 @@ type Pass struct {
 	wanted int // while it waits
 	left   bool
 	wake   chan error
+	then   func(*Pass, error) // in place of wake, until Ask has been answered
 }
 
 // NewGate returns a gate for capacity bytes.
@@ -43,22 +45,37 @@ func NewGate(capacity int) *Gate {
 // fails with a *RefusedError or the context's error.
 func (g *Gate) Enter(ctx context.Context, t Ticket, bytes int) (*Pass, error) {
 	p := &Pass{gate: g, ticket: t, wanted: bytes, wake: make(chan error, 1)}
-	g.mu.Lock()
-	retryAfter, ok := g.entering.Push(time.Since(g.epoch), t, p)
-	g.admitLocked()
-	if !ok && g.held < g.capacity { // so nobody waits, and a refusal would only waste the room
-		p.grantLocked()
-		ok = true
-	}
-	g.mu.Unlock()
-	if !ok {
-		return nil, &RefusedError{retryAfter}
+	if err := g.push(p); err != nil {
+		return nil, err
 	}
 	if err := p.wait(ctx); err != nil {
 		p.Leave()
 		return nil, err
 	}
 	return p, nil
+}
+
+// Ask is Enter with no goroutine to wait in, since the stacks of a storm of reads would slow every collection.
+// It calls then once: with a pass, on a goroutine of its own, or with a *RefusedError, and then it must not block.
+func (g *Gate) Ask(t Ticket, bytes int, then func(*Pass, error)) {
+	if err := g.push(&Pass{gate: g, ticket: t, wanted: bytes, wake: make(chan error, 1), then: then}); err != nil {
+		then(nil, err)
+	}
+}
+
+func (g *Gate) push(p *Pass) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	retryAfter, ok := g.entering.Push(time.Since(g.epoch), p.ticket, p)
+	g.admitLocked()
+	switch {
+	case ok:
+	case g.held < g.capacity: // so nobody waits, and a refusal would only waste the room
+		p.grantLocked()
+	default:
+		return &RefusedError{retryAfter}
+	}
+	return nil
 }
 
 // Empty returns a pass that holds nothing yet.
@@ -133,7 +150,12 @@ func (p *Pass) holdLocked(bytes int) {
 
 func (p *Pass) grantLocked() {
 	p.holdLocked(p.held + p.wanted)
-	p.wake <- nil
+	if then := p.then; then != nil {
+		p.then = nil
+		go then(p, nil)
+	} else {
+		p.wake <- nil
+	}
 }
 
 func (p *Pass) wait(ctx context.Context) error {
@@ -142,20 +164,11 @@ func (p *Pass) wait(ctx context.Context) error {
 		return err
 	default:
 	}
-	// With every holder stuck, nobody else would notice that this one has waited too long.
-	overdue := time.NewTicker(maxDelay + sweepInterval)
-	defer overdue.Stop()
-	for {
-		select {
-		case err := <-p.wake:
-			return err
-		case <-ctx.Done():
-			return ctx.Err()
-		case <-overdue.C:
-			p.gate.mu.Lock()
-			p.gate.admitLocked()
-			p.gate.mu.Unlock()
-		}
+	select {
+	case err := <-p.wake:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
 }
 
@@ -186,5 +199,31 @@ func (g *Gate) admitLocked() {
 			p.grantLocked()
 		}
 	}
-	g.entering.Shed(now, false, func(p *Pass, retryAfter time.Duration) { p.wake <- &RefusedError{retryAfter} })
+	g.shedLocked(now)
+}
+
+func (g *Gate) shedLocked(now time.Duration) {
+	var asked []*Pass
+	g.entering.Shed(now, false, func(p *Pass, retryAfter time.Duration) {
+		if p.wake <- (&RefusedError{retryAfter}); p.then != nil {
+			asked = append(asked, p)
+		}
+	})
+	if len(asked) > 0 {
+		go func(asked []*Pass) {
+			for _, p := range asked {
+				p.then(nil, <-p.wake)
+			}
+		}(asked)
+	}
+	// With every holder stuck, nothing else would notice that a read has waited too long.
+	if !g.sweeping && g.entering.Len() > 0 {
+		g.sweeping = true
+		time.AfterFunc(sweepInterval, func() {
+			g.mu.Lock()
+			defer g.mu.Unlock()
+			g.sweeping = false
+			g.admitLocked()
+		})
+	}
 }

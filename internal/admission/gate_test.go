@@ -3,6 +3,7 @@ package admission
 import (
 	"context"
 	"errors"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -120,6 +121,37 @@ func TestAStormOfReadsLeavesTheGateBusy(t *testing.T) {
 		readers.Wait()
 		if served.Load() != reads {
 			t.Errorf("in twice the time that they need, %d of %d reads were served", served.Load(), reads)
+		}
+	})
+}
+
+func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const asks = 3 * maxItems // so some are refused at once or displaced, and some for their wait
+		g := NewGate(1)
+		holder, _ := g.Enter(t.Context(), Ticket{Normal, 0, 1}, 1)
+		var admitted, refused atomic.Int64
+		ask := func(flow Flow) {
+			g.Ask(Ticket{Normal, flow, 1}, 1, func(pass *Pass, err error) {
+				if _, ok := errors.AsType[*RefusedError](err); ok {
+					refused.Add(1)
+					return
+				}
+				admitted.Add(1)
+				pass.Leave()
+			})
+		}
+		for i := range Flow(asks) {
+			ask(i % 100)
+		}
+		if synctest.Wait(); runtime.NumGoroutine() > maxItems/2 || refused.Load() != asks-maxItems {
+			t.Errorf("%d were refused, and there are %d goroutines", refused.Load(), runtime.NumGoroutine())
+		}
+		time.Sleep(maxDelay + 2*sweepInterval)
+		ask(100)
+		holder.Leave()
+		if time.Sleep(sweepInterval); admitted.Load() != 1 || refused.Load() != asks {
+			t.Errorf("%d were admitted and %d refused", admitted.Load(), refused.Load())
 		}
 	})
 }

@@ -64,20 +64,31 @@ func (c *claim) fail(call *rpc.Call, o outcome) {
 
 // serve answers an admitted call from a new goroutine. The call's body stays valid while work runs.
 func (c claim) serve(call *rpc.Call, work func(context.Context) (response, error)) {
-	if !c.startWaiting() {
+	if c.startServing(call) {
+		go func() {
+			r, err := work(call.Context())
+			c.answer(call, r, err)
+		}()
+	}
+}
+
+// startServing reports false if it has refused the call. Otherwise answer must follow.
+func (c *claim) startServing(call *rpc.Call) bool {
+	ok := c.startWaiting()
+	if !ok {
 		c.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
+	}
+	return ok
+}
+
+func (c *claim) answer(call *rpc.Call, r response, err error) {
+	defer c.stopWaiting()
+	if err != nil {
+		c.fail(call, outcomeOf(err))
 		return
 	}
-	go func() {
-		defer c.stopWaiting()
-		r, err := work(call.Context())
-		if err != nil {
-			c.fail(call, outcomeOf(err))
-			return
-		}
-		c.count(shardapi.OK)
-		call.ReplyOwned(r.parts, r.sent)
-	}()
+	c.count(shardapi.OK)
+	call.ReplyOwned(r.parts, r.sent)
 }
 
 // admitKeyless admits a call for the port's home shard, and returns the first

@@ -71,26 +71,42 @@ func (r *room) leave() {
 
 // serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
 func (c claim) serveRead(call *rpc.Call, gate *admission.Gate, expected int, read func(context.Context, *room) (response, error)) {
-	c.serve(call, func(ctx context.Context) (_ response, err error) {
-		for range maxReadAttempts {
-			room := &room{gate: gate, ticket: c.ticket}
-			if expected > 0 {
-				if room.pass, err = gate.Enter(ctx, c.ticket, expected); err != nil {
-					return response{}, err
-				}
-			}
-			r, err := read(ctx, room)
+	if expected == 0 {
+		c.serve(call, func(ctx context.Context) (response, error) { return c.readInRoom(ctx, gate, nil, 0, read) })
+	} else if c.startServing(call) {
+		gate.Ask(c.ticket, expected, func(pass *admission.Pass, err error) {
+			var r response
 			if err == nil {
-				r.sent = room.leave
-				return r, nil
+				r, err = c.readInRoom(call.Context(), gate, pass, expected, read)
 			}
-			if room.leave(); !errors.Is(err, errStartAgain) {
-				return response{}, err
-			}
-			expected = max(expected, room.pieces)
+			c.answer(call, r, err)
+		})
+	}
+}
+
+// readInRoom takes over pass, which holds the expected bytes, or is nil if there are none.
+func (c *claim) readInRoom(ctx context.Context, gate *admission.Gate, pass *admission.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
+	for attempt := 1; ; attempt++ {
+		room := &room{gate: gate, ticket: c.ticket, pass: pass}
+		r, err := response{}, ctx.Err()
+		if err == nil {
+			r, err = read(ctx, room)
 		}
-		return response{}, outcome{shardapi.Refused, crowdedRetryAfter}
-	})
+		if err == nil {
+			r.sent = room.leave
+			return r, nil
+		}
+		if room.leave(); !errors.Is(err, errStartAgain) {
+			return response{}, err
+		}
+		if attempt == maxReadAttempts {
+			return response{}, outcome{shardapi.Refused, crowdedRetryAfter}
+		}
+		expected = max(expected, room.pieces)
+		if pass, err = gate.Enter(ctx, c.ticket, expected); err != nil {
+			return response{}, err
+		}
+	}
 }
 
 // serveWhole is serveRead for an answer that comes in one piece.
