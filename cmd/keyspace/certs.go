@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -32,7 +33,7 @@ func certsCommand() *cobra.Command {
 	flags.StringSliceVar(&o.names[trust.Admin], "admin", []string{"operator"}, "names of administrators")
 	flags.StringSliceVar(&o.names[trust.Monitor], "monitor", []string{"prometheus"}, "names of readers of metrics")
 	flags.StringSliceVar(&o.hosts, "host", nil, "more names or addresses by which clients reach the machines, such as a load balancer's")
-	flags.BoolVar(&o.renew, "renew", false, "replace certificates that exist, keeping the authority")
+	flags.BoolVar(&o.renew, "renew", false, "replace every certificate in the directory, keeping its names and the authority")
 	return cmd
 }
 
@@ -50,27 +51,48 @@ func (o *certsOptions) run(cmd *cobra.Command) (err error) {
 	if created {
 		fmt.Fprintf(cmd.OutOrStdout(), "made an authority in %s: keep its ca.key off the cluster's machines\n", o.out)
 	}
-	issue := func(role trust.Role, name string, hosts ...string) error {
-		if authority.Has(role, name) && !o.renew && !created {
-			return nil
-		}
-		files, err := authority.Issue(role, name, hosts...)
-		if err == nil {
-			fmt.Fprintln(cmd.OutOrStdout(), "wrote", files.Cert, files.Key)
-		}
-		return err
-	}
-	for _, m := range cluster.Machines {
-		if err := issue(trust.Peer, m.Name, append([]string{m.Host, "localhost", "127.0.0.1"}, o.hosts...)...); err != nil {
+	holders := o.wanted(cluster)
+	if o.renew {
+		existing, err := authority.Holders()
+		if err != nil {
 			return err
 		}
+		holders = mergeHolders(holders, existing)
+	}
+	for _, h := range holders {
+		if authority.Has(h.Role, h.Name) && !o.renew && !created {
+			continue
+		}
+		files, err := authority.Issue(h.Role, h.Name, h.Hosts...)
+		if err != nil {
+			return err
+		}
+		fmt.Fprintln(cmd.OutOrStdout(), "wrote", files.Cert, files.Key)
+	}
+	return nil
+}
+
+// wanted lists the holders that the cluster file and the flags name.
+func (o *certsOptions) wanted(cluster *topology.Cluster) (holders []trust.Holder) {
+	for _, m := range cluster.Machines {
+		holders = append(holders, trust.Holder{Role: trust.Peer, Name: m.Name, Hosts: append([]string{m.Host, "localhost", "127.0.0.1"}, o.hosts...)})
 	}
 	for role, names := range o.names {
 		for _, name := range names {
-			if err := issue(trust.Role(role), name); err != nil {
-				return err
-			}
+			holders = append(holders, trust.Holder{Role: trust.Role(role), Name: name})
 		}
 	}
-	return nil
+	return holders
+}
+
+// mergeHolders adds more to holders. One that is in both gets the hosts of both.
+func mergeHolders(holders, more []trust.Holder) []trust.Holder {
+	for _, h := range more {
+		if i := slices.IndexFunc(holders, func(o trust.Holder) bool { return o.Role == h.Role && o.Name == h.Name }); i < 0 {
+			holders = append(holders, h)
+		} else {
+			holders[i].Hosts = slices.Compact(slices.Sorted(slices.Values(append(holders[i].Hosts, h.Hosts...))))
+		}
+	}
+	return holders
 }

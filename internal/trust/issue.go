@@ -16,6 +16,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -64,6 +65,49 @@ func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 
 // Has reports whether the directory holds a certificate of that role and name.
 func (a *Authority) Has(role Role, name string) bool { return !missing(Files(a.dir, role, name).Cert) }
+
+// A Holder is whom a certificate is for. Hosts are a peer's names and addresses.
+type Holder struct {
+	Role  Role
+	Name  string
+	Hosts []string
+}
+
+// Holders describes the certificates that are in the directory.
+func (a *Authority) Holders() (holders []Holder, err error) {
+	entries, err := os.ReadDir(a.dir)
+	for _, entry := range entries {
+		for role := Client; role <= Peer; role++ {
+			rest, hasRole := strings.CutPrefix(entry.Name(), role.String()+"-")
+			name, isCertificate := strings.CutSuffix(rest, ".crt")
+			if !hasRole || !isCertificate {
+				continue
+			}
+			cert, err := readCertificate(Files(a.dir, role, name).Cert)
+			if err != nil {
+				return nil, err
+			}
+			h := Holder{role, name, cert.DNSNames}
+			for _, ip := range cert.IPAddresses {
+				h.Hosts = append(h.Hosts, ip.String())
+			}
+			holders = append(holders, h)
+		}
+	}
+	return holders, err
+}
+
+func readCertificate(name string) (*x509.Certificate, error) {
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return nil, err
+	}
+	block, _ := pem.Decode(text)
+	if block == nil {
+		return nil, fmt.Errorf("%s holds no certificate", name)
+	}
+	return x509.ParseCertificate(block.Bytes)
+}
 
 // Issue writes a certificate and a new key, over any earlier ones. A peer's is
 // also a server's, for the given host names and addresses.

@@ -1,0 +1,41 @@
+package main
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"io"
+	"testing"
+
+	"keyspace/internal/trust"
+)
+
+func TestRenewalKeepsAddedClientsAndHosts(t *testing.T) {
+	dir := t.TempDir()
+	certs := func(args ...string) {
+		cmd := certsCommand()
+		cmd.SetOut(io.Discard)
+		cmd.SetArgs(append(args, "--out", dir))
+		if err := cmd.Execute(); err != nil {
+			t.Fatal(err)
+		}
+	}
+	read := func(role trust.Role, name string) *x509.Certificate {
+		files := trust.Files(dir, role, name)
+		pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return pair.Leaf
+	}
+	certs("--client", "dashboard", "--host", "balancer.example,192.0.2.1")
+	old := read(trust.Client, "dashboard")
+	certs("--renew")
+	if read(trust.Client, "dashboard").Equal(old) {
+		t.Error("the added client was not renewed")
+	}
+	for _, host := range []string{"balancer.example", "192.0.2.1", "localhost"} {
+		if err := read(trust.Peer, "local").VerifyHostname(host); err != nil {
+			t.Error(err)
+		}
+	}
+}
