@@ -37,7 +37,8 @@ func drillCommand() *cobra.Command {
 With no flags it starts a cluster, sizes the load to this machine, and removes
 the cluster afterwards. With --endpoints, --cluster or --dir it floods a store
 that is already running; there it writes and deletes only keys of its own, and never
-compacts. It exits with 0 only if every promise was kept.`,
+compacts. With --dir, a scenario may also kill or pause processes, or empty a follower's disk.
+It exits with 0 only if every promise was kept.`,
 		Args: cobra.NoArgs,
 	}
 	flags := cmd.Flags()

@@ -88,6 +88,9 @@ func eventHousekeeping() Scenario {
 			if !ok || victim.DataDir == "" {
 				return errors.New("the event shard has no follower on this machine")
 			}
+			if _, ok := findReplica(status, func(r host.ReplicaStatus) bool { return strings.HasPrefix(r.ID, "events-") && !r.Voting() }); ok {
+				return errUnsound
+			}
 			// It is frozen first, since its host starts it again at once.
 			process := []Process{{victim.ID, victim.PID}}
 			defer s.Mark("wiped " + victim.ID)()

@@ -17,6 +17,8 @@ import (
 	"keyspace/internal/host"
 )
 
+var errUnsound = errors.New("the drill empties a replica's disk only while all the shard's replicas are sound")
+
 // A Stage is what a script works with: the running drill's clock, and the
 // processes of a cluster on this machine. It is safe for concurrent use.
 type Stage struct {

@@ -60,7 +60,7 @@ func podReplicaRebuilt() act {
 			}
 			i := slices.IndexFunc(before.Replicas, func(r host.ReplicaStatus) bool { return r.Role == "follower" && r.PID > 0 })
 			if i < 0 || slices.ContainsFunc(before.Replicas, unsound) {
-				return errors.New("the drill empties a replica's disk only while all the shard's replicas are sound")
+				return errUnsound
 			}
 			victim := before.Replicas[i]
 			process := Process{victim.ID, victim.PID}
