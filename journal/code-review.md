@@ -50,3 +50,17 @@ answer, a limit that counted one kind of thing, a rule enforced at one door of t
 within a cluster, and the other moves whole stores through a fence that can be undone. `operate` and `rolling` both poll
 replicas, but one needs each log's end and the other the judged roles, so a merger would add fields and remove nothing. A search for
 duplicates found import blocks and field switches. Two functions were unused, and are gone.
+
+## The manual's caveats, tried as a user
+
+Each warning in `docs/` was tried against a running cluster or read against its code, and the cluster file was fed in 60 respellings. None of those was misread.
+
+| Fault | Fix |
+|---|---|
+| Rules have two sources, `apply` and each machine's own file, and either silently undid the other. A `drain` lifted a denial that was written on the machines; so did a new comment in a machine's file, for one that `apply` had sent | Neither lifts a denial by the way. One source alone would be simpler, but `keyspace up` has no `apply`, and an edit must work when the command's machine is out of reach. `TestADenialIsLiftedOnlyOnPurpose`, `TestAnEditLiftsOnlyItsOwnFilesDenials` |
+| A rule that denies an identity was accepted without TLS, where it matches nobody | The file is refused |
+| `certs --renew` skipped added clients, which would have expired, and dropped the names given with `--host` | It renews what is in the directory. `TestRenewalKeepsAddedClientsAndHosts` |
+| One drill emptied a follower's disk while another replica might be down, and `--dir` promised to touch only the drill's keys | It needs a sound shard, and the help says what `--dir` allows |
+
+Left as they are, since no other default is right: a merged range has one header for several shards' revisions; a lease ID that a client chooses on both kinds of port
+names two leases; an import cannot find an override that it was not told of.

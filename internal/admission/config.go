@@ -3,6 +3,7 @@ package admission
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 	"strings"
 )
@@ -124,4 +125,11 @@ func choose(what, name string, names []string) (int, error) {
 		return 0, fmt.Errorf("unknown %s %q: choose from %s", what, name, strings.Join(names, ", "))
 	}
 	return i, nil
+}
+
+// DenialsNotIn returns the rules that deny in c, and that other lacks.
+func (c Config) DenialsNotIn(other Config) Config {
+	return Config{Rules: slices.DeleteFunc(slices.Clone(c.Rules), func(r Rule) bool {
+		return !r.Deny || slices.ContainsFunc(other.Rules, func(o Rule) bool { return reflect.DeepEqual(r, o) })
+	})}
 }

@@ -3,10 +3,12 @@ package host
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"os"
 	"reflect"
 	"time"
 
+	"keyspace/internal/admission"
 	"keyspace/internal/topology"
 )
 
@@ -16,6 +18,7 @@ const configPoll = 500 * time.Millisecond
 // cluster file to cluster.yaml, which routers follow. Nothing else in the file
 // takes effect by itself. handled is the file's text at the start.
 func (l *Local) followAdmissionRules(ctx context.Context, handled []byte) {
+	taken, _ := topology.ParseAdmission(handled) // none, if the file has gone
 	for previous := handled; sleep(ctx, configPoll); {
 		text, err := os.ReadFile(l.config)
 		// A file is read twice alike before it counts: half of one could lack a rule that denies.
@@ -24,19 +27,28 @@ func (l *Local) followAdmissionRules(ctx context.Context, handled []byte) {
 		if !settled || bytes.Equal(text, handled) {
 			continue
 		}
-		if err := l.takeAdmissionRules(text); err != nil {
+		rules, err := topology.ParseAdmission(text)
+		if err == nil {
+			err = l.takeAdmissionRules(taken, rules)
+		}
+		if err != nil {
 			l.log.Error("the admission rules stay as they were", "file", l.config, "error", err)
+		} else {
+			taken = rules
 		}
 		handled = text
 	}
 }
 
-func (l *Local) takeAdmissionRules(text []byte) error {
-	rules, err := topology.ParseAdmission(text)
+// takeAdmissionRules takes an edit of the file's rules. It can lift only the denials that the file had.
+func (l *Local) takeAdmissionRules(before, rules admission.Config) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if err != nil || l.cancel == nil || reflect.DeepEqual(rules, l.cluster.Admission) {
-		return err
+	if l.cancel == nil || reflect.DeepEqual(rules, l.cluster.Admission) {
+		return nil
+	}
+	if len(l.cluster.Admission.DenialsNotIn(rules).DenialsNotIn(before).Rules) > 0 {
+		return fmt.Errorf("the file lacks a rule that denies, which `keyspace apply` has added: copy it from %s", l.dir.clusterFile())
 	}
 	changed := l.cluster.WithAdmission(rules)
 	if err := l.dir.saveCluster(changed); err != nil {

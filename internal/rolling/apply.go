@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"time"
 
@@ -63,7 +64,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 	if target.AdvancesSplit(s.cluster) {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster)); err != nil {
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), s.checkDenials(target)); err != nil {
 		return err
 	}
 	for _, shard := range target.Shards {
@@ -83,6 +84,22 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 				return fmt.Errorf("%s is its shard's only copy, so it cannot move: give the shard three replicas first", r.ID)
 			}
 		}
+	}
+	return nil
+}
+
+// checkDenials keeps another change from lifting a denial by the way. One that was
+// written into a machine's own file is in force there, but need not be in the caller's.
+func (s *session) checkDenials(target *topology.Cluster) error {
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		running := s.running[name]
+		if running == nil || running.Generation < s.cluster.Generation || len(running.Admission.DenialsNotIn(target.Admission).Rules) == 0 {
+			continue
+		}
+		if !running.WithAdmission(target.Admission).SameLayout(target) {
+			return fmt.Errorf("%s runs a rule that denies, and the file lacks it: add it, or first lift it with an apply that changes nothing else", name)
+		}
+		s.say("lifting a rule that denies on %s", name)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package rolling
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
@@ -71,6 +72,23 @@ func TestCheckSpare(t *testing.T) {
 		}
 		if err := checkSpare(shardOf(test.roles), "1", members); (err == nil) != test.safe {
 			t.Errorf("%+v: %v", test, err)
+		}
+	}
+}
+
+func TestADenialIsLiftedOnlyOnPurpose(t *testing.T) {
+	const denial, change = "admission: {rules: [{prefix: /secret/, deny: true}]}\n", "watch_progress_interval: 1s\n"
+	parse := func(text string) *topology.Cluster {
+		c, err := topology.Parse([]byte("name: x\n" + text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	s := session{out: io.Discard, cluster: parse(""), running: map[string]*topology.Cluster{"a": parse(""), "b": parse(denial)}}
+	for target, allowed := range map[string]bool{"": true, denial + change: true, change: false} {
+		if err := s.checkDenials(parse(target)); (err == nil) != allowed {
+			t.Errorf("%q: %v", target, err)
 		}
 	}
 }

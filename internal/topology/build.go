@@ -84,6 +84,11 @@ func (s *source) checkAdmission() error {
 	if rule, ok := errors.AsType[*admission.RuleError](err); ok {
 		return s.errorf(path{"admission", "rules", rule.Index}, "%w", err)
 	}
+	for i, rule := range s.Admission.Rules {
+		if rule.Deny && rule.Identity != "" && s.TLS == nil {
+			return s.errorf(path{"admission", "rules", i}, "without `tls` no client is known as %q, so this rule would deny nobody", rule.Identity)
+		}
+	}
 	return err
 }
 

@@ -65,6 +65,7 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		"placement:\n  pods-1: local:5000\n  pods-2: local:5001":              "line 3: pods-1 and pods-2 need the same port",
 		"machines: [a, b, c]\nplacement:\n  pods-1: a\n  pods-2: a":           "line 4: pods-1 and pods-2 are both on a",
 		"admission:\n  rules:\n  - deny: true\n  - level: nope":               "line 4: admission rule 2",
+		"admission:\n  rules:\n  - {identity: guest, deny: true}":             "line 3: without `tls`",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q\n got: %v\nwant: %s", text, err, want)

@@ -1,0 +1,20 @@
+package host
+
+import (
+	"log/slog"
+	"testing"
+
+	"keyspace/internal/admission"
+)
+
+func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
+	applied := parse(t, "admission: {rules: [{prefix: /secret/, deny: true}]}")
+	l := &Local{log: slog.New(slog.DiscardHandler), cancel: func() {}, site: site{dir: dir(t.TempDir()), cluster: applied}}
+	var none admission.Config
+	if err := l.takeAdmissionRules(none, none); err == nil || l.cluster != applied {
+		t.Errorf("a file that never had the rule left %v, and the error %v", l.cluster.Admission, err)
+	}
+	if err := l.takeAdmissionRules(applied.Admission, none); err != nil || len(l.cluster.Admission.Rules) > 0 {
+		t.Errorf("deleting the rule left %v, and the error %v", l.cluster.Admission, err)
+	}
+}
