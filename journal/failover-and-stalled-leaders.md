@@ -71,17 +71,20 @@ their own returned after 14 s, while the cluster that had no proxy changed leade
 On two cores beside another test package, fault tests timed out, once with all three replicas up and no leader after 75 s. Running them
 alone hid that. To find the cause, a goroutine in the test process timed a loopback echo, as a stand-in for the proxy that lived there too.
 
-| Clients | Proxy | Most goroutines | Slowest echo | Result beside `conformance/operate`, on two shared cores |
+| Clients | Proxy | Most goroutines | Slowest echo | Beside `conformance/operate`, on two cores shared with builds |
 |---|---|---|---|---|
-| With the race detector | In their process | 25,000 | 5.3 s | Both of the first two tests failed; one had three replicas up and no leader after 68 s |
-| With the race detector | In its own | 10,000 | 3.3 s | No shard stayed without a leader. One test of the first twelve failed, by the clients' own deadlines |
-| Without | In their process | 2,100 | 0.6 s | Passed |
+| With the race detector | In their process | 14,000 to 29,000 | 3.6 to 5.3 s | `RandomFaults` had three replicas up and no leader after 68 s, in one run of three. `BadDiskIsRebuilt` failed in all |
+| With the race detector | In its own | 10,000 to 30,000 | 2.8 to 3.9 s | `RandomFaults` passed twice, and no shard stayed down in twelve other tests. `BadDiskIsRebuilt` failed twice, and one of the twelve |
+| Without | In their process | 2,100 | 0.6 s | The whole package passed |
 
 So there were two causes, and neither was in the store.
 
-- **A loop in the test.** The load is open, so during any outage calls pile up, and clientv3 repeats the reads. They delayed the proxy past the 4 s after
-  which a link is closed. The shard then had no network, and more calls piled up. The proxy now has a process of its own.
-- **The race detector** makes the clients too slow for their fixed rate. It never saw the store, which the tests build without it. `make test` now
+- **A loop in the test.** The load is open, so during any outage calls pile up, and clientv3 repeats the reads. They delayed the proxy beyond the longest
+  election timeout, so each new leader resigned unanswered, and more calls piled up. The proxy now has a process of its own.
+- **The race detector** makes the clients too slow for their fixed rate. In the other failures the calls ran into the clients' own deadline of 10 s, or none was
+  acknowledged while status showed a healthy shard. The detector never saw the store, which the tests build without it. `make test` now
   uses it on one fault test, for the recorder's sake. No rate, limit or seed changed.
 
-A round trip beyond the longest timeout, 2.4 s, still stops a shard for as long as it lasts.
+The run with no leader is weak evidence alone: our probe also took a goroutine profile in it, though only after the shard had stopped. So
+`ShardReturnsWithItsNetwork` asks the store directly. It delays all bytes by 1.5 s and then 5 s, for 20 s each. In six tries the shard served
+again within 0.5 to 4 s, which includes the last delay. A round trip beyond 2.4 s stops a shard for as long as it lasts, and leaves nothing behind.

@@ -45,6 +45,20 @@ func TestSlowNetworkKeepsItsLeader(t *testing.T) {
 	})
 }
 
+// Round trips outlast the longest election timeout, and then the links' own. That leaves nothing behind.
+func TestShardReturnsWithItsNetwork(t *testing.T) {
+	play(t, layout{proxied: true, rate: 50, long: true}, func(s *stage) {
+		for _, delay := range []time.Duration{1500 * time.Millisecond, 5 * time.Second} {
+			s.delay(delay)
+			time.Sleep(20 * time.Second)
+			s.delay(0)
+			mended := s.load.Now()
+			s.servesEverywhere()
+			s.t.Logf("after delays of %v, serving again in %v", delay, s.load.Now()-mended)
+		}
+	})
+}
+
 // A follower's disk takes half of a flood. Left to itself it would be 12 s behind when it is needed.
 func TestSlowFollowerDoesNotDelayAFailover(t *testing.T) {
 	play(t, layout{shard: "events"}, func(s *stage) {
