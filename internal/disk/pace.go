@@ -17,7 +17,6 @@ type pace struct {
 	windowStart atomic.Int64 // Unix nanoseconds; the rest is since then
 	worstDelay  atomic.Int64 // nanoseconds by which a critical sync was late
 	bytes       atomic.Int64 // granted to bulk writers
-	waits       atomic.Int64 // times that one had to wait
 
 	quickest atomic.Int64 // bytes a second in the best bulk sync of the last quickestSyncs or so
 }
@@ -29,8 +28,8 @@ const (
 	quickSpan, longestSpan = time.Millisecond, 4 * time.Millisecond
 	quickestSyncs          = 4096
 
-	// A sync is late if it takes this much more than twice the usual time.
-	syncSlack = 3 * time.Millisecond
+	// A sync is late if it takes this much more than twice the usual time: nearly all that a renewal may take.
+	syncSlack = 8 * time.Millisecond
 
 	// With no report for this long there is no critical replica to protect. An idle one syncs more often.
 	reportLifetime = 2 * time.Second
@@ -56,13 +55,13 @@ func (p *pace) report(now time.Time, took time.Duration) {
 	}
 	p.usual.Store(int64(usual))
 	p.lastReport.Store(now.UnixNano())
-	delay := took - 2*usual - syncSlack
-	for {
-		worst := p.worstDelay.Load()
-		if int64(delay) <= worst || p.worstDelay.CompareAndSwap(worst, int64(delay)) {
-			return
+	// One stall is late for every replica on the disk, and counts in one window only.
+	for delay := int64(took - 2*usual - syncSlack); now.Add(-took).UnixNano() >= p.windowStart.Load(); {
+		if worst := p.worstDelay.Load(); delay <= worst || p.worstDelay.CompareAndSwap(worst, delay) {
+			break
 		}
 	}
+	p.endWindow(now.UnixNano())
 }
 
 // protecting reports whether a critical replica uses the disk.
@@ -90,20 +89,19 @@ func (p *pace) stepBytes(now time.Time) int {
 
 // synced notes how long the disk took over some bulk bytes.
 func (p *pace) synced(bytes int64, took time.Duration) {
-	speed := scale(bytes, 1/max(took, time.Microsecond).Seconds())
-	p.quickest.Store(max(speed, blend(&p.quickest, 0, quickestSyncs)))
+	p.quickest.Store(max(perSecond(bytes, took), blend(&p.quickest, 0, quickestSyncs)))
 }
 
 // reserve grants bytes, and returns how long until they are due. Grants are due
 // in the order they were made, so no writer starves.
 func (p *pace) reserve(now time.Time, bytes int) time.Duration {
 	at := now.UnixNano()
-	p.endWindow(at)
 	p.bytes.Add(int64(bytes))
-	if !p.protecting(now) {
+	limit := p.limit.Load()
+	if limit <= 0 || !p.protecting(now) {
 		return 0
 	}
-	cost := int64(bytes) * int64(time.Second) / p.currentRate()
+	cost := int64(bytes) * int64(time.Second) / limit
 	for {
 		next := p.next.Load()
 		due := max(next, at)
@@ -111,26 +109,19 @@ func (p *pace) reserve(now time.Time, bytes int) time.Duration {
 			due = at
 		}
 		if p.next.CompareAndSwap(next, due+cost) {
-			if due > at {
-				p.waits.Add(1)
-			}
 			return time.Duration(due - at)
 		}
 	}
 }
 
-// endWindow sets a new rate if the window is over and no other writer is doing so.
+// endWindow steps the governor if the window is over and no other process is doing so.
 func (p *pace) endWindow(at int64) {
 	start := p.windowStart.Load()
 	length := time.Duration(at - start)
 	if length.Abs() < paceWindow || !p.windowStart.CompareAndSwap(start, at) {
 		return
 	}
-	w := window{
-		achieved: int64(float64(p.bytes.Swap(0)) / length.Seconds()),
-		lateness: time.Duration(p.worstDelay.Swap(0)),
-		waited:   p.waits.Swap(0) > 0,
-	}
+	w := window{bytes: p.bytes.Swap(0), length: length, lateness: time.Duration(p.worstDelay.Swap(0))}
 	if length > 0 {
 		p.step(w)
 	}

@@ -2,6 +2,7 @@ package disk
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -28,9 +29,17 @@ type device struct {
 
 	latency time.Duration // of every sync
 
+	stalls []stall // still to come
+
 	mu                      sync.Mutex
 	rand                    *rand.Rand
 	free, paidAt, nextNoise time.Time
+}
+
+// A stall is a time for which a neighbour has the whole device.
+type stall struct {
+	at     time.Time
+	length time.Duration
 }
 
 type deviceFile struct {
@@ -62,6 +71,9 @@ func (f *deviceFile) Sync() error {
 	if d.noise > 0 && d.free.After(d.nextNoise) {
 		d.free = d.free.Add(time.Duration(d.rand.Int64N(int64(d.noise))))
 		d.nextNoise = d.free.Add(time.Duration(d.rand.ExpFloat64() * float64(d.noiseEvery)))
+	}
+	if len(d.stalls) > 0 && d.free.After(d.stalls[0].at) {
+		d.free, d.stalls = d.free.Add(d.stalls[0].length), d.stalls[1:]
 	}
 	if d.burst == 0 {
 		d.free = d.free.Add(cost)
@@ -163,8 +175,62 @@ func TestPace(t *testing.T) {
 	}
 }
 
+// heldBack writes a flood's log, of 200 MiB/s, beside three critical logs. It returns for how long the flood was over 50 ms behind.
+func heldBack(t *testing.T, d *device, length time.Duration) (held time.Duration) {
+	const every = 5 * time.Millisecond
+	shared, start := &pace{}, time.Now()
+	var logs sync.WaitGroup
+	for range 3 {
+		f, err := newPacedFS(d, shared, Options{Critical: true}).Create("", Foreground)
+		must(t, err)
+		logs.Go(func() {
+			for time.Since(start) < length && f.Sync() == nil {
+				time.Sleep(time.Millisecond)
+			}
+		})
+	}
+	f, err := newPacedFS(d, shared, Options{Bulk: true}).Create("", Foreground)
+	must(t, err)
+	block := make([]byte, 1<<20)
+	for due := start; due.Sub(start) < length; due = due.Add(every) {
+		time.Sleep(time.Until(due))
+		_, err := f.WriteAt(block, 0)
+		must(t, errors.Join(err, f.Sync()))
+		if time.Since(due) > 50*time.Millisecond {
+			held += every
+		}
+	}
+	logs.Wait()
+	return held
+}
+
+func TestANeighboursStallsDoNotSlowAFloodThatFits(t *testing.T) {
+	const ms = time.Millisecond
+	for name, c := range map[string]struct {
+		stalls                 int
+		length, every, maxHeld time.Duration
+	}{
+		"one long stall":       {1, 1500 * ms, 0, 1800 * ms},
+		"two stalls together":  {2, 60 * ms, 100 * ms, 150 * ms},
+		"a stall now and then": {10, 60 * ms, 1500 * ms, 300 * ms},
+		"a run of stalls":      {4, 60 * ms, 120 * ms, 1500 * ms}, // which looks like a full disk, and costs one trial
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d := &device{mibs: 2000, latency: ms / 5}
+			for i := range c.stalls {
+				d.stalls = append(d.stalls, stall{time.Now().Add(3*time.Second + time.Duration(i)*c.every), c.length})
+			}
+			if held := heldBack(t, d, 20*time.Second); held > c.maxHeld {
+				t.Errorf("%s held the flood back for %v", name, held)
+			}
+		})
+	}
+}
+
 func TestPaceSurvivesClockJumps(t *testing.T) {
 	p, now := &pace{}, time.Unix(1e9, 0)
+	p.limit.Store(96 << 20)
+	p.holdLeft.Store(1000)
 	for _, jump := range []time.Duration{0, -time.Hour, 2 * time.Hour} {
 		now = now.Add(jump)
 		p.report(now, 0)
