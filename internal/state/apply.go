@@ -32,6 +32,9 @@ type writer struct {
 	requests [mvcc.AheadKeys]etcdwire.Request
 	parsed   [mvcc.AheadKeys]*etcdwire.Request // nil for a command that is no valid key-value write
 	replies  []pendingReply
+
+	reclaimOwed int   // the budget of the entries that have put it off
+	written     int64 // db.Written at the last reclaim
 }
 
 // A pendingReply's body ends at this offset of the execution's output.
@@ -69,7 +72,7 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 	if cap(w.run.out) > 4*stepReplyBytes {
 		w.run.out = nil
 	}
-	if !s.write(func() { s.doChores(choresPerEntry + choresPerCommand*len(commands)) }) {
+	if !s.write(func() { s.doChores(len(commands)) }) {
 		return ErrClosed
 	}
 	return nil
@@ -84,6 +87,7 @@ func (s *Store) write(change func()) bool {
 	}
 	s.clock = max(s.clock, s.writer.entry.clock)
 	change()
+	s.freezeLocked()
 	stats := s.statsLocked()
 	s.mu.Unlock()
 	s.publish(stats)
@@ -112,6 +116,7 @@ func (s *Store) runStep(first int, quiet bool) {
 // parseAhead parses a group of commands, and finds the first key of each.
 func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Request) {
 	w := &s.writer
+	fetchParsed(commands, parsed[:min(len(parsed), len(commands))])
 	var keys [mvcc.AheadKeys][]byte
 	for i, c := range commands {
 		r := &w.requests[i]
@@ -130,10 +135,24 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 	s.db.SeekAhead(keys[:len(commands)])
 }
 
+// fetchParsed brings over what another core has decoded, all at once rather than as each part is wanted.
+func fetchParsed(commands []shardapi.Command, parsed []etcdwire.Request) {
+	const mostBytes = 1024
+	mvcc.Fetch(parsed)
+	for i := range parsed {
+		mvcc.Fetch(parsed[i].Ops)
+		mvcc.Fetch(parsed[i].Compares)
+	}
+	for _, c := range commands[:len(parsed)] {
+		mvcc.Fetch(c.Body[:min(len(c.Body), mostBytes)])
+	}
+}
+
 // memorySettleTime is how long spare memory is kept in case it is needed again.
 const memorySettleTime = 30 * time.Second
 
-func (s *Store) doChores(budget int) {
+func (s *Store) doChores(commands int) {
+	budget := choresPerEntry + choresPerCommand*commands
 	expiring := !s.gate.frozen()
 	if expiring {
 		s.expireLeases(budget)
@@ -145,7 +164,7 @@ func (s *Store) doChores(budget int) {
 		s.memorySettled = s.clock
 		s.db.Settle()
 	}
-	unfinished := s.db.Reclaim(s.pins.horizon(s.kept), budget)
+	unfinished := s.reclaim(budget, commands > 0)
 	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
 }
 

@@ -44,7 +44,8 @@ type workload struct {
 	applied time.Duration
 	waits   []time.Duration
 
-	historyBytes int64 // beyond which it compacts; 0 for never
+	historyBytes int64  // beyond which it compacts; 0 for never
+	between      func() // if not nil, it is called between entries
 }
 
 func newWorkload(b *testing.B, keys int) *workload {
@@ -112,6 +113,9 @@ func (w *workload) flush() {
 	if due := w.CompactionDue(0, w.historyBytes); due > 0 {
 		w.compact(due)
 	}
+	if w.between != nil {
+		w.between()
+	}
 }
 
 // measure runs step n times, and reports Apply's time for each, and for a whole entry.
@@ -173,16 +177,74 @@ func BenchmarkApply(b *testing.B) {
 		}
 	})
 	b.Run("create", func(b *testing.B) { w.measure(b, b.N, func(int) { w.create() }) })
-	b.Run("create-expire-compact", func(b *testing.B) { // each write also pays for one key's end
-		w.measure(b, b.N, func(i int) {
-			if i%1000 == 0 {
-				w.flush()
-				w.lease++
-				w.grant(w.lease, 2, shardapi.OK)
+	b.Run("create-expire-compact", func(b *testing.B) { w.measure(b, b.N, w.createFor(2)) })
+}
+
+// createFor returns a step that creates a key with a TTL. In time each also pays for one key's end.
+func (w *workload) createFor(seconds int64) func(int) {
+	return func(i int) {
+		if i%1000 == 0 {
+			w.flush()
+			w.lease++
+			w.grant(w.lease, seconds, shardapi.OK)
+		}
+		w.create()
+	}
+}
+
+// BenchmarkRollout is the event leader in the drill's long rollout. Run it with -benchtime=2000000x.
+func BenchmarkRollout(b *testing.B) {
+	w := newWorkload(b, 0)
+	w.historyBytes = 1 << 30
+	w.measure(b, 4_000_000, w.createFor(10))
+	beside := func(b *testing.B, reads ...func()) {
+		var done atomic.Bool
+		var readers sync.WaitGroup
+		for _, read := range reads {
+			readers.Go(func() {
+				for !done.Load() {
+					read()
+				}
+			})
+		}
+		w.measure(b, b.N, w.createFor(10))
+		done.Store(true)
+		w.put("wake", nil, 0)
+		readers.Wait()
+	}
+	feed := func(b *testing.B) func() {
+		request := shardapi.ChangesRequest{From: w.Stats().Revision, Ranges: []shardapi.KeyRange{{}}, PrevKV: true, Follow: true, MaxBytes: shardapi.PageBytes}
+		buf := make([]byte, 0, 4*shardapi.PageBytes)
+		return func() {
+			<-w.Changed(request.From - 1)
+			reply := w.Read(shardapi.OpChanges, request.Append(nil), buf)
+			if changes, err := shardapi.ParseChanges(reply.Body); reply.Code == shardapi.OK && err == nil {
+				request.From = changes.Through + 1
+			} else if !b.Failed() {
+				b.Error("the feed fell behind compaction")
 			}
-			w.create()
-		})
-	})
+		}
+	}
+	snapshots := make(chan *Snapshot)
+	w.between = func() {
+		select {
+		case <-snapshots:
+			snapshots <- w.Snapshot()
+		default:
+		}
+	}
+	save := func() {
+		select {
+		case snapshots <- nil:
+			snapshot := <-snapshots
+			defer snapshot.Close()
+			_, _ = snapshot.WriteTo(io.Discard) // fails only once the store is closed
+		case <-time.After(time.Second):
+		}
+	}
+	b.Run("alone", func(b *testing.B) { beside(b) })
+	b.Run("feed", func(b *testing.B) { beside(b, feed(b)) })
+	b.Run("feed-and-snapshots", func(b *testing.B) { beside(b, feed(b), save) })
 }
 
 // listAll pages through every key as kube-apiserver does, with a count on each page.

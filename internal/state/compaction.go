@@ -150,7 +150,7 @@ type pins struct {
 	revisions []int64
 }
 
-// add must be called under the store's lock, with a revision that is still kept.
+// add must be called under either of the store's locks, with a revision that is still kept.
 func (p *pins) add(revision int64) {
 	p.mu.Lock()
 	defer p.mu.Unlock()

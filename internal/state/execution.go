@@ -15,7 +15,7 @@ import (
 // An execution runs requests and builds the bodies of their replies. The same
 // code serves a write, a read, and the replay of a write that has already run.
 type execution struct {
-	store *Store
+	hold // of which the writer uses only the store
 	// position is the store's when the request began. In a replay, its revision
 	// is the one that the first run began from.
 	position

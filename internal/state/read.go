@@ -13,19 +13,25 @@ import (
 
 var readExecutions = sync.Pool{New: func() any {
 	x := &execution{request: new(etcdwire.Request)}
-	x.reader.Pause = x.pause
+	x.reader.Pause, x.reader.Detach = x.pause, x.detach
 	return x
 }}
 
 // Read answers a read from the state as it is when the call begins. The reply's
 // body is built in buf if it fits. OpChanges does not wait.
 func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
-	x := s.beginRead(buf)
-	if x == nil {
-		return shardapi.Reply{Code: shardapi.Resend}
+	var x *execution
+	var loading bool
+	if op == shardapi.OpChanges {
+		x, loading = s.beginDetachedRead(buf)
+	} else {
+		x = s.beginRead(buf)
 	}
 	defer x.endRead()
-	code := x.read(op, body)
+	code := shardapi.Fenced
+	if !s.closed && !loading {
+		code = x.read(op, body)
+	}
 	switch {
 	case s.closed:
 		return shardapi.Reply{Code: shardapi.Resend}
@@ -37,20 +43,27 @@ func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
 	return shardapi.Reply{Code: code, Revision: x.revision, Body: x.out}
 }
 
-// beginRead returns with the store's lock held, or returns nil if the store is closed.
+// beginRead returns with the store's lock held. The store may be closed.
 func (s *Store) beginRead(buf []byte) *execution {
-	s.mu.RLock()
-	if s.closed {
-		s.mu.RUnlock()
-		return nil
-	}
 	x := readExecutions.Get().(*execution)
+	x.store = s
+	x.take()
 	x.reset(s, buf)
 	return x
 }
 
+// beginDetachedRead is beginRead for a read of changes, which a load refuses.
+func (s *Store) beginDetachedRead(buf []byte) (x *execution, loading bool) {
+	x = readExecutions.Get().(*execution)
+	x.store, x.out = s, buf[:0]
+	frozen := x.takeDetached()
+	x.position = frozen.position
+	x.reader.ResetDetached(s.db, &frozen.history)
+	return x, frozen.loading
+}
+
 func (x *execution) endRead() {
-	x.store.mu.RUnlock()
+	x.release()
 	if x.pinned {
 		x.store.pins.remove(x.kept)
 	}
@@ -69,9 +82,9 @@ func (x *execution) unlocked(work func()) {
 		x.pinned = true
 		s.pins.add(x.kept)
 	}
-	s.mu.RUnlock()
+	x.release()
 	work()
-	s.mu.RLock()
+	x.take()
 	if s.closed {
 		x.reader.Stop()
 	}
@@ -163,16 +176,6 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-// prepend puts a reply's own fields before its content, which had to be read first.
-func (x *execution) prepend(fields []byte) {
-	const shortCopyBytes = 64 << 10
-	if insert := func() { x.out = slices.Insert(x.out, 0, fields...) }; len(x.out) < shortCopyBytes {
-		insert()
-	} else {
-		x.unlocked(insert)
-	}
-}
-
 func (x *execution) readTxn(body []byte) shardapi.Code {
 	if x.request.Parse(shardapi.OpReadTxn, body) != nil {
 		return shardapi.Malformed
@@ -189,21 +192,21 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 	if err != nil {
 		return shardapi.Malformed
 	}
-	if x.store.gate.Loading {
-		return shardapi.Fenced
-	}
 	if request.From < x.kept {
 		return shardapi.Compacted
 	}
 	reply := shardapi.Changes{Through: x.revision, Compacted: max(x.compacted, 0)}
+	var room [32]byte // for the reply's own fields, which are known last
+	x.out = append(x.out, room[:]...)
 	if request.From <= x.revision {
 		var ok bool
 		if reply.Through, ok = x.appendEvents(request); !ok {
 			return shardapi.ResponseTooLarge
 		}
 	}
-	var room [32]byte
-	x.prepend(reply.Append(room[:0]))
+	fields := reply.Append(room[:0])
+	x.out = x.out[len(room)-len(fields):]
+	copy(x.out, fields)
 	return shardapi.OK
 }
 
@@ -211,15 +214,10 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 // false if that is the first that was asked for.
 func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
 	var revision int64 // of the last event
-	revisionStart := 0
-	// A busy writer lets a reader take one step for each of its own, in which it may expire a thousand keys.
-	// So a live feed takes longer steps than other reads, or it would fall behind whenever the writer is busy.
-	discount := 1
-	if request.Follow {
-		discount = 16
-	}
+	first := len(x.out)
+	revisionStart := first
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
-		if len(x.out) > MaxResponseBytes {
+		if len(x.out)-first > MaxResponseBytes {
 			return false
 		}
 		if v.Mod != revision {
@@ -233,10 +231,10 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 			}
 		}
 		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
-		x.reader.Copied((len(x.out) - start) / discount)
-		return len(x.out) < min(request.MaxBytes, MaxResponseBytes)
+		x.reader.Copied(len(x.out) - start)
+		return len(x.out)-first < min(request.MaxBytes, MaxResponseBytes)
 	})
-	if len(x.out) <= MaxResponseBytes {
+	if len(x.out)-first <= MaxResponseBytes {
 		return through, true
 	}
 	x.out = x.out[:revisionStart]

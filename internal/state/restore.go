@@ -21,6 +21,7 @@ func Restore(r io.Reader) (*Store, error) {
 		rs.store.Close()
 		return nil, fmt.Errorf("restore state: %w", err)
 	}
+	rs.store.freezeLocked()
 	rs.store.publish(rs.store.statsLocked())
 	return rs.store, nil
 }

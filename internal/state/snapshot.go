@@ -139,14 +139,16 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 			reader.Stop()
 		}
 	}
+	h := hold{store: s}
+	reader.Detach = h.detach
 	reader.Pause = func() {
-		s.mu.RUnlock()
-		out.flush()
-		s.mu.RLock()
+		h.release()
+		out.flushIfFull()
+		h.take()
 		stopIfUseless()
 	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
+	h.take()
+	defer h.release()
 	reader.Reset(s.db)
 	stopIfUseless()
 	reader.Dump(p.kept, p.revision, func(v *mvcc.Version, rank int64) {
@@ -175,12 +177,16 @@ type blockWriter struct {
 }
 
 func (out *blockWriter) record(kind byte, fields ...int64) {
-	if len(out.block) >= blockBytes {
-		out.flush()
-	}
+	out.flushIfFull()
 	out.block = append(out.block, kind)
 	for _, field := range fields {
 		out.block = codec.AppendInt(out.block, field)
+	}
+}
+
+func (out *blockWriter) flushIfFull() {
+	if len(out.block) >= blockBytes {
+		out.flush()
 	}
 }
 

@@ -8,6 +8,7 @@
 // One goroutine calls Apply and Snapshot. Any may call the rest. A read holds a
 // shared lock for steps of about 100 µs, and pins the history that it needs
 // in between, so that it neither holds up the writer nor sees its changes.
+// Reads of changes and snapshots do their copying beside the writer: see locks.go.
 //
 // entry.go and snapshot.go give the byte formats.
 package state
@@ -50,6 +51,9 @@ type Store struct {
 	// memorySettled is the clock at the last db.Settle. It differs between replicas.
 	memorySettled time.Duration
 
+	history sync.RWMutex // is held, with mu, to free or move what db holds, and to set closed
+	frozen  atomic.Pointer[frozenStore]
+
 	writer  writer
 	pins    pins
 	tenants tenants
@@ -73,6 +77,7 @@ func New() *Store {
 	s := &Store{position: position{revision: 1, compacted: -1, kept: -1}, leases: newLeases()}
 	s.tenants.init()
 	s.db = mvcc.New(s.tenants.note)
+	s.freezeLocked()
 	s.publish(s.statsLocked())
 	return s
 }
@@ -82,6 +87,8 @@ func New() *Store {
 func (s *Store) Close() {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.history.Lock()
+	defer s.history.Unlock()
 	if !s.closed {
 		s.closed = true
 		s.db.Close()

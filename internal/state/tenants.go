@@ -66,10 +66,10 @@ func (s *Store) Footing(key []byte, lease int64) Footing {
 	t.mu.Unlock()
 
 	x := s.beginRead(nil)
-	if x == nil {
+	defer x.endRead()
+	if s.closed {
 		return f
 	}
-	defer x.endRead()
 	if v := x.reader.Get(key, mvcc.At(s.revision)); v != nil {
 		f.KeyBytes = v.Size()
 	}

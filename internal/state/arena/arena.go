@@ -82,6 +82,10 @@ func classOf(size int) (index, slotBytes int) {
 // At returns the address of a block, which is good until the next Tidy.
 func (a *Arena) At(r Ref) unsafe.Pointer { return unsafe.Add(a.bases[r>>32], uint32(r)) }
 
+// Frozen returns an Arena that is good only for At, and only for the blocks that exist now.
+// It may be used beside Alloc, until the next Tidy.
+func (a *Arena) Frozen() Arena { return Arena{bases: a.bases} }
+
 // Alloc returns a block of at least size bytes, aligned to 16, with any content.
 // Like Go's own allocator, it panics if the system has no memory to give.
 func (a *Arena) Alloc(size int) Ref {

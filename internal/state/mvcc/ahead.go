@@ -23,8 +23,8 @@ const cacheLine = 64
 // keep stops the compiler from dropping a read whose only purpose is to fill the cache.
 func keep[T ~uint8 | ~int16 | ~uint32 | ~int | ~uint64](read T) { runtime.KeepAlive(read) }
 
-// fetch reads a byte from each cache line of a slice.
-func fetch[T any](items []T) {
+// Fetch reads a byte from each cache line of a slice.
+func Fetch[T any](items []T) {
 	p, size := unsafe.Pointer(unsafe.SliceData(items)), len(items)*int(unsafe.Sizeof(items[0]))
 	for ; size > 0; size -= cacheLine {
 		keep(*(*byte)(unsafe.Add(p, size-1)))
@@ -49,6 +49,11 @@ func (vs *versions) fetch(ref arena.Ref) {
 
 func (v *Version) fetchKeyEnd() {
 	keep(*(*byte)(v.afterHeader(v.extended() + int(v.keyLen()) - 1)))
+}
+
+func (v *Version) fetchData() {
+	const mostBytes = 512 // the processor sees for itself that the rest is wanted
+	Fetch(v.data()[:min(v.Size(), mostBytes)])
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.
@@ -101,7 +106,7 @@ func (db *DB) SeekAhead(keys [][]byte) {
 	}
 	for i := range cursors {
 		if c := &cursors[i]; !c.found {
-			fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
+			Fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
 		}
 	}
 }
@@ -113,7 +118,7 @@ func fetchBounds(steps []step) {
 		keep(uint64(n.bounds.shared+len(n.children)) + heads[0] + heads[8] + heads[16] + heads[24] + heads[32] + heads[40])
 	}
 	for _, at := range steps {
-		fetch(at.node.bounds.data[:at.node.bounds.shared])
+		Fetch(at.node.bounds.data[:at.node.bounds.shared])
 	}
 }
 
@@ -151,8 +156,11 @@ func rankAll(steps []step, keys [][]byte) {
 // Expect says that the writer now turns to key i of the last SeekAhead.
 func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 
+// What eachAhead fetches of a leaf.
+const fetchForSearch, fetchForRemoval = false, true
+
 // eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
-func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
+func (db *DB) eachAhead(refs []arena.Ref, whole bool, use func(ref arena.Ref, v *Version)) {
 	x := &db.index
 	for group := range slices.Chunk(refs, AheadKeys) {
 		var room [AheadKeys]home
@@ -166,7 +174,10 @@ func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
 		for _, h := range homes {
 			l := x.leafAt(h.leaf)
 			e := &l.entries
-			keep(entry(l.n) + e[0] + e[7] + e[15] + e[23] + e[31] + e[39])
+			keep(entry(l.n) + e[0] + e[7] + e[15] + e[23] + e[31])
+			if whole {
+				keep(l.forks[13] + l.forks[29])
+			}
 		}
 		for _, h := range homes {
 			n := h.above.node
@@ -179,20 +190,46 @@ func (db *DB) eachAhead(refs []arena.Ref, use func(ref arena.Ref, v *Version)) {
 	}
 }
 
+// fetchLogged fetches the keys of some versions in the log, or all of them and of those that they replaced.
+func (h *History) fetchLogged(start, end int64, whole bool) {
+	var room [2 * AheadKeys]arena.Ref
+	refs := room[:0]
+	for p := start; p < end; p++ {
+		refs = append(refs, *h.log.slot(p))
+	}
+	for _, ref := range refs {
+		h.versions.fetch(ref)
+	}
+	if !whole {
+		return
+	}
+	logged := len(refs)
+	for _, ref := range refs[:logged] {
+		if prev := h.versions.at(ref).prev; prev != 0 {
+			refs = append(refs, prev)
+		}
+	}
+	for _, ref := range refs[logged:] {
+		h.versions.fetchHeader(ref)
+	}
+	for _, ref := range refs {
+		h.versions.at(ref).fetchData()
+	}
+}
+
 // fetchChains fetches some keys' versions back to a revision, one of each key at a time, as far as two steps will go.
-func (db *DB) fetchChains(newest []arena.Ref, since int64) {
-	const mostBytes = 512 // of one version; the processor sees for itself that the rest is wanted
+func (h *History) fetchChains(newest []arena.Ref, since int64) {
 	var room [AheadKeys]arena.Ref
 	refs := append(room[:0], newest...)
 	for work := int64(0); len(refs) > 0 && work < 2*StepBytes; {
 		for _, ref := range refs {
-			db.versions.fetchHeader(ref)
+			h.versions.fetchHeader(ref)
 		}
 		round := refs
 		refs = refs[:0]
 		for _, ref := range round {
-			v := db.versions.at(ref)
-			fetch(v.data()[:min(v.Size(), mostBytes)])
+			v := h.versions.at(ref)
+			v.fetchData()
 			if work += visitCost + v.Size(); v.prev != 0 && v.Mod >= since {
 				refs = append(refs, v.prev)
 			}

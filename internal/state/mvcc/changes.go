@@ -22,10 +22,10 @@ const (
 // revision that it has covered.
 //
 // If few changes match, it finds the rest through the index instead of the log,
-// at a cost that follows the ranges' own keys and versions.
+// at a cost that follows the ranges' own keys and versions. The Reader may end detached.
 func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield func(*Version) bool) (through int64) {
-	db := r.db
-	start, end := db.positionOf(from), db.positionOf(last+1)
+	r.detach()
+	start, end := r.history.positionOf(from), r.history.positionOf(last+1)
 	var previous int64
 	matches, wanted := 0, true
 	// visit returns false, and lowers last, if the reply should end before this position.
@@ -33,8 +33,9 @@ func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield fun
 		if !r.proceed() {
 			return false
 		}
+		r.detach()
 		r.work += visitCost
-		v := db.logged(position)
+		v := r.history.logged(position)
 		if !wanted && v.Mod > previous {
 			last = v.Mod - 1
 			return false
@@ -46,6 +47,9 @@ func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield fun
 		return true
 	}
 	for p := start; p < end && visit(p); p++ {
+		if (p-start)%AheadKeys == 0 {
+			r.history.fetchLogged(p+1, min(p+1+AheadKeys, end), matches > 0)
+		}
 		if p-start == probeVersions && matches < probeVersions/16 {
 			if positions, ok := r.positionsByIndex(ranges, previous, p+1, end); ok {
 				for _, position := range positions {
@@ -85,6 +89,9 @@ func (r *Reader) positionsByIndex(ranges []shardapi.KeyRange, since, start, end 
 			}
 		}
 		return budget > 0
+	}
+	if budget <= 0 || !r.attach() {
+		return nil, false
 	}
 	for _, keys := range ranges {
 		r.work += seekVersions * visitCost

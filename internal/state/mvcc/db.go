@@ -13,11 +13,11 @@
 //
 // A DB has no lock. Readers may run beside each other but not beside a change,
 // and they pause between short steps so that their caller can let the writer in.
+// A Reader that has detached is the exception: see History.
 package mvcc
 
 import (
 	"bytes"
-	"slices"
 
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
@@ -39,16 +39,16 @@ const retiredHeaderBytes = 64
 // A DB is a multi-version map from keys to values.
 type DB struct {
 	Totals
+	History
 
-	versions versions
-	index    index
-	log      changeLog
-	leased   map[int64]*[]arena.Ref // each lease's live versions, in no order; never an empty list
-	trimmed  int64                  // see Reclaim
-	cursor   *cursor                // the writer's, which is one of ahead
-	ahead    [AheadKeys]cursor
-	doomed   []arena.Ref
-	resized  func(key []byte, delta int64)
+	index   index
+	leased  map[int64]*[]arena.Ref // each lease's live versions, in no order; never an empty list
+	trimmed int64                  // see Reclaim
+	cursor  *cursor                // the writer's, which is one of ahead
+	ahead   [AheadKeys]cursor
+	doomed  []arena.Ref
+	sorter  sorter
+	resized func(key []byte, delta int64)
 }
 
 // New returns an empty DB, which calls resized whenever a key's live bytes change.
@@ -70,6 +70,9 @@ func (db *DB) Close() {
 func (db *DB) MemoryBytes() int64 {
 	return db.versions.Resident() + db.index.leaves.Resident() + db.log.memory.Resident()
 }
+
+// Written returns a number that rises by one with each version.
+func (db *DB) Written() int64 { return db.log.end }
 
 // Latest returns a key's live version, or nil. Only the writer may call it.
 func (db *DB) Latest(key []byte) *Version {
@@ -162,29 +165,22 @@ func (db *DB) DeleteRange(keys shardapi.KeyRange, revision int64) int64 {
 func (db *DB) DeleteLeased(lease, revision int64) int64 {
 	if members := db.leased[lease]; members != nil {
 		db.doomed = append(db.doomed, *members...)
+		delete(db.leased, lease)
 	}
-	db.sortByKey(db.doomed)
+	db.sorter.sort(&db.versions, db.doomed)
 	return db.deleteDoomed(revision)
-}
-
-func (db *DB) sortByKey(refs []arena.Ref) {
-	keyOf := func(ref arena.Ref) []byte { return db.versions.at(ref).Key() }
-	for _, ref := range refs {
-		db.versions.fetch(ref)
-	}
-	slices.SortFunc(refs, func(a, b arena.Ref) int { return bytes.Compare(keyOf(a), keyOf(b)) })
 }
 
 func (db *DB) deleteDoomed(revision int64) int64 {
 	const keptCapacity = 1 << 14
 	n := len(db.doomed)
-	db.eachAhead(db.doomed, func(_ arena.Ref, v *Version) {
+	db.eachAhead(db.doomed, fetchForSearch, func(_ arena.Ref, v *Version) {
 		ref, deletion := db.versions.add(&etcdwire.KeyValue{Key: v.Key(), Mod: revision}, revision)
 		db.log.push(ref, deletion)
 		db.installAtCursor(ref, deletion)
 	})
 	if db.doomed = db.doomed[:0]; n > keptCapacity {
-		db.doomed = nil
+		db.doomed, db.sorter = nil, sorter{}
 	}
 	return int64(n)
 }
@@ -218,10 +214,10 @@ func (db *DB) attach(ref arena.Ref, v *Version) {
 }
 
 func (db *DB) detach(v *Version) {
-	if v.Lease() == 0 {
-		return
-	}
 	members := db.leased[v.Lease()]
+	if members == nil {
+		return // it has no lease, or one whose keys are all going
+	}
 	last := len(*members) - 1
 	moved := (*members)[last]
 	(*members)[v.link], db.versions.at(moved).link = moved, v.link

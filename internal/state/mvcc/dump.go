@@ -15,58 +15,66 @@ import (
 // rank is its place, from 1, among those written since the compaction revision
 // began, or 0 if it is older. DBs that had the same writes yield the same.
 func (r *Reader) Dump(compacted, revision int64, yield func(v *Version, rank int64)) {
-	if !r.proceed() {
+	if !r.attach() {
 		return
 	}
-	db := r.db
-	origin := db.positionOf(compacted) - 1
+	d := dump{Reader: r, compacted: compacted, revision: revision, origin: r.db.positionOf(compacted) - 1, yield: yield}
 	var keys shardapi.KeyRange
-	// chain yields v and the versions before it. If a step ends on the way, it
-	// returns the position of the last one that it yielded, and otherwise -1.
-	chain := func(v *Version) int64 {
-		for ; v != nil && v.Mod >= compacted; v = db.before(v, compacted) {
-			position := db.log.widen(v.position)
-			yield(v, position-origin)
-			if r.work += visitCost; r.tired() {
-				return position
-			}
-		}
-		if v != nil && !v.Deleted() {
-			yield(v, 0)
-		}
-		return -1
-	}
-	group := make([]arena.Ref, 0, AheadKeys)
-	for r.proceed() {
-		group = group[:0]
-		db.index.root.each(&db.index, keys, 0, func(e entry) bool {
-			group = append(group, e.ref())
-			return len(group) < cap(group)
+	var newest []arena.Ref
+	for want := AheadKeys; r.attach(); {
+		newest = newest[:0]
+		r.db.index.root.each(&r.db.index, keys, 0, func(e entry) bool {
+			newest = append(newest, e.ref())
+			return len(newest) < want
 		})
-		if len(group) == 0 {
+		if len(newest) == 0 {
 			return
 		}
-		db.fetchChains(group, compacted)
-		position := int64(-1)
-		for i, ref := range group {
-			newest := db.versions.at(ref)
-			if position = chain(r.back(newest, At(revision))); r.tired() || i == len(group)-1 {
-				keys.Start = append(append(keys.Start[:0], newest.Key()...), 0)
-				break
-			}
-		}
+		r.detach()
+		begun, position := d.chains(newest)
+		keys.Start = append(append(keys.Start[:0], r.history.versions.at(newest[begun-1]).Key()...), 0)
+		want = min(begun+begun/4+AheadKeys, detachedStepBytes/visitCost) // a little more than a step has time for
 		for position >= 0 && r.proceed() {
-			position = chain(db.before(db.logged(position), compacted))
+			r.detach()
+			position = d.chain(r.history.before(r.history.logged(position), compacted))
 		}
 	}
 }
 
-// before returns the version that v replaced, unless compaction lets Reclaim free it.
-func (db *DB) before(v *Version, compacted int64) *Version {
-	if old := db.versions.at(v.prev); old != nil && (v.Mod > compacted || old.Mod >= compacted) {
-		return old
+type dump struct {
+	*Reader
+	compacted, revision int64
+	origin              int64 // the position of rank 0
+	yield               func(v *Version, rank int64)
+}
+
+// chains yields the chains of some keys until the step ends. It returns how many it has begun, and what chain returned for the last.
+func (d *dump) chains(newest []arena.Ref) (begun int, position int64) {
+	for i, ref := range newest {
+		if i%AheadKeys == 0 {
+			d.history.fetchChains(newest[i:min(i+AheadKeys, len(newest))], d.compacted)
+		}
+		if position = d.chain(d.back(d.history.versions.at(ref), At(d.revision))); d.tired() {
+			return i + 1, position
+		}
 	}
-	return nil
+	return len(newest), -1
+}
+
+// chain yields v and the versions before it. If the step ends on the way, it
+// returns the position of the last one that it yielded, and otherwise -1.
+func (d *dump) chain(v *Version) int64 {
+	for ; v != nil && v.Mod >= d.compacted; v = d.history.before(v, d.compacted) {
+		position := d.history.log.widen(v.position)
+		d.yield(v, position-d.origin)
+		if d.work += visitCost; d.tired() {
+			return position
+		}
+	}
+	if v != nil && !v.Deleted() {
+		d.yield(v, 0)
+	}
+	return -1
 }
 
 // ErrInconsistent is returned by a Restorer for versions that Dump cannot have yielded.

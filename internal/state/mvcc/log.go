@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"sort"
 	"unsafe"
 
 	"keyspace/internal/state/arena"
@@ -57,19 +56,4 @@ func (l *changeLog) chunkMoved(from, to arena.Ref) {
 			return
 		}
 	}
-}
-
-func (db *DB) logged(position int64) *Version { return db.versions.at(*db.log.slot(position)) }
-
-// positionOf returns the position of the first version at or after a revision.
-func (db *DB) positionOf(revision int64) int64 {
-	// Most callers want a recent revision, so widen the search from the end.
-	span := int64(1)
-	for span < db.log.end-db.log.first && db.logged(db.log.end-span).Mod >= revision {
-		span *= 8
-	}
-	from := max(db.log.first, db.log.end-span)
-	return from + int64(sort.Search(int(db.log.end-from), func(i int) bool {
-		return db.logged(from+int64(i)).Mod >= revision
-	}))
 }

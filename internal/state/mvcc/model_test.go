@@ -142,6 +142,7 @@ func (t *trial) checkChanges() {
 			return room > 0
 		})
 	}
+	t.reader.Reset(t.db)
 	t.expect("Changes", got, want)
 }
 
@@ -175,7 +176,7 @@ func (t *trial) reload() {
 }
 
 // Every read is checked against the model while writes, reclaiming and the
-// moving of blocks go on in its pauses.
+// moving of blocks go on in its pauses, and writes alone once it has detached.
 func TestAgreesWithModel(tt *testing.T) {
 	for seed, keys := range []int{5, 300, 20_000} {
 		tt.Run(fmt.Sprint(keys, " keys"), func(tt *testing.T) {
@@ -192,6 +193,12 @@ func TestAgreesWithModel(tt *testing.T) {
 				t.reader.Copied(StepBytes - t.IntN(200*visitCost) - 1)
 			}
 			for round := range 16 {
+				if t.reader.Detach = nil; round%3 != 0 {
+					t.reader.Detach = func() {
+						t.write()
+						t.reader.Copied(detachedStepBytes - StepBytes)
+					}
+				}
 				for range t.IntN(3000) {
 					t.write()
 				}

@@ -7,6 +7,9 @@ import "keyspace/internal/shardapi"
 const (
 	StepBytes = 512 << 10
 	visitCost = 256 // of looking at one version
+
+	// A Reader that has detached holds up only Reclaim, so it takes longer steps.
+	detachedStepBytes = 4 * StepBytes
 )
 
 // A View is a moment in history.
@@ -25,18 +28,19 @@ func (db *DB) During(revision, changes int64) View {
 	return View{revision: revision, partial: true, end: db.positionOf(revision) + changes}
 }
 
-func (db *DB) hidden(v *Version, view View) bool {
-	return v.Mod > view.revision || view.partial && v.Mod == view.revision && db.log.widen(v.position) >= view.end
-}
-
 // A Reader reads a DB in steps. The revisions that it reads must stay at or
 // after Reclaim's horizon until it is done.
 type Reader struct {
 	// Pause is called between steps, and the DB may change during it. Only the
 	// writer may leave it nil, and then reads in one long step.
 	Pause func()
+	// Detach, if not nil, is called when the rest of a step needs only the History.
+	// From then until the next Pause, writes may run beside the Reader, but Reclaim may not.
+	Detach func()
 
 	db      *DB
+	history *History // db's own, unless the Reader has detached
+	frozen  History
 	work    int
 	stopped bool
 	cursor  cursor
@@ -48,7 +52,30 @@ func (r *Reader) Reset(db *DB) {
 	if r.db != db {
 		r.cursor.shape = 0
 	}
-	r.db, r.work, r.stopped = db, 0, false
+	r.db, r.history, r.work, r.stopped = db, &db.History, 0, false
+}
+
+// ResetDetached is Reset for a Reader that begins as if it had detached when history was frozen. It can only read Changes.
+func (r *Reader) ResetDetached(db *DB, history *History) {
+	r.Reset(db)
+	r.history = history
+}
+
+func (r *Reader) detached() bool { return r.history != &r.db.History }
+
+func (r *Reader) detach() {
+	if r.Detach != nil && !r.detached() {
+		r.frozen, r.history = r.db.Frozen(), &r.frozen
+		r.Detach()
+	}
+}
+
+// attach ends the step if the Reader has detached, and reports whether the DB is still there.
+func (r *Reader) attach() bool {
+	if r.detached() {
+		r.pause()
+	}
+	return r.proceed()
 }
 
 // Stop ends all reads until Reset, with incomplete results and without another look at the DB.
@@ -58,25 +85,33 @@ func (r *Reader) Stop() { r.stopped = true }
 // Copied counts bytes that the caller has handled toward the present step.
 func (r *Reader) Copied(n int) { r.work += n }
 
-func (r *Reader) tired() bool { return r.work >= StepBytes && r.Pause != nil }
+func (r *Reader) tired() bool {
+	return r.work >= StepBytes && r.Pause != nil && (r.work >= detachedStepBytes || !r.detached())
+}
 
 // proceed pauses if a step is over, and reports whether the DB is still there.
 func (r *Reader) proceed() bool {
-	if r.tired() && !r.stopped {
-		r.work = 0
-		r.Pause()
+	if r.tired() {
+		r.pause()
 	}
 	return !r.stopped
 }
 
+func (r *Reader) pause() {
+	if !r.stopped {
+		r.work, r.history = 0, &r.db.History
+		r.Pause()
+	}
+}
+
 // back returns the newest version in the view, a deletion too, from v down its chain.
 func (r *Reader) back(v *Version, view View) *Version {
-	db := r.db
-	for r.work += visitCost; v != nil && db.hidden(v, view); r.work += visitCost {
-		if far := db.log.widen(v.position) - int64(v.skip); v.skip != 0 && far >= db.log.first && db.hidden(db.logged(far), view) {
-			v = db.logged(far)
+	h := r.history
+	for r.work += visitCost; v != nil && h.hidden(v, view); r.work += visitCost {
+		if far := h.log.widen(v.position) - int64(v.skip); v.skip != 0 && far >= h.log.first && h.hidden(h.logged(far), view) {
+			v = h.logged(far)
 		} else {
-			v = db.versions.at(v.prev)
+			v = h.versions.at(v.prev)
 		}
 	}
 	return v

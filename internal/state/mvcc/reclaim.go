@@ -26,7 +26,14 @@ func (db *DB) Reclaim(horizon int64, budget int) bool {
 	db.versions.Tidy(budget, db.versionMoved)
 	db.index.leaves.Tidy(budget/4, db.index.leafMoved)
 	db.log.memory.Tidy(budget/4, db.log.chunkMoved)
-	return db.index.repackFrom != nil || db.versions.Untidy() || db.index.leaves.Untidy() || db.log.memory.Untidy()
+	return db.Reclaimable(horizon)
+}
+
+// Reclaimable reports whether Reclaim has work to do.
+func (db *DB) Reclaimable(horizon int64) bool {
+	return db.log.first < db.log.end && db.logged(db.log.first).Mod < horizon ||
+		db.trimmed < db.log.end && db.logged(db.trimmed).Mod <= horizon ||
+		db.index.repackFrom != nil || db.versions.Untidy() || db.index.leaves.Untidy() || db.log.memory.Untidy()
 }
 
 // dropOldest drops a few versions before the horizon from the log, and returns their number.
@@ -60,7 +67,7 @@ func (db *DB) dropOldest(horizon int64) (dropped int) {
 			deletedKeys = append(deletedKeys, ref)
 		}
 	}
-	db.eachAhead(deletedKeys, func(ref arena.Ref, _ *Version) {
+	db.eachAhead(deletedKeys, fetchForRemoval, func(ref arena.Ref, _ *Version) {
 		db.index.remove(db.cursor)
 		db.free(ref)
 	})
