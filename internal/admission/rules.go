@@ -95,7 +95,7 @@ func (r *Rules) Permits(identity string, verb Verb, key, end []byte) bool {
 		if own.deny && (startsInside || string(key) < own.prefix && (unbounded || string(end) > own.prefix)) {
 			return false
 		}
-		if limit := prefixEnd(own.prefix); startsInside && (limit == nil || !unbounded && bytes.Compare(end, limit) <= 0) {
+		if limit := etcdwire.PrefixEnd(own.prefix); startsInside && (limit == nil || !unbounded && bytes.Compare(end, limit) <= 0) {
 			return true
 		}
 	}
@@ -117,15 +117,4 @@ func (r *rule) matchesCaller(identity string, verb Verb) bool {
 
 func hasPrefix(key []byte, prefix string) bool {
 	return len(key) >= len(prefix) && string(key[:len(prefix)]) == prefix
-}
-
-// prefixEnd returns the first key after all that have the prefix, or nil if there is none.
-func prefixEnd(prefix string) []byte {
-	for end := []byte(prefix); len(end) > 0; end = end[:len(end)-1] {
-		if last := &end[len(end)-1]; *last != 0xff {
-			*last++
-			return end
-		}
-	}
-	return nil
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"keyspace/internal/etcdwire"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 )
@@ -147,5 +149,5 @@ func (c *testClient) expectSilence(d time.Duration) {
 }
 
 func prefix(p string, start int64) *pb.WatchCreateRequest {
-	return &pb.WatchCreateRequest{Key: []byte(p), RangeEnd: []byte(prefixEnd(p)), StartRevision: start}
+	return &pb.WatchCreateRequest{Key: []byte(p), RangeEnd: etcdwire.PrefixEnd(p), StartRevision: start}
 }

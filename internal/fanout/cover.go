@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 )
 
@@ -55,7 +56,7 @@ func (c cover) including(s span, limit int) cover {
 				longest = p
 			}
 		}
-		c = coverOf(append(c, span{longest, prefixEnd(longest)}))
+		c = coverOf(append(c, span{longest, string(etcdwire.PrefixEnd(longest))}))
 	}
 	return c
 }
@@ -74,14 +75,4 @@ func commonPrefix(a, b string) string {
 		n++
 	}
 	return a[:n]
-}
-
-// prefixEnd returns the end of the span of keys that begin with prefix.
-func prefixEnd(prefix string) string {
-	for end := []byte(prefix); len(end) > 0; end = end[:len(end)-1] {
-		if end[len(end)-1]++; end[len(end)-1] != 0 {
-			return string(end)
-		}
-	}
-	return ""
 }

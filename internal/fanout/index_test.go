@@ -7,6 +7,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 )
 
@@ -15,7 +16,7 @@ var (
 	shortSpans = rapid.Custom(func(t *rapid.T) span {
 		s := span{shortKeys.Draw(t, "start"), shortKeys.Draw(t, "end")}
 		if s.end <= s.start {
-			s.end = prefixEnd(s.start)
+			s.end = string(etcdwire.PrefixEnd(s.start))
 		}
 		return s
 	})

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"google.golang.org/protobuf/proto"
 
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 )
 
@@ -181,7 +182,7 @@ func (m *model) deleteSome() {
 			delete(m.keys, key)
 		}
 	}
-	m.shard.deleteRange(start, prefixEnd(start))
+	m.shard.deleteRange(start, string(etcdwire.PrefixEnd(start)))
 }
 
 func (m *model) create(s *modelStream) {
@@ -192,7 +193,7 @@ func (m *model) create(s *modelStream) {
 	case 1:
 		r.Key, r.RangeEnd = r.Key[:1], []byte{r.Key[0] + 1}
 	case 2, 3:
-		r.RangeEnd = []byte(prefixEnd(string(r.Key)))
+		r.RangeEnd = etcdwire.PrefixEnd(string(r.Key))
 	}
 	if m.random.IntN(2) == 0 {
 		r.StartRevision = max(1, m.revision+10-m.random.Int64N(60))

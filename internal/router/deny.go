@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/trust"
@@ -35,7 +36,7 @@ func (r *router) endRestrictedWatches() {
 
 // leaseWithKeys answers a LeaseTimeToLive that asks for keys, unless verb is denied on one of them.
 func (p *port) leaseWithKeys(ctx context.Context, identity string, verb admission.Verb, id int64) (response, error) {
-	r, err := p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id, flag(true))))
+	r, err := p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true))))
 	if err == nil && p.reachesOthers {
 		var keys []byte
 		keys, err = p.keysOfCopies(ctx, id)

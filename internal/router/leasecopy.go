@@ -124,7 +124,7 @@ func (p *port) keysOfCopies(ctx context.Context, id int64) (keys []byte, err err
 		if s == nil {
 			return nil, outcome{code: shardapi.WrongKey}
 		}
-		reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id, flag(true)))
+		reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
 		var held pb.LeaseTimeToLiveResponse
 		if err := errors.Join(errorOf(reply), proto.Unmarshal(reply.Body, &held)); err != nil {
 			return nil, err

@@ -75,7 +75,7 @@ func (q *query) gate() *admission.Gate {
 
 // summary encodes all of a RangeResponse but its key-values.
 func (q *query) summary(t totals) []byte {
-	return etcdwire.AppendInt(etcdwire.AppendInt(q.shard.header(t.revision), 3, flag(t.more)), 4, t.count)
+	return etcdwire.AppendInt(etcdwire.AppendInt(q.shard.header(t.revision), 3, etcdwire.Flag(t.more)), 4, t.count)
 }
 
 func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) error {

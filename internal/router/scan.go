@@ -91,7 +91,7 @@ func (c *cursor) request(skip int) shardclient.Read {
 	for _, cut := range c.cuts[:skip] {
 		movePast(&op, cut)
 	}
-	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: encodeRange(&op), Linearizable: !op.Serializable, Bulk: c.bulk}
+	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: etcdwire.EncodeRange(op), Linearizable: !op.Serializable, Bulk: c.bulk}
 	switch {
 	case !c.begun:
 		read.Op = shardapi.OpRange
@@ -146,25 +146,4 @@ func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
 		}
 	}
 	return p.KVs, p.buffer, nil
-}
-
-// encodeRange makes a RangeRequest.
-func encodeRange(op *etcdwire.Op) []byte {
-	b := make([]byte, 0, len(op.Key)+len(op.End)+32)
-	b = etcdwire.AppendBytes(etcdwire.AppendBytes(b, 1, op.Key), 2, op.End)
-	for i, v := range [...]int64{
-		op.Limit, op.Revision, int64(op.SortOrder), int64(op.SortTarget),
-		flag(op.Serializable), flag(op.KeysOnly), flag(op.CountOnly),
-		op.MinMod, op.MaxMod, op.MinCreate, op.MaxCreate,
-	} {
-		b = etcdwire.AppendInt(b, byte(3+i), v)
-	}
-	return b
-}
-
-func flag(set bool) int64 {
-	if set {
-		return 1
-	}
-	return 0
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -42,17 +41,6 @@ func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 			return nil, shardapi.KeyRange{}, err
 		}
 		c.count(shardapi.OK)
-		return s.hub, keyRange(key, end), nil
+		return s.hub, etcdwire.KeyRange(key, end), nil
 	}
-}
-
-// keyRange turns etcd's convention into a half-open range.
-func keyRange(key, end []byte) shardapi.KeyRange {
-	switch string(end) {
-	case "":
-		end = append(slices.Clip(key), 0)
-	case "\x00":
-		end = nil
-	}
-	return shardapi.KeyRange{Start: key, End: end}
 }

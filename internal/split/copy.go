@@ -55,11 +55,10 @@ func (m *Mover) closeIn(ctx context.Context) error {
 
 // reconcile makes the target hold what the source did at m.through, and counts the keys that it had to change.
 func (m *Mover) reconcile(ctx context.Context, done string) (changed int, err error) {
-	const revisionField = 4
 	seen, began, reported := 0, time.Now(), time.Now()
 	for _, rest := range m.ranges {
 		for len(rest.Start) > 0 {
-			wanted, next, err := m.source.page(ctx, etcdwire.AppendInt(encodeRange(rest), revisionField, m.through))
+			wanted, next, err := m.source.page(ctx, etcdwire.EncodeRange(etcdwire.Op{Key: rest.Start, End: rest.End, Revision: m.through}))
 			if err != nil {
 				return 0, err
 			}
@@ -92,7 +91,7 @@ func (m *Mover) differences(ctx context.Context, keys shardapi.KeyRange, wanted 
 		needed[string(kv.Key)] = kv
 	}
 	for len(keys.Start) > 0 {
-		held, next, err := m.target.page(ctx, encodeRange(keys))
+		held, next, err := m.target.page(ctx, etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: keys.End}))
 		if err != nil {
 			return nil, err
 		}

@@ -130,15 +130,14 @@ func (m *Mover) Purge(ctx context.Context) error {
 	}
 	for _, keys := range m.ranges {
 		for more := true; more; {
-			const limitField, keysOnlyField = 3, 8
-			request := etcdwire.AppendInt(etcdwire.AppendInt(encodeRange(keys), limitField, purgeKeys), keysOnlyField, 1)
+			request := etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purgeKeys, KeysOnly: true})
 			kvs, _, err := m.source.page(ctx, request)
 			if err != nil {
 				return err
 			}
 			if more = len(kvs) > 0; more {
 				end := append(slices.Clip(kvs[len(kvs)-1].Key), 0)
-				if _, err := m.source.do(ctx, shardapi.OpDeleteRange, encodeRange(shardapi.KeyRange{Start: keys.Start, End: end})); err != nil {
+				if _, err := m.source.do(ctx, shardapi.OpDeleteRange, etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: end})); err != nil {
 					return err
 				}
 			}

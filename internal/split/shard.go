@@ -85,8 +85,3 @@ func (s shard) page(ctx context.Context, request []byte) (kvs []etcdwire.KeyValu
 	kvs, err = etcdwire.ParseKeyValues(page.KVs)
 	return kvs, page.Next, err
 }
-
-// encodeRange makes a RangeRequest, which is also the DeleteRangeRequest for those keys.
-func encodeRange(keys shardapi.KeyRange) []byte {
-	return etcdwire.AppendBytes(etcdwire.AppendBytes(nil, 1, keys.Start), 2, keys.End)
-}

@@ -316,7 +316,7 @@ func (x *execution) deleteRange(op *etcdwire.Op) {
 	case x.replaying:
 		deleted = x.count(op.Key, op.End, x.view())
 	case len(op.End) > 0:
-		deleted = db.DeleteRange(span(op.Key, op.End), x.revision+1)
+		deleted = db.DeleteRange(etcdwire.KeyRange(op.Key, op.End), x.revision+1)
 	case db.Latest(op.Key) != nil:
 		db.Write(&etcdwire.KeyValue{Key: op.Key, Mod: x.revision + 1})
 		deleted = 1

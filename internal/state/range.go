@@ -16,18 +16,10 @@ import (
 // keyValueOverhead is about what encoding adds to a key and its value.
 const keyValueOverhead = 32
 
-// span converts a range from etcd's convention. end must not be empty.
-func span(key, end []byte) shardapi.KeyRange {
-	if string(end) == "\x00" {
-		end = nil
-	}
-	return shardapi.KeyRange{Start: key, End: end}
-}
-
 // scan yields the versions of a key or range, named in etcd's convention.
 func (x *execution) scan(key, end []byte, view mvcc.View, yield func(*mvcc.Version) bool) {
 	if len(end) > 0 {
-		x.reader.Scan(span(key, end), view, yield)
+		x.reader.Scan(etcdwire.KeyRange(key, end), view, yield)
 	} else if v := x.reader.Get(key, view); v != nil {
 		yield(v)
 	}
@@ -36,7 +28,7 @@ func (x *execution) scan(key, end []byte, view mvcc.View, yield func(*mvcc.Versi
 func (x *execution) count(key, end []byte, view mvcc.View) int64 {
 	switch {
 	case len(end) > 0:
-		return x.reader.Count(span(key, end), view)
+		return x.reader.Count(etcdwire.KeyRange(key, end), view)
 	case x.reader.Get(key, view) != nil:
 		return 1
 	}
