@@ -16,6 +16,14 @@ const (
 	criticalLatency = 3 * time.Millisecond
 	normalLatency   = 15 * time.Millisecond
 
+	// A bulk shard that can nearly keep up aims for this many times as much, since a smaller window may cost
+	// the throughput that it lacks. The aim falls as refusals rise, and is plain once they match what is stored.
+	mostPatience = 5
+	refusalSpan  = time.Second
+
+	// Two rounds at this many times the target show that capacity has collapsed, and cannot wait for four more.
+	collapseFactor = 4
+
 	// With group commit a write waits for the sync in progress and then for its
 	// own, so a busy shard needs twice its idle latency, and room to grow.
 	// A critical shard gives up that room, and some throughput, for latency.
@@ -51,15 +59,16 @@ const (
 // them all, and a slow sync or a wait for a core only some. And its target is
 // never below a multiple of the latency that the shard has when nearly empty.
 type Window struct {
-	critical bool
+	level Level
 
 	size     float64
 	target   time.Duration
-	factor   float64
 	idle     time.Duration   // the latency with next to nothing outstanding
 	quickest time.Duration   // of any entry
 	usual    time.Duration   // the mean latency of about usualRounds
 	recent   []time.Duration // the last standingRounds
+
+	stored, refused float64 // cost, fading over refusalSpan
 
 	rounds     int // ended since the last probe of the idle latency
 	roundStart time.Duration
@@ -67,14 +76,17 @@ type Window struct {
 	costTime   float64 // the sum of cost × latency over this round
 }
 
-// NewWindow returns the window of a new leader.
-func NewWindow(critical bool) *Window {
-	w := &Window{critical: critical, size: firstWindow, target: normalLatency, factor: normalIdleFactor, quickest: math.MaxInt64}
-	if critical {
-		w.target, w.factor = criticalLatency, criticalIdleFactor
+// NewWindow returns the window of a new leader, whose shard is Critical, Normal or Bulk.
+func NewWindow(level Level) *Window {
+	w := &Window{level: level, size: firstWindow, target: normalLatency, quickest: math.MaxInt64}
+	if level == Critical {
+		w.target = criticalLatency
 	}
 	return w
 }
+
+// Refused records the cost of writes that a router has shed.
+func (w *Window) Refused(cost int) { w.refused += float64(cost) }
 
 // Observe records an applied entry: the cost of its requests, and how long ago they reached the leader.
 func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
@@ -86,28 +98,46 @@ func (w *Window) Observe(now time.Duration, cost int, latency time.Duration) {
 	w.costTime += float64(cost) * float64(latency)
 	mean := time.Duration(w.costTime / w.cost)
 	if elapsed := now - w.roundStart; elapsed >= max(minRound, mean) {
+		kept := math.Exp(-float64(elapsed) / float64(refusalSpan))
+		w.stored, w.refused = kept*w.stored+w.cost, kept*w.refused
 		w.endRound(mean, w.costTime/float64(elapsed))
 		w.roundStart, w.cost, w.costTime = now, 0, 0
 	}
 }
 
-// endRound resizes the window, given a round's mean latency and mean outstanding cost.
+// endRound takes a round's mean latency and mean outstanding cost.
 func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	probed := w.probing()
 	w.rounds++
 	if probed {
 		if w.rounds %= probeEvery + probeLength; w.rounds == 0 {
-			// One round is a poor sample, so it counts for a part, unless the disk has become far quicker.
-			if 10*latency < w.idle && w.usual < 2*slices.Min(w.recent) {
-				w.idle = latency
-			} else if latency < w.idle || outstanding <= 2*minWindow {
-				w.idle += (min(latency, 3*w.idle) - w.idle) / 3
-			}
+			w.endProbe(latency, outstanding)
 		}
 		return
 	}
 	w.recent = append(w.recent[max(0, len(w.recent)+1-standingRounds):], latency)
-	standing := slices.Min(w.recent)
+	w.estimateIdle(outstanding)
+
+	// Under steady load nothing would show that a slow disk has become fast, so
+	// a window that rests on the idle latency closes briefly to measure it again.
+	if w.idleTarget() <= w.busyTarget() || outstanding < w.size/2 {
+		w.rounds = min(w.rounds, probeEvery-1)
+	}
+	w.usual += (min(latency, longestRound*max(w.usual, w.target)) - w.usual) / usualRounds
+	w.resize(float64(latency), outstanding)
+}
+
+// endProbe lets one round count for a part, since it is a poor sample, unless the disk has become far quicker.
+func (w *Window) endProbe(latency time.Duration, outstanding float64) {
+	if 10*latency < w.idle && w.usual < 2*w.standing() {
+		w.idle = latency
+	} else if latency < w.idle || outstanding <= 2*minWindow {
+		w.idle += (min(latency, 3*w.idle) - w.idle) / 3
+	}
+}
+
+func (w *Window) estimateIdle(outstanding float64) {
+	standing := w.standing()
 	switch {
 	case w.size == minWindow || outstanding <= minWindow && w.noisy():
 		w.idle = standing * 3 / 2 // the best of a few rounds is better than the mean
@@ -116,31 +146,46 @@ func (w *Window) endRound(latency time.Duration, outstanding float64) {
 	}
 	w.idle = min(w.idle, slices.Max(w.recent))
 	// Rounds that are slow, and so unlike each other, do not come of so small a window.
-	if mean := w.mean(); !w.critical && w.noisy() && w.size < firstWindow/2 && mean > max(noisyFactor*w.target, stallFactor*standing) {
+	if mean := w.mean(); w.level != Critical && w.noisy() && w.size < firstWindow/2 && mean > max(noisyFactor*w.target, stallFactor*standing) {
 		w.idle = max(w.idle, min(w.usual, mean))
 	}
+}
 
-	idleTarget := w.factor * float64(w.idle)
-
-	// Under steady load nothing would show that a slow disk has become fast, so
-	// a window that rests on the idle latency closes briefly to measure it again.
-	if idleTarget <= float64(w.target) || outstanding < w.size/2 {
-		w.rounds = min(w.rounds, probeEvery-1)
-	}
-
-	w.usual += (min(latency, longestRound*max(w.usual, w.target)) - w.usual) / usualRounds
-	target := max(float64(w.target), idleTarget)
-	switch {
-	case float64(standing) > target:
-		w.size = max(minWindow, w.size*max(steepestDrop, (1+target/float64(standing))/2))
+func (w *Window) resize(latency, outstanding float64) {
+	idleTarget, standing := w.idleTarget(), float64(w.standing())
+	target := max(w.busyTarget(), idleTarget)
+	switch lately := float64(slices.Min(w.recent[max(0, len(w.recent)-2):])); {
+	case lately > collapseFactor*target && min(w.size, outstanding) > firstWindow:
+		w.size = max(firstWindow, min(w.size, outstanding)*2*target/lately)
+	case standing > target:
+		w.size = max(minWindow, min(w.size, max(firstWindow, 4*outstanding))*max(steepestDrop, (1+target/standing)/2))
 	case w.size > max(firstWindow, unseenFactor*outstanding):
 		w.size *= unusedDrop
-	case !w.critical && w.size < firstWindow && idleTarget > float64(w.target) && float64(standing) < idleTarget/2:
+	case w.level != Critical && w.size < firstWindow && idleTarget > float64(w.target) && standing < idleTarget/2:
 		w.size *= 2 // a slow disk has closed it, and its rounds are too long to open it by small steps
-	case float64(latency) < target:
-		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/float64(latency))/2))
+	case latency < target:
+		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/latency)/2))
 	}
 }
+
+// busyTarget is the latency to aim for, unless the disk and network are too slow for it.
+func (w *Window) busyTarget() float64 {
+	if w.level != Bulk {
+		return float64(w.target)
+	}
+	return float64(w.target) * min(max(w.stored/w.refused, 1), mostPatience)
+}
+
+// idleTarget is the least latency at which a busy shard still makes full batches.
+func (w *Window) idleTarget() float64 {
+	if w.level == Critical {
+		return criticalIdleFactor * float64(w.idle)
+	}
+	return normalIdleFactor * float64(w.idle)
+}
+
+// standing is the latency of the best of the last rounds.
+func (w *Window) standing() time.Duration { return slices.Min(w.recent) }
 
 // mean is the latency of the last rounds.
 func (w *Window) mean() time.Duration {

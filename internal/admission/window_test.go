@@ -13,6 +13,7 @@ type pipeline struct {
 	sync    time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
 	starved time.Duration // mean of a wait for a core, which hits a third of the syncs
 	speed   float64       // cost applied a second
+	refused float64       // cost that routers shed, for each unit applied
 
 	now, syncedAt, appliedAt time.Duration
 	outstanding              int
@@ -34,6 +35,7 @@ func (p *pipeline) run(d time.Duration) (used float64, latency time.Duration) {
 			p.applying = p.applying[1:]
 			p.outstanding -= b.cost
 			p.window.Observe(p.now, b.cost, p.now-b.since)
+			p.window.Refused(int(p.refused * float64(b.cost)))
 			cost += float64(b.cost)
 			costTime += float64(b.cost) * float64(p.now-b.since)
 		}
@@ -67,26 +69,26 @@ func (p *pipeline) startSync() {
 	}
 }
 
-func newPipeline(critical bool, sync time.Duration, writesPerSecond float64) *pipeline {
-	return &pipeline{window: NewWindow(critical), random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
+func newPipeline(level Level, sync time.Duration, writesPerSecond float64) *pipeline {
+	return &pipeline{window: NewWindow(level), random: rand.New(rand.NewPCG(1, 2)), sync: sync, speed: writesPerSecond * float64(Cost(350))}
 }
 
 func TestWindowFillsTheShardAndNoMore(t *testing.T) {
 	for _, c := range []struct {
-		critical   bool
+		level      Level
 		sync       time.Duration
 		rate       float64
 		maxLatency time.Duration
 	}{
-		{false, ms / 5, 600_000, 18 * ms},
-		{false, ms / 5, 15_000, 20 * ms},
-		{false, 2 * ms, 600_000, 18 * ms},
-		{false, 10 * ms, 150_000, 60 * ms},
-		{false, 50 * ms, 150_000, 300 * ms},
-		{true, ms / 5, 150_000, 4 * ms},
-		{true, 2 * ms, 150_000, 12 * ms},
+		{Normal, ms / 5, 600_000, 18 * ms},
+		{Normal, ms / 5, 15_000, 20 * ms},
+		{Normal, 2 * ms, 600_000, 18 * ms},
+		{Normal, 10 * ms, 150_000, 60 * ms},
+		{Normal, 50 * ms, 150_000, 300 * ms},
+		{Critical, ms / 5, 150_000, 4 * ms},
+		{Critical, 2 * ms, 150_000, 12 * ms},
 	} {
-		p := newPipeline(c.critical, c.sync, c.rate)
+		p := newPipeline(c.level, c.sync, c.rate)
 		p.run(3 * time.Second)
 		used, latency := p.run(60 * time.Second)
 		t.Logf("%+v: %.2f of capacity at %v", c, used, latency)
@@ -97,7 +99,7 @@ func TestWindowFillsTheShardAndNoMore(t *testing.T) {
 }
 
 func TestWindowFollowsAChangingDisk(t *testing.T) {
-	p := newPipeline(false, ms/5, 150_000)
+	p := newPipeline(Normal, ms/5, 150_000)
 	p.run(5 * time.Second)
 	p.sync = 50 * ms
 	p.run(5 * time.Second)
@@ -112,7 +114,7 @@ func TestWindowFollowsAChangingDisk(t *testing.T) {
 }
 
 func TestWaitsForACoreDoNotCloseTheWindow(t *testing.T) {
-	p := newPipeline(false, 2*ms, 30_000)
+	p := newPipeline(Normal, 2*ms, 30_000)
 	p.starved = 100 * ms
 	p.run(3 * time.Second)
 	if used, latency := p.run(60 * time.Second); used < 0.5 {
@@ -121,7 +123,7 @@ func TestWaitsForACoreDoNotCloseTheWindow(t *testing.T) {
 }
 
 func TestOneEmptyRoundIsNotTakenForASlowDisk(t *testing.T) {
-	w, now := NewWindow(false), time.Duration(0)
+	w, now := NewWindow(Normal), time.Duration(0)
 	round := func(cost int, latency time.Duration) {
 		now += latency + minRound
 		w.Observe(now, cost, latency)
@@ -141,7 +143,7 @@ func TestOneEmptyRoundIsNotTakenForASlowDisk(t *testing.T) {
 }
 
 func TestWindowStaysOpenAcrossMachines(t *testing.T) {
-	w, now := NewWindow(false), time.Duration(0)
+	w, now := NewWindow(Normal), time.Duration(0)
 	w.Observe(now, 0, 3*ms)
 	for range 100 {
 		now += 2 * minRound
@@ -154,7 +156,7 @@ func TestWindowStaysOpenAcrossMachines(t *testing.T) {
 
 // Slow syncs, as beside a snapshot, take the mean over 9 ms with no queue at all.
 func TestAShardThatKeepsUpKeepsItsWindow(t *testing.T) {
-	w := NewWindow(false)
+	w := NewWindow(Normal)
 	w.Observe(0, 0, ms/2)
 	for now := ms; now < 3*time.Second; now += ms {
 		if w.Observe(now, 80<<10, 12*ms); w.Size() < 12*80<<10 {
@@ -164,7 +166,7 @@ func TestAShardThatKeepsUpKeepsItsWindow(t *testing.T) {
 }
 
 func TestSlowShardGetsItsLatencyBackAfterWaitsForACore(t *testing.T) {
-	p := newPipeline(false, ms/5, 15_000)
+	p := newPipeline(Normal, ms/5, 15_000)
 	p.run(3 * time.Second)
 	p.starved = 100 * ms
 	p.run(20 * time.Second)
@@ -172,6 +174,30 @@ func TestSlowShardGetsItsLatencyBackAfterWaitsForACore(t *testing.T) {
 	p.run(60 * time.Second)
 	if _, latency := p.run(5 * time.Second); latency > 20*ms {
 		t.Errorf("latency is %v", latency)
+	}
+}
+
+func TestBulkWindowTradesLatencyForThroughputUntilItIsSwamped(t *testing.T) {
+	p := newPipeline(Bulk, ms/5, 150_000)
+	for _, c := range []struct {
+		refused     float64
+		least, most time.Duration
+	}{{0, 60 * ms, 90 * ms}, {9, 10 * ms, 18 * ms}, {0.5, 25 * ms, 36 * ms}} {
+		p.refused = c.refused
+		p.run(5 * time.Second)
+		if used, latency := p.run(5 * time.Second); used < 0.95 || latency < c.least || latency > c.most {
+			t.Errorf("%+v: %.2f of capacity at %v", c, used, latency)
+		}
+	}
+}
+
+func TestWindowClosesSoonWhenCapacityCollapses(t *testing.T) {
+	p := newPipeline(Normal, ms/5, 600_000)
+	p.run(3 * time.Second)
+	p.speed /= 30
+	p.run(3 * time.Second)
+	if used, latency := p.run(time.Second); used < 0.85 || latency > 30*ms {
+		t.Errorf("%.2f of capacity at %v", used, latency)
 	}
 }
 

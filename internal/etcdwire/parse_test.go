@@ -197,3 +197,22 @@ func BenchmarkParse(b *testing.B) {
 		}
 	}
 }
+
+func TestCreates(t *testing.T) {
+	mod := func(key string, result pb.Compare_CompareResult, revision int64) []*pb.Compare {
+		return []*pb.Compare{{Key: []byte(key), Result: result, Target: pb.Compare_MOD, TargetUnion: &pb.Compare_ModRevision{ModRevision: revision}}}
+	}
+	put := []*pb.RequestOp{putOp("a")}
+	for name, txn := range map[string]*pb.TxnRequest{
+		"a create":           {Compare: mod("a", pb.Compare_EQUAL, 0), Success: put},
+		"an update":          {Compare: mod("a", pb.Compare_EQUAL, 7), Success: put},
+		"if it exists":       {Compare: mod("a", pb.Compare_GREATER, 0), Success: put},
+		"if another is gone": {Compare: mod("b", pb.Compare_EQUAL, 0), Success: put},
+		"the other branch":   {Compare: mod("a", pb.Compare_EQUAL, 0), Failure: put},
+	} {
+		var r Request
+		if err := r.Parse(shardapi.OpTxn, marshal(t, txn)); err != nil || r.Creates(1) != (name == "a create") {
+			t.Errorf("%s: got %v and %v", name, r.Creates(1), err)
+		}
+	}
+}

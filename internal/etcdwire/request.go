@@ -7,6 +7,9 @@
 package etcdwire
 
 import (
+	"bytes"
+	"slices"
+
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -154,6 +157,15 @@ func (r *Request) Serializable() bool {
 		}
 	}
 	return len(ops) > 0 // unlike in etcd, where a Txn of compares alone may be stale
+}
+
+// Creates reports whether Ops[i] is a put that runs only if its key is absent, as kube-apiserver writes one.
+func (r *Request) Creates(i int) bool {
+	txn, put := &r.Ops[0], &r.Ops[i]
+	return put.Kind == Put && i < txn.Else && slices.ContainsFunc(r.Compares[txn.FirstCompare:txn.EndCompare], func(c Compare) bool {
+		counts := c.Target == pb.Compare_MOD || c.Target == pb.Compare_CREATE || c.Target == pb.Compare_VERSION
+		return counts && c.Result == pb.Compare_EQUAL && c.Number == 0 && bytes.Equal(c.Key, put.Key)
+	})
 }
 
 // InKeyOrder reports whether a Range wants its keys in ascending order.

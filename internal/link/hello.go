@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 2
+const Version = 3
 
 const (
 	magic         = "keyspace"

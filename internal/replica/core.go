@@ -82,7 +82,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.budget = admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk)
 	c.tickedAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.self.Shard.Class, p.now())
-	c.proposer.wake = make(chan struct{}, 1)
+	c.proposer.wake, c.proposer.window = make(chan struct{}, 1), c.newWindow()
 	for _, r := range p.self.Shard.Replicas {
 		if r != p.self {
 			c.peers[r.RaftID] = &peer{Replica: r}

@@ -58,7 +58,18 @@ func (c *core) resetProposerLocked() {
 	}
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.busyAt = c.now()
-	p.window = admission.NewWindow(c.self.Shard.Class == topology.Critical)
+	p.window = c.newWindow()
+}
+
+func (c *core) newWindow() *admission.Window {
+	switch c.self.Shard.Class {
+	case topology.Critical:
+		return admission.NewWindow(admission.Critical)
+	case topology.Bulk:
+		return admission.NewWindow(admission.Bulk)
+	default:
+		return admission.NewWindow(admission.Normal)
+	}
 }
 
 // enqueue copies the writes that a router has just sent into the queue.

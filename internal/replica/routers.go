@@ -21,7 +21,7 @@ type router struct {
 	conn *link.Conn
 
 	// The core's lock guards these.
-	demand            shardapi.Demand
+	flows             int // that have writes waiting
 	wroteAt, beaconAt time.Duration
 }
 
@@ -44,7 +44,7 @@ func (c *core) serveRouter(conn *link.Conn) {
 		c.mu.Unlock()
 	}()
 
-	in := intake{core: c, from: r}
+	in := intake{core: c, from: r, ttls: map[int64]time.Duration{}}
 	for {
 		kind, payload, err := conn.Receive()
 		if err == nil {
@@ -66,13 +66,15 @@ type intake struct {
 	request  etcdwire.Request
 	received batch
 	refused  bool
+	ttls     map[int64]time.Duration // of the TTL leases lately seen
 }
 
 func (in *intake) take(kind link.Kind, payload []byte) error {
 	if kind == shardapi.FrameDemand {
 		demand, err := shardapi.ParseDemand(payload)
 		in.mu.Lock()
-		in.from.demand = demand
+		in.from.flows = demand.Flows
+		in.proposer.window.Refused(demand.Refused)
 		in.mu.Unlock()
 		return err
 	}
@@ -129,7 +131,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 			return shardapi.Reply{Code: shardapi.WrongKey}
 		}
 		// A write in doubt may be in the log already, and only the log can tell its router.
-		if retryAfter, ok := in.withinBudget(put); !ok && !w.InDoubt {
+		if retryAfter, ok := in.withinBudget(put, in.request.Creates(i)); !ok && !w.InDoubt {
 			return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 		}
 	}
@@ -141,7 +143,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	now, flows, busy := c.now(), 0, 0
 	for r := range c.routers {
 		if r.busy(now) {
-			flows, busy = flows+r.demand.Flows, busy+1
+			flows, busy = flows+r.flows, busy+1
 		}
 	}
 	status, stats := c.node.Status(), c.store.Load().Stats()
@@ -159,7 +161,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 			continue
 		}
 		if c.role.serving {
-			beacon.Window = admission.Share(c.proposer.window.Size(), r.demand.Flows, flows, max(busy, 1))
+			beacon.Window = admission.Share(c.proposer.window.Size(), r.flows, flows, max(busy, 1))
 		}
 		r.beaconAt = now
 		r.conn.Send(shardapi.FrameBeacon, beacon.Append)

@@ -149,17 +149,18 @@ func ParseBeacon(b []byte) (Beacon, error) {
 
 // A Demand is what a router tells the leader of the writes that it holds back.
 type Demand struct {
-	Flows int // that have writes waiting
+	Flows   int // that have writes waiting
+	Refused int // the cost of those that it has shed since its last Demand
 }
 
 // Append appends the demand's encoding to b.
 func (d Demand) Append(b []byte) []byte {
-	return codec.AppendUint(b, uint64(d.Flows))
+	return codec.AppendUint(codec.AppendUint(b, uint64(d.Flows)), uint64(d.Refused))
 }
 
 // ParseDemand decodes what Demand.Append wrote.
 func ParseDemand(b []byte) (Demand, error) {
 	r := codec.NewReader(b)
-	d := Demand{Flows: int(uint32(r.Uint()))}
+	d := Demand{Flows: int(uint32(r.Uint())), Refused: int(uint32(r.Uint()))}
 	return d, r.Err()
 }

@@ -37,7 +37,7 @@ func TestRoundTrips(t *testing.T) {
 	roundTrip(t, ParseReadAnswer, ReadAnswer{ID: 1, Reply: reply})
 	roundTrip(t, ParseBeacon, Beacon{Epoch: 1, Term: 2, Index: 3, Serving: true, Healthy: true, Clock: 4, Window: 5, Revision: 6, Bytes: 7, BudgetBytes: 8})
 	roundTrip(t, ParsePage, Page{Count: 1, More: true, Items: 2, Next: body, Ahead: []Cut{{3, body}}, KVs: body})
-	roundTrip(t, ParseDemand, Demand{Flows: 1})
+	roundTrip(t, ParseDemand, Demand{Flows: 1, Refused: 2})
 	roundTrip(t, ParseChangesRequest, ChangesRequest{From: 1, Ranges: []KeyRange{{body, body}}, PrevKV: true, MaxBytes: 2, Wait: 3, Follow: true})
 	roundTrip(t, ParseChanges, Changes{Through: 1, Compacted: 2, Events: body})
 }

@@ -50,8 +50,8 @@ type writer struct {
 	unsent      bool // some of numbered have no attempt under way
 
 	progressAt, sweptAt, demandAt time.Duration
-	demand                        shardapi.Demand
-	ticking                       bool // the housekeeper is on its busy tick
+	demand                        shardapi.Demand // the flows that the leader has heard of, and the refusals that it has not
+	ticking                       bool            // the housekeeper is on its busy tick
 }
 
 type ended struct {
@@ -237,6 +237,7 @@ func (w *writer) end(write *Write, reply shardapi.Reply) {
 }
 
 func (w *writer) refuse(write *Write, retryAfter time.Duration) {
+	w.demand.Refused += write.Ticket.Cost
 	w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 }
 
@@ -268,8 +269,8 @@ func (w *writer) tick(now time.Duration) {
 	w.queue.Shed(now, stalled, w.refuse)
 
 	if d := (shardapi.Demand{Flows: w.queue.Flows()}); w.leader != nil && d != w.demand && now-w.demandAt >= demandEvery {
+		w.conn.Send(shardapi.FrameDemand, shardapi.Demand{Flows: d.Flows, Refused: w.demand.Refused}.Append)
 		w.demand, w.demandAt = d, now
-		w.conn.Send(shardapi.FrameDemand, d.Append)
 	}
 }
 

@@ -277,12 +277,22 @@ func TestFooting(t *testing.T) {
 	s.put(b, nil, 0)
 	s.grant(7, 60, shardapi.OK)
 	s.do(shardapi.OpDeleteRange, encode(&pb.DeleteRangeRequest{Key: []byte(b)}), shardapi.OK)
+	type footing struct {
+		tenant                uint64
+		tenantBytes, keyBytes int64
+		ttl                   time.Duration
+	}
+	find := func(key string, lease int64) (f footing) {
+		f.tenant, f.tenantBytes = s.Tenant([]byte(key))
+		f.keyBytes, f.ttl = s.Footing([]byte(key), lease)
+		return f
+	}
 	for range 2 {
-		size, tenant := int64(len(a))+100, s.Footing([]byte(a), 0).Tenant
-		same(t, "an update", s.Footing([]byte(a), 0), Footing{tenant, size, size, 0})
-		same(t, "a create", s.Footing([]byte("/registry/events/a/other"), 7), Footing{tenant, size, 0, time.Minute})
-		deleted := s.Footing([]byte(b), 0)
-		same(t, "a deleted key", []int64{deleted.TenantBytes, deleted.KeyBytes, int64(len(s.tenants.bytes))}, []int64{0, 0, 1})
+		size, tenant := int64(len(a))+100, find(a, 0).tenant
+		same(t, "an update", find(a, 0), footing{tenant, size, size, 0})
+		same(t, "a create", find("/registry/events/a/other", 7), footing{tenant, size, 0, time.Minute})
+		deleted := find(b, 0)
+		same(t, "a deleted key", []int64{deleted.tenantBytes, deleted.keyBytes, int64(len(s.tenants.bytes))}, []int64{0, 0, 1})
 		s.restore(s.save(s.Snapshot()))
 	}
 }

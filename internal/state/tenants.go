@@ -49,31 +49,25 @@ func (t *tenants) publish() {
 	t.pending = t.pending[:0]
 }
 
-// A Footing is what a put would find in the store.
-type Footing struct {
-	Tenant      uint64        // the key's, under a hash that is this store's own
-	TenantBytes int64         // live
-	KeyBytes    int64         // of the key and its present value; 0 if it has none
-	TTL         time.Duration // of the put's lease; 0 if that is not known here
+// Tenant returns a key's tenant, under a hash that is this store's own, and its live bytes. It does not wait for a write.
+func (s *Store) Tenant(key []byte) (tenant uint64, bytes int64) {
+	t := &s.tenants
+	tenant = t.of(key)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return tenant, t.bytes[tenant]
 }
 
-// Footing looks up a put's key and lease.
-func (s *Store) Footing(key []byte, lease int64) Footing {
-	t := &s.tenants
-	f := Footing{Tenant: t.of(key)}
-	t.mu.Lock()
-	f.TenantBytes = t.bytes[f.Tenant]
-	t.mu.Unlock()
-
+// Footing returns what a put would find: the bytes of the key and its present value, and its lease's TTL. Each is 0 if absent.
+func (s *Store) Footing(key []byte, lease int64) (keyBytes int64, ttl time.Duration) {
 	x := s.beginRead(nil)
 	defer x.endRead()
 	if s.closed {
-		return f
+		return 0, 0
 	}
 	if v := x.reader.Get(key, mvcc.At(s.revision)); v != nil {
-		f.KeyBytes = v.Size()
+		keyBytes = v.Size()
 	}
 	l, _ := s.leases.get(lease)
-	f.TTL = time.Duration(l.ttl) * time.Second
-	return f
+	return keyBytes, time.Duration(l.ttl) * time.Second
 }
