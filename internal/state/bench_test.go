@@ -24,8 +24,9 @@ import (
 )
 
 var (
-	benchKeys  = flag.Int("keys", 2_000_000, "keys that the benchmarks load")
-	benchValue = flag.Int("value", 700, "bytes in each of their values")
+	benchKeys    = flag.Int("keys", 2_000_000, "keys that the benchmarks load")
+	benchHistory = flag.Int64("history", 256<<20, "bytes of history beyond which they compact")
+	benchValue   = flag.Int("value", 700, "bytes in each of their values")
 )
 
 const benchBatch = 200
@@ -49,7 +50,7 @@ type workload struct {
 }
 
 func newWorkload(b *testing.B, keys int) *workload {
-	w := &workload{shard: newShard(b), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 64<<20), historyBytes: 256 << 20}
+	w := &workload{shard: newShard(b), random: rand.New(rand.NewPCG(1, 1)), noise: make([]byte, 64<<20), historyBytes: *benchHistory}
 	_, _ = rand.NewChaCha8([32]byte{}).Read(w.noise) // never fails
 	w.apply(shardapi.Command{Session: 1, Op: shardapi.OpOpenSession})
 	for range keys {

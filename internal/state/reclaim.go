@@ -10,11 +10,11 @@ const (
 // reclaim frees memory, now or with a later entry, and reports whether more is to be freed.
 //
 // A compaction lets go of a second's writes or more at once. To free them as fast as the budget
-// allows would slow every entry meanwhile, so a busy store frees only half as many again as it writes.
+// allows would slow every entry meanwhile, so a busy store frees only an eighth more than it writes.
 func (s *Store) reclaim(budget int, busy bool) bool {
 	w := &s.writer
 	if busy {
-		budget = min(budget, leastReclaim+int(s.db.Written()-w.written)*3/4)
+		budget = min(budget, leastReclaim+int(s.db.Written()-w.written)*9/16)
 	}
 	w.written = s.db.Written()
 	if !s.db.Reclaimable(s.pins.horizon(s.kept)) {

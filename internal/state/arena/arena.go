@@ -53,6 +53,7 @@ type class struct {
 	leastFree            int     // the fewest free slots since the last Settle
 	unwanted             int     // free slots that Settle has given up on
 	open                 []*slab // slabs with a free slot, except the one being emptied
+	recycled             []Ref   // slots that are marked as used, and wait for the next Alloc
 }
 
 // An Arena is a set of blocks. The zero value is ready to use.
@@ -97,6 +98,9 @@ func (a *Arena) Alloc(size int) Ref {
 		a.classes[index] = &class{slotBytes: slotBytes, slabSlots: max(slabBytes/slotBytes, 1)}
 	}
 	c := a.classes[index]
+	if len(c.recycled) > 0 {
+		return a.takeRecycled(c)
+	}
 	r := a.allocIn(c)
 	c.leastFree = min(c.leastFree, c.touched-c.used)
 	c.unwanted = min(c.unwanted, c.leastFree)
@@ -167,6 +171,7 @@ func (a *Arena) Untidy() bool { return a.emptying != nil || len(a.wasteful) > 0 
 // calls moved for each block that it has copied, while both copies are readable.
 func (a *Arena) Tidy(budget int, moved func(from, to Ref)) {
 	const unmapCost = 100
+	a.freeRecycled()
 	for budget > 0 && a.Untidy() {
 		s := a.emptying
 		switch {

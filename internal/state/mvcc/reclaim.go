@@ -83,8 +83,13 @@ func (db *DB) freeReplaced(v *Version) {
 }
 
 func (db *DB) free(ref arena.Ref) {
-	db.HistoryBytes -= db.versions.at(ref).Size()
-	db.versions.Free(ref)
+	v := db.versions.at(ref)
+	if v.keyLenAndFlags == 0 {
+		panic("mvcc: version freed twice")
+	}
+	db.HistoryBytes -= v.Size()
+	v.keyLenAndFlags = 0
+	db.versions.Recycle(ref)
 }
 
 func (db *DB) versionMoved(from, to arena.Ref) {

@@ -1,0 +1,50 @@
+package arena
+
+import (
+	"runtime"
+	"unsafe"
+)
+
+// A busy owner frees a scattered block for each that it allocates. Marking a slot free and finding
+// it again are each a wait for main memory, so Recycle hands it straight to the next Alloc.
+const (
+	mostRecycled      = 2048 // slots of one class
+	mostRecycledBytes = 2048 // of one slot
+	fetchRecycled     = 16   // slots are brought into the cache together
+	cacheLine         = 64
+)
+
+// Recycle is Free, but that the slot may count as used until the next Tidy, and that it may not notice a second call.
+func (a *Arena) Recycle(r Ref) {
+	s := a.slabs[r>>32]
+	if c := s.class; len(c.recycled) < mostRecycled && c.slotBytes <= mostRecycledBytes && s != a.emptying {
+		c.recycled = append(c.recycled, r)
+	} else {
+		a.Free(r)
+	}
+}
+
+func (a *Arena) takeRecycled(c *class) Ref {
+	n := len(c.recycled)
+	if n%fetchRecycled == 0 {
+		for _, r := range c.recycled[n-fetchRecycled:] {
+			for end := c.slotBytes; end > 0; end -= cacheLine {
+				runtime.KeepAlive(*(*byte)(unsafe.Add(a.At(r), end-1)))
+			}
+		}
+	}
+	r := c.recycled[n-1]
+	c.recycled = c.recycled[:n-1]
+	return r
+}
+
+func (a *Arena) freeRecycled() {
+	for _, c := range a.classes {
+		if c != nil {
+			for _, r := range c.recycled {
+				a.Free(r)
+			}
+			c.recycled = c.recycled[:0]
+		}
+	}
+}
