@@ -131,13 +131,13 @@ func (a *applier) restore() error {
 }
 
 func (a *applier) offerSnapshot() {
-	if a.conf == nil {
+	store := a.store.Load()
+	if a.conf == nil || store.Stats().Incomplete {
 		return
 	}
 	select {
-	case taken := <-a.snapshotOrders:
-		store := a.store.Load()
-		taken <- takenSnapshot{store.Snapshot(), a.at, a.conf, store.Stats()}
+	case order := <-a.snapshotOrders:
+		order.taken <- takenSnapshot{order.take(store), a.at, a.conf, store.Stats()}
 	default:
 	}
 }

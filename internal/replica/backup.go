@@ -60,7 +60,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 			break
 		}
 	}
-	snapshot, err := c.takeSnapshot(ctx)
+	snapshot, err := c.takeSnapshot(ctx, (*state.Store).Snapshot)
 	if err != nil {
 		return errors.New("this replica is applying nothing")
 	}

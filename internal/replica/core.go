@@ -42,9 +42,9 @@ type core struct {
 
 	diskJobs       *mailbox[consensus.DiskJob]
 	applyJobs      *mailbox[applyJob]
-	snapshotOrders chan chan<- takenSnapshot // for the applier
-	bulkReads      chan struct{}             // a slot for each that is running
-	answeringAt    atomic.Int64              // when the entry being applied last had a large reply, or 0
+	snapshotOrders chan snapshotOrder // for the applier
+	bulkReads      chan struct{}      // a slot for each that is running
+	answeringAt    atomic.Int64       // when the entry being applied last had a large reply, or 0
 	readable       atomic.Bool
 	lastCheck      atomic.Pointer[Check]
 	tickedAt       atomic.Int64
@@ -74,7 +74,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c := &core{
 		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](),
-		snapshotOrders: make(chan chan<- takenSnapshot), bulkReads: make(chan struct{}, bulkReaders()),
+		snapshotOrders: make(chan snapshotOrder), bulkReads: make(chan struct{}, bulkReaders()),
 	}
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
@@ -144,8 +144,10 @@ func (c *core) drive(step func(*consensus.Node)) {
 	c.ticks.wakeSooner(c.node, c.now)
 
 	status := c.node.Status()
-	inEpoch := c.store.Load().Stats().Epoch >= status.Epoch
-	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && inEpoch, healthy: status.Healthy && inEpoch}
+	stats := c.store.Load().Stats()
+	inEpoch := stats.Epoch >= status.Epoch
+	whole := inEpoch && !stats.Incomplete // a leader that serves has applied all that is committed, so it is complete
+	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && whole, healthy: status.Healthy && whole}
 	if now != c.role {
 		if now.serving != c.role.serving || now.term != c.role.term {
 			c.resetProposerLocked()

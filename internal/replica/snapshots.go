@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"errors"
 	"io"
 	"time"
 
@@ -19,6 +20,11 @@ const (
 	// longLogBytes take several seconds to replay.
 	longLogBytes = 5 << 30
 
+	// A lean snapshot frees no log until its history has been compacted. It is for a shard that has much history, and not for long.
+	leanHistoryAge = 30 * time.Second
+	leanSpareTime  = 10 * time.Second // that it waits beyond twice the age of its history
+	leanCheckEvery = 100 * time.Millisecond
+
 	snapshotCheckEvery = time.Second
 	snapshotRetryAfter = 10 * time.Second
 
@@ -34,11 +40,16 @@ type takenSnapshot struct {
 	stats state.Stats
 }
 
+type snapshotOrder struct {
+	take  func(*state.Store) *state.Snapshot
+	taken chan<- takenSnapshot
+}
+
 // takeSnapshot asks the applier for the state as it is after the next entry. The caller closes it.
-func (c *core) takeSnapshot(ctx context.Context) (takenSnapshot, error) {
+func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.Snapshot) (takenSnapshot, error) {
 	taken := make(chan takenSnapshot, 1)
 	select {
-	case c.snapshotOrders <- taken:
+	case c.snapshotOrders <- snapshotOrder{take, taken}:
 		return <-taken, nil
 	case <-ctx.Done():
 		return takenSnapshot{}, ctx.Err()
@@ -85,22 +96,55 @@ func (c *core) snapshotDue() bool {
 		(sizes.SinceSnapshot > sizes.Snapshot/2 || sizes.Snapshot > 2*allowance)
 }
 
+// saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
 func (c *core) saveSnapshot() error {
-	snapshot, err := c.takeSnapshot(c.ctx)
+	s := c.store.Load().Stats()
+	if s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2 {
+		err := c.save((*state.Store).LeanSnapshot)
+		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
+			return err
+		}
+		c.Log.Info("a snapshot will need its history", "why", err)
+	}
+	return c.save((*state.Store).Snapshot)
+}
+
+func (c *core) save(take func(*state.Store) *state.Snapshot) error {
+	snapshot, err := c.takeSnapshot(c.ctx, take)
 	if err != nil {
 		return err
 	}
 	defer snapshot.Close()
-	began := c.now()
+	began, took := c.now(), time.Duration(0)
 	meta := &raftpb.SnapshotMetadata{Index: &snapshot.at.Index, Term: &snapshot.at.Term, ConfState: snapshot.conf}
 	err = c.log.SaveSnapshot(meta, func(w io.Writer) error {
-		_, err := snapshot.WriteTo(cancelableWriter{c.ctx, w})
-		return err
+		if _, err := snapshot.WriteTo(cancelableWriter{c.ctx, w}); err != nil {
+			return err
+		}
+		snapshot.Close()
+		took = c.now() - began
+		return c.awaitUsable(snapshot, began)
 	})
 	if err == nil {
-		c.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", c.log.Sizes().Snapshot, "took", (c.now() - began).Round(time.Millisecond))
+		c.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", c.log.Sizes().Snapshot, "took", took.Round(time.Millisecond), "then_waited", (c.now() - began - took).Round(time.Millisecond))
 	}
 	return err
+}
+
+var errNotCompacted = errors.New("the history that the snapshot lacks has not been compacted")
+
+func (c *core) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error {
+	for {
+		if usable, err := snapshot.Usable(); usable || err != nil {
+			return err
+		}
+		if c.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
+			return errNotCompacted
+		}
+		if !c.await(time.After(leanCheckEvery)) {
+			return c.ctx.Err()
+		}
+	}
 }
 
 // truncateLog drops what the snapshot covers below keepFrom, and returns the applied index.

@@ -91,6 +91,13 @@ func (h *history) checkApplied(p *process) {
 	if p.store.Stats().Epoch != h.epoch {
 		return
 	}
+	if p.store.Stats().Incomplete {
+		if p.node.Serving() {
+			violated("replica %d serves without its history", p.id)
+		}
+		h.counts["entry applied without history"]++
+		return
+	}
 	all, index := p.store.Read(shardapi.OpRange, everything, nil), p.applied.Index
 	got := outcome{p.applied.Term, all.Revision, crc32.ChecksumIEEE(all.Body)}
 	want, known := h.outcomes[index]

@@ -9,28 +9,42 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keyspace/internal/consensus"
+	"keyspace/internal/state"
 )
 
 // planSnapshot saves snapshots and truncates the log far more often than the product does.
 func (p *process) planSnapshot() {
 	p.later(p.between(100*time.Millisecond, 2*time.Second), func() {
-		if !p.node.Status().Readable || p.conf == nil {
+		if !p.node.Status().Readable || p.conf == nil || p.store.Stats().Incomplete {
 			p.planSnapshot()
 			return
 		}
-		at, conf, snapshot := p.applied, p.conf, p.store.Snapshot()
-		p.saving = snapshot
-		p.once(&p.diskStalled, p.upTo(500*time.Millisecond), func() {
-			defer p.planSnapshot()
-			if p.saving != snapshot {
-				return
-			}
-			err := p.log.SaveSnapshot(&raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: conf}, writerOf(snapshot))
-			p.abandonSnapshot()
-			if err = errors.Join(err, p.log.Truncate(pick(p.world, at.Index+1, p.node.NeededFrom()))); err != nil {
-				p.explain(err)
-			}
-		})
+		at, take := p.applied, p.store.Snapshot
+		if at.Index%4 == 0 {
+			take = p.store.LeanSnapshot
+		}
+		p.saving = take()
+		p.planSave(p.saving, &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: p.conf}, p.upTo(500*time.Millisecond), 12)
+	})
+}
+
+// planSave waits for a lean snapshot to become usable, up to some number of tries.
+func (p *process) planSave(snapshot *state.Snapshot, meta *raftpb.SnapshotMetadata, delay time.Duration, tries int) {
+	p.once(&p.diskStalled, delay, func() {
+		usable, err := snapshot.Usable()
+		if !usable && err == nil && tries > 0 {
+			p.planSave(snapshot, meta, 400*time.Millisecond, tries-1)
+			return
+		}
+		defer p.planSnapshot()
+		defer p.abandonSnapshot()
+		if p.saving != snapshot || !usable {
+			return
+		}
+		err = p.log.SaveSnapshot(meta, writerOf(snapshot))
+		if err = errors.Join(err, p.log.Truncate(pick(p.world, meta.GetIndex()+1, p.node.NeededFrom()))); err != nil {
+			p.explain(err)
+		}
 	})
 }
 

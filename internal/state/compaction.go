@@ -65,6 +65,14 @@ func (t *timeline) writtenBy(when time.Duration) int64 {
 	return 0
 }
 
+// age returns how long ago the first period began.
+func (t *timeline) age(now time.Duration) time.Duration {
+	if len(t.periods) == 0 {
+		return 0
+	}
+	return now - t.periods[0].from
+}
+
 // settle returns the revision from which history must now be kept.
 func (t *timeline) settle(now time.Duration, kept int64) int64 {
 	for len(t.compactions) > 0 && now-t.compactions[0].at >= compactionGrace {

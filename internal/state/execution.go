@@ -51,6 +51,7 @@ func (x *execution) write() (code shardapi.Code, detail int64) {
 	if x.request == nil {
 		return shardapi.Malformed, 0
 	}
+	x.notePastReads()
 	if x.visitsTooMuch() {
 		return shardapi.TooMuchWork, 0
 	}
@@ -82,7 +83,7 @@ func (x *execution) replay(o outcome) bool {
 		switch op := &x.request.Ops[i]; {
 		case op.Kind == etcdwire.Put && !op.PrevKV, op.Kind == etcdwire.Txn && i == 0:
 			return true
-		case x.revision < x.kept || op.Revision > 0 && op.Revision < x.kept:
+		case x.revision < x.oldestHeld() || op.Revision > 0 && op.Revision < x.oldestHeld():
 			return false
 		case op.Kind == etcdwire.Txn:
 			x.succeeded[i] = x.holds(op)

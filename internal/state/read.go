@@ -29,11 +29,11 @@ func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
 	}
 	defer x.endRead()
 	code := shardapi.Fenced
-	if !s.closed && !loading {
+	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)
 	}
 	switch {
-	case s.closed:
+	case s.closed || x.incomplete():
 		return shardapi.Reply{Code: shardapi.Resend}
 	case code == shardapi.Compacted:
 		x.out = codec.AppendInt(x.out[:0], max(x.compacted, 0))

@@ -29,6 +29,7 @@ func Restore(r io.Reader) (*Store, error) {
 // A restoration fills a store that nobody else can see yet.
 type restoration struct {
 	store    *Store
+	format   byte
 	kind     byte // of the last record
 	session  *session
 	versions *mvcc.Restorer
@@ -42,8 +43,8 @@ func (rs *restoration) readAll(r io.Reader) error {
 	if string(block[:len(snapshotMagic)]) != snapshotMagic {
 		return fmt.Errorf("%w: not a snapshot", ErrCorrupt)
 	}
-	if format := block[len(snapshotMagic)]; format != snapshotFormat {
-		return fmt.Errorf("snapshot has format %d, and this build reads only format %d", format, snapshotFormat)
+	if rs.format = block[len(snapshotMagic)]; rs.format != wholeFormat && rs.format != leanFormat {
+		return fmt.Errorf("snapshot has format %d, and this build reads only formats %d and %d", rs.format, wholeFormat, leanFormat)
 	}
 	for rs.kind != endRecord {
 		block = block[:blockLengthBytes]
@@ -80,8 +81,11 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	case headRecord:
 		s.position = position{epoch: r.Uint(), clock: instant(), revision: r.Int(), compacted: r.Int(), kept: r.Int()}
 		s.timeline.retired, s.sessions.sweptAt, s.leases.lastSerial = r.Int(), instant(), r.Uint()
-		rs.versions = mvcc.NewRestorer(s.db, s.kept, s.revision)
-		return s.clock >= 0 && -1 <= s.kept && s.kept <= s.compacted && s.compacted <= s.revision &&
+		if s.heldFrom = s.kept; rs.format == leanFormat {
+			s.heldFrom = r.Int()
+		}
+		rs.versions = mvcc.NewRestorer(s.db, s.heldFrom, s.revision)
+		return s.clock >= 0 && s.kept <= s.heldFrom && s.heldFrom <= s.revision && -1 <= s.kept && s.kept <= s.compacted && s.compacted <= s.revision &&
 			1 <= s.revision && s.revision <= maxRevision
 	case periodRecord:
 		p := period{from: instant(), to: instant(), revision: r.Int(), retiredFrom: r.Int(), retiredTo: r.Int()}

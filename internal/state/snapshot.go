@@ -14,14 +14,17 @@ import (
 	"keyspace/internal/state/mvcc"
 )
 
-// A snapshot is snapshotMagic, a byte of snapshotFormat, and blocks. A block is
+// A snapshot is snapshotMagic, a byte of its format, and blocks. A block is
 // a length of four bytes, little-endian, and whole records. A record is a byte
 // of its kind and then fields in the forms of package codec, as the function
 // that writes it shows. sectionOf gives their order. Stores that have
 // applied the same entries write the same records.
+//
+// A lean snapshot has one more field in its head record, and a format of its own so that an older build says why it cannot read it.
 const (
-	snapshotMagic  = "keyspace state\n"
-	snapshotFormat = 1
+	snapshotMagic = "keyspace state\n"
+	wholeFormat   = 1
+	leanFormat    = 2
 
 	blockLengthBytes = 4
 	blockBytes       = mvcc.StepBytes
@@ -72,22 +75,30 @@ type Snapshot struct {
 }
 
 // Snapshot must be called between calls of Apply. It copies no keys or leases.
-func (s *Store) Snapshot() *Snapshot {
+func (s *Store) Snapshot() *Snapshot { return s.snapshotFrom(s.oldestHeld()) }
+
+func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pins.add(s.kept)
+	s.pins.add(revision)
+	at := s.position
+	at.heldFrom = revision
 	return &Snapshot{
-		store: s, gate: s.gate, position: s.position, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
+		store: s, gate: s.gate, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
 	}
 }
 
 // Close lets the store free what only the snapshot needed. It must not run beside WriteTo.
-func (p *Snapshot) Close() { p.release.Do(func() { p.store.pins.remove(p.kept) }) }
+func (p *Snapshot) Close() { p.release.Do(func() { p.store.pins.remove(p.heldFrom) }) }
 
 // WriteTo writes the snapshot while the store goes on applying. It holds no lock while it waits for w.
 func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	n, err := w.Write(append([]byte(snapshotMagic), snapshotFormat))
+	format := byte(wholeFormat)
+	if p.incomplete() {
+		format = leanFormat
+	}
+	n, err := w.Write(append([]byte(snapshotMagic), format))
 	out := blockWriter{w: w, written: int64(n), err: err, block: make([]byte, blockLengthBytes)}
 	p.writeBookkeeping(&out)
 	p.writeVersions(&out)
@@ -99,6 +110,9 @@ func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
 func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	out.record(headRecord, int64(p.epoch), int64(p.clock), p.revision, p.compacted, p.kept,
 		p.timeline.retired, int64(p.sessions.sweptAt), int64(p.lastSerial))
+	if p.incomplete() {
+		out.block = codec.AppendInt(out.block, p.heldFrom)
+	}
 	for _, t := range p.timeline.periods {
 		out.record(periodRecord, int64(t.from), int64(t.to), t.revision, t.retiredFrom, t.retiredTo)
 	}
@@ -151,7 +165,7 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 	defer h.release()
 	reader.Reset(s.db)
 	stopIfUseless()
-	reader.Dump(p.kept, p.revision, func(v *mvcc.Version, rank int64) {
+	reader.Dump(p.heldFrom, p.revision, func(v *mvcc.Version, rank int64) {
 		out.block = appendVersion(out.block, v, rank)
 		reader.Copied(int(v.Size()))
 	})

@@ -30,9 +30,11 @@ type Stats struct {
 	Revision        int64
 	CompactRevision int64 // 0 before the first compaction
 	Keys            int64
-	LiveBytes       int64 // of keys and values
-	HistoryBytes    int64 // of keys and values that were replaced or deleted and are still held
-	MemoryBytes     int64 // what holds both, with headers, index and free space
+	LiveBytes       int64         // of keys and values
+	HistoryBytes    int64         // of keys and values that were replaced or deleted and are still held
+	MemoryBytes     int64         // what holds both, with headers, index and free space
+	HistoryAge      time.Duration // since the compaction revision was written
+	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
 	Leases          int64
 	Clock           time.Duration
 	Epoch           uint64
@@ -70,11 +72,15 @@ type position struct {
 	// Reads below compacted fail. History is kept from an earlier revision for a
 	// few seconds more, for lists, watches and duplicates that were under way. Both are -1 at first.
 	compacted, kept int64
+
+	// These differ between replicas: see lean.go.
+	heldFrom  int64 // the store was restored without the history before this revision
+	pastReads uint64
 }
 
 // New returns an empty store at revision 1.
 func New() *Store {
-	s := &Store{position: position{revision: 1, compacted: -1, kept: -1}, leases: newLeases()}
+	s := &Store{position: position{revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
 	s.tenants.init()
 	s.db = mvcc.New(s.tenants.note)
 	s.freezeLocked()
@@ -107,7 +113,7 @@ func (s *Store) statsLocked() *Stats {
 	return &Stats{
 		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
-		Leases: int64(s.leases.byID.Len()),
+		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 	}
 }
 

@@ -1,0 +1,60 @@
+package replica_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"math/rand/v2"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/replica"
+	"keyspace/internal/shardapi"
+)
+
+// The values are rewritten, and compacted within seconds, until the leader has saved a snapshot without their history.
+func TestReplicasRestartAndRebuildFromALeanSnapshot(t *testing.T) {
+	s := startShard(t, 8<<20)
+	value, random := make([]byte, 1<<20), rand.NewChaCha8([32]byte{})
+	writes := int64(0)
+	s.await("a lean snapshot", func() bool {
+		_, _ = random.Read(value)
+		s.put("key", value)
+		writes++
+		// A put that fails adds to the log and not to the history, so a snapshot falls due sooner.
+		failing, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: []byte("key"), Value: value, Lease: 1})
+		s.client.Do(t.Context(), shardapi.OpPut, failing, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(failing))})
+		time.Sleep(100 * time.Millisecond) // to spare the disk
+		names, _ := filepath.Glob(filepath.Join(s.dataDir(s.leader()), "*.snap"))
+		return len(names) > 0 && isLean(names[len(names)-1])
+	})
+	restarted, wiped := s.leader(), s.replicas()[s.leader().RaftID%3]
+	s.wipe(wiped)
+	s.start(wiped)
+	s.awaitReady(wiped)
+	s.stop(restarted)
+	s.start(restarted)
+	s.awaitReady(s.replicas()...)
+
+	var check replica.Check
+	s.await("the replicas' hashes", func() bool {
+		answer := s.admin(s.leader(), http.MethodPost, "/check")
+		return json.Unmarshal(answer.Body.Bytes(), &check) == nil && !strings.Contains(answer.Body.String(), "problem")
+	})
+	if kv := s.get("key").GetKvs()[0]; len(check.Differing) > 0 || kv.GetVersion() != writes || !bytes.Equal(kv.GetValue(), value) {
+		t.Errorf("version %d after %d writes, and %+v", kv.GetVersion(), writes, check)
+	}
+}
+
+// isLean finds the state's format byte, which compression leaves as it is.
+func isLean(path string) bool {
+	snapshot, _ := os.ReadFile(path)
+	return bytes.Contains(snapshot, []byte("keyspace state\n\x02"))
+}
