@@ -18,7 +18,7 @@ const (
 
 	// A bulk shard that can nearly keep up aims for this many times as much, since a smaller window may cost
 	// the throughput that it lacks. The aim falls as refusals rise, and is plain once they match what is stored.
-	mostPatience = 5
+	mostPatience = 3
 	refusalSpan  = time.Second
 
 	// Two rounds at this many times the target show that capacity has collapsed, and cannot wait for four more.

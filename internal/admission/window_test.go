@@ -182,7 +182,7 @@ func TestBulkWindowTradesLatencyForThroughputUntilItIsSwamped(t *testing.T) {
 	for _, c := range []struct {
 		refused     float64
 		least, most time.Duration
-	}{{0, 60 * ms, 90 * ms}, {9, 10 * ms, 18 * ms}, {0.5, 25 * ms, 36 * ms}} {
+	}{{0, 40 * ms, 50 * ms}, {9, 10 * ms, 18 * ms}, {0.5, 25 * ms, 36 * ms}} {
 		p.refused = c.refused
 		p.run(5 * time.Second)
 		if used, latency := p.run(5 * time.Second); used < 0.95 || latency < c.least || latency > c.most {
