@@ -22,6 +22,7 @@ type election struct {
 	// The last silence that this replica gave up on, though the leader was heard again.
 	falseAlarmTicks, falseAlarmAt int
 
+	electedAt     int
 	quorumSilence int  // a leader's, at the last tick
 	resigned      bool // for want of a quorum, and has heard no leader since
 	quorumHeardAt int  // before that
@@ -96,12 +97,20 @@ func (n *Node) tickFollower() {
 	}
 }
 
-// yieldTo makes way for a replica that asks for a pre-vote and would get ours. Two
-// that campaign together would each grant the other's, and then split the vote.
-// It yields only once, since the other may be unable to reach a quorum.
-func (n *Node) yieldTo(m *raftpb.Message) {
+// adjustTurn adjusts this replica's turn to another's request for a pre-vote.
+//
+// It makes way for one that would get its vote. Two that campaign together would each
+// grant the other's, and then split the vote. It yields only once, since the other may be
+// unable to reach a quorum. After one with a shorter log, which may need its vote, it goes next.
+func (n *Node) adjustTurn(m *raftpb.Message) {
 	e, theirs := &n.election, Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-	if e.yielded || n.leader != 0 || m.GetTerm() <= n.term || theirs.Before(n.last) {
+	if e.yielded || n.leader != 0 || m.GetTerm() <= n.term {
+		return
+	}
+	if theirs.Before(n.last) {
+		if n.role == raft.StateFollower && e.fruitless == 0 {
+			e.campaignAt = min(e.campaignAt, n.now+turnTicks*n.patience/n.leastPatience)
+		}
 		return
 	}
 	if n.role == raft.StateFollower || (n.role == raft.StatePreCandidate && (n.last.Before(theirs) || m.GetFrom() < n.id)) {
@@ -123,7 +132,10 @@ func (n *Node) tickLeader() {
 	if silence <= n.election.quorumSilence {
 		n.outlasted(n.election.quorumSilence)
 	}
-	if n.election.quorumSilence = silence; silence >= n.patience {
+	// The writes that waited for a new leader come in a burst. If that loses a packet, TCP
+	// sends it again only after a hasty shard's whole patience.
+	settled := n.now-n.election.electedAt >= electionTicks
+	if n.election.quorumSilence = silence; silence >= n.patience && settled {
 		n.resign("no quorum has answered")
 		n.election.resigned, n.election.quorumHeardAt = true, n.now-silence
 		return
@@ -194,7 +206,7 @@ func (n *Node) leadershipChanged(newTerm bool) {
 		if e.resigned {
 			n.outlasted(n.now - e.quorumHeardAt)
 		}
-		*e = election{}
+		*e = election{electedAt: n.now}
 		n.recovery.forced = false
 		for _, p := range n.peers {
 			p.heardAt = n.now // they get a full timeout to answer

@@ -206,7 +206,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	switch t := m.GetType(); {
 	case t == raftpb.MsgPreVote:
 		n.forgetSilentLeader(n.patience * 2 / 3) // replicas' ticks differ in phase and rate
-		n.yieldTo(m)
+		n.adjustTurn(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return
 	}
