@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"net"
@@ -8,6 +10,9 @@ import (
 	"sort"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc/encoding"
+	grpcproto "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
@@ -16,6 +21,9 @@ import (
 	"keyspace/internal/shardapi"
 )
 
+// chunkKeys pods make one message of a stream.
+const chunkKeys = shardapi.PageBytes / (podBytes + mostOverhead)
+
 // A replay is a server with no store behind it: its answers are ready in memory.
 // A list from it takes the time of the client and the connection, which no store can beat.
 type replay struct {
@@ -23,14 +31,47 @@ type replay struct {
 	parts [][]byte // two for each key-value: all before its value, and the value
 }
 
-// timeFloor times the listings against a replay in this process.
-func timeFloor(ctx context.Context, o options, certs *certificates) (column, error) {
+func newReplay(pods int) *replay {
 	r, values := &replay{fixture: newFixture(podBytes)}, []byte(noise())
-	r.keys = o.pods
+	r.keys = pods
 	for i := range r.keys {
 		head := etcdwire.AppendLength(etcdwire.AppendBytes(nil, 1, []byte(r.key(i))), 5, podBytes)
 		r.parts = append(r.parts, append(etcdwire.AppendLength(nil, 2, len(head)+podBytes), head...), values[r.valueAt(i):][:podBytes])
 	}
+	return r
+}
+
+// timeDecoding times what clientv3 does with a listing's responses once they have come: it decodes
+// them one after another. There is no server and no connection, and one response stands for all.
+func timeDecoding(o options) (column, error) {
+	const frameBytes = 16 << 10 // the most that grpc-go accepts
+	c, codec := column{name: "decoding"}, encoding.GetCodecV2(grpcproto.Name)
+	for _, l := range listings(o) {
+		keys := min(o.pods, cmp.Or(l.pageKeys, o.pods))
+		if l.streamed {
+			keys = min(keys, chunkKeys)
+		}
+		var frames mem.BufferSlice
+		for frame := range slices.Chunk(bytes.Join(newReplay(keys).page(0, keys, keys), nil), frameBytes) {
+			frames = append(frames, mem.SliceBuffer(frame))
+		}
+		decoded, err := medianTime(func() (err error) {
+			for i := 0; i < o.pods/keys && err == nil; i++ {
+				err = codec.Unmarshal(frames, new(pb.RangeResponse))
+			}
+			return err
+		})
+		if err != nil {
+			return column{}, err
+		}
+		c.lists = append(c.lists, listTime{name: l.name, decoded: decoded})
+	}
+	return c, nil
+}
+
+// timeFloor times the listings against a replay in this process.
+func timeFloor(ctx context.Context, o options, certs *certificates) (column, error) {
+	r := newReplay(o.pods)
 	var config *tls.Config
 	if certs != nil {
 		pair, err := tls.LoadX509KeyPair(certs.server.Cert, certs.server.Key)
@@ -48,7 +89,7 @@ func timeFloor(ctx context.Context, o options, certs *certificates) (column, err
 	server.Stream(pb.KV_RangeStream_FullMethodName, r.stream)
 	go func() { _ = server.Serve(listener) }() // a failure shows in the client
 	defer server.Shutdown(ctx)
-	lists, err := r.timeListings(ctx, &store{certs: certs}, []string{listener.Addr().String()})
+	lists, err := r.timeListings(ctx, &store{options: o, certs: certs}, []string{listener.Addr().String()})
 	return column{name: "floor", lists: lists}, err
 }
 
@@ -78,7 +119,6 @@ func (r *replay) answer(call *rpc.Call) {
 }
 
 func (r *replay) stream(stream *rpc.Stream) error {
-	const chunkKeys = shardapi.PageBytes / (podBytes + mostOverhead)
 	for from := 0; from < r.keys; from += chunkKeys {
 		parts, size := r.page(from, min(from+chunkKeys, r.keys), r.keys), 0
 		for _, part := range parts {

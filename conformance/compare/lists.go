@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -35,12 +36,13 @@ type listing struct {
 
 // listings are kube-apiserver's: 1.37 fills a cache from a stream and 1.34 from
 // large pages, kubectl asks for small pages, and a careless client for none.
-func listings(pods int) []listing {
+// It returns those that are to be timed.
+func listings(o options) []listing {
 	all := []listing{{"stream", true, 0}, {"pages of 10,000", false, 10_000}, {"pages of 500", false, pageKeys}}
-	if pods <= maxUnpagedPods {
+	if o.pods <= maxUnpagedPods {
 		all = append(all, listing{"unpaged", false, 0})
 	}
-	return all
+	return slices.DeleteFunc(all, func(l listing) bool { return !o.only.MatchString(listsName + ": " + l.name) })
 }
 
 // A listTime is the median time of one listing, through clientv3 and through the same connection without decoding.
@@ -75,7 +77,7 @@ func (f *fixture) timeListings(ctx context.Context, s *store, endpoints []string
 	}
 	defer client.Close()
 	c := &caller{fixture: f, client: client}
-	for _, l := range listings(f.keys) {
+	for _, l := range listings(s.options) {
 		t := listTime{name: l.name}
 		if t.decoded, err = medianTime(func() error { return c.listDecoded(ctx, l) }); err == nil {
 			t.undecoded, err = medianTime(func() error { return c.listUndecoded(ctx, l) })

@@ -99,12 +99,16 @@ func run(ctx context.Context, o options) (err error) {
 		}
 		columns = append(columns, measured...)
 	}
-	if o.only.MatchString(listsName) {
+	if len(listings(o)) > 0 {
+		decoding, err := timeDecoding(o)
+		if err != nil {
+			return fmt.Errorf("decoding: %w", err)
+		}
 		floor, err := timeFloor(ctx, o, certs)
 		if err != nil {
 			return fmt.Errorf("floor: %w", err)
 		}
-		columns = append(columns, floor)
+		columns = append(columns, floor, decoding)
 	}
 	fmt.Printf("%d cores for a store, %d for clients, TLS %v\n", o.storeCores, runtime.NumCPU()-o.storeCores, o.tls)
 	return report(os.Stdout, columns)
@@ -140,7 +144,7 @@ func measureStore(ctx context.Context, o options, certs *certificates, start sta
 		}
 		columns = append(columns, c)
 	}
-	if o.only.MatchString(listsName) {
+	if len(listings(o)) > 0 {
 		fmt.Fprintln(os.Stderr, s.targets[0].name+":", listsName)
 		if err := timeLists(ctx, s, columns); err != nil {
 			return nil, fmt.Errorf("%s: %w", listsName, err)
