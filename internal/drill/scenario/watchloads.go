@@ -51,7 +51,9 @@ func millionWatches() act {
 	const (
 		growth   = "routers' growth for the watches, bytes"
 		resident = "routers' resident growth for the watches, bytes"
-		created  = 40 * time.Second
+		// Memory is read and the shared key written long after creationLimit, so that a slow creation misses only its own check.
+		creationLimit = 18 * time.Second
+		created       = 40 * time.Second
 	)
 	return act{
 		name: "million-watches", about: "every agent has 18 watches, one of a key that all share", length: 50 * time.Second,
@@ -66,7 +68,7 @@ func millionWatches() act {
 			return both.Wait()
 		},
 		judge: func(r *report.Report, w window) {
-			w.checkAllDone(r, actor.ConfigStreams, created-2*time.Second)
+			w.checkAllDone(r, actor.ConfigStreams, creationLimit)
 			allThere := r.Seconds.Between(w.from, w.from+created).Flow(actor.ConfigStreams).Stored == int64(r.Plan.Nodes)
 			each := r.Counts[growth] / int64(r.Plan.Nodes*actor.ConfigWatchesPerNode)
 			r.Check(report.Target, w.name+": an idle watch and its share of a stream take under 1 KB", fmt.Sprint(each, " bytes"), allThere && each < 1000)
