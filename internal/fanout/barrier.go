@@ -24,7 +24,7 @@ type barrier struct {
 
 type milestone struct {
 	reached atomic.Bool
-	waiting []*stream // guarded by Hub.mu until the barrier begins
+	waiting []*stream // guarded by Hub.nextMu until the barrier begins
 }
 
 func (m *milestone) announce() {
@@ -46,8 +46,8 @@ func (h *Hub) awaitFeed(s *stream) *barrier {
 }
 
 func (h *Hub) await(s *stream, of func(*barrier) *milestone) *barrier {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.nextMu.Lock()
+	defer h.nextMu.Unlock()
 	if h.nextBarrier == nil {
 		h.nextBarrier = new(barrier)
 		h.barrierWork.send()
@@ -60,10 +60,10 @@ func (h *Hub) await(s *stream, of func(*barrier) *milestone) *barrier {
 
 // readBarrier reports false if nobody waits for one.
 func (h *Hub) readBarrier(ctx context.Context) bool {
-	h.mu.Lock()
+	h.nextMu.Lock()
 	b := h.nextBarrier
 	h.nextBarrier = nil
-	h.mu.Unlock()
+	h.nextMu.Unlock()
 	if b == nil {
 		return false
 	}
@@ -100,8 +100,8 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 // dropEndedWaiters keeps streams that come and go during an outage from piling up.
 func (h *Hub) dropEndedWaiters() {
 	ended := func(s *stream) bool { return s.ctx.Err() != nil }
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.nextMu.Lock()
+	defer h.nextMu.Unlock()
 	if b := h.nextBarrier; b != nil {
 		b.read.waiting = slices.DeleteFunc(b.read.waiting, ended)
 		b.fed.waiting = slices.DeleteFunc(b.fed.waiting, ended)

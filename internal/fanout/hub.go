@@ -71,6 +71,9 @@ type Hub struct {
 
 	feedWork, catchUpWork, overtakeWork, barrierWork signal
 
+	nextMu      sync.Mutex
+	nextBarrier *barrier // not yet begun
+
 	mu         sync.Mutex
 	interests  index[interest]
 	rangeBytes int
@@ -86,9 +89,8 @@ type Hub struct {
 	passed  bool       // the last catch-up read did nothing for the oldest of them
 	lent    history
 
-	nextBarrier *barrier   // not yet begun
-	unfed       []*barrier // read, and waiting for head to reach them; about ascending
-	needLeader  map[*stream]struct{}
+	unfed      []*barrier // read, and waiting for head to reach them; about ascending
+	needLeader map[*stream]struct{}
 }
 
 // NewHub returns a running hub. It reads nothing until it has a watcher.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"iter"
 	"math/rand/v2"
+	"slices"
 )
 
 // An index maps names to values, and finds those whose spans hold a key in time
@@ -37,12 +38,26 @@ func (x *index[T]) get(name interestName) *node[T] {
 	return nil
 }
 
-// insert returns a new node for a name that has none.
+// insert returns a new node for a name that has none. It does not recurse down the
+// tree, since its callers are new goroutines that would grow their stacks under a lock.
 func (x *index[T]) insert(name interestName) *node[T] {
-	n := &node[T]{name: name, reach: name.end, priority: rand.Uint32()}
-	x.root = x.root.insert(n)
+	fresh := &node[T]{name: name, priority: rand.Uint32()}
+	place, above := &x.root, make([]*node[T], 0, 48)
+	for n := *place; n != nil && n.priority >= fresh.priority; n = *place {
+		if above, place = append(above, n), &n.right; name.compare(&n.name) < 0 {
+			place = &n.left
+		}
+	}
+	fresh.left, fresh.right = (*place).split(&name)
+	*place = fresh.measure()
+	for _, n := range slices.Backward(above) {
+		if laterEnd(n.reach, name.end) == n.reach {
+			break
+		}
+		n.reach = name.end
+	}
 	x.size++
-	return n
+	return fresh
 }
 
 // delete removes a name that has a node.
@@ -77,27 +92,18 @@ func (n *node[T]) find(key []byte, found []*T) []*T {
 	return found
 }
 
-func (n *node[T]) insert(fresh *node[T]) *node[T] {
-	if n == nil {
-		return fresh
+// split makes two trees of one: the names before this one, and those after it.
+func (n *node[T]) split(name *interestName) (before, after *node[T]) {
+	switch {
+	case n == nil:
+		return nil, nil
+	case name.compare(&n.name) < 0:
+		before, n.left = n.left.split(name)
+		return before, n.measure()
+	default:
+		n.right, after = n.right.split(name)
+		return n.measure(), after
 	}
-	n.reach = laterEnd(n.reach, fresh.name.end)
-	if fresh.name.compare(&n.name) < 0 {
-		n.left = n.left.insert(fresh)
-		if top := n.left; top.priority > n.priority {
-			n.left, top.reach = top.right, n.reach
-			top.right = n.measure()
-			return top
-		}
-	} else {
-		n.right = n.right.insert(fresh)
-		if top := n.right; top.priority > n.priority {
-			n.right, top.reach = top.left, n.reach
-			top.left = n.measure()
-			return top
-		}
-	}
-	return n
 }
 
 func (n *node[T]) delete(name *interestName) *node[T] {
