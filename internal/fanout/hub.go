@@ -74,6 +74,8 @@ type Hub struct {
 	nextMu      sync.Mutex
 	nextBarrier *barrier // not yet begun
 
+	// Watches come and go through turnstile, so that deliveries wait for mu behind one of them and not a crowd.
+	turnstile  sync.Mutex
 	mu         sync.Mutex
 	interests  index[interest]
 	rangeBytes int

@@ -48,6 +48,8 @@ func (n *interestName) compare(other *interestName) int {
 // add registers a watcher whose cursor is set. A barrier must have been read
 // first, so that a feed that was idle knows where to start.
 func (h *Hub) add(w *watcher, name interestName) error {
+	h.turnstile.Lock()
+	defer h.turnstile.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	n := h.interests.get(name)
@@ -70,6 +72,8 @@ func (h *Hub) add(w *watcher, name interestName) error {
 }
 
 func (h *Hub) remove(w *watcher) {
+	h.turnstile.Lock()
+	defer h.turnstile.Unlock()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	in := w.interest
