@@ -127,12 +127,12 @@ func TestAStormOfReadsLeavesTheGateBusy(t *testing.T) {
 
 func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const asks = 3 * maxItems // so some are refused at once or displaced, and some for their wait
+		const asks, waiting = 1024, 512 // the others are refused at once or displaced
 		g := NewGate(1)
 		holder, _ := g.Enter(t.Context(), Ticket{Normal, 0, 1}, 1)
 		var admitted, refused atomic.Int64
 		ask := func(flow Flow) {
-			g.Ask(Ticket{Normal, flow, 1}, 1, func(pass *Pass, err error) {
+			g.Ask(Ticket{Normal, flow, maxCost / waiting}, 1, func(pass *Pass, err error) {
 				if _, ok := errors.AsType[*RefusedError](err); ok {
 					refused.Add(1)
 					return
@@ -144,7 +144,7 @@ func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
 		for i := range Flow(asks) {
 			ask(i % 100)
 		}
-		if synctest.Wait(); runtime.NumGoroutine() > maxItems/2 || refused.Load() != asks-maxItems {
+		if synctest.Wait(); runtime.NumGoroutine() > waiting/2 || refused.Load() != asks-waiting {
 			t.Errorf("%d were refused, and there are %d goroutines", refused.Load(), runtime.NumGoroutine())
 		}
 		time.Sleep(maxDelay + 2*sweepInterval)
