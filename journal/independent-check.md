@@ -201,7 +201,7 @@ stored only 93 to 98% of renewals, because routers were cut off or lost power, a
 
 6. After 2 s without power, a flooded event replica did not vote for 39 s, until the flood had ended. Its proof waited for the replay of its log, which a vote
    does not need. With `5172b9f` it voted after 2 to 3 s, and after 13 s from an empty disk.
-7. **Open:** a router has one feed for all its watchers of a shard. When that falls behind the history of an expiring flood, all get the compaction error, even one that
+7. **Since [fixed](a-late-feed.md):** a router has one feed for all its watchers of a shard. When that falls behind the history of an expiring flood, all get the compaction error, even one that
    reads promptly and watches a quiet prefix. The promise allows it. It happened in three of four such runs, with 240 MiB of history. The check was left as strict as it was.
 8. **Open, and older than this work:** with the event leader on a machine that routers keep busy, a third as much is stored. A tenant with 100 events/s is then
    over its fair share among 200 flooding ones, and is refused.
