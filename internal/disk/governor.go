@@ -1,11 +1,12 @@
 package disk
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 )
 
-// A governor limits the rate of bulk bytes on a disk that has been shown to be full.
+// A governor finds the rate of bulk bytes that a disk bears.
 // It lies in shared memory, and one process at a time steps it, once in each window.
 //
 // Critical syncs are also late for reasons that no pace can cure: busy
@@ -19,7 +20,8 @@ type governor struct {
 	achieved   atomic.Int64 // bytes a second, over the last few windows
 	background atomic.Int64 // nanoseconds of lateness that a trial did not cure, fading
 
-	limit     atomic.Int64 // bytes a second, or 0
+	limit     atomic.Int64 // bytes a second; 0 at first
+	former    atomic.Int64 // the limit before the trial
 	trialLeft atomic.Int64 // windows
 	holdLeft  atomic.Int64 // windows in which the limit binds, times slackWindows
 
@@ -33,7 +35,13 @@ type governor struct {
 }
 
 const (
-	minRate = 32 << 20 // bulk work goes on however the critical syncs fare
+	startRate = 96 << 20
+	minRate   = 32 << 20 // bulk work goes on however the critical syncs fare
+
+	// The limit rises in each window with no lateness, so that a full disk's first stalls are
+	// short, until it is headroom times what writers use. It rises slowly from a suspected ceiling.
+	leap, rise = 1.5, 1.2
+	headroom   = 3
 
 	// A run has so many late windows, or one fewer if the disk is suspected already, and no longer gap.
 	runWindows = 3
@@ -70,6 +78,8 @@ func blend(average *atomic.Int64, sample, n int64) int64 {
 	return average.Add((sample - average.Load()) / n)
 }
 
+func (g *governor) rate() int64 { return max(cmp.Or(g.limit.Load(), startRate), minRate) }
+
 // wary reports whether the disk is suspected of being full, or has been found so.
 func (g *governor) wary() bool { return g.ceiling.Load() > 0 }
 
@@ -81,7 +91,7 @@ func (g *governor) step(w window) {
 		g.continueTrial(w, late)
 	} else if suspect := g.followRun(w, late); suspect > minRate {
 		g.suspect(suspect)
-	} else {
+	} else if g.late.Load() == 0 {
 		g.relax(rate)
 	}
 }
@@ -103,7 +113,7 @@ func (g *governor) followRun(w window, late bool) int64 {
 	}
 	g.onTime.Store(0)
 	needed := int64(runWindows)
-	if g.wary() && g.limit.Load() == 0 {
+	if g.wary() && g.holdLeft.Load() <= 0 {
 		needed--
 	}
 	if g.late.Add(1) < needed {
@@ -116,10 +126,11 @@ func (g *governor) followRun(w window, late bool) int64 {
 func (g *governor) suspect(rate int64) {
 	ceiling := g.ceiling.Load()
 	g.cleared.Store(0)
-	if g.limit.Load() > 0 || rate < ceiling/2 || rate > 2*ceiling {
+	if g.holdLeft.Swap(0) > 0 || rate < ceiling/2 || rate > 2*ceiling {
 		g.ceiling.Store(rate)
 		g.strikes.Store(0)
-		g.limit.Store(max(scale(rate, trialShare), minRate))
+		g.former.Store(g.rate())
+		g.limit.Store(scale(rate, trialShare))
 		g.trialLeft.Store(trialWindows)
 		return
 	}
@@ -128,7 +139,7 @@ func (g *governor) suspect(rate int64) {
 		hold *= holdGrowth
 	}
 	g.strikes.Store(strikes)
-	g.limit.Store(max(scale(blend(&g.ceiling, rate, 2), holdShare), minRate))
+	g.limit.Store(scale(blend(&g.ceiling, rate, 2), holdShare))
 	g.holdLeft.Store(hold)
 }
 
@@ -138,23 +149,30 @@ func (g *governor) continueTrial(w window, late bool) {
 		g.background.Store(min(2*int64(w.lateness), int64(paceWindow/4)))
 		g.trialLeft.Store(0)
 		g.ceiling.Store(0)
-		g.limit.Store(0)
+		g.limit.Store(g.former.Load())
 	case left == 0:
-		g.limit.Store(0)
+		g.limit.Store(g.ceiling.Load())
 	}
 }
 
-// relax lets a hold run out, and then the ceiling be disproved.
+// relax lets a hold run out, then the limit rise, and then the ceiling be disproved.
 func (g *governor) relax(rate int64) {
-	if limit := g.limit.Load(); limit > 0 {
+	limit := g.rate()
+	if g.holdLeft.Load() > 0 {
 		spent := int64(1)
 		if rate > scale(limit, holdShare) {
 			spent = slackWindows
 		}
-		if g.holdLeft.Add(-spent) <= 0 {
-			g.limit.Store(0)
-		}
-	} else if rate > scale(g.ceiling.Load(), holdShare) && g.cleared.Add(1) >= clearingWindows {
+		g.holdLeft.Add(-spent)
+		return
+	}
+	if rate > scale(g.ceiling.Load(), holdShare) && g.cleared.Add(1) >= clearingWindows {
 		g.ceiling.Store(0)
+	}
+	switch {
+	case g.wary() && rate > scale(limit, holdShare):
+		g.limit.Store(scale(limit, rise))
+	case !g.wary() && limit < headroom*rate:
+		g.limit.Store(scale(limit, leap))
 	}
 }

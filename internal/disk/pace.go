@@ -22,6 +22,9 @@ type pace struct {
 }
 
 const (
+	// paceLayout is in the name of the shared file, which outlives a build. Raise it when a field of pace changes.
+	paceLayout = 2
+
 	paceWindow = 100 * time.Millisecond
 
 	// A step may take quickSpan at the disk's best speed, and longestSpan at its average.
@@ -97,11 +100,10 @@ func (p *pace) synced(bytes int64, took time.Duration) {
 func (p *pace) reserve(now time.Time, bytes int) time.Duration {
 	at := now.UnixNano()
 	p.bytes.Add(int64(bytes))
-	limit := p.limit.Load()
-	if limit <= 0 || !p.protecting(now) {
+	if !p.protecting(now) {
 		return 0
 	}
-	cost := int64(bytes) * int64(time.Second) / limit
+	cost := int64(bytes) * int64(time.Second) / p.rate()
 	for {
 		next := p.next.Load()
 		due := max(next, at)

@@ -175,15 +175,17 @@ func TestPace(t *testing.T) {
 	}
 }
 
-// heldBack writes a flood's log, of 200 MiB/s, beside three critical logs. It returns for how long the flood was over 50 ms behind.
+// heldBack writes a flood's log, of 200 MiB/s, beside three critical logs. It returns
+// for how long the flood was over 50 ms behind, after the second in which the limit first rises to it.
 func heldBack(t *testing.T, d *device, length time.Duration) (held time.Duration) {
 	const every = 5 * time.Millisecond
 	shared, start := &pace{}, time.Now()
 	var logs sync.WaitGroup
-	for range 3 {
+	for i := range 3 {
 		f, err := newPacedFS(d, shared, Options{Critical: true}).Create("", Foreground)
 		must(t, err)
 		logs.Go(func() {
+			time.Sleep(time.Duration(1 + i)) // so that a run repeats
 			for time.Since(start) < length && f.Sync() == nil {
 				time.Sleep(time.Millisecond)
 			}
@@ -196,7 +198,7 @@ func heldBack(t *testing.T, d *device, length time.Duration) (held time.Duration
 		time.Sleep(time.Until(due))
 		_, err := f.WriteAt(block, 0)
 		must(t, errors.Join(err, f.Sync()))
-		if time.Since(due) > 50*time.Millisecond {
+		if time.Since(due) > 50*time.Millisecond && due.Sub(start) > time.Second {
 			held += every
 		}
 	}
@@ -210,27 +212,28 @@ func TestANeighboursStallsDoNotSlowAFloodThatFits(t *testing.T) {
 		stalls                 int
 		length, every, maxHeld time.Duration
 	}{
-		"one long stall":       {1, 1500 * ms, 0, 1800 * ms},
+		"one long stall":       {1, 1500 * ms, 0, 2000 * ms}, // and its backlog, at three times the flood's rate
 		"two stalls together":  {2, 60 * ms, 100 * ms, 150 * ms},
 		"a stall now and then": {10, 60 * ms, 1500 * ms, 300 * ms},
 		"a run of stalls":      {4, 60 * ms, 120 * ms, 1500 * ms}, // which looks like a full disk, and costs one trial
 	} {
-		synctest.Test(t, func(t *testing.T) {
-			d := &device{mibs: 2000, latency: ms / 5}
-			for i := range c.stalls {
-				d.stalls = append(d.stalls, stall{time.Now().Add(3*time.Second + time.Duration(i)*c.every), c.length})
-			}
-			if held := heldBack(t, d, 20*time.Second); held > c.maxHeld {
-				t.Errorf("%s held the flood back for %v", name, held)
-			}
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := &device{mibs: 2000, latency: ms / 5}
+				for i := range c.stalls {
+					d.stalls = append(d.stalls, stall{time.Now().Add(3*time.Second + time.Duration(i)*c.every), c.length})
+				}
+				held := heldBack(t, d, 20*time.Second)
+				if t.Log(held); held > c.maxHeld {
+					t.Errorf("want at most %v", c.maxHeld)
+				}
+			})
 		})
 	}
 }
 
 func TestPaceSurvivesClockJumps(t *testing.T) {
 	p, now := &pace{}, time.Unix(1e9, 0)
-	p.limit.Store(96 << 20)
-	p.holdLeft.Store(1000)
 	for _, jump := range []time.Duration{0, -time.Hour, 2 * time.Hour} {
 		now = now.Add(jump)
 		p.report(now, 0)

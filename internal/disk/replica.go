@@ -49,7 +49,7 @@ func pacePath(runDir, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x.pace", info.Sys().(*syscall.Stat_t).Dev)))
+	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, paceLayout)))
 	if HasVolatile {
 		path = VolatilePath(path, ".pace")
 	}
