@@ -163,9 +163,17 @@ func (w *Window) resize(latency, outstanding float64) {
 		w.size *= unusedDrop
 	case w.level != Critical && w.size < firstWindow && idleTarget > float64(w.target) && standing < idleTarget/2:
 		w.size *= 2 // a slow disk has closed it, and its rounds are too long to open it by small steps
-	case latency < target:
+	case latency < target && w.size < w.widest(target):
 		w.size = min(maxWindow, w.size*min(steepestRise, (1+target/latency)/2))
 	}
+}
+
+// widest keeps a lull from opening a patient window to many times what the shard stores in its target time.
+func (w *Window) widest(target float64) float64 {
+	if w.level != Bulk {
+		return maxWindow
+	}
+	return max(4*firstWindow, collapseFactor*w.stored*target/float64(refusalSpan))
 }
 
 // busyTarget is the latency to aim for, unless the disk and network are too slow for it.
