@@ -88,3 +88,9 @@ So there were two causes, and neither was in the store.
 The run with no leader is weak evidence alone: our probe also took a goroutine profile in it, though only after the shard had stopped. So
 `ShardReturnsWithItsNetwork` asks the store directly. It delays all bytes by 1.5 s and then 5 s, for 20 s each. In six tries the shard served
 again within 0.5 to 4 s, which includes the last delay. A round trip beyond 2.4 s stops a shard for as long as it lasts, and leaves nothing behind.
+
+## The router's queue ignored the wait for a leader
+
+`TestDefaultShardDown` once got `too many requests` in place of `no leader`. A write that had been sent waited out the whole grace, but one still in the queue met
+the queue's own limit of 3 s first, and was called overload. The test meets that when its router has yet to open a session. So the 6 s that starved machines were
+given applied only to writes already sent. With no leader the queue now waits as long as the grace, and what it drops is told `no leader`.

@@ -212,7 +212,7 @@ func (l *level[T]) delay(f *flow[T], cost int64) {
 	}
 }
 
-func (l *level[T]) shed(now time.Duration, excused bool, refuse func(T)) {
+func (l *level[T]) shed(now, longestWait time.Duration, excused bool, refuse func(T)) {
 	drop := func(f *flow[T], w waiter[T]) {
 		l.removed(f, w)
 		l.blame(now, f, excused)
@@ -230,7 +230,7 @@ func (l *level[T]) shed(now time.Duration, excused bool, refuse func(T)) {
 		if f.keepsGrowing() && l.impatient && now-f.front().since > growingDelay {
 			l.blame(now, f, excused)
 		}
-		for f.len() > 0 && now-f.front().since > maxDelay {
+		for f.len() > 0 && now-f.front().since > longestWait {
 			drop(f, f.popFront())
 		}
 	}

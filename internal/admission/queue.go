@@ -24,6 +24,9 @@ type Queue[T any] struct {
 	turn         int64         // the greatest level turn served so far
 	answeredAt   time.Duration // when the shard was last not stalled
 	excusedUntil time.Duration // a backlog before this time is a stall's doing
+
+	// Grace, where it is longer than the usual limit, is how long an item may wait.
+	Grace time.Duration
 }
 
 // NewQueue returns an empty queue.
@@ -85,7 +88,7 @@ func (q *Queue[T]) Shed(now time.Duration, stalled bool, refuse func(item T, ret
 		q.excusedUntil = now + stallAftermath
 	}
 	for i := range q.levels {
-		q.levels[i].shed(now, now < q.excusedUntil, func(item T) { refuse(item, jitter(retryHint)) })
+		q.levels[i].shed(now, max(maxDelay, q.Grace), now < q.excusedUntil, func(item T) { refuse(item, jitter(retryHint)) })
 	}
 }
 

@@ -84,6 +84,9 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 	}
 	w.leader = leader
 	w.failFast = leader == nil && now-w.leaderLost > grace
+	if w.queue.Grace = 0; leader == nil {
+		w.queue.Grace = grace
+	}
 	if leader == nil || (leader.conn == w.conn && leader.beacon.Term == w.term) {
 		return
 	}
@@ -241,6 +244,15 @@ func (w *writer) refuse(write *Write, retryAfter time.Duration) {
 	w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 }
 
+// shed ends a write that the queue has given up on. With no leader, that was not for overload.
+func (w *writer) shed(write *Write, retryAfter time.Duration) {
+	if w.leader == nil {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader, RetryAfter: retryAfter})
+	} else {
+		w.refuse(write, retryAfter)
+	}
+}
+
 // sweep times out numbered writes, and sends those that have no attempt under way.
 func (w *writer) sweep(now time.Duration) {
 	w.sweptAt, w.unsent = now, false
@@ -266,7 +278,7 @@ func (w *writer) tick(now time.Duration) {
 	}
 	w.pump(now)
 	stalled := w.leader == nil || (len(w.numbered) > 0 && now-w.progressAt > stalledAfter)
-	w.queue.Shed(now, stalled, w.refuse)
+	w.queue.Shed(now, stalled, w.shed)
 
 	if d := (shardapi.Demand{Flows: w.queue.Flows()}); w.leader != nil && d != w.demand && now-w.demandAt >= demandEvery {
 		w.conn.Send(shardapi.FrameDemand, shardapi.Demand{Flows: d.Flows, Refused: w.demand.Refused}.Append)
