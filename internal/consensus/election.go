@@ -104,13 +104,20 @@ func (n *Node) tickFollower() {
 // unable to reach a quorum. After one with a shorter log, which may need its vote, it goes next.
 func (n *Node) adjustTurn(m *raftpb.Message) {
 	e, theirs := &n.election, Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-	if e.yielded || n.leader != 0 || m.GetTerm() <= n.term {
+	if e.yielded || m.GetTerm() <= n.term {
 		return
 	}
 	if theirs.Before(n.last) {
 		if n.role == raft.StateFollower && e.fruitless == 0 {
-			e.campaignAt = min(e.campaignAt, n.now+turnTicks*n.patience/n.leastPatience)
+			next := n.now + turnTicks*n.patience/n.leastPatience
+			if n.leader != 0 {
+				next = max(next, e.heardLeaderAt+n.patience) // and hearing the leader again undoes this
+			}
+			e.campaignAt = min(e.campaignAt, next)
 		}
+		return
+	}
+	if n.leader != 0 {
 		return
 	}
 	if n.role == raft.StateFollower || (n.role == raft.StatePreCandidate && (n.last.Before(theirs) || m.GetFrom() < n.id)) {
