@@ -18,6 +18,9 @@ const (
 	// With no late ping for this long the storm is over, or there was only a stall.
 	calmAfter = 100 * time.Millisecond
 
+	// Pings may be late for this long before anything is held. A hold would only prolong a stall.
+	grace = 700 * time.Millisecond
+
 	longestHold     = time.Second
 	maxHeldRefusals = 1 << 17
 	releaseEvery    = time.Millisecond
@@ -33,7 +36,7 @@ const (
 //
 // The transport's lock guards it.
 type brake struct {
-	hold time.Duration // as of lateAt
+	late time.Duration // lateness, as of lateAt
 	held []heldRefusal // oldest first
 	// releasing says that releaseRefusals is going to run.
 	releasing bool
@@ -61,13 +64,16 @@ func (b *brake) queued(now time.Time) time.Duration {
 	return max(0, now.Sub(b.pingedAt)-b.quickest-pingSlack)
 }
 
-// holdNow returns how long to hold a refusal. That grows with the clock while a ping is late.
-// Otherwise it falls at half that speed, and quickly once the connection is calm.
-func (b *brake) holdNow(now time.Time) time.Duration {
+// lateness grows with the clock while a ping is late. Otherwise it falls
+// at half that speed, and quickly once the connection is calm.
+func (b *brake) lateness(now time.Time) time.Duration {
 	late := b.queued(now)
 	calm := min(now.Sub(b.lateAt), longestHold+late) - late
-	return min(max(0, b.hold-calm/2-4*max(0, calm-calmAfter))+late, longestHold)
+	return min(max(0, b.late-calm/2-4*max(0, calm-calmAfter))+late, grace+longestHold)
 }
+
+// holdNow returns how long to hold a refusal.
+func (b *brake) holdNow(now time.Time) time.Duration { return max(0, b.lateness(now)-grace) }
 
 func (c *serverConn) pingAckedLocked() {
 	b, now := &c.brake, c.t.in.now
@@ -75,7 +81,7 @@ func (c *serverConn) pingAckedLocked() {
 		return
 	}
 	if b.queued(now) > 0 {
-		b.hold, b.lateAt = b.holdNow(now), now
+		b.late, b.lateAt = b.lateness(now), now
 	}
 	if took := max(1, now.Sub(b.pingedAt)); b.quickest == 0 || took < b.quickest {
 		b.quickest = took

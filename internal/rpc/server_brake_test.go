@@ -33,7 +33,7 @@ func TestRefusalsWaitWhileAPingIsLate(t *testing.T) {
 	c.sync()
 	quickest := time.Since(began)
 	refuseUntilPinged()
-	time.Sleep(quickest + 2*pingSlack)
+	time.Sleep(quickest + 2*pingSlack + grace)
 
 	// Others overtake a held refusal, and so does a refusal that its deadline could not wait for.
 	began = time.Now()
@@ -56,8 +56,16 @@ func TestRefusalsWaitWhileAPingIsLate(t *testing.T) {
 
 func TestBrakeLetsGoWhenPingsAreQuick(t *testing.T) {
 	now := time.Now()
-	b := brake{hold: longestHold, lateAt: now, quickest: time.Millisecond}
+	b := brake{late: grace + longestHold, lateAt: now, quickest: time.Millisecond}
 	if before, after := b.holdNow(now), b.holdNow(now.Add(longestHold/2)); before != longestHold || after != 0 {
 		t.Errorf("the hold fell from %v to %v", before, after)
+	}
+}
+
+func TestOneStallHoldsNothing(t *testing.T) {
+	now := time.Now()
+	b := brake{pinging: true, pingedAt: now, quickest: time.Millisecond}
+	if stall, storm := b.holdNow(now.Add(500*time.Millisecond)), b.holdNow(now.Add(time.Second)); stall != 0 || storm == 0 {
+		t.Errorf("a ping that is half a second late holds refusals for %v, and a second, %v", stall, storm)
 	}
 }
