@@ -180,7 +180,8 @@ func (l *level[T]) credit(now time.Duration, f *flow[T]) int64 {
 // crowd is about the number of flooding flows.
 func (l *level[T]) crowd() int64 { return max(l.flooding[0], l.flooding[1]) }
 
-func (l *level[T]) pop(now time.Duration, f *flow[T]) waiter[T] {
+func (l *level[T]) pop(now time.Duration) waiter[T] {
+	f := l.byStart.flows[0]
 	w := f.popFront()
 	// A level may serve a flow that is a whole round early. If the clock leapt after it, all flooding flows would be due.
 	if ahead, crowd := f.start-l.clock, l.crowd(); crowd > 1 && ahead > 0 {

@@ -55,16 +55,6 @@ func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, Bulk) }
 // part of a window that other levels may not borrow: see Reserve.
 func (q *Queue[T]) PopReserved(now time.Duration) (T, bool) { return q.pop(now, Critical) }
 
-// PopQuiet takes back the item just pushed with t, if its flow is so far below its share that it would be
-// next anyway. It is for a part of the reserve, so that a quiet tenant does not wait for the window to open.
-func (q *Queue[T]) PopQuiet(now time.Duration, t Ticket) (item T, ok bool) {
-	l := &q.levels[t.Level]
-	if f := l.flows[t.Flow]; f != nil && f.len() == 1 && now >= f.floodingUntil && f.start < l.clock {
-		return l.pop(now, f).item, true
-	}
-	return item, false
-}
-
 func (q *Queue[T]) pop(now time.Duration, lowest Level) (item T, ok bool) {
 	var next Level
 	for i := System; i <= lowest; i++ {
@@ -76,7 +66,7 @@ func (q *Queue[T]) pop(now time.Duration, lowest Level) (item T, ok bool) {
 		return item, false
 	}
 	l := &q.levels[next]
-	w := l.pop(now, l.byStart.flows[0])
+	w := l.pop(now)
 	if lowest == Bulk { // the reserve comes on top of a level's share
 		q.turn = max(q.turn, l.turn)
 		l.turn += w.cost * levelShares[Critical] / levelShares[next]

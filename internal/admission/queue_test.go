@@ -287,28 +287,3 @@ func BenchmarkQueue(b *testing.B) {
 		})
 	}
 }
-
-func TestOnlyAFlowBelowItsSharePassesAFullWindow(t *testing.T) {
-	q := NewQueue[int]()
-	passes := func(flow Flow) bool {
-		ticket := Ticket{Bulk, flow, 1 << 10}
-		q.Push(0, ticket, 0)
-		_, ok := q.PopQuiet(0, ticket)
-		return ok
-	}
-	for range 100 {
-		q.Push(0, Ticket{Bulk, 1, 1 << 10}, 0)
-	}
-	for range 50 {
-		q.Pop(0)
-	}
-	passed := 0
-	for range 50 {
-		if passes(2) {
-			passed++
-		}
-	}
-	if passes(1) || passed != burstCredit>>10 || q.Len() != 101-passed {
-		t.Errorf("%d of a new flow's items passed, and %d items wait", passed, q.Len())
-	}
-}

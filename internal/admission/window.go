@@ -229,5 +229,5 @@ func Share(size, flows, allFlows, routers int) int {
 }
 
 // Reserve returns the cost that a router may have outstanding beyond its share,
-// for the items of Queue.PopReserved. Those of Queue.PopQuiet may have the first half.
+// for the items of Queue.PopReserved alone.
 func Reserve(share int) int { return max(share/2, minReserve) }

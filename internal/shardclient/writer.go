@@ -72,25 +72,9 @@ func (w *writer) submit(write *Write, now time.Duration) {
 		w.refuse(write, retryAfter)
 		return
 	}
-	if w.fill(now); w.letPass(write.Ticket, now) || w.unflushed*flushParts >= w.outstanding {
+	if w.fill(now); w.unflushed*flushParts >= w.outstanding {
 		w.flush()
 	}
-}
-
-// letPass sends a write that has just met a full window, if it is a quiet tenant's.
-func (w *writer) letPass(ticket admission.Ticket, now time.Duration) bool {
-	if w.leader == nil || w.session == 0 || w.queue.Len() == 0 {
-		return false
-	}
-	if share := w.leader.beacon.Window; w.outstanding >= share+admission.Reserve(share)/2 {
-		return false
-	}
-	write, ok := w.queue.PopQuiet(now, ticket)
-	if ok {
-		w.number(write, now)
-		w.attempt(write, now)
-	}
-	return ok
 }
 
 // follow notes the current leader, or nil, and moves unanswered writes to a new one.
