@@ -59,6 +59,7 @@ rises only while bulk is quiet. The first model gives 6 ms from either start, an
 and a real sync comes every 4 MiB. That commit's message claims too much: we never reproduced those runs, in which our own probe was syncing on the same disk. Alone, the two
 ways were level. Beside a program that syncs 50 times a second, the new one stored 127,000 and 137,000 events/s against 120,000 twice, with a lease p99 of 12 and 14 ms against 17 and 14.
 
-**Left open.** The ceiling is forgotten between snapshots, so each one begins with a stop or two of 20 to 45 ms on a capped disk. After a stall of 1.5 s that was not ours, a pod
-log was seen to stay slow for 8 s; we did not trace it. Only bytes are paced, not operations, so a disk
+**The second rule took stalls for ceilings**, and [a third](telling-a-full-disk-from-a-stall.md) has replaced it.
+
+**Left open.** Only bytes are paced, not operations, so a disk
 capped by IOPS is not protected. Reads are not paced. Two file systems on one device get a pace each.

@@ -27,3 +27,11 @@ It did wind up twice in `overload-crowd`, when other work starved the generator 
 So a hold now ends quickly after 100 ms of calm, which did not prevent the second of those.
 
 With the brake, and the stricter window that we had at the time, the quiet tenant's p99 was 99 to 109 ms in three runs, where it had been 905. Refusals took 290 to 630 ms.
+
+## A grace
+
+The brake was also why `overload-crowd` missed its refusal p99. A table by second showed all of the slow refusals in the two seconds after the crowd arrived, when pings are late for
+some hundreds of milliseconds whatever the client does. With the brake off, the p99 fell from 301 ms to 28.
+
+Spotting the same request twice would tell a retry from a stall at once, but a client that sends a new event for each refusal makes the same queue, as the drill's does. So pings must now be
+late for 700 ms before anything is held. The crowd's refusal p99 was then 36 and 21 ms. A real storm is relieved that much later: the quiet tenant's p99 over 24 s of it went from 169 to 303 ms, all from the first second.

@@ -48,3 +48,6 @@ refused. Equal floods pass at 12.
   floods it looked like one, and lost 6%. We blamed noise in the ranking, and tuned that in vain: the simulation had one TTL for all. The plan now looks
   no further ahead than the usual TTL of recent puts.
 - Refusing at the routers would be cheaper, but the leader would then see a flood's few probes and take it for a quiet tenant. Not built.
+- From 70% of the budget, every put was looked up under the store's lock, to see what it would replace. That held a router's connection to the pace of the writer's steps: 52 s into
+  a flood the shard fell from 150,000 a second to 100,000, with its own latency at 10 ms and its window wide open. A create replaces nothing, so it now skips the lookup, and each connection remembers the TTLs of recent leases.
+  The price is that a refused tenant's create of a key that exists is told "no space", not that it exists.
