@@ -47,19 +47,24 @@ func TestBackupBesideFaults(t *testing.T) {
 		mend()
 		s.WaitReady()
 	}
-	h := s.check()
+	s.restoreEach(began, s.check())
+}
+
+// restoreEach compares backups of the lease shard, begun at the given times, with the record.
+func (s *stage) restoreEach(began map[string]time.Duration, h *history.History) {
 	s.KillAll()
 	for dir, at := range began {
-		restored := harness.Start(t, harness.Options{Config: "shards: [leases, {name: events, replicas: 1}, {name: default, replicas: 1}]", Args: []string{"--restore", dir}})
-		checkRestored(t, restored.Client("leases"), h, at)
+		restored := harness.Start(s.t, harness.Options{Config: "shards: [leases, {name: events, replicas: 1}, {name: default, replicas: 1}]", Args: []string{"--restore", dir}})
+		checkRestored(s.t, restored.Client("leases"), "leases", h, at)
 		restored.KillAll()
 	}
 }
 
-func checkRestored(t *testing.T, client *clientv3.Client, h *history.History, began time.Duration) {
+func checkRestored(t testing.TB, client *clientv3.Client, shard string, h *history.History, began time.Duration) {
+	prefix := "/registry/" + shard + "/check-" // the recorder's keys
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	defer cancel()
-	list, err := client.Get(ctx, "/registry/leases/", clientv3.WithPrefix(), clientv3.WithKeysOnly())
+	list, err := client.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithKeysOnly())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -83,7 +88,7 @@ func checkRestored(t *testing.T, client *clientv3.Client, h *history.History, be
 			t.Fatalf("BROKEN: a backup of revision %d has %s at %d, where the log has %d", newest, key, got[key], want[key])
 		}
 	}
-	if ended := <-client.Watch(ctx, "/registry/leases/", clientv3.WithPrefix(), clientv3.WithRev(h.End)); !errors.Is(ended.Err(), rpctypes.ErrCompacted) {
+	if ended := <-client.Watch(ctx, prefix, clientv3.WithPrefix(), clientv3.WithRev(h.End)); !errors.Is(ended.Err(), rpctypes.ErrCompacted) {
 		t.Errorf("BROKEN: a watch from before a restore gets %+v", ended)
 	}
 }

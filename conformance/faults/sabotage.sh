@@ -35,6 +35,10 @@ without "a lease's timely end" 'Constantly' 'a TTL lease ends' \
 	internal/state/leases.go 's/l\.deadline = now + /l.deadline = now + time.Second + /'
 without "one revision of a watch feed" 'NoWriteDoes/three' 'a watch has no gap' \
 	internal/fanout/feed.go 's/if !in\.unpolled {/if !in.unpolled \&\& c.page.marks[i].revision%512 != 511 {/'
+without "a quiet watcher's place past a late feed" 'PassALateFeed' 'BROKEN' \
+	internal/fanout/overtake.go 's/w\.next = l\.through + 1/w.next = l.through + 9/'
+without "a lean snapshot's word that it lacks history" 'AskedForThePast' 'BROKEN' \
+	internal/state/restore.go 's/rs\.versions = mvcc\.NewRestorer(.*/&; s.heldFrom = s.kept/'
 without "the brake" 'SlowFollower' 'to serve again' \
 	internal/replica/ticks.go 's/c\.watchFollowersLocked()//'
 exit $missed
