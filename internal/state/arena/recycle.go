@@ -9,7 +9,7 @@ import (
 // it again are each a wait for main memory, so Recycle hands it straight to the next Alloc.
 const (
 	mostRecycled      = 2048 // slots of one class
-	mostRecycledBytes = 2048 // of one slot
+	mostRecycledBytes = 512  // of one slot; for larger ones, fetching costs more than it saves
 	fetchRecycled     = 16   // slots are brought into the cache together
 	cacheLine         = 64
 )
