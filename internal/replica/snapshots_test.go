@@ -22,9 +22,12 @@ import (
 // The values are rewritten, and compacted within seconds, until the leader has saved a snapshot without their history.
 func TestReplicasRestartAndRebuildFromALeanSnapshot(t *testing.T) {
 	s := startShard(t, 8<<20)
-	value, random := make([]byte, 1<<20), rand.NewChaCha8([32]byte{})
+	value, random := make([]byte, 512<<10), rand.NewChaCha8([32]byte{})
 	writes := int64(0)
-	s.await("a lean snapshot", func() bool {
+	for !savedLean(s.dataDir(s.leader())) {
+		if writes == 600 {
+			t.Fatal("the leader saves no lean snapshot")
+		}
 		_, _ = random.Read(value)
 		s.put("key", value)
 		writes++
@@ -32,9 +35,7 @@ func TestReplicasRestartAndRebuildFromALeanSnapshot(t *testing.T) {
 		failing, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: []byte("key"), Value: value, Lease: 1})
 		s.client.Do(t.Context(), shardapi.OpPut, failing, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(failing))})
 		time.Sleep(100 * time.Millisecond) // to spare the disk
-		names, _ := filepath.Glob(filepath.Join(s.dataDir(s.leader()), "*.snap"))
-		return len(names) > 0 && isLean(names[len(names)-1])
-	})
+	}
 	restarted, wiped := s.leader(), s.replicas()[s.leader().RaftID%3]
 	s.wipe(wiped)
 	s.start(wiped)
@@ -53,8 +54,12 @@ func TestReplicasRestartAndRebuildFromALeanSnapshot(t *testing.T) {
 	}
 }
 
-// isLean finds the state's format byte, which compression leaves as it is.
-func isLean(path string) bool {
-	snapshot, _ := os.ReadFile(path)
+// savedLean finds the state's format byte, which compression leaves as it is.
+func savedLean(dir string) bool {
+	names, _ := filepath.Glob(filepath.Join(dir, "*.snap"))
+	if len(names) == 0 {
+		return false
+	}
+	snapshot, _ := os.ReadFile(names[len(names)-1])
 	return bytes.Contains(snapshot, []byte("keyspace state\n\x02"))
 }

@@ -33,4 +33,5 @@ without "the refusal when most are lost" internal/consensus/recovery.go 's/case 
 without "the floor of an election" internal/consensus/recovery.go 's/r\.floor = floor//'
 without "the stalled leader's handover" internal/consensus/election.go 's/n\.watchOwnProgress()//'
 without "the lease clock's restart" internal/consensus/clock.go 's/c\.value, c\.at = stamp, now/c.value = stamp/'
+without "the wait before a lean snapshot is kept" internal/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
 exit $missed

@@ -152,7 +152,9 @@ func (w *world) awaitRecovery() {
 	w.require(recoveryLimit, "a lease does not expire", w.history.leasesEnded)
 	target := w.history.lastIndex
 	w.require(recoveryLimit, "a replica does not catch up", func() bool {
-		return !slices.ContainsFunc(w.machines, func(m *machine) bool { return m.process == nil || m.process.applied.Index < target })
+		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+			return m.process == nil || m.process.applied.Index < target || m.process.store.Stats().Incomplete
+		})
 	})
 }
 

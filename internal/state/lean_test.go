@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"os"
 	"testing"
 	"time"
 
@@ -94,6 +95,19 @@ func TestALeanSnapshotNeitherHoldsNorKeepsHistory(t *testing.T) {
 	s.do(shardapi.OpNewEpoch, codec.AppendUint(nil, 1), shardapi.OK) // as a forced recovery does, which may lack the later entries
 	_, kvs := s.page(shardapi.OpRange, &pb.RangeRequest{Key: []byte("k")})
 	same(t, "value", string(kvs[0].Value), "current")
+}
+
+// The file was saved by the first build that had this format, after two puts of "k", the second with lease 7. It is never regenerated.
+func TestFormat2StillOpens(t *testing.T) {
+	saved, err := os.ReadFile("testdata/format-2.state")
+	same(t, "error", err, nil)
+	s := newShard(t)
+	s.restore(saved)
+	s.expect(s.Read(shardapi.OpRevision, nil, nil), shardapi.Resend)
+	s.compact(3)
+	s.pass(compactionGrace)
+	_, kvs := s.page(shardapi.OpRange, &pb.RangeRequest{Key: []byte("k")})
+	same(t, "value, version and lease", []any{string(kvs[0].Value), kvs[0].Version, kvs[0].Lease}, []any{"current", int64(2), int64(7)})
 }
 
 func TestAWriteThatReadsThePastSpoilsALeanSnapshot(t *testing.T) {
