@@ -52,9 +52,10 @@ func (p *pacedFS) wrap(f File, use Use) File {
 }
 
 // Remove shortens a large file step by step first. Freeing all its blocks at once
-// would make one long journal commit, and perhaps a long discard.
+// would make one long journal commit, and perhaps a long discard. Each step delays
+// every sync on the disk, so it rests between steps for longer than they take.
 func (p *pacedFS) Remove(path string) error {
-	const freedPerStep = 16 << 20
+	const freedPerStep, restFactor, longestRest = 16 << 20, 4, 50 * time.Millisecond
 	f, err := p.FS.Open(path)
 	if err != nil {
 		return err
@@ -62,10 +63,12 @@ func (p *pacedFS) Remove(path string) error {
 	size, err := f.Size()
 	for err == nil && size > freedPerStep {
 		time.Sleep(p.pace.reserve(time.Now(), p.pace.stepBytes(time.Now())))
+		began := time.Now()
 		size -= freedPerStep
 		if err = f.Truncate(size); err == nil {
 			err = f.Sync()
 		}
+		time.Sleep(min(restFactor*time.Since(began), longestRest))
 	}
 	// On a full or failing disk the file must go all the same.
 	if removeErr := p.FS.Remove(path); removeErr != nil {
