@@ -118,6 +118,7 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 	w := &s.writer
 	fetchParsed(commands, parsed[:min(len(parsed), len(commands))])
 	var keys [mvcc.AheadKeys][]byte
+	var likely uint32
 	for i, c := range commands {
 		r := &w.requests[i]
 		if i < len(parsed) && len(parsed[i].Ops) > 0 {
@@ -130,14 +131,18 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 			if len(r.Compares) > 0 {
 				keys[i] = r.Compares[0].Key
 			}
+			if len(r.Compares) == 0 || r.Compares[0].Number != 0 { // or else it is a create
+				likely |= 1 << i
+			}
 		}
 	}
-	s.db.SeekAhead(keys[:len(commands)])
+	s.db.SeekAhead(keys[:len(commands)], likely)
 }
 
 // fetchParsed brings over what another core has decoded, all at once rather than as each part is wanted.
 func fetchParsed(commands []shardapi.Command, parsed []etcdwire.Request) {
 	const mostBytes = 1024
+	mvcc.Fetch(commands)
 	mvcc.Fetch(parsed)
 	for i := range parsed {
 		mvcc.Fetch(parsed[i].Ops)

@@ -14,10 +14,11 @@ const (
 	cacheLine         = 64
 )
 
-// Recycle is Free, but that the slot may count as used until the next Tidy, and that it may not notice a second call.
-func (a *Arena) Recycle(r Ref) {
-	s := a.slabs[r>>32]
-	if c := s.class; len(c.recycled) < mostRecycled && c.slotBytes <= mostRecycledBytes && s != a.emptying {
+// Recycle is Free for a block that was allocated with this size. But the slot
+// may count as used until the next Tidy, and a second call may go unnoticed.
+func (a *Arena) Recycle(r Ref, size int) {
+	index, slotBytes := classOf(size)
+	if c := a.classes[index]; len(c.recycled) < mostRecycled && slotBytes <= mostRecycledBytes && (a.emptying == nil || a.emptying.id != uint32(r>>32)) {
 		c.recycled = append(c.recycled, r)
 	} else {
 		a.Free(r)

@@ -1,6 +1,7 @@
 package mvcc
 
 import (
+	"math/bits"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -47,8 +48,10 @@ func (vs *versions) fetch(ref arena.Ref) {
 	keep(b[0] + b[headerBytes/2] + b[minSlotBytes-1])
 }
 
-func (v *Version) fetchKeyEnd() {
-	keep(*(*byte)(v.afterHeader(v.extended() + int(v.keyLen()) - 1)))
+// fetchKeyRest reads what fetch leaves of a key of the usual length.
+func (v *Version) fetchKeyRest() {
+	key := v.Key()
+	keep(key[len(key)/2] + key[len(key)-1])
 }
 
 func (v *Version) fetchData() {
@@ -57,16 +60,46 @@ func (v *Version) fetchData() {
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.
-func (db *DB) SeekAhead(keys [][]byte) {
-	if len(keys) < 2 || len(db.index.root.children) < 2 {
+// Bit i of likely says that key i probably exists.
+func (db *DB) SeekAhead(keys [][]byte, likely uint32) {
+	x := &db.index
+	if len(keys) < 2 || len(x.root.children) < 2 {
 		return // nothing to overlap, and perhaps an empty leaf
 	}
-	x, cursors := &db.index, db.ahead[:len(keys)]
-	var room [AheadKeys]step
-	steps := room[:len(keys)]
+	if bits.OnesCount32(likely) < AheadKeys/2 {
+		likely = 0
+	} else {
+		db.hints.prepare(db.Keys)
+	}
+	var room [2][AheadKeys]*cursor
+	var placeRoom [AheadKeys]*hint
+	hinted, others, places := room[0][:0], room[1][:0], placeRoom[:0]
 	for i, key := range keys {
-		cursors[i].restart(x, key)
-		steps[i] = step{x.root, x.root.bounds.rank(key)}
+		c := &db.ahead[i]
+		if c.restart(x, key); likely>>i&1 != 0 {
+			hinted, places = append(hinted, c), append(places, db.hints.of(key))
+		} else {
+			others = append(others, c)
+		}
+	}
+	if others = x.followHints(hinted, places, others); len(others) > 0 {
+		db.descend(others)
+	}
+	for i, c := range hinted {
+		if c.found && *places[i] != hintAt(c) {
+			*places[i] = hintAt(c)
+		}
+	}
+}
+
+// descend completes some cursors from the root.
+func (db *DB) descend(cursors []*cursor) {
+	x := &db.index
+	var room [AheadKeys]step
+	var keyRoom [AheadKeys][]byte
+	steps, keys := room[:len(cursors)], keyRoom[:len(cursors)]
+	for i, c := range cursors {
+		keys[i], steps[i] = c.key, step{x.root, x.root.bounds.rank(c.key)}
 	}
 	for depth := 1; steps[0].child().node != nil; depth++ {
 		for i, at := range steps {
@@ -88,8 +121,7 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		cursors[i].slot = cursors[i].leaf.candidate(keys[i])
 	}
 	var similar [AheadKeys]arena.Ref
-	for i := range cursors {
-		c := &cursors[i]
+	for i, c := range cursors {
 		similar[i] = c.leaf.entries[c.slot].ref()
 		keep(x.homes.at(c.leaf.home).above.index)
 	}
@@ -97,15 +129,14 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		db.versions.fetch(ref)
 	}
 	for _, ref := range similar[:len(keys)] {
-		db.versions.at(ref).fetchKeyEnd()
+		db.versions.at(ref).fetchKeyRest()
 	}
-	for i := range cursors {
-		c := &cursors[i]
+	for i, c := range cursors {
 		x.homes.at(c.leaf.home).above = steps[i]
 		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
 	}
-	for i := range cursors {
-		if c := &cursors[i]; !c.found {
+	for _, c := range cursors {
+		if !c.found {
 			Fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
 		}
 	}

@@ -88,8 +88,9 @@ func (db *DB) free(ref arena.Ref) {
 		panic("mvcc: version freed twice")
 	}
 	db.HistoryBytes -= v.Size()
+	size := headerBytes + v.extended() + int(v.Size())
 	v.keyLenAndFlags = 0
-	db.versions.Recycle(ref)
+	db.versions.Recycle(ref, size)
 }
 
 func (db *DB) versionMoved(from, to arena.Ref) {

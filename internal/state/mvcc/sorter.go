@@ -24,7 +24,7 @@ func (s *sorter) sort(vs *versions, refs []arena.Ref) {
 		vs.fetch(ref)
 	}
 	for _, ref := range refs {
-		vs.at(ref).fetchKeyEnd()
+		vs.at(ref).fetchKeyRest()
 	}
 	for i, ref := range refs {
 		s.keys, s.words = append(s.keys, vs.at(ref).Key()), append(s.words, uint64(i))
