@@ -118,7 +118,6 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 	w := &s.writer
 	fetchParsed(commands, parsed[:min(len(parsed), len(commands))])
 	var keys [mvcc.AheadKeys][]byte
-	var likely uint32
 	for i, c := range commands {
 		r := &w.requests[i]
 		if i < len(parsed) && len(parsed[i].Ops) > 0 {
@@ -131,12 +130,9 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 			if len(r.Compares) > 0 {
 				keys[i] = r.Compares[0].Key
 			}
-			if len(r.Compares) == 0 || r.Compares[0].Number != 0 { // or else it is a create
-				likely |= 1 << i
-			}
 		}
 	}
-	s.db.SeekAhead(keys[:len(commands)], likely)
+	s.db.SeekAhead(keys[:len(commands)])
 }
 
 // fetchParsed brings over what another core has decoded, all at once rather than as each part is wanted.

@@ -230,7 +230,7 @@ func BenchmarkRollout(b *testing.B) {
 	w.between = func() {
 		select {
 		case <-snapshots:
-			snapshots <- w.Snapshot()
+			snapshots <- w.LeanSnapshot()
 		default:
 		}
 	}

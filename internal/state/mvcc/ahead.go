@@ -1,7 +1,6 @@
 package mvcc
 
 import (
-	"math/bits"
 	"runtime"
 	"slices"
 	"unsafe"
@@ -60,46 +59,16 @@ func (v *Version) fetchData() {
 }
 
 // SeekAhead finds the keys that the writer is about to use. It changes no result.
-// Bit i of likely says that key i probably exists.
-func (db *DB) SeekAhead(keys [][]byte, likely uint32) {
-	x := &db.index
-	if len(keys) < 2 || len(x.root.children) < 2 {
+func (db *DB) SeekAhead(keys [][]byte) {
+	if len(keys) < 2 || len(db.index.root.children) < 2 {
 		return // nothing to overlap, and perhaps an empty leaf
 	}
-	if bits.OnesCount32(likely) < AheadKeys/2 {
-		likely = 0
-	} else {
-		db.hints.prepare(db.Keys)
-	}
-	var room [2][AheadKeys]*cursor
-	var placeRoom [AheadKeys]*hint
-	hinted, others, places := room[0][:0], room[1][:0], placeRoom[:0]
-	for i, key := range keys {
-		c := &db.ahead[i]
-		if c.restart(x, key); likely>>i&1 != 0 {
-			hinted, places = append(hinted, c), append(places, db.hints.of(key))
-		} else {
-			others = append(others, c)
-		}
-	}
-	if others = x.followHints(hinted, places, others); len(others) > 0 {
-		db.descend(others)
-	}
-	for i, c := range hinted {
-		if c.found && *places[i] != hintAt(c) {
-			*places[i] = hintAt(c)
-		}
-	}
-}
-
-// descend completes some cursors from the root.
-func (db *DB) descend(cursors []*cursor) {
-	x := &db.index
+	x, cursors := &db.index, db.ahead[:len(keys)]
 	var room [AheadKeys]step
-	var keyRoom [AheadKeys][]byte
-	steps, keys := room[:len(cursors)], keyRoom[:len(cursors)]
-	for i, c := range cursors {
-		keys[i], steps[i] = c.key, step{x.root, x.root.bounds.rank(c.key)}
+	steps := room[:len(keys)]
+	for i, key := range keys {
+		cursors[i].restart(x, key)
+		steps[i] = step{x.root, x.root.bounds.rank(key)}
 	}
 	for depth := 1; steps[0].child().node != nil; depth++ {
 		for i, at := range steps {
@@ -121,7 +90,8 @@ func (db *DB) descend(cursors []*cursor) {
 		cursors[i].slot = cursors[i].leaf.candidate(keys[i])
 	}
 	var similar [AheadKeys]arena.Ref
-	for i, c := range cursors {
+	for i := range cursors {
+		c := &cursors[i]
 		similar[i] = c.leaf.entries[c.slot].ref()
 		keep(x.homes.at(c.leaf.home).above.index)
 	}
@@ -131,12 +101,13 @@ func (db *DB) descend(cursors []*cursor) {
 	for _, ref := range similar[:len(keys)] {
 		db.versions.at(ref).fetchKeyRest()
 	}
-	for i, c := range cursors {
+	for i := range cursors {
+		c := &cursors[i]
 		x.homes.at(c.leaf.home).above = steps[i]
 		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
 	}
-	for _, c := range cursors {
-		if !c.found {
+	for i := range cursors {
+		if c := &cursors[i]; !c.found {
 			Fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
 		}
 	}

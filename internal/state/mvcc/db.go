@@ -47,7 +47,6 @@ type DB struct {
 	cursor  *cursor                // the writer's, which is one of ahead
 	ahead   [AheadKeys]cursor
 	doomed  []arena.Ref
-	hints   hints
 	sorter  sorter
 	resized func(key []byte, delta int64)
 }

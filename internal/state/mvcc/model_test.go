@@ -77,25 +77,6 @@ func (t *trial) write() {
 	}
 }
 
-// checkSeekAhead leaves hints, which the writes before its next call make stale.
-func (t *trial) checkSeekAhead() {
-	keys := make([][]byte, AheadKeys)
-	for range 100 {
-		for i := range keys {
-			keys[i] = t.key()
-		}
-		t.db.SeekAhead(keys, t.Uint32()|t.Uint32())
-		for i, key := range keys {
-			t.db.Expect(i)
-			var got etcdwire.KeyValue
-			if v := t.db.Latest(key); v != nil {
-				got = detached(v)
-			}
-			t.expect("Latest", got, t.live[string(key)])
-		}
-	}
-}
-
 func (t *trial) deleteMany() {
 	t.revision++
 	keys, lease := t.keyRange(), 1+t.Int64N(19)
@@ -230,7 +211,6 @@ func TestAgreesWithModel(tt *testing.T) {
 				if round%8 == 7 {
 					t.reload()
 				}
-				t.checkSeekAhead()
 				t.checkRanges()
 				t.checkChanges()
 				t.expect("Keys", t.db.Keys, int64(len(t.live)))

@@ -5,7 +5,6 @@ import "bytes"
 // Settle has Reclaim give back the spare memory that has not been needed since
 // the last call, and repack the index if it has lost half of its leaves.
 func (db *DB) Settle() {
-	db.hints.settle()
 	db.versions.Settle()
 	db.index.leaves.Settle()
 	db.log.memory.Settle()
