@@ -77,7 +77,7 @@ At 150,000/s on a quiet machine, the delivery p99 went from 6.8 and 7.1 s to 0.4
 
 **With compaction and snapshots.** Events that outlive the run give neither anything to do, so `long-rollout` lets them live 10 s. In 420 goroutine dumps of the leader,
 the apply loop was at work in 72% and waiting for the lock in 13%, or 65% and 27% once snapshots had begun. It is the limit. Readers could copy values outside the lock, which would need the
-arena to move nothing meanwhile; we did not build that. A 36 s flood that ended before any snapshot had p99s of 13 and 21 ms.
+arena to move nothing meanwhile; that [came later](taking-work-off-the-apply-loop.md). A 36 s flood that ended before any snapshot had p99s of 13 and 21 ms.
 
 **A late stall spoils the p99 of a 60 s run**, and we found it too late to fix. In the one that we sampled, the log was asleep in the disk's pace in 13 of 20 dumps, and the apply loop idle in 15.
 Leases had a p99 of 28 ms in the second before. A trial cuts bulk bytes to 60% for 0.8 s, which at this load alone delays over 1% of a minute's events. `first-working` stalled

@@ -53,7 +53,7 @@ Parsing a Txn in one pass took an update from 220-260 ns to 140 (e439edc). Five 
 
 Snapshot work still grows with the write rate, because a snapshot holds history. One of live keys alone, used once compaction had
 passed it, would not. It was not built: replaying the log on top of it would run old Txns without the history that they first saw,
-and whether a Txn is too large depends on that history.
+and whether a Txn is too large depends on that history. [A way round that](lean-snapshots.md) was found later.
 
 ## End to end
 
@@ -98,7 +98,7 @@ So on that machine the limit for swaps has moved from apply to the disk that thr
 answer to it. On a fresh one the minute gave 234,000 to 344,000/s, which is below its 30 s runs of 9fbfb15. Those had fewer snapshots, and
 the window and the pacing changed in between, so we cannot say which it was, nor rule out the decoder.
 
-Three things are worth trying next:
+Three things seemed worth trying next. [Lean snapshots](lean-snapshots.md) made the first two needless, and [the apply loop](taking-work-off-the-apply-loop.md) is the limit again.
 
 - **Keep replicas from saving together.** Their allowances differ by an eighth, but a compaction lowers all of them at once. Two began within a second.
 - **Let the log go before a snapshot.** A snapshot can wait, and a commit cannot.

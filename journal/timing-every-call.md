@@ -109,6 +109,10 @@ stream of 40,000 pods went from 188 to 134 ms, and a lone get of 1 MB from 2,140
 | Answer from the leader's memory, and have a new leader extend every lease | Leases end up to a whole TTL late after each election |
 | Confirm a watch that names its revision at once, and check compaction afterwards | The confirmation's header has a stale revision, where etcd's is current. The differential test compares it |
 
+We looked at the keep-alive once more, and changed nothing. Only the router can answer as soon as etcd does: a call that it answers itself takes 242 µs against etcd's 326 for a keep-alive,
+and one that asks the replicas and syncs nothing, a get, takes 600. So a renewal held only in a majority's memory would halve the time and still be slower than etcd,
+and a power cut to all would end its lease early.
+
 **A worse machine.** Two full runs on the 8-core machine had lone small writes at 1.4 to 1.8 times etcd's time without TLS, and 0.7 to 1.3 with it.
 Nine runs each of the old and new code, in turn, gave 790 to 1,800 µs for a lone put before and 1,010 to 1,720 after, so no loss was established. The first put of a fresh
 cluster sometimes took half a second there, in etcd too. `compare` times one store minutes after the other, so such drift goes straight into its ratios. Running both at once would fix that,
