@@ -53,8 +53,40 @@ When the 1,000 stalled watchers wake, they read 8 GB in 5 s through the process 
 Two smaller things. A stopping router refused the calls that crossed its GOAWAY, up to 9 of 72,000 renewals; it now gives 100 ms of notice.
 And the drill emptied a replica by deleting 12 GB at once from the disk that all share, which stalled every sync for a second; it now frees them slowly.
 
-The relist storm's pod write p99 was 34 ms in one run and 68 and 90 ms in two later ones, all on a busy machine. Most seconds had 20 to 40 ms. The excess came
-from a few seconds of 80 to 210 ms, at the storm's start in one run and in its middle in the other. What writes wait for then was not traced.
+## What writes waited for in the relist storm
+
+The storm's pod write p99 was 68 and 90 ms on a busy machine. Histograms of one run put the leader's commit p99 under 16 ms and the router's near 50, so
+we took execution traces of the router, and listed every wait of over 8 ms by its stack.
+
+| Seen | Cause | Change |
+|---|---|---|
+| Collections of 130 to 256 ms, against 33 before the storm; up to 1,800 runnable goroutines; convoys of 100 ms on the gate's and the connections' locks | Each of 16,000 waiting lists had a goroutine, and so did each of 17,000 refusals a second | A list gets a goroutine only when it is let in (4c7b139) |
+| 2,000 s of waiting for the hub's lock in 6 s of creating watches | The treap's insertion recursed, so each new goroutine grew its stack under the lock. Joining a barrier took that lock too | Insertion is a loop, and barriers have their own lock |
+| A second with a delivery p99 of 350 to 780 ms, half a minute into the storm in nearly every run | The agents closed 60,000 streams, and the feed queued for the hub's lock behind them all | Watches come and go through a turnstile, one at a time |
+
+The first two, on a quiet machine, old and new in turn:
+
+| | Before | After |
+|---|---|---|
+| Pod write p99 in the storm, ms | 313 (the host withheld 1.6 cores), 33.5, 29.6 | 27.4, 25.7, 25.7 |
+| Creating 1,020,000 watches, s | 17, 16, 15 | 13, 13, 11 |
+
+So most of the first miss was the busy machine. The storm and its clients keep 20 cores busy, and the clients outrank the store. Held to 24 cores beside
+other work, the p99 was 54 ms before the changes, and 141 and 196 ms after them. In the last of those it was the leader that stalled, for the next reason.
+Lists do not slow down when writes do; with 140 s of their allowance unused, that is the next thing to try.
+
+## Two stalls that are the machine's
+
+- **A page's first touch.** On these virtual machines the host supplies memory on first use. In the trace, all three pod replicas spent 41 to 66 ms in
+  `MADV_POPULATE_WRITE` at the same moment. A quiet but fresh machine had four seconds in its first 140 with a pod write p99 of 95 to 207 ms, while leases and a probe's
+  syncs were on time. The published runs therefore touch the machine's memory first.
+- **The disk.** A separate process synced 4 KiB every 20 ms through each run. In six quiet runs it met two stalls, of 54 and 81 ms. Those same seconds had lease p99s of
+  62 and 121 ms, and both came just after the load, as did the one lease p99 of 803 ms on the busy machine. That run had no probe, and nothing like it came again.
+
+## The allowance for creating a million watches
+
+It went from 18 s to 38 s in c1405dc, with no review. That commit was right to read memory later, and to fail checks that had nothing to measure. But the limit was
+written as the window less 2 s, so it grew by accident, and would have hidden the convoy above. It is now a constant of its own, and 18 s again.
 
 ## A restart passed only because the drill is short
 
