@@ -69,7 +69,7 @@ func (a *Ballast) Run(ctx context.Context) { a.env.SleepUntil(ctx, a.env.Plan.Le
 // Settle implements Actor.
 func (a *Ballast) Settle(ctx context.Context) {
 	if n, err := a.pool.Count(ctx, ballastPrefix(a.env.Plan)); err != nil {
-		a.env.Recorder.Count(record.Unchecked, 1)
+		a.env.Recorder.Unchecked("other objects", err)
 	} else if n != int64(a.Count) {
 		a.env.Recorder.Wrong("%d other objects were stored, and %d are counted", a.Count, n)
 	}

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"keyspace/internal/drill/client"
-	"keyspace/internal/drill/record"
 )
 
 // watch opens one watch of the whole flood, or one for each namespace if those may be in different shards.
@@ -71,7 +70,7 @@ func (f *Flood) Settle(ctx context.Context) {
 		least = 0
 	}
 	if err != nil {
-		f.recorder.Count(record.Unchecked, 1)
+		f.recorder.Unchecked(f.Flow, err)
 	} else if count < least || count > most {
 		f.recorder.Wrong("%s: the store holds %d keys, where there must be from %d to %d", f.Flow, count, least, most)
 	}

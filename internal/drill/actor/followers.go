@@ -99,7 +99,7 @@ func (a *Followers) Run(ctx context.Context) {
 	a.env.SleepUntil(ctx, a.To)
 	now, err := a.followers[0].count(ctx)
 	if err != nil {
-		a.env.Recorder.Count(record.Unchecked, 1)
+		a.env.Recorder.Unchecked("the followers' keys", err)
 		return
 	}
 	deadline := time.Now().Add(catchUpLimit)
@@ -212,7 +212,7 @@ func (f *follower) finish(ctx context.Context, revision int64, deadline time.Tim
 		Revision: revision, MinModRevision: f.listed + 1, KeysOnly: true,
 	})
 	if err != nil {
-		f.env.Recorder.Count(record.Unchecked, 1)
+		f.env.Recorder.Unchecked("a follower's keys", err)
 		return
 	}
 	if stored.Count != f.keys {

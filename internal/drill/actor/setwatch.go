@@ -105,6 +105,6 @@ func (s *Set) List(ctx context.Context, l client.Listing, first, n int) (revisio
 func (s *Set) Settle(ctx context.Context) {
 	s.settle(ctx, func(tag uint32) *client.Watch { return s.objects[tag].watch })
 	if _, _, err := s.List(ctx, client.Listing{Prefix: s.Prefix, PageKeys: listPageKeys, KeysOnly: true}, 0, s.Size); err != nil {
-		s.recorder.Count(record.Unchecked, 1)
+		s.recorder.Unchecked(s.Flow, err)
 	}
 }

@@ -27,6 +27,7 @@ type Recorder struct {
 	flows  map[string]*Flow
 	counts map[string]int64
 	wrong  []string
+	unread []string
 }
 
 // Flow returns the flow with that name, which it makes at first use.
@@ -62,11 +63,24 @@ func (r *Recorder) Wrong(format string, args ...any) {
 	}
 }
 
+// Unchecked records a final read that failed, which fails the drill.
+func (r *Recorder) Unchecked(of string, err error) {
+	r.Count(Unchecked, 1)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.unread) < maxExamples {
+		r.unread = append(r.unread, fmt.Sprintf("the final read of %s: %v", of, err))
+	}
+}
+
 // Take returns all that was recorded since the last call.
 func (r *Recorder) Take() Sample {
 	r.mu.Lock()
 	s := Sample{Flows: map[string]Tally{}, Errors: map[string]int64{}, Counts: r.counts, Wrong: r.wrong}
-	r.counts, r.wrong = nil, nil
+	for _, why := range r.unread {
+		s.Errors[why]++
+	}
+	r.counts, r.wrong, r.unread = nil, nil, nil
 	flows := maps.Clone(r.flows)
 	r.mu.Unlock()
 
