@@ -2,7 +2,7 @@
 
 Partitions, placement and leader balancing had never run beyond one machine. The aims: nothing grows with the square of the cluster, an idle
 replica costs under 1% of a core and 30 MB, writes grow linearly to 2,000,000/s, and the lease promise holds through faults.
-docs/sizing.md has the figures that stand. This has how we got them.
+docs/sizing.md has the figures that stand. This has how we got them, and [two-failovers-a-minute.md](two-failovers-a-minute.md) how the faults came to pass at full size.
 
 ## Routers times replicas
 
@@ -147,3 +147,32 @@ since every process read the cluster file twice and kept both copies; one copy s
 
 Five runs were lost to a script that stopped the last cluster only if its program was named `keyspace`. The old processes went on in deleted directories, and we first
 blamed the variant under test. One more missed its start time.
+
+# The third round
+
+This time every machine that we asked for started: 175 in two minutes, and 355 in under four.
+
+## Which large run
+
+| Option | Core-hours a minute | Verdict |
+|---|---|---|
+| 1,000 one-core machines | 17 | Ten minutes to start would have been half of what we had, with no second try |
+| 300 two-core stores of ten replicas | 13 | Our generators could not saturate it, so it would say nothing about growth |
+| **126 two-core stores of three replicas** | 8 | Run twice. It settles both rates, and leaves enough to fix what it finds |
+| **300 one-core stores of ten replicas** | 9 | Run once, after a model at a tenth of the size, which gave the base for growth |
+
+The first run on 126 stored 2,584,150 events/s, and the second, with bulk leaders off the lease machines, 2,565,491. Placement would give the lease replicas machines of their
+own at these sizes, so we pinned a full share of event replicas beside them. Nothing in the product needed changing for 1,000 partitions: all had leaders within 8 s of the start.
+
+## Our mistakes, again
+
+- The objects took from 70 to 133 s to store, by machine. We allowed 127 s on the largest cluster, and two of four agent drills missed the start. A start time that is
+  fixed before the loading is the weak point of drills across machines. The second run used the objects that were there.
+- We gave ten replicas 480 MiB each on 4 GiB machines, and then ran three floods into them. At about 150 MB each the machines were full, so a flooded replica needs some
+  160 MB beyond its data. The default budget would have been about 130 MiB. The kernel killed two replicas, 8 and 13 s after the load ended, and they restarted.
+- One final read then failed after 83 s, and the drill did not say which. We suspect a quiet tenant's count, which spans all 1,000 partitions. The drill now gives the read and its error.
+
+## Left open
+
+- When the zone returned to the one-core stores, events fell from 1,400,000/s to 375,000 in one run and 979,000 in the other. A third of all replicas were catching up, and we did not look further.
+- `split` still restarts routers. Reloading their tables in place would have to end calls that were routed by the old one, which is what the restart proves.
