@@ -21,7 +21,7 @@ func (s *Store) reclaim(budget int, busy bool) bool {
 		return false
 	}
 	if w.reclaimOwed += budget; w.reclaimOwed >= mostReclaimOwed {
-		s.history.Lock()
+		s.db.Hurry(s.history.Lock)
 	} else if !s.history.TryLock() {
 		return true
 	}

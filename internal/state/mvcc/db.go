@@ -18,6 +18,7 @@ package mvcc
 
 import (
 	"bytes"
+	"sync/atomic"
 
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
@@ -38,6 +39,9 @@ const retiredHeaderBytes = 64
 
 // A DB is a multi-version map from keys to values.
 type DB struct {
+	reclaimWaits atomic.Bool     // see Hurry
+	_            [cacheLine]byte // so that Readers do not share its line with the writer
+
 	Totals
 	History
 

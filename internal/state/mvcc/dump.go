@@ -22,11 +22,7 @@ func (r *Reader) Dump(compacted, revision int64, yield func(v *Version, rank int
 	var keys shardapi.KeyRange
 	var newest []arena.Ref
 	for want := AheadKeys; r.attach(); {
-		newest = newest[:0]
-		r.db.index.root.each(&r.db.index, keys, 0, func(e entry) bool {
-			newest = append(newest, e.ref())
-			return len(newest) < want
-		})
+		newest = r.db.index.root.appendNewest(&r.db.index, newest[:0], keys, want)
 		if len(newest) == 0 {
 			return
 		}
@@ -54,7 +50,7 @@ func (d *dump) chains(newest []arena.Ref) (begun int, position int64) {
 		if i%AheadKeys == 0 {
 			d.history.fetchChains(newest[i:min(i+AheadKeys, len(newest))], d.compacted)
 		}
-		if position = d.chain(d.back(d.history.versions.at(ref), At(d.revision))); d.tired() {
+		if position = d.chain(d.back(d.history.versions.at(ref), At(d.revision))); position >= 0 || d.tired() {
 			return i + 1, position
 		}
 	}

@@ -338,6 +338,21 @@ func (n *node) each(x *index, keys shardapi.KeyRange, since int64, yield func(en
 	return true
 }
 
+// appendNewest appends the newest versions of a range's keys, a leaf at a time, until there are enough. Unlike each, it fetches none of them.
+func (n *node) appendNewest(x *index, refs []arena.Ref, keys shardapi.KeyRange, enough int) []arena.Ref {
+	first, last := n.overlap(keys)
+	for i := first; i <= last && len(refs) < enough; i++ {
+		if ch := &n.children[i]; ch.node != nil {
+			refs = ch.node.appendNewest(x, refs, n.within(keys, i, first, last), enough)
+		} else {
+			for _, e := range x.entriesIn(ch.leaf, n.within(keys, i, first, last)) {
+				refs = append(refs, e.ref())
+			}
+		}
+	}
+	return refs
+}
+
 func (x *index) eachEntry(entries []entry, yield func(entry) bool) bool {
 	for i, e := range entries {
 		if i%AheadKeys == 0 {

@@ -8,7 +8,7 @@ const (
 	StepBytes = 512 << 10
 	visitCost = 256 // of looking at one version
 
-	// A Reader that has detached holds up only Reclaim, so it takes longer steps.
+	// A Reader that has detached holds up only Reclaim, so it takes longer steps, unless that waits.
 	detachedStepBytes = 4 * StepBytes
 )
 
@@ -86,7 +86,10 @@ func (r *Reader) Stop() { r.stopped = true }
 func (r *Reader) Copied(n int) { r.work += n }
 
 func (r *Reader) tired() bool {
-	return r.work >= StepBytes && r.Pause != nil && (r.work >= detachedStepBytes || !r.detached())
+	if r.detached() {
+		return r.work >= detachedStepBytes || r.db.reclaimWaits.Load()
+	}
+	return r.work >= StepBytes && r.Pause != nil
 }
 
 // proceed pauses if a step is over, and reports whether the DB is still there.

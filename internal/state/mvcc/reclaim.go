@@ -29,6 +29,13 @@ func (db *DB) Reclaim(horizon int64, budget int) bool {
 	return db.Reclaimable(horizon)
 }
 
+// Hurry has the Readers that have detached end their steps at once, until wait returns.
+func (db *DB) Hurry(wait func()) {
+	db.reclaimWaits.Store(true)
+	defer db.reclaimWaits.Store(false)
+	wait()
+}
+
 // Reclaimable reports whether Reclaim has work to do.
 func (db *DB) Reclaimable(horizon int64) bool {
 	return db.log.first < db.log.end && db.logged(db.log.first).Mod < horizon ||
