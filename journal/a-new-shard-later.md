@@ -56,3 +56,12 @@ wrong: split one namespace off `/registry/secrets/`, and kube-apiserver tells ev
 
 The price is that a watch of everything on that port stops working. `split` also refuses a part of a built-in resource, which kube-apiserver could then not watch.
 The new test first failed for a reason in clientv3: it keeps one watch's refusal on the stream, and hands it to the next watch there that ends.
+
+## A hang that was clientv3's
+
+`TestSplitOfAShardThatWasSplitOff` hung once in a loop of runs on two busy cores. The routers held no watch, and the client's stream waited for one of its own
+goroutines. clientv3 3.7.4 forgets a refused watch before that watch's goroutine has reported back. If two are refused together and the first to report was the
+stream's last, the stream ends without hearing the second, and it and `Close` wait for ever. With pairs of empty ranges, clients of a real etcd hung the same way within a few hundred tries.
+
+The store could accept such a watch and then cancel it, but clientv3 drops the reason for that, so its caller would try again for ever and never learn why.
+So the refusal stays as etcd's is, and the test gives each wide watch a client of its own. It asserts all that it did.

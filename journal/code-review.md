@@ -64,3 +64,19 @@ Each warning in `docs/` was tried against a running cluster or read against its 
 
 Left as they are, since no other default is right: a merged range has one header for several shards' revisions; a lease ID that a client chooses on both kinds of port
 names two leases; an import cannot find an override that it was not told of.
+
+## Looking for rare failures
+
+Every package was run again and again with the race detector on two shared cores, most of the timing-sensitive ones 15 times or more.
+
+| Found | Cause |
+|---|---|
+| `TestDefaultShardDown`, once | The store's: [queued writes did not wait for a leader](failover-and-stalled-leaders.md#the-routers-queue-ignored-the-wait-for-a-leader) |
+| A split's test hung, once | [clientv3's](a-new-shard-later.md#a-hang-that-was-clientv3s) |
+| Fault tests timed out | [The test's proxy and clients](failover-and-stalled-leaders.md#two-cores-again) |
+
+The conformance tests build the store without the race detector. With `KEYSPACE_BINARY` naming a build that has it, all their packages but `kubernetes` and `drill` ran once
+and showed no race. Only the tests of a router's memory failed, which the detector multiplies, and the one that needs a build without fault switches.
+
+Following a call through the code found etcd's range convention converted in two places, a prefix's end in two and a RangeRequest encoded in two. They are now in `etcdwire`.
+A traffic class, a reign and "is the peer remote" are each defined once. Three small functions named `printable` stay apart, since each escapes for another reader.

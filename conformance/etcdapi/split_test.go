@@ -162,8 +162,9 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 		}
 	}
 	var wide errgroup.Group
-	apart := cluster.Client(from) // clientv3 repeats one watch's refusal to others on its stream as they end
 	for _, wider := range widerPrefixes {
+		// clientv3 repeats one watch's refusal to others on its stream as they end, and can deadlock if two are refused together.
+		apart := cluster.Client(from)
 		wide.Go(func() error { return watchWidely(t.Context(), apart, wider, before.Header.Revision) })
 	}
 	change()
@@ -190,7 +191,7 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 		}
 		_, err := bySource.Delete(within(t), wider, clientv3.WithPrefix())
 		expectWords(t, fmt.Sprint(err), "must stay within one shard")
-		must(t, watchWidely(within(t), apart, wider, before.Header.Revision))
+		must(t, watchWidely(within(t), cluster.Client(from), wider, before.Header.Revision))
 	}
 	must(t, wide.Wait())
 	for client, lease := range leases {
