@@ -81,4 +81,5 @@ arena to move nothing meanwhile; that [came later](taking-work-off-the-apply-loo
 
 **A late stall spoils the p99 of a 60 s run**, and we found it too late to fix. In the one that we sampled, the log was asleep in the disk's pace in 13 of 20 dumps, and the apply loop idle in 15.
 Leases had a p99 of 28 ms in the second before. A trial cuts bulk bytes to 60% for 0.8 s, which at this load alone delays over 1% of a minute's events. `first-working` stalled
-near the same second in all three of its runs, so something on the disk may fall due then. Not found.
+near the same second in all three of its runs, so something on the disk may fall due then. There were two causes, found later:
+[the pace](telling-a-full-disk-from-a-stall.md), and at that second, [the budget's lookups](the-end-of-the-budget.md).

@@ -40,6 +40,12 @@ On the uncapped disk, the model's "stall now and then" held the flood back for 1
 
 Considered on paper: a lateness budget of 1% of the time, which a stall every five seconds still spends; and a curve like TCP CUBIC's, whose long stay above the ceiling would let noise keep a false one alive.
 
+## Slight lateness
+
+Deleting gigabytes of log made windows late by 14, 2 and 2 ms, which started a trial. Its ceiling then stayed for the rest of the flood, unproved, since the flood never reached it, and kept the steps small and the trigger light.
+A window that is under 8 ms late now counts for a third, and a ceiling with no strike goes after two seconds. The capped drill then gave 21 ms and 37,900 events/s.
+On another machine, holds of 10 to 25 s were still suspected in three runs of six before that change, from slow log writes. We have no trace of those.
+
 ## Mistakes
 
 - With bulk writers ending the windows, each episode cost one stall more: a stall's report arrived just after the window that should have had it. Critical syncs now end them.

@@ -27,10 +27,10 @@ type governor struct {
 
 	ceiling atomic.Int64 // the rate at which the disk seemed full, or 0
 	strikes atomic.Int64
-	cleared atomic.Int64 // windows at the ceiling or over, since it was last suspected
+	cleared atomic.Int64 // windows that count toward clearingWindows
 
 	// The present run of late windows. Its rate leaves out the first, which may hold a burst.
-	late, onTime     atomic.Int64 // windows: late ones in all, and others since the last
+	late, onTime     atomic.Int64 // parts of late windows in all, and other windows since the last
 	runBytes, runFor atomic.Int64
 }
 
@@ -44,8 +44,11 @@ const (
 	headroom   = 3
 
 	// A run has so many late windows, or one fewer if the disk is suspected already, and no longer gap.
-	runWindows = 3
-	longestGap = 2
+	// One that is late by less than slightLateness counts for one part in slightParts.
+	runWindows     = 3
+	longestGap     = 2
+	slightLateness = 8 * time.Millisecond
+	slightParts    = 3
 
 	trialWindows      = 8
 	trialShare        = 0.6
@@ -56,7 +59,7 @@ const (
 	mostStrikes  = 2
 	slackWindows = 16 // that count as one of a hold, so that it lasts from one snapshot to the next
 
-	// A ceiling that the disk has borne for so long is forgotten.
+	// A ceiling that the disk has borne for so long is forgotten, and so is one that has earned no strike by then.
 	clearingWindows = 20
 )
 
@@ -112,11 +115,14 @@ func (g *governor) followRun(w window, late bool) int64 {
 		return 0
 	}
 	g.onTime.Store(0)
-	needed := int64(runWindows)
+	needed, parts := int64(runWindows), int64(slightParts)
 	if g.wary() && g.holdLeft.Load() <= 0 {
 		needed--
 	}
-	if g.late.Add(1) < needed {
+	if w.lateness < slightLateness {
+		parts = 1
+	}
+	if g.late.Add(parts) < needed*slightParts {
 		return 0
 	}
 	g.late.Store(0)
@@ -166,7 +172,7 @@ func (g *governor) relax(rate int64) {
 		g.holdLeft.Add(-spent)
 		return
 	}
-	if rate > scale(g.ceiling.Load(), holdShare) && g.cleared.Add(1) >= clearingWindows {
+	if (g.strikes.Load() == 0 || rate > scale(g.ceiling.Load(), holdShare)) && g.cleared.Add(1) >= clearingWindows {
 		g.ceiling.Store(0)
 	}
 	switch {
