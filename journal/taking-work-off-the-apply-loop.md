@@ -21,6 +21,19 @@ The copies agreed within 2 to 8%, where runs in turn had differed by a third.
 The feed starts from the bounds that the writer last published, and never meets it. A snapshot takes the first lock only to collect a few thousand
 references. In 2 s traces of the leader the loop then waited 23 to 45 ms for locks; the old code had waited 340 ms, though on an overloaded machine.
 
+We took that to have dealt with snapshots, and did not run the benchmark again until creates were seen to dip by a quarter during each. Beside a feed an event took 4.1 µs, and beside
+one lean snapshot after another still 7.3. We blamed freeing's wait for a long step, but a block profile showed the collecting of references, which fetched every version under the first lock.
+
+| Beside a feed and snapshots without a break | µs for an event |
+|---|---|
+| Before | 7.3 |
+| Readers end their step when freeing waits | 7.1 |
+| And references are collected without fetching their versions (99dfaec) | 6.3 to 6.4 |
+| And the leaves are fetched together | 6.1 |
+| The code before all this work, whose whole snapshots put off all freeing, and so that cost | 6.9 |
+
+So a running snapshot still slows the loop by half. It now runs for less time. These last three changes came after the runs below, and were measured in the store alone.
+
 ## The work
 
 With the waiting gone the loop took 5.6 µs for an event on the shared machine, spread thinly. Nearly all of it is waiting for memory, at 20 to 30 ns for each cache line even when they are fetched together.

@@ -339,8 +339,15 @@ func (n *node) each(x *index, keys shardapi.KeyRange, since int64, yield func(en
 }
 
 // appendNewest appends the newest versions of a range's keys, a leaf at a time, until there are enough. Unlike each, it fetches none of them.
+// The range must have no end.
 func (n *node) appendNewest(x *index, refs []arena.Ref, keys shardapi.KeyRange, enough int) []arena.Ref {
 	first, last := n.overlap(keys)
+	for _, ch := range n.children[first:min(last+1, first+enough/leafKeys)] {
+		if ch.node == nil {
+			l := x.leafAt(ch.leaf)
+			keep(entry(l.n) + l.entries[0] + l.entries[7] + l.entries[15] + l.entries[23] + l.entries[31] + l.entries[39])
+		}
+	}
 	for i := first; i <= last && len(refs) < enough; i++ {
 		if ch := &n.children[i]; ch.node != nil {
 			refs = ch.node.appendNewest(x, refs, n.within(keys, i, first, last), enough)
