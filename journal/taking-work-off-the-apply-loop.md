@@ -32,7 +32,8 @@ one lean snapshot after another still 7.3. We blamed freeing's wait for a long s
 | And the leaves are fetched together | 6.1 |
 | The code before all this work, whose whole snapshots put off all freeing, and so that cost | 6.9 |
 
-So a running snapshot still slows the loop by half. It now runs for less time. These last three changes came after the runs below, and were measured in the store alone.
+So a running snapshot still slows the loop by half. It now runs for less time. These last three changes came after the runs below. With them (cbb32be), one run on the shared machine,
+whose generator shared the store's 24 cores, stored every event with p99s of 70 and 121 ms. One before them had stored 139,216 a second, though the pace changed in between.
 
 ## The work
 
