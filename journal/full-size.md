@@ -71,6 +71,8 @@ The first two, on a quiet machine, old and new in turn:
 | Pod write p99 in the storm, ms | 313 (the host withheld 1.6 cores), 33.5, 29.6 | 27.4, 25.7, 25.7 |
 | Creating 1,020,000 watches, s | 17, 16, 15 | 13, 13, 11 |
 
+With the turnstile too, the worst second of two whole storms had a delivery p99 of 123 ms.
+
 So most of the first miss was the busy machine. The storm and its clients keep 20 cores busy, and the clients outrank the store. Held to 24 cores beside
 other work, the p99 was 54 ms before the changes, and 141 and 196 ms after them. In the last of those it was the leader that stalled, for the next reason.
 Lists do not slow down when writes do; with 140 s of their allowance unused, that is the next thing to try.
@@ -79,7 +81,7 @@ Lists do not slow down when writes do; with 140 s of their allowance unused, tha
 
 - **A page's first touch.** On these virtual machines the host supplies memory on first use. In the trace, all three pod replicas spent 41 to 66 ms in
   `MADV_POPULATE_WRITE` at the same moment. A quiet but fresh machine had four seconds in its first 140 with a pod write p99 of 95 to 207 ms, while leases and a probe's
-  syncs were on time. The published runs therefore touch the machine's memory first.
+  syncs were on time. Those were not traced, and its lease p99 missed the gate once (11.7 ms). The published runs therefore touch the machine's memory first.
 - **The disk.** A separate process synced 4 KiB every 20 ms through each run. In six quiet runs it met two stalls, of 54 and 81 ms. Those same seconds had lease p99s of
   62 and 121 ms, and both came just after the load, as did the one lease p99 of 803 ms on the busy machine. That run had no probe, and nothing like it came again.
 

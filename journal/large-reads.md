@@ -43,6 +43,16 @@ It reads ahead only while the lists' memory is under half full, so a storm of li
 Three copies of each byte went too. A large reply goes to the socket from the buffer that it was built in, arrives in a pooled buffer of its own, and has
 the page's fields after its key-values, not before. With all this the stream took 552 ms against a floor of 596, and pages of 10,000 took 1,267 against 1,235.
 
+## Five times etcd's speed is past the client
+
+The floor uses our own gRPC server, so it could have hidden a cost of ours. Two more measurements took that out.
+
+- **Decoding alone**, with no server or socket, takes 3.5 s for a stream of 1.2 million pods. Five times etcd's speed would be 2.0 s, so no server can reach it through clientv3.
+- **Smaller messages do not help.** With 4, 16, 36, 146 and 500 pods in each, decoding 120,000 took 387, 401, 432, 434 and 477 ms, and the floor 1,137, 848, 979, 760 and 1,091 (one run each, on a busy machine).
+
+For pages of 10,000 the decoding (4.2 s) would fit in the 6.2 s allowed, but only if 8.6 GB crossed one connection in the other two seconds, since the two cannot overlap.
+What is left to gain is the distance to the floor: a tenth for a stream, and a fifth for large pages. On 32 cores etcd is faster than it was on 8, so our ratios fell from 1.7 and 3.0 to 1.5 and 2.0.
+
 ## The count at a past revision
 
 A list's first page at a past revision counted, key by key, every leaf that had changed since. Most writes to pods are updates, which change no count, so
