@@ -74,6 +74,7 @@ Every package was run again and again with the race detector on two shared cores
 | `TestDefaultShardDown`, once | The store's: [queued writes did not wait for a leader](failover-and-stalled-leaders.md#the-routers-queue-ignored-the-wait-for-a-leader) |
 | A split's test hung, once | [clientv3's](a-new-shard-later.md#a-hang-that-was-clientv3s) |
 | Fault tests timed out | [The test's proxy and clients](failover-and-stalled-leaders.md#two-cores-again) |
+| `TestClosedLoopClientsAreNotRefused`, once. **Not fixed** | Two cores, shared with builds, ran it beside another package with `-parallel 6`, three times what `make test` uses there. The shard stored 6 writes a second, which fits the phase with 32 writers of 1 MB, so some would wait past the queue's 3 s. Starvation is inferred from the logs and was not reproduced |
 
 The conformance tests build the store without the race detector. With `KEYSPACE_BINARY` naming a build that has it, all their packages but `kubernetes` and `drill` ran once
 and showed no race. Only the tests of a router's memory failed, which the detector multiplies, and the one that needs a build without fault switches.
