@@ -17,6 +17,9 @@ const (
 	// With writes outstanding and no answer for this long, the shard is stalled, not overloaded.
 	stalledAfter = 50 * time.Millisecond
 
+	// A new leader has this long for the writes that waited for it, before their age counts as overload.
+	backlogGrace = time.Second
+
 	// New writes wait until they are one part in this many of those outstanding, or until
 	// an answer comes. That saves a busy router most system calls, and needs no timer.
 	flushParts = 16
@@ -32,12 +35,13 @@ type writer struct {
 	ended []ended // outcomes that the Client has yet to hand to callers
 
 	// The leader, and the connection and term in which writes were last sent to it.
-	leader     *contact
-	conn       *link.Conn
-	term       uint64
-	leaderLost time.Duration
-	roundTrip  time.Duration // of the last attempt that it answered
-	failFast   bool          // the grace without a leader is over, or the Client is closed
+	leader       *contact
+	conn         *link.Conn
+	term         uint64
+	leaderLost   time.Duration
+	leaderlessAt time.Duration // when there was last none
+	roundTrip    time.Duration // of the last attempt that it answered
+	failFast     bool          // the grace without a leader is over, or the Client is closed
 
 	session uint64 // 0 until one is open
 	opening *Write
@@ -84,8 +88,10 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 	}
 	w.leader = leader
 	w.failFast = leader == nil && now-w.leaderLost > grace
-	if w.queue.Grace = 0; leader == nil {
-		w.queue.Grace = grace
+	if leader == nil {
+		w.queue.Grace, w.leaderlessAt = grace, now
+	} else if now-w.leaderlessAt > backlogGrace {
+		w.queue.Grace = 0
 	}
 	if leader == nil || (leader.conn == w.conn && leader.beacon.Term == w.term) {
 		return
