@@ -81,3 +81,23 @@ and showed no race. Only the tests of a router's memory failed, which the detect
 
 Following a call through the code found etcd's range convention converted in two places, a prefix's end in two and a RangeRequest encoded in two. They are now in `etcdwire`.
 A traffic class, a reign and "is the peer remote" are each defined once. Three small functions named `printable` stay apart, since each escapes for another reader.
+
+## Reads beside the writer, lean snapshots and overtaking
+
+These were read again as a whole, with the newest changes to elections, the router's writer and the lists' room.
+
+**Found and fixed.** The router's queue waits 6 s for a leader, but its limit fell back to 3 s the moment one appeared. After an election of 3 to 6 s, the writes that the first
+window did not take were refused as overload. The longer limit now lasts a second more. `TestWritesThatWaitedForALateLeaderAreNotRefusedWhenItComes`
+
+| Suspected, and not shown | Evidence |
+|---|---|
+| A detached read meets a freed, recycled or moved version | A throwaway test overwrote each freed version and made steps a sixteenth as long. In 22 runs of 500 entries, feeds and lists at past revisions matched a store that never compacted, and snapshots written beside the writer matched a quiet twin's |
+| A store restored from a lean snapshot differs | In the same runs, over 300 such stores matched in snapshot, budget figures, past counts and changes |
+| `Close` unmaps memory under a feed, hash, list or snapshot | 746 closes at random moments, and 119 under the race detector |
+| Overtaking leaves a gap, a duplicate or a false notice | By reading, and 600 seeds of the model behind a late feed |
+| A crash, a truncation or a peer's snapshot meets a lean save | By reading only. The file takes its name after the wait, and the manifest names it last |
+| Turns in an election, or a new leader's longer patience, let a stale read through | By reading only. Both change timing alone, and a read still needs a majority |
+| A list that is canceled while it waits keeps its room | By reading only. It keeps its place in the queue until its turn or 3 s, and gives the room straight back |
+
+**Left, by reading only.** Overtaking reads a group of interests from the earliest of their cursors. If that revision is compacted or too large to send, the read does
+nothing for any of them until the feed gets there too.
