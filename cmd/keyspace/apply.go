@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
 	"keyspace/internal/host"
@@ -38,7 +37,7 @@ func changeCommand(use, short string, arguments int, edits func(args []string) [
 		Use:   use + " --config FILE",
 		Short: short,
 		Long:  short + ".\nIt updates the cluster file, and is safe to interrupt and repeat.",
-		Args:  cobra.ExactArgs(arguments),
+		Args:  exactArgs(arguments),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			client, err := host.OpenFile(config, cert, key)
 			if err != nil {
@@ -64,7 +63,7 @@ func changeCommand(use, short string, arguments int, edits func(args []string) [
 				if err != nil {
 					return err
 				}
-				return renameio.WriteFile(config, stamped, 0o644)
+				return replaceFile(config, stamped)
 			}
 			return rolling.Apply(cmd.Context(), client, target, stamp, cmd.OutOrStdout())
 		},

@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,28 +21,61 @@ func capCommand() *cobra.Command {
 		Long: "Limit or block a namespace's puts on every router, for a time.\n" +
 			"Reads, deletes and the critical level, which has the node leases, are never capped.",
 		Example: "  keyspace cap shop --shard events --rate 100 --for 30m\n  keyspace cap shop --shard events --lift",
-		Args:    cobra.ExactArgs(1),
+		Args:    exactArgs(1),
 	}
 	var limit admission.Cap
 	cmd.Flags().IntVar(&limit.PerSecond, "rate", 0, "puts a second through each lane of routers; 0 blocks")
 	cmd.Flags().DurationVar(&limit.For, "for", 15*time.Minute, "how long the cap lasts")
 	cmd.Flags().StringVar(&limit.Shard, "shard", "", "cap only this shard, such as events")
-	lift := cmd.Flags().Bool("lift", false, "end the cap now")
+	lift := cmd.Flags().Bool("lift", false, "end the cap now; without --shard, all the namespace's caps")
 	cmd.MarkFlagsOneRequired("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("for", "lift")
 	return onCluster(cmd, func(client *host.Client, args []string) error {
-		limit.Namespace = args[0]
-		result := fmt.Sprintf("%q may put %d keys a second for the next %v.", limit.Namespace, limit.PerSecond, limit.For)
+		limit.Namespace = strings.TrimSpace(args[0])
 		if *lift {
-			limit.For, result = 0, fmt.Sprintf("The cap on %q is lifted.", limit.Namespace)
-		} else if limit.For <= 0 {
+			return liftCap(cmd, client, limit.Namespace, limit.Shard)
+		}
+		if limit.For <= 0 {
 			return errors.New("--for must be more than zero")
 		}
 		if err := throttle.SetCap(cmd.Context(), client, limit); err != nil {
 			return err
 		}
-		fmt.Fprintln(cmd.OutOrStdout(), result)
+		fmt.Fprintf(cmd.OutOrStdout(), "%q may put %d keys a second for the next %v.\n", limit.Namespace, limit.PerSecond, limit.For)
 		return nil
 	})
+}
+
+// liftCap lifts a namespace's cap on one shard or, if shard is empty, all its caps.
+func liftCap(cmd *cobra.Command, client *host.Client, namespace, shard string) error {
+	routers := throttle.Traffic(cmd.Context(), client)
+	capped := map[string]bool{} // by the shard that a cap names
+	for _, router := range routers {
+		for _, c := range router.Caps {
+			if c.Namespace == namespace {
+				capped[c.Shard] = true
+			}
+		}
+	}
+	lifted := map[string]bool{shard: true}
+	if shard == "" {
+		maps.Copy(lifted, capped)
+	}
+	for name := range lifted {
+		if err := throttle.SetCap(cmd.Context(), client, admission.Cap{Namespace: namespace, Shard: name}); err != nil {
+			return err
+		}
+	}
+	switch {
+	case shard != "" && capped[""]:
+		return fmt.Errorf("%q is still capped on every shard: lift that without --shard", namespace)
+	case len(routers) < len(client.Cluster.Routers):
+		return errors.New("a router did not list its caps, so one may be left: run this again")
+	case shard == "" && len(capped) > 0 || capped[shard]:
+		fmt.Fprintf(cmd.OutOrStdout(), "The cap on %q is lifted.\n", namespace)
+	default:
+		fmt.Fprintf(cmd.OutOrStdout(), "%q had no such cap. `keyspace top` lists the caps.\n", namespace)
+	}
+	return nil
 }

@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -22,7 +25,7 @@ func certsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "certs",
 		Short: "Make a certificate authority and certificates for machines, clients and administrators",
-		Long:  "Make a certificate authority and certificates for machines, clients and administrators.\nWhat the directory already holds is kept, so run it again to add a machine or a client.",
+		Long:  "Make a certificate authority and certificates for machines, clients and administrators.\nWhat the directory already holds is kept, so run it again to add a machine, a client or a host name.",
 		Args:  cobra.NoArgs,
 		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
 	}
@@ -44,6 +47,12 @@ func (o *certsOptions) run(cmd *cobra.Command) (err error) {
 			return err
 		}
 	}
+	if o.renew {
+		// A new authority's certificates would be trusted by nobody.
+		if _, err := os.Stat(filepath.Join(o.out, "ca.key")); err != nil {
+			return fmt.Errorf("--renew needs the authority that made the certificates: name its directory with --out: %w", err)
+		}
+	}
 	authority, created, err := trust.OpenAuthority(o.out)
 	if err != nil {
 		return err
@@ -51,16 +60,16 @@ func (o *certsOptions) run(cmd *cobra.Command) (err error) {
 	if created {
 		fmt.Fprintf(cmd.OutOrStdout(), "made an authority in %s: keep its ca.key off the cluster's machines\n", o.out)
 	}
+	existing, err := authority.Holders()
+	if err != nil {
+		return err
+	}
 	holders := o.wanted(cluster)
-	if o.renew {
-		existing, err := authority.Holders()
-		if err != nil {
-			return err
-		}
+	if o.renew || !created {
 		holders = mergeHolders(holders, existing)
 	}
 	for _, h := range holders {
-		if authority.Has(h.Role, h.Name) && !o.renew && !created {
+		if !o.renew && !created && slices.ContainsFunc(existing, func(e trust.Holder) bool { return covers(e, h) }) {
 			continue
 		}
 		files, err := authority.Issue(h.Role, h.Name, h.Hosts...)
@@ -95,4 +104,15 @@ func mergeHolders(holders, more []trust.Holder) []trust.Holder {
 		}
 	}
 	return holders
+}
+
+// covers reports whether a certificate for have will do for want.
+func covers(have, want trust.Holder) bool {
+	lacks := func(host string) bool {
+		if ip := net.ParseIP(host); ip != nil {
+			host = ip.String()
+		}
+		return !slices.Contains(have.Hosts, host)
+	}
+	return have.Role == want.Role && have.Name == want.Name && !slices.ContainsFunc(want.Hosts, lacks)
 }

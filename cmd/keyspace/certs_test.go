@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"io"
+	"strings"
 	"testing"
 
 	"keyspace/internal/trust"
@@ -37,5 +38,27 @@ func TestRenewalKeepsAddedClientsAndHosts(t *testing.T) {
 		if err := read(trust.Peer, "local").VerifyHostname(host); err != nil {
 			t.Error(err)
 		}
+	}
+}
+
+func TestCertsAddsAHostAndKeepsTheRest(t *testing.T) {
+	dir := t.TempDir()
+	succeed(t, "certs", "--out", dir, "--host", "first.example,2001:DB8::1")
+	out := succeed(t, "certs", "--out", dir, "--host", "second.example")
+	if strings.Count(out, "wrote") != 1 {
+		t.Errorf("want only the machine's certificate written, got:\n%s", out)
+	}
+	files := trust.Files(dir, trust.Peer, "local")
+	pair, err := tls.LoadX509KeyPair(files.Cert, files.Key)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, host := range []string{"first.example", "second.example", "2001:db8::1"} {
+		if err := pair.Leaf.VerifyHostname(host); err != nil {
+			t.Error(err)
+		}
+	}
+	if out := succeed(t, "certs", "--out", dir, "--host", "second.example,2001:DB8::1"); out != "" {
+		t.Errorf("nothing was lacking, yet:\n%s", out)
 	}
 }

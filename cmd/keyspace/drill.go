@@ -98,7 +98,7 @@ It exits with 0 only if every promise was kept.`,
 		return files.write(cmd, r)
 	}
 	cmd.AddCommand(drillScenariosCommand(), drillMergeCommand(), &cobra.Command{
-		Use: "part NAME", Hidden: true, Args: cobra.ExactArgs(1),
+		Use: "part NAME", Hidden: true, Args: exactArgs(1),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return drill.PlayPart(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
 		},
@@ -166,7 +166,10 @@ func drillMergeCommand() *cobra.Command {
 			for i, path := range paths {
 				text, err := os.ReadFile(path)
 				if err == nil {
-					err = json.Unmarshal(text, &runs[i])
+					err = json.Unmarshal(bytes.TrimPrefix(text, []byte("\uFEFF")), &runs[i])
+				}
+				if err == nil && runs[i].Start.IsZero() {
+					err = errors.New("it is not one that `keyspace drill --json` wrote")
 				}
 				if err != nil {
 					return fmt.Errorf("read the report %s: %w", path, err)
@@ -200,6 +203,9 @@ func (f *reportFiles) check() error {
 	for _, path := range []string{f.json, f.html} {
 		if _, err := os.Stat(filepath.Dir(path)); err != nil {
 			return fmt.Errorf("the report cannot be written to %s: %w", path, err)
+		}
+		if info, err := os.Stat(path); err == nil && info.IsDir() {
+			return fmt.Errorf("the report cannot be written to %s, which is a directory", path)
 		}
 	}
 	return nil

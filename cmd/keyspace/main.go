@@ -32,7 +32,11 @@ func rootCommand() *cobra.Command {
 		Short:         "A sharded store with etcd's API, in which no flood reaches the leases",
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		Version:       version(),
+
+		PersistentPreRunE: refuseEmptyFlags,
 	}
+	root.SetVersionTemplate("{{.Version}}\n")
 	root.AddCommand(
 		upCommand(),
 		hostCommand(),

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -15,7 +16,7 @@ func planCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "plan FILE",
 		Short: "Check a cluster file, and write an ID and every process's place into it",
-		Args:  cobra.ExactArgs(1),
+		Args:  exactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			cluster, err := topology.Load(args[0])
 			if err != nil {
@@ -31,7 +32,7 @@ func planCommand() *cobra.Command {
 			if text, err = topology.Plan(text); err != nil {
 				return err
 			}
-			if err := renameio.WriteFile(args[0], text, 0o644); err != nil {
+			if err := replaceFile(args[0], text); err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "\nWrote the ID and placement into %s. Copy it to every machine.\n", args[0])
@@ -40,4 +41,13 @@ func planCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&check, "check", false, "only check the file and show the placement")
 	return cmd
+}
+
+// replaceFile rewrites an existing file atomically. A symbolic link stays one, and its target changes.
+func replaceFile(name string, text []byte) error {
+	target, err := filepath.EvalSymlinks(name)
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(target, text, 0o644)
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -13,11 +14,14 @@ func purgeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "purge-events NAMESPACE",
 		Short: "Delete all of a namespace's events, in small steps",
-		Args:  cobra.ExactArgs(1),
+		Args:  exactArgs(1),
 	}
 	return onCluster(cmd, func(client *host.Client, args []string) error {
-		deleted, err := throttle.PurgeEvents(cmd.Context(), client, args[0], cmd.ErrOrStderr())
-		fmt.Fprintf(cmd.OutOrStdout(), "Deleted %d events of %q.\n", deleted, args[0])
+		namespace := strings.TrimSpace(args[0])
+		deleted, err := throttle.PurgeEvents(cmd.Context(), client, namespace, cmd.ErrOrStderr())
+		if err == nil || deleted > 0 {
+			fmt.Fprintf(cmd.OutOrStdout(), "Deleted %d events of %q.\n", deleted, namespace)
+		}
 		return err
 	})
 }

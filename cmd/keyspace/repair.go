@@ -11,7 +11,7 @@ import (
 )
 
 func moveLeaderCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "move-leader REPLICA", Short: "Make a replica the leader of its shard", Args: cobra.ExactArgs(1)}
+	cmd := &cobra.Command{Use: "move-leader REPLICA", Short: "Make a replica the leader of its shard", Args: exactArgs(1)}
 	return onCluster(cmd, func(client *host.Client, args []string) error {
 		to := client.Cluster.Replica(args[0])
 		if to == nil {
@@ -35,6 +35,9 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(shards) > 1 {
+			return fmt.Errorf("%s is partitioned: name one partition, such as %s", *name, shards[0].Name)
+		}
 		return operate.Recover(cmd.Context(), client, shards[0], *acceptLoss, cmd.OutOrStdout())
 	})
 }
@@ -51,13 +54,19 @@ func checkCommand() *cobra.Command {
 }
 
 // namedShards returns the shards with those names, or all of them for none.
-func namedShards(cluster *topology.Cluster, names []string) ([]*topology.Shard, error) {
+// A partitioned shard's name means all its partitions.
+func namedShards(cluster *topology.Cluster, names []string) (shards []*topology.Shard, err error) {
 	if len(names) == 0 {
 		return cluster.Shards, nil
 	}
-	shards := make([]*topology.Shard, len(names))
-	for i, name := range names {
-		if shards[i] = cluster.Shard(name); shards[i] == nil {
+	for _, name := range names {
+		before := len(shards)
+		for _, shard := range cluster.Shards {
+			if shard.Name == name || shard.Resource == name {
+				shards = append(shards, shard)
+			}
+		}
+		if len(shards) == before {
 			return nil, fmt.Errorf("the cluster has no shard %q", name)
 		}
 	}

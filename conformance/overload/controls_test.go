@@ -81,6 +81,23 @@ func TestCapBlocksOneNamespaceAndSurvivesARestart(t *testing.T) {
 	}
 }
 
+func TestLiftSaysOnlyWhatIsTrue(t *testing.T) {
+	c := harness.Start(t, harness.Options{Config: layout})
+	kv := c.Client("")
+	run(t, c, "cap", "shop\r", "--shard=events", "--rate=0") // as read from a file with CRLF
+	expectPut(t, kv, "/registry/events/shop/e", rpctypes.ErrTooManyRequests)
+	if out := run(t, c, "cap", "shpo", "--lift"); !strings.Contains(out, "no such cap") {
+		t.Errorf("lifting a mistyped namespace printed: %s", out)
+	}
+	run(t, c, "cap", "shop", "--lift")
+	expectPut(t, kv, "/registry/events/shop/e", nil)
+
+	run(t, c, "cap", "shop", "--rate=0")
+	if out, err := c.Run("cap", "shop", "--shard=events", "--lift", "--dir", c.Dir); err == nil || !strings.Contains(out, "still capped") {
+		t.Errorf("lifting one shard of a cap on all printed: %s", out)
+	}
+}
+
 func TestFullShardRefusesItsLargestTenantUntilPurged(t *testing.T) {
 	c := harness.Start(t, harness.Options{Config: layout})
 	kv := c.Client("events")

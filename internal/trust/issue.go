@@ -63,9 +63,6 @@ func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 	return &Authority{dir, pair.Leaf, pair.PrivateKey}, created, nil
 }
 
-// Has reports whether the directory holds a certificate of that role and name.
-func (a *Authority) Has(role Role, name string) bool { return !missing(Files(a.dir, role, name).Cert) }
-
 // A Holder is whom a certificate is for. Hosts are a peer's names and addresses.
 type Holder struct {
 	Role  Role

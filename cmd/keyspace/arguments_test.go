@@ -1,0 +1,85 @@
+package main
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"keyspace/internal/topology"
+)
+
+func execute(t *testing.T, args ...string) (string, error) {
+	var out strings.Builder
+	root := rootCommand()
+	root.SetOut(&out)
+	root.SetArgs(args)
+	err := root.ExecuteContext(t.Context())
+	return out.String(), err
+}
+
+func succeed(t *testing.T, args ...string) string {
+	t.Helper()
+	out, err := execute(t, args...)
+	if err != nil {
+		t.Fatalf("%q: %v", args, err)
+	}
+	return out
+}
+
+func writeFile(t *testing.T, name, text string) {
+	t.Helper()
+	if err := os.WriteFile(name, []byte(text), 0o600); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestMistakesAreNamedAndLeaveNothingBehind(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeFile(t, "other.json", "\uFEFF{}")
+	for want, args := range map[string][]string{
+		"usage: keyspace split PREFIX NAME": {"split", "sales"},
+		"--dir is empty":                    {"status", "--dir", ""},
+		"--config is empty":                 {"certs", "--config", ""},
+		"--endpoints is empty":              {"drill", "--endpoints", "", "--scale", "0"},
+		"--renew needs the authority":       {"certs", "--renew"},
+		"which is a directory":              {"drill", "--html", ".", "--nodes", "0"},
+		"other.json: it is not one that":    {"drill", "merge", "other.json"},
+	} {
+		if _, err := execute(t, args...); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", args, err, want)
+		}
+	}
+	if entries, err := os.ReadDir("."); err != nil || len(entries) != 1 {
+		t.Errorf("the directory holds %v (%v), want only other.json", entries, err)
+	}
+}
+
+func TestVersionIsAlsoAFlag(t *testing.T) {
+	if flag, command := succeed(t, "--version"), succeed(t, "version"); flag != command {
+		t.Errorf("--version printed %q, and version %q", flag, command)
+	}
+}
+
+func TestPlanWritesThroughALink(t *testing.T) {
+	t.Chdir(t.TempDir())
+	writeFile(t, "kept.yaml", "name: linked\n")
+	if err := os.Symlink("kept.yaml", "cluster.yaml"); err != nil {
+		t.Fatal(err)
+	}
+	succeed(t, "plan", "cluster.yaml")
+	if cluster, err := topology.Load("kept.yaml"); err != nil || cluster.ID == "" {
+		t.Errorf("the link's target was not planned (%v)", err)
+	}
+}
+
+func TestPartitionedShardsNameMeansAllItsPartitions(t *testing.T) {
+	cluster, err := topology.Parse([]byte("shards: [{name: events, partitions: 4}]"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for name, want := range map[string]int{"events": 4, "events-p3": 1, "default": 1, "event": 0} {
+		if shards, err := namedShards(cluster, []string{name}); len(shards) != want || (err != nil) != (want == 0) {
+			t.Errorf("%s: got %d shards (%v), want %d", name, len(shards), err, want)
+		}
+	}
+}
