@@ -2,6 +2,7 @@ package topology
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -141,7 +142,7 @@ func decode(text []byte) (*source, error) {
 		err = errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder))
 	}
 	if err == nil {
-		err = checkEntries(&s.root)
+		err = cmp.Or(checkEntries(&s.root), s.checkBlanks())
 	}
 	if err != nil {
 		message := err.Error()
@@ -161,6 +162,20 @@ func checkEntries(node *yaml.Node) error {
 		}
 		if err := checkEntries(entry); err != nil {
 			return err
+		}
+	}
+	return nil
+}
+
+// checkBlanks refuses a rule's field that has no value, as an unset template variable leaves it.
+// It would match everything, or deny nothing.
+func (s *source) checkBlanks() error {
+	for i := range s.Admission.Rules {
+		for _, field := range []string{"identity", "verbs", "prefix", "deny"} {
+			at := path{"admission", "rules", i, field}
+			if _, value := s.find(at); value != nil && (value.Tag == "!!null" || value.Value == "" && len(value.Content) == 0) {
+				return s.errorf(at, "`%s` is blank: give it a value, or leave it out", field)
+			}
 		}
 	}
 	return nil
@@ -189,24 +204,24 @@ func (s *source) errorf(p path, format string, args ...any) error {
 
 // has reports whether the file spells out the value at p.
 func (s *source) has(p path) bool {
-	_, found := s.find(p)
-	return found
+	_, value := s.find(p)
+	return value != nil
 }
 
-func (s *source) find(p path) (line int, found bool) {
+func (s *source) find(p path) (line int, value *yaml.Node) {
 	if len(s.root.Content) == 0 {
-		return 1, false
+		return 1, nil
 	}
 	node := s.root.Content[0]
 	line = node.Line
 	for _, step := range p {
 		label, value := child(node, step)
 		if value == nil {
-			return line, false
+			return line, nil
 		}
 		line, node = label.Line, value
 	}
-	return line, true
+	return line, node
 }
 
 // child returns the value at one step below node, and the node that introduces it.

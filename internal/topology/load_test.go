@@ -66,6 +66,11 @@ func TestMistakesNameLineAndCause(t *testing.T) {
 		"machines: [a, b, c]\nplacement:\n  pods-1: a\n  pods-2: a":           "line 4: pods-1 and pods-2 are both on a",
 		"admission:\n  rules:\n  - deny: true\n  - level: nope":               "line 4: admission rule 2",
 		"admission:\n  rules:\n  - {identity: guest, deny: true}":             "line 3: without `tls`",
+
+		"admission:\n  rules:\n  - deny: true\n    identity:":  "line 4: `identity` is blank",
+		"admission:\n  rules:\n  - {prefix: '', level: high}":  "line 3: `prefix` is blank",
+		"admission:\n  rules:\n  - {verbs: [], deny: true}":    "line 3: `verbs` is blank",
+		"admission:\n  rules:\n  - {prefix: /secret, deny: ~}": "line 3: `deny` is blank",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.HasPrefix(err.Error(), want) {
 			t.Errorf("%q\n got: %v\nwant: %s", text, err, want)
