@@ -95,7 +95,7 @@ func (a *Authority) Holders() (holders []Holder, err error) {
 }
 
 func readCertificate(name string) (*x509.Certificate, error) {
-	text, err := os.ReadFile(name)
+	text, err := readPEM(name)
 	if err != nil {
 		return nil, err
 	}

@@ -49,11 +49,17 @@ func Open(config *Config) (*Store, error) {
 	return s, nil
 }
 
+// readPEM drops the byte order mark that some editors write, behind which the first block would pass for a comment.
+func readPEM(name string) ([]byte, error) {
+	text, err := os.ReadFile(name)
+	return bytes.ReplaceAll(text, []byte("\ufeff"), nil), err
+}
+
 // Reload reads the files again. After an error the last good ones stay in use.
 func (s *Store) Reload() (changed bool, err error) {
 	var m material
 	for i, name := range []string{s.config.CA, s.config.Cert, s.config.Key} {
-		if m.pem[i], err = os.ReadFile(name); err != nil {
+		if m.pem[i], err = readPEM(name); err != nil {
 			return false, fmt.Errorf("read TLS file: %w", err)
 		}
 	}

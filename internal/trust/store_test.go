@@ -159,6 +159,19 @@ func TestRotation(t *testing.T) {
 	}
 }
 
+func TestFilesMayBeginWithAByteOrderMark(t *testing.T) {
+	a := newAuthority(t)
+	server, files := open(a, Peer), must(a.Issue(Client, "x"))
+	for _, name := range []string{files.CA, files.Cert, files.Key} {
+		if err := os.WriteFile(name, append([]byte("\ufeff"), must(os.ReadFile(name))...), 0o600); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := handshake(t, server.ServerTLS(Client), must(Open(&files)).ClientTLS()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestAuthorityIsNeverReplaced(t *testing.T) {
 	a := newAuthority(t)
 	if again, created, err := OpenAuthority(a.dir); err != nil || created || !again.cert.Equal(a.cert) {
