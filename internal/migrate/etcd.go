@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -11,10 +12,13 @@ import (
 	"strings"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"keyspace/internal/shardapi"
 )
@@ -77,15 +81,26 @@ func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.
 		return nil, fmt.Errorf("etcd %q: %w", endpoints, err)
 	}
 	e := &etcd{Client: client}
-	ctx, cancel := context.WithTimeout(ctx, connectLimit)
+	limited, cancel := context.WithTimeout(ctx, connectLimit)
 	defer cancel()
-	reply, err := client.Get(ctx, exportMark)
+	reply, err := client.Get(limited, exportMark)
 	if err != nil {
-		return nil, errors.Join(e.named(fmt.Errorf("cannot read from it: %w", err)), client.Close())
+		return nil, errors.Join(e.named(fmt.Errorf("cannot read from it: %w", cmp.Or(e.whyUnreachable(ctx), err))), client.Close())
 	}
 	e.id = reply.Header.ClusterId
 	s.all = append(s.all, e)
 	return e, nil
+}
+
+// whyUnreachable returns the connection's own error, if it has one. clientv3 waits through those, and reports only its deadline.
+func (e *etcd) whyUnreachable(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	_, err := pb.NewKVClient(e.ActiveConnection()).Range(ctx, &pb.RangeRequest{Key: []byte(exportMark)})
+	if status.Code(err) != codes.Unavailable {
+		return nil
+	}
+	return errors.New(status.Convert(err).Message())
 }
 
 func (s *etcdSide) close() {
