@@ -93,7 +93,9 @@ func openSite(path string) (*site, error) {
 		return nil, err
 	}
 	text, err := os.ReadFile(d.path("host.json"))
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s has a cluster.yaml but no host.json, so it is not a cluster's directory: give --dir one of its own", d)
+	} else if err != nil {
 		return nil, err
 	}
 	if err := json.Unmarshal(text, s); err != nil || len(s.Machines) == 0 || s.cluster.Machine(s.Machines[0]) == nil {
