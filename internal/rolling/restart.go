@@ -46,6 +46,10 @@ func (s *session) restartWhere(ctx context.Context, due func(host.ProcessReport)
 			return err
 		}
 	}
+	return s.restartRoutersWhere(ctx, due)
+}
+
+func (s *session) restartRoutersWhere(ctx context.Context, due func(host.ProcessReport) bool) error {
 	routers := slices.SortedStableFunc(slices.Values(s.cluster.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
 	var previous *topology.Router
 	for _, r := range routers {

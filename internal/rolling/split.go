@@ -91,7 +91,7 @@ func (s *session) announceHandover(ctx context.Context) error {
 // restartRoutersOf returns once each router that serves the shard has started from the present file.
 func (s *session) restartRoutersOf(ctx context.Context, shard *topology.Shard) error {
 	shard = s.cluster.Shard(shard.Name)
-	return s.restartWhere(ctx, func(report host.ProcessReport) bool {
+	return s.restartRoutersWhere(ctx, func(report host.ProcessReport) bool {
 		r := s.cluster.Router(report.ID)
 		return r != nil && report.OldSettings && slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Serves(shard) })
 	})
