@@ -32,6 +32,7 @@ func run() error {
 	flag.IntVar(&o.Renewals, "rate", 6000, "compare-and-swaps a second, beside the other requests")
 	flag.Var(&o.Mix, "mix", "sparse for few calls at a time, or bulky for large values and lists (default: a busy load of small values)")
 	flag.Uint64Var(&o.Seed, "seed", 1, "decides the requests")
+	flag.BoolVar(&o.KeepHistory, "keep-history", false, "never compact, as beside a drill whose watchers need the history")
 	duration := flag.Duration("duration", time.Minute, "how long the load lasts")
 	evidence := flag.String("evidence", "history.json", "where the record goes if it breaks a promise")
 	flag.Parse()

@@ -39,7 +39,9 @@ func (r *Run) startActors() {
 	r.every(10*time.Millisecond, r.look)
 	r.every(20*time.Millisecond, r.writeInHaste)
 	r.every(300*time.Millisecond, r.holdLease)
-	r.every(2*time.Second, r.compact)
+	if !r.KeepHistory {
+		r.every(2*time.Second, r.compact)
+	}
 	r.spawn(r.roam)
 }
 

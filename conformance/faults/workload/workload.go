@@ -35,6 +35,8 @@ type Options struct {
 	Renewals  int      // compare-and-swaps a second on keys that nobody contends for
 	Mix       Mix
 	Seed      uint64
+	// KeepHistory leaves compaction to the store, so that other clients' watches may lag as far as it allows.
+	KeepHistory bool
 }
 
 // A Run is a load in progress. Its methods may be called from any goroutine.
