@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The checks in `conformance/faults` were written from the requirements and `docs/`, by someone who wrote none of the store.
-There have been three checks. The [last](#after-the-work-on-speed) has the current list of promises and results.
+There have been four checks. The [last](#the-fourth-check) has the current list of promises and results.
 
 ## Method
 
@@ -167,7 +167,7 @@ This step needed a reading of the read path; the promises came from the manual a
 | During a split no wider list is short or stale, and a wider watch hears no deletion and is ended | `SplitBesideWiderCallsAndFaults`: 369 lists, 16 kills and pauses | Kept |
 | A backup has every earlier write, at one revision; after a restore watches get the compaction error | `BackupBesideFaults`: seven backups, each restored and compared with the record | Kept |
 | A rebooted replica votes once its log has caught up | `LeaderIsLostWhileARebootedReplicaReplays`; separate machines | Kept after fix 6 |
-| Leases keep 99.9% and a p99 under 100 ms beside an overloaded event shard, or one with no quorum | Run 4 below | Kept, at about four times capacity. Ten times was not reached |
+| Leases keep 99.9% and a p99 under 100 ms beside an overloaded event shard, or one with no quorum | Run 4 below | Kept, at about four times capacity. Ten times was not reached until [the fourth check](#the-fourth-check) |
 | A quiet tenant's events are stored | The drills below | **Not when the shard is short of CPU**: finding 8 |
 | The table of failover times; other figures of speed and memory; byte budgets, caps, certificates, moves of replicas, import and export; leases lent on the unified port | | Not checked here. Other suites have them |
 
@@ -235,4 +235,93 @@ All changes to tests, the drill and the simulation were read. No limit, load or 
 | The sabotage of the watch feed drops a revision at dispatch | Sound. The old one struck one start of a feed in 512, and streams made starts rare. At one in four it is caught |
 | `Pause` in the harness waits until every thread has stopped | As strict: the fault is now complete before a test judges its effect |
 | The simulated operator adds members again after a forced recovery | Sound: the command now does the same, a new test shows that on real processes, and the shard must still regain all its voters |
-| `make test` runs the fault tests alone, after two timed out beside another package on two cores | The checks, limits, rates and seeds stand, but **the conditions are easier, and the failure is avoided, not explained**. In one, a proxied shard with all three replicas up was still down after 75 s. A starved proxy is likely, since the shards without one were healthy, but a fault in the store is not ruled out. Neither record was judged |
+| `make test` runs the fault tests alone, after two timed out beside another package on two cores | The checks, limits, rates and seeds stand, but **the conditions are easier, and the failure is avoided, not explained**. In one, a proxied shard with all three replicas up was still down after 75 s. A starved proxy is likely, since the shards without one were healthy, but a fault in the store is not ruled out. Neither record was judged. [Since explained](failover-and-stalled-leaders.md#two-cores-again) |
+
+## The fourth check
+
+By a fourth checker, who wrote none of the store. Separate machines ran commit `aca4a3a`, and everything else `e5228a5`.
+**No record showed a lost write, a stale read or a gap in a watch. But one slow follower can fill its leader's disk: finding 9.**
+
+### The promises
+
+| Promise | Checked by | Result |
+|---|---|---|
+| An acknowledged write survives kills, pauses, cuts, power loss of one machine or all, and a minority's old or empty disks | Runs 1, 3, 7 and 8; the long form | Kept |
+| Keys are linearizable, revisions are ordered, a write runs at most once, and a list shows one revision | Every record | Kept |
+| A refused write was not applied, and a read settles a timeout | Every record; runs 3 to 6 have many of both | Kept |
+| A watch has no gap, duplicate or disorder, or says that it was compacted | Every record, and the drills | Kept. See finding 10 |
+| A quiet watcher outlasts a flooded feed | The event recorder beside the flood's watcher; the two tests of a late feed | Kept: none of the event recorder's 2,554 watches was compacted |
+| A TTL lease never ends early, and ends within 0.5 s while the shard can commit | Every record | Kept. One record objected: see the mistakes below |
+| Leases keep 99.9% and a p99 under 100 ms beside ten times the event shard's capacity | Run 4 | Kept: 100%, 5.9 ms |
+| The same while the event shard has no quorum | Run 5 | Kept: 100%, 8.3 ms |
+| A flood on a shared disk does not reach the leases | Run 6 | **Broken**: finding 9 |
+| A replica restarts, or is rebuilt, from a lean snapshot, and never answers from history that it lacks; older files open | Runs 3 and 7; the tests in `churn_test.go`, with `7dee88e` as the earlier build | Kept |
+| A leader change fails no write, and takes the times in the manual | The benchmark, whose figures are now in `docs/guarantees.md`; run 1 | Kept: the longest gap in 110 tries was 295 ms |
+| Three of five elect a leader; writes wait through a short outage | Run 8 | Kept: gaps of 208 ms and 3.1 s, and no renewal failed |
+| Health follows progress; unproven replicas wait; the override, splits and backups | The long form | Kept |
+| Bulk leaders leave lease machines; the disk's pace; caps, certificates, moves of replicas, import and export; figures of speed and memory | | Not checked here |
+
+| On a busy machine, with three to seven cores each | Result |
+|---|---|
+| The long form: 46 records, 296,038 answered writes | Passed |
+| Random faults with the busy load, the sparse one and lean snapshots; seeds 60601 to 60603, two rounds each: 18 records, 178,782 writes | Passed |
+| `sabotage.sh` | All fourteen caught |
+
+### Separate machines
+
+Three virtual machines of 8 cores held the store, each with 7.8 GiB of disk. A fourth ran the flood of 150,000 events/s and its routers. A fifth ran the other routers,
+60,000 agents, and recorders on leases, on events and on a shard with the sparse load; in runs 1 to 3 and 7 also one with the bulky load. Events lived 5 to 12 s.
+The event shard's budget was 16 or 24 GiB, for a history of 0.9 or 1.4 GiB, which made its snapshots lean. In run 6 it had the default.
+The network is a tunnel that uses the machines' own cores, and each row is one run.
+
+| Run | Faults | Events stored | Renewals stored; p99 | Lease record: answered writes, longest gap | Event record: the same |
+|---|---|---|---|---|---|
+| 1, 175 s | Both leaders killed, then paused; a cut, two one-way cuts, a paused machine; routers killed and paused | 96% | 99.989%; 46 ms | 329,151; 392 ms | 73,992; 819 ms |
+| 2, 250 s | As run 3 | | | No verdict: the disks filled | No verdict |
+| 3, 230 s | Power loss of two machines in turn, then of all for 3 s; then of one, which came back with an old disk, and again with none | 87% | 98.0%; 20 ms | 413,732; 5.0 s | 84,663; 22 s |
+| 4, 60 s | Each event replica shares a core with five busy loops, and 650,000/s are sent | 2.9% | 100%; 5.9 ms | 125,457; 19 ms | 21,416; 304 ms |
+| 5, 60 s | Two event replicas paused for 30 s | 51% | 100%; 8.3 ms | 124,470; 48 ms | 16,084; 29 s |
+| 6, 230 s | One follower's disk capped at 12 MiB/s | 60% | 100%; **1.1 s** | 402,999; 291 ms | 57,177; **99 s** |
+| 7, 110 s | Routers on the store machines: power loss of two in turn, one with its disk; a cut | 93% | 98.0%; 34 ms | 203,887; 189 ms | 41,193; 723 ms |
+| 8, 80 s | Five lease replicas: two machines cut off for 8 s, then three without power for 2 s | 69% | 100%; 2.4 s | 156,349; 3.1 s | 26,466; 15 s |
+
+Outside run 2 the drills saw no wrong answer and no dead node. All replicas' hashes agreed after every run, except that in run 6 those on the full disk could not be asked.
+The drills of runs 3, 7 and 8 failed on their renewals, since the lease shard's majority or a router was off for seconds.
+Before run 4 the starved shard was offered 60,000 events/s, and stored 55,000 on average and 64,000 in its best second.
+
+### Findings
+
+9. **Open: with its default budget, an event shard can fill its leader's disk.** A leader keeps its log for a follower that answers, up to four times the size at which a snapshot falls due.
+   The budget allows for 2.5 times the data, on three quarters of the disk. In run 6 the budget was 2.3 GiB, and the follower was too slow for the brake. The other follower's files stayed near 2.5 GiB at most.
+   The leader's reached 6.5 GiB, and its disk was full 107 s after the cap began. Its lease, pod and node replicas then dropped out too, so every majority needed the slow disk.
+   Events stopped for 99 s, the lease p99 was over 200 ms in each second sampled, and 3,106 of the recorder's lease writes were refused. A minute after the cap was lifted the disk was still full,
+   since the replica kept the log that its snapshot covers. The other shards held 1.3 GiB of it.
+10. **A watcher of a whole flood of expiring events does not keep up across machines**, even with its routers beside it. At the full rate it got 20 to 83% of the stored events, and the compaction error up to 17 times in a run.
+    In run 6 its rate halved once the deletions began. The promise allows this, and the drill passes.
+11. Under run 4's load the shard stored 19,000 events/s, about a third of its capacity. The aim is 80%. The cause was not sought. Every quiet event was stored, with a p99 of 537 ms.
+12. In the first 10 s of run 3, before any fault, the lease record had a gap of 548 ms and a write of 1.1 s. The drills were starting on that machine. It is unexplained.
+
+### The checker's own mistakes
+
+- Run 2 reused run 1's cluster, whose hand-set budgets were far beyond its disks. Two disks filled, every shard stopped, and the recorders could not finish. The manual warns of that. Copied to a larger disk,
+  the cluster recovered unaided within about a minute, with equal hashes, although its third machine had been emptied meanwhile. Run 3 repeats it on a new cluster with less data. Looking for the cause led to run 6.
+- Run 6's event record says that four TTL leases are "still there". They were alive when the shard stopped committing. The recorder gave up on them after its minute of patience, and the record ends 0.4 s after
+  the shard's return. The manual excused only time without a leader, and this shard had one that could not commit, so the manual was corrected. The check was left as it is.
+
+### Existing tests that changed since `7dee88e`
+
+All changes to existing tests, the drill and the simulation were read. No limit, load or seed of a fault test was eased.
+
+| Change | Verdict |
+|---|---|
+| `49227ff`: each wide watch of a split has its own client | Every assertion stands. Two refusals on one stream are no longer tried there, since clientv3 can hang on them |
+| `4dac103`: the lean snapshot's test waits for 600 writes of 512 KiB, not a minute of 1 MiB ones | Looser on time only: a minute allowed at most 600 writes. Its assertions stand, and the rest of the commit adds checks |
+| `netpace` may import `topology`, and `consensus` may import `shardapi` | **Looser**, by design. `link` may now reach `topology` too, so neither it nor `netpace` is held to know nothing of the store. The replica's side and the router's stay apart |
+| The new case in `load_test.go` | Stricter: one more mistake must be refused |
+| The fault tests' proxy has its own process | As strict. It carries and holds bytes as before, and a cut is in force before the test goes on |
+| `make test` runs the fault tests without the race detector, but for one | As strict on the store, which the detector never saw there. **Looser on the tests' own code**, and the clients leave the store more CPU |
+| The simulation does not compare the state of a replica that lacks its history | Sound: it cannot be read. Such a replica must not lead and serve, must become complete, and is compared from then on |
+| The test of held refusals waits 700 ms longer | Looser, as the documented behavior is. A new test requires that one stall holds nothing |
+| A restored backup is listed under the recorder's prefix, not the shard's | Slightly looser: a stray key elsewhere in the shard would pass |
+| A million watches must be created in 18 s again, not 38; failed final reads give their cause | Stricter; the same |
+| The rest | Renamed types and helpers, or new cases |
