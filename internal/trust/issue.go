@@ -56,11 +56,20 @@ func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 			return nil, false, err
 		}
 	}
-	pair, err := tls.LoadX509KeyPair(certFile, keyFile)
+	pair, err := readPair(certFile, keyFile)
 	if err != nil {
 		return nil, false, fmt.Errorf("the authority in %s cannot issue certificates: %w", dir, err)
 	}
 	return &Authority{dir, pair.Leaf, pair.PrivateKey}, created, nil
+}
+
+func readPair(certFile, keyFile string) (tls.Certificate, error) {
+	cert, certErr := readPEM(certFile)
+	key, keyErr := readPEM(keyFile)
+	if err := errors.Join(certErr, keyErr); err != nil {
+		return tls.Certificate{}, err
+	}
+	return tls.X509KeyPair(cert, key)
 }
 
 // A Holder is whom a certificate is for. Hosts are a peer's names and addresses.

@@ -170,6 +170,9 @@ func TestFilesMayBeginWithAByteOrderMark(t *testing.T) {
 	if err := handshake(t, server.ServerTLS(Client), must(Open(&files)).ClientTLS()); err != nil {
 		t.Error(err)
 	}
+	if _, _, err := OpenAuthority(a.dir); err != nil {
+		t.Error(err)
+	}
 }
 
 func TestAuthorityIsNeverReplaced(t *testing.T) {
