@@ -42,6 +42,8 @@ type FS interface {
 	// MakeDir durably makes dir and its parents, if they are missing.
 	MakeDir(dir string) error
 	SyncDir(dir string) error
+	// Free returns how many more bytes the file system that holds dir would take.
+	Free(dir string) (int64, error)
 	// Lock claims dir until the result is closed or the process ends.
 	Lock(dir string) (io.Closer, error)
 }

@@ -4,6 +4,7 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -218,6 +219,9 @@ func (m *Mem) List(dir string) ([]string, error) {
 
 // MakeDir implements FS.
 func (m *Mem) MakeDir(string) error { return nil }
+
+// Free is without limit: a hook plays a full disk.
+func (m *Mem) Free(string) (int64, error) { return math.MaxInt64, nil }
 
 // SyncDir implements FS.
 func (m *Mem) SyncDir(dir string) error {

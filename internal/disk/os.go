@@ -62,6 +62,12 @@ func (osFS) SyncDir(dir string) error {
 	return errors.Join(d.Sync(), d.Close())
 }
 
+func (osFS) Free(dir string) (int64, error) {
+	var s syscall.Statfs_t
+	err := syscall.Statfs(dir, &s)
+	return int64(s.Bavail * uint64(s.Bsize)), err
+}
+
 // Lock locks the directory itself, which takes no space and leaves no file behind.
 func (osFS) Lock(dir string) (io.Closer, error) {
 	d, err := os.Open(dir)

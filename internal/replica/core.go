@@ -99,7 +99,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
-	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.balanceLoop, c.checkLoop} {
+	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.balanceLoop, c.checkLoop} {
 		c.spawn(loop)
 	}
 	for _, p := range c.peers {

@@ -27,9 +27,6 @@ const (
 
 	snapshotCheckEvery = time.Second
 	snapshotRetryAfter = 10 * time.Second
-
-	// The log keeps this much recent history, so that a peer that restarts needs no snapshot.
-	keepLogFor = 10 * time.Second
 )
 
 // A takenSnapshot is the state at one position. Writing it fails if the state is replaced meanwhile.
@@ -59,17 +56,12 @@ func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.
 func (c *core) snapshotLoop() {
 	ticker := time.NewTicker(snapshotCheckEvery)
 	defer ticker.Stop()
-	var mark uint64 // the applied index at markedAt
-	var markedAt time.Duration
 	for c.await(ticker.C) {
 		if c.readable.Load() && c.snapshotDue() {
 			if err := c.saveSnapshot(); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
 				c.await(time.After(snapshotRetryAfter))
 			}
-		}
-		if c.now()-markedAt >= keepLogFor {
-			mark, markedAt = c.truncateLog(mark), c.now()
 		}
 	}
 }
@@ -145,21 +137,6 @@ func (c *core) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error 
 			return c.ctx.Err()
 		}
 	}
-}
-
-// truncateLog drops what the snapshot covers below keepFrom, and returns the applied index.
-// It spares what a follower still needs, unless that has made the log far too large.
-func (c *core) truncateLog(keepFrom uint64) (applied uint64) {
-	spare := c.log.Sizes().Total < 4*c.diskAllowance()
-	c.drive(func(n *consensus.Node) {
-		if applied = n.Status().Applied.Index; spare {
-			keepFrom = min(keepFrom, n.NeededFrom())
-		}
-	})
-	if err := c.log.Truncate(keepFrom); err != nil {
-		c.Log.Warn("could not truncate the log", "error", err)
-	}
-	return applied
 }
 
 type cancelableWriter struct {

@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"math"
+	"time"
+
+	"keyspace/internal/consensus"
+)
+
+// Log that the snapshot covers is kept only so that peers need no snapshot. That is
+// never worth a full disk, which would stop this replica and all that share it.
+const (
+	keepLogFor        = 10 * time.Second // enough for a peer to restart
+	mostAllowances    = 4                // past this size, no log is kept for a follower that lags
+	leastFreePerSpare = 2                // bytes that stay free on the disk for each byte so kept
+	diskCheckEvery    = time.Second
+)
+
+// truncateLoop is apart from snapshotLoop, since a disk fills fastest while a snapshot is being saved.
+func (c *core) truncateLoop() {
+	ticker := time.NewTicker(diskCheckEvery)
+	defer ticker.Stop()
+	var recent, mark uint64 // the applied index keepLogFor before markedAt, and at it
+	var markedAt time.Duration
+	for c.await(ticker.C) {
+		due := c.now()-markedAt >= keepLogFor
+		if due {
+			c.drive(func(n *consensus.Node) { recent, mark = mark, n.Status().Applied.Index })
+			markedAt = c.now()
+		}
+		if due || c.spareLogCrowdsDisk() {
+			c.truncateLog(c.neededFrom(recent))
+		}
+	}
+}
+
+// neededFrom lowers from to what a follower still needs, unless that has made the log far too large.
+func (c *core) neededFrom(from uint64) uint64 {
+	if c.log.Sizes().Total < mostAllowances*c.diskAllowance() {
+		c.drive(func(n *consensus.Node) { from = min(from, n.NeededFrom()) })
+	}
+	return from
+}
+
+func (c *core) spareLogCrowdsDisk() bool {
+	sizes := c.log.Sizes()
+	free, err := c.files.Free(c.DataDir)
+	return err != nil || leastFreePerSpare*(sizes.Total-sizes.Snapshot-sizes.SinceSnapshot) > free
+}
+
+// truncateLog drops what the snapshot covers below keepFrom, and the rest too if that crowds the disk.
+func (c *core) truncateLog(keepFrom uint64) {
+	err := c.log.Truncate(keepFrom)
+	if err == nil && c.spareLogCrowdsDisk() {
+		err = c.log.Truncate(math.MaxUint64)
+	}
+	if err != nil {
+		c.Log.Warn("could not truncate the log", "error", err)
+	}
+}
