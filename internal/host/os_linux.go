@@ -3,6 +3,7 @@ package host
 import (
 	"errors"
 	"os"
+	"runtime/metrics"
 	"strconv"
 	"syscall"
 	"time"
@@ -15,17 +16,16 @@ const maxNice = 19
 func dieWithParent() *syscall.SysProcAttr { return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL} }
 
 // lowerPriority makes the whole process nicer. On Linux niceness belongs to a
-// thread, and a new thread inherits its creator's, so it goes over the threads
-// until it finds no new one.
+// thread, and a new thread inherits its creator's before the kernel lists it.
+// So it goes over the threads until it has seen all that the runtime has begun to make.
 func lowerPriority(by int) error {
 	priority, err := unix.Getpriority(unix.PRIO_PROCESS, 0) // the system call returns 20 - nice
 	if err != nil {
 		return err
 	}
 	nice := min(20-priority+by, maxNice)
-	done := map[string]bool{}
-	for before := -1; before < len(done); {
-		before = len(done)
+	begun := []metrics.Sample{{Name: "/sched/threads/total:threads"}}
+	for {
 		threads, err := os.ReadDir("/proc/self/task")
 		if err != nil {
 			return err
@@ -35,10 +35,12 @@ func lowerPriority(by int) error {
 			if err := unix.Setpriority(unix.PRIO_PROCESS, id, nice); err != nil && !errors.Is(err, unix.ESRCH) {
 				return err
 			}
-			done[thread.Name()] = true
 		}
+		if metrics.Read(begun); uint64(len(threads)) >= begun[0].Value.Uint64() {
+			return lowerAutogroup(nice)
+		}
+		time.Sleep(time.Millisecond)
 	}
-	return lowerAutogroup(nice)
 }
 
 // lowerAutogroup covers a process that was started in a session of its own.
