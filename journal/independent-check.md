@@ -240,7 +240,7 @@ All changes to tests, the drill and the simulation were read. No limit, load or 
 ## The fourth check
 
 By a fourth checker, who wrote none of the store. Separate machines ran commit `aca4a3a`, and everything else `e5228a5`.
-**No record showed a lost write, a stale read or a gap in a watch. But one slow follower can fill its leader's disk: finding 9.**
+**No record showed a lost write, a stale read or a gap in a watch. One slow follower filled its leader's disk (finding 9), and no longer did in [the repeat](#the-repeat).**
 
 ### The promises
 
@@ -254,7 +254,7 @@ By a fourth checker, who wrote none of the store. Separate machines ran commit `
 | A TTL lease never ends early, and ends within 0.5 s while the shard can commit | Every record | Kept. One record objected: see the mistakes below |
 | Leases keep 99.9% and a p99 under 100 ms beside ten times the event shard's capacity | Run 4 | Kept: 100%, 5.9 ms |
 | The same while the event shard has no quorum | Run 5 | Kept: 100%, 8.3 ms |
-| A flood on a shared disk does not reach the leases | Run 6 | **Broken**: finding 9 |
+| A flood on a shared disk does not reach the leases | Runs 6 and 9 | Broken in run 6: finding 9. Kept after the fix |
 | A replica restarts, or is rebuilt, from a lean snapshot, and never answers from history that it lacks; older files open | Runs 3 and 7; the tests in `churn_test.go`, with `7dee88e` as the earlier build | Kept |
 | A leader change fails no write, and takes the times in the manual | The benchmark, whose figures are now in `docs/guarantees.md`; run 1 | Kept: the longest gap in 110 tries was 295 ms |
 | Three of five elect a leader; writes wait through a short outage | Run 8 | Kept: gaps of 208 ms and 3.1 s, and no renewal failed |
@@ -291,14 +291,14 @@ Before run 4 the starved shard was offered 60,000 events/s, and stored 55,000 on
 
 ### Findings
 
-9. **Open: with its default budget, an event shard can fill its leader's disk.** A leader keeps its log for a follower that answers, up to four times the size at which a snapshot falls due.
+9. **Fixed by `811f40d`: with its default budget, an event shard could fill its leader's disk.** A leader kept its log for a follower that answered, up to four times the size at which a snapshot falls due.
    The budget allows for 2.5 times the data, on three quarters of the disk. In run 6 the budget was 2.3 GiB, and the follower was too slow for the brake. The other follower's files stayed near 2.5 GiB at most.
    The leader's reached 6.5 GiB, and its disk was full 107 s after the cap began. Its lease, pod and node replicas then dropped out too, so every majority needed the slow disk.
    Events stopped for 99 s, the lease p99 was over 200 ms in each second sampled, and 3,106 of the recorder's lease writes were refused. A minute after the cap was lifted the disk was still full,
    since the replica kept the log that its snapshot covers. The other shards held 1.3 GiB of it.
 10. **A watcher of a whole flood of expiring events does not keep up across machines**, even with its routers beside it. At the full rate it got 20 to 83% of the stored events, and the compaction error up to 17 times in a run.
     In run 6 its rate halved once the deletions began. The promise allows this, and the drill passes.
-11. Under run 4's load the shard stored 19,000 events/s, about a third of its capacity. The aim is 80%. The cause was not sought. Every quiet event was stored, with a p99 of 537 ms.
+11. Under run 4's load the shard stored 19,000 events/s, about a third of its capacity. The aim is 80%. [The repeat](#the-repeat) measured capacity under like conditions, and found no such loss. Every quiet event was stored, with a p99 of 537 ms.
 12. In the first 10 s of run 3, before any fault, the lease record had a gap of 548 ms and a write of 1.1 s. The drills were starting on that machine. It is unexplained.
 
 ### The checker's own mistakes
@@ -325,3 +325,42 @@ All changes to existing tests, the drill and the simulation were read. No limit,
 | A restored backup is listed under the recorder's prefix, not the shard's | Slightly looser: a stray key elsewhere in the shard would pass |
 | A million watches must be created in 18 s again, not 38; failed final reads give their cause | Stricter; the same |
 | The rest | Renamed types and helpers, or new cases |
+
+### The repeat
+
+By a fifth checker, who wrote none of the store, on commit `811f40d` and five new machines of the same size. **Every record kept every promise.**
+After each of runs 9 to 12, every shard had three healthy replicas with equal hashes. The drills saw no wrong answer and no dead node.
+
+| Run | Faults | Events stored | Renewals stored; p99 | Lease record: answered writes, longest gap | Event record: the same |
+|---|---|---|---|---|---|
+| 9, 230 s | Run 6 again, with its layout, load, seed and cap | 99.7% | 100%; 20 ms | 415,953; 240 ms | 90,024; 87 ms |
+| 10, 180 s | Both leaders killed, then paused; a cut, a one-way cut; two routers killed. Power loss of a machine that came back with its disk, with none, or with an old one; then of all for 3 s | 64% | 96.9%; 58 ms | 315,398; 5.9 s | 48,334; 26 s |
+| 11, 60 s | Run 4 again, with another seed | 3.2% | 100%; 18 ms | 119,824; 91 ms | 10,850; 382 ms |
+| 12, 145 s | The event leader paused, a cut, a one-way cut and the event leader killed, about 30 s apart; a pause 18 s later | 74% | 100%; 52 ms | 262,816; 232 ms | 45,144; 1.0 s |
+
+Run 10's drill failed on its renewals, since all power was off. Before that, the lease record's longest gap was 278 ms. Its old disk was an unsynced copy,
+so the last power loss damaged four replicas' files there. Each named the damage and was rebuilt.
+
+- **Finding 9 is fixed.** In samples 2 s apart, the leader's disk held at most 5.5 of its 7.8 GiB, and its event files 4.3 GiB. The other fast disk held 5.2 GiB.
+  The leader sent snapshots to the slow follower, which had caught up when checked 40 s after the cap was lifted. A disk that something else fills was not tried across machines.
+- **Finding 11 did not recur.** Beside the same agents and recorders, the starved shard stored 19,500 events/s when offered 60,000, and 20,600 when offered 650,000.
+  Without them it stored 25,800 of 60,000, so even against that the overload kept 80%. Run 4's figure for capacity, 55,000, was not reached.
+  The routers did not lack CPU: they used 2.9 cores, the generator 3.4 and the tunnel 0.3, and 1.3 were idle. The event leader got 0.31 of its shared core at the lower rate, and 0.34 at the higher.
+- One of the event recorder's 605 watches in run 9 got the compaction error, which the promise allows. None did in the other runs.
+
+Two findings are new. Neither breaks a promise, and both are open.
+
+13. **An event leader that wakes from a pause of 3 s applies nothing for 5 to 8 s.** Run 12 showed it after both pauses, though the replica followed the new leader at once. The cause was not found.
+    In run 10, where faults came closer together, events stopped for 5.4 s at a cut 7 s after such a wake, for 3.9 s at the next cut, and for 5.4 s when the leader lost power
+    5 s after an emptied replica was proven. The manual says that a new leader waits for a follower that is behind, but its table gave only 0.8 s. It now has both figures.
+14. **A starved shard refused a quiet tenant at three times its capacity, but not at thirty.** Offered 60,000 events/s, it refused 32% of that tenant's 100 writes/s, or 5% without the agents and recorders.
+    Offered 650,000, it refused none. The drill's target is 99.9% stored. In run 12, with its faults, 4% were refused.
+
+| On one machine, with eight cores | Result |
+|---|---|
+| The long form, without the test of an earlier build's files: 46 records, 301,283 answered writes | Passed |
+| Random faults, seeds 70701 and 70702, two rounds each: 12 records, 124,084 writes | Passed |
+| The same on `953553b`, seed 70703: 6 records, 64,239 writes | Passed |
+
+No test became looser between `e5228a5` and `953553b`: two were added, and one gained an assertion. The test of `811f40d` calls the truncation directly,
+and the simulated disk always has room, so only run 9 shows the fix at work under load. `sabotage.sh`, the failover benchmark and the fixes to commands, certificates and rules were not checked again.
