@@ -102,6 +102,8 @@ type peer struct {
 	proven  bool
 	spoke   bool // at all, so its epoch is known
 	epoch   uint64
+
+	nextProbeAt int // see probes.go
 }
 
 // New returns a Node for the log's content. If the log has a snapshot, the Node's first output is a job to restore it.
@@ -208,6 +210,8 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 		n.forgetSilentLeader(n.patience * 2 / 3) // replicas' ticks differ in phase and rate
 		n.adjustTurn(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
+		return
+	case n.repeatsAProbe(from, m):
 		return
 	}
 	n.admitSelf(m)
