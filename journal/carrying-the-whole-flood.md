@@ -83,3 +83,16 @@ arena to move nothing meanwhile; that [came later](taking-work-off-the-apply-loo
 Leases had a p99 of 28 ms in the second before. A trial cuts bulk bytes to 60% for 0.8 s, which at this load alone delays over 1% of a minute's events. `first-working` stalled
 near the same second in all three of its runs, so something on the disk may fall due then. There were two causes, found later:
 [the pace](telling-a-full-disk-from-a-stall.md), and at that second, [the budget's lookups](the-end-of-the-budget.md).
+
+## With those mended
+
+3f3b862 and 16fe8f5 took turns on a quiet machine, three runs each. The gate held in all. Between them came the new pace, the budget's shortcut, the patient window, and reads and snapshots off the state's lock.
+
+| | Stored/s | Write p99, ms | Lease write p99, ms |
+|---|---|---|---|
+| `bad-rollout`, old | 149,065, 148,216, 148,667 | 342, 317, 293 | 6.8, 5.7, 5.8 |
+| New | 150,000 in each | 13.3, 14.0, 11.6 | 6.2, 6.5, 5.2 |
+| `long-rollout`, old | 139,052, 120,207, 137,207 | 692, 905, 668 | |
+| New | 150,000 in each | 15.7, 16.2, 14.8 | 7.2, 7.1, 6.8 |
+
+What is left is the host. Over 21 later runs, the gate held in the 13 from which it withheld under one core, and in none of the other eight.

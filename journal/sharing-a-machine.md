@@ -73,3 +73,11 @@ all processes summed to 13.5 GiB. The pods shard was about half full, and the de
 The collector gets room for garbage of a quarter of the live heap in normal and bulk replicas, as much again elsewhere,
 and never under 128 MiB; the percentage is set anew after each collection. `GOMEMLIMIT` was rejected on paper: keys and values
 are outside Go's heap, where it cannot see them, and a process near its limit spends half its time collecting.
+
+## A thread that kept its priority
+
+Niceness belongs to a thread, so a replica went over its threads until it found no new one. One run of the tests then saw an event replica with a thread at niceness 0.
+A thread that is being made has copied its creator's niceness before the kernel lists it. A test that starts 30 threads during the pass showed it in nine runs of ten, and in none under the race detector.
+
+`syscall.AllThreadsSyscall` closes the race, but refuses to work in a program with cgo. A second pass after a delay only makes it rarer. The Go runtime counts a thread before it asks for it,
+so the pass now repeats until the kernel has listed that many. The test then passed 40 times of 40.
