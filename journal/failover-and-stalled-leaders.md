@@ -94,3 +94,14 @@ again within 0.5 to 4 s, which includes the last delay. A round trip beyond 2.4 
 `TestDefaultShardDown` once got `too many requests` in place of `no leader`. A write that had been sent waited out the whole grace, but one still in the queue met
 the queue's own limit of 3 s first, and was called overload. The test meets that when its router has yet to open a session. So the 6 s that starved machines were
 given applied only to writes already sent. With no leader the queue now waits as long as the grace, and what it drops is told `no leader`.
+
+## A replica that wakes is sent the same megabyte hundreds of times
+
+Across machines, an event leader that woke from a 3 s pause applied nothing for 5 to 8 s, and the shard's rate fell to a tenth for three of them. On loopback it caught up at once.
+We first suspected TCP's probes of a closed window, and our own pacing. The clue was that the *new leader* fell behind its own follower in those seconds.
+
+Until a leader knows where a follower's log ends, the Raft library sends it one full message for each heartbeat that it answers. Each round of linearizable reads is a heartbeat, so the sleeper
+had hundreds to answer, and its reply to the first message had to wait for a sync. A test with 500 answers got 500 messages.
+
+Dropping the copies on the way out would still read each from the log, under the lock. So a leader now steps one such answer for each beat, and drops the rest, as a network might (ee4051a).
+The cost is that a read which needs that very follower may wait one beat more. [The independent check](independent-check.md) has the runs before and after.

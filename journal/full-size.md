@@ -104,3 +104,7 @@ and it is compressed. A log of 11 GB (3.3 million pod writes) took 30 to 37 s. O
 
 The log could still reach 18 GB, so a shard that is not bulk now also saves a snapshot once its log passes 5 GiB and the last snapshot's size.
 For the pods that is every four or five minutes instead of six to eight.
+
+That did not make 20 s safe. Five runs of `full-size` gave 14, 12, 23, 21 and 9.6 s. The kill falls within the minute in which the three replicas save their first snapshots, and in the last
+run the killed one had finished 18 s before. We kept no logs of the others, and suppose that the slow ones replayed the whole log. A lower limit would help, at the price of
+saving 5.6 GB for less log than that. It was not tried.
