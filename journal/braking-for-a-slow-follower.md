@@ -50,3 +50,13 @@ Rebuilding a pod replica gave pod writes a p99 of 71 ms, and cost two terms.
 
 The other term stays. The safety argument needs only a commit without the newcomer, but the library never lowers what it thinks a follower holds, and only
 a term tells that replica's old messages from its new ones. It takes 1 ms on one machine, and leadership does not move.
+
+## The brake that slept for 292 years
+
+In one run across machines, a new event leader served, had a majority that was caught up, and appended nothing for 15 s, until it handed over to spread leaders. The logs were lost to the next power cut.
+What gave it away was the list of faults: that replica had been paused for 3.2 s a minute earlier, while it led, and had not led since.
+
+The brake forgets samples older than 3 s. After the pause it had one, took a rate from it as 0/0, and turned that into a wait that overflowed to the longest duration there is. The goroutine that proposes
+slept on through later terms. A test of the brake alone gave the same wait, so the brake now lets go after such a gap. It took a pause of over 3 s with the brake on, and then a second reign.
+
+Nothing noticed the stall, since a leader is judged against followers that get ahead of it, and none can get ahead of a leader that proposes nothing. That gap is still there.

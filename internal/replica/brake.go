@@ -51,6 +51,9 @@ type lagSample struct {
 // observe takes a sample, and sets the rate.
 func (b *brake) observe(now lagSample) {
 	b.samples = append(slices.DeleteFunc(b.samples, func(s lagSample) bool { return now.at-s.at > rateSpan }), now)
+	if b.samples[0].at == now.at { // this process was paused, and no rate can be had from one moment
+		*b = brake{samples: b.samples}
+	}
 	if b.rate == 0 && !b.engage(now) {
 		return
 	}

@@ -80,3 +80,20 @@ func TestBrakeLetsGoOfAFollowerThatStops(t *testing.T) {
 		t.Errorf("%.1f MiB/s, and %.1f at worst", mean, worst)
 	}
 }
+
+// A leader that was itself paused has no recent sample to take a rate from.
+func TestBrakeLetsGoAfterTheLeaderWasPaused(t *testing.T) {
+	const step, leaderBytes, followerBytes = 50 * time.Millisecond, 5 << 20, 2 << 20
+	var b brake
+	var s lagSample
+	for ; b.rate == 0; b.observe(s) {
+		if s = (lagSample{s.at + step, s.leader + leaderBytes, s.follower + followerBytes}); s.at > time.Minute {
+			t.Fatal("the brake does not go on")
+		}
+	}
+	s.at += rateSpan + step
+	b.observe(s)
+	if pause := b.pauseAfter(s.at, fullBatchBytes); pause != 0 {
+		t.Errorf("it waits %v, at a rate of %v", pause, b.rate)
+	}
+}
