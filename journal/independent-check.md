@@ -348,11 +348,11 @@ so the last power loss damaged four replicas' files there. Each named the damage
   The routers did not lack CPU: they used 2.9 cores, the generator 3.4 and the tunnel 0.3, and 1.3 were idle. The event leader got 0.31 of its shared core at the lower rate, and 0.34 at the higher.
 - One of the event recorder's 605 watches in run 9 got the compaction error, which the promise allows. None did in the other runs.
 
-Two findings are new. Neither breaks a promise, and both are open.
+Two findings are new. Neither breaks a promise. The second is open.
 
-13. **An event leader that wakes from a pause of 3 s applies nothing for 5 to 8 s.** Run 12 showed it after both pauses, though the replica followed the new leader at once. The cause was not found.
+13. **Fixed by `ee4051a` ([checked below](#the-second-repeat)): an event leader that woke from a pause of 3 s applied nothing for 5 to 8 s.** Run 12 showed it after both pauses, though the replica followed the new leader at once. This check did not find the cause.
     In run 10, where faults came closer together, events stopped for 5.4 s at a cut 7 s after such a wake, for 3.9 s at the next cut, and for 5.4 s when the leader lost power
-    5 s after an emptied replica was proven. The manual says that a new leader waits for a follower that is behind, but its table gave only 0.8 s. It now has both figures.
+    5 s after an emptied replica was proven. The manual says that a new leader waits for a follower that is behind, but its table gave only 0.8 s.
 14. **A starved shard refused a quiet tenant at three times its capacity, but not at thirty.** Offered 60,000 events/s, it refused 32% of that tenant's 100 writes/s, or 5% without the agents and recorders.
     Offered 650,000, it refused none. The drill's target is 99.9% stored. In run 12, with its faults, 4% were refused.
 
@@ -364,3 +364,36 @@ Two findings are new. Neither breaks a promise, and both are open.
 
 No test became looser between `e5228a5` and `953553b`: two were added, and one gained an assertion. The test of `811f40d` calls the truncation directly,
 and the simulated disk always has room, so only run 9 shows the fix at work under load. `sabotage.sh`, the failover benchmark and the fixes to commands, certificates and rules were not checked again.
+
+### The second repeat
+
+By a sixth checker, who wrote none of the store, on commit `ee4051a` and five new machines of the same size. **Every record kept every promise, but the event shard once stalled for 15 s (finding 15).**
+After each run, every shard had three healthy replicas with equal hashes. The drills saw no wrong answer and no dead node.
+
+| Run | Faults | Events stored | Renewals stored; p99 | Lease record: answered writes, longest gap | Event record: the same |
+|---|---|---|---|---|---|
+| 13, 145 s | Those of run 12 | 80% | 100%; 51 ms | 261,876; 272 ms | 45,796; 1.8 s |
+| 14, 180 s | Those of run 10. The old disk was found damaged, and was rebuilt | 52% | 96.4%; 78 ms | 310,037; 6.7 s | 42,420; 26 s |
+| 15, 135 s | The event leader loses power and its disk; so does the next, 6 s after the first is proven again | 73% | 100%; 59 ms | 244,475; 219 ms | 40,349; 9.0 s |
+
+The seeds were new, and the times and machines of the earlier faults were taken from their logs. The cuts hit followers of the event shard, where three of the earlier four had hit its leader.
+Run 14's drills failed on their renewals, since all power was off. Before that, the lease record's longest gap was 244 ms. The flood's own drill, with under 200 renewals,
+missed the lease p99 in runs 14 and 15, at 142 and 126 ms. The table gives the 60,000 agents' figures.
+
+**Finding 13 is fixed.** After each of three pauses, a poll of status once a second showed the woken leader applying within 1.5 s, and caught up within 4 s. In the 3 s after a wake
+the shard made 89,000 to 122,000 revisions/s, against 12,000 and 34,000 in run 12. A cut 7 s after a wake left the woken replica in the majority, and cost a gap of under 0.1 s.
+
+15. **Fixed by `6da34a6`, which has not run across machines: a new event leader appended nothing for 15 s, beside a follower that had caught up.** In run 14, events stopped for 20 s in all, until the next change of leader.
+    The logs were lost with the power. The [cause was inferred](braking-for-a-slow-follower.md#the-brake-that-slept-for-292-years) from an earlier pause of that replica: its brake slept for good. The fix's test fails without the fix.
+    Run 15 had no pause and no such stall; its 9.0 s were the wait for a follower that was behind. Nothing yet replaces a leader that proposes nothing.
+16. **Open: after run 13's kill, the event shard made 44,000 revisions/s for 17 s, and 6,000 in its worst second**, while the killed replica replayed its log. That election took 1.1 s and two terms.
+    The kills in runs 12 and 14 showed neither. The cause was not found.
+
+| On a busy machine, with eight cores | Result |
+|---|---|
+| The long form, without the test of an earlier build's files: 46 records, 274,110 answered writes | Passed |
+| Random faults, seed 80801, two rounds: 6 records, 57,206 writes | Passed |
+| The same on `6da34a6`, seed 80802: 6 records, 51,126 writes | Passed |
+| Failovers: 11 faults, three tries each | No failed write. The longest gap was 301 ms, and none was more than 11 ms over the manual's |
+
+`sabotage.sh`, overload and the slow disk were not checked again.
