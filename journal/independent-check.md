@@ -376,7 +376,7 @@ After each run, every shard had three healthy replicas with equal hashes. The dr
 | 14, 180 s | Those of run 10. The old disk was found damaged, and was rebuilt | 52% | 96.4%; 78 ms | 310,037; 6.7 s | 42,420; 26 s |
 | 15, 135 s | The event leader loses power and its disk; so does the next, 6 s after the first is proven again | 73% | 100%; 59 ms | 244,475; 219 ms | 40,349; 9.0 s |
 
-The seeds were new, and the times and machines of the earlier faults were taken from their logs. The cuts hit followers of the event shard, where three of the earlier four had hit its leader.
+The seeds were new, and the times and machines of the earlier faults were taken from their logs. All four cuts hit followers of the event shard, whereas run 12's one-way cut had hit its leader.
 Run 14's drills failed on their renewals, since all power was off. Before that, the lease record's longest gap was 244 ms. The flood's own drill, with under 200 renewals,
 missed the lease p99 in runs 14 and 15, at 142 and 126 ms. The table gives the 60,000 agents' figures.
 
