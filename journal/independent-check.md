@@ -397,3 +397,6 @@ the shard made 89,000 to 122,000 revisions/s, against 12,000 and 34,000 in run 1
 | Failovers: 11 faults, three tries each | No failed write. The longest gap was 301 ms, and none was more than 11 ms over the manual's |
 
 `sabotage.sh`, overload and the slow disk were not checked again.
+
+A seventh checker then reproduced finding 15 with real processes on one machine: pause the leader for 4 s with its brake on, then have it lead again. Without the fix, 2 tries of 5 stalled, and
+the shard was still down after 60 s. On `6da34a6` none of 50 did. Random faults with seed 90901 and the slow follower's test passed there too: 7 records, 73,767 writes.
