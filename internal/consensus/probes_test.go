@@ -1,17 +1,9 @@
 package consensus
 
 import (
-	"errors"
-	"fmt"
-	"io"
-	"log/slog"
-	"math/rand/v2"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"keyspace/internal/disk"
-	"keyspace/internal/wal"
 )
 
 // A recorder keeps a Node's messages and disk jobs.
@@ -27,20 +19,8 @@ func (*recorder) Apply(ApplyJob)               {}
 
 // newLeader returns replica 1 of three, elected by replica 2.
 func newLeader(t *testing.T, r *recorder) *Node {
-	files, id, members := disk.NewMem(1), wal.Identity{Cluster: "test", Shard: "default", Replica: 1}, []uint64{1, 2, 3}
-	founded := wal.Found(files, "/data", id, members, func(io.Writer) error { return nil })
-	log, err := wal.Open(wal.Options{FS: files, Dir: "/data", Identity: id})
-	if err = errors.Join(founded, err); err != nil {
-		t.Fatal(err)
-	}
-	proven := log.MarkProven()
-	n, err := New(Config{
-		ID: 1, Members: members, Name: func(id uint64) string { return fmt.Sprint(id) }, Log: log, Outputs: r,
-		Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), InflightBytes: 1 << 20,
-	})
-	if err = errors.Join(proven, err); err != nil {
-		t.Fatal(err)
-	}
+	log := newProvenLog(t)
+	n := newNode(t, log, r)
 	grants := map[raftpb.MessageType]raftpb.MessageType{raftpb.MsgPreVote: raftpb.MsgPreVoteResp, raftpb.MsgVote: raftpb.MsgVoteResp}
 	for n.Status().Leader != 1 {
 		if n.Tick(); n.now > 10*electionTicks {
@@ -48,9 +28,7 @@ func newLeader(t *testing.T, r *recorder) *Node {
 		}
 		sent, jobs := r.sent, r.jobs
 		*r = recorder{}
-		if err := Write(log, jobs); err != nil {
-			t.Fatal(err)
-		}
+		must(t, Write(log, jobs))
 		n.Persisted(jobs...)
 		for _, m := range sent {
 			if grant, ok := grants[m.GetType()]; ok && m.GetTo() == 2 {
