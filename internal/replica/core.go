@@ -255,7 +255,7 @@ func (o outputs) Apply(job consensus.ApplyJob) {
 }
 
 func (o outputs) Send(to uint64, m consensus.Message) {
-	if p := o.peers[to]; p != nil && p.conn != nil && !o.proposer.supersedes(m.Raft) {
+	if p := o.peers[to]; p != nil && p.conn != nil && !o.proposer.supersedes(p, m.Raft) {
 		p.conn.Send(frameMessage, m.Append)
 	}
 }

@@ -27,7 +27,10 @@ const chunkBytes = 256 << 10
 // A peer is another replica of the shard. Each of a pair dials the other, and sends on what it dialed.
 type peer struct {
 	*topology.Replica
-	conn *link.Conn // nil while there is none; the core's lock guards it
+
+	// The core's lock guards these.
+	conn        *link.Conn // nil while there is none
+	namedCommit uint64     // the highest commit index in an append for it
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {

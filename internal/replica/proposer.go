@@ -214,8 +214,15 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 
 // supersedes reports whether a message only tells a follower of a commit, as the entry that is about to be
 // proposed will too. On a busy shard, such messages and their answers would be half of all packets.
-func (p *proposer) supersedes(m *raftpb.Message) bool {
-	return m.GetType() == raftpb.MsgApp && len(m.GetEntries()) == 0 && m.GetIndex() == p.lastIndex && (len(p.queue) > 0 || p.encoding != nil)
+//
+// Raft sends the same empty append to find out what a follower has lost, and repeats it with every
+// heartbeat. So only the first message to name each commit index is held back.
+func (p *proposer) supersedes(to *peer, m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || m.GetCommit() <= to.namedCommit {
+		return false
+	}
+	to.namedCommit = m.GetCommit()
+	return len(m.GetEntries()) == 0 && m.GetIndex() == p.lastIndex && (len(p.queue) > 0 || p.encoding != nil)
 }
 
 // committed returns, for each entry, the batch that awaits its answers, or nil.
