@@ -2,6 +2,8 @@ package main
 
 import (
 	"fmt"
+	"regexp"
+	"slices"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
@@ -17,15 +19,34 @@ func exactArgs(n int) cobra.PositionalArgs {
 	}
 }
 
-// refuseEmptyFlags stops a command that was given an unset shell variable. The
-// flag would otherwise count as left out, or name the current directory.
-func refuseEmptyFlags(cmd *cobra.Command, _ []string) (err error) {
+// onePath is exactArgs(1) for a file or directory.
+var onePath = cobra.MatchAll(exactArgs(1), func(_ *cobra.Command, args []string) error { return checkLocalPath(args[0]) })
+
+// pathFlags name the flags, of any command, that take a file or directory.
+var pathFlags = []string{"dir", "config", "cluster", "out", "json", "html"}
+
+// remotePath matches a URL, and scp's host:/path.
+var remotePath = regexp.MustCompile(`^[^/]+:/`)
+
+// checkLocalPath refuses a name that would make a local directory such as "s3:".
+func checkLocalPath(name string) error {
+	if remotePath.MatchString(name) {
+		return fmt.Errorf("%q is not a path on this machine: use a local one, and copy the files with another tool", name)
+	}
+	return nil
+}
+
+// refuseBadFlags stops a command that was given a URL for a path, or an unset shell
+// variable. That flag would otherwise count as left out, or name the current directory.
+func refuseBadFlags(cmd *cobra.Command, _ []string) (err error) {
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		list, isList := f.Value.(pflag.SliceValue)
 		// An empty list of names is how `certs` is told to make none.
 		noEndpoints := isList && f.Name == "endpoints" && len(list.GetSlice()) == 0
 		if noEndpoints || f.Value.Type() == "string" && f.Value.String() == "" {
 			err = fmt.Errorf("--%s is empty", f.Name)
+		} else if err == nil && slices.Contains(pathFlags, f.Name) {
+			err = checkLocalPath(f.Value.String())
 		}
 	})
 	return err

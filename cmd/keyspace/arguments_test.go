@@ -37,13 +37,19 @@ func TestMistakesAreNamedAndLeaveNothingBehind(t *testing.T) {
 	t.Chdir(t.TempDir())
 	writeFile(t, "other.json", "\uFEFF{}")
 	for want, args := range map[string][]string{
-		"usage: keyspace split PREFIX NAME": {"split", "sales"},
-		"--dir is empty":                    {"status", "--dir", ""},
-		"--config is empty":                 {"certs", "--config", ""},
-		"--endpoints is empty":              {"drill", "--endpoints", "", "--scale", "0"},
-		"--renew needs the authority":       {"certs", "--renew"},
-		"which is a directory":              {"drill", "--html", ".", "--nodes", "0"},
-		"other.json: it is not one that":    {"drill", "merge", "other.json"},
+		"usage: keyspace split PREFIX NAME":  {"split", "sales"},
+		"--dir is empty":                     {"status", "--dir", ""},
+		"--config is empty":                  {"certs", "--config", ""},
+		"--endpoints is empty":               {"drill", "--endpoints", "", "--scale", "0"},
+		"--renew needs the authority":        {"certs", "--renew"},
+		`"s3://bucket/monday" is not a path`: {"backup", "s3://bucket/monday"},
+		`"vault:/monday" is not a path`:      {"backup", "vault:/monday"},
+		`"gs://b/c" is not a path`:           {"verify", "gs://b/c"},
+		`"s3://b/c" is not a path`:           {"up", "--restore", "s3://b/c"},
+		`"nfs://b/c" is not a path`:          {"up", "--dir", "nfs://b/c"},
+		`"s3://certs" is not a path`:         {"certs", "--out", "s3://certs"},
+		"which is a directory":               {"drill", "--html", ".", "--nodes", "0"},
+		"other.json: it is not one that":     {"drill", "merge", "other.json"},
 	} {
 		if _, err := execute(t, args...); err == nil || !strings.Contains(err.Error(), want) {
 			t.Errorf("%q: got %v, want %q", args, err, want)

@@ -8,7 +8,7 @@ import (
 )
 
 func backupCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy a running cluster's data into a new directory", Args: exactArgs(1)}
+	cmd := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy a running cluster's data into a new directory", Args: onePath}
 	return onCluster(cmd, func(client *host.Client, args []string) error {
 		files, err := client.BulkFiles(args[0])
 		if err != nil {
@@ -22,7 +22,7 @@ func verifyCommand() *cobra.Command {
 	return &cobra.Command{
 		Use:   "verify DIRECTORY",
 		Short: "Check that a backup is whole and can be loaded",
-		Args:  exactArgs(1),
+		Args:  onePath,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return backup.Verify(cmd.Context(), args[0], cmd.OutOrStdout())
 		},
@@ -33,6 +33,6 @@ func verifyCommand() *cobra.Command {
 func addRestoreFlag(cmd *cobra.Command, found *host.Founder) {
 	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(dir string) error {
 		*found = backup.Founder(dir, cmd.ErrOrStderr())
-		return nil
+		return checkLocalPath(dir)
 	})
 }

@@ -34,7 +34,7 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		Version:       version(),
 
-		PersistentPreRunE: refuseEmptyFlags,
+		PersistentPreRunE: refuseBadFlags,
 	}
 	root.SetVersionTemplate("{{.Version}}\n")
 	root.AddCommand(

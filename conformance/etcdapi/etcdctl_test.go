@@ -36,7 +36,7 @@ func TestEtcdctl(t *testing.T) {
 			run("put KEY one", "", "OK")
 			run("get KEY", "", key+"\none\n")
 			run("txn", "value(\"KEY\") = \"one\"\n\nput KEY two\n\nget KEY\n\n", "SUCCESS")
-			run("get --prefix / --keys-only", "", key)
+			run("get --prefix KEY --keys-only", "", key)
 
 			watch := command("watch KEY --rev=3")
 			out, err := watch.StdoutPipe()

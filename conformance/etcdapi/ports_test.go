@@ -30,6 +30,7 @@ func TestPorts(t *testing.T) {
 	t.Run("each key has one home, with its own revisions", p.oneHome)
 	t.Run("a prefix without its slash gives that shard's revision", p.prefixWithoutSlash)
 	t.Run("a shard's port names the home of a foreign key", p.foreignKey)
+	t.Run("a shard's port refuses a range that it could answer only in part", p.widerRange)
 	t.Run("the unified port refuses what needs one order across shards", p.crossShardRefusals)
 	t.Run("one watch stream can follow several shards", p.watchSeveralShards)
 	t.Run("each shard keeps its own compaction mark", p.compactionMark)
@@ -46,7 +47,7 @@ func (p ports) oneHome(t *testing.T) {
 		}
 	}
 	for shard, key := range homes {
-		if keys := keysOf(get(t, p.Client(shard), "/", clientv3.WithPrefix())); !slices.Equal(keys, []string{key}) {
+		if keys := keysOf(get(t, p.Client(shard), key, clientv3.WithPrefix())); !slices.Equal(keys, []string{key}) {
 			t.Errorf("the port of %s shows %v", shard, keys)
 		}
 	}
@@ -71,6 +72,37 @@ func (p ports) foreignKey(t *testing.T) {
 	}
 	refusal := <-p.pods.Watch(within(t), eventKey)
 	expectWords(t, refusal.Err().Error(), "shard events")
+}
+
+func (p ports) widerRange(t *testing.T) {
+	all := clientv3.WithPrefix()
+	before := keysOf(get(t, p.unified, "", all))
+	for shard := range homes {
+		client := p.Client(shard)
+		for _, prefix := range []string{"", "/", "/registry/"} {
+			for _, op := range []clientv3.Op{
+				clientv3.OpGet(prefix, all),
+				clientv3.OpGet(prefix, all, clientv3.WithCountOnly()),
+				clientv3.OpGet(prefix, all, clientv3.WithRev(1)),
+				clientv3.OpDelete(prefix, all),
+				clientv3.OpTxn(nil, nil, []clientv3.Op{clientv3.OpDelete(prefix, all)}),
+				clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpGet(prefix, all)}, nil)}, nil),
+				clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version("/"), "=", 0).WithPrefix()}, nil, nil),
+			} {
+				_, err := client.Do(within(t), op)
+				expectStatus(t, err, codes.InvalidArgument, "pods", "events", "leases", "nodes", "default")
+			}
+			refusal := <-p.Client(shard).Watch(within(t), prefix, all)
+			expectWords(t, refusal.Err().Error(), "pods", "events")
+		}
+		stream, err := pb.NewKVClient(client.ActiveConnection()).RangeStream(within(t), &pb.RangeRequest{Key: []byte("/"), RangeEnd: []byte("0")})
+		must(t, err)
+		_, err = stream.Recv()
+		expectStatus(t, err, codes.InvalidArgument, "pods", "events")
+	}
+	if after := keysOf(get(t, p.unified, "", all)); !slices.Equal(after, before) {
+		t.Errorf("refused deletes left %v of %v", after, before)
+	}
 }
 
 func (p ports) crossShardRefusals(t *testing.T) {

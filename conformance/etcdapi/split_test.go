@@ -30,11 +30,10 @@ import (
 const (
 	sales     = "/registry/example.com/sales/"
 	coldSales = sales + "cold/"
+	wider     = "/registry/example.com/"
 )
 
 var (
-	widerPrefixes = []string{"/registry/example.com/", "/"}
-
 	splitArgs = []string{"split", sales, "sales", "--dir"}
 	splitKeys = flag.Int("split-keys", 3000, "TestSplit: how many values of 1 to 2 KB move; a multiple of 100")
 )
@@ -124,7 +123,7 @@ func watchWidely(ctx context.Context, client *clientv3.Client, prefix string, fr
 		}
 		err = changes.Err()
 	}
-	if !strings.Contains(fmt.Sprint(err), "must stay within one shard") {
+	if !strings.Contains(fmt.Sprint(err), "spans shards") {
 		return fmt.Errorf("a watch of %s ended with: %w", prefix, err)
 	}
 	return nil
@@ -162,11 +161,9 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 		}
 	}
 	var wide errgroup.Group
-	for _, wider := range widerPrefixes {
-		// clientv3 repeats one watch's refusal to others on its stream as they end, and can deadlock if two are refused together.
-		apart := cluster.Client(from)
-		wide.Go(func() error { return watchWidely(t.Context(), apart, wider, before.Header.Revision) })
-	}
+	// clientv3 repeats one watch's refusal to others on its stream as they end, so this one has a client of its own.
+	apart := cluster.Client(from)
+	wide.Go(func() error { return watchWidely(t.Context(), apart, wider, before.Header.Revision) })
 	change()
 	stop.Store(true)
 	must(t, writers.Wait())
@@ -184,15 +181,21 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 	cluster.WaitFor("the old shard to be left with one key", func(s host.Status) bool {
 		return !slices.ContainsFunc(harness.Shard(s, from).Replicas, func(r host.ReplicaStatus) bool { return r.Keys != 1 })
 	})
-	for _, wider := range widerPrefixes {
-		// All but the node's lease, which is in a shard that this port never served.
-		if got, want := keysOf(get(t, bySource, wider, clientv3.WithPrefix())), *splitKeys+len(leases)+len(counters)-1; len(got) != want || !slices.IsSorted(got) {
-			t.Errorf("the old port lists %d keys under %s, want %d in order", len(got), wider, want)
-		}
-		_, err := bySource.Delete(within(t), wider, clientv3.WithPrefix())
-		expectWords(t, fmt.Sprint(err), "must stay within one shard")
-		must(t, watchWidely(within(t), cluster.Client(from), wider, before.Header.Revision))
+	all := *splitKeys + len(leases) + len(counters)
+	if slices.Contains(harness.Shard(cluster.Status(), from).Prefixes, wider+"salesmen/") {
+		_, err := bySource.Get(within(t), wider, clientv3.WithPrefix()) // the keys between its prefixes are not this port's
+		expectWords(t, fmt.Sprint(err), "spans shards", "default")
+	} else if got := keysOf(get(t, bySource, wider, clientv3.WithPrefix())); len(got) != all-1 || !slices.IsSorted(got) {
+		t.Errorf("the old port lists %d keys under %s, want %d in order: all but the node's lease", len(got), wider, all-1)
 	}
+	if got := keysOf(get(t, unified, "/", clientv3.WithPrefix())); len(got) != all || !slices.IsSorted(got) {
+		t.Errorf("the unified port lists %d keys, want %d in order", len(got), all)
+	}
+	_, err := bySource.Get(within(t), "/", clientv3.WithPrefix())
+	expectWords(t, fmt.Sprint(err), "spans shards", "leases")
+	_, err = bySource.Delete(within(t), wider, clientv3.WithPrefix())
+	expectWords(t, fmt.Sprint(err), "spans shards", from, "sales")
+	must(t, watchWidely(within(t), cluster.Client(from), wider, before.Header.Revision))
 	must(t, wide.Wait())
 	for client, lease := range leases {
 		_, err := client.Revoke(within(t), lease)

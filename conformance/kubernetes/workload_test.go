@@ -3,6 +3,8 @@ package kubernetes
 import (
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -46,7 +48,8 @@ func TestControlPlane(t *testing.T) {
 				t.Run("NoRelistOnLeaderChange", w.noRelistOnLeaderChange) &&
 				t.Run("Split", w.split) &&
 				t.Run("Compaction", w.compaction) &&
-				t.Run("NamespaceDeletion", w.namespaceDeletion)
+				t.Run("NamespaceDeletion", w.namespaceDeletion) &&
+				t.Run("NoCallSpansShards", w.noCallSpansShards)
 		})
 	}
 }
@@ -242,6 +245,23 @@ func (w *workload) namespaceDeletion(t *testing.T) {
 	for _, kv := range all.Kvs {
 		if strings.Contains(string(kv.Key), "/"+shop+"/") {
 			t.Errorf("%s is left", kv.Key)
+		}
+	}
+}
+
+// noCallSpansShards looks for refusals of the calls that an apiserver makes by itself, such as its counts of objects.
+func (w *workload) noCallSpansShards(t *testing.T) {
+	logs, err := filepath.Glob(filepath.Join(w.plane.dir, "apiserver-*.log"))
+	if err != nil || len(logs) == 0 {
+		t.Fatal("no logs", err)
+	}
+	for _, name := range logs {
+		text, err := os.ReadFile(name)
+		must(t, err)
+		for line := range strings.Lines(string(text)) {
+			if strings.Contains(line, "this port serves shard") || strings.Contains(line, "must stay within one shard") {
+				t.Error(line)
+			}
 		}
 	}
 }

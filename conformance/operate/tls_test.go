@@ -158,3 +158,26 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 	c.WaitReady()
 	put(t, c.Dial(credentials(t, next, "client-kube-apiserver"), endpoint), "/registry/leases/a", "2")
 }
+
+func TestARestoreKeepsTheBackupsProtection(t *testing.T) {
+	t.Parallel()
+	const layout, rules = "shards: [{name: default, replicas: 1}]\n", "admission: {rules: [{prefix: /hidden/, deny: true}]}\n"
+	c := harness.New(t, harness.Options{Config: layout + rules + "tls: {dir: certs}\n"})
+	certs, backup := filepath.Join(filepath.Dir(c.ConfigFile), "certs"), filepath.Join(t.TempDir(), "backup")
+	run(t, c, "certs", "--config", c.ConfigFile, "--out", certs)
+	c.Up()
+	client := credentials(t, certs, "client-kube-apiserver")
+	put(t, c.Dial(client, c.Endpoints("")...), "/registry/secrets/shop/s", "secret")
+	run(t, c, "backup", backup, "--dir", c.Dir)
+	c.Stop()
+
+	restored := harness.New(t, harness.Options{Config: layout + rules, Args: []string{"--restore", backup}})
+	refused(t, c, "required TLS", "up", "--dir", restored.Dir, "--port", "0", "--restore", backup)
+	refused(t, c, "required TLS", restored.UpArgs()...)
+	write(t, restored.ConfigFile, layout+"tls: {dir: "+certs+"}\n")
+	refused(t, c, "would deny none", restored.UpArgs()...)
+
+	restored.ConfigFile = filepath.Join(backup, "cluster.yaml")
+	restored.Up()
+	expect(t, restored.Dial(client, restored.Endpoints("")...), "/registry/secrets/shop/s", "secret")
+}

@@ -79,6 +79,9 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 		if err != nil {
 			return err
 		}
+		if err := checkProtection(dir, cluster); err != nil {
+			return err
+		}
 		if err := manifest.fits(cluster); err != nil {
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}

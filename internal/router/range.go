@@ -37,8 +37,9 @@ func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*q
 	spans := request.Spans()
 	s, err := p.route("read at a given revision", spans)
 	if err != nil && q.op.Revision <= 0 {
-		if owners := p.servedOwners(spans); len(owners) > 1 {
-			q.pieces, err = p.servedPieces(q.op.Key, q.op.End), nil
+		pieces := p.cluster.Split(q.op.Key, q.op.End)
+		if owners := appendOwners(nil, pieces); len(owners) > 1 && p.servesAll(owners) {
+			q.pieces, err = pieces, nil
 			s = p.shards[firstAmong(owners, p.home.Shard)]
 		}
 	}

@@ -15,75 +15,47 @@ import (
 // kubeHealthKey is what kube-apiserver reads from each backend for its own probes.
 const kubeHealthKey = "/registry/health"
 
-// route returns the one shard that serves all the spans of a request at this
-// port. what names the request in an error.
+// route returns the one shard that owns all the keys of a request. It refuses
+// any other request, so that no answer leaves keys out. what names the request in an error.
 func (p *port) route(what string, spans []etcdwire.Span) (*shard, error) {
-	if !p.reachesOthers || len(spans) == 0 {
-		return p.home, p.checkOwn(p.home, spans)
+	owner := p.home.Shard
+	for i := range spans {
+		span := &spans[i]
+		next := p.soleOwner(span)
+		if next == nil || !p.serves(next) || i > 0 && next != owner {
+			return nil, p.routeError(what, spans)
+		}
+		if owner = next; span.Put && p.answersItself(span.Key) {
+			return nil, status.Errorf(codes.InvalidArgument, "keyspace: %s is reserved on this port", kubeHealthKey)
+		}
 	}
-	owner := p.cluster.Owner(spans[0].Key)
-	if p.serves(owner) && !slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return !p.ownsAll(owner, &s) }) {
-		return p.shards[owner], nil
+	if owner == p.home.Shard {
+		return p.home, nil
 	}
-	// Keys that were split off are still this port's, so no answer may leave them out.
-	s := p.home
-	if served := p.servedOwners(spans); len(served) > 1 {
-		return nil, crossShardError(what, served)
-	} else if len(served) == 1 {
-		s = p.shards[served[0]]
-	}
-	return s, p.checkOwn(s, spans)
+	return p.shards[owner], nil
 }
 
 func (p *port) serves(s *topology.Shard) bool {
 	return p.unified || topology.Port{Shard: p.home.Shard}.Serves(s)
 }
 
-func (p *port) keepServed(shards []*topology.Shard) []*topology.Shard {
-	return slices.DeleteFunc(slices.Clone(shards), func(s *topology.Shard) bool { return !p.serves(s) })
+func (p *port) servesAll(shards []*topology.Shard) bool {
+	return !slices.ContainsFunc(shards, func(s *topology.Shard) bool { return !p.serves(s) })
 }
 
-func (p *port) servedOwners(spans []etcdwire.Span) []*topology.Shard {
-	return p.keepServed(p.owners(spans))
-}
-
-// servedPieces cuts a range up by owner, and leaves out the shards that this port does not serve.
-func (p *port) servedPieces(key, end []byte) (pieces []topology.Piece) {
-	for _, piece := range p.cluster.Split(key, end) {
-		if piece.Shards = p.keepServed(piece.Shards); len(piece.Shards) > 0 {
-			pieces = append(pieces, piece)
+// soleOwner returns nil if the span has keys of several shards. It does not allocate for a single key.
+func (p *port) soleOwner(span *etcdwire.Span) *topology.Shard {
+	if len(span.End) > 0 {
+		if owners := appendOwners(nil, p.cluster.Split(span.Key, span.End)); len(owners) == 1 {
+			return owners[0]
 		}
+		return nil
 	}
-	return pieces
-}
-
-func (p *port) ownsAll(owner *topology.Shard, span *etcdwire.Span) bool {
-	if len(span.End) == 0 {
-		return p.cluster.Owner(span.Key) == owner
+	owner := p.cluster.Owner(span.Key)
+	if !p.serves(owner) && topology.EveryShardKey(span.Key) {
+		return p.home.Shard
 	}
-	owners := p.owners([]etcdwire.Span{*span})
-	return len(owners) == 1 && owners[0] == owner
-}
-
-// checkOwn refuses a key, or a whole range, that s cannot hold.
-// A wider range passes, and the shard finds only its own keys in it.
-func (p *port) checkOwn(s *shard, spans []etcdwire.Span) error {
-	for i := range spans {
-		span := &spans[i]
-		switch {
-		case len(span.End) > 0:
-			if owners := p.owners(spans[i : i+1]); !slices.Contains(owners, s.Shard) {
-				return p.wrongPortError(span.Key, owners)
-			}
-		case s == p.home && topology.EveryShardKey(span.Key):
-			if span.Put && p.answersItself(span.Key) {
-				return status.Errorf(codes.InvalidArgument, "keyspace: %s is reserved on this port", kubeHealthKey)
-			}
-		case p.cluster.Owner(span.Key) != s.Shard:
-			return p.wrongPortError(span.Key, p.owners(spans[i:i+1]))
-		}
-	}
-	return nil
+	return owner
 }
 
 // answersItself reports whether the router says that key is absent without asking the shard.
@@ -92,32 +64,47 @@ func (p *port) answersItself(key []byte) bool {
 	return !p.unified && p.home.Class == topology.Bulk && string(key) == kubeHealthKey
 }
 
-// owners returns each shard that owns any of the spans' keys, once.
-func (p *port) owners(spans []etcdwire.Span) (owners []*topology.Shard) {
-	for _, span := range spans {
-		for _, piece := range p.cluster.Split(span.Key, span.End) {
-			for _, s := range piece.Shards {
-				if !slices.Contains(owners, s) {
-					owners = append(owners, s)
-				}
+// appendOwners appends the pieces' shards that are not there yet.
+func appendOwners(owners []*topology.Shard, pieces []topology.Piece) []*topology.Shard {
+	for _, piece := range pieces {
+		for _, s := range piece.Shards {
+			if !slices.Contains(owners, s) {
+				owners = append(owners, s)
 			}
 		}
 	}
 	return owners
 }
 
+// routeError names the shards whose keys keep a request from being served here.
+func (p *port) routeError(what string, spans []etcdwire.Span) error {
+	var all []*topology.Shard
+	for i := range spans {
+		span := &spans[i]
+		owners := []*topology.Shard{p.soleOwner(span)}
+		if owners[0] == nil {
+			owners = appendOwners(nil, p.cluster.Split(span.Key, span.End))
+		}
+		if !p.servesAll(owners) {
+			return p.wrongPortError(span.Key, owners)
+		}
+		all = appendOwners(all, []topology.Piece{{Shards: owners}})
+	}
+	return status.Errorf(codes.InvalidArgument, "keyspace: a %s must stay within one shard, and this one spans %s", what, nameShards(all))
+}
+
 func (p *port) wrongPortError(key []byte, owners []*topology.Shard) error {
 	endpoints := p.cluster.Endpoints(nil)
-	if own := p.cluster.Endpoints(owners[0]); len(owners) == 1 && len(own) > 0 {
+	if len(owners) > 1 {
+		return status.Errorf(codes.InvalidArgument,
+			"keyspace: this port serves shard %s, and the range from %.200q spans %s: narrow it to one shard, or list it at %s",
+			p.home.Name, key, nameShards(owners), endpoints[0])
+	}
+	if own := p.cluster.Endpoints(owners[0]); len(own) > 0 {
 		endpoints = own
 	}
 	return status.Errorf(codes.InvalidArgument, "keyspace: this port serves shard %s, and %.200q belongs to %s: use %s",
 		p.home.Name, key, nameShards(owners), endpoints[0])
-}
-
-func crossShardError(what string, owners []*topology.Shard) error {
-	return status.Errorf(codes.InvalidArgument, "keyspace: a %s must stay within one shard, and this one spans %s",
-		what, nameShards(owners))
 }
 
 func nameShards(shards []*topology.Shard) string {

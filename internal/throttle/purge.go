@@ -29,16 +29,19 @@ func PurgeEvents(ctx context.Context, c *host.Client, namespace string, progress
 		return 0, err
 	}
 	prefix := "/registry/events/" + namespace + "/"
-	p := purge{end: clientv3.GetPrefixRangeEnd(prefix), progress: progress, reportedAt: time.Now()}
-	for _, piece := range c.Cluster.Split([]byte(prefix), []byte(p.end)) {
-		for _, shard := range piece.Shards {
-			client, err := clientv3.New(clientv3.Config{Endpoints: c.Cluster.Endpoints(shard), TLS: c.Trust.ClientTLS(), Logger: zap.NewNop()})
-			if err != nil {
-				return p.deleted, err
-			}
-			if err := errors.Join(p.run(ctx, client, prefix), client.Close()); err != nil {
-				return p.deleted, fmt.Errorf("purging %s in the shard %s: %w", prefix, shard.Name, err)
-			}
+	p := purge{progress: progress, reportedAt: time.Now()}
+	for _, piece := range c.Cluster.Split([]byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix))) {
+		p.end, p.spread = string(piece.End), len(piece.Shards) > 1
+		endpoints := c.Cluster.Endpoints(piece.Shards[0])
+		if p.spread || len(endpoints) == 0 {
+			endpoints = c.Cluster.Endpoints(nil)
+		}
+		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.Trust.ClientTLS(), Logger: zap.NewNop()})
+		if err != nil {
+			return p.deleted, err
+		}
+		if err := errors.Join(p.run(ctx, client, string(piece.Start)), client.Close()); err != nil {
+			return p.deleted, fmt.Errorf("purging %s in the shard %s: %w", prefix, piece.Shards[0].Resource, err)
 		}
 	}
 	return p.deleted, nil
@@ -46,6 +49,7 @@ func PurgeEvents(ctx context.Context, c *host.Client, namespace string, progress
 
 type purge struct {
 	end        string
+	spread     bool // the keys are spread over partitions, which no one delete may span
 	deleted    int64
 	progress   io.Writer
 	reportedAt time.Time
@@ -75,11 +79,20 @@ func (p *purge) step(ctx context.Context, kv clientv3.KV, from string) (next str
 		return p.end, err
 	}
 	next = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
-	result, err := kv.Delete(ctx, from, clientv3.WithRange(next))
-	if err != nil {
-		return "", err
+	deletes := []clientv3.Op{clientv3.OpDelete(from, clientv3.WithRange(next))}
+	if p.spread {
+		deletes = nil
+		for _, found := range page.Kvs {
+			deletes = append(deletes, clientv3.OpDelete(string(found.Key)))
+		}
 	}
-	p.deleted += result.Deleted
+	for _, op := range deletes {
+		result, err := kv.Do(ctx, op)
+		if err != nil {
+			return "", err
+		}
+		p.deleted += result.Del().Deleted
+	}
 	if time.Since(p.reportedAt) >= time.Second {
 		p.reportedAt = time.Now()
 		fmt.Fprintf(p.progress, "%d deleted, %d to go\n", p.deleted, page.Count-int64(len(page.Kvs)))
