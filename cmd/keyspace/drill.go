@@ -28,6 +28,7 @@ func drillCommand() *cobra.Command {
 		name, cluster                      string
 		scale                              float64
 		endpoints, perResource, partitions []string
+		probes                             []string
 	)
 	cmd := &cobra.Command{
 		Use:   "drill",
@@ -53,7 +54,9 @@ It exits with 0 only if every promise was kept.`,
 	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
 	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
 	flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this time (RFC 3339), together with drills on other machines")
+	flags.StringSliceVar(&probes, "probes", nil, "measure the floor under the leases' latency against 'keyspace drill probe' at these addresses")
 	planFlags(flags, plan.New(1))
+	storeFlags(flags, plan.New(1))
 	files.addFlags(flags)
 	cmd.MarkFlagsMutuallyExclusive("endpoints", "cluster", "dir", "config")
 
@@ -70,6 +73,7 @@ It exits with 0 only if every promise was kept.`,
 		if options.Plan, err = drillPlan(name, scale, flags); err != nil {
 			return err
 		}
+		options.Plan.Probes = probes
 		if options.Plan.Endpoints, err = plan.ParseEndpoints(endpoints, perResource); err != nil {
 			return err
 		}
@@ -97,7 +101,7 @@ It exits with 0 only if every promise was kept.`,
 		}
 		return files.write(cmd, r)
 	}
-	cmd.AddCommand(drillScenariosCommand(), drillMergeCommand(), &cobra.Command{
+	cmd.AddCommand(drillScenariosCommand(), drillMergeCommand(), drillRigCommand(), drillProbeCommand(), &cobra.Command{
 		Use: "part NAME", Hidden: true, Args: exactArgs(1),
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return drill.PlayPart(cmd.Context(), cmd.InOrStdin(), cmd.OutOrStdout())
@@ -111,6 +115,7 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.DurationVar(&p.Flood, "duration", p.Flood, "how long the flood lasts")
 	flags.IntVar(&p.Nodes, "nodes", p.Nodes, "node agents, in place of the scale's share")
 	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
+	flags.Float64Var(&p.Surge, "surge", p.Surge, "multiply the event rate by this during the middle third of the flood")
 	flags.DurationVar(&p.FloodTTL, "event-ttl", p.FloodTTL, "how long the flood's events live")
 	flags.Float64Var(&p.PodRate, "pod-rate", p.PodRate, "pod writes per second, in place of the scale's share")
 	flags.IntVar(&p.PodsPerNode, "pods-per-node", p.PodsPerNode, "pods on each node")
@@ -119,9 +124,13 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.IntVar(&p.Connections, "connections", p.Connections, "connections from each of the drill's processes to each shard")
 	flags.Uint64Var(&p.Seed, "seed", p.Seed, "decides the values and the order of writes")
 	flags.StringVar(&p.Root, "prefix", p.Root, "what precedes the resource in every key")
+	flags.DurationVar(&p.GateP99, "gate", p.GateP99, "the lease gate's p99; 25ms across machines or on a throttled disk")
+}
+
+// storeFlags adds the flags that each set one field of a plan, for a store that the drill did not start.
+func storeFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.BoolVar(&p.Partitioned, "partitioned", p.Partitioned, "watch events namespace by namespace, as a store that partitions them needs")
 	flags.BoolVar(&p.Keep, "keep", p.Keep, "leave the drill's keys in the store")
-	flags.DurationVar(&p.GateP99, "gate", p.GateP99, "the lease gate's p99; 25ms across machines or on a throttled disk")
 	flags.StringVar(&p.TLS.CA, "cacert", "", "trust the store by this CA file")
 	flags.StringVar(&p.TLS.Cert, "cert", "", "client certificate file")
 	flags.StringVar(&p.TLS.Key, "key", "", "client key file")
@@ -135,9 +144,13 @@ func drillPlan(name string, scale float64, given *pflag.FlagSet) (*plan.Plan, er
 	}
 	p := plan.New(scale)
 	p.Scenario = name
+	if p.Seed, err = given.GetUint64("seed"); err != nil {
+		return nil, err
+	}
 	s.Shape(p)
 	fields := pflag.NewFlagSet("plan", pflag.ContinueOnError)
 	planFlags(fields, p)
+	storeFlags(fields, p)
 	given.Visit(func(f *pflag.Flag) {
 		if fields.Lookup(f.Name) != nil {
 			err = errors.Join(err, fields.Set(f.Name, f.Value.String()))
@@ -213,6 +226,18 @@ func (f *reportFiles) check() error {
 
 // write gives out the report, and returns an error if a promise was broken.
 func (f *reportFiles) write(cmd *cobra.Command, r *report.Report) error {
+	out := cmd.OutOrStdout()
+	if f.json == "-" {
+		out = cmd.ErrOrStderr()
+	}
+	err := errors.Join(r.WriteText(out), f.save(cmd, r))
+	if !r.Passed {
+		err = errors.Join(err, errors.New("the drill failed"))
+	}
+	return err
+}
+
+func (f *reportFiles) save(cmd *cobra.Command, r *report.Report) error {
 	save := func(path string, write func(io.Writer) error) error {
 		if path == "" {
 			return nil
@@ -223,14 +248,8 @@ func (f *reportFiles) write(cmd *cobra.Command, r *report.Report) error {
 		}
 		return os.WriteFile(path, content.Bytes(), 0o644)
 	}
-	var err error
 	if f.json == "-" {
-		err = errors.Join(r.WriteText(cmd.ErrOrStderr()), r.WriteJSON(cmd.OutOrStdout()))
-	} else {
-		err = errors.Join(r.WriteText(cmd.OutOrStdout()), save(f.json, r.WriteJSON))
+		return errors.Join(r.WriteJSON(cmd.OutOrStdout()), save(f.html, r.WriteHTML))
 	}
-	if !r.Passed {
-		err = errors.Join(err, errors.New("the drill failed"))
-	}
-	return errors.Join(err, save(f.html, r.WriteHTML))
+	return errors.Join(save(f.json, r.WriteJSON), save(f.html, r.WriteHTML))
 }

@@ -34,8 +34,8 @@ type player struct {
 	updates *json.Decoder
 }
 
-func startPlayer(ctx context.Context, o Options, part int, name string) (*player, error) {
-	p := &player{name: name, process: exec.CommandContext(ctx, o.Executable, "drill", "part", name)}
+func startPlayer(ctx context.Context, o Options, index int, part scenario.Part) (*player, error) {
+	p := &player{name: part.Name, process: exec.CommandContext(ctx, o.Executable, "drill", "part", part.Name)}
 	p.process.Stderr = os.Stderr
 	var err error
 	if p.orders, err = p.process.StdinPipe(); err != nil {
@@ -46,10 +46,16 @@ func startPlayer(ctx context.Context, o Options, part int, name string) (*player
 		return nil, err
 	}
 	p.updates = json.NewDecoder(updates)
-	if err := p.process.Start(); err != nil {
+	own := *o.Plan
+	if o.Site == nil {
+		err = p.process.Start()
+	} else {
+		own.Endpoints, err = o.Site.Endpoints(part.Machine()), o.Site.Start(part.Machine(), p.process)
+	}
+	if err != nil {
 		return nil, err
 	}
-	p.tell(assignment{Plan: o.Plan, Part: part})
+	p.tell(assignment{Plan: &own, Part: index})
 	return p, nil
 }
 
@@ -97,7 +103,7 @@ func conduct(parent context.Context, o Options, s scenario.Scenario) (_ report.R
 	fmt.Fprintln(o.Progress, "Storing the cluster's objects and opening its watches.")
 	var jobs []func() error
 	for i, part := range s.Parts(o.Plan) {
-		p, err := startPlayer(ctx, o, i, part.Name)
+		p, err := startPlayer(ctx, o, i, part)
 		if err != nil {
 			return report.Run{}, err
 		}
@@ -122,6 +128,9 @@ func conduct(parent context.Context, o Options, s scenario.Scenario) (_ report.R
 	for i, p := range players {
 		p.tell(start)
 		jobs = append(jobs, func() error { return score.follow(i, p) })
+	}
+	if o.Site != nil {
+		jobs = append(jobs, func() error { return o.Site.Observe(ctx, stage.Start, score.add) })
 	}
 	if s.Script != nil {
 		jobs = append(jobs, func() error { return s.Script(ctx, stage) })

@@ -12,6 +12,7 @@
 //	objects   values that look like Kubernetes' and identify their write
 //	ledger    acknowledgements matched with deliveries
 //	record    counts and histograms, by second
+//	rig       six machines with limited links, made of one
 //	report    the verdict, as text, JSON and HTML
 //
 // A drill writes and deletes only keys that hold its random run name. It never compacts.
@@ -22,9 +23,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/exec"
 	"time"
 
 	"keyspace/internal/drill/plan"
+	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
 	"keyspace/internal/drill/scenario"
 )
@@ -43,6 +46,18 @@ type Options struct {
 	StartAt    time.Time
 	Executable string // the keyspace program
 	Progress   io.Writer
+	// Site, if there is one, holds the machines that the parts run on.
+	Site Site
+}
+
+// A Site is several machines under one kernel. They are numbered as by scenario.Part.Machine.
+type Site interface {
+	// Start starts a process on a machine.
+	Start(machine int, cmd *exec.Cmd) error
+	// Endpoints are those that a machine's clients use.
+	Endpoints(machine int) map[plan.Resource][]string
+	// Observe runs beside the load, and adds what the machines used to the record.
+	Observe(ctx context.Context, start time.Time, add func(second int, s record.Sample)) error
 }
 
 // Run plays a drill. An error means that it could not be played, not that a promise was broken.

@@ -27,7 +27,7 @@ func meterStore(ctx context.Context, o Options, s *score) {
 		}
 		sample := s.stage.Recorder.Take()
 		total := withheldCPU()
-		if second > 0 {
+		if second > 0 && o.Site == nil { // a site counts its own cores only
 			sample.Withheld = total - withheld
 		}
 		withheld = total

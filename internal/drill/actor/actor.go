@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyspace/internal/drill/client"
+	"keyspace/internal/drill/objects"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
 )
@@ -65,6 +66,14 @@ func (e *Env) poolAt(ctx context.Context, endpoints []string) (*client.Pool, err
 	return pool, nil
 }
 
+// kind returns a kind of object as the plan wants it.
+func (e *Env) kind(k objects.Kind) objects.Kind {
+	if e.Plan.Varied {
+		return k.Drawn(e.Plan.Seed)
+	}
+	return k
+}
+
 // Close ends every connection.
 func (e *Env) Close() {
 	for _, pool := range e.pools {
@@ -89,4 +98,24 @@ func Together(functions ...func()) {
 		group.Go(f)
 	}
 	group.Wait()
+}
+
+// WithPlan returns an actor that works from another plan than its process's.
+func WithPlan(p *plan.Plan, a Actor) Actor { return &replanned{Actor: a, env: Env{Plan: p}} }
+
+type replanned struct {
+	Actor
+	env     Env
+	process *Env
+}
+
+func (r *replanned) Prepare(ctx context.Context, process *Env) error {
+	r.process, r.env.Recorder, r.env.pools = process, process.Recorder, process.pools
+	defer func() { process.pools = r.env.pools }()
+	return r.Actor.Prepare(ctx, &r.env)
+}
+
+func (r *replanned) Run(ctx context.Context) {
+	r.env.Start = r.process.Start
+	r.Actor.Run(ctx)
 }

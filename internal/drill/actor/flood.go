@@ -23,9 +23,11 @@ const (
 	senderRate = 50_000
 	// loopingPods is the number of pods in a namespace that events are about.
 	loopingPods = 1000
+	// writerShift is where in a stamp's tag the writer's number is, above the namespace's.
+	writerShift = 24
 )
 
-// A Flood creates new keys, as crash-looping pods do events, and watches them
+// A Flood creates and updates keys, as crash-looping pods do events, and watches them
 // arrive. With one namespace and a low rate it is a quiet tenant. Set the exported fields only.
 type Flood struct {
 	Flow     string
@@ -40,6 +42,11 @@ type Flood struct {
 	Schedule   Schedule
 	PeakRate   float64 // the schedule's highest, which decides the goroutines and the writes in flight
 
+	// Writer is which of Writers processes this is. They share the namespaces, and the first watches for all.
+	Writer, Writers int
+	UpdateShare     float64 // of the writes, those that change an earlier key
+	MaxInFlight     int     // raises the limit above a third of a second's writes
+
 	RetryAtOnce bool // offer another write for each one refused, until the schedule ends
 	Purged      bool // someone else deletes the keys, so that is no wrong answer
 
@@ -52,14 +59,16 @@ type Flood struct {
 	shares   []float64 // by namespace, cumulative up to 1
 	watches  []*client.Watch
 	unwatch  context.CancelFunc
+	recent   recentKeys
+	seen     seenKeys
 
-	stored, inDoubt atomic.Int64
+	stored, inDoubt atomic.Int64 // creates
 	withoutPrev     atomic.Int64 // the last revision whose previous values were found to be compacted
 }
 
 // Prepare implements Actor.
 func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
-	f.env, f.audit, f.values = env, newAudit(env, f.Flow), objects.NewMaker(f.Kind, env.Plan.Seed)
+	f.env, f.audit, f.values = env, newAudit(env, f.Flow), objects.NewMaker(env.kind(f.Kind), env.Plan.Seed)
 	aim := cmp.Or(f.Aim, env.Plan)
 	var total float64
 	for i := range f.Namespaces {
@@ -79,10 +88,13 @@ func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
 		}
 		go f.leases.keepFresh(ctx)
 	}
+	if f.MaxInFlight = max(f.MaxInFlight, int(f.PeakRate/3), 1000); f.Writer > 0 {
+		return nil
+	}
 	return f.watch(ctx)
 }
 
-// Stored returns the number of writes acknowledged so far. A schedule's Rate may call it.
+// Stored returns the number of creates acknowledged so far. A schedule's Rate may call it.
 func (f *Flood) Stored() int64 { return f.stored.Load() }
 
 // Run implements Actor.
@@ -92,50 +104,68 @@ func (f *Flood) Run(ctx context.Context) {
 	share.Rate = func(at time.Duration) float64 { return f.Schedule.Rate(at) / float64(len(senders)) }
 	for i := range senders {
 		senders[i] = func() {
-			random, key := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(i))), make([]byte, 0, 256)
+			random, buffer := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(f.Writer<<16+i))), make([]byte, 0, 256)
 			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
-				namespace, _ := slices.BinarySearch(f.shares, random.Float64())
+				key, found := floodKey{}, false
+				if random.Float64() < f.UpdateShare {
+					key, found = f.recent.take(random, due, f.TTL)
+				}
+				if !found {
+					key.namespace, _ = slices.BinarySearch(f.shares, random.Float64())
+				}
 				// A millisecond's requests take one connection. Dealt out singly, each would cost a system call.
-				f.create(ctx, key, namespace, due, int(due.UnixMilli())+i)
+				f.write(ctx, buffer, key, due, int(due.UnixMilli())+i)
 			})
 		}
 	}
 	Together(senders...)
 }
 
-// create sends one write, unless a third of a second's worth are in flight:
-// apiservers too have a limit. It builds the key in the buffer.
-func (f *Flood) create(ctx context.Context, buffer []byte, namespace int, due time.Time, turn int) {
-	if float64(f.inFlight.Load()) >= max(1000, f.PeakRate/3) {
+// write creates a key or, if it has a revision, updates it, unless too many writes
+// are in flight: apiservers too have a limit. It builds the key in the buffer.
+func (f *Flood) write(ctx context.Context, buffer []byte, key floodKey, due time.Time, turn int) {
+	if f.inFlight.Load() >= int64(f.MaxInFlight) {
 		f.flow.Finish(due, record.Unsent, "too many writes were in flight")
 		return
 	}
 	f.inFlight.Add(1)
-	w := client.Write{Values: f.values, Stamp: f.stamp(namespace, due), Turn: turn}
+	w := client.Write{Values: f.values, Stamp: f.stamp(key.namespace, due), Turn: turn, Expected: key.revision, Read: key.revision != 0}
 	sequence := w.Stamp.Sequence
-	w.Key = appendEventName(append(buffer, f.prefixes[namespace]...), sequence)
+	if key.revision == 0 {
+		key.number = sequence
+	}
+	w.Stamp.Tag |= uint32(f.Writer) << writerShift
+	w.Stamp.Object = uint64(f.Writer)<<56 + key.number + 1
+	w.Key = appendEventName(f.appendOwnPrefix(buffer, key.namespace), key.number)
 	if f.leases != nil {
 		w.Lease = f.leases.next(ctx)
 	}
 	f.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
 		f.answered(sequence, a)
-		switch {
-		case a.Succeeded:
+		if a.Outcome == record.Stored && !a.Succeeded {
+			f.recorder.Wrong("%s: write %d, which nothing had come before, failed its comparison with revision %d", f.Flow, sequence, key.revision)
+			a.Outcome, a.Why = record.Unknown, "the comparison failed"
+		}
+		if key.revision == 0 && a.Succeeded {
 			f.stored.Add(1)
-		case a.Outcome == record.Stored:
-			f.recorder.Wrong("%s: the create of a new key, write %d, found it there", f.Flow, sequence)
-			a.Outcome, a.Why = record.Unknown, "the key existed"
-			fallthrough
-		case a.Outcome == record.Unknown:
+		} else if key.revision == 0 && a.Outcome == record.Unknown {
 			f.inDoubt.Add(1)
+		}
+		if a.Succeeded && f.UpdateShare > 0 {
+			f.recent.put(floodKey{key.namespace, key.number, a.Revision, due.UnixNano()})
 		}
 		f.flow.Finish(due, a.Outcome, a.Why)
 		if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {
 			f.flow.Offer(1, 0)
-			f.create(ctx, nil, namespace, time.Now(), turn)
+			f.write(ctx, nil, key, time.Now(), turn)
 		}
 		f.inFlight.Add(-1)
 	})
+}
+
+// appendOwnPrefix appends what selects this writer's keys in a namespace.
+func (f *Flood) appendOwnPrefix(b []byte, namespace int) []byte {
+	return append(append(b, f.prefixes[namespace]...), 'w'+byte(f.Writer), 'e', 'b', '-')
 }
 
 // appendEventName appends <pod>.<hex>, with a pod that is as good as random.
@@ -144,7 +174,7 @@ func appendEventName(b []byte, sequence uint64) []byte {
 	var raw [16]byte
 	binary.BigEndian.PutUint64(raw[:], (sequence*scatter>>32%loopingPods+1)*scatter)
 	binary.BigEndian.PutUint64(raw[8:], sequence)
-	b = hex.AppendEncode(append(b, "web-"...), raw[:5])
+	b = hex.AppendEncode(b, raw[:5])
 	b = hex.AppendEncode(append(b, '-'), raw[5:8])
 	return hex.AppendEncode(append(b, '.'), raw[8:])
 }

@@ -42,6 +42,7 @@ type Followers struct {
 	List     bool          // read every pod first, as an informer does
 	// StallUntil is the time since the start before which they read nothing from their streams.
 	StallUntil time.Duration
+	Busy       bool // as for client.Watch
 	// OwnConnections gives each a connection to itself, which is opened before the run.
 	OwnConnections bool
 
@@ -76,7 +77,7 @@ func (a *Followers) Prepare(ctx context.Context, env *Env) error {
 	}
 	return Each(a.Count, dialsAtOnce, func(i int) (err error) {
 		f := &follower{Followers: a, flow: env.Recorder.Flow(a.Flow)}
-		f.watch = client.Watch{Pool: shared, Prefix: a.Prefix(i), Recorder: env.Recorder, List: f.list, Handle: f.handle}
+		f.watch = client.Watch{Pool: shared, Prefix: a.Prefix(i), Recorder: env.Recorder, Busy: a.Busy, List: f.list, Handle: f.handle}
 		if endpoints := env.Plan.Endpoints[plan.Pods]; a.OwnConnections {
 			f.watch.Pool, err = client.DialOnce(ctx, endpoints[i%len(endpoints)], config)
 		}

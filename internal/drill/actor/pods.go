@@ -15,6 +15,8 @@ const watchesAtOnce = 256
 // Pods is every node's agent listing and watching its own pods, each on a
 // stream of its own, and a rollout controller that churns those pods at the plan's PodRate.
 type Pods struct {
+	Brief bool // agents list keys only, so that the run starts sooner
+
 	// Set and Agents, which is by node, are there once Prepare has run.
 	Set    *Set
 	Agents []*client.Watch
@@ -27,7 +29,7 @@ func (a *Pods) Prepare(ctx context.Context, env *Env) (err error) {
 	p := env.Plan
 	a.env, a.Agents = env, make([]*client.Watch, p.Nodes)
 	a.Set, err = NewSet(ctx, env, SetOptions{
-		Flow: record.Pods, Resource: plan.Pods, Kind: objects.Pod(),
+		Flow: record.Pods, Resource: plan.Pods, Kind: env.kind(objects.Pod()), KeysOnly: a.Brief,
 		Size: p.Nodes * p.PodsPerNode, Key: p.PodKey, Prefix: p.Prefix(plan.Pods), Evictable: true,
 	})
 	if err != nil {
@@ -45,7 +47,7 @@ func (a *Pods) Run(ctx context.Context) {
 	if a.Set.Size == 0 {
 		return
 	}
-	random, writes := rand.New(rand.NewPCG(p.Seed, 0)), 0
+	random, writes := rand.New(rand.NewPCG(p.Seed, uint64(p.Client))), 0
 	a.Set.Play(ctx, a.env, Steady(0, p.Length(), p.PodRate), func() (int, Edit) {
 		edit := Update
 		if writes++; writes%10 == 0 {

@@ -31,6 +31,8 @@ type SetOptions struct {
 	Prefix   string // selects the whole set and nothing else
 	// Evictable says that others may delete the objects. That is then counted, and not wrong.
 	Evictable bool
+	// KeysOnly leaves the values out of its watches' lists, which shortens the start.
+	KeysOnly bool
 	// Heard, if set, is told of each object that a watch or a list finds changed.
 	Heard func(i int)
 }
@@ -53,6 +55,7 @@ type object struct {
 	revision atomic.Int64
 	// deleting is the mod_revision that the latest delete expected.
 	deleting atomic.Int64
+	identity uint64   // guarded by busy: its objects.Stamp.Object
 	doubts   []uint64 // guarded by busy: writes that timed out, which a later comparison may find
 
 	watch *client.Watch
@@ -70,7 +73,7 @@ func NewSet(ctx context.Context, env *Env, o SetOptions) (*Set, error) {
 		values: objects.NewMaker(o.Kind, env.Plan.Seed), objects: make([]object, o.Size),
 	}
 	return s, Each(o.Size, createsAtOnce, func(i int) error {
-		s.objects[i].key = o.Key(i)
+		s.objects[i].key, s.objects[i].identity = o.Key(i), uint64(env.Plan.Client)<<56+uint64(i)+1
 		return s.create(ctx, i)
 	})
 }
@@ -155,6 +158,7 @@ func (s *Set) attempt(c *change) {
 		o.deleting.Store(known)
 	} else {
 		w.Values, w.Stamp = s.values, s.stamp(c.object, c.due)
+		w.Stamp.Object = o.identity
 	}
 	sequence, expected := w.Stamp.Sequence, w.Expected
 	s.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
@@ -185,6 +189,7 @@ func (s *Set) succeeded(c *change, a client.Answer, known int64) {
 	}
 	if c.edit == Replace {
 		o.revision.Store(0)
+		o.identity += uint64(s.Size)
 		s.attempt(c)
 		return
 	}

@@ -19,7 +19,7 @@ func (s *Set) Watch(ctx context.Context, prefix string, first, n int) (*client.W
 	w := &client.Watch{Pool: s.pool, Prefix: prefix, Recorder: s.recorder}
 	w.Handle = func(c *client.Change) { s.changed(c, first, watched) }
 	w.List = func(ctx context.Context) (int64, error) {
-		revision, listed, err := s.List(ctx, client.Listing{Prefix: prefix, PageKeys: listPageKeys}, first, n)
+		revision, listed, err := s.List(ctx, client.Listing{Prefix: prefix, PageKeys: listPageKeys, KeysOnly: s.KeysOnly}, first, n)
 		for i, at := range listed {
 			if at != watched[i].seen {
 				s.see(first+i, at)

@@ -12,6 +12,7 @@
 package objects
 
 import (
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"math/rand/v2"
@@ -23,12 +24,14 @@ type Stamp struct {
 	Sequence uint64 // the write's number in its ledger
 	Due      int64  // when it was scheduled; 0 for a write made before the run
 	Tag      uint32 // the writer's number for the object, or for its namespace
+	// Object is not stored. Writes with the same one differ only as an update does. Zero is a new object each time.
+	Object uint64
 }
 
 const (
 	stampBytes    = 24
 	checksumBytes = 4
-	variants      = 64 // of each kind: as if there were that many applications
+	usualVariants = 64
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -36,41 +39,60 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // A Maker makes values of one kind. It is safe for concurrent use.
 type Maker struct {
 	seed      uint64
-	templates [variants]template
+	runBytes  uint64
+	templates []template
 }
 
-type template struct {
-	text  []byte
-	words []int // offsets of the eight-byte words that each value draws afresh
+type template struct{ body, tail text }
+
+type text struct {
+	bytes                   []byte
+	objectWords, writeWords []int // offsets
 }
 
 // NewMaker returns a Maker whose values depend on the seed and their stamps alone.
 func NewMaker(kind Kind, seed uint64) *Maker {
-	m := &Maker{seed: seed}
+	m := &Maker{seed: seed, runBytes: uint64(kind.runBytes), templates: make([]template, cmp.Or(kind.variants, usualVariants))}
 	random := rand.New(rand.NewPCG(seed, uint64(kind.minBytes)))
 	for i := range m.templates {
-		size := kind.minBytes + random.IntN(kind.maxBytes-kind.minBytes+1) - stampBytes
-		m.templates[i] = newTemplate(kind, size, random)
+		size := kind.minBytes + random.IntN(kind.maxBytes-kind.runBytes-kind.minBytes+1) - stampBytes
+		tail := newText(kind.tail, size, kind.novelty, random)
+		body := newText(kind.head+strings.Repeat(kind.repeated, size/len(kind.repeated)+1), size-len(tail.bytes), kind.novelty, random)
+		m.templates[i] = template{body, tail}
 	}
 	return m
 }
 
-func newTemplate(kind Kind, size int, random *rand.Rand) template {
-	var t template
-	for _, c := range []byte(kind.head + strings.Repeat(kind.repeated, size/len(kind.repeated)+1)) {
-		switch {
-		case len(t.text) == size:
-			return t
-		case len(t.text)+8 > size || c != freshWord && c != variantWord:
-			t.text = append(t.text, c)
-		case c == freshWord:
-			t.words = append(t.words, len(t.text))
-			fallthrough
-		default:
-			t.text = binary.LittleEndian.AppendUint64(t.text, letters(random.Uint64()))
+// newText expands a pattern's words, up to a size.
+func newText(pattern string, size int, novelty float64, random *rand.Rand) (t text) {
+	for _, c := range []byte(pattern) {
+		if len(t.bytes) == size {
+			break
 		}
+		if len(t.bytes)+8 > size || c != writeWord && c != objectWord && c != variantWord {
+			t.bytes = append(t.bytes, c)
+			continue
+		}
+		if draw := random.Float64(); c == writeWord {
+			t.writeWords = append(t.writeWords, len(t.bytes))
+		} else if c == objectWord && draw >= -novelty || draw < novelty {
+			t.objectWords = append(t.objectWords, len(t.bytes))
+		}
+		t.bytes = binary.LittleEndian.AppendUint64(t.bytes, letters(random.Uint64()))
 	}
 	return t
+}
+
+func (t *text) append(b []byte, object, write *rand.PCG) []byte {
+	start := len(b)
+	b = append(b, t.bytes...)
+	for _, offset := range t.objectWords {
+		binary.LittleEndian.PutUint64(b[start+offset:], letters(object.Uint64()))
+	}
+	for _, offset := range t.writeWords {
+		binary.LittleEndian.PutUint64(b[start+offset:], letters(write.Uint64()))
+	}
+	return b
 }
 
 // letters turns random bits into eight characters of five bits each. A digit of a UID has four.
@@ -78,14 +100,18 @@ func letters(bits uint64) uint64 { return bits&0x1f1f1f1f1f1f1f1f + 0x5f5f5f5f5f
 
 // Append appends the value for a write of key.
 func (m *Maker) Append(b, key []byte, stamp Stamp) []byte {
-	var random rand.PCG
-	random.Seed(m.seed, stamp.Sequence*0x9e3779b97f4a7c15)
-	t := &m.templates[random.Uint64()%variants]
+	const scatter = 0x9e3779b97f4a7c15
+	var object, write rand.PCG
+	object.Seed(m.seed, cmp.Or(stamp.Object, ^stamp.Sequence)*scatter)
+	t := &m.templates[object.Uint64()%uint64(len(m.templates))]
+	write.Seed(object.Uint64(), stamp.Sequence*scatter)
 	start := len(b)
-	b = append(b, t.text...)
-	for _, offset := range t.words {
-		binary.LittleEndian.PutUint64(b[start+offset:], letters(random.Uint64()))
+	b = t.body.append(b, &object, &write)
+	for end := len(b) + int(write.Uint64()%(m.runBytes+1)); len(b) < end; {
+		b = binary.LittleEndian.AppendUint64(b, letters(write.Uint64()))
+		b = b[:min(len(b), end)]
 	}
+	b = t.tail.append(b, &object, &write)
 	b = binary.LittleEndian.AppendUint64(b, stamp.Sequence)
 	b = binary.LittleEndian.AppendUint64(b, uint64(stamp.Due))
 	b = binary.LittleEndian.AppendUint32(b, stamp.Tag)

@@ -43,6 +43,9 @@ func (p *Plan) NodeKey(node int) string { return fmt.Sprintf("%snode%07d", p.Pre
 
 // PodPrefix selects the pods of one node.
 func (p *Plan) PodPrefix(node int) string {
+	if p.Clients > 0 {
+		return p.ForClient(node % p.Clients).PodPrefix(node / p.Clients)
+	}
 	return fmt.Sprintf("%sapp%02d/%s-node%07d-", p.Prefix(Pods), node%podNamespaces, p.Run, node)
 }
 

@@ -63,6 +63,17 @@ type Plan struct {
 	Partitions []Partition `json:"partitions,omitempty"`
 	Keep       bool        `json:"keep,omitempty"` // leave the drill's keys in the store
 
+	// Probes are the addresses of `keyspace drill probe` on the store's machines.
+	Probes []string `json:"probes,omitempty"`
+
+	// Clients is the number of machines' worth of processes that share the load, and Client is which one a plan is for.
+	Clients int `json:"clients,omitempty"`
+	Client  int `json:"-"`
+	// Varied lets the seed decide the values' sizes and how well they compress.
+	Varied bool `json:"varied,omitempty"`
+	// Surge, unless it is 0, multiplies the event rate during the middle third of the flood.
+	Surge float64 `json:"surge,omitempty"`
+
 	Load
 	FloodTTL time.Duration `json:"flood_ttl_ns"` // of the flood's events
 
@@ -95,6 +106,20 @@ func (p *Plan) ByPartition() (plans []*Plan) {
 	return plans
 }
 
+// ForClient returns one client's share of the nodes and pods. Its keys lie within p's prefixes.
+func (p *Plan) ForClient(client int) *Plan {
+	one := *p
+	one.Run, one.Clients, one.Client = fmt.Sprintf("%s-c%d", p.Run, client), 0, client
+	one.Nodes, one.PodRate = (p.Nodes+p.Clients-1-client)/p.Clients, p.PodRate/float64(p.Clients)
+	return &one
+}
+
+// SurgeTimes returns when the surge begins and ends, in whole seconds since the start.
+func (p *Plan) SurgeTimes() (from, to time.Duration) {
+	third := (p.Flood / 3).Truncate(time.Second)
+	return p.Calm + third, p.FloodEnd() - third
+}
+
 // New returns the plan of a bad rollout at a fraction of the full size, with no endpoints yet.
 func New(fraction float64) *Plan {
 	return &Plan{
@@ -111,7 +136,8 @@ type Load struct {
 	OtherObjects int     `json:"other_objects,omitempty"` // stored before the run, and counted after it
 	Namespaces   int     `json:"namespaces"`              // that the flood is spread over
 	EventRate    float64 `json:"event_rate"`
-	QuietRate    float64 `json:"quiet_rate"` // events of the tenant that has no part in the flood
+	UpdateShare  float64 `json:"update_share,omitempty"` // of the events, those that change an earlier one
+	QuietRate    float64 `json:"quiet_rate"`             // events of the tenant that has no part in the flood
 	PodRate      float64 `json:"pod_rate"`
 }
 
@@ -166,6 +192,8 @@ func (p *Plan) Validate() error {
 		{"other objects", float64(p.OtherObjects), 0, 100_000_000},
 		{"namespaces", float64(p.Namespaces), 1, 1_000_000},
 		{"events per second", p.EventRate, 0, 10_000_000},
+		{"the surge's events per second", p.Surge * p.EventRate, 0, 10_000_000},
+		{"the share of updates", p.UpdateShare, 0, 1},
 		{"pod writes per second", p.PodRate, 0, 1_000_000},
 		{"connections", float64(p.Connections), 1, 10_000},
 		{"seconds that events live", p.FloodTTL.Seconds(), 5, 24 * 3600},
@@ -177,6 +205,9 @@ func (p *Plan) Validate() error {
 	}
 	if p.Flood%time.Second != 0 {
 		return errors.New("the flood must last a whole number of seconds")
+	}
+	if p.Surge != 0 && (p.Clients == 0 || p.Flood < 3*time.Second) {
+		return errors.New("a surge needs the scenario whole-rollout or events-and-leases, and a flood of 3 s or more")
 	}
 	if len(p.Root) < 2 || p.Root[0] != '/' || p.Root[len(p.Root)-1] == '/' {
 		return errors.New("the key prefix must begin with a slash and not end with one")

@@ -17,6 +17,9 @@ const (
 	Quiet      = "quiet tenant"
 	Pods       = "pods"
 	NodeStatus = "node status"
+	AllPods    = "pod controllers" // the watchers of every pod
+	RoundTrips = "probe round trips"
+	Syncs      = "probe syncs"   // a round trip with a write and a sync at the far end
 	Resumes    = "watch resumes" // from the break to the new watch's creation
 )
 
@@ -87,6 +90,7 @@ type Sample struct {
 
 	Generator map[string]time.Duration `json:"generator_cpu_ns,omitempty"` // by part
 	Store     map[string]Usage         `json:"store,omitempty"`            // by process, if the store is on the drill's machine
+	Machines  map[string]Machine       `json:"machines,omitempty"`         // on the rig
 	// Withheld is the CPU time that the drill's machine, if it is virtual, wanted and did not get from its host.
 	Withheld time.Duration `json:"withheld_cpu_ns,omitempty"`
 }
@@ -97,6 +101,14 @@ type Usage struct {
 	ResidentBytes int64         `json:"resident_bytes"`
 }
 
+// A Machine is what one of the rig's machines used during a second.
+type Machine struct {
+	CPU           map[string]time.Duration `json:"cpu_ns"` // by kind of process
+	SentBytes     int64                    `json:"sent_bytes"`
+	ReceivedBytes int64                    `json:"received_bytes"`
+	ResidentBytes int64                    `json:"resident_bytes"`
+}
+
 // A Record has a Sample for each second since the start of the run.
 type Record []Sample
 
@@ -105,7 +117,7 @@ func (r *Record) Add(second int, s Sample) {
 	for len(*r) <= second {
 		*r = append(*r, Sample{
 			Flows: map[string]Tally{}, Counts: map[string]int64{}, Errors: map[string]int64{},
-			Generator: map[string]time.Duration{}, Store: map[string]Usage{},
+			Generator: map[string]time.Duration{}, Store: map[string]Usage{}, Machines: map[string]Machine{},
 		})
 	}
 	into := &(*r)[second]
@@ -117,6 +129,7 @@ func (r *Record) Add(second int, s Sample) {
 	addCounts(into.Generator, s.Generator)
 	into.Withheld += s.Withheld
 	maps.Copy(into.Store, s.Store)
+	maps.Copy(into.Machines, s.Machines)
 	into.Wrong = append(into.Wrong, s.Wrong...)
 }
 

@@ -71,10 +71,7 @@ func (r *Report) Notes() []string {
 	if r.StoreCores > 0 {
 		cores += fmt.Sprintf(", %.1f in the store", r.StoreCores)
 	}
-	if r.WithheldCores >= 0.05 {
-		cores += fmt.Sprintf("; this machine's host withheld %.1f", r.WithheldCores)
-	}
-	notes = append(notes, cores)
+	notes = append(notes, cores, "the floor under the leases: "+r.Floor())
 	for i, note := range notes {
 		notes[i] = printable(note)
 	}

@@ -22,8 +22,6 @@ const (
 	podControllers  = 2
 )
 
-const controllersFlow = "pod controllers"
-
 // An act is something that befalls a fully loaded cluster. Loading takes long, so acts can share a run.
 type act struct {
 	name, about string
@@ -132,7 +130,7 @@ func playActs(name, about string, acts ...act) Scenario {
 func controllerPart(p *plan.Plan) Part {
 	return Part{"controllers", []actor.Actor{
 		&actor.Ballast{Count: p.OtherObjects + max(0, p.Nodes*fullObjects/plan.FullNodes-p.Nodes*(2+fullPodsPerNode))},
-		&actor.Followers{Flow: controllersFlow, Count: podControllers, Prefix: everyPod(p), To: p.FloodEnd()},
+		&actor.Followers{Flow: record.AllPods, Count: podControllers, Prefix: everyPod(p), To: p.FloodEnd()},
 	}}
 }
 
@@ -142,5 +140,5 @@ func everyPod(p *plan.Plan) func(int) string {
 
 // podDelivery is a percentile of the time from a pod's write to its watchers, agents or controllers, whichever is worse.
 func podDelivery(seconds record.Record, percentile float64) time.Duration {
-	return max(seconds.Flow(record.Pods).Delivery.Percentile(percentile), seconds.Flow(controllersFlow).Delivery.Percentile(percentile))
+	return max(seconds.Flow(record.Pods).Delivery.Percentile(percentile), seconds.Flow(record.AllPods).Delivery.Percentile(percentile))
 }

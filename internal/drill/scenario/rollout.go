@@ -85,7 +85,9 @@ func rolloutParts(p *plan.Plan) []Part {
 }
 
 // leasePart has a process to itself, so that no other load's garbage or goroutines are in its latency.
-func leasePart() Part { return Part{"leases", []actor.Actor{&actor.NodeLeases{}}} }
+func leasePart() Part { return Part{leasePartName, []actor.Actor{&actor.NodeLeases{}, &actor.Probe{}}} }
+
+const leasePartName = "leases"
 
 func workloadPart() Part { return Part{"workloads", []actor.Actor{&actor.NodeStatus{}, &actor.Pods{}}} }
 

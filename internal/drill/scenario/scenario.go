@@ -10,6 +10,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/plan"
@@ -37,11 +39,23 @@ type Part struct {
 	Actors []actor.Actor
 }
 
+// Machine says where the part runs if the drill has several machines: on the
+// client whose number ends its name, or else the first, or -1 for the agents' machine.
+func (p Part) Machine() int {
+	if p.Name == leasePartName {
+		return -1
+	}
+	n, _ := strconv.Atoi(p.Name[strings.LastIndexByte(p.Name, '-')+1:])
+	return max(0, n-1)
+}
+
 // All lists the scenarios. The first is the default.
 func All() []Scenario {
 	return slices.Concat([]Scenario{
 		badRollout(),
 		longRollout(),
+		wholeRollout(),
+		eventsAndLeases(),
 		leaseShardPaused(),
 		leaderKilled(),
 		leaderPaused(),

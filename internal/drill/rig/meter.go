@@ -1,0 +1,118 @@
+package rig
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"keyspace/internal/drill/client"
+	"keyspace/internal/drill/record"
+)
+
+// Observe implements drill.Site.
+func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int, s record.Sample)) error {
+	var group errgroup.Group
+	group.Go(func() error { return r.inspect(ctx, start) })
+	group.Go(func() error {
+		m := meter{machines: r.machines(), totals: map[string]float64{}}
+		for second := 0; second <= int(r.Plan.Length()/time.Second) && client.Sleep(ctx, time.Until(start.Add(time.Duration(second)*time.Second))); second++ {
+			sample, err := m.read()
+			if err != nil {
+				return fmt.Errorf("measure the machines: %w", err)
+			}
+			if second > 0 {
+				add(second-1, sample)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// A meter turns the kernel's running totals into what was used since it was last read.
+type meter struct {
+	machines []*machine
+	totals   map[string]float64
+}
+
+func (m *meter) growth(total float64, name ...any) float64 {
+	key := fmt.Sprintln(name...)
+	before := m.totals[key]
+	m.totals[key] = total
+	return total - before
+}
+
+func (m *meter) read() (record.Sample, error) {
+	sample := record.Sample{Machines: map[string]record.Machine{}}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return sample, err
+	}
+	processes, err := proc.AllProcs()
+	if err != nil {
+		return sample, err
+	}
+	byNetwork := map[string][]procfs.Proc{}
+	for _, p := range processes[1:] { // the first is this one
+		byNetwork[network(p.PID)] = append(byNetwork[network(p.PID)], p)
+	}
+	cores, err := proc.Stat()
+	if err != nil {
+		return sample, err
+	}
+	for _, machine := range m.machines {
+		thread, err := proc.Proc(machine.thread)
+		if err != nil {
+			return sample, err
+		}
+		devices, err := thread.NetDev()
+		if err != nil {
+			return sample, err
+		}
+		used := record.Machine{
+			CPU:           map[string]time.Duration{},
+			SentBytes:     int64(m.growth(float64(devices["eth0"].TxBytes), machine.name, "sent")),
+			ReceivedBytes: int64(m.growth(float64(devices["eth0"].RxBytes), machine.name, "received")),
+		}
+		for _, p := range byNetwork[network(machine.thread)] {
+			args, _ := p.CmdLine()
+			if stat, err := p.Stat(); err == nil { // or else it has ended
+				used.CPU[kindOf(args)] += time.Duration(1e9 * m.growth(stat.CPUTime(), p.PID))
+				used.ResidentBytes += int64(stat.ResidentMemory())
+			}
+		}
+		for _, core := range machine.cores {
+			sample.Withheld += time.Duration(1e9 * m.growth(cores.CPU[int64(core)].Steal, "core", core))
+		}
+		sample.Machines[machine.name] = used
+	}
+	return sample, nil
+}
+
+// network names a process's or thread's network namespace, or is empty if it has ended.
+func network(pid int) string {
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid))
+	return name
+}
+
+// kindOf names a process by its arguments: a replica by its shard, a router by its lane.
+func kindOf(args []string) string {
+	switch id := slices.Index(args, "--id") + 1; {
+	case slices.Contains(args, "--initial-cluster"):
+		return "etcd"
+	case slices.Contains(args, "drill"):
+		return "drill"
+	case id == 0 || id == len(args):
+		return "host"
+	case args[1] == "router":
+		return strings.Split(args[id], "-")[0] + "-router"
+	default:
+		return strings.Split(args[id], "-")[0]
+	}
+}
