@@ -27,6 +27,7 @@ type pendingWrite struct {
 	seq      uint64
 	appendBy time.Duration
 	size     int // of its command
+	cost     int
 }
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
@@ -46,7 +47,7 @@ func (b *batch) release() {
 func (b *batch) add(from *router, w shardapi.WriteRequest) {
 	start := len(b.commands)
 	b.commands = w.Command.Append(b.commands)
-	b.writes = append(b.writes, pendingWrite{from: from, seq: w.Command.Seq, appendBy: w.AppendBy, size: len(b.commands) - start})
+	b.writes = append(b.writes, pendingWrite{from: from, seq: w.Command.Seq, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost})
 	b.term = w.Term
 	b.cost += w.Cost
 }
@@ -67,6 +68,7 @@ func (b *batch) dropAbandoned(now time.Duration) {
 		if w.from != nil && (now > w.appendBy || slices.Contains(gone, w.from)) {
 			w.from.answer(w.seq, b.term, shardapi.Reply{Code: shardapi.Resend})
 			w.from.conn.Flush()
+			b.cost -= w.cost
 		} else {
 			if read != written {
 				copy(b.commands[written:], b.commands[read:read+w.size])
