@@ -35,21 +35,27 @@ func ReadCommand(r *codec.Reader) Command {
 	return c
 }
 
+// CostlyWork is the Work from which a request is not left in the queue of its tenant's cheap ones.
+const CostlyWork = 16 << 10
+
 // A Reply answers a write or a read.
 type Reply struct {
 	Code       Code
 	Revision   int64         // the shard's revision, for the response header
 	RetryAfter time.Duration // with Refused and NoSpace
-	Body       []byte
+	// Work is what the operation took beyond its own request, as the number of bytes that cost as much
+	// to handle: keys scanned, copied and deleted, and the reply. With Underpriced, it is what it would take.
+	Work int
+	Body []byte
 }
 
 // Append appends the reply's encoding to b. The body runs to the end of the message.
 func (p Reply) Append(b []byte) []byte {
 	b = codec.AppendInt(append(b, byte(p.Code)), p.Revision)
-	return append(codec.AppendInt(b, int64(p.RetryAfter)), p.Body...)
+	return append(codec.AppendInt(codec.AppendInt(b, int64(p.RetryAfter)), int64(p.Work)), p.Body...)
 }
 
 // ReadReply reads what Reply.Append wrote.
 func ReadReply(r *codec.Reader) Reply {
-	return Reply{Code: Code(r.Byte()), Revision: r.Int(), RetryAfter: time.Duration(r.Int()), Body: r.Rest()}
+	return Reply{Code: Code(r.Byte()), Revision: r.Int(), RetryAfter: time.Duration(r.Int()), Work: int(r.Int()), Body: r.Rest()}
 }
