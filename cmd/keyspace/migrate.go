@@ -35,6 +35,7 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	flags.StringSliceVar(&o.Etcds.Endpoints, direction, nil, "the etcd's endpoints, with commas between them")
 	flags.StringArrayVar(&overrides, "override", nil, "`PREFIX=URLS` of keys that are in another etcd; may be repeated")
 	flags.BoolVar(&o.CutOver, "cut-over", false, "once the copy is verified, fence the source and open the target")
+	flags.BoolVar(&o.Insecure, "insecure", false, "allow a move from a store with TLS to one without")
 	flags.StringVar(&files.TrustedCAFile, "etcd-ca", "", "the authority of etcd's certificates")
 	flags.StringVar(&files.CertFile, "etcd-cert", "", "a client certificate for etcd")
 	flags.StringVar(&files.KeyFile, "etcd-key", "", "that certificate's private key")

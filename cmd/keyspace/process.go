@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyspace/internal/etcdwire"
 	"keyspace/internal/host"
 )
 
@@ -21,7 +22,10 @@ func processCommand(kind host.Kind, run func(context.Context, host.Process) erro
 		Args:   cobra.NoArgs,
 		PreRun: stopOnlyInOrder,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			return host.RunProcess(cmd.Context(), dir, kind, id, run)
+			return host.RunProcess(cmd.Context(), dir, kind, id, func(ctx context.Context, p host.Process) error {
+				etcdwire.SetEtcdPrefix(p.Cluster.EtcdPrefix)
+				return run(ctx, p)
+			})
 		},
 	}
 	cmd.Flags().StringVar(&dir, "dir", defaultDir, "the machine's directory")

@@ -24,7 +24,7 @@ func splitCommand() *cobra.Command {
 	cmd.Flags().BoolVar(&noKubernetes, "no-kubernetes", false, "allow a part of a Kubernetes resource to move, since no kube-apiserver uses the cluster")
 	return onCluster(cmd, func(client *host.Client, args []string) error {
 		shard.Prefix, shard.Name = args[0], args[1]
-		if err := kubeflags.CheckPrefix(shard.Name, shard.Prefix); err != nil && !noKubernetes {
+		if err := kubeflags.CheckPrefix(client.Cluster, shard.Name, shard.Prefix); err != nil && !noKubernetes {
 			return fmt.Errorf("nothing has moved, since afterwards %w. If none uses this cluster, add --no-kubernetes", err)
 		}
 		return rolling.Split(cmd.Context(), client, shard, cmd.OutOrStdout())

@@ -26,7 +26,7 @@ func (c *Cluster) tool(name string) string {
 // StartEtcd runs an empty etcd of one member beside the cluster, and returns its
 // endpoint. If bump is not 0, etcdutl first raises its revision by that much.
 // ETCD names another build to use where there is no bump.
-func (c *Cluster) StartEtcd(bump int64) string {
+func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	c.t.Helper()
 	port, reservation, err := host.ReservePorts()
 	c.must(err)
@@ -42,7 +42,7 @@ func (c *Cluster) StartEtcd(bump int64) string {
 		restore := []string{"snapshot", "restore", c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}
 		c.must(c.Spawn(slices.Concat([]string{c.tool("go.etcd.io/etcd/etcdutl/v3")}, restore, member)...).Wait())
 	}
-	c.Spawn(slices.Concat([]string{program}, member, []string{
+	c.Spawn(slices.Concat([]string{program}, member, flags, []string{
 		"--listen-peer-urls=" + peer, "--listen-client-urls=http://" + endpoint, "--advertise-client-urls=http://" + endpoint,
 		"--quota-backend-bytes=8589934592", "--log-level=error",
 	})...)

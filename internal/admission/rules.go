@@ -9,31 +9,34 @@ import (
 	"keyspace/internal/etcdwire"
 )
 
-// builtIn fits Kubernetes' keys. Its last rule matches everything.
-var builtIn = []rule{
-	{prefix: "/registry/events/", level: int(Bulk)},
-	{prefix: "/registry/leases/kube-node-lease/", level: int(Critical)},
-	{prefix: "/registry/leases/kube-system/", level: int(Critical)},
-	{prefix: "/registry/masterleases/", level: int(Critical)},
-	{prefix: "/registry/leases/", level: int(High)},
-	{prefix: "/registry/minions/", level: int(High)},
-	{prefix: "/registry/health", verbs: 1 << Get, level: int(System)},
-	{prefix: "compact_rev_key", level: int(System)},
-	{verbs: 1 << Compact, level: int(System), flowBy: byConnection},
-	{verbs: 1 << Lease, level: int(High), flowBy: byConnection},
-	{level: int(Normal)},
+// builtIn fits the keys of a Kubernetes with that etcd prefix. Its last rule matches everything.
+func builtIn(etcdPrefix string) []rule {
+	return []rule{
+		{prefix: etcdPrefix + "events/", level: int(Bulk)},
+		{prefix: etcdPrefix + "leases/kube-node-lease/", level: int(Critical)},
+		{prefix: etcdPrefix + "leases/kube-system/", level: int(Critical)},
+		{prefix: etcdPrefix + "masterleases/", level: int(Critical)},
+		{prefix: etcdPrefix + "leases/", level: int(High)},
+		{prefix: etcdPrefix + "minions/", level: int(High)},
+		{prefix: etcdPrefix + "health", verbs: 1 << Get, level: int(System)},
+		{prefix: "compact_rev_key", level: int(System)},
+		{verbs: 1 << Compact, level: int(System), flowBy: byConnection},
+		{verbs: 1 << Lease, level: int(High), flowBy: byConnection},
+		{level: int(Normal)},
+	}
 }
 
 // Rules classify requests.
 type Rules struct {
 	seed       maphash.Seed
+	builtIn    []rule
 	configured atomic.Pointer[[]rule]
 	access     atomic.Pointer[[]rule] // those of them that set no level or flow, and so allow or deny
 }
 
 // NewRules returns the rules of c followed by the built-in ones.
-func NewRules(c Config) (*Rules, error) {
-	r := &Rules{seed: maphash.MakeSeed()}
+func NewRules(c Config, etcdPrefix string) (*Rules, error) {
+	r := &Rules{seed: maphash.MakeSeed(), builtIn: builtIn(etcdPrefix)}
 	return r, r.Reload(c)
 }
 
@@ -50,7 +53,7 @@ func (r *Rules) Reload(c Config) error {
 // Classify returns the ticket of a request of the given size, and whether its
 // first key is allowed. Ask Permits about a range, and about any further key.
 func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, size int) (t Ticket, allowed bool) {
-	chosen := firstMatch(builtIn, identity, verb, key)
+	chosen := firstMatch(r.builtIn, identity, verb, key)
 	level, flowBy := chosen.level, chosen.flowBy
 	own := firstMatch(*r.configured.Load(), identity, verb, key)
 	if own != nil {

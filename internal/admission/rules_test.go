@@ -8,7 +8,7 @@ import (
 
 func mustRules(t *testing.T, rules ...Rule) *Rules {
 	t.Helper()
-	r, err := NewRules(Config{Rules: rules})
+	r, err := NewRules(Config{Rules: rules}, "/registry/")
 	if err != nil {
 		t.Fatal(err)
 	}

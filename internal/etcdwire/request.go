@@ -19,8 +19,10 @@ import (
 )
 
 const (
-	// MaxRequestBytes is the size of the largest write, as in etcd.
-	MaxRequestBytes = 1536 << 10
+	// DefaultRequestBytes is the size of the largest write unless a cluster sets another, as in etcd.
+	DefaultRequestBytes = 1536 << 10
+	// MaxRequestBytes is the most that a cluster can set, and the most that etcd's manual advises.
+	MaxRequestBytes = 10 << 20
 	// MaxTxnOps bounds each list of a Txn. As in etcd, a nested Txn may use only
 	// what the longest list of its parent leaves.
 	MaxTxnOps = 128

@@ -1,6 +1,15 @@
 package etcdwire
 
-import "bytes"
+import (
+	"bytes"
+	"strings"
+)
+
+// root is the etcd prefix less its last slash. A process serves one cluster, so it has one.
+var root = []byte("/registry")
+
+// SetEtcdPrefix tells Tenant and Namespace where Kubernetes' keys begin. A process calls it before it serves.
+func SetEtcdPrefix(prefix string) { root = []byte(strings.TrimSuffix(prefix, "/")) }
 
 // Tenant returns the prefix of key that says whose it is: for Kubernetes, the
 // key through its namespace, or through its resource if it has no namespace.
@@ -17,9 +26,12 @@ func Namespace(key []byte) []byte {
 }
 
 func splitTenant(key []byte) (tenant, namespace []byte) {
-	end := 0
+	end, slash := 0, 0
+	if len(key) > len(root) && key[len(root)] == '/' && bytes.HasPrefix(key, root) {
+		end, slash = len(root)+1, 2 // however many segments it has, it counts as /registry/ does
+	}
 	var segment []byte
-	for slash, slashes := 0, 4; slash < slashes; slash++ {
+	for slashes := 4; slash < slashes; slash++ {
 		n := bytes.IndexByte(key[end:], '/')
 		if n < 0 {
 			return key[:end], nil

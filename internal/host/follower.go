@@ -114,7 +114,7 @@ func settings(c *topology.Cluster, id string) string {
 	if r == nil {
 		return ""
 	}
-	parts := []any{r.AdminAddress, r.Class, c.WatchProgressInterval}
+	parts := []any{r.AdminAddress, r.Class, c.WatchProgressInterval, c.MaxRequestBytes}
 	for _, port := range r.Ports {
 		parts = append(parts, port.Address)
 		for _, shard := range c.Shards {

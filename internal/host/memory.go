@@ -44,9 +44,9 @@ func weightOf(m member) weight {
 		return weight{3, 1.5}
 	case m.class == topology.Bulk:
 		return weight{34, 2}
-	case slices.Contains(m.shard.Prefixes, "/registry/pods/"):
+	case m.shard.HoldsStandard("pods"):
 		return weight{41, 4}
-	case holdsNodes(m.shard):
+	case m.shard.HoldsStandard("nodes"):
 		return weight{3, 1.5}
 	}
 	return weight{9, 1.5}
@@ -96,16 +96,12 @@ func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) Share
 // shards grow with the number of nodes, and without them nothing else is of use.
 func floor(shard *topology.Shard, size capacity) float64 {
 	switch {
-	case holdsNodes(shard):
+	case shard.HoldsStandard("nodes"):
 		return max(leastBudget, min(leastNodesBudget, size.memoryBytes/60))
 	case shard.Class == topology.Critical:
 		return leastCriticalBudget
 	}
 	return leastBudget
-}
-
-func holdsNodes(shard *topology.Shard) bool {
-	return slices.Contains(shard.Prefixes, "/registry/minions/")
 }
 
 // neighbours lists the processes that draw on a machine's memory. Machines at

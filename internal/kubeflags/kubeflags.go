@@ -3,32 +3,30 @@ package kubeflags
 
 import (
 	"fmt"
+	"path"
 	"slices"
 	"strings"
 
 	"keyspace/internal/topology"
 )
 
-const (
-	registry     = "/registry/"
-	eventsPrefix = registry + "events/"
-)
+const events = "events/"
 
-// overridable names, as "group/resource", the built-in resources that are worth a shard.
+// overridable names, as "group/resource", the built-in resources that are worth a shard, by their keys under the etcd prefix.
 // Any other, and every custom resource, reaches its shard through the unified port.
 var overridable = map[string]string{
-	eventsPrefix:                     "/events",
-	registry + "leases/":             "coordination.k8s.io/leases",
-	registry + "pods/":               "/pods",
-	registry + "minions/":            "/nodes",
-	registry + "configmaps/":         "/configmaps",
-	registry + "secrets/":            "/secrets",
-	registry + "services/specs/":     "/services",
-	registry + "services/endpoints/": "/endpoints",
-	registry + "endpointslices/":     "discovery.k8s.io/endpointslices",
-	registry + "deployments/":        "apps/deployments",
-	registry + "replicasets/":        "apps/replicasets",
-	registry + "jobs/":               "batch/jobs",
+	events:                "/events",
+	"leases/":             "coordination.k8s.io/leases",
+	"pods/":               "/pods",
+	"minions/":            "/nodes",
+	"configmaps/":         "/configmaps",
+	"secrets/":            "/secrets",
+	"services/specs/":     "/services",
+	"services/endpoints/": "/endpoints",
+	"endpointslices/":     "discovery.k8s.io/endpointslices",
+	"deployments/":        "apps/deployments",
+	"replicasets/":        "apps/replicasets",
+	"jobs/":               "batch/jobs",
 }
 
 // For returns kube-apiserver's flags, and notes for the operator. Unless
@@ -50,11 +48,12 @@ func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err erro
 	var overrides []string
 	for _, s := range c.Shards {
 		for _, prefix := range s.Prefixes {
-			if err := checkWhole(s, prefix); err != nil {
+			if err := checkWhole(c, s, prefix); err != nil {
 				return nil, nil, err
 			}
-			switch resource := overridable[prefix]; {
-			case !strings.HasPrefix(prefix, registry) || s.Split == topology.Copying:
+			keys, ofKubernetes := strings.CutPrefix(prefix, c.EtcdPrefix)
+			switch resource := overridable[keys]; {
+			case !ofKubernetes || s.Split == topology.Copying:
 			case unifiedOnly || resource == "" || s.Partitions > 1 || len(c.Endpoints(s)) == 0:
 				rest = nil
 			default:
@@ -62,7 +61,7 @@ func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err erro
 			}
 		}
 	}
-	if len(c.Split([]byte(eventsPrefix), []byte(registry+"events0"))[0].Shards) > 1 {
+	if len(c.Split([]byte(c.EtcdPrefix+events), []byte(c.EtcdPrefix+"events0"))[0].Shards) > 1 {
 		notes = append(notes, "Events are partitioned: watches and paged lists of them work only within one namespace.")
 	}
 	flags = []string{"--etcd-servers=" + urls(rest, ",")}
@@ -70,7 +69,8 @@ func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err erro
 		slices.Sort(overrides)
 		flags = append(flags, "--etcd-servers-overrides="+strings.Join(overrides, ","))
 	}
-	return flags, notes, nil
+	// The ports are right under this prefix alone, so it is given even if it is the default.
+	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil
 }
 
 const whyWhole = "kube-apiserver needs each resource in one shard, except for Events partitioned by namespace"
@@ -78,18 +78,18 @@ const whyWhole = "kube-apiserver needs each resource in one shard, except for Ev
 // checkWhole refuses a layout that spreads a resource over shards, since
 // kube-apiserver lists and watches each resource at one revision. Events have no
 // watch cache, so they can be partitioned by namespace.
-func checkWhole(s *topology.Shard, prefix string) error {
-	if s.Partitions > 1 && strings.HasPrefix(prefix, registry) && (prefix != eventsPrefix || s.PartitionBy != topology.ByNamespace) {
+func checkWhole(c *topology.Cluster, s *topology.Shard, prefix string) error {
+	if s.Partitions > 1 && strings.HasPrefix(prefix, c.EtcdPrefix) && (prefix != c.EtcdPrefix+events || s.PartitionBy != topology.ByNamespace) {
 		return fmt.Errorf("%s is partitioned by %s: %s", prefix, s.PartitionBy, whyWhole)
 	}
-	return CheckPrefix(s.Name, prefix)
+	return CheckPrefix(c, s.Name, prefix)
 }
 
 // CheckPrefix refuses to give a shard only a part of a built-in resource.
-func CheckPrefix(shard, prefix string) error {
+func CheckPrefix(c *topology.Cluster, shard, prefix string) error {
 	prefix = strings.TrimSuffix(prefix, "/") + "/"
-	for whole := range overridable {
-		if prefix != whole && strings.HasPrefix(prefix, whole) {
+	for resource := range overridable {
+		if whole := c.EtcdPrefix + resource; prefix != whole && strings.HasPrefix(prefix, whole) {
 			return fmt.Errorf("shard %s holds only a part of %s: %s", shard, whole, whyWhole)
 		}
 	}

@@ -1,6 +1,7 @@
 package kubeflags
 
 import (
+	"cmp"
 	"strings"
 	"testing"
 
@@ -13,11 +14,14 @@ func TestFor(t *testing.T) {
 		unifiedOnly  bool
 		want         string // with each port's name in place of its URLs
 		note, err    string
+		prefix       string
 	}{
 		{
 			name: "default layout",
 			want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/nodes#nodes,/pods#pods,coordination.k8s.io/leases#leases",
 		},
+		{name: "another prefix", prefix: "/clusters/a", shards: "[leases]", want: "--etcd-servers=default --etcd-servers-overrides=coordination.k8s.io/leases#leases"},
+		{name: "no prefix", prefix: "/", shards: "[pods]", want: "--etcd-servers=default --etcd-servers-overrides=/pods#pods"},
 		{name: "unified only", unifiedOnly: true, want: "--etcd-servers=unified"},
 		{name: "one shard", shards: "[default]", want: "--etcd-servers=default"},
 		{
@@ -31,7 +35,7 @@ func TestFor(t *testing.T) {
 		{name: "part of a resource", shards: "[{name: live, prefixes: [/registry/leases/kube-node-lease/]}]", err: "only a part of /registry/leases/"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
-			cluster, err := topology.Parse([]byte("shards: " + c.shards))
+			cluster, err := topology.Parse([]byte("etcd_prefix: " + c.prefix + "\nshards: " + c.shards))
 			if err != nil {
 				t.Fatal(err)
 			}
@@ -49,8 +53,8 @@ func TestFor(t *testing.T) {
 			for _, s := range cluster.Shards {
 				name(s, s.Name)
 			}
-			if got != c.want {
-				t.Errorf("got  %s\nwant %s", got, c.want)
+			if want := c.want + " --etcd-prefix=" + cmp.Or(c.prefix, "/registry"); err == nil && got != want {
+				t.Errorf("got  %s\nwant %s", got, want)
 			}
 			if (len(notes) > 0) != (c.note != "") || !strings.Contains(strings.Join(notes, " "), c.note) {
 				t.Errorf("got notes %q, want %q", notes, c.note)

@@ -37,6 +37,25 @@ type Etcds struct {
 	TLS       *tls.Config
 }
 
+// urls returns endpoints with their schemes. As in clientv3, one that has none follows TLS.
+func (c Etcds) urls(endpoints []string) (urls []string) {
+	for _, endpoint := range endpoints {
+		switch {
+		case strings.Contains(endpoint, "://"):
+		case c.TLS != nil:
+			endpoint = "https://" + endpoint
+		default:
+			endpoint = "http://" + endpoint
+		}
+		urls = append(urls, endpoint)
+	}
+	return urls
+}
+
+func (c Etcds) encrypted() bool {
+	return !slices.ContainsFunc(c.urls(c.Endpoints), func(url string) bool { return !strings.HasPrefix(url, "https://") })
+}
+
 // An etcd is one etcd cluster.
 type etcd struct {
 	*clientv3.Client

@@ -34,6 +34,9 @@ type exporter struct {
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
 // and get revisions above any that they have had.
 func Export(ctx context.Context, o Options) error {
+	if o.Trust != nil && !o.Etcds.encrypted() && !o.Insecure {
+		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")
+	}
 	etcds, err := connectEtcds(ctx, o.Etcds)
 	if err != nil {
 		return err
@@ -42,7 +45,7 @@ func Export(ctx context.Context, o Options) error {
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
 	m := &exporter{shards: shards, etcds: etcds, keepAlives: ctx}
-	m.from, m.to, m.hold, m.same = shards, etcds, m.holdLease, sameContent
+	m.cluster, m.from, m.to, m.hold, m.same = o.Cluster, shards, etcds, m.holdLease, sameContent
 
 	if m.handedOver, err = m.isHandedOver(ctx); err != nil {
 		return err

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -20,13 +18,19 @@ type importer struct {
 	transfer
 	etcds  *etcdSide
 	shards *shardSide
+	config Etcds
 	name   string // of the shards' load; it says which etcd holds what
 	alarm  uint64 // the member ID in the alarms that this cluster raises
+
+	left []clients // of each etcd, as last counted
 }
 
 // Import copies the etcds into a new cluster. Keys keep their revisions,
 // versions and leases, and each shard opens at the revision of its etcd.
 func Import(ctx context.Context, o Options) error {
+	if o.Etcds.encrypted() && o.Trust == nil && !o.Insecure {
+		return errors.New("etcd has TLS and the cluster has none, so anyone who reached it could read every Secret: give the cluster TLS, or add --insecure")
+	}
 	etcds, err := connectEtcds(ctx, o.Etcds)
 	if err != nil {
 		return err
@@ -34,8 +38,8 @@ func Import(ctx context.Context, o Options) error {
 	defer etcds.close()
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
-	m := &importer{etcds: etcds, shards: shards, name: loadName(etcds), alarm: o.Cluster.EtcdID()}
-	m.from, m.to, m.hold, m.same = etcds, shards, m.holdLease, sameInAll
+	m := &importer{etcds: etcds, shards: shards, config: o.Etcds, name: loadName(etcds), alarm: o.Cluster.EtcdID()}
+	m.cluster, m.from, m.to, m.hold, m.same = o.Cluster, etcds, shards, m.holdLease, sameInAll
 
 	begun, opened, err := m.survey(ctx)
 	switch {
@@ -49,6 +53,9 @@ func Import(ctx context.Context, o Options) error {
 			return err
 		}
 	}
+	if m.vet, err = m.newVetter(ctx); err != nil {
+		return err
+	}
 	err = each(ctx, parallelCalls, shards.all, func(ctx context.Context, s *shard) error {
 		_, err := s.do(ctx, shardapi.OpBeginLoad, []byte(m.name))
 		return err
@@ -56,7 +63,11 @@ func Import(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	return run(ctx, o, &m.transfer, m)
+	if err := run(ctx, o, &m.transfer, m); err != nil || !o.CutOver {
+		return err
+	}
+	m.reportClients(o.Progress)
+	return nil
 }
 
 func sameInAll(a, b *keyValue) bool {
@@ -119,86 +130,19 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, opened int) 
 				return errors.Join(err, fmt.Errorf("some shards are open, but %v is not known to be fenced: start again with a new cluster", e))
 			}
 		}
+		if err := m.settle(ctx); err != nil { // the closed shards' leases have been running down
+			return err
+		}
 		if err := m.open(ctx); err != nil {
 			return err
 		}
 	}
 	fmt.Fprintln(o.Progress, "The import is complete.")
+	m.countClients(ctx)
+	if remain := m.reportClients(o.Progress); remain && !o.CutOver {
+		return errors.New("clients may still be using etcd")
+	}
 	return nil
-}
-
-// keeper returns the shard that times a lease. The main etcd's leases span
-// shards, as on the unified port. An override's belong to each shard, as on its own port.
-func (m *importer) keeper(use leaseUse) *shard {
-	if use.from == m.etcds.all[0] {
-		return m.shards.home()
-	}
-	return use.to.(*shard)
-}
-
-// holdLease gives a lease no time yet. Nothing expires during a load, and settle sets the time of those that last.
-func (m *importer) holdLease(ctx context.Context, use leaseUse) error {
-	keeper, holder := m.keeper(use), use.to.(*shard)
-	if keeper == holder {
-		_, err := keeper.do(ctx, shardapi.OpLoad, shardapi.Load{Leases: []shardapi.LoadedLease{{ID: use.id, TTL: 1}}}.Append(nil))
-		return err
-	}
-	if err := m.holdOnce(ctx, leaseUse{use.from, keeper, use.id}); err != nil {
-		return err
-	}
-	shared, err := keeper.do(ctx, shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: use.id, Shard: holder.Name}.Append(nil))
-	if err == nil {
-		_, err = holder.do(ctx, shardapi.OpLeaseAdopt, shared.Body)
-	}
-	return err
-}
-
-// settle gives every lease, with keys or not, the time that it has left in etcd.
-func (m *importer) settle(ctx context.Context) error {
-	var mu sync.Mutex
-	loads := map[*shard][]shardapi.LoadedLease{}
-	for _, e := range m.etcds.all {
-		targets := m.targetsOf(e)
-		listed, err := call(ctx, e, e.Leases)
-		if err != nil {
-			return err
-		}
-		err = each(ctx, parallelCalls, listed.Leases, func(ctx context.Context, l clientv3.LeaseStatus) error {
-			left, err := call(ctx, e, func(ctx context.Context) (*clientv3.LeaseTimeToLiveResponse, error) { return e.TimeToLive(ctx, l.ID) })
-			if err != nil || left.GrantedTTL == 0 {
-				return err
-			}
-			// etcd rounds the time down, and a lease must never end early.
-			lease := shardapi.LoadedLease{ID: int64(l.ID), TTL: left.GrantedTTL, Remaining: time.Duration(max(left.TTL+1, 0)) * time.Second}
-			mu.Lock()
-			defer mu.Unlock()
-			for _, s := range targets {
-				loads[s] = append(loads[s], lease)
-			}
-			return nil
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return each(ctx, parallelCalls, m.shards.all, func(ctx context.Context, s *shard) error {
-		for leases := range slices.Chunk(loads[s], 10_000) {
-			if _, err := s.do(ctx, shardapi.OpLoad, shardapi.Load{Leases: leases}.Append(nil)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// targetsOf returns the shards that may be the keeper of an etcd's leases.
-func (m *importer) targetsOf(e *etcd) (keepers []*shard) {
-	for _, r := range m.routes() {
-		if keeper := m.keeper(leaseUse{from: r.from, to: r.to}); r.from == e && !slices.Contains(keepers, keeper) {
-			keepers = append(keepers, keeper)
-		}
-	}
-	return keepers
 }
 
 // setAlarm uses etcd's CORRUPT alarm, the only one that stops deletes and expiry

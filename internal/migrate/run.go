@@ -28,7 +28,9 @@ type Options struct {
 	Trust   *trust.Store
 	Etcds   Etcds
 	// CutOver goes on to fence the source and open the target. Without it, the source is only read.
-	CutOver  bool
+	CutOver bool
+	// Insecure allows a move from a store with TLS to one without.
+	Insecure bool
 	Progress io.Writer
 }
 

@@ -12,6 +12,7 @@ import (
 	"testing/synctest"
 
 	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
 )
 
 // A memory is a side of one part, which changes only when the test says so.
@@ -125,7 +126,7 @@ func TestTheTargetOpensOnlyWithARightCopy(t *testing.T) {
 			from, to := newMemory("a", "c", "d", "compact_rev_key"), newMemory("b", "c", "e")
 			to.mangle = c.mangle
 			s := &script{hooks: map[string]func() error{c.at: func() error { return c.hook(from) }}}
-			err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{from: from, to: to, same: sameInAll}, s)
+			err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{cluster: topology.Default(topology.DefaultPort), from: from, to: to, same: sameInAll}, s)
 			if steps := strings.Join(s.steps, " "); steps != c.steps || (err == nil) != (c.fails == "") || err != nil && !strings.Contains(err.Error(), c.fails) {
 				t.Fatalf("took the steps %q, and returned %v", steps, err)
 			}
@@ -157,7 +158,7 @@ func TestAnInterruptLeavesOneStoreInService(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			c := &interrupted{script{final: final}, cancel}
-			err := run(ctx, Options{CutOver: true, Progress: io.Discard}, &transfer{from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
+			err := run(ctx, Options{CutOver: true, Progress: io.Discard}, &transfer{cluster: topology.Default(topology.DefaultPort), from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
 			if c.steps[len(c.steps)-1] != last || (err == nil) != final {
 				t.Errorf("with the source fenced for good: %v, took the steps %q and returned %v", final, c.steps, err)
 			}
@@ -176,7 +177,7 @@ func (*refusing) fence(ctx context.Context) error {
 func TestAFenceThatIsRefusedEndsWithTheFreeze(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &refusing{}
-		err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
+		err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{cluster: topology.Default(topology.DefaultPort), from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
 		if err == nil || !slices.Equal(c.steps, []string{"unfence"}) {
 			t.Errorf("took the steps %q and returned %v", c.steps, err)
 		}

@@ -93,7 +93,7 @@ func (s *shard) check(ctx context.Context, op shardapi.Op, reply shardapi.Reply)
 
 func (s *shard) do(ctx context.Context, op shardapi.Op, body []byte) (shardapi.Reply, error) {
 	for {
-		reply := s.client.Do(ctx, op, body, admission.Ticket{Cost: len(body)})
+		reply := s.client.Do(ctx, op, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
 		if reply.Code != shardapi.Refused || ctx.Err() != nil {
 			return s.check(ctx, op, reply)
 		}

@@ -17,7 +17,6 @@ import (
 
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
 )
 
 // A keyValue with no Version is a deletion.
@@ -55,18 +54,20 @@ type side interface {
 const exportMark = "keyspace_export_key"
 
 // staysBehind reports whether a key describes a store, and so means nothing in another.
-func staysBehind(key []byte) bool { return topology.EveryShardKey(key) || string(key) == exportMark }
+func (t *transfer) staysBehind(key []byte) bool {
+	return t.cluster.EveryShardKey(key) || string(key) == exportMark
+}
 
 // stretches cuts all keys into ranges within which neither side changes hands.
-func stretches(a, b side) (ranges []shardapi.KeyRange) {
-	bounds := slices.Concat([][]byte{{0}}, a.bounds(), b.bounds())
-	for _, key := range append(topology.EveryShardKeys(), exportMark) {
+func (t *transfer) stretches() (ranges []shardapi.KeyRange) {
+	bounds := slices.Concat([][]byte{{0}}, t.from.bounds(), t.to.bounds())
+	for _, key := range append(t.cluster.EveryShardKeys(), exportMark) {
 		bounds = append(bounds, []byte(key), []byte(key+"\x00"))
 	}
 	slices.SortFunc(bounds, bytes.Compare)
 	bounds = append(slices.CompactFunc(bounds, bytes.Equal), nil)
 	for i, start := range bounds[:len(bounds)-1] {
-		if !staysBehind(start) {
+		if !t.staysBehind(start) {
 			ranges = append(ranges, shardapi.KeyRange{Start: start, End: bounds[i+1]})
 		}
 	}

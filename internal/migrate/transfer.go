@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
 )
 
 // How much runs at once.
@@ -62,10 +63,13 @@ type leaseUse struct {
 
 // A transfer makes one side's keys those of another, and keeps them so.
 type transfer struct {
+	cluster  *topology.Cluster
 	from, to side
 	same     func(original, copied *keyValue) bool
 	// hold makes a lease exist in a target for as long as the transfer lasts.
 	hold func(ctx context.Context, use leaseUse) error
+	// vet, unless it is nil, refuses a key that the target could not serve as the source does.
+	vet func(*keyValue) error
 
 	sources []*source
 	held    sync.Map     // leaseUse to a func() error that calls hold once
@@ -80,7 +84,7 @@ type source struct {
 }
 
 func (t *transfer) routes() (routes []route) {
-	for _, keys := range stretches(t.from, t.to) {
+	for _, keys := range t.stretches() {
 		for _, from := range t.from.holders(keys) {
 			for _, to := range t.to.holders(keys) {
 				routes = append(routes, route{from, to, keys})
@@ -115,8 +119,8 @@ func (t *transfer) compare(ctx context.Context, mend func(context.Context, route
 	return each(ctx, parallelLists, t.routes(), func(ctx context.Context, r route) error {
 		return r.from.pages(ctx, r.keys, t.sourceOf(r.from).copied, func(covered shardapi.KeyRange, page []keyValue) error {
 			page = slices.DeleteFunc(page, func(kv keyValue) bool { return t.to.owner(kv.Key) != r.to })
-			// A key that an earlier run has copied needs its lease held too.
-			if err := t.holdLeases(ctx, r, page); err != nil {
+			// A key that an earlier run has copied needs this too.
+			if err := t.admit(ctx, r, page); err != nil {
 				return err
 			}
 			changes, err := t.differences(ctx, r, covered, page)
@@ -162,9 +166,16 @@ func (t *transfer) verifyAll(ctx context.Context) error {
 	})
 }
 
-func (t *transfer) holdLeases(ctx context.Context, r route, kvs []keyValue) error {
+// admit vets keys, and holds their leases in the target.
+func (t *transfer) admit(ctx context.Context, r route, kvs []keyValue) error {
 	var ids []int64
-	for _, kv := range kvs {
+	for i := range kvs {
+		kv := &kvs[i]
+		if t.vet != nil && kv.Version > 0 {
+			if err := t.vet(kv); err != nil {
+				return err
+			}
+		}
 		if kv.Lease != 0 {
 			ids = append(ids, kv.Lease)
 		}
@@ -207,14 +218,14 @@ func (t *transfer) catchUp(ctx context.Context) error {
 		}
 		byTarget := map[part][]keyValue{}
 		for _, kv := range changes {
-			if to := t.to.owner(kv.Key); !staysBehind(kv.Key) && t.from.owner(kv.Key) == s.part {
+			if to := t.to.owner(kv.Key); !t.staysBehind(kv.Key) && t.from.owner(kv.Key) == s.part {
 				byTarget[to] = append(byTarget[to], kv)
 			}
 		}
 		s.copied = through
 		return each(ctx, parallelLists, t.to.parts(), func(ctx context.Context, to part) error {
 			r := route{from: s.part, to: to}
-			if err := t.holdLeases(ctx, r, byTarget[to]); err != nil {
+			if err := t.admit(ctx, r, byTarget[to]); err != nil {
 				return err
 			}
 			return t.write(ctx, r, byTarget[to])
@@ -225,7 +236,7 @@ func (t *transfer) catchUp(ctx context.Context) error {
 // verifyFrozen checks that the fenced sources stand where the copy does, with as many keys, and returns that number.
 func (t *transfer) verifyFrozen(ctx context.Context) (int64, error) {
 	var total atomic.Int64
-	err := each(ctx, parallelCalls, stretches(t.from, t.to), func(ctx context.Context, keys shardapi.KeyRange) error {
+	err := each(ctx, parallelCalls, t.stretches(), func(ctx context.Context, keys shardapi.KeyRange) error {
 		var counts [2]int64
 		for i, s := range []side{t.from, t.to} {
 			for _, p := range s.holders(keys) {

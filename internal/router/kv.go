@@ -5,6 +5,8 @@ import (
 	"slices"
 	"sync"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
@@ -21,6 +23,8 @@ func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
 	err := request.Parse(op, call.Body())
 	switch {
 	case err != nil:
+	case len(call.Body()) > p.cluster.MaxRequestBytes && !request.ReadOnly():
+		err = rpctypes.ErrGRPCRequestTooLarge
 	case op == shardapi.OpRange:
 		err = p.startRange(call, request, d)
 	default:

@@ -18,6 +18,9 @@ import (
 	"keyspace/internal/topology"
 )
 
+// messageSlackBytes is how far a message may pass the limit on writes and still be read, as in etcd.
+const messageSlackBytes = 512 << 10
+
 // A port is one etcd endpoint.
 type port struct {
 	*router
@@ -37,7 +40,9 @@ func (r *router) newPort(of *topology.Shard) *port {
 
 // newServer returns a server whose Watch and LeaseKeepAlive streams end with ctx.
 func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted) *rpc.Server {
-	server := rpc.NewServer(rpc.ServerOptions{TLS: config, Files: files, HTTP: p.httpHandler(), Log: p.log})
+	server := rpc.NewServer(rpc.ServerOptions{
+		TLS: config, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
+	})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },
 		pb.KV_Put_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpPut) },

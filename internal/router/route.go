@@ -12,9 +12,6 @@ import (
 	"keyspace/internal/topology"
 )
 
-// kubeHealthKey is what kube-apiserver reads from each backend for its own probes.
-const kubeHealthKey = "/registry/health"
-
 // route returns the one shard that owns all the keys of a request. It refuses
 // any other request, so that no answer leaves keys out. what names the request in an error.
 func (p *port) route(what string, spans []etcdwire.Span) (*shard, error) {
@@ -26,7 +23,7 @@ func (p *port) route(what string, spans []etcdwire.Span) (*shard, error) {
 			return nil, p.routeError(what, spans)
 		}
 		if owner = next; span.Put && p.answersItself(span.Key) {
-			return nil, status.Errorf(codes.InvalidArgument, "keyspace: %s is reserved on this port", kubeHealthKey)
+			return nil, status.Errorf(codes.InvalidArgument, "keyspace: %s is reserved on this port", span.Key)
 		}
 	}
 	if owner == p.home.Shard {
@@ -52,7 +49,7 @@ func (p *port) soleOwner(span *etcdwire.Span) *topology.Shard {
 		return nil
 	}
 	owner := p.cluster.Owner(span.Key)
-	if !p.serves(owner) && topology.EveryShardKey(span.Key) {
+	if !p.serves(owner) && p.cluster.EveryShardKey(span.Key) {
 		return p.home.Shard
 	}
 	return owner
@@ -61,7 +58,7 @@ func (p *port) soleOwner(span *etcdwire.Span) *topology.Shard {
 // answersItself reports whether the router says that key is absent without asking the shard.
 // An outage of a bulk shard must not fail the probes of every kube-apiserver.
 func (p *port) answersItself(key []byte) bool {
-	return !p.unified && p.home.Class == topology.Bulk && string(key) == kubeHealthKey
+	return !p.unified && p.home.Class == topology.Bulk && p.cluster.IsAPIServerHealthKey(key)
 }
 
 // appendOwners appends the pieces' shards that are not there yet.

@@ -121,7 +121,7 @@ func newRouter(o Options) (*router, error) {
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no router named %q", o.ID)
 	}
-	rules, err := admission.NewRules(o.Cluster.Admission)
+	rules, err := admission.NewRules(o.Cluster.Admission, o.Cluster.EtcdPrefix)
 	if err != nil {
 		return nil, err
 	}

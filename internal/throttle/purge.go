@@ -28,7 +28,7 @@ func PurgeEvents(ctx context.Context, c *host.Client, namespace string, progress
 	if err := admission.CheckNamespace(namespace); err != nil {
 		return 0, err
 	}
-	prefix := "/registry/events/" + namespace + "/"
+	prefix := c.Cluster.EtcdPrefix + "events/" + namespace + "/"
 	p := purge{progress: progress, reportedAt: time.Now()}
 	for _, piece := range c.Cluster.Split([]byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix))) {
 		p.end, p.spread = string(piece.End), len(piece.Shards) > 1

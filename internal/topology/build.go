@@ -6,9 +6,11 @@ import (
 	"net/netip"
 	"regexp"
 	"slices"
+	"strings"
 	"time"
 
 	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
 )
 
 const (
@@ -53,6 +55,8 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		Generation:            s.Generation,
 		WatchProgressInterval: cmp.Or(s.WatchProgressInterval, defaultProgress),
 		Admission:             s.Admission,
+		EtcdPrefix:            strings.TrimSuffix(cmp.Or(s.EtcdPrefix, DefaultEtcdPrefix), "/") + "/",
+		MaxRequestBytes:       cmp.Or(int(s.MaxRequest), etcdwire.DefaultRequestBytes),
 		shards:                map[string]*Shard{},
 		replicas:              map[string]*Replica{},
 		routers:               map[string]*Router{},
@@ -75,8 +79,10 @@ func (b *builder) checkSettings() error {
 		return b.errorf(path{"id"}, "the id %q may hold only letters, digits, dots, dashes and underscores", c.ID)
 	case c.WatchProgressInterval < 10*time.Millisecond:
 		return b.errorf(path{"watch_progress_interval"}, "the watch progress interval %v is below 10ms", c.WatchProgressInterval)
+	case c.MaxRequestBytes > etcdwire.MaxRequestBytes:
+		return b.errorf(path{"max_request"}, "max_request is above %dMiB", etcdwire.MaxRequestBytes>>20)
 	}
-	return cmp.Or(b.checkAdmission(), b.checkCount(path{"port"}, b.Port, maxPort))
+	return cmp.Or(b.checkEtcdPrefix(), b.checkAdmission(), b.checkCount(path{"port"}, b.Port, maxPort))
 }
 
 func (s *source) checkAdmission() error {

@@ -44,6 +44,10 @@ type Cluster struct {
 	Machines              []*Machine
 	WatchProgressInterval time.Duration
 	Admission             admission.Config
+	// EtcdPrefix is where kube-apiserver keeps its keys, with a slash at each end.
+	EtcdPrefix string
+	// MaxRequestBytes is the size of the largest write that a router takes.
+	MaxRequestBytes int
 
 	file     file           // what Encode writes
 	pins     map[string]pin // the places that the file spelt out
@@ -93,6 +97,8 @@ type Shard struct {
 	Split SplitState
 	// From is the shard that this one was split off, or nil.
 	From *Shard
+
+	etcdPrefix string
 }
 
 // PartitionBy names the part of a key whose hash chooses its partition.

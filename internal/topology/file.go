@@ -27,6 +27,8 @@ type file struct {
 	Shards                []shardEntry      `yaml:"shards,omitempty"`
 	Lanes                 []laneEntry       `yaml:"lanes,omitempty"`
 	WatchProgressInterval time.Duration     `yaml:"watch_progress_interval,omitempty"`
+	EtcdPrefix            string            `yaml:"etcd_prefix,omitempty"`
+	MaxRequest            size              `yaml:"max_request,omitempty"`
 	TLS                   *trust.Config     `yaml:"tls,omitempty"`
 	Admission             admission.Config  `yaml:"admission,omitempty"`
 	ID                    string            `yaml:"id,omitempty"`

@@ -24,24 +24,10 @@ type Piece struct {
 	Shards []*Shard
 }
 
-const (
-	compactionKey      = "compact_rev_key"
-	healthKey          = "health"
-	apiserverHealthKey = "/registry/health"
-)
+// EveryShardKey is Cluster.EveryShardKey under the default etcd prefix.
+func EveryShardKey(key []byte) bool { return defaultKeys.EveryShardKey(key) }
 
-// EveryShardKey reports whether every shard's port keeps its own copy of key,
-// whoever owns it: kube-apiserver's compaction mark and the health checks' keys.
-func EveryShardKey(key []byte) bool {
-	switch string(key) {
-	case compactionKey, healthKey, apiserverHealthKey:
-		return true
-	}
-	return false
-}
-
-// EveryShardKeys lists the keys for which EveryShardKey is true.
-func EveryShardKeys() []string { return []string{compactionKey, healthKey, apiserverHealthKey} }
+var defaultKeys = Cluster{EtcdPrefix: DefaultEtcdPrefix}
 
 // Owner returns the shard that stores key. It does not allocate.
 func (c *Cluster) Owner(key []byte) *Shard { return ownerIn(c.currentSpans(), key) }

@@ -17,25 +17,28 @@ const (
 )
 
 // standardShards is the default layout. A shard with one of these names takes
-// its class and prefixes from here unless the file gives others.
+// its class from here, and its prefix from standardResources, unless the file gives others.
 var standardShards = []shardEntry{
-	{Name: "leases", Class: Critical, Prefixes: []string{"/registry/leases/"}},
-	{Name: "events", Class: Bulk, Prefixes: []string{"/registry/events/"}},
-	{Name: "pods", Class: Normal, Prefixes: []string{"/registry/pods/"}},
-	{Name: "nodes", Class: Normal, Prefixes: []string{"/registry/minions/"}},
+	{Name: "leases", Class: Critical},
+	{Name: "events", Class: Bulk},
+	{Name: "pods", Class: Normal},
+	{Name: "nodes", Class: Normal},
 	{Name: defaultShard, Class: Normal},
 }
+
+// standardResources has the path segment, under the etcd prefix, of each standard shard's keys.
+var standardResources = map[string]string{"leases": "leases", "events": "events", "pods": "pods", "nodes": "minions"}
 
 func shardNamed(name string) func(shardEntry) bool {
 	return func(e shardEntry) bool { return e.Name == name }
 }
 
-func (e shardEntry) withDefaults() shardEntry {
+func (e shardEntry) withDefaults(etcdPrefix string) shardEntry {
 	if i := slices.IndexFunc(standardShards, shardNamed(e.Name)); i >= 0 {
 		e.Class = cmp.Or(e.Class, standardShards[i].Class)
-		if len(e.Prefixes) == 0 {
-			e.Prefixes = standardShards[i].Prefixes
-		}
+	}
+	if resource, ok := standardResources[e.Name]; ok && len(e.Prefixes) == 0 {
+		e.Prefixes = []string{etcdPrefix + resource}
 	}
 	e.Class = cmp.Or(e.Class, Normal)
 	e.History = cmp.Or(e.History, defaultHistory)
@@ -57,7 +60,7 @@ func (b *builder) addShards() error {
 	owners := map[string][]*Shard{}
 	var copyingAt path
 	for i, e := range entries {
-		at, e := path{"shards", i}, e.withDefaults()
+		at, e := path{"shards", i}, e.withDefaults(b.cluster.EtcdPrefix)
 		if err := b.addResource(at, e); err != nil {
 			return err
 		}
@@ -82,16 +85,20 @@ func (b *builder) addShards() error {
 }
 
 func (b *builder) checkPrefix(at path, prefix string, owner []*Shard) error {
-	odd := func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsPrint(r) || r == '*' || r == ',' }
 	switch {
 	case owner != nil:
 		return b.errorf(at, "the prefix %q already belongs to the shard %s", prefix, owner[0].Resource)
-	case prefix == "/" || strings.Contains(prefix, "//") || strings.ContainsFunc(prefix, odd):
+	case prefix == "/" || !wholeSegments(prefix):
 		return b.errorf(at, "%q is not a prefix of whole path segments, such as /registry/secrets/", prefix)
-	case EveryShardKey([]byte(strings.TrimSuffix(prefix, "/"))):
+	case b.cluster.EveryShardKey([]byte(strings.TrimSuffix(prefix, "/"))):
 		return b.errorf(at, "the prefix %q is reserved: every shard keeps its own copy of that key", prefix)
 	}
 	return nil
+}
+
+func wholeSegments(prefix string) bool {
+	odd := func(r rune) bool { return unicode.IsSpace(r) || !unicode.IsPrint(r) || r == '*' || r == ',' }
+	return !strings.Contains(prefix, "//") && !strings.ContainsFunc(prefix, odd)
 }
 
 func (b *builder) checkShard(at path, e shardEntry) error {
@@ -133,6 +140,7 @@ func (b *builder) addResource(at path, e shardEntry) error {
 		shard := &Shard{
 			Name: e.Name, Class: e.Class, Prefixes: e.Prefixes, HistoryAge: e.History, BudgetBytes: int64(e.Budget),
 			Resource: e.Name, Partition: i, Partitions: partitions, PartitionBy: e.PartitionBy, Split: e.Split,
+			etcdPrefix: b.cluster.EtcdPrefix,
 		}
 		if partitions > 1 {
 			shard.Name = fmt.Sprintf("%s-p%d", e.Name, i)

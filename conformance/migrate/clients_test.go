@@ -1,0 +1,49 @@
+package migrate
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/harness"
+)
+
+func TestClientsLeftOnEtcdAreNamedAndKeepTheirLeases(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [leases]"})
+	endpoint := cluster.StartEtcd(0)
+	old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
+	watching, leave := context.WithCancel(t.Context())
+	defer leave()
+	for _, prefix := range prefixes[:2] {
+		<-old.Watch(watching, prefix, clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+	}
+	lock := must(old.Grant(t.Context(), 10))(t).ID
+	must(old.Put(t.Context(), "/registry/leases/ns/lock", "held", clientv3.WithLease(lock)))(t)
+	must(old.KeepAlive(t.Context(), lock))(t)
+
+	if output := succeed(t, cluster, "import", "--from", endpoint, "--cut-over"); !strings.Contains(output, "still has 2 watchers") {
+		t.Errorf("the cutover says:\n%s", output)
+	}
+	refuse(t, cluster, "still has 2 watchers", "import", "--from", endpoint)
+
+	time.Sleep(2 * time.Second)
+	promised := must(old.KeepAliveOnce(t.Context(), lock))(t).TTL
+	if left := must(ours.TimeToLive(t.Context(), lock, clientv3.WithAttachedKeys()))(t); left.TTL < promised || len(left.Keys) != 1 {
+		t.Errorf("the fenced etcd has promised %d s, and the lease is %+v", promised, left)
+	}
+
+	leave()
+	for began := time.Now(); ; time.Sleep(50 * time.Millisecond) {
+		output, err := command{args: []string{"import", "--from", endpoint}}.run(t, cluster)
+		if err == nil && strings.Contains(output, "no watchers") {
+			return
+		}
+		if time.Since(began) > harness.Patience {
+			t.Fatalf("with no watcher left: %v\n%s", err, output)
+		}
+	}
+}
