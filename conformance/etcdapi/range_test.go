@@ -59,7 +59,7 @@ func TestMergedRanges(t *testing.T) {
 	slices.Sort(keys)
 	var stored []*mvccpb.KeyValue
 	for _, key := range keys {
-		stored = append(stored, get(t, unified, key).Kvs[0])
+		stored = append(stored, get(t, unified, key, clientv3.WithRange(key+"\x00")).Kvs[0])
 	}
 
 	kv := pb.NewKVClient(unified.ActiveConnection())
@@ -89,6 +89,13 @@ func TestMergedRanges(t *testing.T) {
 			}
 		}
 	}
+
+	t.Run("a partitioned resource has no one revision to start a watch from", func(t *testing.T) {
+		for _, key := range []string{"/registry/events", "/registry/events/"} {
+			_, err := unified.Get(within(t), key)
+			expectStatus(t, err, codes.InvalidArgument, "no one revision")
+		}
+	})
 
 	t.Run("a namespace of a partitioned resource is one shard", func(t *testing.T) {
 		const prefix = "/registry/events/ns1/"

@@ -35,6 +35,11 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcd
 		if verb == admission.Watch {
 			spanVerb = verb
 		}
+		if verb == admission.Get {
+			if err := s.checkRevisionProbe(span.Key); err != nil {
+				return claim{}, err
+			}
+		}
 		permitted = permitted && p.rules.Permits(identity, spanVerb, span.Key, span.End)
 		if key == nil && spanVerb == verb {
 			key = span.Key
