@@ -13,11 +13,11 @@ import (
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 3
+const Version = 4
 
 const (
 	magic         = "keyspace"
-	maxHelloBytes = 4 << 10
+	maxHelloBytes = 256 << 10
 	dialTimeout   = time.Second
 )
 
@@ -47,12 +47,14 @@ type Hello struct {
 	Purpose Purpose
 	// FromAddress is where the dialer listens, if it is a replica. It tells a replica that has moved from its old self.
 	FromAddress string
+	// Claim is the encoded shardapi.Ownership that a router takes the shard to have.
+	Claim string
 }
 
 func (h Hello) append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendBytes(b, magic), Version)
 	b = codec.AppendBytes(codec.AppendBytes(b, h.Cluster), h.Shard)
-	b = codec.AppendBytes(b, h.FromAddress)
+	b = codec.AppendBytes(codec.AppendBytes(b, h.FromAddress), h.Claim)
 	return append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose))
 }
 
@@ -64,7 +66,8 @@ func parseHello(b []byte) (Hello, error) {
 	if v := r.Uint(); v != Version {
 		return Hello{}, fmt.Errorf("peer protocol version %d is unknown here; this build speaks version %d", v, Version)
 	}
-	h := Hello{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), To: r.Uint(), From: r.Uint(), Purpose: Purpose(r.Byte())}
+	h := Hello{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), Claim: string(r.Bytes())}
+	h.To, h.From, h.Purpose = r.Uint(), r.Uint(), Purpose(r.Byte())
 	return h, r.Err()
 }
 

@@ -209,10 +209,15 @@ func (c *core) diskLoop() {
 func (c *core) serveConnection(socket net.Conn) {
 	hangUp, release := func() { _ = socket.Close() }, func() {}
 	defer context.AfterFunc(c.ctx, hangUp)()
+	var claimed *claim
 	conn, hello, err := link.Accept(socket, c.Trust.ServerTLS(trust.Peer), func(h link.Hello) error {
 		err := c.checkHello(h)
-		if err == nil && (h.Purpose == link.Raft || h.Purpose == link.Snapshots) {
+		switch {
+		case err != nil:
+		case h.Purpose == link.Raft || h.Purpose == link.Snapshots:
 			release, err = c.admitPeer(h, hangUp)
+		default:
+			claimed, err = c.admitRouter(h.Claim)
 		}
 		return err
 	})
@@ -224,9 +229,9 @@ func (c *core) serveConnection(socket net.Conn) {
 	c.pace(conn, hello.Purpose)
 	switch hello.Purpose {
 	case link.Writes:
-		c.serveRouter(conn)
+		c.serveRouter(conn, claimed)
 	case link.Reads, link.Bulk, link.Feed:
-		c.serveReads(conn, hello.Purpose)
+		c.serveReads(conn, hello.Purpose, claimed)
 	case link.Raft:
 		c.servePeer(conn, hello.From)
 	case link.Snapshots:

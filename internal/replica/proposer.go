@@ -78,6 +78,9 @@ func (c *core) enqueue(from *router, received *batch) {
 	defer c.mu.Unlock()
 	p := &c.proposer
 	switch {
+	case !c.honours(from.claim):
+		from.conn.Close() // with no answer, since an earlier attempt may have run
+		return
 	case !c.role.serving || received.term != c.role.term:
 		received.turnAway(shardapi.Reply{Code: shardapi.Resend})
 		return
@@ -206,6 +209,8 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 	if !c.role.serving {
 		// The time puts the new revisions past those of an earlier restore from the same backup.
 		own = shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, max(c.node.Status().Epoch, uint64(time.Now().Unix())))}
+	} else if c.store.Load().Stats().Owned == nil {
+		own = c.firstOwnership()
 	} else if revision := c.compactTo.Swap(0); revision != 0 {
 		own = shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
 	}

@@ -28,17 +28,18 @@ func bulkReaders() int { return max(1, runtime.GOMAXPROCS(0)/2) }
 // A reader serves the reads of one connection.
 type reader struct {
 	*core
-	conn *link.Conn
-	bulk bool
+	conn  *link.Conn
+	claim *claim
+	bulk  bool
 
 	quickAnswers, otherAnswers chan struct{} // a slot for each that is being built or waits for room
 
 	latestPoll atomic.Uint64 // the ID of the newest request for changes that is not linearizable
 }
 
-func (c *core) serveReads(conn *link.Conn, purpose link.Purpose) {
+func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 	r := &reader{
-		core: c, conn: conn, bulk: purpose == link.Bulk,
+		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk,
 		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
 	}
 	var linearizable []shardapi.ReadRequest // those that came together share one barrier
@@ -147,6 +148,10 @@ func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok
 	buf := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buf)
 	reply := r.build(op, body, *buf)
+	if !r.honours(r.claim) {
+		r.conn.Close()
+		return false
+	}
 	use(reply)
 	if size := cap(reply.Body); size > cap(*buf) && size <= 8*shardapi.PageBytes {
 		*buf = reply.Body

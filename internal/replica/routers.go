@@ -18,7 +18,8 @@ const (
 
 // A router is one router's write connection.
 type router struct {
-	conn *link.Conn
+	conn  *link.Conn
+	claim *claim
 
 	// The core's lock guards these.
 	flows             int // that have writes waiting
@@ -32,8 +33,8 @@ func (r *router) answer(seq, term uint64, reply shardapi.Reply) {
 func (r *router) busy(now time.Duration) bool { return r.wroteAt != 0 && now-r.wroteAt < busyFor }
 
 // serveRouter takes a router's writes until the connection ends.
-func (c *core) serveRouter(conn *link.Conn) {
-	r := &router{conn: conn}
+func (c *core) serveRouter(conn *link.Conn, cl *claim) {
+	r := &router{conn: conn, claim: cl}
 	c.mu.Lock()
 	c.routers[r] = struct{}{}
 	c.sendBeaconsLocked(false)

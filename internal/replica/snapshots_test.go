@@ -54,12 +54,12 @@ func TestReplicasRestartAndRebuildFromALeanSnapshot(t *testing.T) {
 	}
 }
 
-// savedLean finds the state's format byte, which compression leaves as it is.
+// savedLean finds the state's format and lean bytes, which compression leaves as they are.
 func savedLean(dir string) bool {
 	names, _ := filepath.Glob(filepath.Join(dir, "*.snap"))
 	if len(names) == 0 {
 		return false
 	}
 	snapshot, _ := os.ReadFile(names[len(names)-1])
-	return bytes.Contains(snapshot, []byte("keyspace state\n\x02"))
+	return bytes.Contains(snapshot, []byte("keyspace state\n\x03\x01"))
 }

@@ -28,13 +28,11 @@ func Split(ctx context.Context, client *host.Client, n topology.NewShard, out io
 		return err
 	}
 	shard := s.cluster.Shard(n.Name)
-	mover := split.NewMover(s.cluster, shard, client.Trust, s.say)
-	defer mover.Close()
 	if shard.Split == topology.Copying {
 		if err := s.restartRoutersOf(ctx, shard); err != nil {
 			return err
 		}
-		if err := mover.Move(ctx, s.announceHandover); err != nil {
+		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, s.announceHandover) }); err != nil {
 			return err
 		}
 		time.Sleep(reconnectTime) // a small copy ends before clients have found the last router again
@@ -42,11 +40,37 @@ func Split(ctx context.Context, client *host.Client, n topology.NewShard, out io
 	if err := s.restartRoutersOf(ctx, shard); err != nil {
 		return err
 	}
-	if err := mover.Purge(ctx); err != nil {
+	if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Purge(ctx) }); err != nil {
 		return err
 	}
 	s.say("%s holds %s. The cluster runs generation %d, which is cluster.yaml in each machine's directory",
 		n.Name, shard.Prefixes[0], s.cluster.Generation)
+	return nil
+}
+
+// withMover lends use a Mover for a shard, as the present file has that.
+func (s *session) withMover(shard string, use func(*split.Mover) error) error {
+	mover := split.NewMover(s.cluster, s.cluster.Shard(shard), s.client.Trust, s.say)
+	defer mover.Close()
+	return use(mover)
+}
+
+// checkSplitsFinished refuses while an old shard has a copy of keys that it has handed over. A wider split would take those for current.
+func (s *session) checkSplitsFinished(ctx context.Context) error {
+	for _, shard := range s.cluster.Shards {
+		if shard.Split != topology.SplitOff {
+			continue
+		}
+		err := s.withMover(shard.Name, func(m *split.Mover) error {
+			if purged, err := m.Purged(ctx); purged || err != nil {
+				return err
+			}
+			return fmt.Errorf("the split of %s is unfinished: first run `keyspace split %[1]s %s` again", shard.Prefixes[0], shard.Name)
+		})
+		if err != nil {
+			return err
+		}
+	}
 	return nil
 }
 
@@ -63,6 +87,11 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) (err error)
 	for _, m := range next.Machines {
 		if s.running[m.Name] == nil {
 			return fmt.Errorf("%s does not answer, and a split needs every machine", m.Name)
+		}
+	}
+	if next != s.cluster {
+		if err := s.checkSplitsFinished(ctx); err != nil {
+			return err
 		}
 	}
 	return s.spread(ctx, next, noStamp)

@@ -140,7 +140,8 @@ func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
 func (c *Client) now() time.Duration { return time.Since(c.started) }
 
 func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
-	return link.Hello{Cluster: c.options.Cluster.ID, Shard: c.options.Shard.Name, To: r.id, Purpose: purpose}
+	cluster, shard := c.options.Cluster, c.options.Shard
+	return link.Hello{Cluster: cluster.ID, Shard: shard.Name, To: r.id, Purpose: purpose, Claim: string(cluster.Ownership(shard).Append(nil))}
 }
 
 // update runs change under the lock, then tells callers of the writes that it ended.

@@ -3,8 +3,8 @@
 //
 // At most one of the two shards serves those keys, and their replicated state
 // says which: the new shard serves nobody until its load ends, and that comes
-// after the old one has fenced the keys off. So a router with the wrong
-// map can only be refused. A Mover keeps no record of its own; each method
+// after the old one has fenced the keys off. The fence stays until the old shard has
+// given them up for good. So a router with the wrong map can only be refused. A Mover keeps no record of its own; each method
 // finds out what is done, and can be interrupted and repeated.
 package split
 
@@ -40,6 +40,7 @@ type Mover struct {
 	source, target shard
 	lenders        []shard // of the keys' TTL leases; the first is source
 	ranges         []shardapi.KeyRange
+	kept           shardapi.Ownership // by the source, as the cluster file has it
 	say            func(format string, args ...any)
 
 	through int64          // the target holds the source's keys as of this revision
@@ -56,7 +57,7 @@ func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, s
 	prefix := target.Prefixes[0]
 	bare := prefix[:len(prefix)-1]
 	return &Mover{
-		source: lenders[0], target: connect(target), lenders: lenders, say: say, copied: map[int64]bool{},
+		source: lenders[0], target: connect(target), lenders: lenders, say: say, copied: map[int64]bool{}, kept: c.Ownership(target.From),
 		ranges: []shardapi.KeyRange{{Start: []byte(bare), End: []byte(bare + "\x00")}, {Start: []byte(prefix), End: []byte(bare + "0")}},
 	}
 }
@@ -115,8 +116,9 @@ func (m *Mover) cutOver(ctx context.Context) error {
 	return err
 }
 
-// Purge deletes the old shard's copy. It lifts the fence, so every router
-// that could still send it a call for these keys must have been restarted.
+// Purge has the old shard give the keys up, delete its copy and lift the fence. From its first
+// step that shard refuses every router with the old map, so they should all have been restarted.
+// The Mover's own cluster file must say that the split is done.
 func (m *Mover) Purge(ctx context.Context) error {
 	target, err := m.target.gate(ctx)
 	if err != nil {
@@ -125,25 +127,42 @@ func (m *Mover) Purge(ctx context.Context) error {
 	if target.Loading || target.Load != loadName {
 		return fmt.Errorf("%s has not finished its copy, so %s keeps the keys", m.target.name, m.source.name)
 	}
-	if err := m.fence(ctx, shardapi.Open); err != nil {
+	if _, err := m.source.do(ctx, shardapi.OpOwn, m.kept.Append(nil)); err != nil {
 		return err
 	}
 	for _, keys := range m.ranges {
-		for more := true; more; {
-			request := etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purgeKeys, KeysOnly: true})
-			kvs, _, err := m.source.page(ctx, request)
+		for {
+			left, err := m.leftIn(ctx, keys)
 			if err != nil {
 				return err
 			}
-			if more = len(kvs) > 0; more {
-				end := append(slices.Clip(kvs[len(kvs)-1].Key), 0)
-				if _, err := m.source.do(ctx, shardapi.OpDeleteRange, etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: end})); err != nil {
-					return err
-				}
+			if len(left) == 0 {
+				break
+			}
+			step := shardapi.KeyRange{Start: keys.Start, End: append(slices.Clip(left[len(left)-1].Key), 0)}
+			if _, err := m.source.do(ctx, shardapi.OpDiscard, step.Append(nil)); err != nil {
+				return err
 			}
 		}
 	}
-	return nil
+	return m.fence(ctx, shardapi.Open)
+}
+
+// Purged reports whether the old shard has neither a fence around the keys nor any of them.
+func (m *Mover) Purged(ctx context.Context) (bool, error) {
+	for _, keys := range m.ranges {
+		if left, err := m.leftIn(ctx, keys); err != nil || len(left) > 0 {
+			return false, err
+		}
+	}
+	fenced, err := m.fenced(ctx)
+	return !fenced && err == nil, err
+}
+
+// leftIn returns the first keys that the old shard has in a range.
+func (m *Mover) leftIn(ctx context.Context, keys shardapi.KeyRange) ([]etcdwire.KeyValue, error) {
+	kvs, _, err := m.source.page(ctx, etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purgeKeys, KeysOnly: true}))
+	return kvs, err
 }
 
 func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {

@@ -218,6 +218,10 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.newEpoch(c.Body)
 	case shardapi.OpFence:
 		o.code = s.fence(c.Body)
+	case shardapi.OpOwn:
+		o.code = s.own(c.Body)
+	case shardapi.OpDiscard:
+		o.code = s.discard(c.Body)
 	case shardapi.OpBeginLoad:
 		o.code = s.beginLoad(string(c.Body))
 	case shardapi.OpLoad:

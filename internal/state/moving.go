@@ -16,7 +16,8 @@ const maxFences = 64
 // Its Fences are replaced and never changed, so a snapshot may share them.
 type gate struct {
 	shardapi.Gate
-	loadedRevision int64 // the highest that a loaded key has had
+	loadedRevision int64               // the highest that a loaded key has had
+	owned          *shardapi.Ownership // nil until the first OpOwn; replaced and never changed
 }
 
 // frozen reports whether nothing at all may change but by a load.

@@ -30,6 +30,7 @@ func Restore(r io.Reader) (*Store, error) {
 type restoration struct {
 	store    *Store
 	format   byte
+	lean     bool
 	kind     byte // of the last record
 	session  *session
 	versions *mvcc.Restorer
@@ -43,8 +44,14 @@ func (rs *restoration) readAll(r io.Reader) error {
 	if string(block[:len(snapshotMagic)]) != snapshotMagic {
 		return fmt.Errorf("%w: not a snapshot", ErrCorrupt)
 	}
-	if rs.format = block[len(snapshotMagic)]; rs.format != wholeFormat && rs.format != leanFormat {
-		return fmt.Errorf("snapshot has format %d, and this build reads only formats %d and %d", rs.format, wholeFormat, leanFormat)
+	if rs.format = block[len(snapshotMagic)]; rs.format < firstFormat || rs.format > currentFormat {
+		return fmt.Errorf("snapshot has format %d, and this build reads only formats %d to %d", rs.format, firstFormat, currentFormat)
+	}
+	if rs.lean = rs.format == firstLeanFormat; rs.format > firstLeanFormat {
+		if _, err := io.ReadFull(r, block[:1]); err != nil {
+			return err
+		}
+		rs.lean = block[0] == 1
 	}
 	for rs.kind != endRecord {
 		block = block[:blockLengthBytes]
@@ -81,7 +88,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	case headRecord:
 		s.position = position{epoch: r.Uint(), clock: instant(), revision: r.Int(), compacted: r.Int(), kept: r.Int()}
 		s.timeline.retired, s.sessions.sweptAt, s.leases.lastSerial = r.Int(), instant(), r.Uint()
-		if s.heldFrom = s.kept; rs.format == leanFormat {
+		if s.heldFrom = s.kept; rs.lean {
 			s.heldFrom = r.Int()
 		}
 		rs.versions = mvcc.NewRestorer(s.db, s.heldFrom, s.revision)
@@ -116,6 +123,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
 	case gateRecord:
 		return rs.readGate(r)
+	case ownershipRecord:
+		return s.own(r.Bytes()) == shardapi.OK
 	case versionRecord, loadedVersionRecord:
 		return rs.readVersion(r)
 	case endRecord:

@@ -14,17 +14,19 @@ import (
 	"keyspace/internal/state/mvcc"
 )
 
-// A snapshot is snapshotMagic, a byte of its format, and blocks. A block is
+// A snapshot is snapshotMagic, a byte of its format, a byte that is 1 if it is lean, and blocks. A block is
 // a length of four bytes, little-endian, and whole records. A record is a byte
 // of its kind and then fields in the forms of package codec, as the function
 // that writes it shows. sectionOf gives their order. Stores that have
 // applied the same entries write the same records.
 //
-// A lean snapshot has one more field in its head record, and a format of its own so that an older build says why it cannot read it.
+// A lean snapshot has one more field in its head record. Formats 1 (whole) and 2 (lean) lack
+// the second byte, and are only read.
 const (
-	snapshotMagic = "keyspace state\n"
-	wholeFormat   = 1
-	leanFormat    = 2
+	snapshotMagic   = "keyspace state\n"
+	firstFormat     = 1
+	firstLeanFormat = 2
+	currentFormat   = 3
 
 	blockLengthBytes = 4
 	blockBytes       = mvcc.StepBytes
@@ -44,6 +46,7 @@ const (
 	endRecord
 	gateRecord // left out if there is none
 	loadedVersionRecord
+	ownershipRecord // left out if there is none
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -51,7 +54,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case gateRecord:
+	case gateRecord, ownershipRecord:
 		return endedCopyRecord
 	case loadedVersionRecord:
 		return versionRecord
@@ -94,11 +97,7 @@ func (p *Snapshot) Close() { p.release.Do(func() { p.store.pins.remove(p.heldFro
 
 // WriteTo writes the snapshot while the store goes on applying. It holds no lock while it waits for w.
 func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	format := byte(wholeFormat)
-	if p.incomplete() {
-		format = leanFormat
-	}
-	n, err := w.Write(append([]byte(snapshotMagic), format))
+	n, err := w.Write(codec.AppendBool(append([]byte(snapshotMagic), currentFormat), p.incomplete()))
 	out := blockWriter{w: w, written: int64(n), err: err, block: make([]byte, blockLengthBytes)}
 	p.writeBookkeeping(&out)
 	p.writeVersions(&out)
@@ -139,6 +138,10 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	if p.gate.Load != "" || len(p.gate.Fences) > 0 {
 		out.record(gateRecord, p.gate.loadedRevision)
 		out.block = p.gate.Append(out.block)
+	}
+	if p.gate.owned != nil {
+		out.record(ownershipRecord)
+		out.block = codec.AppendBytes(out.block, p.gate.owned.Append(nil))
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyspace/internal/shardapi"
 	"keyspace/internal/state/mvcc"
 )
 
@@ -38,6 +39,8 @@ type Stats struct {
 	Leases          int64
 	Clock           time.Duration
 	Epoch           uint64
+	Owned           *shardapi.Ownership // nil until a leader has said
+	Gate            shardapi.Gate
 }
 
 // A Store is the state of one shard. It holds memory that only Close frees.
@@ -114,6 +117,7 @@ func (s *Store) statsLocked() *Stats {
 		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
+		Owned: s.gate.owned, Gate: s.gate.Gate,
 	}
 }
 
