@@ -39,6 +39,7 @@ var mayImport = map[string]string{
 	// Running and operating a cluster.
 	"host":      "replica",
 	"kubeflags": "topology",
+	"leasecopy": "shardclient",
 	"split":     "shardclient",
 	"rolling":   "host split",
 	"operate":   "host",

@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"keyspace/internal/host"
+	"keyspace/internal/leasecopy"
 	"keyspace/internal/replica"
 )
 
@@ -12,5 +13,8 @@ func runReplica(ctx context.Context, p host.Process) error {
 		Cluster: p.Cluster, ID: p.ID, DataDir: p.DataDir, RunDir: p.RunDir,
 		BudgetBytes: p.Share.BudgetBytes, HistoryBytes: p.Share.HistoryBytes,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
+		Beside: func(ctx context.Context, standing func() (leads, holdsCopies bool)) {
+			leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: p.Cluster.Replica(p.ID).Shard, Trust: p.Trust, Log: p.Log, Standing: standing})
+		},
 	})
 }

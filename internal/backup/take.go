@@ -42,7 +42,7 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 		return err
 	}
 	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
-	for _, shard := range client.Cluster.Shards {
+	for _, shard := range lendersLast(client.Cluster) {
 		began := time.Now()
 		saved, err := takeShard(ctx, client, shard, files, dir)
 		if err != nil {
@@ -66,6 +66,11 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 		return err
 	}
 	return save(files, filepath.Join(dir, manifestFile), writing(listing))
+}
+
+// lendersLast orders the shards so that a backup which has a key also has the key's TTL lease, unless that has ended.
+func lendersLast(c *topology.Cluster) []*topology.Shard {
+	return slices.SortedStableFunc(slices.Values(c.Shards), func(a, b *topology.Shard) int { return len(c.Lenders(b)) - len(c.Lenders(a)) })
 }
 
 // checkOnlyOurs keeps a backup from replacing a cluster file, or anything else, that it did not write.

@@ -45,6 +45,9 @@ type Options struct {
 	Log             *slog.Logger
 	Admin           *http.ServeMux
 	Metrics         prometheus.Registerer
+	// Beside, unless it is nil, runs for as long as the replica. It can ask whether
+	// the replica leads, and if so whether the shard holds copies of other shards' leases.
+	Beside func(ctx context.Context, standing func() (leads, holdsCopies bool))
 }
 
 // A process is what outlasts any one opening of the log.
@@ -74,6 +77,9 @@ func Run(ctx context.Context, o Options) error {
 	}
 	defer func() { _ = listener.Close() }()
 	go p.accept(listener)
+	if o.Beside != nil {
+		go o.Beside(ctx, p.standing)
+	}
 
 	stopped := make(chan error, 1)
 	go func() { stopped <- p.keepOpen(ctx) }()
@@ -125,6 +131,17 @@ func members(shard *topology.Shard) []uint64 {
 		ids[i] = r.RaftID
 	}
 	return ids
+}
+
+func (p *process) standing() (leads, holdsCopies bool) {
+	c := p.core.Load()
+	if c == nil {
+		return false, false
+	}
+	c.mu.Lock()
+	leads = c.role.serving
+	c.mu.Unlock()
+	return leads, leads && c.store.Load().HoldsCopies()
 }
 
 // now reads the process's monotonic clock.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
@@ -16,19 +14,11 @@ import (
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
-	"keyspace/internal/topology"
 )
 
 // A TTL lease belongs to the home of the port that granted it. Another shard that
-// the port serves gets a copy, which has no timer, when a write there first names the
-// lease. The owner records a copy before it is made and until it has been ended,
-// and every step can be repeated, so any router can finish what another began.
-
-const (
-	sweepInterval = 200 * time.Millisecond
-	maxEnding     = 128 // copies that one sweep ends at a time in one shard
-)
+// the port serves gets a copy when a write there first names the lease. Routers
+// make copies, and end them for a Revoke. Package leasecopy ends all the others.
 
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.
 // The first attempt changed nothing, so whatever fails here, the write is not in doubt.
@@ -78,7 +68,11 @@ func (s *shard) adopt(owner *shard, id int64, flow admission.Flow) error {
 
 // copiesOf returns the copies that s has on record for a lease of its own, whether or not it has ended.
 func (s *shard) copiesOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
-	return parseCopies(s.readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id)))
+	reply := s.readLatest(ctx, shardapi.OpLeaseCopies, codec.AppendInt(nil, id))
+	if err := errorOf(reply); err != nil {
+		return nil, err
+	}
+	return shardapi.ParseLeaseCopies(reply.Body)
 }
 
 // revokeEverywhere answers once the lease's keys are gone from every shard. If
@@ -136,58 +130,13 @@ func (p *port) keysOfCopies(ctx context.Context, id int64) (keys []byte, err err
 	return keys, nil
 }
 
-// sweepLeaseCopies sweeps for each shard that lends its leases, until ctx ends.
-func (r *router) sweepLeaseCopies(ctx context.Context) {
-	lenders := map[*topology.Shard]bool{}
-	var sweeping sync.WaitGroup
-	for _, s := range r.cluster.Shards {
-		for _, lender := range r.cluster.Lenders(s) {
-			if !lenders[lender] {
-				lenders[lender] = true
-				sweeping.Go(func() { r.shards[lender].sweepCopies(ctx) })
-			}
-		}
-	}
-	sweeping.Wait()
-}
-
-// sweepCopies ends the copies of this shard's leases that have ended, until ctx ends.
-// Each shard is swept apart, so one that is down delays no other.
-func (s *shard) sweepCopies(ctx context.Context) {
-	var sweeping sync.Map // by shard name
-	var sweeps sync.WaitGroup
-	defer sweeps.Wait()
-	for tick := time.Tick(sweepInterval); ; {
-		select {
-		case <-ctx.Done():
-			return
-		case <-tick:
-		}
-		// An ended copy stays ended, so a stale list does no harm, and a failure is tried again at the next tick.
-		ended, _ := parseCopies(s.client.Read(ctx, shardclient.Read{Op: shardapi.OpEndedLeases}))
-		byShard := map[string][]shardapi.LeaseCopy{}
-		for _, c := range ended {
-			byShard[c.Shard] = append(byShard[c.Shard], c)
-		}
-		for name, copies := range byShard {
-			if _, busy := sweeping.LoadOrStore(name, true); !busy {
-				sweeps.Go(func() {
-					defer sweeping.Delete(name)
-					_ = s.endCopies(ctx, copies)
-				})
-			}
-		}
-	}
-}
-
 func (s *shard) endCopies(ctx context.Context, copies []shardapi.LeaseCopy) error {
 	var ending errgroup.Group
-	ending.SetLimit(maxEnding)
 	for _, c := range copies {
 		ending.Go(func() error {
 			holder, body := s.router.shards[s.router.cluster.Shard(c.Shard)], c.Append(nil)
 			if holder == nil {
-				return outcome{code: shardapi.WrongKey} // left to a router that knows the shard
+				return outcome{code: shardapi.WrongKey} // its own leader will end it
 			}
 			if err := errorOf(holder.client.Do(ctx, shardapi.OpLeaseEndCopy, body, housekeeping())); err != nil {
 				return err
@@ -196,18 +145,4 @@ func (s *shard) endCopies(ctx context.Context, copies []shardapi.LeaseCopy) erro
 		})
 	}
 	return ending.Wait()
-}
-
-func parseCopies(reply shardapi.Reply) (copies []shardapi.LeaseCopy, err error) {
-	if err := errorOf(reply); err != nil {
-		return nil, err
-	}
-	r := codec.NewReader(reply.Body)
-	for r.Len() > 0 {
-		copies = append(copies, shardapi.ReadLeaseCopy(&r))
-	}
-	if r.Err() != nil {
-		return nil, r.Err()
-	}
-	return copies, nil
 }

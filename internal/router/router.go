@@ -106,12 +106,6 @@ func Run(ctx context.Context, o Options) error {
 			server.Shutdown(drain)
 			return nil
 		})
-		if p.Shard == nil {
-			group.Go(func() error { r.sweepLeaseCopies(ctx); return nil })
-		}
-	}
-	if r.isAuditor() {
-		group.Go(func() error { r.auditLeaseCopies(ctx); return nil })
 	}
 	return group.Wait()
 }

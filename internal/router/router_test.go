@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
-	"path/filepath"
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -16,14 +15,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/host"
-	"keyspace/internal/replica"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
-	"keyspace/internal/wal"
 )
 
 func must(t *testing.T, err error) {
@@ -56,28 +52,9 @@ func newTestRouter(t *testing.T, id string) *router {
 	return r
 }
 
-func startShards(t *testing.T, cluster *topology.Cluster) {
-	for _, s := range cluster.Shards {
-		id, runDir := s.Replicas[0].ID, t.TempDir()
-		dataDir := filepath.Join(t.TempDir(), id)
-		must(t, replica.Found(cluster, id, dataDir))
-		stopped := make(chan error)
-		go func() {
-			stopped <- replica.Run(t.Context(), replica.Options{
-				Cluster: cluster, ID: id, DataDir: dataDir, RunDir: runDir, BudgetBytes: 1 << 26, HistoryBytes: 1 << 26,
-				Log: slog.New(slog.DiscardHandler), Admin: http.NewServeMux(), Metrics: prometheus.NewRegistry(),
-			})
-		}()
-		t.Cleanup(func() {
-			must(t, <-stopped)
-			must(t, wal.RemoveMachineWitness(wal.Identity{Cluster: cluster.ID, Shard: s.Name, Replica: 1}, dataDir))
-		})
-	}
-}
-
 func TestConnectsOnlyToItsShards(t *testing.T) {
-	if r := newTestRouter(t, "events-a"); len(r.shards) != 2 || r.isAuditor() {
-		t.Errorf("the event lane talks to %d shards, not to events and what was split off it; auditor: %v", len(r.shards), r.isAuditor())
+	if r := newTestRouter(t, "events-a"); len(r.shards) != 2 {
+		t.Errorf("the event lane talks to %d shards, not to events and what was split off it", len(r.shards))
 	}
 }
 
@@ -118,34 +95,5 @@ func TestAdmittingAWriteAllocatesNothing(t *testing.T) {
 		if allocations > 0 {
 			t.Errorf("unified %v: %v allocations", p.unified, allocations)
 		}
-	}
-}
-
-func TestAuditEndsOnlyUnrecordedCopies(t *testing.T) {
-	r, ctx := newTestRouter(t, "main-a"), t.Context()
-	startShards(t, r.cluster)
-	noisy := r.shards[r.cluster.Shard("noisy")]
-	do := func(s *shard, op shardapi.Op, body []byte) {
-		reply := s.client.Do(ctx, op, body, housekeeping())
-		for reply.Code == shardapi.NoLeader { // it is still starting
-			reply = s.client.Do(ctx, op, body, housekeeping())
-		}
-		must(t, errorOf(reply))
-	}
-	for _, lost := range []int64{math.MinInt64, 3, math.MaxInt64} {
-		do(noisy, shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: lost, Serial: 99}.Append(nil))
-	}
-	for id, owner := range map[int64]string{7: "default", 8: "events"} {
-		lender := r.shards[r.cluster.Shard(owner)]
-		do(lender, shardapi.OpLeaseGrant, encodeInts(600, id))
-		must(t, noisy.adopt(lender, id, 0))
-	}
-
-	must(t, noisy.endUnrecordedCopies(ctx))
-
-	held, err := parseCopies(noisy.readLatest(ctx, shardapi.OpHeldCopies, codec.AppendInt(nil, math.MinInt64)))
-	must(t, err)
-	if len(held) != 2 || held[0].ID != 7 || held[1].ID != 8 {
-		t.Errorf("the shard holds %v, want only leases 7 and 8", held)
 	}
 }

@@ -56,7 +56,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 // restAfter keeps a router from holding connections to a partition that it neither has a port
 // for nor is asked about. Otherwise every unified router would hear from every replica.
 func (r *router) restAfter(s *topology.Shard) time.Duration {
-	if s.Partitions == 1 || r.isAuditor() || slices.ContainsFunc(r.self.Ports, func(p topology.Port) bool { return p.Shard == s }) {
+	if s.Partitions == 1 || slices.ContainsFunc(r.self.Ports, func(p topology.Port) bool { return p.Shard == s }) {
 		return 0
 	}
 	return time.Minute

@@ -3,19 +3,19 @@ package state
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tidwall/btree"
 
-	"keyspace/internal/codec"
 	"keyspace/internal/shardapi"
 )
 
 const (
 	// An ended copy cannot be adopted again for this long, which outlasts any request in flight.
 	endedCopyMemory = 10 * time.Minute
-	// OpEndedLeases lists this many for each shard, so that a dead shard hides no other.
-	endedPerShard = 256
+	// One OpLeaseEndCopy stops once about this many copies and keys have gone, so that it holds up no write for long.
+	endCopyBudget = 2048
 )
 
 // copyRecords is what a shard knows of leases that are shared between shards.
@@ -67,22 +67,23 @@ func (cr *copyRecords) orphanCopies(id int64) {
 	}
 }
 
-func (cr *copyRecords) appendOrphans(b []byte) []byte {
-	for from, more := (shardapi.LeaseCopy{ID: math.MinInt64}), true; more; {
-		listed := 0
-		more = false
-		cr.orphans.Ascend(from, func(c shardapi.LeaseCopy) bool {
-			if c.Shard != from.Shard {
-				from.Shard, listed = c.Shard, 0
-			}
-			b = c.Append(b)
-			listed++
-			more = listed == endedPerShard
-			return !more
-		})
-		from.Shard += "\x00"
-	}
+func (cr *copyRecords) appendOrphans(b []byte, holder string) []byte {
+	listed := 0
+	cr.orphans.Ascend(shardapi.LeaseCopy{ID: math.MinInt64, Shard: holder}, func(c shardapi.LeaseCopy) bool {
+		if c.Shard != holder {
+			return false
+		}
+		b, listed = c.Append(b), listed+1
+		return listed < shardapi.MaxEndedCopies
+	})
 	return b
+}
+
+// HoldsCopies reports whether the store has a copy of another shard's lease.
+func (s *Store) HoldsCopies() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.leases.byID.Len() > s.leases.byDeadline.Len()
 }
 
 func (x *execution) listHeldCopies(from int64) {
@@ -109,45 +110,66 @@ func (cr *copyRecords) forgetEndedCopies(now time.Duration) {
 	}
 }
 
-// changeLeaseCopy runs a step in the life of a shared lease. Each may be
-// repeated. A share returns the serial for its reply.
-func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, serial int64) {
-	r := codec.NewReader(command.Body)
-	c := shardapi.ReadLeaseCopy(&r)
-	if r.Err() != nil || c.ID == 0 {
+// changeLeaseCopy runs a step in the life of a shared lease. Each may be repeated.
+// For its reply, a share returns the serial, and an end the number of copies that it got through.
+func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, detail int64) {
+	copies, err := shardapi.ParseLeaseCopies(command.Body)
+	if err != nil || len(copies) == 0 || slices.ContainsFunc(copies, func(c shardapi.LeaseCopy) bool { return c.ID == 0 }) {
 		return shardapi.Malformed, 0
 	}
 	if s.gate.refusesLeaseOp(command.Op) {
 		return shardapi.Fenced, 0
 	}
-	ls := &s.leases
-	held, exists := ls.get(c.ID)
-	isThisCopy := exists && held.isCopy() && held.serial == c.Serial
 	switch command.Op {
 	case shardapi.OpLeaseShare:
-		if !exists || held.isCopy() || held.deadline <= s.clock && !s.gate.Loading {
-			return shardapi.LeaseNotFound, 0
-		}
-		c.Serial = held.serial
-		ls.shared.Set(c)
+		return s.share(copies[0])
 	case shardapi.OpLeaseAdopt:
-		if ls.endedSet[grantID{c.ID, c.Serial}] {
-			return shardapi.LeaseNotFound, 0
-		}
-		if exists && !isThisCopy {
-			return shardapi.LeaseExists, 0
-		}
-		ls.set(lease{id: c.ID, serial: c.Serial})
+		return s.adopt(copies[0], copies[len(copies)-1]), 0
 	case shardapi.OpLeaseEndCopy:
-		ls.rememberEnded(endedCopy{grantID{c.ID, c.Serial}, s.clock})
-		if isThisCopy {
-			s.endLease(held)
-		}
-	default:
-		if orphan, ok := ls.orphans.Get(c); ok && orphan == c {
-			ls.orphans.Delete(c)
-			ls.shared.Delete(c)
+		return shardapi.OK, s.endCopies(copies)
+	}
+	for _, c := range copies {
+		if orphan, ok := s.leases.orphans.Get(c); ok && orphan == c {
+			s.leases.orphans.Delete(c)
+			s.leases.shared.Delete(c)
 		}
 	}
+	return shardapi.OK, 0
+}
+
+func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
+	l, exists := s.leases.get(c.ID)
+	if !exists || l.isCopy() || l.deadline <= s.clock && !s.gate.Loading {
+		return shardapi.LeaseNotFound, 0
+	}
+	c.Serial = l.serial
+	s.leases.shared.Set(c)
 	return shardapi.OK, int64(c.Serial)
+}
+
+// adopt makes the copy c. If the store holds replaced, which may be c itself, c takes over its keys.
+func (s *Store) adopt(c, replaced shardapi.LeaseCopy) shardapi.Code {
+	if s.leases.endedSet[grantID{c.ID, c.Serial}] {
+		return shardapi.LeaseNotFound
+	}
+	if held, exists := s.leases.get(c.ID); exists && !held.is(c) && !held.is(replaced) {
+		return shardapi.LeaseExists
+	}
+	s.leases.set(lease{id: c.ID, serial: c.Serial})
+	return shardapi.OK
+}
+
+func (s *Store) endCopies(copies []shardapi.LeaseCopy) (ended int64) {
+	for budget := int64(endCopyBudget); budget > 0 && int(ended) < len(copies); ended++ {
+		c := copies[ended]
+		s.leases.rememberEnded(endedCopy{grantID{c.ID, c.Serial}, s.clock})
+		if held, exists := s.leases.get(c.ID); exists && held.is(c) {
+			budget -= 1 + s.endLease(held)
+		}
+	}
+	return ended
+}
+
+func (l lease) is(c shardapi.LeaseCopy) bool {
+	return l.isCopy() && l.id == c.ID && l.serial == c.Serial
 }

@@ -168,6 +168,8 @@ func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 		shared := shardapi.ReadLeaseCopy(&r)
 		shared.Serial = uint64(detail)
 		return shared.Append(b)
+	case shardapi.OpLeaseEndCopy:
+		return codec.AppendInt(b, detail)
 	default:
 		return b
 	}

@@ -120,7 +120,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpLeaseLeases:
 		return x.listLeases()
 	case shardapi.OpEndedLeases:
-		x.out = x.store.leases.appendOrphans(x.out)
+		x.out = x.store.leases.appendOrphans(x.out, string(body))
 		return shardapi.OK
 	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies:
 		return x.readByNumber(op, body)

@@ -124,7 +124,7 @@ func TestSharedLeaseFromGrantToForget(t *testing.T) {
 	owner.do(shardapi.OpLeaseForget, shared, shardapi.OK) // too early to count
 	owner.pass(3 * time.Second)
 	owner.restore(owner.save(owner.Snapshot()))
-	same(t, "ended", owner.Read(shardapi.OpEndedLeases, nil, nil).Body, shared)
+	same(t, "ended", owner.Read(shardapi.OpEndedLeases, []byte("events"), nil).Body, shared)
 	same(t, "copies", owner.Read(shardapi.OpLeaseCopies, codec.AppendInt(nil, 5), nil).Body, shared)
 	owner.grant(5, 3, shardapi.LeaseExists)
 	holder.do(shardapi.OpLeaseEndCopy, shared, shardapi.OK)
@@ -140,17 +140,22 @@ func TestSharedLeaseFromGrantToForget(t *testing.T) {
 
 func TestOneShardsEndedLeasesHideNoOthers(t *testing.T) {
 	s := newShard(t)
-	for id := range int64(endedPerShard + 10) {
+	for id := range int64(shardapi.MaxEndedCopies + 10) {
 		s.grant(id+1, 2, shardapi.OK)
 		s.do(shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: id + 1, Shard: "a"}.Append(nil), shardapi.OK)
 	}
 	s.do(shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: 1, Shard: "b"}.Append(nil), shardapi.OK)
 	s.pass(2 * time.Second)
 	listed := map[string]int{}
-	for r := codec.NewReader(s.Read(shardapi.OpEndedLeases, nil, nil).Body); r.Len() > 0; {
-		listed[shardapi.ReadLeaseCopy(&r).Shard]++
+	for s.Behind() {
+		s.pass(0)
 	}
-	same(t, "listed", listed, map[string]int{"a": endedPerShard, "b": 1})
+	for _, holder := range []string{"a", "b"} {
+		for r := codec.NewReader(s.Read(shardapi.OpEndedLeases, []byte(holder), nil).Body); r.Len() > 0; {
+			listed[shardapi.ReadLeaseCopy(&r).Shard]++
+		}
+	}
+	same(t, "listed", listed, map[string]int{"a": shardapi.MaxEndedCopies, "b": 1})
 }
 
 func TestHistoryOutlastsCompactionBriefly(t *testing.T) {

@@ -1,0 +1,104 @@
+package operate
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"keyspace/conformance/harness"
+	"keyspace/internal/backup"
+)
+
+func awaitCount(t *testing.T, client *clientv3.Client, prefix string, want int64) {
+	t.Helper()
+	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
+		got, err := client.Get(ctx, prefix, clientv3.WithPrefix(), clientv3.WithCountOnly())
+		if check(t, err); got.Count == want {
+			return
+		}
+	}
+}
+
+func TestCopiedLeasesEndWithNoUnifiedRouter(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--no-restart"}})
+	client := c.Client("")
+	var writers errgroup.Group
+	writers.SetLimit(64)
+	for i := range 3000 { // more than one sweep ends
+		writers.Go(func() error {
+			lease, err := client.Grant(t.Context(), 5)
+			if err == nil {
+				_, err = client.Put(t.Context(), fmt.Sprint(leaseKey, i), "", clientv3.WithLease(lease.ID))
+			}
+			return err
+		})
+	}
+	check(t, writers.Wait())
+	c.Kill("main-a", "main-b", c.Leader("leases"))
+	c.Leader("leases")
+	awaitCount(t, c.Client("leases"), leaseKey, 0)
+}
+
+// The default shard is restored from an earlier moment than the lease shard, as a recovery also leaves it.
+func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
+	t.Parallel()
+	const kept, lost, grantedAgain = 1, 2, 3
+	c := harness.Start(t, harness.Options{Config: twoShards})
+	client, earlier, later := c.Client(""), filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
+	grant := func(id int64) {
+		_, err := clientv3.RetryLeaseClient(client).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: id, TTL: 3600})
+		check(t, err)
+	}
+	grant(kept)
+	grant(grantedAgain)
+	run(t, c, "backup", earlier, "--dir", c.Dir)
+	_, err := client.Revoke(patient(t), grantedAgain)
+	check(t, err)
+	grant(lost)
+	grant(grantedAgain)
+	for _, id := range []clientv3.LeaseID{kept, lost, grantedAgain} {
+		_, err := client.Put(patient(t), fmt.Sprint(leaseKey, id), "v", clientv3.WithLease(id))
+		check(t, err)
+	}
+	run(t, c, "backup", later, "--dir", c.Dir)
+	c.Stop()
+
+	var was, now backup.Manifest
+	check(t, json.Unmarshal([]byte(read(t, filepath.Join(earlier, "manifest.json"))), &was))
+	check(t, json.Unmarshal([]byte(read(t, filepath.Join(later, "manifest.json"))), &now))
+	if now.Shards[1].Name != "default" {
+		t.Fatalf("the lender was not the last to be saved: %v", now.Shards)
+	}
+	now.Shards[1] = was.Shards[1]
+	mixed, err := json.Marshal(now)
+	check(t, err)
+	write(t, filepath.Join(later, "manifest.json"), string(mixed))
+	check(t, os.Rename(filepath.Join(earlier, "default.state"), filepath.Join(later, "default.state")))
+
+	client = harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--restore", later}}).Client("")
+	awaitCount(t, client, fmt.Sprint(leaseKey, lost), 0)
+	for _, id := range []clientv3.LeaseID{kept, grantedAgain} {
+		// A lease lists the keys of its copies only once they are on record.
+		for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
+			left, err := client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())
+			if check(t, err); len(left.Keys) == 1 {
+				break
+			}
+		}
+		expect(t, client, fmt.Sprint(leaseKey, id), "v")
+	}
+	_, err = client.Revoke(patient(t), kept)
+	check(t, err)
+	awaitCount(t, client, leaseKey, 1)
+	_, err = client.Revoke(patient(t), grantedAgain)
+	check(t, err)
+	awaitCount(t, client, leaseKey, 0)
+}
