@@ -27,3 +27,29 @@ is one line. Its cost: under write load a linearizable read takes about as long 
 
 **Reads wait for all writes, not only those to their keys.** Tracking keys would cost a hash insert and delete
 per write on the hottest path, to speed up reads that kube-apiserver mostly serves from its own cache.
+
+## The client's own socket
+
+The list above began at the router. With a client cut off from its router, or the router paused, 16,751 writes landed after a read had shown them
+absent, up to 53 s late: a gRPC timeout is relative, and we counted it from when we read it.
+
+| Option | Verdict |
+|---|---|
+| The kernel's receive timestamps | Cover a paused router, but not a cut, where the bytes wait in the client's kernel |
+| Ping before every write | A round trip on every write |
+| Ping every connection all the time | 60,000 idle connections would pay for it |
+| **Ping when a write is about to be sent and the last answer is old.** Kept | A busy connection has eight pings a second, and none on a write's path. A quiet one pays one round trip |
+
+Two facts come from one ping. A request behind its acknowledgement was sent after it, which bounds the deadline from below. And a client that had
+given up has said so ahead of the acknowledgement, which covers cancellation and the idle connection, whose bound is useless.
+
+What we nearly got wrong, all found by reading before any test:
+
+- **The acknowledgement can be late too.** A router paused with one in its socket would take the client for present on waking. It counts as received at most twice
+  the previous ping's time after it was sent.
+- **An attempt lived for twice the leader's last round trip.** A paused router reads its old answers on waking, and would have measured a round trip of 53 s.
+  It now takes the shorter of two consecutive ones.
+- **A write that waits for a ping must not be numbered.** A client that answers no pings would have held the shard's credit, and the session's floor.
+
+The router also said `request timed out` when its wait for a leader ended, while an attempt was still good at that leader. Every such answer now waits for the
+write's last attempt to run out, in the one function that makes it.

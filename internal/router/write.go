@@ -29,7 +29,7 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
-	w.Write = shardclient.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Ticket: w.claim.ticket, Caller: w}
+	w.Write = shardclient.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
 	w.claim.shard.client.Submit(&w.Write)
 }
 

@@ -141,7 +141,7 @@ func (c *Conn) beginLocked(method string, timeout time.Duration) (id uint32, err
 func (c *Conn) greetedLocked() { close(c.greeted) }
 
 // pingAckedLocked has nothing to do, since a client sends no pings.
-func (c *Conn) pingAckedLocked() {}
+func (c *Conn) pingAckedLocked(uint64) bool { return false }
 
 func (c *Conn) goAwayLocked(lastID uint32) {
 	c.t.draining = true

@@ -14,7 +14,7 @@
 //	messages.go          DATA frames <-> gRPC messages, within the flow-control windows
 //	write.go             gathers everyone's frames into few writes
 //	budget.go            bounds the memory that clients can make a server hold
-//	server_brake.go      keeps a storm of retries from queuing in the connection
+//	server_presence.go   bounds how long ago a request was sent, and its client last waited for it
 //
 // A message that fits one frame is copied straight to the output. Others queue
 // on their stream, and streams take turns a frame at a time. So neither a large

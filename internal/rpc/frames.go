@@ -65,10 +65,10 @@ func (t *transport) handleFrame(h http2.FrameHeader, payload []byte) error {
 			}
 		}
 	case http2.FramePing:
-		if h.Flags.Has(http2.FlagPingAck) {
-			t.side.pingAckedLocked()
-		} else {
+		if !h.Flags.Has(http2.FlagPingAck) {
 			t.frameLocked(http2.FramePing, http2.FlagPingAck, 0, len(payload)).add(payload)
+		} else if t.side.pingAckedLocked(binary.BigEndian.Uint64(payload)) {
+			return nil
 		}
 	case http2.FrameGoAway:
 		t.side.goAwayLocked(binary.BigEndian.Uint32(payload) & maxStreamID)

@@ -107,18 +107,13 @@ func (c *Call) ReplyOwned(parts [][]byte, sent func()) {
 	}
 }
 
-// Fail answers with an error. A positive retryAfter goes in the trailer
-// retry-after-ms, and lets the connection's brake hold the answer back.
+// Fail answers with an error. A positive retryAfter goes in the trailer retry-after-ms.
 func (c *Call) Fail(st *status.Status, retryAfter time.Duration) {
 	t := c.t
 	t.mu.Lock()
 	defer t.unlock()
 	c.answerLocked()
-	if retryAfter > 0 {
-		c.conn.shedLocked(c, st, retryAfter)
-	} else {
-		c.conn.finishLocked(&c.stream, st, 0)
-	}
+	c.conn.finishLocked(&c.stream, st, retryAfter)
 }
 
 // answerLocked takes the call back from its handler.

@@ -28,7 +28,8 @@ type serverConn struct {
 	// watchingStalls says that dropStalledReplies is going to run.
 	watchingStalls bool
 	usual          usualResponses
-	brake          brake
+
+	presence presence
 }
 
 func (s *Server) newConn(conn, socket net.Conn, peer Peer, impatience *time.Timer) *serverConn {
@@ -49,6 +50,9 @@ func (c *serverConn) serve() {
 	if violation, ok := errors.AsType[http2.ConnectionError](c.t.read()); ok {
 		s.warn("closed a connection that broke HTTP/2's rules or a limit", "client", c.t.socket.RemoteAddr(), "code", http2.ErrCode(violation).String())
 	}
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	c.presence.wakeLocked()
 }
 
 // giveNotice asks the client to open no more streams, and still serves those that cross the notice on their way.
@@ -67,7 +71,6 @@ func (c *serverConn) drain() {
 	defer c.t.unlock()
 	if c.t.err == nil {
 		c.t.draining = true
-		c.releaseRefusalsLocked()
 		c.t.wordsFrameLocked(http2.FrameGoAway, 0, c.t.lastAcceptedID, uint32(http2.ErrCodeNo))
 	}
 }
@@ -129,7 +132,7 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		if !ok {
 			refusal = status.Newf(codes.Internal, "malformed grpc-timeout %.200q", h.timeout)
 		}
-		r.deadline = c.t.in.now.Add(timeout)
+		r.deadline, r.earliestDeadline = c.t.in.now.Add(timeout), c.presence.sentAfter.Add(timeout)
 	}
 	return r, found, refusal
 }
@@ -140,9 +143,10 @@ func (c *serverConn) fullLocked() bool {
 
 // request is what unary and streaming calls learn from their headers.
 type request struct {
-	conn           *serverConn
-	deadline       time.Time
-	requiresLeader bool
+	conn             *serverConn
+	deadline         time.Time
+	earliestDeadline time.Time
+	requiresLeader   bool
 }
 
 // Peer returns the connection that the call came on.
@@ -151,7 +155,7 @@ func (r *request) Peer() *Peer { return &r.conn.peer }
 // RequiresLeader reports whether the client sent etcd's "hasleader" header.
 func (r *request) RequiresLeader() bool { return r.requiresLeader }
 
-// Deadline returns the client's deadline, or the zero time if it set none.
+// Deadline returns the client's deadline, counted from when its request was read, or the zero time if it set none.
 func (r *request) Deadline() time.Time { return r.deadline }
 
 func (r *request) newContext() (context.Context, context.CancelFunc) {

@@ -43,8 +43,8 @@ type side interface {
 	headersLocked(id uint32, h *headers, endStream bool) error
 	// goAwayLocked reports that the peer will not process streams above lastID.
 	goAwayLocked(lastID uint32)
-	// pingAckedLocked reports the answer to a PING.
-	pingAckedLocked()
+	// pingAckedLocked reports the answer to a PING, and returns whether this end was waiting for it.
+	pingAckedLocked(payload uint64) (expected bool)
 }
 
 // transport is one HTTP/2 connection, at either end.

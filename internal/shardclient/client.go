@@ -87,7 +87,7 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = writer{queue: o.Queue, floor: 1}
+	c.writer = writer{started: c.started, resume: c.resume, queue: o.Queue, floor: 1}
 	c.routes.Store(&routes{grace: quorumGrace, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
@@ -103,11 +103,15 @@ func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.S
 	return New(Options{Cluster: cluster, Shard: shard, Trust: store, Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*Write]()})
 }
 
-// Close ends all connections and answers every write that is still waiting.
+// Close ends all connections and answers every write that is still waiting, once none of them can be appended.
 func (c *Client) Close() {
 	c.stop()
 	c.running.Wait()
-	c.update(func(now time.Duration) { c.writer.close(now) })
+	for closed := false; !closed; {
+		if c.update(func(now time.Duration) { closed = c.writer.close(now) }); !closed {
+			time.Sleep(busyTick)
+		}
+	}
 }
 
 // View returns the latest news of the shard. It never blocks.

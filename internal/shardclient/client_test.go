@@ -158,13 +158,13 @@ func TestCanceledWriteIsNotSentAgainAndFallsBelowTheFloor(t *testing.T) {
 func TestDeadlineIsOnTheLeadersClockAndNeverLate(t *testing.T) {
 	l := startLeader(t)
 	attempt, _ := l.write(t.Context())
-	if latest := l.clock() + attemptLife; attempt.AppendBy > latest || attempt.AppendBy < leaderAhead-time.Minute {
+	if latest := l.clock() + longLife; attempt.AppendBy > latest || attempt.AppendBy < leaderAhead-time.Minute {
 		t.Errorf("the attempt may be appended until %s, and the limit is %s", attempt.AppendBy, latest)
 	}
 }
 
 func TestAttemptsOutliveASlowRoundTrip(t *testing.T) {
-	const roundTrip = attemptLife * 3 / 2
+	const roundTrip = longLife * 3 / 2
 	l := startLeader(t)
 	late, outcome := l.write(t.Context())
 	time.Sleep(roundTrip)

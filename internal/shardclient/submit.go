@@ -14,8 +14,8 @@ const (
 	// maxWait is the longest that a write waits for its outcome, as in etcd.
 	maxWait = 7 * time.Second
 
-	// A caller's deadline reaches us late by the time its request travelled, so
-	// we stop offering a write a little before: a tenth of its time, up to this.
+	// A write is last offered a little before its deadline, so that a refusal
+	// still reaches its caller in time: a tenth of its time, up to this.
 	maxDeadlineMargin = 50 * time.Millisecond
 )
 
@@ -33,6 +33,7 @@ type Write struct {
 	Op       shardapi.Op
 	Body     []byte
 	Deadline time.Time // zero for none
+	Presence Presence  // nil for a caller in this process
 	Ticket   admission.Ticket
 	Caller   Caller
 
@@ -42,12 +43,18 @@ type Write struct {
 // progress is how far a Write has got. Times are on the Client's clock.
 type progress struct {
 	sendBy, answerBy time.Duration
-	session, seq     uint64
+	// surelyWantedUntil is sendBy for the earliest deadline that the caller can have.
+	surelyWantedUntil time.Duration
+	// appendableUntil is when the last of its unanswered attempts runs out.
+	appendableUntil time.Duration
+	session, seq    uint64
 
 	// conn and term name the attempt that awaits its answer. conn is nil if there is none.
 	conn   *link.Conn
 	term   uint64
 	sentAt time.Duration
+
+	roundTrip time.Duration // of its last attempt
 
 	inDoubt bool // an earlier attempt was given up without an answer
 }
@@ -55,21 +62,32 @@ type progress struct {
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *Write) {
 	c.update(func(now time.Duration) {
-		c.useLocked(now)
 		wait := maxWait
 		if !w.Deadline.IsZero() {
 			wait = min(wait, w.Deadline.Sub(c.started)-now)
 		}
-		w.progress = progress{answerBy: now + wait, sendBy: now + wait - min(wait/10, maxDeadlineMargin)}
-		c.writer.submit(w, now)
-		if !c.writer.ticking && c.writer.needsPromptTick() {
-			c.writer.ticking = true
-			select {
-			case c.busy <- struct{}{}:
-			default:
-			}
+		margin := min(wait/10, maxDeadlineMargin)
+		p := progress{answerBy: now + wait, sendBy: now + wait - margin}
+		if p.surelyWantedUntil = p.sendBy; w.Presence != nil && !w.Deadline.IsZero() {
+			p.surelyWantedUntil = min(p.sendBy, max(w.Presence.EarliestDeadline().Sub(c.started), 0)-margin)
 		}
+		w.progress = p
+		c.submitLocked(w, now)
 	})
+}
+
+func (c *Client) resume(w *Write) { c.update(func(now time.Duration) { c.submitLocked(w, now) }) }
+
+func (c *Client) submitLocked(w *Write, now time.Duration) {
+	c.useLocked(now)
+	c.writer.submit(w, now)
+	if !c.writer.ticking && c.writer.needsPromptTick() {
+		c.writer.ticking = true
+		select {
+		case c.busy <- struct{}{}:
+		default:
+		}
+	}
 }
 
 // Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.

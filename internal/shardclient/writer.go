@@ -10,10 +10,6 @@ import (
 )
 
 const (
-	// An attempt must be appended within this long of being sent, or within twice the last round
-	// trip if that is longer. It bounds how late a write can land whose caller has gone without a deadline.
-	attemptLife = 500 * time.Millisecond
-
 	// With writes outstanding and no answer for this long, the shard is stalled, not overloaded.
 	stalledAfter = 50 * time.Millisecond
 
@@ -31,6 +27,9 @@ const (
 // A writer takes writes from the fair queue, numbers them in a session, and
 // sends them until each has an outcome. The Client's lock guards it.
 type writer struct {
+	started time.Time    // the zero of its clock
+	resume  func(*Write) // submits a parked write again, taking the lock
+
 	queue *admission.Queue[*Write]
 	ended []ended // outcomes that the Client has yet to hand to callers
 
@@ -40,8 +39,8 @@ type writer struct {
 	term         uint64
 	leaderLost   time.Duration
 	leaderlessAt time.Duration // when there was last none
-	roundTrip    time.Duration // of the last attempt that it answered
-	failFast     bool          // the grace without a leader is over, or the Client is closed
+	trips        roundTrips
+	failFast     bool // the grace without a leader is over, or the Client is closed
 
 	session uint64 // 0 until one is open
 	opening *Write
@@ -166,8 +165,16 @@ func (w *writer) number(write *Write, now time.Duration) {
 // attempt queues write on the leader's connection, or ends it if it is too late.
 func (w *writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
+	until, present := w.lifeOf(write, now) // before Canceled, which it relies on
 	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
-		w.finish(write, shardapi.Reply{Code: shardapi.Refused})
+		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
+		return
+	}
+	if !present {
+		if w.unsent = w.unsent || p.inDoubt; !p.inDoubt {
+			w.forget(write)
+			w.park(write)
+		}
 		return
 	}
 	if write != w.opening && !p.inDoubt {
@@ -178,11 +185,11 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 			return
 		}
 	}
-	p.conn, p.term, p.sentAt = w.conn, w.term, now
+	p.conn, p.term, p.sentAt, p.appendableUntil = w.conn, w.term, now, max(p.appendableUntil, until)
 	w.unflushed += max(1, write.Ticket.Cost)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
-		AppendBy: w.leader.clockAt(min(p.sendBy, now+max(attemptLife, 2*w.roundTrip))),
+		AppendBy: w.leader.clockAt(until),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Command:  shardapi.Command{Session: p.session, Seq: p.seq, Floor: w.floor, Op: write.Op, Body: write.Body},
@@ -199,7 +206,8 @@ func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Dura
 	if code.DidNotRun() && (p.conn != conn || p.term != a.Term) {
 		return // says nothing about the attempt that is under way
 	}
-	p.conn, w.roundTrip = nil, now-p.sentAt
+	p.conn, p.roundTrip = nil, now-p.sentAt
+	w.trips.add(p.sentAt, now)
 	if code == shardapi.NoSession && p.session == w.session {
 		w.session = 0
 	}
@@ -211,7 +219,7 @@ func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Dura
 	if write == w.opening && code == shardapi.OK {
 		w.session = p.session
 	}
-	w.finish(write, a.Reply)
+	w.finish(write, a.Reply, now)
 }
 
 func (w *writer) find(seq uint64) *Write {
@@ -222,23 +230,32 @@ func (w *writer) find(seq uint64) *Write {
 }
 
 // finish ends a numbered write. It turns a claim that the write did not run
-// into Unknown while any attempt is unaccounted for.
-func (w *writer) finish(write *Write, reply shardapi.Reply) {
+// into Unknown while any attempt is unaccounted for, and holds that back until none can be appended.
+func (w *writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
 	p := &write.progress
 	if reply.Code.DidNotRun() && (p.inDoubt || p.conn != nil) {
+		if now < p.appendableUntil {
+			p.sendBy, p.answerBy = now, p.appendableUntil
+			return
+		}
 		reply = shardapi.Reply{Code: shardapi.Unknown}
 	}
-	w.outstanding -= write.Ticket.Cost
-	w.numbered[p.seq-w.floor] = nil
-	for len(w.numbered) > 0 && w.numbered[0] == nil {
-		w.numbered = w.numbered[1:]
-		w.floor++
-	}
+	w.forget(write)
 	if write == w.opening {
 		w.opening = nil
 		return
 	}
 	w.end(write, reply)
+}
+
+// forget takes a write out of numbered.
+func (w *writer) forget(write *Write) {
+	w.outstanding -= write.Ticket.Cost
+	w.numbered[write.progress.seq-w.floor] = nil
+	for len(w.numbered) > 0 && w.numbered[0] == nil {
+		w.numbered = w.numbered[1:]
+		w.floor++
+	}
 }
 
 func (w *writer) end(write *Write, reply shardapi.Reply) {
@@ -267,7 +284,7 @@ func (w *writer) sweep(now time.Duration) {
 		switch {
 		case write == nil:
 		case now >= write.progress.answerBy || w.failFast:
-			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader})
+			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader}, now)
 		case write.progress.conn == nil && w.leader != nil:
 			w.attempt(write, now)
 		}
@@ -298,8 +315,10 @@ func (w *writer) failQueued(now time.Duration) {
 	}
 }
 
-func (w *writer) close(now time.Duration) {
+// close ends every write that it can, and reports whether that was all.
+func (w *writer) close(now time.Duration) bool {
 	w.leader, w.failFast = nil, true
 	w.failQueued(now)
 	w.sweep(now)
+	return len(w.numbered) == 0
 }

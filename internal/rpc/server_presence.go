@@ -1,0 +1,87 @@
+package rpc
+
+import (
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// presence is what a server knows of when its client was last there.
+//
+// A request may have spent any time in a socket, behind a cut or a pause, and its timeout does not say when it began.
+// Pings bound that with no common clock. A request that follows a ping's acknowledgement was sent after
+// that ping, and a client that gave up before the ping reached it has said so ahead of the acknowledgement.
+// A connection is pinged only when a handler asks, so one that is idle or only reads costs nothing.
+type presence struct {
+	seenAt  atomic.Pointer[time.Time]
+	pinging atomic.Bool // changed under the transport's lock, which guards the rest
+
+	pings     uint32
+	pingedAt  time.Time
+	sentAfter time.Time     // when the last acknowledged ping left
+	roundTrip time.Duration // of that ping
+	waiting   []func()
+}
+
+// EarliestDeadline returns the soonest that the client's own deadline can be, where Deadline is the latest.
+func (r *request) EarliestDeadline() time.Time { return r.earliestDeadline }
+
+// Seen returns a time at which the client had not given up, to within its round trip, unless Canceled
+// reports true afterwards. If that time is more than stale ago, it also pings the client.
+func (r *request) Seen(now time.Time, stale time.Duration) (at time.Time) {
+	c := r.conn
+	if seen := c.presence.seenAt.Load(); seen != nil {
+		at = *seen
+	}
+	if now.Sub(at) > stale && !c.presence.pinging.Load() {
+		c.t.mu.Lock()
+		c.pingLocked()
+		c.t.unlock()
+	}
+	return at
+}
+
+// AwaitSeen pings the client, and calls then on another goroutine once it has answered or the connection has ended.
+func (r *request) AwaitSeen(then func()) {
+	c := r.conn
+	c.t.mu.Lock()
+	defer c.t.unlock()
+	c.presence.waiting = append(c.presence.waiting, then)
+	if c.pingLocked(); c.t.err != nil {
+		c.presence.wakeLocked()
+	}
+}
+
+func (c *serverConn) pingLocked() {
+	if p := &c.presence; c.t.err == nil && !p.pinging.Swap(true) {
+		p.pings++
+		p.pingedAt = time.Now()
+		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.pings)
+	}
+}
+
+func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
+	p := &c.presence
+	if !p.pinging.Load() || payload != uint64(p.pings) {
+		return false
+	}
+	// An acknowledgement can wait in a socket too, so it is allowed only twice the time that the one before took.
+	took := c.t.in.now.Sub(p.pingedAt)
+	p.seenAt.Store(new(p.pingedAt.Add(min(took, 2*p.roundTrip))))
+	p.sentAfter, p.roundTrip = p.pingedAt, took
+	p.pinging.Store(false)
+	p.wakeLocked()
+	return true
+}
+
+func (p *presence) wakeLocked() {
+	if waiting := p.waiting; len(waiting) > 0 {
+		p.waiting = nil
+		go func() {
+			for _, then := range waiting {
+				then()
+			}
+		}()
+	}
+}

@@ -1,0 +1,64 @@
+package rpc
+
+import (
+	"testing"
+	"time"
+
+	"golang.org/x/net/http2"
+)
+
+// holdAndPing has the server hold a call and ask after its client, and returns the ping.
+func holdAndPing(c *rawClient, server *testServer, id uint32) (call *Call, ping [8]byte, seen <-chan struct{}) {
+	c.open(id, methodHold, "grpc-timeout", "1H")
+	do(c.WriteData(id, true, framed(nil)))
+	call, woken := await(c.t, server.held), make(chan struct{})
+	call.AwaitSeen(func() { close(woken) })
+	return call, readUntil(c, func(f *http2.PingFrame) bool { return !f.IsAck() }).Data, woken
+}
+
+func TestDeadlineCountsFromTheLastAcknowledgedPing(t *testing.T) {
+	server := startPlainServer(t)
+	c, began := dialRaw(t, server.address), time.Now()
+	first, ping, seen := holdAndPing(c, server, 1)
+	pinged := time.Now()
+	if !first.EarliestDeadline().Before(began) || !first.Seen(began, time.Hour).IsZero() {
+		t.Errorf("a request that no ping preceded may be of any age, but its deadline is %v at the earliest", first.EarliestDeadline())
+	}
+
+	do(c.WritePing(true, [8]byte{9}))
+	if c.sync(); !first.Seen(began, time.Hour).IsZero() {
+		t.Error("the answer to some other ping was believed")
+	}
+
+	// The acknowledgement, and the request behind it, are held up on their way.
+	time.Sleep(20 * time.Millisecond)
+	do(c.WritePing(true, ping))
+	await(t, seen)
+	second, _, _ := holdAndPing(c, server, 3)
+	if sent := second.EarliestDeadline().Add(-time.Hour); sent.Before(began) || sent.After(pinged) {
+		t.Errorf("the request counts as sent at %v, and the ping left between %v and %v", sent, began, pinged)
+	}
+	if at := second.Seen(began, time.Hour); at.Before(began) || at.After(pinged) {
+		t.Errorf("the client counts as seen at %v, and the ping left between %v and %v", at, began, pinged)
+	}
+	first.Reply()
+	second.Reply()
+}
+
+func TestWhoeverAwaitsAClientLearnsThatItGaveUp(t *testing.T) {
+	server := startPlainServer(t)
+	for how, giveUp := range map[string]func(*rawClient, [8]byte){
+		"reset": func(c *rawClient, ping [8]byte) {
+			do(c.WriteRSTStream(1, http2.ErrCodeCancel), c.WritePing(true, ping))
+		},
+		"hang-up": func(c *rawClient, _ [8]byte) { c.socket.Close() },
+	} {
+		c := dialRaw(t, server.address)
+		call, ping, seen := holdAndPing(c, server, 1)
+		giveUp(c, ping)
+		if await(t, seen); !call.Canceled() {
+			t.Errorf("after a %s the call is still wanted", how)
+		}
+		call.Reply()
+	}
+}

@@ -1,0 +1,57 @@
+package shardclient
+
+import "time"
+
+// An attempt may be appended for so long after its caller was last known to wait for it, plus two of the leader's round trips.
+const (
+	// longLife bounds how late a write can land that was canceled before its deadline.
+	longLife = 500 * time.Millisecond
+	// shortLife applies once the caller's deadline may have passed unseen.
+	shortLife = 10 * time.Millisecond
+)
+
+// A Presence tells when a caller at the far end of a connection was last known to be waiting. *rpc.Call is one.
+type Presence interface {
+	// EarliestDeadline is the soonest that the caller's own deadline can be.
+	EarliestDeadline() time.Time
+	// Seen returns that time, which holds unless the Caller is then Canceled. It asks again if that is more than stale ago.
+	Seen(now time.Time, stale time.Duration) time.Time
+	// AwaitSeen asks again, and calls then on another goroutine when there is news.
+	AwaitSeen(then func())
+}
+
+// roundTrips are the times that the leader took to answer two attempts, one sent after the other was answered.
+type roundTrips struct{ last, before, answeredAt time.Duration }
+
+func (r *roundTrips) add(sentAt, now time.Duration) {
+	if sentAt >= r.answeredAt {
+		*r = roundTrips{last: now - sentAt, before: r.last, answeredAt: now}
+	}
+}
+
+// usual is the shorter, since one stall or pause, however long, spoils only one of them.
+func (r *roundTrips) usual() time.Duration { return min(r.last, r.before) }
+
+// lifeOf returns until when an attempt that is made now may be appended.
+// It reports false if the caller must be heard from first.
+func (w *writer) lifeOf(write *Write, now time.Duration) (until time.Duration, ok bool) {
+	p := &write.progress
+	trip := max(w.trips.usual(), p.roundTrip)
+	life := max(longLife, 2*trip)
+	if write.Presence == nil {
+		return min(p.sendBy, now+life), true
+	}
+	needed, surely := now+trip, p.surelyWantedUntil
+	if surely < min(needed+shortLife, p.sendBy) {
+		life, surely = shortLife+2*trip, p.sendBy
+	}
+	at := w.started.Add(now)
+	age := min(at.Sub(write.Presence.Seen(at, life/4)), life)
+	until = now - age + life
+	return min(until, surely), until > needed
+}
+
+// park sets a write aside until its caller has been heard from. It holds nothing of the shard's meanwhile.
+func (w *writer) park(write *Write) {
+	write.Presence.AwaitSeen(func() { w.resume(write) })
+}
