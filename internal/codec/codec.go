@@ -81,8 +81,14 @@ func (r *Reader) Count() int {
 }
 
 // Bytes reads what AppendBytes wrote.
-func (r *Reader) Bytes() []byte {
-	n := r.Count()
+func (r *Reader) Bytes() []byte { return r.Take(r.Uint()) }
+
+// Take reads so many bytes.
+func (r *Reader) Take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
 	v := r.rest[:n:n]
 	r.rest = r.rest[n:]
 	return v

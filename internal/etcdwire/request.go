@@ -52,6 +52,7 @@ type Op struct {
 
 	PrevKV, IgnoreValue, IgnoreLease bool
 	Value                            []byte
+	Packed                           bool // Value is in the form of package packing: see ParseCommand
 	Lease                            int64
 
 	Serializable, KeysOnly, CountOnly    bool

@@ -24,11 +24,14 @@ func WrapResponse(b []byte, start int, kind Kind, revision int64) []byte {
 type KeyValue struct {
 	Key, Value                  []byte
 	Create, Mod, Version, Lease int64
+	Packed                      bool // Value is in the form of package packing, which no client may be sent
 }
 
-func (kv *KeyValue) size() int {
+func (kv *KeyValue) size() int { return kv.sizeWith(len(kv.Value)) }
+
+func (kv *KeyValue) sizeWith(valueBytes int) int {
 	return sizeBytes(len(kv.Key)) + sizeInt(kv.Create) + sizeInt(kv.Mod) + sizeInt(kv.Version) +
-		sizeBytes(len(kv.Value)) + sizeInt(kv.Lease)
+		sizeBytes(valueBytes) + sizeInt(kv.Lease)
 }
 
 // FieldSize returns how many bytes Append adds.
@@ -36,9 +39,17 @@ func (kv *KeyValue) FieldSize() int { return sizeBytes(kv.size()) }
 
 // Append appends kv as a message field. The field's number must be below 16.
 func (kv *KeyValue) Append(b []byte, field byte) []byte {
-	b = AppendBytes(AppendLength(b, field, kv.size()), 1, kv.Key)
-	b = AppendInt(AppendInt(AppendInt(b, 2, kv.Create), 3, kv.Mod), 4, kv.Version)
-	return AppendInt(AppendBytes(b, 5, kv.Value), 6, kv.Lease)
+	valueField := byte(5)
+	if kv.Packed {
+		valueField = packedField
+	}
+	return AppendInt(AppendBytes(kv.appendHead(b, field, kv.size()), valueField, kv.Value), 6, kv.Lease)
+}
+
+// appendHead appends all that comes before the value.
+func (kv *KeyValue) appendHead(b []byte, field byte, size int) []byte {
+	b = AppendBytes(AppendLength(b, field, size), 1, kv.Key)
+	return AppendInt(AppendInt(AppendInt(b, 2, kv.Create), 3, kv.Mod), 4, kv.Version)
 }
 
 // Parse reads the content of a KeyValue message into kv.
@@ -59,6 +70,8 @@ func (kv *KeyValue) Parse(b []byte) error {
 			kv.Value = f.data
 		case 6<<3 | varintField:
 			kv.Lease = f.number
+		case packedField<<3 | bytesField:
+			kv.Value, kv.Packed = f.data, true
 		}
 	}
 	if f.bad {

@@ -1,7 +1,6 @@
 package link
 
 import (
-	"bytes"
 	"math/bits"
 	"sync"
 )
@@ -31,6 +30,15 @@ func newBuffer(size int) *Buffer {
 	return &Buffer{make([]byte, steps<<shift), pool}
 }
 
+// Room returns an empty slice with room for so many bytes, and the Buffer that it is in or nil.
+func Room(size int) ([]byte, *Buffer) {
+	if size < largeFrameBytes || size > maxBufferBytes {
+		return make([]byte, 0, size), nil
+	}
+	b := newBuffer(size)
+	return b.b[:0], b
+}
+
 // Recycle takes back a Buffer, which may be nil. No part of its frame may be used again.
 func (b *Buffer) Recycle() {
 	if b != nil {
@@ -45,10 +53,8 @@ func (c *Conn) Keep(part []byte) ([]byte, *Buffer) {
 	case b != nil && len(part) > 0 && &part[:cap(part)][cap(part)-1] == &b.b[len(b.b)-1]:
 		f.large = nil
 		return part, b
-	case len(part) < largeFrameBytes || len(part) > maxBufferBytes:
-		return bytes.Clone(part), nil
 	default:
-		b = newBuffer(len(part))
-		return b.b[:copy(b.b, part)], b
+		room, b := Room(len(part))
+		return append(room, part...), b
 	}
 }

@@ -16,22 +16,38 @@ type Command struct {
 	Floor   uint64 // the session awaits no answer below this number, so none below it may run
 	Op      Op
 	Body    []byte
+	// Packed, unless it is empty, is the value of Body's first put, in the form of package packing.
+	Packed []byte
 }
 
+// hasPacked is set in the byte of a command's Op if Packed follows its body.
+const hasPacked = 0x80
+
 // Append appends the command's encoding to b.
-func (c Command) Append(b []byte) []byte {
+func (c Command) Append(b []byte) []byte { return append(c.AppendHead(b), c.Packed...) }
+
+// AppendHead is Append without the bytes of Packed.
+func (c Command) AppendHead(b []byte) []byte {
 	b = codec.AppendUint(b, c.Session)
 	b = codec.AppendUint(b, c.Seq)
 	b = codec.AppendUint(b, c.Seq-c.Floor)
-	return codec.AppendBytes(append(b, byte(c.Op)), c.Body)
+	if len(c.Packed) == 0 {
+		return codec.AppendBytes(append(b, byte(c.Op)), c.Body)
+	}
+	return codec.AppendUint(codec.AppendBytes(append(b, byte(c.Op)|hasPacked), c.Body), uint64(len(c.Packed)))
 }
 
 // ReadCommand reads what Command.Append wrote.
-func ReadCommand(r *codec.Reader) Command {
+func ReadCommand(r *codec.Reader) Command { return ReadSplitCommand(r, r) }
+
+// ReadSplitCommand reads what Command.AppendHead wrote, and takes Packed from another Reader.
+func ReadSplitCommand(r, packed *codec.Reader) Command {
 	c := Command{Session: r.Uint(), Seq: r.Uint()}
 	c.Floor = c.Seq - r.Uint()
 	c.Op = Op(r.Byte())
-	c.Body = r.Bytes()
+	if c.Body = r.Bytes(); c.Op&hasPacked != 0 {
+		c.Op, c.Packed = c.Op&^hasPacked, packed.Take(r.Uint())
+	}
 	return c
 }
 

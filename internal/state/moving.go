@@ -131,7 +131,7 @@ func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue
 		exists[l.ID] = true
 	}
 	for _, kv := range kvs {
-		if len(kv.Key) == 0 || len(kv.Key)+len(kv.Value) > MaxLoadedBytes || kv.Version < 0 ||
+		if len(kv.Key) == 0 || kv.Packed || len(kv.Key)+len(kv.Value) > MaxLoadedBytes || kv.Version < 0 ||
 			kv.Version > 0 && (kv.Create < 1 || kv.Create > kv.Mod || kv.Mod > maxStartRevision) {
 			return shardapi.Malformed
 		}

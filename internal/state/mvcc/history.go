@@ -15,7 +15,7 @@ type History struct {
 // Frozen returns the History as it is now.
 func (h *History) Frozen() History {
 	return History{
-		versions: versions{h.versions.Frozen()},
+		versions: versions{Arena: h.versions.Frozen()},
 		log:      changeLog{memory: h.log.memory.Frozen(), chunks: h.log.chunks, first: h.log.first, end: h.log.end},
 	}
 }

@@ -96,6 +96,7 @@ func (db *DB) free(ref arena.Ref) {
 	}
 	db.HistoryBytes -= v.Size()
 	size := headerBytes + v.extended() + int(v.Size())
+	db.versions.countUse(v, -1)
 	v.keyLenAndFlags = 0
 	db.versions.Recycle(ref, size)
 }

@@ -4,6 +4,7 @@ import (
 	"unsafe"
 
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/packing"
 	"keyspace/internal/state/arena"
 )
 
@@ -37,7 +38,8 @@ type extension struct{ lease, create, count, modRevision int64 }
 const (
 	logged = (MaxKeyBytes + 1) << iota
 	replaced
-	extensionUnit
+	packed
+	extensionUnit // a word
 )
 
 func (v *Version) is(flag uint32) bool { return v.keyLenAndFlags&flag != 0 }
@@ -53,7 +55,7 @@ const (
 	skipSpan       = 2048
 )
 
-func (v *Version) extended() int { return int(v.keyLenAndFlags / extensionUnit) }
+func (v *Version) extended() int { return int(v.keyLenAndFlags/extensionUnit) * leaseBytes }
 
 // afterHeader returns the address that is so many bytes past the header.
 func (v *Version) afterHeader(bytes int) unsafe.Pointer {
@@ -75,10 +77,10 @@ func (v *Version) data() []byte {
 // Key returns the version's key.
 func (v *Version) Key() []byte { return unsafe.Slice((*byte)(v.afterHeader(v.extended())), v.keyLen()) }
 
-// Value returns the version's value.
+// Value returns the version's value as it is stored: see Packed.
 func (v *Version) Value() []byte { return v.data()[v.keyLen():] }
 
-// Size returns the length of the key and the value together.
+// Size returns the length of the key and the stored value together.
 func (v *Version) Size() int64 { return int64(v.keyLen() + v.valueLen) }
 
 // Deleted reports whether the version is a deletion.
@@ -124,10 +126,13 @@ func (v *Version) ModRevision() int64 {
 
 // KeyValue returns the version in etcd's form.
 func (v *Version) KeyValue() etcdwire.KeyValue {
-	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease()}
+	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease(), Packed: v.Packed()}
 }
 
-type versions struct{ arena.Arena }
+type versions struct {
+	arena.Arena
+	uses map[packing.ID]int64 // how many need each dictionary
+}
 
 // at returns nil for the zero Ref.
 func (vs *versions) at(ref arena.Ref) *Version {
@@ -150,7 +155,7 @@ func (vs *versions) add(kv *etcdwire.KeyValue, revision int64) (arena.Ref, *Vers
 	v := vs.at(ref)
 	*v = Version{
 		Mod: revision, lineage: lineage,
-		keyLenAndFlags: uint32(len(kv.Key)) + uint32(extended)*extensionUnit, valueLen: uint32(len(kv.Value)),
+		keyLenAndFlags: uint32(len(kv.Key)) + uint32(extended/leaseBytes)*extensionUnit, valueLen: uint32(len(kv.Value)),
 	}
 	if e := v.whole(); e != nil {
 		*e = extension{kv.Lease, kv.Create, kv.Version, kv.Mod}
@@ -159,6 +164,10 @@ func (vs *versions) add(kv *etcdwire.KeyValue, revision int64) (arena.Ref, *Vers
 	}
 	data := v.data()
 	copy(data[copy(data, kv.Key):], kv.Value)
+	if kv.Packed {
+		v.mark(packed)
+		vs.countUse(v, 1)
+	}
 	return ref, v
 }
 

@@ -1,0 +1,157 @@
+package etcdwire
+
+import (
+	"slices"
+
+	"keyspace/internal/packing"
+	"keyspace/internal/shardapi"
+)
+
+// packedField takes the place of a KeyValue's value between a replica and a router. No client sees it.
+const packedField = 7
+
+// FirstPut returns the only put whose value may be packed, or nil.
+func (r *Request) FirstPut() *Op {
+	for i := range r.Ops {
+		if r.Ops[i].Kind == Put {
+			return &r.Ops[i]
+		}
+	}
+	return nil
+}
+
+// ParseCommand is Parse for a write, whose first put gets the command's packed value if there is one.
+func (r *Request) ParseCommand(c *shardapi.Command) error {
+	if err := r.Parse(c.Op, c.Body); err != nil || len(c.Packed) == 0 {
+		return err
+	}
+	put := r.FirstPut()
+	if _, size := packing.Header(c.Packed); put == nil || put.IgnoreValue || size == 0 || size > MaxRequestBytes {
+		return ErrMalformed
+	}
+	put.Value, put.Packed = c.Packed, true
+	return nil
+}
+
+// AppendWithout appends a message with one field emptied, at whatever depth that is. The field is named by
+// its content, which must be a part of the message's own memory. It reports false, and returns b, if not.
+func AppendWithout(b, message, content []byte) ([]byte, bool) {
+	for f := (fields{rest: message}); ; {
+		start := len(message) - len(f.rest)
+		if !f.next() {
+			return b, false
+		}
+		// Slices of one array differ in capacity by how far apart they begin.
+		offset := cap(f.data) - cap(content)
+		if f.tag&7 != bytesField || f.tag >= 0x80 || offset < 0 || offset >= len(f.data) || &f.data[offset] != &content[0] {
+			continue
+		}
+		out := append(b, message[:start]...)
+		inner := len(out)
+		if len(f.data) != len(content) {
+			var ok bool
+			if out, ok = AppendWithout(out, f.data, content); !ok {
+				return b, false
+			}
+		}
+		var room [8]byte
+		out = slices.Insert(out, inner, AppendLength(room[:0], byte(f.tag>>3), len(out)-inner)...)
+		return append(out, f.rest...), true
+	}
+}
+
+// PlainSize returns the length of a value as its client knows it.
+func PlainSize(value []byte, packed bool) int {
+	if !packed {
+		return len(value)
+	}
+	_, size := packing.Header(value)
+	return size
+}
+
+func (kv *KeyValue) plainSize() int { return kv.sizeWith(PlainSize(kv.Value, kv.Packed)) }
+
+// PlainFieldSize returns how many bytes AppendPlain adds.
+func (kv *KeyValue) PlainFieldSize() int { return sizeBytes(kv.plainSize()) }
+
+// AppendPlain is Append, but unpacks the value if need be.
+func (kv *KeyValue) AppendPlain(b []byte, field byte, dictionaries packing.Set) ([]byte, error) {
+	if !kv.Packed {
+		return kv.Append(b, field), nil
+	}
+	size := PlainSize(kv.Value, true)
+	b, err := dictionaries.Unpack(AppendLength(kv.appendHead(b, field, kv.sizeWith(size)), 5, size), kv.Key, kv.Value)
+	return AppendInt(b, 6, kv.Lease), err
+}
+
+// UnpackedKeyValuesSize returns the size of a RangeResponse's kvs once unpacked, and whether any is packed.
+func UnpackedKeyValuesSize(kvs []byte) (size int, packed bool) {
+	var kv KeyValue
+	for f := (fields{rest: kvs}); f.next() && kv.Parse(f.data) == nil; {
+		size, packed = size+kv.PlainFieldSize(), packed || kv.Packed
+	}
+	return size, packed
+}
+
+// UnpackKeyValues appends a RangeResponse's kvs, with every value plain.
+func UnpackKeyValues(b, kvs []byte, dictionaries packing.Set) (_ []byte, err error) {
+	var kv KeyValue
+	f := fields{rest: kvs}
+	for err == nil && f.next() {
+		if err = kv.Parse(f.data); err == nil {
+			b, err = kv.AppendPlain(b, 2, dictionaries)
+		}
+	}
+	if f.bad {
+		err = ErrMalformed
+	}
+	return b, err
+}
+
+// A parsedEvent is an element of a WatchResponse's events. It has a prev if that has a key.
+type parsedEvent struct{ kv, prev KeyValue }
+
+func (e *parsedEvent) parse(b []byte) (err error) {
+	*e = parsedEvent{}
+	f := fields{rest: b}
+	for err == nil && f.next() {
+		switch f.tag {
+		case 2<<3 | bytesField:
+			err = e.kv.Parse(f.data)
+		case 3<<3 | bytesField:
+			err = e.prev.Parse(f.data)
+		}
+	}
+	if f.bad {
+		return ErrMalformed
+	}
+	return err
+}
+
+// UnpackedEventsSize returns at least the size of a WatchResponse's events once unpacked, and whether any value is packed.
+func UnpackedEventsSize(events []byte) (size int, packed bool) {
+	var e parsedEvent
+	for f := (fields{rest: events}); f.next() && e.parse(f.data) == nil; {
+		size += sizeBytes(sizeInt(1) + e.kv.PlainFieldSize() + e.prev.PlainFieldSize())
+		packed = packed || e.kv.Packed || e.prev.Packed
+	}
+	return size, packed
+}
+
+// UnpackEvents appends a WatchResponse's events, with every value plain.
+func UnpackEvents(b, events []byte, dictionaries packing.Set) (_ []byte, err error) {
+	var e parsedEvent
+	f := fields{rest: events}
+	for err == nil && f.next() {
+		if err = e.parse(f.data); err == nil {
+			b, err = e.kv.AppendPlain(beginEvent(b, e.kv.Version == 0, e.kv.PlainFieldSize()+e.prev.PlainFieldSize()), 2, dictionaries)
+		}
+		if err == nil && len(e.prev.Key) > 0 {
+			b, err = e.prev.AppendPlain(b, 3, dictionaries)
+		}
+	}
+	if f.bad {
+		err = ErrMalformed
+	}
+	return b, err
+}

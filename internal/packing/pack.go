@@ -1,0 +1,209 @@
+package packing
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+	"slices"
+	"sync"
+
+	"keyspace/internal/codec"
+)
+
+// MinValueBytes is the size below which a value is not worth packing.
+const MinValueBytes = 64
+
+// Pack appends the packed form of key's value. It reports false, and returns b, if that would not save an eighth.
+func (d *Dictionary) Pack(b, key, value []byte) ([]byte, bool) {
+	if len(value) < MinValueBytes || len(value) > MaxValueBytes || len(key) > MaxValueBytes {
+		return b, false
+	}
+	p := packers.Get().(*packer)
+	defer packers.Put(p)
+	p.parse(d.text, d.index(), key, value)
+
+	out := codec.AppendUint(codec.AppendUint(appendID(b, d.id), uint64(len(value))), uint64(len(p.literals)))
+	half := len(p.literals) / 2
+	for _, literals := range [2][]byte{p.literals[:half], p.literals[half:]} {
+		p.coded = d.code.encode(p.coded, literals)
+		out = codec.AppendBytes(out, p.coded)
+	}
+	if len(out)-len(b)+len(p.steps) > len(value)-len(value)/8 {
+		return b, false
+	}
+	return append(out, p.steps...), true
+}
+
+// A textIndex finds a place where a word of eight bytes is in a text, for some of its words.
+// A slot holds that offset, plus one, below some more bits of the word's hash, which spare most misses a look at the text.
+type textIndex struct {
+	slots []uint32
+	shift uint
+}
+
+const (
+	wordBytes  = 8
+	offsetMask = 1<<20 - 1
+
+	// Words are taken this far apart. Having no common factor, the strides meet in any run of 20 bytes.
+	textStride, inputStride = 3, 4
+)
+
+func hash(word uint64) uint64 { return word * 0x9e3779b97f4a7c15 }
+
+func newTextIndex(textBytes int) *textIndex {
+	size := max(bits.Len(uint(max(textBytes-1, 0)/textStride)), 10)
+	return &textIndex{make([]uint32, 1<<size), uint(64 - size)}
+}
+
+func (x *textIndex) slot(word uint64) (slot *uint32, tag uint32) {
+	h := hash(word)
+	return &x.slots[h>>(x.shift&63)], uint32(h>>12) &^ offsetMask
+}
+
+// add takes the words of text from an offset on.
+func (x *textIndex) add(text []byte, from int) {
+	for i := from; i+wordBytes <= len(text); i += textStride {
+		if slot, tag := x.slot(load64(text, i)); *slot == 0 {
+			*slot = tag | uint32(i+1)
+		}
+	}
+}
+
+// find returns an offset at which the word is likely to be, or -1.
+func (x *textIndex) find(word uint64) int {
+	if slot, tag := x.slot(word); *slot^tag <= offsetMask {
+		return int(*slot&offsetMask) - 1
+	}
+	return -1
+}
+
+// A packer is the working memory for one value.
+type packer struct {
+	input           []byte   // the key and the value
+	seen            []uint32 // where in input some words were last seen, by their hash
+	literals, steps []byte
+	coded           []byte
+}
+
+var packers = sync.Pool{New: func() any { return new(packer) }}
+
+// A run is input[start:end], which is also at from in its source.
+type run struct{ source, start, end, from int }
+
+// runCosts is about what each source's step takes, in literals.
+var runCosts = [4]int{onDiagonal: 3, nearDiagonal: 4, inText: 7, inValue: 5}
+
+func (r run) saving() int { return r.end - r.start - runCosts[r.source] }
+
+// parse cuts a value into literals and steps. Its stride grows the longer it finds nothing.
+// Whatever it finds, it extends in both directions.
+func (p *packer) parse(text []byte, index *textIndex, key, value []byte) {
+	input := append(append(p.input[:0], key...), value...)
+	seenBits := min(bits.Len(uint(len(input))), 14)
+	seen, seenShift := slices.Grow(p.seen[:0], 1<<seenBits)[:1<<seenBits], uint(64-seenBits)&63
+	p.input, p.seen, p.literals, p.steps = input, seen, p.literals[:0], p.steps[:0]
+	clear(seen)
+	for i := 0; i+wordBytes <= len(key); i += 3 {
+		seen[hash(load64(input, i))>>seenShift] = uint32(i)
+	}
+
+	done, diagonal := len(key), -len(key)
+	for i := done; i+wordBytes <= len(input); {
+		word := load64(input, i)
+		slot := &seen[hash(word)>>seenShift]
+		earlier, indexed, along := int(*slot), index.find(word), i+diagonal
+		*slot = uint32(i)
+		aligned := along+minRun <= len(text) && load32(text, along) == uint32(word)
+		repeated := load64(input, earlier) == word && earlier < i
+		if !aligned && !repeated && indexed < 0 {
+			i += inputStride + (i-done)>>6
+			continue
+		}
+
+		var best run
+		consider := func(source int, in []byte, from int) {
+			if r := extend(source, input, done, i, in, from); r.saving() > best.saving() {
+				best = r
+			}
+		}
+		if aligned {
+			consider(onDiagonal, text, along)
+		}
+		if indexed >= 0 && indexed != along {
+			consider(inText, text, indexed)
+			if !aligned {
+				if near := findNear(text, along, input[i:i+wordBytes]); near >= 0 {
+					consider(nearDiagonal, text, near)
+				}
+			}
+		}
+		if repeated {
+			consider(inValue, input, earlier)
+		}
+		if best.saving() <= 0 {
+			i += inputStride
+			continue
+		}
+		p.emit(done, best, diagonal)
+		if best.source != inValue {
+			diagonal = best.from - best.start
+		}
+		i, done = best.end, best.end
+	}
+	p.literals = append(p.literals, input[done:]...)
+}
+
+// findNear returns where a word is in text, close to an offset, or -1.
+func findNear(text []byte, offset int, word []byte) int {
+	const reach = 48
+	from, to := max(offset-reach, 0), min(offset+reach+wordBytes, len(text))
+	if from < to {
+		if at := bytes.Index(text[from:to], word); at >= 0 {
+			return from + at
+		}
+	}
+	return -1
+}
+
+// extend returns the longest run of input, from least on, in which input[at] stands for in[from].
+func extend(source int, input []byte, least, at int, in []byte, from int) run {
+	end := at + commonPrefix(input[at:], in[from:])
+	for at > least && from > 0 && input[at-1] == in[from-1] {
+		at, from = at-1, from-1
+	}
+	return run{source, at, end, from}
+}
+
+func commonPrefix(a, b []byte) int {
+	n, i := min(len(a), len(b)), 0
+	for ; i+8 <= n; i += 8 {
+		if differing := load64(a, i) ^ load64(b, i); differing != 0 {
+			return i + bits.TrailingZeros64(differing)/8
+		}
+	}
+	for i < n && a[i] == b[i] {
+		i++
+	}
+	return i
+}
+
+// emit adds the step for the literals from done on and the run that follows them.
+func (p *packer) emit(done int, r run, diagonal int) {
+	count := r.start - done
+	p.literals = append(p.literals, p.input[done:r.start]...)
+	steps := append(p.steps, byte(r.source<<6|min(count, manyLiterals)))
+	if count >= manyLiterals {
+		steps = binary.AppendUvarint(steps, uint64(count-manyLiterals))
+	}
+	steps = binary.AppendUvarint(steps, uint64(r.end-r.start-minRun))
+	switch r.source {
+	case nearDiagonal:
+		steps = append(steps, byte(r.from-r.start-diagonal))
+	case inText:
+		steps = append(steps, byte(r.from), byte(r.from>>8), byte(r.from>>16))
+	case inValue:
+		steps = binary.AppendUvarint(steps, uint64(r.start-r.from))
+	}
+	p.steps = steps
+}
