@@ -105,3 +105,12 @@ had hundreds to answer, and its reply to the first message had to wait for a syn
 
 Dropping the copies on the way out would still read each from the log, under the lock. So a leader now steps one such answer for each beat, and drops the rest, as a network might (ee4051a).
 The cost is that a read which needs that very follower may wait one beat more. [The independent check](independent-check.md) has the runs before and after.
+
+## A leader that commits nothing
+
+With one follower down, one reset of the connection to the other stopped a shard for good. The proposer held back empty appends while a batch was waiting, since the next entry
+would carry the same news; but Raft repairs a loss with that same message, and the batch waited for the repair. Now only the first message to name a commit index may be held back.
+
+The stall rule did not help, since it compares the leader with its followers and nobody was ahead. So a leader now also resigns when no quorum's log has grown for 40 ticks. The leader judges
+itself: one whose ticks have stopped sends no heartbeats, and is replaced anyway. Judging by followers was dropped because they cannot see why a commit waits. Two waits are excused, since the next
+leader would share them and an election on stalled disks only adds to the outage: too few disks take writes, or everything is committed and the state is still applying it.

@@ -28,6 +28,7 @@ func recoverCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	name := cmd.Flags().String("shard", "", "the shard")
+	from := cmd.Flags().String("from", "", "the replica whose log to keep (default: the most current)")
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead; without this, only say what would be done")
 	cobra.CheckErr(cmd.MarkFlagRequired("shard"))
 	return onCluster(cmd, func(client *host.Client, _ []string) error {
@@ -38,7 +39,7 @@ func recoverCommand() *cobra.Command {
 		if len(shards) > 1 {
 			return fmt.Errorf("%s is partitioned: name one partition, such as %s", *name, shards[0].Name)
 		}
-		return operate.Recover(cmd.Context(), client, shards[0], *acceptLoss, cmd.OutOrStdout())
+		return operate.Recover(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
 	})
 }
 

@@ -86,8 +86,8 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}
 		began, shard := time.Now(), manifest.Shards[manifest.find(cluster.Replica(id).Shard.Name)]
-		// Every machine works out the same epoch from one backup, and a higher one from a later backup.
-		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), 0)))
+		// The clocks only put revisions past those of histories that nobody remembers. The replicas settle on one epoch when they meet.
+		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), began.Unix(), 0)))
 		err = replica.FoundFrom(cluster, id, dataDir, epoch, func(w io.Writer) error {
 			return shard.read(dir, func(r io.Reader) error {
 				_, err := io.Copy(w, r)

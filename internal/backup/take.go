@@ -20,6 +20,7 @@ import (
 	"keyspace/internal/disk"
 	"keyspace/internal/host"
 	"keyspace/internal/operate"
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
@@ -87,7 +88,7 @@ func checkOnlyOurs(files disk.FS, dir string) error {
 
 // takeShard copies from a follower if it can, to spare the leader.
 func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, files disk.FS, dir string) (Shard, error) {
-	leader, index, err := operate.AcknowledgedIndex(ctx, client, shard)
+	leader, mark, err := operate.AcknowledgedIndex(ctx, client, shard)
 	if err != nil {
 		return Shard{}, err
 	}
@@ -95,7 +96,7 @@ func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, 
 	saved := Shard{Name: shard.Name, Owns: owns(shard)}
 	var failures []error
 	for _, source := range sources {
-		err := save(files, saved.file(dir), func(w io.Writer) error { return saved.download(ctx, client, source, index, w) })
+		err := save(files, saved.file(dir), func(w io.Writer) error { return saved.download(ctx, client, source, mark, w) })
 		if err == nil || ctx.Err() != nil {
 			return saved, err
 		}
@@ -104,14 +105,14 @@ func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, 
 	return saved, errors.Join(failures...)
 }
 
-func (s *Shard) download(ctx context.Context, client *host.Client, source *topology.Replica, since uint64, w io.Writer) error {
+func (s *Shard) download(ctx context.Context, client *host.Client, source *topology.Replica, since replica.Mark, w io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	const patience = 15 * time.Second
 	silence := time.AfterFunc(patience, func() { cancel(errors.New("it has stopped sending")) })
 	defer silence.Stop()
 
-	body, err := client.Do(ctx, http.MethodGet, source.AdminAddress, fmt.Sprint("/state?since=", since), nil)
+	body, err := client.Do(ctx, http.MethodGet, source.AdminAddress, "/state?"+since.Query(), nil)
 	if err != nil {
 		return err
 	}

@@ -152,6 +152,9 @@ func (n *Node) tickLeader() {
 	}
 	n.watchOwnProgress()
 	n.renewTermForRecovery()
+	if n.role == raft.StateLeader {
+		n.resignIfStuck()
+	}
 }
 
 // quorumSilence returns the fewest ticks within which a quorum has been heard.
@@ -198,7 +201,7 @@ func (n *Node) stepDown() {
 func (n *Node) leadershipChanged(newTerm bool) {
 	e := &n.election
 	n.failReads()
-	n.idle = false
+	n.idle, n.changedAt, n.health.headway = false, n.now, headway{at: n.now}
 	n.health.stall, n.health.handoverTo, n.proposedAt = stall{}, 0, 0
 	if newTerm {
 		e.heardLeaderAt, e.gaveUp, e.yielded, e.falseAlarmTicks = n.now, false, false, 0

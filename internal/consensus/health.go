@@ -5,6 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
+
+	"keyspace/internal/wal"
 )
 
 const (
@@ -28,6 +30,7 @@ type health struct {
 	appliedAt   int
 	readableAt  uint64 // the state is too old to read until it has applied this index
 
+	headway                headway
 	answering              bool
 	stall                  stall
 	doublings, lastStallAt int
@@ -149,27 +152,27 @@ func (n *Node) Handover(to uint64, why string) bool {
 
 // Status is a Node's account of itself.
 type Status struct {
-	Epoch, Term, Leader uint64
-	Last, Applied       Position
-	Serving             bool
-	Proven              bool
-	Readable            bool   // proven, and the state is no older than it was before the restart
-	Healthy             bool   // readable, and applying new entries
-	ApplyTicks          int    // the age of the oldest unapplied job
-	PatienceTicks       int    // the silence after which it takes its leader or quorum to be gone
-	Waiting             string // what keeps it from being proven
+	wal.History
+	Term, Leader  uint64
+	Last, Applied Position
+	Serving       bool
+	Leaderless    bool // for longer than an election takes
+	Proven        bool
+	Readable      bool   // proven, and the state is no older than it was before the restart
+	Healthy       bool   // readable, and applying new entries
+	ApplyTicks    int    // the age of the oldest unapplied job
+	PatienceTicks int    // the silence after which it takes its leader or quorum to be gone
+	Waiting       string // what keeps it from being proven
 }
 
 // Status returns the Node's state.
 func (n *Node) Status() Status {
 	s := Status{
-		Epoch: n.epoch, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
+		History: n.History, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
 		ApplyTicks: n.health.apply.age(n.now), PatienceTicks: n.patience, Waiting: n.recovery.waiting,
 	}
-	if n.founding() {
-		s.Epoch = 0 // not in force yet, so nobody should shun the replicas of an earlier one
-	}
+	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.patience
 	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
 	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
 		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks

@@ -10,9 +10,9 @@ import (
 	"keyspace/internal/wal"
 )
 
-// ErrSuperseded is returned by Write once an operator has recovered the shard
-// without this replica. The log has been set aside; open it again.
-var ErrSuperseded = errors.New("consensus: the shard was recovered from another replica, so this one's data was set aside")
+// ErrSuperseded is returned by Write once the shard has begun another
+// history without this replica. The log has been set aside; open it again.
+var ErrSuperseded = errors.New("consensus: the shard was restored or recovered without this replica, so its data was set aside")
 
 // A Log is the durable half of a replica. *wal.Log is one.
 type Log interface {
@@ -21,8 +21,8 @@ type Log interface {
 	Append([]*raftpb.Message) error
 	Standing() wal.Standing
 	MarkProven() error
-	SetEpoch(uint64) error
-	Discard(epoch uint64) error
+	SetLineage(wal.Lineage) error
+	Discard(wal.History) error
 }
 
 // A DiskJob is work for Write. It either appends or changes the log's standing.

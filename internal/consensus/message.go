@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/wal"
 )
 
 // A Position is a place in a log.
@@ -21,12 +22,12 @@ func (p Position) Before(q Position) bool {
 
 // A Message goes from one replica to another. At most one of its last four fields is set.
 type Message struct {
-	From     uint64
-	Epoch    uint64 // raised by each forced recovery or restore
-	Applied  uint64
-	Proven   bool
-	Founding bool // the sender holds only what it was founded with
-	Idle     bool // the sender leads, and beats slowly
+	From      uint64
+	History   wal.History
+	Applied   uint64
+	Proven    bool
+	DiskTicks int  // the age of the sender's oldest unsynced job
+	Idle      bool // the sender leads, and beats slowly
 
 	Raft     *raftpb.Message
 	Report   *Report
@@ -34,15 +35,19 @@ type Message struct {
 	Resigned uint64 // the term in which the sender has stopped leading
 }
 
-// A Report says what a replica holds. An unproven replica sends its own to ask for the others'.
+// A Report says what a replica holds. One that is unproven, or has heard a stranger, sends its own to ask for the others'.
 type Report struct {
 	Nonce   uint64 // names the sender's start
 	Answers uint64 // the asker's nonce, or 0 in a question
+	AskedAt int    // the asker's tick
 	Term    uint64
 	Last    Position
 	Members []uint64
 
+	Origin, Token uint64 // see wal.Lineage
+
 	Silent, Proven, Lost, Forced, Leads bool
+	Led                                 bool // it leads, or follows a leader
 }
 
 // A Welcome lets the replica that started with Nonce take entries from Term on.
@@ -57,15 +62,15 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.Epoch, m.Applied), m.Proven, m.Founding, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks)), m.Proven, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
 		return b
 	case m.Report != nil:
 		r := m.Report
-		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, r.Term, r.Last.Term, r.Last.Index)
-		b = appendFlags(b, r.Silent, r.Proven, r.Lost, r.Forced, r.Leads)
+		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, uint64(r.AskedAt), r.Term, r.Last.Term, r.Last.Index, r.Origin, r.Token)
+		b = appendFlags(b, r.Silent, r.Proven, r.Lost, r.Forced, r.Leads, r.Led)
 		return appendUints(codec.AppendUint(b, uint64(len(r.Members))), r.Members...)
 	case m.Welcome != nil:
 		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
@@ -91,7 +96,10 @@ func appendFlags(b []byte, flags ...bool) []byte {
 // ParseMessage decodes what Message.Append wrote. The result does not alias b.
 func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
-	m := Message{From: r.Uint(), Epoch: r.Uint(), Applied: r.Uint(), Proven: r.Bool(), Founding: r.Bool(), Idle: r.Bool()}
+	m := Message{
+		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), DiskTicks: int(r.Uint()),
+		Proven: r.Bool(), Idle: r.Bool(),
+	}
 	switch kind := r.Byte(); kind {
 	case plainMessage:
 		m.Resigned = r.Uint()
@@ -102,8 +110,9 @@ func ParseMessage(b []byte) (Message, error) {
 		}
 	case reportMessage:
 		m.Report = &Report{
-			Nonce: r.Uint(), Answers: r.Uint(), Term: r.Uint(), Last: Position{Term: r.Uint(), Index: r.Uint()},
-			Silent: r.Bool(), Proven: r.Bool(), Lost: r.Bool(), Forced: r.Bool(), Leads: r.Bool(),
+			Nonce: r.Uint(), Answers: r.Uint(), AskedAt: int(r.Uint()), Term: r.Uint(), Last: Position{Term: r.Uint(), Index: r.Uint()},
+			Origin: r.Uint(), Token: r.Uint(),
+			Silent: r.Bool(), Proven: r.Bool(), Lost: r.Bool(), Forced: r.Bool(), Leads: r.Bool(), Led: r.Bool(),
 		}
 		for range r.Count() {
 			m.Report.Members = append(m.Report.Members, r.Uint())

@@ -76,9 +76,6 @@ type Node struct {
 	log     *slog.Logger
 	now     int // ticks
 
-	epoch   uint64
-	retired bool // superseded by a higher epoch; waits to be closed
-
 	role         raft.StateType
 	term, leader uint64
 	idle         bool // the leader beats slowly; see idle.go
@@ -87,6 +84,7 @@ type Node struct {
 	applied      Position // of the state
 	peers        map[uint64]*peer
 
+	lineage
 	membership
 	patience, leastPatience int // see patience.go
 	election                election
@@ -97,11 +95,10 @@ type Node struct {
 
 // A peer is what another replica last said of itself.
 type peer struct {
-	heardAt int // its last Raft message
-	applied uint64
-	proven  bool
-	spoke   bool // at all, so its epoch is known
-	epoch   uint64
+	heardAt   int // its last Raft message
+	applied   uint64
+	proven    bool
+	diskTicks int // the age of its oldest unsynced job
 
 	nextProbeAt int // see probes.go
 }
@@ -175,23 +172,19 @@ func (n *Node) Step(m Message) {
 	if from == nil || n.retired {
 		return
 	}
-	from.spoke, from.epoch = true, m.Epoch
-	switch {
-	case m.Epoch > n.epoch:
-		if n.overruledBy(m) {
-			n.retire(m)
+	if m.History != n.History {
+		if n.strangerAt = n.now; m.Report != nil {
+			n.hearReport(m.From, m.History, *m.Report)
+			n.flush()
 		}
 		return
-	case m.Epoch < n.epoch:
-		n.send(m.From, Message{}) // so that it learns of ours
-		return
 	}
-	from.applied, from.proven = m.Applied, m.Proven
+	from.applied, from.proven, from.diskTicks = m.Applied, m.Proven, m.DiskTicks
 	switch {
 	case m.Raft != nil:
 		n.stepRaft(from, m.Raft, m.Idle)
 	case m.Report != nil:
-		n.hearReport(m.From, *m.Report)
+		n.hearReport(m.From, m.History, *m.Report)
 	case m.Welcome != nil:
 		n.hearWelcome(m.From, *m.Welcome)
 	case m.Resigned != 0 && m.Resigned == n.term:
@@ -333,8 +326,8 @@ func (n *Node) dispatch(m *raftpb.Message) {
 func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
-	m.From, m.Epoch, m.Applied, m.Proven = n.id, n.epoch, n.applied.Index, n.recovery.stage == proven
-	m.Founding = n.founding()
+	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
+	m.DiskTicks = n.health.disk.age(n.now)
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m
 }

@@ -36,16 +36,15 @@ const (
 const reportLifeTicks = 2 * electionTicks
 
 type recovery struct {
-	stage    stage
-	nonce    uint64 // names this start
-	writable bool   // the disk has taken a write since this start
-	marking  bool   // the proof is on its way to the disk
-	lost     bool
-	forced   bool     // an operator chose this log, and it has not led since
-	term     uint64   // a committed entry of this term or later is the proof
-	proofAt  uint64   // the index of such an entry in the log, committed or not, or 0
-	floor    Position // while electing
-	waiting  string
+	stage   stage
+	nonce   uint64 // names this start
+	marking bool   // the proof is on its way to the disk
+	lost    bool
+	forced  bool     // an operator chose this log, and it has not led since
+	term    uint64   // a committed entry of this term or later is the proof
+	proofAt uint64   // the index of such an entry in the log, committed or not, or 0
+	floor   Position // while electing
+	waiting string
 
 	reports map[uint64]heardReport // answers to our nonce
 	pleas   map[uint64]plea        // from peers that are silent
@@ -53,7 +52,8 @@ type recovery struct {
 
 type heardReport struct {
 	Report
-	at int
+	history wal.History
+	at      int
 }
 
 // A plea is a silent peer's start, with our term when we first heard of it.
@@ -63,7 +63,7 @@ type plea struct {
 }
 
 func (n *Node) startRecovery(s wal.Standing) {
-	n.epoch = s.Epoch
+	n.Lineage, n.strangerAt = s.Lineage, -reportLifeTicks
 	n.recovery = recovery{nonce: n.rand.Uint64() | 1, lost: s.Lost, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
 	if s.Proven {
 		n.recovery.stage = proven
@@ -72,9 +72,16 @@ func (n *Node) startRecovery(s wal.Standing) {
 	n.log.Warn("not voting until this disk is proven current", "why", s.Why)
 	// Asking costs the shard an election, which a full or failing disk would repeat at every start.
 	n.recovery.waiting = "checking that the disk takes writes"
+	if n.founding() && s.Token == 0 {
+		s.Token = n.rand.Uint64() | 1
+	}
+	n.changing = true
 	n.persist(DiskJob{
-		change: func(log Log) error { return log.SetEpoch(s.Epoch) },
-		then:   func() { n.recovery.writable, n.recovery.waiting = true, "asking the other replicas" },
+		change: func(log Log) error { return log.SetLineage(s.Lineage) },
+		then: func() {
+			n.Lineage, n.changing = s.Lineage, false
+			n.recovery.waiting = "asking the other replicas"
+		},
 	})
 }
 
@@ -100,40 +107,41 @@ func (n *Node) mayLead() bool {
 // Joined reports whether the Node takes part in Raft, and so could use a snapshot.
 func (n *Node) Joined() bool { return n.recovery.stage != silent && !n.retired }
 
-func (n *Node) report(answers uint64) *Report {
+func (n *Node) report(answers uint64, askedAt int) *Report {
 	r, last := &n.recovery, n.last
 	if n.knowsItIsNoVoter() {
 		last = Position{} // it could not be elected, so its log must not set the floor
 	}
 	return &Report{
-		Nonce: r.nonce, Answers: answers, Term: n.term, Last: last, Members: n.voters,
-		Silent: r.stage == silent, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader,
+		Nonce: r.nonce, Answers: answers, AskedAt: askedAt, Term: n.term, Last: last, Members: n.voters, Origin: n.Origin, Token: n.Token,
+		Silent: r.stage == silent, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader, Led: n.leader != 0,
 	}
 }
 
 func (n *Node) tickRecovery() {
-	if n.recovery.stage == proven || !n.recovery.writable || n.replayingGrowth() || n.now%heartbeatTicks != 1 {
+	settled := n.recovery.stage == proven && n.now-n.strangerAt >= reportLifeTicks
+	if settled || n.changing || n.replayingGrowth() || n.now%heartbeatTicks != 1 {
 		return
 	}
 	for _, id := range n.others {
-		n.send(id, Message{Report: n.report(0)})
+		n.send(id, Message{Report: n.report(0, n.now)})
 	}
 	n.weighReports()
 }
 
-func (n *Node) hearReport(from uint64, report Report) {
+func (n *Node) hearReport(from uint64, history wal.History, report Report) {
 	r := &n.recovery
 	if report.Answers != 0 {
-		if report.Answers == r.nonce && r.stage != proven {
-			r.reports[from] = heardReport{report, n.now}
+		if report.Answers == r.nonce && report.AskedAt >= r.reports[from].AskedAt {
+			r.reports[from] = heardReport{report, history, n.now}
 			n.weighReports()
 		}
 		return
 	}
 	if !n.replayingGrowth() {
-		n.send(from, Message{Report: n.report(report.Nonce)})
+		n.send(from, Message{Report: n.report(report.Nonce, report.AskedAt)})
 	}
-	if !report.Silent {
+	if !report.Silent || history != n.History {
 		delete(r.pleas, from)
 		return
 	}
@@ -166,7 +174,7 @@ func (n *Node) renewTermForRecovery() {
 }
 
 func (n *Node) hearWelcome(from uint64, w Welcome) {
-	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce {
+	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce && !n.changing {
 		r.stage, r.term, r.proofAt = catchingUp, w.Term, 0
 		n.waitFor("catching up from " + n.name(from))
 		n.raiseTerm(w.Term)
@@ -176,10 +184,19 @@ func (n *Node) hearWelcome(from uint64, w Welcome) {
 // weighReports decides whether the shard can restart without a leader's welcome.
 func (n *Node) weighReports() {
 	r := &n.recovery
-	reports := map[uint64]Report{n.id: *n.report(0)}
+	maps.DeleteFunc(r.reports, func(_ uint64, heard heardReport) bool { return n.now-heard.at > reportLifeTicks })
+	if n.weighHistories(r.reports) || r.stage == proven {
+		return
+	}
+	reports := map[uint64]Report{n.id: *n.report(0, n.now)}
 	for id, heard := range r.reports {
-		if n.now-heard.at <= reportLifeTicks {
+		switch {
+		case heard.history == n.History:
 			reports[id] = heard.Report
+		case heard.Last.Index == 0:
+			reports[id] = Report{Nonce: heard.Nonce, Members: heard.Members, Lost: true}
+		default: // what a stranger holds is of no use here
+			reports[id] = Report{Nonce: heard.Nonce, Lost: true}
 		}
 	}
 	t := n.tally(reports)
@@ -197,10 +214,10 @@ func (n *Node) weighReports() {
 		n.waitFor("waiting for the proven replicas to elect a leader")
 	case t.lost >= t.quorum:
 		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
-	case len(n.unrestored()) > 0:
-		n.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas, or empty this one's directory to keep their data", n.names(n.unrestored())))
+	case len(n.later(r.reports)) > 0:
+		n.waitFor(fmt.Sprintf("the data of %s is from a later restore or recovery: empty the directories of those that hold the wrong data", n.names(n.later(r.reports))))
 	case len(t.absent) > 0:
-		n.waitFor(fmt.Sprintf("waiting for %s, which may hold writes that this one lacks", n.names(t.absent)))
+		n.waitForAbsent(t.absent)
 	default:
 		n.joinElection(t.best, t.term)
 	}
@@ -271,6 +288,10 @@ func (n *Node) joinElection(floor Position, term uint64) {
 		n.raiseTerm(r.term)
 	}
 	n.waitFor("electing a leader with the most current log")
+}
+
+func (n *Node) waitForAbsent(ids []uint64) {
+	n.waitFor(fmt.Sprintf("waiting for %s, which may hold writes that this one lacks", n.names(ids)))
 }
 
 func (n *Node) waitFor(what string) {

@@ -58,18 +58,18 @@ func AwaitLeader(ctx context.Context, client *host.Client, shard *topology.Shard
 	return nil, nil, fmt.Errorf("the shard %s has no healthy leader: `keyspace status` says why", shard.Name)
 }
 
-// AcknowledgedIndex returns a shard's leader, and a log index that covers every write acknowledged so far.
-func AcknowledgedIndex(ctx context.Context, client *host.Client, shard *topology.Shard) (leader *topology.Replica, index uint64, err error) {
+// AcknowledgedIndex returns a shard's leader, and a place in its log that covers every write acknowledged so far.
+func AcknowledgedIndex(ctx context.Context, client *host.Client, shard *topology.Shard) (leader *topology.Replica, mark replica.Mark, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*leaderWithin)
 	defer cancel()
 	for ; ; time.Sleep(pollEvery) {
 		if leader, _, err = AwaitLeader(ctx, client, shard); err != nil {
-			return nil, 0, err
+			return nil, mark, err
 		}
 		asking, stop := context.WithTimeout(ctx, leaderWithin/2)
-		err = client.Get(asking, leader.AdminAddress, "/index", &index)
+		err = client.Get(asking, leader.AdminAddress, "/index", &mark)
 		if stop(); err == nil {
-			return leader, index, nil
+			return leader, mark, nil
 		}
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"keyspace/internal/consensus"
@@ -17,9 +18,9 @@ import (
 const settleFor = 2 * time.Second
 
 // Recover restarts a shard that is down from the most current log among the
-// replicas that answer. Writes that only the others held are lost. Unless
-// acceptLoss is set, it says what it would do and returns an error.
-func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, acceptLoss bool, progress io.Writer) error {
+// replicas that answer, or from the log of the one that from names. Writes that only the
+// others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
+func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	var statuses []*replica.Status
 	for began := time.Now(); time.Since(began) < settleFor; time.Sleep(pollEvery) {
@@ -44,23 +45,34 @@ func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, ac
 		if s.LogClosed {
 			return fmt.Errorf("%s has not opened its log, which may be the most current (%s): wait for it, or stop its machine to go on without it", s.ID, s.Waiting)
 		}
-		say("%s: log ends at entry %d of term %d", s.ID, s.LastIndex, s.LastTerm)
+		say("%s: log ends at entry %d of term %d, in history %016x", s.ID, s.LastIndex, s.LastTerm, s.History)
 		answering, epoch = answering+1, max(epoch, s.Epoch+1)
-		if s.LastIndex > 0 && (best < 0 || logEnd(statuses[best]).Before(logEnd(s))) {
+		if s.LastIndex > 0 && (from == "" || from == s.ID) && (best < 0 || lessCurrent(statuses[best], s)) {
 			best = i
 		}
 	}
 	switch quorum := len(statuses)/2 + 1; {
+	case best < 0 && from != "":
+		return fmt.Errorf("%q is not a replica of %s that answers and holds data", from, shard.Name)
 	case best < 0:
 		return errors.New("no replica that answers holds any data: start one that does, or restore a backup")
 	case answering < quorum:
 		return fmt.Errorf("%d of the %d replicas must be running, if only with empty directories, and %d answer", quorum, len(statuses), answering)
+	case from == "" && slices.ContainsFunc(statuses, func(s *replica.Status) bool { return rivals(s, statuses[best]) }):
+		return errors.New("the replicas hold data from different foundings, restores or recoveries: name the one to keep with --from")
 	case !acceptLoss:
 		return fmt.Errorf("nothing was changed: to restart %s from the log of %s, repeat with --accept-data-loss", shard.Name, statuses[best].ID)
 	}
 
 	if err := client.Post(ctx, shard.Replicas[best].AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil); err != nil {
 		return err
+	}
+	for i, s := range statuses {
+		if s != nil && i != best {
+			if err := client.Post(ctx, shard.Replicas[i].AdminAddress, fmt.Sprint("/yield?epoch=", epoch), nil, nil); err != nil {
+				say("%s keeps its data for now: %v", s.ID, err)
+			}
+		}
 	}
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
 	for {
@@ -93,6 +105,11 @@ func regrow(ctx context.Context, client *host.Client, shard *topology.Shard, say
 	}
 }
 
-func logEnd(s *replica.Status) consensus.Position {
-	return consensus.Position{Term: s.LastTerm, Index: s.LastIndex}
+// rivals reports whether a replica has served in another history than the chosen one. No rule can compare their logs.
+func rivals(s, chosen *replica.Status) bool {
+	return s != nil && s.History != chosen.History && s.LastIndex > consensus.FoundingIndex
+}
+
+func lessCurrent(a, b *replica.Status) bool {
+	return consensus.Position{Term: a.LastTerm, Index: a.LastIndex}.Before(consensus.Position{Term: b.LastTerm, Index: b.LastIndex})
 }

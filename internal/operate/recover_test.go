@@ -37,7 +37,7 @@ func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
 		defer server.Close()
 		shard.Replicas[i].AdminAddress = server.Listener.Addr().String()
 	}
-	if err := Recover(t.Context(), client, shard, true, io.Discard); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
+	if err := Recover(t.Context(), client, shard, "", true, io.Discard); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
 		t.Errorf("got %v", err)
 	}
 }

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
-	"strconv"
+	"strings"
 	"time"
 
 	"keyspace/internal/consensus"
@@ -35,7 +35,10 @@ type Status struct {
 	LogClosed bool `json:"log_closed,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
+	// CutOff names the replicas that this one cannot both reach and hear.
+	CutOff []string `json:"cut_off,omitempty"`
 
+	History   uint64 `json:"history"` // replicas that differ in it do not hold the same data
 	Epoch     uint64 `json:"epoch"`
 	Term      uint64 `json:"term"`
 	LastTerm  uint64 `json:"last_term"`
@@ -68,7 +71,7 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("POST /check", p.withCore((*core).serveCheck))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
-	p.Admin.HandleFunc("POST /force", p.verb((*core).force))
+	p.addOverrideRoutes()
 }
 
 // withCore makes a handler that answers 503 and the reason if the log is closed or serve fails.
@@ -104,10 +107,11 @@ func (p *process) status() Status {
 	}
 	c.mu.Lock()
 	node, role := c.node.Status(), c.role
+	cutOff, isolated := c.cutOffLocked(node)
 	c.mu.Unlock()
 	stats := c.store.Load().Stats()
 
-	s.Waiting, s.Healthy = node.Waiting, role.healthy
+	s.Waiting, s.Healthy, s.History, s.CutOff = node.Waiting, role.healthy, node.Name(), cutOff
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.LiveBytes+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
@@ -117,6 +121,8 @@ func (p *process) status() Status {
 	switch {
 	case role.serving:
 		s.Role = RoleLeader
+	case role.readable && isolated:
+		s.Waiting = "cannot talk to " + strings.Join(cutOff, ", ")
 	case role.readable:
 		s.Role = RoleFollower
 	case s.Waiting == "":
@@ -169,15 +175,6 @@ func (c *core) handOverTo(r *http.Request) error {
 		return errors.New("no replica that was asked for is ready to lead")
 	}
 	return nil
-}
-
-func (c *core) force(r *http.Request) error {
-	epoch, err := strconv.ParseUint(r.FormValue("epoch"), 10, 64)
-	if err != nil {
-		return fmt.Errorf("epoch: %w", err)
-	}
-	c.drive(func(n *consensus.Node) { err = n.Force(epoch) })
-	return err
 }
 
 // changeMembers takes one step towards the replicas that the cluster file lists, and succeeds once there.

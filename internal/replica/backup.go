@@ -29,7 +29,16 @@ func Summarize(s state.Stats) StateSummary {
 	return StateSummary{Revision: s.Revision, Keys: s.Keys, Epoch: s.Epoch}
 }
 
-// serveIndex answers with a log index that covers every acknowledged write. Only a leader that a majority confirms can.
+// A Mark is a place in one history's log.
+type Mark struct {
+	History uint64 `json:"history"`
+	Index   uint64 `json:"index"`
+}
+
+// Query returns the mark as GET /state takes it.
+func (m Mark) Query() string { return fmt.Sprintf("history=%d&since=%d", m.History, m.Index) }
+
+// serveIndex answers with a Mark that covers every acknowledged write. Only a leader that a majority confirms can.
 func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
 	confirmed := make(chan bool, 1)
 	c.readAfterWrites(func(ok bool) { confirmed <- ok })
@@ -38,17 +47,21 @@ func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
 		if !ok {
 			return errors.New("this replica does not lead")
 		}
-		return json.NewEncoder(w).Encode(c.status().Applied)
+		s := c.status()
+		return json.NewEncoder(w).Encode(Mark{s.History, s.Applied})
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}
 }
 
-// serveState streams the whole state, compressed, for a backup. It holds every entry up to the index "since".
+// serveState streams the whole state, compressed, for a backup. It holds every entry up to the request's Mark.
 func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	since, err := strconv.ParseUint(r.FormValue("since"), 10, 64)
 	if err != nil {
 		return fmt.Errorf("since: %w", err)
+	}
+	if r.FormValue("history") != strconv.FormatUint(c.status().History, 10) {
+		return errors.New("this replica holds data from another restore or recovery than its leader")
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()

@@ -3,6 +3,7 @@ package replica_test
 import (
 	"bufio"
 	"bytes"
+	"encoding/json"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -23,15 +24,14 @@ import (
 // copyState returns a replica's state as a backup would take it.
 func (s *testShard) copyState(from *topology.Replica) []byte {
 	s.t.Helper()
-	var index string
+	var mark replica.Mark
 	s.await("the leader's index", func() bool {
 		answer := s.admin(s.leader(), http.MethodGet, "/index")
-		index = strings.TrimSpace(answer.Body.String())
-		return answer.Code == http.StatusOK
+		return answer.Code == http.StatusOK && json.Unmarshal(answer.Body.Bytes(), &mark) == nil
 	})
 	server := httptest.NewServer(s.running[from].admin)
 	defer server.Close()
-	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, server.URL+"/state?since="+index, nil)
+	request, err := http.NewRequestWithContext(s.t.Context(), http.MethodGet, server.URL+"/state?"+mark.Query(), nil)
 	s.must(err)
 	response, err := server.Client().Do(request)
 	s.must(err)

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"hash/crc64"
 	"io"
 
 	"keyspace/internal/disk"
@@ -25,8 +26,7 @@ func Found(cluster *topology.Cluster, id, dataDir string) error {
 // FoundFrom is Found for a shard that starts with the state that writeState writes.
 //
 // If epoch is above that state's own, the first leader jumps the revision before it
-// serves. Replicas founded in one epoch must be given the same state; those of a
-// lower epoch drop theirs and copy it, once a majority is in the higher one.
+// serves. Once a majority that was given the same state serves, any other replica drops its own and copies it.
 func FoundFrom(cluster *topology.Cluster, id, dataDir string, epoch uint64, writeState func(io.Writer) error) error {
 	self, err := find(cluster, id)
 	if err != nil {
@@ -36,12 +36,14 @@ func FoundFrom(cluster *topology.Cluster, id, dataDir string, epoch uint64, writ
 	if err := wal.RemoveMachineWitness(identity(cluster, self), dataDir); err != nil {
 		return err
 	}
-	if err := wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), writeState); err != nil || epoch == 0 {
+	origin := crc64.New(crc64.MakeTable(crc64.ECMA))
+	hashState := func(w io.Writer) error { return writeState(io.MultiWriter(w, origin)) }
+	if err := wal.Found(disk.OS(), dataDir, identity(cluster, self), members(self.Shard), hashState); err != nil || epoch == 0 {
 		return err
 	}
 	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, self)})
 	if err != nil {
 		return err
 	}
-	return errors.Join(log.SetEpoch(epoch), log.Close())
+	return errors.Join(log.SetLineage(wal.Lineage{History: wal.History{Epoch: epoch}, Origin: origin.Sum64()}), log.Close())
 }

@@ -30,6 +30,7 @@ type peer struct {
 
 	// The core's lock guards these.
 	conn        *link.Conn // nil while there is none
+	listening   int        // connections that it has dialed
 	namedCommit uint64     // the highest commit index in an append for it
 }
 
@@ -87,8 +88,9 @@ func (c *core) keepConnected(p *peer) {
 }
 
 func (c *core) servePeer(conn *link.Conn, from uint64) {
+	c.drive(func(*consensus.Node) { c.peers[from].listening++ })
 	defer c.drive(func(n *consensus.Node) {
-		if c.ctx.Err() == nil {
+		if c.peers[from].listening--; c.ctx.Err() == nil {
 			n.PeerLost(from)
 		}
 	})
@@ -108,6 +110,16 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 		}
 		wasBehind = lo < hi
 	}
+}
+
+// cutOffLocked names the peers with which a connection is missing, and reports whether that keeps this replica from following a leader.
+func (c *core) cutOffLocked(node consensus.Status) (names []string, isolated bool) {
+	for _, r := range c.self.Shard.Replicas {
+		if p := c.peers[r.RaftID]; p != nil && (p.conn == nil || p.listening == 0) {
+			names, isolated = append(names, r.ID), isolated || node.Leaderless || node.Leader == r.RaftID
+		}
+	}
+	return names, isolated
 }
 
 func receiveMessage(conn *link.Conn) (consensus.Message, error) {

@@ -149,7 +149,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	}
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	beacon := shardapi.Beacon{
-		Epoch: status.Epoch, Term: c.role.term, Index: status.Applied.Index,
+		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: c.role.healthy,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.BudgetBytes,
 	}

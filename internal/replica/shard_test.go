@@ -32,6 +32,7 @@ type testShard struct {
 	t         *testing.T
 	cluster   *topology.Cluster
 	dir       string
+	dirs      []string // used before dir
 	budget    int64
 	client    *shardclient.Client
 	stalls    atomic.Int64 // leaders that logged that they had fallen behind
@@ -54,7 +55,9 @@ func startShard(t *testing.T, budget int64) *testShard {
 		s.client.Close()
 		for _, r := range s.replicas() {
 			s.stop(r)
-			s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
+			for _, dir := range append(s.dirs, s.dir) {
+				s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, filepath.Join(dir, r.ID)))
+			}
 		}
 	})
 	for _, r := range s.replicas() {
@@ -129,10 +132,11 @@ func (s *testShard) logger(name string) *slog.Logger {
 func (s *testShard) start(r *topology.Replica) {
 	ctx, cancel := context.WithCancel(context.Background())
 	admin, stopped := http.NewServeMux(), make(chan struct{})
+	dataDir, runDir := s.dataDir(r), s.dir
 	go func() {
 		defer close(stopped)
 		err := replica.Run(ctx, replica.Options{
-			Cluster: s.cluster, ID: r.ID, DataDir: s.dataDir(r), RunDir: s.dir, BudgetBytes: s.budget, HistoryBytes: 1 << 20,
+			Cluster: s.cluster, ID: r.ID, DataDir: dataDir, RunDir: runDir, BudgetBytes: s.budget, HistoryBytes: 1 << 20,
 			Log: s.logger(r.ID), Admin: admin, Metrics: prometheus.NewRegistry(),
 		})
 		if err != nil {

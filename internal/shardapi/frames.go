@@ -74,8 +74,8 @@ type ReadRequest struct {
 
 // A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters. The zero Reign is nobody's.
 type Reign struct {
-	Epoch, Term, Leader uint64
-	Voters              int
+	History, Term, Leader uint64
+	Voters                int
 }
 
 // Witnesses returns how many other voters make a majority with the leader.
@@ -84,7 +84,7 @@ func (r Reign) Witnesses() int { return r.Voters / 2 }
 // Append appends the request's encoding to b.
 func (q ReadRequest) Append(b []byte) []byte {
 	b = codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable)
-	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.Epoch), q.Reign.Term)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	return append(codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters)), q.Body...)
 }
 
@@ -93,7 +93,7 @@ func ParseReadRequest(b []byte) (ReadRequest, error) {
 	r := codec.NewReader(b)
 	q := ReadRequest{
 		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), MinRevision: r.Int(),
-		Reign: Reign{Epoch: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
+		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
 	}
 	return q, r.Err()
 }
@@ -117,7 +117,8 @@ func ParseReadAnswer(b []byte) (ReadAnswer, error) {
 // A Beacon is a replica's account of itself. Each router gets one several times
 // a second, and at once when the replica's role changes.
 type Beacon struct {
-	Epoch, Term, Index uint64
+	History            uint64 // replicas that differ in it do not hold the same data
+	Term, Index        uint64
 	Serving            bool          // it leads in Term, and takes writes and linearizable reads
 	Readable           bool          // it takes other reads
 	Healthy            bool          // it is applying new entries
@@ -129,7 +130,7 @@ type Beacon struct {
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.Epoch), n.Term), n.Index)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), int64(n.Window))
 	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
@@ -139,7 +140,7 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
-		Epoch: r.Uint(), Term: r.Uint(), Index: r.Uint(),
+		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(),
 		Clock: time.Duration(r.Int()), Window: int(r.Int()),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),

@@ -52,6 +52,7 @@ func (c *contact) clockAt(t time.Duration) time.Duration {
 
 // routes says where requests go. It is never changed once published.
 type routes struct {
+	history    history
 	leader     *replica
 	leaderLost time.Duration   // when there was last a leader, while there is none
 	grace      time.Duration   // how long after that requests still wait
@@ -71,18 +72,37 @@ func (c *Client) forgiveSilenceLocked(now time.Duration) {
 	c.writer.leaderLost = now
 }
 
+// A history is the line of the shard's life that the Client takes for the present one.
+type history struct {
+	name      uint64
+	confirmed bool // a majority has named it
+}
+
+// chooseHistoryLocked follows the majority. Until one has been heard, it follows as many readable replicas as it can.
+func (c *Client) chooseHistoryLocked(chosen history) history {
+	most := 0
+	for _, r := range c.replicas {
+		b, count := r.contact.beacon, 0
+		for _, other := range c.replicas {
+			if other.contact.conn != nil && other.contact.beacon.History == b.History {
+				count++
+			}
+		}
+		if majority := count > len(c.replicas)/2; b.Readable && count > most && (majority || !chosen.confirmed) {
+			chosen, most = history{b.History, majority}, count
+		}
+	}
+	return chosen
+}
+
 // chooseRoutesLocked works out the routes from the latest beacons.
 func (c *Client) chooseRoutesLocked(now time.Duration) {
-	var epoch uint64
-	for _, r := range c.replicas {
-		epoch = max(epoch, r.contact.beacon.Epoch)
-	}
 	old := c.routes.Load()
-	next := &routes{news: old.news, replaced: old.replaced}
+	next := &routes{history: c.chooseHistoryLocked(old.history), news: old.news, replaced: old.replaced}
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
-		if !b.Readable || b.Epoch < epoch || now-r.contact.heardAt > silentAfter {
+		if !b.Readable || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
 			continue
 		}
 		usable++

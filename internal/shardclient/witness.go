@@ -17,7 +17,7 @@ const (
 
 // askWitnessed is ask for a linearizable read. It returns Resend unless enough followers vouch for the leader.
 func (c *Client) askWitnessed(ctx context.Context, routes *routes, q Read) result {
-	reign := shardapi.Reign{Epoch: routes.news.Epoch, Term: routes.news.Term, Leader: routes.leader.id, Voters: len(c.replicas)}
+	reign := shardapi.Reign{History: routes.news.History, Term: routes.news.Term, Leader: routes.leader.id, Voters: len(c.replicas)}
 	q.reign = reign
 	asked := c.send(routes.leader, q, make(chan result, 1))
 	defer asked.forget()

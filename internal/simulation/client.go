@@ -94,7 +94,7 @@ func (c *client) readWitnessed(r request) {
 		return
 	}
 	status := source.node.Status()
-	reign := shardapi.Reign{Epoch: status.Epoch, Term: status.Term, Leader: status.Leader, Voters: len(source.members)}
+	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: status.Leader, Voters: len(source.members)}
 	var answer *shardapi.Reply
 	witnesses := 0
 	for _, m := range c.machines {

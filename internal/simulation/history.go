@@ -75,7 +75,7 @@ func (h *history) checkStatus(id uint64, s consensus.Status) {
 	if s.Leader != id {
 		return
 	}
-	term := [2]uint64{s.Epoch, s.Term}
+	term := [2]uint64{s.Name(), s.Term}
 	if other := h.leaders[term]; other == 0 {
 		h.leaders[term] = id
 		h.counts["leader elected"]++

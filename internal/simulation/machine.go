@@ -6,6 +6,7 @@ import (
 	"syscall"
 	"time"
 
+	"keyspace/internal/consensus"
 	"keyspace/internal/disk"
 	"keyspace/internal/state"
 	"keyspace/internal/wal"
@@ -37,9 +38,10 @@ type machine struct {
 
 	// The faults in force.
 	paused, diskStalled, applyStalled, diskSlow, diskFull int
-	fuse                                                  int    // disk operations until blow, if positive
-	blow                                                  func() // runs in place of that operation, which fails
-	diskFailed                                            bool   // since the process started
+	fuse                                                  int                          // disk operations until blow, if positive
+	blow                                                  func()                       // runs in place of that operation, which fails
+	loses                                                 func(consensus.Message) bool // of those that it sends; may be nil
+	diskFailed                                            bool                         // since the process started
 }
 
 func newMachine(w *world, id uint64) *machine {

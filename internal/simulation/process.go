@@ -112,7 +112,7 @@ func overWire(m consensus.Message) func() consensus.Message {
 }
 
 func (p *process) Send(to uint64, m consensus.Message) {
-	if !slices.Contains(p.members, to) {
+	if !slices.Contains(p.members, to) || (p.loses != nil && p.loses(m)) {
 		return
 	}
 	decode := overWire(m)

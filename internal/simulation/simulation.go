@@ -169,6 +169,11 @@ func (w *world) forceRecovery() bool {
 		if m.process.node.Force(w.history.epoch+1) == nil {
 			w.note("forced recovery", "replica", m.id)
 			w.history.beginEpoch()
+			for _, other := range w.machines {
+				if other != m && (w.chance(0.8) || int(other.id) <= len(w.machines)/2+1) {
+					_ = other.process.node.Yield(w.history.epoch) // one that refuses gives way to the majority
+				}
+			}
 			for _, c := range w.clients {
 				c.restart()
 			}

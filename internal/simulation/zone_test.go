@@ -26,11 +26,18 @@ func eachZoneLoss(t *testing.T, test func(w *world, replicas []*machine, seed ui
 func TestTheLongestLogDoesNotWaitForItsTurn(t *testing.T) {
 	eachZoneLoss(t, func(w *world, replicas []*machine, seed uint64) {
 		leader, last := replicas[0], replicas[4]
+		for _, m := range replicas {
+			m.syncTakes = 2 * time.Millisecond // the limit below leaves no room for the slowest disks' four syncs
+		}
+		leader.process.node.SetIdle(false) // as the write does
+		w.runFor(w.network.latency)
 		for _, m := range replicas[1:4] {
 			w.network.sever(route{leader.id, m.id}, false)
 		}
 		behind := func(m *machine) bool { return m.process.node.Status().Last.Before(last.process.node.Status().Last) }
 		w.runFor(w.network.latency)
+		_, err := leader.process.node.Propose(nil)
+		must(err)
 		w.require(time.Second, "nothing was written", func() bool { return behind(replicas[1]) && behind(replicas[2]) })
 		leader.paused++
 		replicas[3].paused++

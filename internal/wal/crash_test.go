@@ -65,12 +65,12 @@ func randomCall(t *testing.T, r *rand.Rand, l *Log, m model) (model, error) {
 		return m, l.Truncate(r.Uint64N(m.last() + 5))
 	case n == 6:
 		m.epoch++
-		return m, l.SetEpoch(m.epoch)
+		return m, l.SetLineage(Lineage{History: History{Epoch: m.epoch}})
 	case n == 7:
 		m.lost = false
 		return m, l.MarkProven()
 	case n == 8 && r.IntN(3) == 0:
-		return model{epoch: m.epoch + 1, lost: true}, errors.Join(l.Discard(m.epoch+1), ErrClosed)
+		return model{epoch: m.epoch + 1, lost: true}, errors.Join(l.Discard(History{Epoch: m.epoch + 1}), ErrClosed)
 	}
 	var msgs []*raftpb.Message
 	for range 1 + r.IntN(3) {

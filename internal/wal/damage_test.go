@@ -246,7 +246,7 @@ func TestFullDisk(t *testing.T) {
 
 func TestForeignFilesAreRefusedAndKept(t *testing.T) {
 	for naming, header := range map[string][]byte{
-		"format version 2": encodeHeader(segmentMagic, 2, testID),
+		"format version 9": encodeHeader(segmentMagic, 9, testID),
 		"replica 3":        encodeHeader(segmentMagic, formatVersion, Identity{"c", "leases", 3}),
 		`cluster "other"`:  encodeHeader(segmentMagic, formatVersion, Identity{"other", "leases", 2}),
 	} {

@@ -30,8 +30,9 @@
 // the whole manifest, then a run of consecutive entries that replaces any at or
 // above its first index:
 //
-//	manifest | first index | count | (term | type | data)...
+//	manifest | first index | count | (term | type | data)... | trailer
 //
+// The trailer is more of the manifest, which format 1 lacks and reads as zeros.
 // So a write is atomic, and the last one names every file that must exist.
 //
 // A power cut leaves each sector of the last write either complete or blank. An

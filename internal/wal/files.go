@@ -34,7 +34,7 @@ func (id Identity) String() string {
 func (id Identity) anyReplica() Identity { return Identity{Cluster: id.Cluster, Shard: id.Shard} }
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	headerBytes   = disk.SectorBytes
 	maxNameBytes  = 400 // of cluster and shard together, so that a header holds them
 
@@ -65,8 +65,8 @@ func checkHeader(path string, b []byte, magic string, want Identity) error {
 		return corrupt(path, 0, "bad file header")
 	}
 	r := codec.NewReader(b[4+len(magic) : headerBytes])
-	if version := r.Uint(); version != formatVersion {
-		return fmt.Errorf("%s has format version %d, and this build reads version %d", path, version, formatVersion)
+	if version := r.Uint(); version == 0 || version > formatVersion {
+		return fmt.Errorf("%s has format version %d, and this build reads versions up to %d", path, version, formatVersion)
 	}
 	if got := (Identity{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), Replica: r.Uint()}); got != want {
 		return fmt.Errorf("%s belongs to %v, not to %v", path, got, want)

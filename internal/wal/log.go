@@ -69,9 +69,9 @@ type Standing struct {
 	Proven bool
 	// Lost: the log is known or suspected to lack some of that. It stays so,
 	// through restarts, until MarkProven.
-	Lost  bool
-	Why   string // it is not Proven
-	Epoch uint64
+	Lost bool
+	Why  string // it is not Proven
+	Lineage
 }
 
 // Standing never waits for the disk.
@@ -79,7 +79,7 @@ func (l *Log) Standing() Standing {
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	s := Standing{Proven: v.proven, Lost: v.lost, Epoch: v.epoch}
+	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage}
 	switch {
 	case v.lost:
 		s.Why = cmp.Or(v.whyLost, "the log lost data before this start")
@@ -94,11 +94,6 @@ func (l *Log) MarkProven() error {
 	return l.amend(func(c *change) { c.lost, c.prove = false, true })
 }
 
-// SetEpoch durably stores the number that Standing reports.
-func (l *Log) SetEpoch(epoch uint64) error {
-	return l.amend(func(c *change) { c.epoch = epoch })
-}
-
 // amend writes the manifest as edit leaves it.
 func (l *Log) amend(edit func(*change)) error {
 	l.tail.Lock()
@@ -109,15 +104,15 @@ func (l *Log) amend(edit func(*change)) error {
 }
 
 // Discard sets every file aside, so that the next Open finds an empty log that
-// is Lost, in the given epoch. This Log must then be closed.
-func (l *Log) Discard(epoch uint64) error {
+// is Lost, in the given history. This Log must then be closed.
+func (l *Log) Discard(h History) error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
 	if err := l.Err(); err != nil {
 		return err
 	}
 	l.fail(ErrClosed)
-	return l.startAfresh(epoch)
+	return l.startAfresh(h)
 }
 
 // Sizes are in bytes on disk.

@@ -99,7 +99,7 @@ func (l *Log) recover() error {
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errNoSegments) {
 		l.log.Error("starting with an empty log, to be rebuilt from peers", "dir", l.dir.path, "cause", err)
 		l.view.whyLost = err.Error()
-		if err := l.startAfresh(m.epoch); err != nil {
+		if err := l.startAfresh(m.lineage.History); err != nil {
 			return err
 		}
 		seen = Testimony{}
@@ -232,7 +232,7 @@ func (l *Log) removeUnused(h history, m manifest) error {
 
 // startAfresh replaces the log with an empty one that is Lost. The new segment
 // comes first and takes the highest number, so that the switch is atomic.
-func (l *Log) startAfresh(epoch uint64) error {
+func (l *Log) startAfresh(h History) error {
 	numbers, err := l.dir.numbers(segmentSuffix)
 	if err != nil {
 		return err
@@ -242,7 +242,7 @@ func (l *Log) startAfresh(epoch uint64) error {
 		return err
 	}
 	// Past the witness too, so that a copy of the old log will be behind it.
-	m := manifest{run: l.run, firstWrite: slices.Max(append(numbers, seen.Write)) + 1, epoch: epoch, lost: true}
+	m := manifest{run: l.run, firstWrite: slices.Max(append(numbers, seen.Write)) + 1, lineage: Lineage{History: h}, lost: true}
 	if err := l.dir.createLog(m); err != nil {
 		return err
 	}

@@ -19,7 +19,7 @@ type manifest struct {
 	snapshot   entryID // zero if there is none
 	base       entryID // the entry before the first that is kept; at most snapshot
 	firstWrite uint64  // earlier writes are void, and their segments need not exist
-	epoch      uint64
+	lineage    Lineage
 	lost       bool
 	sealed     bool // this write ends its segment, and the next segment exists
 }
@@ -27,8 +27,13 @@ type manifest struct {
 func (m *manifest) numbers() [11]*uint64 {
 	return [...]*uint64{
 		&m.run, &m.priorRun, &m.term, &m.vote, &m.commit, &m.snapshot.index, &m.snapshot.term,
-		&m.base.index, &m.base.term, &m.firstWrite, &m.epoch,
+		&m.base.index, &m.base.term, &m.firstWrite, &m.lineage.Epoch,
 	}
+}
+
+// trailer returns the numbers that follow a write's entries. Format 1 has none.
+func (m *manifest) trailer() []*uint64 {
+	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token}
 }
 
 // A slot says where one entry is.
@@ -66,6 +71,11 @@ func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segmen
 		slots = append(slots, slot{e.GetTerm(), segment, payloadOffset(fileOffset) + buf.payload, uint32(len(e.Data)), e.GetType()})
 		buf.add(e.Data)
 	}
+	b = b[:0]
+	for _, field := range m.trailer() {
+		b = codec.AppendUint(b, *field)
+	}
+	buf.add(b)
 	return slots
 }
 
@@ -82,6 +92,11 @@ func parseRecord(payload []byte, segment uint64, fileOffset int64) (record, erro
 		term, kind, size := r.Uint(), raftpb.EntryType(r.Byte()), len(r.Bytes())
 		offset := payloadOffset(fileOffset) + int64(len(payload)-r.Len()-size)
 		rec.slots[i] = slot{term, segment, offset, uint32(size), kind}
+	}
+	for _, field := range rec.trailer() {
+		if r.Len() > 0 { // format 1 ends here, or has the zeros that fill its sector
+			*field = r.Uint()
+		}
 	}
 	return rec, r.Err()
 }

@@ -1,0 +1,40 @@
+package consensus
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// stuckTicks is how long a leader may commit nothing. Even an idle one proposes far more often.
+const stuckTicks = 40
+
+// A headway is the last sign that a leader was getting anywhere.
+type headway struct {
+	held uint64 // the index that a quorum of logs had reached
+	at   int
+}
+
+// resignIfStuck ends a leadership that commits nothing, without asking why. The next leader,
+// even if it is this replica again, starts afresh with every follower. Only a wait that any
+// other leader would share is excused.
+func (n *Node) resignIfStuck() {
+	match, rebuilding := map[uint64]uint64{}, map[uint64]bool{}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		match[id], rebuilding[id] = p.Match, p.State == tracker.StateSnapshot
+	})
+	held := reachedBy(n.quorum(), n.voters, func(id uint64) uint64 { return match[id] })
+	writable := 0
+	for _, id := range n.voters {
+		if p := n.peers[id]; id == n.id && n.health.disk.age(n.now) < stallTicks ||
+			id != n.id && n.now-p.heardAt < n.patience && p.diskTicks < stallTicks && !rebuilding[id] {
+			writable++
+		}
+	}
+	applying := n.commit == n.last.Index && len(n.health.apply) > 0 // and a follower that is quicker gets a handover
+	switch h := &n.health.headway; {
+	case held != h.held || writable < n.quorum() || applying || len(n.voters) == 1:
+		*h = headway{held, n.now}
+	case n.now-h.at >= stuckTicks+2*n.extraPatience():
+		n.resign("it has committed nothing")
+	}
+}

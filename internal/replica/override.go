@@ -1,0 +1,27 @@
+package replica
+
+import (
+	"fmt"
+	"net/http"
+	"strconv"
+
+	"keyspace/internal/consensus"
+)
+
+// addOverrideRoutes serves the orders by which an operator restarts a shard that is down.
+func (p *process) addOverrideRoutes() {
+	p.Admin.HandleFunc("POST /force", p.override("epoch", (*consensus.Node).Force))
+	p.Admin.HandleFunc("POST /yield", p.override("epoch", (*consensus.Node).Yield))
+}
+
+// override makes a handler for an order that takes one number.
+func (p *process) override(parameter string, order func(*consensus.Node, uint64) error) http.HandlerFunc {
+	return p.verb(func(c *core, r *http.Request) error {
+		value, err := strconv.ParseUint(r.FormValue(parameter), 10, 64)
+		if err != nil {
+			return fmt.Errorf("%s: %w", parameter, err)
+		}
+		c.drive(func(n *consensus.Node) { err = order(n, value) })
+		return err
+	})
+}

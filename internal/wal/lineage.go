@@ -1,0 +1,26 @@
+package wal
+
+// A History names one line of a shard's life. Each founding, restore and forced
+// recovery begins another. Logs of two histories have nothing to do with each other,
+// whatever terms and indexes they share.
+type History struct {
+	// Epoch is above that of every history that was known where this one began. It sets the first revision.
+	Epoch uint64
+	// ID is drawn at random. It is 0 until the founders have met, and in histories that log format 1 began.
+	ID uint64
+}
+
+// A Lineage says where a log comes from.
+type Lineage struct {
+	History
+	Origin uint64 // a hash of the backup that the log was founded from, or 0
+	Token  uint64 // this replica's share of the ID, if it was a founder
+}
+
+// SetLineage durably stores what Standing reports.
+func (l *Log) SetLineage(lineage Lineage) error {
+	return l.amend(func(c *change) { c.lineage = lineage })
+}
+
+// Name returns one number that tells this history from others.
+func (h History) Name() uint64 { return h.Epoch ^ h.ID }
