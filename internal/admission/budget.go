@@ -30,8 +30,9 @@ const (
 	reviewEvery = 250 * time.Millisecond
 	reviewStep  = 1.0 / 16
 
-	// An update that only changes a timestamp or a counter may grow by this much.
-	slightGrowth = 16
+	// A Budget tells so many tenants apart. Further ones are hashed into sharedClaimants.
+	maxClaimants    = 1 << 14
+	sharedClaimants = 1 << 10
 )
 
 // A Growth is what one put would add to a shard. Sizes are in the budget's bytes.
@@ -40,6 +41,9 @@ type Growth struct {
 	Held   int64         // by the tenant already
 	Bytes  int64         // less what the put replaces
 	TTL    time.Duration // 0 for none
+
+	Key      []byte
+	Replaces int64 // 0 if the key is new
 }
 
 // A Budget decides whose writes may grow a shard that is nearly full.
@@ -49,11 +53,15 @@ type Growth struct {
 // it would come to hold if all that it asks for were stored and lived out its
 // TTL, or what it does hold if that is more. Tenants are let in, the quietest
 // first, for as long as the free space covers what they have yet to add.
+//
+// The keys of a tenant that is kept out may still grow a little: see overdraft.
 type Budget struct {
 	bytes, reserve float64
+	overdraft      overdraft
 
 	mu            sync.Mutex
 	tenants       map[uint64]*claimant
+	newcomers     claimant // the first put of each tenant, or a flood could take a new name for each key
 	reviewedAt    time.Duration
 	reviewedFree  float64
 	usualLifetime float64 // of the last few hundred puts
@@ -83,33 +91,66 @@ func (b *Budget) Tight(usedBytes int64) bool {
 	return b.bytes-float64(usedBytes) <= b.reserve+followWithin*b.bytes
 }
 
-// AllowLease says whether a TTL lease may be granted. It has no tenant, so it is refused last.
-func (b *Budget) AllowLease(usedBytes int64) (retryAfter time.Duration, ok bool) {
-	if float64(usedBytes) >= b.bytes {
-		return jitter(budgetRetryHint), false
+// AllowLease says whether a TTL lease may be granted, given the bytes of the leases that have no key.
+// Those belong to no tenant, so they have a part of the budget of their own, and only half of it if the asker is busy.
+func (b *Budget) AllowLease(usedBytes, emptyBytes int64, busy bool) (retryAfter time.Duration, ok bool) {
+	free, most := b.bytes-float64(usedBytes), b.bytes/4
+	if free <= b.reserve {
+		most = b.reserve / 2
+	}
+	if busy {
+		most /= 2
+	}
+	if free+b.credit() <= 0 || float64(emptyBytes) >= most && (busy || free > b.reserve) {
+		return NoSpaceHint(), false
 	}
 	return 0, true
+}
+
+// NoSpaceHint returns the retry hint for a write that there is no room for.
+func NoSpaceHint() time.Duration { return jitter(budgetRetryHint) }
+
+// credit is the overdraft that is not held against those who keep within the budget.
+func (b *Budget) credit() float64 {
+	return min(float64(b.overdraft.total.Load()), mostOverdrawn*b.bytes)
 }
 
 // Allow says whether a put may go ahead. One that adds nothing always may.
 // Do not ask about the compaction key, which is how space is freed.
 func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter time.Duration, ok bool) {
-	if g.Bytes <= 0 {
-		return 0, true
-	}
-	b.mu.Lock()
-	defer b.mu.Unlock()
 	free := b.bytes - float64(usedBytes)
-	c := b.claimant(g.Tenant)
-	c.ask(now, g, b.horizon(g.TTL), b.bytes)
-	if now-b.reviewedAt >= reviewEvery || math.Abs(free-b.reviewedFree) > reviewStep*max(free, b.bytes/100) {
-		b.review(now, free)
+	slight := g.Replaces > 0 && g.Bytes <= slightGrowth
+	if free > b.reserve {
+		b.overdraft.settle()
 	}
-	renewal := g.Bytes <= slightGrowth && c.projected() < c.held
-	if free <= 0 || c.refused && !renewal && free <= b.reserve {
-		return jitter(budgetRetryHint), false
+	overdraws := func() bool { return g.Replaces > 0 && b.overdraft.draw(g, free > -mostOverdrawn*b.bytes) }
+	switch {
+	case g.Bytes <= 0:
+	case slight && (free > b.reserve || overdraws()):
+	case b.admits(now, free, g):
+		b.overdraft.paidFor(g)
+	case slight || !overdraws():
+		return NoSpaceHint(), false
 	}
 	return 0, true
+}
+
+// admits counts a put toward its tenant's claim, and returns the tenant's verdict.
+func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	credited, horizon := free+b.credit(), b.horizon(g.TTL)
+	if g.Held == 0 && b.tenants[g.Tenant] == nil {
+		if b.newcomers.ask(now, g, horizon, b.bytes); b.newcomers.projected() > b.reserve {
+			return free > b.reserve/2
+		}
+	}
+	c := b.claimant(g.Tenant)
+	c.ask(now, g, horizon, b.bytes)
+	if now-b.reviewedAt >= reviewEvery || math.Abs(credited-b.reviewedFree) > reviewStep*max(credited, b.bytes/100) {
+		b.review(now, credited)
+	}
+	return credited > 0 && (!c.refused || free > b.reserve)
 }
 
 // horizon returns how far ahead to plan for a put: its lifetime, or the flood's if that is shorter, since space frees then.
@@ -123,8 +164,8 @@ func (b *Budget) horizon(ttl time.Duration) float64 {
 
 func (b *Budget) claimant(tenant uint64) *claimant {
 	c := b.tenants[tenant]
-	if c == nil && len(b.tenants) >= maxFlows {
-		tenant %= sharedFlows
+	if c == nil && len(b.tenants) >= maxClaimants {
+		tenant %= sharedClaimants
 		c = b.tenants[tenant]
 	}
 	if c == nil {

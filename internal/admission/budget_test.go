@@ -34,7 +34,7 @@ func (f *filling) put(tenant uint64) bool {
 		f.used, f.stored = f.used-eventBytes, f.stored[1:]
 	}
 	if f.Tight(f.used) {
-		if _, ok := f.Allow(f.now, f.used, Growth{tenant, f.held[tenant], eventBytes, f.ttl}); !ok {
+		if _, ok := f.Allow(f.now, f.used, Growth{Tenant: tenant, Held: f.held[tenant], Bytes: eventBytes, TTL: f.ttl}); !ok {
 			return false
 		}
 	}
@@ -132,16 +132,16 @@ func TestLongLivedQuietEventsPassAShortLivedFlood(t *testing.T) {
 	b := NewBudget(budget, true)
 	for i := range int64(3000) {
 		now := time.Duration(i) * 10 * time.Millisecond
-		if _, ok := b.Allow(now, used, Growth{1, i * eventBytes, eventBytes, time.Hour}); !ok {
+		if _, ok := b.Allow(now, used, Growth{Tenant: 1, Held: i * eventBytes, Bytes: eventBytes, TTL: time.Hour}); !ok {
 			t.Fatalf("quiet event %d is refused", i)
 		}
 		for range 500 {
-			b.Allow(now, used, Growth{2, used, eventBytes, 30 * time.Second})
+			b.Allow(now, used, Growth{Tenant: 2, Held: used, Bytes: eventBytes, TTL: 30 * time.Second})
 		}
 	}
 }
 
-func TestFullBudgetTakesOnlyWhatAddsNothing(t *testing.T) {
+func TestFullBudgetTakesNoNewKey(t *testing.T) {
 	const budget = 1 << 20
 	b := NewBudget(budget, true)
 	if retryAfter, ok := b.Allow(0, budget, Growth{Bytes: 1}); ok || retryAfter <= 0 {
@@ -151,22 +151,22 @@ func TestFullBudgetTakesOnlyWhatAddsNothing(t *testing.T) {
 		t.Error("an update of the same size is refused")
 	}
 	// The largest tenant's renewals pass, though not its new keys.
-	for bytes, want := range map[int64]bool{1: true, 200: false} {
-		if _, ok := b.Allow(time.Second, budget*99/100, Growth{Held: budget / 2, Bytes: bytes}); ok != want {
-			t.Errorf("%d more bytes: allowed %v", bytes, ok)
+	for replaces, want := range map[int64]bool{500: true, 0: false} {
+		if _, ok := b.Allow(time.Second, budget*99/100, Growth{Held: budget / 2, Bytes: 1, Replaces: replaces}); ok != want {
+			t.Errorf("a byte in place of %d: allowed %v", replaces, ok)
 		}
 	}
 }
 
 func TestBudgetStateIsBounded(t *testing.T) {
 	b := NewBudget(1<<40, true)
-	for tenant := range uint64(3 * maxFlows) {
-		b.Allow(0, 1<<40-1<<37, Growth{Tenant: tenant<<16 | tenant, Bytes: eventBytes, TTL: time.Minute})
+	for tenant := range uint64(3 * maxClaimants) {
+		b.Allow(0, 1<<40-1<<37, Growth{Tenant: tenant<<16 | tenant, Held: 1, Bytes: eventBytes, TTL: time.Minute})
 	}
-	if n := len(b.tenants); n > maxFlows+sharedFlows {
+	if n := len(b.tenants); n > maxClaimants+sharedClaimants {
 		t.Errorf("%d tenants are followed", n)
 	}
-	if b.Allow(2*time.Minute, 1<<40-1<<37, Growth{Bytes: eventBytes}); len(b.tenants) != 1 {
+	if b.Allow(2*time.Minute, 1<<40-1<<37, Growth{Held: 1, Bytes: eventBytes}); len(b.tenants) != 1 {
 		t.Errorf("%d tenants are followed after two silent TTLs", len(b.tenants))
 	}
 }

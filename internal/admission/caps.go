@@ -118,11 +118,10 @@ func (c *Caps) active(now time.Time) (caps []*activeCap) {
 	return caps
 }
 
-// Allow reports whether a put may go on. The System and Critical levels are
-// never capped, so that no slip of an operator's can stop node leases.
-func (c *Caps) Allow(shard string, level Level, key []byte) (retryAfter time.Duration, ok bool) {
+// Allow reports whether a put may go on. Vital ones are never capped, so that no slip of an operator's can stop node leases.
+func (c *Caps) Allow(shard string, vital bool, key []byte) (retryAfter time.Duration, ok bool) {
 	byNamespace := *c.byNamespace.Load()
-	if len(byNamespace) == 0 || level <= Critical {
+	if len(byNamespace) == 0 || vital {
 		return 0, true
 	}
 	for _, a := range byNamespace[string(etcdwire.Namespace(key))] {

@@ -14,11 +14,11 @@ func TestCaps(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		expect := func(want int, shard string, level Level, key string) {
+		expect := func(want int, shard string, vital bool, key string) {
 			t.Helper()
 			allowed := 0
 			for range 1000 {
-				if _, ok := caps.Allow(shard, level, []byte(key)); ok {
+				if _, ok := caps.Allow(shard, vital, []byte(key)); ok {
 					allowed++
 				}
 				time.Sleep(ms)
@@ -28,21 +28,22 @@ func TestCaps(t *testing.T) {
 			}
 		}
 		set(Cap{Namespace: "shop", Shard: "events", PerSecond: 200, For: time.Minute})
-		expect(100, "events", Bulk, "/registry/events/shop/e")
-		expect(1000, "events", Bulk, "/registry/events/bank/e")
-		expect(1000, "pods", Normal, "/registry/pods/shop/p")
+		expect(100, "events", false, "/registry/events/shop/e")
+		expect(1000, "events", false, "/registry/events/bank/e")
+		expect(1000, "pods", false, "/registry/pods/shop/p")
 
 		for _, namespace := range []string{"shop", "minions", "kube-node-lease"} {
 			set(Cap{Namespace: namespace, For: time.Hour})
 		}
-		expect(0, "default", Normal, "/registry/example.com/widgets/shop/w")
-		expect(1000, "nodes", High, "/registry/minions/n1")
-		expect(1000, "leases", Critical, "/registry/leases/kube-node-lease/n1")
+		expect(0, "default", false, "/registry/example.com/widgets/shop/w")
+		expect(1000, "nodes", false, "/registry/minions/n1")
+		expect(1000, "leases", true, "/registry/leases/kube-node-lease/n1")
+		expect(0, "leases", false, "/registry/leases/kube-node-lease/new")
 
 		set(Cap{Namespace: "shop"})
-		expect(1000, "pods", Normal, "/registry/pods/shop/p")
+		expect(1000, "pods", false, "/registry/pods/shop/p")
 		time.Sleep(time.Minute)
-		expect(1000, "events", Bulk, "/registry/events/shop/e")
+		expect(1000, "events", false, "/registry/events/shop/e")
 		if left := caps.List(time.Now()); len(left) != 2 || left[0].For >= time.Hour {
 			t.Errorf("caps left: %+v", left)
 		}

@@ -11,7 +11,6 @@ import (
 	"keyspace/internal/faults"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state"
-	"keyspace/internal/topology"
 )
 
 const (
@@ -146,12 +145,8 @@ func (a *applier) offerSnapshot() {
 func (a *applier) planCompaction() {
 	if now := a.now(); now-a.checkedAt >= compactEvery {
 		a.checkedAt = now
-		store, room := a.store.Load(), a.HistoryBytes
-		if a.self.Shard.Class == topology.Normal {
-			// A long list, and the watch that follows it, need all the history that memory allows.
-			room += max(0, a.BudgetBytes-budgetUsed(store.Stats()))
-		}
-		a.compactTo.Store(store.CompactionDue(a.self.Shard.HistoryAge, room))
+		store := a.store.Load()
+		a.compactTo.Store(store.CompactionDue(a.historyLimits(store)))
 	}
 }
 

@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/admission"
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
 	"keyspace/internal/state"
@@ -34,11 +33,11 @@ var errStopping = errors.New("stopping")
 // A core is the replica during one opening of its log.
 type core struct {
 	*process
-	log    *wal.Log
-	ahead  *readAheadLog
-	store  atomic.Pointer[state.Store]
-	peers  map[uint64]*peer
-	budget *admission.Budget
+	log     *wal.Log
+	ahead   *readAheadLog
+	store   atomic.Pointer[state.Store]
+	peers   map[uint64]*peer
+	account *account
 
 	diskJobs       *mailbox[consensus.DiskJob]
 	applyJobs      *mailbox[applyJob]
@@ -79,7 +78,6 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
-	c.budget = admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk)
 	c.tickedAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.self.Shard.Class, p.now())
 	c.proposer.wake, c.proposer.window = make(chan struct{}, 1), c.newWindow()
@@ -89,6 +87,9 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 		}
 	}
 	var err error
+	if c.account, err = newAccount(p); err != nil {
+		return nil, err
+	}
 	c.node, err = consensus.New(consensus.Config{
 		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},

@@ -36,7 +36,7 @@ func (p *process) registerMetrics() metrics {
 	gauge("revision", "The shard's revision here.", func() int64 { return p.storeStats().Revision })
 	gauge("keys", "Keys stored.", func() int64 { return p.storeStats().Keys })
 	gauge("ttl_leases", "TTL leases that have not ended.", func() int64 { return p.storeStats().Leases })
-	gauge("used_bytes", "Current keys, values and TTL leases with their overhead, which count against the budget.", func() int64 { return budgetUsed(p.storeStats()) })
+	gauge("used_bytes", "Current keys, values and TTL leases with their overhead, which count against the budget.", func() int64 { return p.storeStats().Used() })
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
 	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.BudgetBytes })
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })

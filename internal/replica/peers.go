@@ -20,6 +20,7 @@ const (
 	frameMessage = iota + 1
 	frameChunk
 	frameReceipt
+	frameDiskRoom
 )
 
 const chunkBytes = 256 << 10
@@ -96,7 +97,15 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 	})
 	defer c.ahead.readAhead(from, 0, 0, 0)
 	for wasBehind := false; ; {
-		m, err := receiveMessage(conn)
+		kind, payload, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		if kind == frameDiskRoom {
+			c.hearDiskRoom(from, payload)
+			continue
+		}
+		m, err := consensus.ParseMessage(payload)
 		if err != nil || m.From != from {
 			return
 		}

@@ -9,6 +9,7 @@ import (
 
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
 )
 
 // catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.
@@ -125,15 +126,30 @@ func (r *reader) inTime(q shardapi.ReadRequest) bool {
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
-	r.read(q.Op, q.Body, func(reply shardapi.Reply) {
+	r.readWithin(q.Op, q.Body, r.mostWork(q), func(reply shardapi.Reply) {
 		body := reply.Body
 		reply.Body = nil
 		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
 	})
 }
 
+// mostWork keeps a read that was taken for cheap from holding up the others on its connection.
+func (r *reader) mostWork(q shardapi.ReadRequest) int64 {
+	switch {
+	case q.Op != 0:
+		return 0
+	case r.bulk:
+		return 4 * shardapi.PageBytes // a page of the smallest keys
+	}
+	return state.CheapReadWork
+}
+
 // read lends use the state's reply, unless the connection closes before its turn.
 func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
+	return r.readWithin(op, body, 0, use)
+}
+
+func (r *reader) readWithin(op shardapi.Op, body []byte, mostWork int64, use func(shardapi.Reply)) (ok bool) {
 	slots := r.otherAnswers
 	if r.isQuick(op) {
 		slots = r.quickAnswers
@@ -147,7 +163,7 @@ func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok
 	}
 	buf := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buf)
-	reply := r.build(op, body, *buf)
+	reply := r.build(op, body, *buf, mostWork)
 	if !r.honours(r.claim) {
 		r.conn.Close()
 		return false
@@ -159,12 +175,12 @@ func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok
 	return true
 }
 
-func (r *reader) build(op shardapi.Op, body, buf []byte) shardapi.Reply {
+func (r *reader) build(op shardapi.Op, body, buf []byte, mostWork int64) shardapi.Reply {
 	if r.bulk {
 		r.bulkReads <- struct{}{}
 		defer func() { <-r.bulkReads }()
 	}
-	return r.store.Load().Read(op, body, buf)
+	return r.store.Load().ReadWithin(op, body, buf, mostWork)
 }
 
 func (r *reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {

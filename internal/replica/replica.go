@@ -59,6 +59,8 @@ type process struct {
 	started time.Time
 	metrics metrics
 
+	diskReserve diskReserve
+
 	core    atomic.Pointer[core]   // nil while the log is closed
 	trouble atomic.Pointer[string] // why it is closed
 }
@@ -108,6 +110,9 @@ func newProcess(o Options) (*process, error) {
 	class := self.Shard.Class
 	p.files, err = disk.ForReplica(disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class == topology.Critical, Bulk: class == topology.Bulk})
 	if err != nil {
+		return nil, err
+	}
+	if p.diskReserve, p.files, err = reserveDisk(p.files, o.DataDir, self, o.Cluster); err != nil {
 		return nil, err
 	}
 	p.witness, err = wal.MachineWitness(identity(o.Cluster, self), o.DataDir)

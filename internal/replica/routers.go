@@ -112,31 +112,20 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if !op.IsWrite() || op == shardapi.OpNewEpoch || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
-	if op == shardapi.OpLeaseGrant && !w.InDoubt {
-		if retryAfter, ok := in.budget.AllowLease(budgetUsed(in.store.Load().Stats())); !ok {
-			return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
+	if op == shardapi.OpPut || op == shardapi.OpTxn {
+		if in.request.Parse(op, w.Command.Body) != nil {
+			return shardapi.Reply{Code: shardapi.Malformed}
+		}
+		for i := range in.request.Ops {
+			if put := &in.request.Ops[i]; put.Kind == etcdwire.Put && !topology.EveryShardKey(put.Key) && !in.Cluster.MayStore(in.self.Shard, put.Key) {
+				return shardapi.Reply{Code: shardapi.WrongKey}
+			}
 		}
 	}
-	if op != shardapi.OpPut && op != shardapi.OpTxn {
-		return shardapi.Reply{}
+	if w.InDoubt {
+		return shardapi.Reply{} // it may be in the log already, and only the log can tell its router
 	}
-	if in.request.Parse(op, w.Command.Body) != nil {
-		return shardapi.Reply{Code: shardapi.Malformed}
-	}
-	for i := range in.request.Ops {
-		put := &in.request.Ops[i]
-		if put.Kind != etcdwire.Put || topology.EveryShardKey(put.Key) {
-			continue
-		}
-		if !in.Cluster.MayStore(in.self.Shard, put.Key) {
-			return shardapi.Reply{Code: shardapi.WrongKey}
-		}
-		// A write in doubt may be in the log already, and only the log can tell its router.
-		if retryAfter, ok := in.withinBudget(put, in.request.Creates(i)); !ok && !w.InDoubt {
-			return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
-		}
-	}
-	return shardapi.Reply{}
+	return in.afford(w)
 }
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.

@@ -84,14 +84,17 @@ func (c *core) snapshotDue() bool {
 	if c.self.Shard.Class != topology.Bulk && sizes.SinceSnapshot > max(c.stagger(longLogBytes), sizes.Snapshot) {
 		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
 	}
+	if room, keyBytes := c.measureDisk(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+keyBytes+keyBytes/4 &&
+		(sizes.SinceSnapshot > spareLogBytes || sizes.Snapshot > 2*allowance) {
+		return true
+	}
 	return sizes.Snapshot+sizes.SinceSnapshot > allowance &&
 		(sizes.SinceSnapshot > sizes.Snapshot/2 || sizes.Snapshot > 2*allowance)
 }
 
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
 func (c *core) saveSnapshot() error {
-	s := c.store.Load().Stats()
-	if s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2 {
+	if leanPromises(c.store.Load().Stats()) {
 		err := c.save((*state.Store).LeanSnapshot)
 		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
 			return err
@@ -99,6 +102,10 @@ func (c *core) saveSnapshot() error {
 		c.Log.Info("a snapshot will need its history", "why", err)
 	}
 	return c.save((*state.Store).Snapshot)
+}
+
+func leanPromises(s state.Stats) bool {
+	return s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2
 }
 
 func (c *core) save(take func(*state.Store) *state.Snapshot) error {

@@ -12,17 +12,23 @@ import (
 const (
 	keepLogFor        = 10 * time.Second // enough for a peer to restart
 	mostAllowances    = 4                // past this size, no log is kept for a follower that lags
-	leastFreePerSpare = 2                // bytes that stay free on the disk for each byte so kept
+	leastFreePerSpare = 2                // bytes that stay open to the log for each byte so kept
 	diskCheckEvery    = time.Second
+	shortCheckEvery   = 100 * time.Millisecond // while a disk of the shard is not ample
 )
 
 // truncateLoop is apart from snapshotLoop, since a disk fills fastest while a snapshot is being saved.
 func (c *core) truncateLoop() {
-	ticker := time.NewTicker(diskCheckEvery)
+	ticker := time.NewTicker(shortCheckEvery)
 	defer ticker.Stop()
 	var recent, mark uint64 // the applied index keepLogFor before markedAt, and at it
 	var markedAt time.Duration
 	for c.await(ticker.C) {
+		if c.shareDiskRoom() {
+			ticker.Reset(shortCheckEvery)
+		} else {
+			ticker.Reset(diskCheckEvery)
+		}
 		due := c.now()-markedAt >= keepLogFor
 		if due {
 			c.drive(func(n *consensus.Node) { recent, mark = mark, n.Status().Applied.Index })
@@ -44,8 +50,8 @@ func (c *core) neededFrom(from uint64) uint64 {
 
 func (c *core) spareLogCrowdsDisk() bool {
 	sizes := c.log.Sizes()
-	free, err := c.files.Free(c.DataDir)
-	return err != nil || leastFreePerSpare*(sizes.Total-sizes.Snapshot-sizes.SinceSnapshot) > free
+	room, _ := c.measureDisk()
+	return leastFreePerSpare*(sizes.Total-sizes.Snapshot-sizes.SinceSnapshot) > room.open
 }
 
 // truncateLog drops what the snapshot covers below keepFrom, and the rest too if that crowds the disk.

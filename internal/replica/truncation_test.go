@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keyspace/internal/disk"
+	"keyspace/internal/state"
 	"keyspace/internal/wal"
 )
 
@@ -38,7 +39,9 @@ func TestLogIsKeptForAFollowerOnlyWhileTheDiskHasRoom(t *testing.T) {
 		t.Fatal(err)
 	}
 
-	c := &core{process: &process{files: files, Options: Options{Log: slog.New(slog.DiscardHandler)}}, log: log}
+	c := &core{process: &process{files: files, Options: Options{Log: slog.New(slog.DiscardHandler)}, diskReserve: diskReserve{mates: 1}}, log: log}
+	c.store.Store(state.New())
+	defer c.store.Load().Close()
 	for _, step := range []struct {
 		freeEntries int64
 		first       uint64

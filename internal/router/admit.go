@@ -51,16 +51,27 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcd
 		c.record(traffic.Denied)
 		return claim{}, rpctypes.ErrGRPCPermissionDenied
 	}
+	return c, nil
+}
+
+// admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.
+func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.Span, size int) error {
+	renewal := admission.IsRenewal(c.ticket, request, size)
+	if renewal {
+		c.ticket = c.ticket.ForRenewal()
+	} else if c.ticket.Level == admission.Critical && size >= shardapi.CostlyWork {
+		c.ticket = c.ticket.Costly(0)
+	}
 	for i := range spans {
 		if !spans[i].Put {
 			continue
 		}
-		if retryAfter, ok := p.caps.Allow(s.Resource, ticket.Level, spans[i].Key); !ok {
+		if retryAfter, ok := p.caps.Allow(c.shard.Resource, renewal || c.ticket.Level == admission.System, spans[i].Key); !ok {
 			c.record(traffic.Capped)
-			return claim{}, outcome{shardapi.Refused, retryAfter}
+			return outcome{shardapi.Refused, retryAfter}
 		}
 	}
-	return c, nil
+	return nil
 }
 
 // count records how an admitted request ended.

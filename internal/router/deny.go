@@ -35,8 +35,8 @@ func (r *router) endRestrictedWatches() {
 }
 
 // leaseWithKeys answers a LeaseTimeToLive that asks for keys, unless verb is denied on one of them.
-func (p *port) leaseWithKeys(ctx context.Context, identity string, verb admission.Verb, id int64) (response, error) {
-	r, err := p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true))))
+func (p *port) leaseWithKeys(ctx context.Context, t admission.Ticket, identity string, verb admission.Verb, id int64) (response, error) {
+	r, err := p.home.answerLatest(ctx, t, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
 	if err == nil && p.reachesOthers {
 		var keys []byte
 		keys, err = p.keysOfCopies(ctx, id)

@@ -57,6 +57,9 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 	}
 	c.detour = d
 	if !request.ReadOnly() {
+		if err := p.admitWrite(&c, request, spans, len(call.Body())); err != nil {
+			return err
+		}
 		var lender *shard
 		if s != p.home && slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return s.Lease != 0 }) {
 			lender = p.home
@@ -68,7 +71,7 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 		Op: shardapi.OpReadTxn, Body: call.Body(), Linearizable: !request.Serializable(), Bulk: c.verb == admission.List,
 	}
 	c.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) {
-		reply, buffer := s.read(ctx, read)
+		reply, buffer := s.read(ctx, c.ticket, read)
 		room.keep(buffer)
 		return s.respond(reply)
 	})

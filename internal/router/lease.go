@@ -20,7 +20,7 @@ func (p *port) leaseGrant(call *rpc.Call) {
 	if id == 0 {
 		id = 1 + rand.Int64N(math.MaxInt64) // random, so that routers and shards need not agree on anything
 	}
-	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id), nil)
+	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow)), nil)
 }
 
 func (p *port) leaseRevoke(call *rpc.Call) {
@@ -36,7 +36,7 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {
 		if restricted {
-			if _, err := p.leaseWithKeys(ctx, identity, admission.Delete, id); err != nil {
+			if _, err := p.leaseWithKeys(ctx, c.ticket, identity, admission.Delete, id); err != nil {
 				return response{}, err
 			}
 		}
@@ -55,7 +55,7 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 	id, withKeys := fields[0], fields[1] != 0
 	c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
 		if withKeys {
-			return p.leaseWithKeys(ctx, trust.Identity(call.Peer().TLS), admission.Get, id)
+			return p.leaseWithKeys(ctx, c.ticket, trust.Identity(call.Peer().TLS), admission.Get, id)
 		}
 		return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, call.Body()))
 	})
@@ -64,7 +64,7 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 func (p *port) leaseLeases(call *rpc.Call) {
 	if c, _, ok := p.admitKeyless(call, admission.Lease); ok {
 		c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
-			return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseLeases, nil))
+			return p.home.answerLatest(ctx, c.ticket, shardapi.OpLeaseLeases, nil)
 		})
 	}
 }

@@ -99,7 +99,7 @@ func (p *port) alarm(call *rpc.Call) {
 func (p *port) hashKV(call *rpc.Call) {
 	if c, _, ok := p.admitKeyless(call, admission.List); ok {
 		c.serve(call, func(ctx context.Context) (response, error) {
-			return p.home.respond(p.home.readLatest(ctx, shardapi.OpHashKV, call.Body()))
+			return p.home.answerLatest(ctx, c.ticket, shardapi.OpHashKV, call.Body())
 		})
 	}
 }

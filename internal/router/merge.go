@@ -88,7 +88,7 @@ func (m *merge) open(ctx context.Context, piece topology.Piece) error {
 	for _, owner := range piece.Shards {
 		s := m.shard.router.shards[owner]
 		op.Revision = m.revisions[s]
-		h := &head{cursor: cursor{shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
+		h := &head{cursor: cursor{ticket: m.ticket, shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
 		if err := m.advance(ctx, h); err != nil {
 			return err
 		}

@@ -105,7 +105,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 }
 
 func (q *query) readOnePage(ctx context.Context, room *room, read shardclient.Read) (response, error) {
-	p := q.shard.readPage(ctx, read)
+	p := q.shard.readPage(ctx, q.ticket, read)
 	room.keep(p.buffer)
 	return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
 }

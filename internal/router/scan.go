@@ -35,7 +35,7 @@ func (q *query) scan(room *room) scan {
 	if q.pieces != nil {
 		return newMerge(q, room)
 	}
-	return &cursor{shard: q.shard, op: q.op, bulk: !q.small()}
+	return &cursor{shard: q.shard, ticket: q.ticket, op: q.op, bulk: !q.small()}
 }
 
 // stepBytes is about the most memory that one step of the scan needs.
@@ -58,8 +58,8 @@ type page struct {
 	err      error
 }
 
-func (s *shard) readPage(ctx context.Context, read shardclient.Read) page {
-	reply, buffer := s.read(ctx, read)
+func (s *shard) readPage(ctx context.Context, t admission.Ticket, read shardclient.Read) page {
+	reply, buffer := s.read(ctx, t, read)
 	p := page{revision: reply.Revision, buffer: buffer, err: errorOf(reply)}
 	if p.err == nil {
 		p.Page, p.err = shardapi.ParsePage(reply.Body)
@@ -70,6 +70,7 @@ func (s *shard) readPage(ctx context.Context, read shardclient.Read) page {
 // A cursor pages through a range of one shard, at one revision.
 type cursor struct {
 	shard  *shard
+	ticket admission.Ticket
 	op     etcdwire.Op // what is left to read
 	bulk   bool
 	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
@@ -114,7 +115,7 @@ func (c *cursor) readAhead(ctx context.Context, pass *admission.Pass) {
 	for !c.sum.done && len(c.ahead) < min(maxPagesAhead, 1+len(c.cuts)) && pass.TryGrow(shardapi.PageBytes) {
 		read, arrived := c.request(len(c.ahead)), make(chan page, 1)
 		c.ahead = append(c.ahead, arrived)
-		go func() { arrived <- c.shard.readPage(ctx, read) }()
+		go func() { arrived <- c.shard.readPage(ctx, c.ticket, read) }()
 	}
 }
 
@@ -123,7 +124,7 @@ func (c *cursor) next(ctx context.Context) ([]byte, *link.Buffer, error) {
 	if len(c.ahead) > 0 {
 		p, c.ahead = <-c.ahead[0], c.ahead[1:]
 	} else {
-		p = c.shard.readPage(ctx, c.request(0))
+		p = c.shard.readPage(ctx, c.ticket, c.request(0))
 	}
 	if p.err != nil {
 		return nil, nil, p.err

@@ -23,6 +23,9 @@ const listBytes = 512 << 20
 // maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
 const maxPageReads = 32
 
+// maxScans bounds a shard's reads in flight that scan many keys.
+const maxScans = 2
+
 // headerBytes is room for any response header.
 const headerBytes = 48
 
@@ -35,13 +38,14 @@ type shard struct {
 	meter     *traffic.Meter
 	pageReads chan struct{} // a token for each in flight
 	lists     *admission.Gate
+	scans     *admission.Gate // counts reads, not bytes
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), pageReads: make(chan struct{}, maxPageReads)}
+	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), scans: admission.NewGate(maxScans), pageReads: make(chan struct{}, maxPageReads)}
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
 		RestAfter: r.restAfter(of),
@@ -91,9 +95,33 @@ func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) sha
 	return s.client.Read(ctx, shardclient.Read{Op: op, Body: body, Linearizable: true})
 }
 
-// read serves a client's read. A serializable one goes to the leader after all
-// if it names a revision that the replica has not reached.
-func (s *shard) read(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+// read serves a client's read. One that scans many keys takes its turn with others of that kind, by what it costs.
+func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	read.Cheap = true
+	reply, buffer := s.ask(ctx, read)
+	if reply.Code != shardapi.Underpriced {
+		return reply, buffer
+	}
+	turn, err := s.scans.Enter(ctx, t.Costly(reply.Work), 1)
+	if err != nil {
+		o := outcomeOf(err)
+		return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}, nil
+	}
+	defer turn.Leave()
+	read.Cheap, read.Bulk = false, true
+	reply, buffer = s.ask(context.WithoutCancel(ctx), read) // the replica would go on, so the turn must last as long
+	turn.Hold(reply.Work)                                   // which Leave bills
+	return reply, buffer
+}
+
+// answerLatest answers a client's linearizable read.
+func (s *shard) answerLatest(ctx context.Context, t admission.Ticket, op shardapi.Op, body []byte) (response, error) {
+	reply, _ := s.read(ctx, t, shardclient.Read{Op: op, Body: body, Linearizable: true})
+	return s.respond(reply)
+}
+
+// ask puts a read to a replica. A serializable one goes to the leader after all if it names a revision that the replica has not reached.
+func (s *shard) ask(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Bulk {
 		select {
 		case s.pageReads <- struct{}{}:

@@ -43,6 +43,10 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.claim.count(shardapi.OK)
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
+	case reply.Code == shardapi.Underpriced:
+		w.claim.ticket = w.claim.ticket.Costly(reply.Work)
+		w.send(w.Op, w.Body)
+		return
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
 		go w.adoptAndResend()
 		return

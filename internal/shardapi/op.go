@@ -83,13 +83,14 @@ const (
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.
 const (
-	Refused  Code = iota + 64 // overload; see Reply.RetryAfter
-	NoSpace                   // the shard is at its byte budget; see Reply.RetryAfter
-	WrongKey                  // a key belongs to another shard
-	NoLeader                  // no replica could serve the request in time
-	Resend                    // between replica and shard client only: try again, perhaps elsewhere
-	Denied                    // in a router only: a rule denies one of the keys
-	Partial                   // between replica and shard client only: OK, and the read has more replies
+	Refused     Code = iota + 64 // overload; see Reply.RetryAfter
+	NoSpace                      // the shard is at its byte budget; see Reply.RetryAfter
+	WrongKey                     // a key belongs to another shard
+	NoLeader                     // no replica could serve the request in time
+	Resend                       // between replica and shard client only: try again, perhaps elsewhere
+	Denied                       // in a router only: a rule denies one of the keys
+	Partial                      // between replica and shard client only: OK, and the read has more replies
+	Underpriced                  // between replica and router only: ask again as a costly request of Reply.Work
 )
 
 // DidNotRun reports whether the attempt that got this code never reached the state's rules.

@@ -22,6 +22,8 @@ type Read struct {
 	MinRevision  int64
 	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
 	Bulk bool
+	// A Cheap read is answered Underpriced if it turns out to scan many keys.
+	Cheap bool
 	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
 	Partial func(shardapi.Reply)

@@ -42,6 +42,7 @@ type pendingReply struct {
 	code     shardapi.Code
 	revision int64
 	bodyEnd  int
+	work     int
 }
 
 // Apply runs an entry's commands, and then a bounded step of expiry and of
@@ -65,7 +66,7 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 		}
 		for i, start := 0, 0; answer != nil && i < len(w.replies); i++ {
 			r := w.replies[i]
-			answer(done+i, shardapi.Reply{Code: r.code, Revision: r.revision, Body: w.run.out[start:r.bodyEnd:r.bodyEnd]})
+			answer(done+i, shardapi.Reply{Code: r.code, Revision: r.revision, Work: r.work, Body: w.run.out[start:r.bodyEnd:r.bodyEnd]})
 			start = r.bodyEnd
 		}
 	}
@@ -108,8 +109,9 @@ func (s *Store) runStep(first int, quiet bool) {
 		}
 		x.request = w.parsed[inGroup]
 		s.db.Expect(inGroup)
+		start, written := len(x.out), s.db.Written()
 		o := s.runOnce(&commands[i])
-		w.replies = append(w.replies, pendingReply{o.code, o.revision, len(x.out)})
+		w.replies = append(w.replies, pendingReply{o.code, o.revision, len(x.out), x.takeWork(len(x.out)-start, s.db.Written()-written)})
 	}
 }
 

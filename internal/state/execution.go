@@ -28,11 +28,16 @@ type execution struct {
 	changes   int64  // made so far, all in the revision after x.revision
 	replaying bool
 
+	work     int64 // apart from the keys visited and the reply: see takeWork
+	mostWork int64 // past which a read gives up, or 0
+	gaveUp   bool
+
 	pinned bool // by a read that has paused
 }
 
 func (x *execution) reset(s *Store, out []byte) {
 	x.store, x.out = s, out[:0]
+	x.work, x.reader.Visited = 0, 0
 	x.reader.Reset(s.db)
 	x.begin()
 }
@@ -300,6 +305,7 @@ func (x *execution) put(op *etcdwire.Op) {
 		old := x.reader.Get(op.Key, mvcc.At(x.revision))
 		if op.IgnoreValue {
 			kv.Value = old.Value()
+			x.work += old.Size()
 		}
 		if op.IgnoreLease {
 			kv.Lease = old.Lease()

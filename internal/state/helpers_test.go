@@ -52,7 +52,7 @@ func (s *shard) apply(commands ...shardapi.Command) (replies []shardapi.Reply) {
 		if i != len(replies) || s.Stats().Revision < r.Revision {
 			s.Errorf("reply %d came as number %d, or before its revision was published", len(replies), i)
 		}
-		r.Body = append([]byte{}, r.Body...)
+		r.Body, r.Work = append([]byte{}, r.Body...), 0 // the work is no part of the outcome
 		replies = append(replies, r)
 	})
 	if err != nil {

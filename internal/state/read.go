@@ -20,6 +20,14 @@ var readExecutions = sync.Pool{New: func() any {
 // Read answers a read from the state as it is when the call begins. The reply's
 // body is built in buf if it fits. OpChanges does not wait.
 func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
+	reply := s.ReadWithin(op, body, buf, 0)
+	reply.Work = 0
+	return reply
+}
+
+// ReadWithin is Read that also tells its work, which differs between replicas. Unless mostWork is 0, it answers Underpriced to a read that scans
+// many keys for each that it returns, and gives up likewise once its scans have taken mostWork.
+func (s *Store) ReadWithin(op shardapi.Op, body, buf []byte, mostWork int64) shardapi.Reply {
 	var x *execution
 	var loading bool
 	if op == shardapi.OpChanges {
@@ -28,6 +36,7 @@ func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
 		x = s.beginRead(buf)
 	}
 	defer x.endRead()
+	x.mostWork = mostWork
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)
@@ -35,12 +44,14 @@ func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
 	switch {
 	case s.closed || x.incomplete():
 		return shardapi.Reply{Code: shardapi.Resend}
+	case x.gaveUp:
+		code, x.out = shardapi.Underpriced, x.out[:0]
 	case code == shardapi.Compacted:
 		x.out = codec.AppendInt(x.out[:0], max(x.compacted, 0))
 	case code != shardapi.OK:
 		x.out = x.out[:0]
 	}
-	return shardapi.Reply{Code: code, Revision: x.revision, Body: x.out}
+	return shardapi.Reply{Code: code, Revision: x.revision, Work: x.takeWork(len(x.out), 0), Body: x.out}
 }
 
 // beginRead returns with the store's lock held. The store may be closed.
@@ -67,7 +78,7 @@ func (x *execution) endRead() {
 	if x.pinned {
 		x.store.pins.remove(x.kept)
 	}
-	x.out, x.pinned = nil, false
+	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, false
 	readExecutions.Put(x)
 }
 
@@ -93,6 +104,7 @@ func (x *execution) unlocked(work func()) {
 // pause lets the writer in between two steps of a read, and grows the output
 // meanwhile, so that a long reply is not copied under the lock.
 func (x *execution) pause() {
+	defer x.stopIfOverpriced()
 	x.unlocked(func() {
 		if len(x.out) >= mvcc.StepBytes/2 {
 			x.out = slices.Grow(x.out, mvcc.StepBytes+mvcc.StepBytes/4)
@@ -165,6 +177,9 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 			return code
 		}
 	}
+	if x.declines() {
+		return shardapi.Underpriced
+	}
 	if !request.InKeyOrder() && x.tooLarge() {
 		return shardapi.ResponseTooLarge
 	}
@@ -179,6 +194,9 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 func (x *execution) readTxn(body []byte) shardapi.Code {
 	if x.request.Parse(shardapi.OpReadTxn, body) != nil {
 		return shardapi.Malformed
+	}
+	if x.declines() {
+		return shardapi.Underpriced
 	}
 	code := x.prepare()
 	if code == shardapi.OK {
@@ -260,6 +278,7 @@ func (x *execution) hash(body []byte) shardapi.Code {
 		x.out = appendVersion(x.out[:0], v, rank)
 		sum = crc32.Update(sum, table, x.out)
 		x.reader.Copied(len(x.out))
+		x.work += visitWork + int64(len(x.out))/8
 	})
 	x.out = etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(x.out[:0], 2, int64(sum)), 3, x.compacted), 4, revision)
 	return shardapi.OK

@@ -37,6 +37,7 @@ type Stats struct {
 	HistoryAge      time.Duration // since the compaction revision was written
 	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
 	Leases          int64
+	EmptyLeases     int64 // those with no key here
 	Clock           time.Duration
 	Epoch           uint64
 	Owned           *shardapi.Ownership // nil until a leader has said
@@ -117,7 +118,8 @@ func (s *Store) statsLocked() *Stats {
 		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
-		Owned: s.gate.owned, Gate: s.gate.Gate,
+		EmptyLeases: int64(s.leases.byID.Len()) - s.db.LeasesInUse(),
+		Owned:       s.gate.owned, Gate: s.gate.Gate,
 	}
 }
 

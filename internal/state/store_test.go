@@ -293,7 +293,7 @@ func TestFooting(t *testing.T) {
 		return f
 	}
 	for range 2 {
-		size, tenant := int64(len(a))+100, find(a, 0).tenant
+		size, tenant := int64(len(a))+100+KeyOverheadBytes, find(a, 0).tenant
 		same(t, "an update", find(a, 0), footing{tenant, size, size, 0})
 		same(t, "a create", find("/registry/events/a/other", 7), footing{tenant, size, 0, time.Minute})
 		deleted := find(b, 0)

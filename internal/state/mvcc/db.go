@@ -52,12 +52,12 @@ type DB struct {
 	ahead   [AheadKeys]cursor
 	doomed  []arena.Ref
 	sorter  sorter
-	resized func(key []byte, delta int64)
+	changed func(old, now *Version)
 }
 
-// New returns an empty DB, which calls resized whenever a key's live bytes change.
-func New(resized func(key []byte, delta int64)) *DB {
-	db := &DB{leased: map[int64]*[]arena.Ref{}, resized: resized}
+// New returns an empty DB, which calls changed whenever a key's live version does. Either may be nil, but not both.
+func New(changed func(old, now *Version)) *DB {
+	db := &DB{leased: map[int64]*[]arena.Ref{}, changed: changed}
 	db.index.init(&db.versions)
 	db.Expect(0)
 	return db
@@ -105,12 +105,12 @@ func (db *DB) install(ref arena.Ref, v *Version) {
 }
 
 func (db *DB) installAtCursor(ref arena.Ref, v *Version) {
-	var grown int64
+	var was, is *Version
 	if e := db.cursor.entry(); e != 0 {
 		old := db.versions.at(e.ref())
 		if e.live() {
 			db.retire(old)
-			grown -= old.Size()
+			db.LiveBytes, was = db.LiveBytes-old.Size(), old
 		}
 		db.chain(e.ref(), old, v)
 	}
@@ -119,12 +119,11 @@ func (db *DB) installAtCursor(ref arena.Ref, v *Version) {
 	} else {
 		db.Keys++
 		db.attach(ref, v)
-		grown += v.Size()
+		db.LiveBytes, is = db.LiveBytes+v.Size(), v
 	}
 	db.index.set(db.cursor, ref, v)
-	if grown != 0 {
-		db.LiveBytes += grown
-		db.resized(v.Key(), grown)
+	if was != nil || is != nil {
+		db.changed(was, is)
 	}
 }
 
@@ -191,6 +190,9 @@ func (db *DB) deleteDoomed(revision int64) int64 {
 
 // HasKeys reports whether any live key has the lease.
 func (db *DB) HasKeys(lease int64) bool { return db.leased[lease] != nil }
+
+// LeasesInUse returns the number of leases that have a live key.
+func (db *DB) LeasesInUse() int64 { return int64(len(db.leased)) }
 
 // LeasedKeys returns copies of a lease's keys, in no order, unless it has more than most.
 func (db *DB) LeasedKeys(lease int64, most int) (keys [][]byte, ok bool) {

@@ -164,7 +164,7 @@ func (t *trial) reload() {
 	still.Reset(t.db)
 	t.expect("Dump", paused, t.dump(&still, revision))
 
-	db := New(func([]byte, int64) {})
+	db := New(func(_, _ *Version) {})
 	restorer := NewRestorer(db, t.horizon, t.revision)
 	for _, v := range t.dump(&still, t.revision) {
 		t.expect("Add", restorer.Add(&v.kv, v.kv.Mod, v.rank), nil)
@@ -182,7 +182,7 @@ func TestAgreesWithModel(tt *testing.T) {
 		tt.Run(fmt.Sprint(keys, " keys"), func(tt *testing.T) {
 			tt.Parallel()
 			t := &trial{T: tt, Rand: rand.New(rand.NewPCG(uint64(seed), 1)), keys: keys, revision: 1, horizon: 1}
-			t.db, t.live = New(func([]byte, int64) {}), map[string]etcdwire.KeyValue{}
+			t.db, t.live = New(func(_, _ *Version) {}), map[string]etcdwire.KeyValue{}
 			defer func() { t.db.Close() }()
 			t.reader.Reset(t.db)
 			t.reader.Pause = func() {
@@ -227,7 +227,7 @@ func TestAgreesWithModel(tt *testing.T) {
 }
 
 func filled(tb testing.TB, keys int) *DB {
-	db := New(func([]byte, int64) {})
+	db := New(func(_, _ *Version) {})
 	tb.Cleanup(db.Close)
 	for i, n := range rand.New(rand.NewPCG(1, 2)).Perm(keys) {
 		db.Write(&etcdwire.KeyValue{Key: fmt.Appendf(nil, "/pods/%06d", n), Value: make([]byte, 300), Mod: int64(i + 1), Version: 1})

@@ -37,6 +37,8 @@ type Reader struct {
 	// Detach, if not nil, is called when the rest of a step needs only the History.
 	// From then until the next Pause, writes may run beside the Reader, but Reclaim may not.
 	Detach func()
+	// Visited counts the keys whose versions have been looked at. It is the caller's to clear.
+	Visited int64
 
 	db      *DB
 	history *History // db's own, unless the Reader has detached
@@ -121,6 +123,7 @@ func (r *Reader) back(v *Version, view View) *Version {
 }
 
 func (r *Reader) visible(e entry, view View) *Version {
+	r.Visited++
 	if v := r.back(r.db.versions.at(e.ref()), view); v != nil && !v.Deleted() {
 		return v
 	}

@@ -1,0 +1,101 @@
+package admission
+
+import (
+	"math"
+	"sync"
+	"time"
+)
+
+const (
+	roomTurns = 4
+	// A payer that has written less than this in about the last second is quiet.
+	quietBytes = 512 << 10
+	// One that has asked for more TTL leases than this in about ten seconds is busy.
+	busyGrants = 100
+)
+
+// A Room is what is left for the history and the log that writes leave behind. Both figures may be negative.
+type Room struct {
+	Open  int64 // to any writer
+	Quiet int64 // to quiet ones, which is more
+}
+
+// Turnover shares out the space that a write takes for some seconds, whether or not it grows the shard.
+//
+// A payer may write, in about a second, roomTurns times the room that is left. So as the room shrinks
+// the heaviest is held back first, and all heavy ones end up alike.
+type Turnover struct{ written, granted tally }
+
+// NewTurnover returns a Turnover in which nobody has written.
+func NewTurnover() *Turnover {
+	return &Turnover{written: tally{span: time.Second}, granted: tally{span: 10 * time.Second}}
+}
+
+// Ample reports whether no writer could run short, so that none need ask.
+func (r Room) Ample() bool { return r.Open > 4<<30 }
+
+// Allow says whether a payer may write so many bytes, and counts them if so.
+func (t *Turnover) Allow(now time.Duration, payer Flow, bytes int64, room Room) (retryAfter time.Duration, ok bool) {
+	most := max(roomTurns*room.Open, min(room.Quiet, quietBytes))
+	if !t.written.addWithin(now, payer, float64(bytes), float64(most)) {
+		return jitter(time.Second), false
+	}
+	return 0, true
+}
+
+// AsksForLease counts a payer's request for a TTL lease, and reports whether it makes many.
+func (t *Turnover) AsksForLease(now time.Duration, payer Flow) (busy bool) {
+	t.granted.addWithin(now, payer, 1, math.Inf(1))
+	return !t.granted.addWithin(now, payer, 0, busyGrants)
+}
+
+// A tally is a fading sum for each payer. Payers whose hashes meet share one.
+type tally struct {
+	span time.Duration
+
+	mu   sync.Mutex
+	sums [1 << 14]fadingSum
+}
+
+type fadingSum struct {
+	sum float64
+	at  time.Duration
+}
+
+// addWithin adds to a payer's sum, unless that would then be over most.
+func (t *tally) addWithin(now time.Duration, payer Flow, amount, most float64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := &t.sums[payer%Flow(len(t.sums))]
+	if now-s.at > t.span/64 {
+		s.sum, s.at = s.sum*math.Exp(-float64(now-s.at)/float64(t.span)), now
+	}
+	if s.sum+amount > most {
+		return false
+	}
+	s.sum += amount
+	return true
+}
+
+// A Ration spaces out the costly writes of a critical shard. A fair queue would let them have all the time
+// that renewals leave, and each renewal would then wait for one. It is safe for concurrent use.
+type Ration struct {
+	mu        sync.Mutex
+	busyUntil time.Duration
+}
+
+const (
+	rationPerSecond = 8 << 20 // of work, which takes about a hundredth of that second
+	rationBurst     = 2 * time.Second
+)
+
+// Allow says whether a write may take so much work. The next then waits in proportion.
+func (r *Ration) Allow(now time.Duration, work int64) (retryAfter time.Duration, ok bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if wait := r.busyUntil - now; wait > 0 {
+		return wait + jitter(time.Second), false
+	}
+	r.busyUntil = max(r.busyUntil, now-rationBurst) + time.Duration(float64(work)/rationPerSecond*float64(time.Second))
+	return 0, true
+}

@@ -1,0 +1,65 @@
+package disk
+
+import (
+	"io/fs"
+	"sync/atomic"
+	"syscall"
+)
+
+// Capacity returns the size of the file system that holds dir.
+func Capacity(dir string) (int64, error) {
+	var s syscall.Statfs_t
+	err := syscall.Statfs(dir, &s)
+	return int64(s.Blocks * uint64(s.Bsize)), err
+}
+
+// Leaving returns files whose writes fail, as on a full disk, rather than leave less than so many
+// bytes free where dir is. Snapshots should leave more than logs, since giving one up frees its space.
+func Leaving(files FS, dir string, foreground, background int64) FS {
+	return &reservedFS{FS: files, dir: dir, leave: [2]int64{Foreground: foreground, Background: background}}
+}
+
+type reservedFS struct {
+	FS
+	dir       string
+	leave     [2]int64     // by Use
+	unchecked atomic.Int64 // bytes that may be written before the disk is asked again
+}
+
+type reservedFile struct {
+	File
+	fs   *reservedFS
+	path string
+	use  Use
+}
+
+func (r *reservedFS) Create(path string, use Use) (File, error) {
+	file, err := r.FS.Create(path, use)
+	if err != nil {
+		return nil, err
+	}
+	return reservedFile{file, r, path, use}, nil
+}
+
+func (r *reservedFS) Open(path string) (File, error) {
+	file, err := r.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return reservedFile{file, r, path, Foreground}, nil
+}
+
+func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
+	const checkEveryBytes = 1 << 20
+	if r := f.fs; r.unchecked.Add(-int64(len(b))) < 0 {
+		free, err := r.Free(r.dir)
+		if err == nil && free-int64(len(b)) < r.leave[f.use] {
+			err = &fs.PathError{Op: "write into the space kept for critical shards", Path: f.path, Err: syscall.ENOSPC}
+		}
+		if err != nil {
+			return 0, err
+		}
+		r.unchecked.Store(min(checkEveryBytes, free-r.leave[Background]))
+	}
+	return f.File.WriteAt(b, offset)
+}

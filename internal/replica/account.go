@@ -1,0 +1,159 @@
+package replica
+
+import (
+	"time"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+)
+
+const (
+	// History may go this far past its share, for what is compacted and not yet freed. The last of it is for quiet writers.
+	graceBytes, quietGraceBytes = 96 << 20, 16 << 20
+
+	// A critical shard rations the writes that take this much work, their own bytes included.
+	rationedWork = 256 << 10
+
+	maxKnownTTLs = 1024
+)
+
+// An account decides, before the log, whether the shard can afford a write. It
+// charges for the work, for the bytes that stay, and for the history and log that go again.
+type account struct {
+	rules    *admission.Rules // tell renewals, and a tenant's flows, apart
+	budget   *admission.Budget
+	turnover *admission.Turnover
+	ration   admission.Ration
+	disks    disks
+}
+
+func newAccount(p *process) (*account, error) {
+	rules, err := admission.NewRules(p.Cluster.Admission, p.Cluster.EtcdPrefix)
+	return &account{rules: rules, budget: admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk), turnover: admission.NewTurnover()}, err
+}
+
+// historyCeiling is the most history that the replica may hold: its share, and what the keys leave of theirs.
+func (c *core) historyCeiling(stats state.Stats) int64 {
+	return c.HistoryBytes + graceBytes + max(0, c.BudgetBytes-stats.Used())
+}
+
+// room returns what is left of memory or of disk, whichever is less.
+func (c *core) room(stats state.Stats) admission.Room {
+	left, disk := c.historyCeiling(stats)-stats.HistoryBytes, c.account.disks.shard()
+	return admission.Room{Open: min(left-quietGraceBytes, disk.open), Quiet: min(left, disk.open+c.diskReserve.quiet)}
+}
+
+// afford returns the refusal, if any, of a write that is not in doubt. A Put or Txn has been parsed.
+func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
+	switch op, body := w.Command.Op, w.Command.Body; op {
+	case shardapi.OpLeaseGrant:
+		return in.affordLease(body)
+	case shardapi.OpDeleteRange:
+		if in.request.Parse(op, body) != nil {
+			return shardapi.Reply{Code: shardapi.Malformed}
+		}
+	case shardapi.OpPut, shardapi.OpTxn:
+	default:
+		return shardapi.Reply{}
+	}
+	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body))
+	quote, stats := store.Quote(r), store.Stats()
+	var firstPut []byte
+	for i := range r.Ops {
+		if put := &r.Ops[i]; put.Kind == etcdwire.Put && !topology.EveryShardKey(put.Key) {
+			if retryAfter, ok := in.withinBudget(stats, put, r.Creates(i)); !ok {
+				return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
+			}
+			if firstPut == nil {
+				firstPut = put.Key
+			}
+		}
+	}
+	clearsUp := r.Ops[0].Kind == etcdwire.Delete && !r.Ops[0].PrevKV && size <= admission.RenewalBytes
+	if work := size + quote.Work; work >= rationedWork && in.self.Shard.Class == topology.Critical && !clearsUp {
+		if retryAfter, ok := in.account.ration.Allow(in.now(), work); !ok {
+			return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
+		}
+	}
+	if firstPut == nil && size <= admission.RenewalBytes {
+		return shardapi.Reply{} // deletes and compaction's own key are how space is freed
+	}
+	return in.affordTurnover(stats, firstPut, size+quote.Copied)
+}
+
+func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) shardapi.Reply {
+	room := in.room(stats)
+	if room.Ample() {
+		return shardapi.Reply{}
+	}
+	payer, _ := in.account.rules.Classify("", 0, admission.Put, key, 0)
+	if admission.IsRenewal(payer, &in.request, int(bytes)) {
+		return shardapi.Reply{}
+	}
+	if bytes >= shardapi.CostlyWork {
+		payer = payer.Costly(0)
+	}
+	retryAfter, ok := in.account.turnover.Allow(in.now(), payer.Flow, bytes, room)
+	switch {
+	case ok:
+		return shardapi.Reply{}
+	case in.account.disks.shard().full():
+		return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: admission.NoSpaceHint()}
+	}
+	return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
+}
+
+// affordLease judges a grant. Its router has added the asker's flow as a third field.
+func (in *intake) affordLease(body []byte) shardapi.Reply {
+	asker, _ := etcdwire.Int(body, 3)
+	stats, busy := in.store.Load().Stats(), in.account.turnover.AsksForLease(in.now(), admission.Flow(asker))
+	if retryAfter, ok := in.account.budget.AllowLease(stats.Used(), state.LeaseBytes*stats.EmptyLeases, busy); !ok {
+		return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
+	}
+	return shardapi.Reply{}
+}
+
+// withinBudget says whether the shard has room for a put. A flood is of creates,
+// and would be held to the speed of the store's lock if each were looked up.
+func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates bool) (retryAfter time.Duration, ok bool) {
+	if !in.account.budget.Tight(stats.Used()) || put.IgnoreValue {
+		return 0, true
+	}
+	store, g := in.store.Load(), admission.Growth{Key: put.Key}
+	g.Tenant, g.Held = store.Tenant(put.Key)
+	var known bool
+	if g.TTL, known = in.ttls[put.Lease]; !creates || !known {
+		g.Replaces, g.TTL = store.Footing(put.Key, put.Lease)
+		if len(in.ttls) == maxKnownTTLs {
+			clear(in.ttls)
+		}
+		if g.TTL > 0 || put.Lease == 0 { // or else its grant is yet to be applied
+			in.ttls[put.Lease] = g.TTL
+		}
+	}
+	g.Bytes = int64(len(put.Key)+len(put.Value)) + state.KeyOverheadBytes - g.Replaces
+	return in.account.budget.Allow(in.now(), stats.Used(), g)
+}
+
+// historyLimits returns the age and size past which history should be compacted.
+func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64) {
+	const (
+		freedWithin = 6 // seconds, from a write to the end of its compaction's grace
+		leastAge    = 2 * time.Second
+	)
+	stats := store.Stats()
+	age, bytes = c.self.Shard.HistoryAge, c.HistoryBytes
+	if c.self.Shard.Class == topology.Normal {
+		// A long list, and the watch that follows it, need all the history that memory allows.
+		bytes += max(0, c.BudgetBytes-stats.Used())
+	}
+	ceiling := c.historyCeiling(stats)
+	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredLately()), c.HistoryBytes/8)
+	if c.account.disks.shard().tight() {
+		age = max(min(age, stats.HistoryAge*3/4), leastAge) // so that the next snapshot can do without it
+	}
+	return age, bytes
+}

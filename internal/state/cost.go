@@ -1,0 +1,160 @@
+package state
+
+import (
+	"hash/maphash"
+	"sync/atomic"
+	"time"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
+)
+
+// Work is counted as the number of bytes that cost as much to handle. No outcome depends on it.
+const (
+	visitWork  = 32  // of looking at a key
+	changeWork = 256 // of each change that a command makes after its first
+
+	// CheapReadWork takes about one step of a read.
+	CheapReadWork = 64 << 10
+)
+
+// takeWork returns the work since its last call, given the bytes of reply and the changes that came of it.
+func (x *execution) takeWork(replyBytes int, changes int64) int {
+	work := x.work + visitWork*x.reader.Visited + changeWork*max(changes-1, 0)
+	x.work, x.reader.Visited = 0, 0
+	return int(work) + replyBytes
+}
+
+// stopIfOverpriced ends a read that has taken more work than it may.
+func (x *execution) stopIfOverpriced() {
+	if x.mostWork > 0 && x.work+visitWork*x.reader.Visited > x.mostWork {
+		x.gaveUp = true
+		x.reader.Stop()
+	}
+}
+
+// declines ends a read before it begins, if its work is limited and it would scan many keys.
+func (x *execution) declines() bool {
+	if x.mostWork > 0 {
+		if work := x.scanWork(x.request); work > CheapReadWork {
+			x.work, x.gaveUp = work, true
+		}
+	}
+	return x.gaveUp
+}
+
+// scanWork returns the work of the ranges that are gone through whole, whatever their limits.
+func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
+	scan := func(key, end []byte) {
+		if len(end) > 0 {
+			work += visitWork * x.count(key, end, mvcc.At(x.revision))
+		}
+	}
+	for i := range r.Compares {
+		scan(r.Compares[i].Key, r.Compares[i].End)
+	}
+	for i := range r.Ops {
+		if op := &r.Ops[i]; op.Kind == etcdwire.Range && !op.CountOnly && (!op.InKeyOrder() || op.Filtered()) {
+			scan(op.Key, op.End)
+		}
+	}
+	return work
+}
+
+// A Quote is about what a write would take beyond its own bytes, if it ran both branches of each Txn.
+type Quote struct {
+	Work   int64
+	Copied int64 // the bytes that it would store again
+}
+
+// Quote prices a write. For the usual ones it returns nothing, and does not wait for the writer.
+func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
+	if !s.mayBeCostly(r) {
+		return q
+	}
+	x := s.beginRead(nil)
+	defer x.endRead()
+	if s.closed {
+		return q
+	}
+	q.Work = x.scanWork(r)
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		if op.Kind == etcdwire.Range && !op.CountOnly || op.PrevKV {
+			q.Work += x.replyWork(op)
+		}
+		if op.Kind == etcdwire.Delete {
+			q.Work += changeWork * x.count(op.Key, op.End, mvcc.At(x.revision))
+		}
+		if op.IgnoreValue {
+			q.Copied += heldBytes(x.reader.Get(op.Key, mvcc.At(x.revision)))
+		}
+	}
+	q.Work += q.Copied
+	return q
+}
+
+func (s *Store) mayBeCostly(r *etcdwire.Request) bool {
+	const fewOps = 4
+	for i := range r.Compares {
+		if len(r.Compares[i].End) > 0 {
+			return true
+		}
+	}
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		if len(op.End) > 0 || op.IgnoreValue || (op.Kind == etcdwire.Range || op.PrevKV) && (len(r.Ops) > fewOps || s.tenants.large.mayHave(op.Key)) {
+			return true
+		}
+	}
+	return false
+}
+
+// replyWork judges an operation's key-values by its first few, and by the shard's mean if that is more.
+func (x *execution) replyWork(op *etcdwire.Op) (work int64) {
+	const sampled = 32
+	view := mvcc.At(x.revision)
+	items, seen := min(x.count(op.Key, op.End, view), limitOf(op)), int64(0)
+	x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
+		seen, work = seen+1, work+visitWork+replySize(op, v)
+		return seen < min(items, sampled)
+	})
+	if x.store.closed || seen == 0 {
+		return 0
+	}
+	each := work / seen
+	if !op.KeysOnly {
+		each = max(each, x.store.db.LiveBytes/max(x.store.db.Keys, 1))
+	}
+	return work + (items-seen)*each
+}
+
+// RetiredLately returns about the bytes of history that the last second's writes made.
+func (s *Store) RetiredLately() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	t := &s.timeline
+	if i := t.periodOf(t.writtenBy(s.clock-time.Second) + 1); i < len(t.periods) {
+		return t.retired - t.periods[i].retiredFrom
+	}
+	return 0
+}
+
+// largeKeys counts, by their hashes, the keys whose values are costly to send.
+type largeKeys struct {
+	seed   maphash.Seed
+	counts [1 << 13]atomic.Int32
+}
+
+func (l *largeKeys) slot(key []byte) *atomic.Int32 {
+	return &l.counts[maphash.Bytes(l.seed, key)%uint64(len(l.counts))]
+}
+
+func (l *largeKeys) count(v *mvcc.Version, change int32) {
+	if v != nil && v.Size() >= shardapi.CostlyWork {
+		l.slot(v.Key()).Add(change)
+	}
+}
+
+func (l *largeKeys) mayHave(key []byte) bool { return l.slot(key).Load() > 0 }
