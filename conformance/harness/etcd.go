@@ -23,6 +23,9 @@ func (c *Cluster) tool(name string) string {
 	return strings.TrimSpace(string(path))
 }
 
+// EtcdProgram returns the etcd that the conformance module names.
+func (c *Cluster) EtcdProgram() string { return c.tool("go.etcd.io/etcd/server/v3") }
+
 // StartEtcd runs an empty etcd of one member beside the cluster, and returns its
 // endpoint. If bump is not 0, etcdutl first raises its revision by that much.
 // ETCD names another build to use where there is no bump.
@@ -36,7 +39,7 @@ func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	member := []string{"--data-dir=" + dir, "--name=m", "--initial-cluster=m=" + peer, "--initial-advertise-peer-urls=" + peer}
 	program := os.Getenv("ETCD")
 	if program == "" || bump != 0 {
-		program = c.tool("go.etcd.io/etcd/server/v3")
+		program = c.EtcdProgram()
 	}
 	if bump != 0 {
 		restore := []string{"snapshot", "restore", c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}

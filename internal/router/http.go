@@ -2,9 +2,11 @@ package router
 
 import (
 	"encoding/json"
+	"expvar"
 	"net/http"
 
 	"go.etcd.io/etcd/api/v3/version"
+	"google.golang.org/grpc/status"
 )
 
 // httpHandler serves the pages that load balancers and installers expect on an etcd's client port.
@@ -13,13 +15,15 @@ func (p *port) httpHandler() http.Handler {
 	mux.HandleFunc("GET /version", func(w http.ResponseWriter, _ *http.Request) {
 		writeJSON(w, http.StatusOK, version.Versions{Server: version.Version, Cluster: clusterVersion(), Storage: clusterVersion()})
 	})
-	mux.HandleFunc("GET /health", func(w http.ResponseWriter, _ *http.Request) {
-		if p.home.client.View().Healthy {
-			writeJSON(w, http.StatusOK, map[string]string{"health": "true", "reason": ""})
-		} else {
-			writeJSON(w, http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "RAFT NO LEADER"})
-		}
-	})
+	p.handleHealth(mux)
+	mux.Handle("GET /metrics", p.admin)
+	mux.Handle("GET /debug/vars", expvar.Handler())
+	gateway := func(w http.ResponseWriter, _ *http.Request) {
+		st := status.Convert(unsupported("the JSON gateway"))
+		writeJSON(w, http.StatusNotImplemented, map[string]any{"code": st.Code(), "message": st.Message()})
+	}
+	mux.HandleFunc("/v3/", gateway)
+	mux.HandleFunc("/v3beta/", gateway)
 	return mux
 }
 

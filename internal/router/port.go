@@ -3,15 +3,12 @@ package router
 import (
 	"context"
 	"crypto/tls"
-	"path"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
@@ -57,6 +54,9 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		pb.Maintenance_Status_FullMethodName:     p.status,
 		pb.Maintenance_Alarm_FullMethodName:      p.alarm,
 		pb.Maintenance_HashKV_FullMethodName:     p.hashKV,
+		pb.Maintenance_Hash_FullMethodName:       p.hashKV, // its request and response are HashKV's with fewer fields
+		pb.Maintenance_MoveLeader_FullMethodName: p.moveLeader,
+		pb.Maintenance_Downgrade_FullMethodName:  p.downgrade,
 		pb.Maintenance_Defragment_FullMethodName: p.replyEmpty, // space returns by itself
 	}
 	streams := map[string]func(*rpc.Stream) error{
@@ -71,9 +71,11 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		case streams[method] != nil:
 			server.Stream(method, streams[method])
 		default:
-			server.Stream(method, func(*rpc.Stream) error { return unsupported(path.Base(method)) })
+			server.Stream(method, func(*rpc.Stream) error { return leftOut(method) })
 		}
 	}
+	serveHealth(ctx, server)
+	serveLocks(ctx, server)
 	return server
 }
 
@@ -97,8 +99,4 @@ func etcdMethods() (methods []string) {
 		}
 	}
 	return methods
-}
-
-func unsupported(what string) error {
-	return status.Errorf(codes.Unimplemented, "keyspace: %s is not supported", what)
 }

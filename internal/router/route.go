@@ -1,10 +1,13 @@
 package router
 
 import (
+	"cmp"
+	"context"
 	"fmt"
 	"slices"
 	"strings"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -82,12 +85,21 @@ func (p *port) routeError(what string, spans []etcdwire.Span) error {
 		if owners[0] == nil {
 			owners = appendOwners(nil, p.cluster.Split(span.Key, span.End))
 		}
+		if !p.servesAll(owners) && len(spans) == 1 && isProxyProbe(span) {
+			return cmp.Or(p.linearizableRead(context.Background()), rpctypes.ErrGRPCPermissionDenied)
+		}
 		if !p.servesAll(owners) {
 			return p.wrongPortError(span.Key, owners)
 		}
 		all = appendOwners(all, []topology.Piece{{Shards: owners}})
 	}
 	return status.Errorf(codes.InvalidArgument, "keyspace: a %s must stay within one shard, and this one spans %s", what, nameShards(all))
+}
+
+// isProxyProbe knows the read by which etcd's grpc-proxy checks its backend. The key is
+// another shard's, so it must be refused, and the proxy takes only "permission denied" for health.
+func isProxyProbe(span *etcdwire.Span) bool {
+	return string(span.Key) == "a" && len(span.End) == 0 && !span.Put && !span.Delete
 }
 
 func (p *port) wrongPortError(key []byte, owners []*topology.Shard) error {

@@ -54,6 +54,7 @@ type router struct {
 	cluster             *topology.Cluster
 	self                *topology.Router
 	log                 *slog.Logger
+	admin               http.Handler
 	clusterID, memberID uint64
 	scheme              string // of the client URLs
 
@@ -120,7 +121,7 @@ func newRouter(o Options) (*router, error) {
 		return nil, err
 	}
 	r := &router{
-		cluster: o.Cluster, self: self, log: o.Log, scheme: "http://",
+		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, scheme: "http://",
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		shards: map[*topology.Shard]*shard{}, rules: rules, merges: admission.NewGate(listBytes),
 	}

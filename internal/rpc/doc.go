@@ -23,6 +23,7 @@
 // One mutex guards a connection and all its streams, and methods that need it
 // end in Locked. Users' callbacks fall due under it and run after it is released.
 //
-// The formats are those of RFC 9113 and gRPC's PROTOCOL-HTTP2. Compression,
-// status details and metadata other than etcd's "hasleader" are not supported.
+// The formats are those of RFC 9113 and gRPC's PROTOCOL-HTTP2. A request may be
+// gzipped, and a reply never is. Status details and metadata other than etcd's
+// "hasleader" are not supported.
 package rpc

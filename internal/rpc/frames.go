@@ -72,7 +72,11 @@ func (t *transport) handleFrame(h http2.FrameHeader, payload []byte) error {
 		}
 	case http2.FrameGoAway:
 		t.side.goAwayLocked(binary.BigEndian.Uint32(payload) & maxStreamID)
-	default: // PRIORITY and unknown types mean nothing here.
+	case http2.FramePriority:
+		if dependsOnItself(h, payload) {
+			return errProtocol
+		}
+	default: // Unknown types mean nothing here.
 	}
 	return t.countChatterLocked()
 }
@@ -127,6 +131,7 @@ func (in *inbound) decode(h http2.FrameHeader, fragment []byte) error {
 			if len(fragment) < priorityBytes {
 				return errFrameSize
 			}
+			in.headers.malformed = dependsOnItself(h, fragment)
 			fragment = fragment[priorityBytes:]
 		}
 	}
@@ -143,6 +148,11 @@ func (in *inbound) decode(h http2.FrameHeader, fragment []byte) error {
 		}
 	}
 	return nil
+}
+
+// dependsOnItself is the one check on a stream's priority, which is otherwise ignored.
+func dependsOnItself(h http2.FrameHeader, priority []byte) bool {
+	return binary.BigEndian.Uint32(priority)&maxStreamID == h.StreamID
 }
 
 // unpad strips the padding from a DATA or HEADERS frame, which share the flag.

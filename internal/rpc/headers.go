@@ -20,17 +20,51 @@ const (
 type headers struct {
 	method, path, timeout, encoding string
 	httpStatus, code, message       string
+	scheme, authority, length       string
 	isGRPC, requiresLeader          bool
+
+	// hasPseudo and hasRegular say which kinds of field have come. malformed means that the block breaks HTTP/2's rules.
+	hasPseudo, hasRegular, malformed bool
+}
+
+// isRequest reports whether the block may open a stream.
+func (h *headers) isRequest() bool {
+	return !h.malformed && h.method != "" && h.scheme != "" && h.path != "" && h.httpStatus == ""
+}
+
+func (h *headers) setPseudo(f hpack.HeaderField) {
+	var field *string
+	switch f.Name {
+	case ":method":
+		field = &h.method
+	case ":path":
+		field = &h.path
+	case ":scheme":
+		field = &h.scheme
+	case ":authority":
+		field = &h.authority
+	case ":status":
+		field = &h.httpStatus
+	}
+	if h.hasPseudo = true; field == nil || *field != "" || h.hasRegular {
+		h.malformed = true
+	} else {
+		*field = f.Value
+	}
 }
 
 func (h *headers) set(f hpack.HeaderField) {
-	switch f.Name {
-	case ":method":
-		h.method = f.Value
-	case ":path":
-		h.path = f.Value
-	case ":status":
-		h.httpStatus = f.Value
+	if f.IsPseudo() {
+		h.setPseudo(f)
+		return
+	}
+	switch h.hasRegular = true; f.Name {
+	case "content-length":
+		h.length = f.Value
+	case "te":
+		h.malformed = h.malformed || f.Value != "trailers"
+	case "connection", "proxy-connection", "keep-alive", "transfer-encoding", "upgrade":
+		h.malformed = true
 	case "content-type":
 		subtype, ok := strings.CutPrefix(f.Value, contentType)
 		h.isGRPC = ok && (subtype == "" || subtype[0] == '+' || subtype[0] == ';')
@@ -44,6 +78,12 @@ func (h *headers) set(f hpack.HeaderField) {
 		h.message = f.Value
 	case "hasleader":
 		h.requiresLeader = f.Value == "true"
+	default:
+		for i := range len(f.Name) {
+			if c := f.Name[i]; c <= ' ' || c > '~' || 'A' <= c && c <= 'Z' {
+				h.malformed = true
+			}
+		}
 	}
 }
 

@@ -46,6 +46,10 @@ type stream struct {
 	peerEnded bool
 	// responding says that the response's headers have passed.
 	responding bool
+	// plain says that what is received is no gRPC messages. It is counted in missingBytes, and dropped.
+	plain bool
+	// gzipped says that messages may come compressed. Each then keeps its flag as a first byte, for inflate.
+	gzipped bool
 	// lastMessage makes the next message sent end this side of the stream.
 	lastMessage bool
 
@@ -115,6 +119,9 @@ func (s *stream) receiveLocked(data []byte, windowBytes int, endStream bool) {
 		return
 	}
 	s.peerEnded = endStream
+	if s.plain {
+		s.missingBytes, data = s.missingBytes-len(data), nil
+	}
 	for len(data) > 0 && !s.closed {
 		data = s.assembleLocked(data)
 	}
@@ -160,7 +167,7 @@ func (s *stream) beginMessageLocked() (refusal *status.Status) {
 	switch {
 	case size > s.t.maxMessageBytes:
 		return status.Newf(codes.ResourceExhausted, "grpc: received message larger than max (%d vs. %d)", size, s.t.maxMessageBytes)
-	case s.prefix[0] != 0:
+	case s.prefix[0] > 1 || s.prefix[0] == 1 && !s.gzipped:
 		return statusCompressed
 	case s.t.budget == nil:
 	case s.t.takesRequestsLocked():
@@ -168,7 +175,10 @@ func (s *stream) beginMessageLocked() (refusal *status.Status) {
 	default:
 		return statusTooManyRequests
 	}
-	s.missingBytes = size
+	if s.missingBytes = size; s.gzipped {
+		s.message = append(s.message, s.prefix[0])
+		s.accountLocked(1)
+	}
 	return nil
 }
 

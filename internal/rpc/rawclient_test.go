@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -34,7 +35,14 @@ func do(...error) {}
 // requestBlock encodes a request's headers. more holds names and values that add to or override them.
 func (s *script) requestBlock(method string, more ...string) []byte {
 	s.block.Reset()
-	fields := append([]string{":method", "POST", ":scheme", "http", ":path", method, "content-type", contentType}, more...)
+	fields := []string{":method", "POST", ":scheme", "http", ":path", method, "content-type", contentType}
+	for ; len(more) > 0; more = more[2:] {
+		if i := slices.Index(fields, more[0]); i >= 0 {
+			fields[i+1] = more[1]
+		} else {
+			fields = append(fields, more[:2]...)
+		}
+	}
 	for ; len(fields) > 0; fields = fields[2:] {
 		do(s.encoder.WriteField(hpack.HeaderField{Name: fields[0], Value: fields[1]}))
 	}

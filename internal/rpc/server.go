@@ -54,7 +54,7 @@ type ServerOptions struct {
 	// MaxRequestBytes limits one received message. Zero means DefaultMaxRequestBytes.
 	MaxRequestBytes int
 	// HTTP, if not nil, serves the plain HTTP requests, of either version, that arrive
-	// on the same port. It must not block, and may be given only the method and the path.
+	// on the same port. It may be given only the method and the path.
 	HTTP http.Handler
 	// Files counts the open files that connections may take, which servers can share. Nil is no limit.
 	Files *semaphore.Weighted

@@ -175,7 +175,9 @@ func (c *Call) retireLocked() {
 // notify hands the call to its handler or, once it has retired, to the pool.
 func (c *Call) notify() {
 	if c.phase == handling {
-		c.handle(c)
+		if !c.gzipped || c.inflateBody() {
+			c.handle(c)
+		}
 		return
 	}
 	if c.sent != nil {

@@ -83,12 +83,13 @@ func (c *serverConn) goAwayLocked(uint32) {}
 func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error {
 	t := &c.t
 	if id <= t.lastStreamID {
-		if s := t.streams[id]; s != nil {
-			s.resetLocked(http2.ErrCodeProtocol, nil) // gRPC requests have no trailers.
-		}
-		return nil
+		return c.laterHeadersLocked(t.streams[id], h, endStream)
 	}
 	t.lastStreamID = id
+	if !h.isRequest() {
+		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeProtocol))
+		return nil
+	}
 	if t.draining {
 		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeRefusedStream))
 		return nil
@@ -108,7 +109,24 @@ func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error 
 		}
 	}
 	c.unfinished++
+	s.gzipped = h.encoding == gzipEncoding
 	if endStream {
+		s.receiveLocked(nil, 0, true)
+	}
+	return nil
+}
+
+// laterHeadersLocked takes a header block for a stream that has been opened before. s is nil if it has closed.
+func (c *serverConn) laterHeadersLocked(s *stream, h *headers, endStream bool) error {
+	switch {
+	case s == nil && h.hasPseudo:
+		return errProtocol // a new request under an old number
+	case s == nil: // trailers that crossed this end's reset
+	case s.peerEnded:
+		s.resetLocked(http2.ErrCodeStreamClosed, nil)
+	case !s.plain || !endStream || h.hasPseudo || h.malformed: // gRPC requests have no trailers
+		s.resetLocked(http2.ErrCodeProtocol, nil)
+	default:
 		s.receiveLocked(nil, 0, true)
 	}
 	return nil
@@ -123,7 +141,7 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		refusal = status.New(codes.InvalidArgument, "not a gRPC request: it must be a POST of "+contentType)
 	case !known:
 		refusal = status.Newf(codes.Unimplemented, "unknown method %.200s", h.path)
-	case h.encoding != "" && h.encoding != "identity":
+	case h.encoding != "" && h.encoding != "identity" && h.encoding != gzipEncoding:
 		refusal = status.Newf(codes.Unimplemented, "grpc: Decompressor is not installed for grpc-encoding %.200q", h.encoding)
 	case c.fullLocked():
 		refusal = statusTooManyRequests

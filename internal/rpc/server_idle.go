@@ -24,8 +24,12 @@ func (s *Stream) messageLocked(message []byte) {
 // TryRecv is Recv, but reports false, with no error, where that would wait.
 func (s *Stream) TryRecv() (message []byte, ok bool, err error) {
 	s.t.mu.Lock()
-	defer s.t.unlock()
-	return s.takeLocked()
+	message, ok, err = s.takeLocked()
+	s.t.unlock()
+	if ok {
+		message, err = s.inflateReceived(message)
+	}
+	return message, ok && err == nil, err
 }
 
 // TrySend sends a message if it can without waiting. If it reports false, it has sent none of it.

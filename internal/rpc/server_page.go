@@ -17,6 +17,10 @@ type page struct {
 	stream
 	conn    *serverConn
 	request *http.Request
+	// hasLength says that missingBytes began at the request's content-length.
+	hasLength bool
+	// handling says that the handler is at work, so the page is retired after it, not when the stream closes.
+	handling bool
 
 	header http.Header
 	code   int
@@ -25,7 +29,10 @@ type page struct {
 
 // openPageLocked returns nil if the headers are not those of a page.
 func (c *serverConn) openPageLocked(id uint32, h *headers) *stream {
-	if c.server.options.HTTP == nil || h.isGRPC || h.method == http.MethodPost || c.fullLocked() {
+	if c.server.options.HTTP == nil || h.isGRPC || c.fullLocked() {
+		return nil
+	}
+	if _, isMethod := c.server.handlers[h.path]; isMethod && h.method == http.MethodPost {
 		return nil
 	}
 	request, err := http.NewRequestWithContext(c.server.stopping, h.method, h.path, http.NoBody)
@@ -34,6 +41,8 @@ func (c *serverConn) openPageLocked(id uint32, h *headers) *stream {
 	}
 	p := &page{conn: c, request: request, header: http.Header{}, code: http.StatusOK}
 	p.openLocked(&c.t, id, p)
+	p.missingBytes, err = strconv.Atoi(h.length)
+	p.plain, p.hasLength = true, err == nil
 	p.accountLocked(streamOverheadBytes + len(h.path))
 	return &p.stream
 }
@@ -42,9 +51,26 @@ func (p *page) Header() http.Header         { return p.header }
 func (p *page) WriteHeader(code int)        { p.code = code }
 func (p *page) Write(b []byte) (int, error) { return p.body.Write(b) }
 
-// endedLocked runs the handler, which must not block.
+// endedLocked starts the handler.
 func (p *page) endedLocked() {
-	p.conn.server.options.HTTP.ServeHTTP(p, p.request)
+	if p.hasLength && p.missingBytes != 0 {
+		p.resetLocked(http2.ErrCodeProtocol, nil)
+		return
+	}
+	p.handling = true
+	p.conn.server.running.Go(func() {
+		p.conn.server.options.HTTP.ServeHTTP(p, p.request)
+		p.t.mu.Lock()
+		defer p.t.unlock()
+		if p.handling = false; p.closed {
+			p.conn.retireLocked(&p.stream)
+		} else {
+			p.respondLocked()
+		}
+	})
+}
+
+func (p *page) respondLocked() {
 	empty := p.body.Len() == 0 || p.request.Method == http.MethodHead
 	var flags http2.Flags
 	if empty {
@@ -62,11 +88,17 @@ func (p *page) endedLocked() {
 		return
 	}
 	p.lastMessage = true
+	p.accountLocked(p.body.Len())
 	p.queueDataLocked(p.body.Len(), [][]byte{p.body.Bytes()})
 }
 
-func (p *page) messageLocked([]byte)           { p.abortLocked(nil) }
+func (p *page) messageLocked([]byte)           {}
 func (p *page) sentLocked()                    { p.closeLocked(nil) }
 func (p *page) abortLocked(why *status.Status) { p.resetLocked(http2.ErrCodeCancel, why) }
-func (p *page) closedLocked(*status.Status)    { p.conn.retireLocked(&p.stream) }
 func (p *page) notify()                        {}
+
+func (p *page) closedLocked(*status.Status) {
+	if !p.handling {
+		p.conn.retireLocked(&p.stream)
+	}
+}

@@ -37,6 +37,16 @@ func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream 
 // Context ends with the stream.
 func (s *Stream) Context() context.Context { return s.ctx }
 
+// Recv returns the next message, which the caller owns. After the last it
+// returns io.EOF if the client finished cleanly, and a status error if not.
+func (s *Stream) Recv() ([]byte, error) {
+	message, err := s.duplex.Recv()
+	if err != nil {
+		return nil, err
+	}
+	return s.inflateReceived(message)
+}
+
 // Send sends the concatenation of parts as one message. It blocks while the
 // client is not reading, and keeps no copy meanwhile. The parts may be reused on return.
 func (s *Stream) Send(parts ...[]byte) error {

@@ -164,6 +164,7 @@ func TestConnectionWorksAfterReturningItsReadBuffer(t *testing.T) {
 }
 
 func TestServerStatuses(t *testing.T) {
+	inflatesTooFar := status.Errorf(codes.ResourceExhausted, "grpc: received message after decompression larger than max %d", DefaultMaxRequestBytes)
 	conn := dialReference(t, startPlainServer(t).address, nil)
 	_, referenceAddress := startReference(t, nil, grpc.MaxRecvMsgSize(DefaultMaxRequestBytes))
 	oversized := make([]byte, DefaultMaxRequestBytes+1)
@@ -181,8 +182,9 @@ func TestServerStatuses(t *testing.T) {
 		{methodEcho, oversized, nil, tooLarge},
 		{methodMirror, oversized, nil, tooLarge},
 		{"/test/Absent", nil, nil, status.Error(codes.Unimplemented, "unknown method /test/Absent")},
-		{methodEcho, []byte("x"), []grpc.CallOption{grpc.UseCompressor(gzip.Name)},
-			status.Error(codes.Unimplemented, `grpc: Decompressor is not installed for grpc-encoding "gzip"`)},
+		{methodEcho, []byte("x"), []grpc.CallOption{grpc.UseCompressor(gzip.Name)}, nil},
+		{methodEcho, oversized, []grpc.CallOption{grpc.UseCompressor(gzip.Name)}, inflatesTooFar},
+		{methodMirror, oversized, []grpc.CallOption{grpc.UseCompressor(gzip.Name)}, inflatesTooFar},
 	} {
 		if _, err := invoke(t.Context(), conn, test.method, test.body, test.options...); !errors.Is(err, test.want) {
 			t.Errorf("%s: got %.200v, want %.200v", test.method, err, test.want)

@@ -1,0 +1,137 @@
+package router
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	health "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/rpc"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+)
+
+// checkTime is how long a health check waits for a replica.
+const checkTime = 3 * time.Second
+
+type check func(context.Context) error
+
+// serializableRead needs one replica of the port's shard.
+func (p *port) serializableRead(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	return errorOf(p.home.client.Read(ctx, shardclient.Read{Op: shardapi.OpRevision}))
+}
+
+// linearizableRead needs a leader that commits, which its beacons show without a read.
+func (p *port) linearizableRead(context.Context) error {
+	if !p.home.client.View().Healthy {
+		return outcome{code: shardapi.NoLeader}
+	}
+	return nil
+}
+
+// handleHealth serves etcd's three kinds of probe.
+func (p *port) handleHealth(mux *http.ServeMux) {
+	mux.HandleFunc("GET /health", func(w http.ResponseWriter, r *http.Request) {
+		read, code, verdict := p.linearizableRead, http.StatusOK, map[string]string{"health": "true", "reason": ""}
+		if r.URL.Query().Get("serializable") == "true" {
+			read = p.serializableRead
+		}
+		if read(r.Context()) != nil {
+			code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "RAFT NO LEADER"}
+		}
+		text, _ := json.Marshal(verdict) // strings always can be
+		w.Header().Set("Content-Type", "application/json")
+		w.WriteHeader(code)
+		_, _ = w.Write(text) // with no newline, as scripts compare it whole
+	})
+	handleChecks(mux, "/livez", map[string]check{"serializable_read": p.serializableRead})
+	// A router is no learner, and there is no alarm for corruption. Probes that name those checks must still find them.
+	absent := func(context.Context) error { return nil }
+	handleChecks(mux, "/readyz", map[string]check{
+		"serializable_read": p.serializableRead, "linearizable_read": p.linearizableRead, "data_corruption": absent, "non_learner": absent,
+	})
+}
+
+// handleChecks serves all the checks at root, and each alone below it.
+func handleChecks(mux *http.ServeMux, root string, checks map[string]check) {
+	run := func(w http.ResponseWriter, r *http.Request, names ...string) {
+		var report strings.Builder
+		passed := true
+		for _, name := range names {
+			if err := checks[name](r.Context()); err != nil {
+				passed = false
+				fmt.Fprintf(&report, "[-]%s failed: %v\n", name, err)
+			} else {
+				fmt.Fprintf(&report, "[+]%s ok\n", name)
+			}
+		}
+		if !passed {
+			http.Error(w, report.String(), http.StatusServiceUnavailable)
+			return
+		}
+		if !r.URL.Query().Has("verbose") {
+			report.Reset()
+		}
+		w.Header().Set("Content-Type", "text/plain; charset=utf-8")
+		_, _ = fmt.Fprintln(w, report.String()+"ok")
+	}
+	mux.HandleFunc("GET "+root, func(w http.ResponseWriter, r *http.Request) {
+		excluded := func(name string) bool { return slices.Contains(r.URL.Query()["exclude"], name) }
+		run(w, r, slices.DeleteFunc(slices.Sorted(maps.Keys(checks)), excluded)...)
+	})
+	for name := range checks {
+		mux.HandleFunc("GET "+root+"/"+name, func(w http.ResponseWriter, r *http.Request) { run(w, r, name) })
+	}
+}
+
+// serveHealth serves gRPC's health service. As in etcd, it knows only the server as
+// a whole, which is serving whatever the state of its quorum. Watches end with ctx.
+func serveHealth(ctx context.Context, server *rpc.Server) {
+	serving := &health.HealthCheckResponse{Status: health.HealthCheckResponse_SERVING}
+	statusOf := func(body []byte) ([]byte, error) {
+		var request health.HealthCheckRequest
+		if proto.Unmarshal(body, &request) != nil {
+			return nil, etcdwire.ErrMalformed
+		}
+		if request.Service != "" {
+			return encodeInts(int64(health.HealthCheckResponse_SERVICE_UNKNOWN)), status.Error(codes.NotFound, "unknown service")
+		}
+		return proto.Marshal(serving)
+	}
+	server.Unary(health.Health_Check_FullMethodName, func(call *rpc.Call) {
+		if reply, err := statusOf(call.Body()); err != nil {
+			reject(call, err)
+		} else {
+			call.Reply(reply)
+		}
+	})
+	list, _ := proto.Marshal(&health.HealthListResponse{Statuses: map[string]*health.HealthCheckResponse{"": serving}}) // it is valid
+	server.Unary(health.Health_List_FullMethodName, func(call *rpc.Call) { call.Reply(list) })
+	server.Stream(health.Health_Watch_FullMethodName, until(ctx, func(stream *rpc.Stream) error {
+		body, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		reply, err := statusOf(body)
+		if reply == nil {
+			return err
+		}
+		if err := stream.Send(reply); err != nil {
+			return err
+		}
+		<-stream.Context().Done()
+		return nil
+	}))
+}
