@@ -141,7 +141,7 @@ func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
 	defer b.mu.Unlock()
 	credited, horizon := free+b.credit(), b.horizon(g.TTL)
 	if g.Held == 0 && b.tenants[g.Tenant] == nil {
-		if b.newcomers.ask(now, g, horizon, b.bytes); b.newcomers.projected() > b.reserve {
+		if b.newcomers.ask(now, g, horizon, b.bytes); b.newcomersFlood() {
 			return free > b.reserve/2
 		}
 	}
@@ -152,6 +152,8 @@ func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
 	}
 	return credited > 0 && (!c.refused || free > b.reserve)
 }
+
+func (b *Budget) newcomersFlood() bool { return b.newcomers.projected() > b.reserve }
 
 // horizon returns how far ahead to plan for a put: its lifetime, or the flood's if that is shorter, since space frees then.
 func (b *Budget) horizon(ttl time.Duration) float64 {
@@ -178,9 +180,12 @@ func (b *Budget) claimant(tenant uint64) *claimant {
 // review forgets the tenants that have gone silent, and gives each of the others its verdict.
 func (b *Budget) review(now time.Duration, free float64) {
 	b.reviewedAt, b.reviewedFree = now, free
+	if b.newcomers.lifetime > 0 {
+		b.newcomers.fade(now)
+	}
 	order := make([]*claimant, 0, len(b.tenants))
 	for tenant, c := range b.tenants {
-		if c.fade(now); float64(now-c.askedAt) > c.lifetime {
+		if c.fade(now); float64(now-c.askedAt) > c.lifetime || c.held == 0 && b.newcomersFlood() {
 			delete(b.tenants, tenant)
 		} else {
 			order = append(order, c)
