@@ -126,7 +126,7 @@ func (r *reader) inTime(q shardapi.ReadRequest) bool {
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
-	r.readWithin(q.Op, q.Body, r.mostWork(q), func(reply shardapi.Reply) {
+	r.readFor(state.Asker{MostWork: r.mostWork(q)}, q.Op, q.Body, func(reply shardapi.Reply) {
 		body := reply.Body
 		reply.Body = nil
 		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
@@ -146,10 +146,10 @@ func (r *reader) mostWork(q shardapi.ReadRequest) int64 {
 
 // read lends use the state's reply, unless the connection closes before its turn.
 func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
-	return r.readWithin(op, body, 0, use)
+	return r.readFor(state.Asker{}, op, body, use)
 }
 
-func (r *reader) readWithin(op shardapi.Op, body []byte, mostWork int64, use func(shardapi.Reply)) (ok bool) {
+func (r *reader) readFor(asker state.Asker, op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
 	slots := r.otherAnswers
 	if r.isQuick(op) {
 		slots = r.quickAnswers
@@ -163,7 +163,7 @@ func (r *reader) readWithin(op shardapi.Op, body []byte, mostWork int64, use fun
 	}
 	buf := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buf)
-	reply := r.build(op, body, *buf, mostWork)
+	reply := r.build(asker, op, body, *buf)
 	if !r.honours(r.claim) {
 		r.conn.Close()
 		return false
@@ -175,12 +175,12 @@ func (r *reader) readWithin(op shardapi.Op, body []byte, mostWork int64, use fun
 	return true
 }
 
-func (r *reader) build(op shardapi.Op, body, buf []byte, mostWork int64) shardapi.Reply {
+func (r *reader) build(asker state.Asker, op shardapi.Op, body, buf []byte) shardapi.Reply {
 	if r.bulk {
 		r.bulkReads <- struct{}{}
 		defer func() { <-r.bulkReads }()
 	}
-	return r.store.Load().ReadWithin(op, body, buf, mostWork)
+	return r.store.Load().ReadFor(asker, op, body, buf)
 }
 
 func (r *reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {

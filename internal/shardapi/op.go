@@ -35,6 +35,7 @@ const (
 	OpEndLoad                      // a varint: opens the shard at that revision or a later one, with no history
 	OpOwn                          // Ownership: the first, or a part of the present one
 	OpDiscard                      // a KeyRange that the shard does not own: deletes its keys, past any fence
+	OpAddDictionary                // a packing.Dictionary; only a leader adds one
 )
 
 // Reads are answered from one replica's memory.
@@ -55,7 +56,13 @@ const (
 	OpMoveRange                      // as OpRange, but it passes the gate, and may read in a compaction's grace
 	OpRangeAhead                     // as OpRangeMore, but like OpRange it fills in Page.Ahead
 	OpVouch                          // no body either way; OK if the replica vouches for ReadRequest.Reign, or else Resend
+	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
 )
+
+// AnswersWithPage reports whether the operation's reply is a Page.
+func (op Op) AnswersWithPage() bool {
+	return op == OpRange || op == OpRangeMore || op == OpRangeAhead || op == OpMoveRange
+}
 
 // IsWrite reports whether the operation goes through the log.
 func (op Op) IsWrite() bool { return op < OpRevision }
@@ -79,6 +86,7 @@ const (
 	Fenced    // the keys are moving in or out
 	NotEmpty  // the shard holds keys or leases, or another load
 	TooMuchWork
+	NoDictionary // the value was packed with a dictionary that is not open
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

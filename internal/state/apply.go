@@ -111,6 +111,9 @@ func (s *Store) runStep(first int, quiet bool) {
 		s.db.Expect(inGroup)
 		start, written := len(x.out), s.db.Written()
 		o := s.runOnce(&commands[i])
+		if x.damaged {
+			o.code, x.damaged = shardapi.Unknown, false // its reply would lack a value
+		}
 		w.replies = append(w.replies, pendingReply{o.code, o.revision, len(x.out), x.takeWork(len(x.out)-start, s.db.Written()-written)})
 	}
 }
@@ -124,7 +127,7 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 		r := &w.requests[i]
 		if i < len(parsed) && len(parsed[i].Ops) > 0 {
 			r = &parsed[i]
-		} else if !isKeyValueWrite(c.Op) || r.Parse(c.Op, c.Body) != nil {
+		} else if !isKeyValueWrite(c.Op) || r.ParseCommand(&commands[i]) != nil {
 			r = nil
 		}
 		if w.parsed[i] = r; r != nil {
@@ -166,6 +169,7 @@ func (s *Store) doChores(commands int) {
 	if s.clock-s.memorySettled >= memorySettleTime {
 		s.memorySettled = s.clock
 		s.db.Settle()
+		s.dropUnusedDictionaries()
 	}
 	unfinished := s.reclaim(budget, commands > 0)
 	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
@@ -220,6 +224,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.newEpoch(c.Body)
 	case shardapi.OpFence:
 		o.code = s.fence(c.Body)
+	case shardapi.OpAddDictionary:
+		o.code = s.addDictionary(c.Body)
 	case shardapi.OpOwn:
 		o.code = s.own(c.Body)
 	case shardapi.OpDiscard:

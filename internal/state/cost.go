@@ -152,7 +152,7 @@ func (l *largeKeys) slot(key []byte) *atomic.Int32 {
 }
 
 func (l *largeKeys) count(v *mvcc.Version, change int32) {
-	if v != nil && v.Size() >= shardapi.CostlyWork {
+	if v != nil && v.PlainSize() >= shardapi.CostlyWork {
 		l.slot(v.Key()).Add(change)
 	}
 }

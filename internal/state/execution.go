@@ -23,6 +23,7 @@ type execution struct {
 	reader  mvcc.Reader
 	out     []byte
 	quiet   bool // nobody wants the reply
+	unpacker
 
 	succeeded []bool // for each Txn on the path taken, by its index in request.Ops
 	changes   int64  // made so far, all in the revision after x.revision
@@ -169,6 +170,8 @@ func (x *execution) checkRevision(revision, oldest int64) shardapi.Code {
 
 func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 	switch {
+	case !x.store.mayStore(op):
+		return shardapi.NoDictionary
 	case op.Lease != 0 && !x.store.leaseExists(op.Lease):
 		return shardapi.LeaseNotFound
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
@@ -188,7 +191,7 @@ func (x *execution) tooLarge() bool {
 			size += x.measure(op, MaxResponseBytes-size)
 		}
 		if op.Kind == etcdwire.Put {
-			put += int64(len(op.Key) + len(op.Value))
+			put += int64(len(op.Key) + etcdwire.PlainSize(op.Value, op.Packed))
 		}
 		return size <= MaxResponseBytes
 	})
@@ -200,12 +203,12 @@ func (x *execution) holds(txn *etcdwire.Op) bool {
 		c := &x.request.Compares[i]
 		found, holds := false, true
 		x.scan(c.Key, c.End, mvcc.At(x.revision), func(v *mvcc.Version) bool {
-			found, holds = true, satisfies(v, c)
+			found, holds = true, x.satisfies(v, c)
 			return holds
 		})
 		if !found {
 			// A missing key has zero for each number, and no value at all.
-			holds = c.Target != pb.Compare_VALUE && satisfies(&mvcc.Version{}, c)
+			holds = c.Target != pb.Compare_VALUE && x.satisfies(&mvcc.Version{}, c)
 		}
 		if !holds {
 			return false
@@ -214,7 +217,7 @@ func (x *execution) holds(txn *etcdwire.Op) bool {
 	return true
 }
 
-func satisfies(v *mvcc.Version, c *etcdwire.Compare) bool {
+func (x *execution) satisfies(v *mvcc.Version, c *etcdwire.Compare) bool {
 	order := 0
 	switch c.Target {
 	case pb.Compare_VERSION:
@@ -226,7 +229,7 @@ func satisfies(v *mvcc.Version, c *etcdwire.Compare) bool {
 	case pb.Compare_LEASE:
 		order = cmp.Compare(v.Lease(), c.Number)
 	case pb.Compare_VALUE:
-		order = bytes.Compare(v.Value(), c.Value)
+		order = bytes.Compare(x.value(v), c.Value)
 	}
 	switch c.Result {
 	case pb.Compare_EQUAL:
@@ -296,7 +299,7 @@ func (x *execution) put(op *etcdwire.Op) {
 		return
 	}
 	db := x.store.db
-	kv := etcdwire.KeyValue{Key: op.Key, Value: op.Value, Lease: op.Lease, Create: x.revision + 1, Mod: x.revision + 1, Version: 1}
+	kv := etcdwire.KeyValue{Key: op.Key, Value: op.Value, Packed: op.Packed, Lease: op.Lease, Create: x.revision + 1, Mod: x.revision + 1, Version: 1}
 	if old := db.Latest(op.Key); old != nil {
 		kv.Create, kv.Version = old.Create(), old.Version()+1
 	}
@@ -304,7 +307,7 @@ func (x *execution) put(op *etcdwire.Op) {
 		// The key was there when the request began, though the request may have deleted it since.
 		old := x.reader.Get(op.Key, mvcc.At(x.revision))
 		if op.IgnoreValue {
-			kv.Value = old.Value()
+			kv.Value, kv.Packed = old.Value(), old.Packed()
 			x.work += old.Size()
 		}
 		if op.IgnoreLease {
@@ -335,6 +338,7 @@ func (x *execution) deleteRange(op *etcdwire.Op) {
 func (x *execution) appendKeyValues(key, end []byte, field byte) {
 	x.scan(key, end, x.view(), func(v *mvcc.Version) bool {
 		kv := v.KeyValue()
+		x.fitToAsker(&x.plain[0], &kv)
 		x.out = kv.Append(x.out, field)
 		return true
 	})

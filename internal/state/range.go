@@ -59,7 +59,7 @@ func replySize(op *etcdwire.Op, v *mvcc.Version) int64 {
 	if op.KeysOnly {
 		return int64(len(v.Key())) + keyValueOverhead
 	}
-	return v.Size() + keyValueOverhead
+	return v.PlainSize() + keyValueOverhead
 }
 
 // measure returns about the size of the key-values that an operation would
@@ -84,7 +84,7 @@ func (x *execution) measure(op *etcdwire.Op, most int64) (size int64) {
 func keyValueOf(op *etcdwire.Op, v *mvcc.Version) etcdwire.KeyValue {
 	kv := v.KeyValue()
 	if op.KeysOnly {
-		kv.Value = nil
+		kv.Value, kv.Packed = nil, false
 		if op.SortTarget != pb.RangeRequest_VALUE {
 			kv.Lease = 0 // etcd answers from its index, which does not know leases
 		}
@@ -94,11 +94,12 @@ func keyValueOf(op *etcdwire.Op, v *mvcc.Version) etcdwire.KeyValue {
 
 func encodedSize(op *etcdwire.Op, v *mvcc.Version) int {
 	kv := keyValueOf(op, v)
-	return kv.FieldSize()
+	return kv.PlainFieldSize()
 }
 
 func (x *execution) appendKeyValue(op *etcdwire.Op, v *mvcc.Version) {
 	kv := keyValueOf(op, v)
+	x.fitToAsker(&x.plain[0], &kv)
 	x.out = kv.Append(x.out, 2)
 	x.reader.Copied(len(kv.Key) + len(kv.Value))
 }
@@ -125,23 +126,23 @@ func (x *execution) cutsAfter(op *etcdwire.Op, page shardapi.Page) (cuts []shard
 	return cuts
 }
 
-// list appends a Range's key-values, and describes them. In key order, it cuts the page at pageBytes.
+// list appends a Range's key-values, and describes them. In key order, it cuts the page at pageBytes, unpacked.
 func (x *execution) list(op *etcdwire.Op, pageBytes int, counted bool) (page shardapi.Page) {
 	view := x.viewOf(op)
 	switch {
 	case op.CountOnly:
 	case op.InKeyOrder():
-		start, limit := len(x.out), limitOf(op)
+		size, limit := 0, limitOf(op)
 		x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
-			switch {
+			switch own := encodedSize(op, v); {
 			case !passesFilters(op, v):
 			case page.Items == limit:
 				page.More = true
-			case page.Items > 0 && len(x.out)-start+encodedSize(op, v) > pageBytes:
+			case page.Items > 0 && size+own > pageBytes:
 				page.Next = bytes.Clone(v.Key())
 			default:
 				x.appendKeyValue(op, v)
-				page.Items++
+				page.Items, size = page.Items+1, size+own
 			}
 			return !page.More && page.Next == nil
 		})
@@ -172,13 +173,13 @@ type candidate struct {
 	number    int64
 }
 
-func candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Version) candidate {
+func (x *execution) candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Version) candidate {
 	c := candidate{key: bytes.Clone(v.Key())}
 	switch target {
 	case pb.RangeRequest_KEY:
 		c.text = c.key
 	case pb.RangeRequest_VALUE:
-		c.text = bytes.Clone(v.Value())
+		c.text = bytes.Clone(x.value(v))
 	case pb.RangeRequest_VERSION:
 		c.number = v.Version()
 	case pb.RangeRequest_CREATE:
@@ -209,7 +210,7 @@ func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.P
 	limitFirst := op.SortOrder == pb.RangeRequest_NONE && !op.Filtered()
 	x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
 		if passesFilters(op, v) {
-			c := candidateOf(op.SortTarget, v)
+			c := x.candidateOf(op.SortTarget, v)
 			x.reader.Copied(len(c.key) + len(c.text))
 			if best = append(best, c); int64(len(best)) > 2*limit+spareCandidates {
 				keepBest()

@@ -7,6 +7,7 @@ import (
 
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/packing"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state/mvcc"
 )
@@ -20,14 +21,22 @@ var readExecutions = sync.Pool{New: func() any {
 // Read answers a read from the state as it is when the call begins. The reply's
 // body is built in buf if it fits. OpChanges does not wait.
 func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
-	reply := s.ReadWithin(op, body, buf, 0)
+	reply := s.ReadFor(Asker{}, op, body, buf)
 	reply.Work = 0
 	return reply
 }
 
-// ReadWithin is Read that also tells its work, which differs between replicas. Unless mostWork is 0, it answers Underpriced to a read that scans
-// many keys for each that it returns, and gives up likewise once its scans have taken mostWork.
-func (s *Store) ReadWithin(op shardapi.Op, body, buf []byte, mostWork int64) shardapi.Reply {
+// An Asker is what a read's answer must suit.
+type Asker struct {
+	// Unless MostWork is 0, a read is answered Underpriced if it scans many keys for
+	// each that it returns, or once its scans have taken this much.
+	MostWork int64
+	// Values stay packed if the asker holds their dictionaries.
+	Dictionaries []packing.ID
+}
+
+// ReadFor is Read that also tells its work, which differs between replicas.
+func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.Reply {
 	var x *execution
 	var loading bool
 	if op == shardapi.OpChanges {
@@ -36,7 +45,7 @@ func (s *Store) ReadWithin(op shardapi.Op, body, buf []byte, mostWork int64) sha
 		x = s.beginRead(buf)
 	}
 	defer x.endRead()
-	x.mostWork = mostWork
+	x.mostWork, x.askerHolds = asker.MostWork, asker.Dictionaries
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)
@@ -46,6 +55,8 @@ func (s *Store) ReadWithin(op shardapi.Op, body, buf []byte, mostWork int64) sha
 		return shardapi.Reply{Code: shardapi.Resend}
 	case x.gaveUp:
 		code, x.out = shardapi.Underpriced, x.out[:0]
+	case x.damaged:
+		return shardapi.Reply{Code: shardapi.Malformed}
 	case code == shardapi.Compacted:
 		x.out = codec.AppendInt(x.out[:0], max(x.compacted, 0))
 	case code != shardapi.OK:
@@ -79,6 +90,7 @@ func (x *execution) endRead() {
 		x.store.pins.remove(x.kept)
 	}
 	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, false
+	x.askerHolds, x.damaged = nil, false
 	readExecutions.Put(x)
 }
 
@@ -121,6 +133,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return shardapi.OK
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
 		return x.readPage(op, body)
+	case shardapi.OpDictionaries:
+		x.listDictionaries()
+		return shardapi.OK
 	case shardapi.OpReadTxn:
 		return x.readTxn(body)
 	case shardapi.OpChanges:
@@ -231,28 +246,30 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 // appendEvents ends before a revision whose events are too large, and reports
 // false if that is the first that was asked for.
 func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
-	var revision int64 // of the last event
-	first := len(x.out)
-	revisionStart := first
+	var revision int64                   // of the last event
+	size, revisionStart := 0, len(x.out) // the size is what the events will have once unpacked
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
-		if len(x.out)-first > MaxResponseBytes {
+		if size > MaxResponseBytes {
 			return false
 		}
 		if v.Mod != revision {
 			revision, revisionStart = v.Mod, len(x.out)
 		}
 		start, kv := len(x.out), v.KeyValue()
+		size += x.fitToAsker(&x.plain[0], &kv)
 		var prev *etcdwire.KeyValue
 		if request.PrevKV && v.Create() != v.Mod && v.Mod > x.kept {
 			if old := x.reader.Replaced(v); old != nil {
 				prev = new(old.KeyValue())
+				size += x.fitToAsker(&x.plain[1], prev)
 			}
 		}
 		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
 		x.reader.Copied(len(x.out) - start)
-		return len(x.out)-first < min(request.MaxBytes, MaxResponseBytes)
+		size += len(x.out) - start
+		return size < min(request.MaxBytes, MaxResponseBytes)
 	})
-	if len(x.out)-first <= MaxResponseBytes {
+	if size <= MaxResponseBytes {
 		return through, true
 	}
 	x.out = x.out[:revisionStart]
@@ -275,7 +292,7 @@ func (x *execution) hash(body []byte) shardapi.Code {
 	var sum uint32
 	table := crc32.MakeTable(crc32.Castagnoli)
 	x.reader.Dump(x.compacted, revision, func(v *mvcc.Version, rank int64) {
-		x.out = appendVersion(x.out[:0], v, rank)
+		x.out = appendVersion(x.out[:0], v, rank, x.value(v), false)
 		sum = crc32.Update(sum, table, x.out)
 		x.reader.Copied(len(x.out))
 		x.work += visitWork + int64(len(x.out))/8

@@ -10,6 +10,7 @@ import (
 
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/packing"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state/mvcc"
 )
@@ -125,7 +126,11 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		return rs.readGate(r)
 	case ownershipRecord:
 		return s.own(r.Bytes()) == shardapi.OK
-	case versionRecord, loadedVersionRecord:
+	case openDictionaryRecord:
+		return s.addDictionary(r.Bytes()) == shardapi.OK
+	case dictionaryRecord:
+		return s.holdDictionary(r.Bytes()) != nil
+	case versionRecord, loadedVersionRecord, packedVersionRecord:
 		return rs.readVersion(r)
 	case endRecord:
 		return rs.finish()
@@ -156,6 +161,11 @@ func (rs *restoration) readVersion(r *codec.Reader) bool {
 	rank, mod := r.Int(), r.Int()
 	shown = cmp.Or(shown, mod)
 	kv := etcdwire.KeyValue{Mod: shown, Create: shown - r.Int(), Version: r.Int(), Lease: r.Int(), Key: r.Bytes(), Value: r.Bytes()}
+	if kv.Packed = rs.kind == packedVersionRecord; kv.Packed {
+		if id, _ := packing.Header(kv.Value); rs.store.Dictionaries().Find(id) == nil {
+			return false
+		}
+	}
 	return rs.versions.Add(&kv, mod, rank) == nil
 }
 

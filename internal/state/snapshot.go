@@ -10,6 +10,7 @@ import (
 	"github.com/tidwall/btree"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/packing"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state/mvcc"
 )
@@ -47,6 +48,9 @@ const (
 	gateRecord // left out if there is none
 	loadedVersionRecord
 	ownershipRecord // left out if there is none
+	openDictionaryRecord
+	dictionaryRecord // of any other, before the first version that needs it
+	packedVersionRecord
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -54,9 +58,9 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case gateRecord, ownershipRecord:
+	case gateRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
-	case loadedVersionRecord:
+	case loadedVersionRecord, dictionaryRecord, packedVersionRecord:
 		return versionRecord
 	}
 	return kind
@@ -67,14 +71,15 @@ func sectionOf(kind byte) byte {
 type Snapshot struct {
 	store *Store
 	position
-	timeline   timeline
-	sessions   sessions
-	gate       gate
-	lastSerial uint64
-	leases     *btree.BTreeG[lease]
-	shared     *btree.BTreeG[shardapi.LeaseCopy]
-	ended      []endedCopy
-	release    sync.Once
+	timeline           timeline
+	sessions           sessions
+	gate               gate
+	lastSerial         uint64
+	leases             *btree.BTreeG[lease]
+	shared             *btree.BTreeG[shardapi.LeaseCopy]
+	ended              []endedCopy
+	open, dictionaries packing.Set
+	release            sync.Once
 }
 
 // Snapshot must be called between calls of Apply. It copies no keys or leases.
@@ -89,6 +94,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	return &Snapshot{
 		store: s, gate: s.gate, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
+		open: s.open, dictionaries: s.Dictionaries(),
 	}
 }
 
@@ -139,6 +145,10 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 		out.record(gateRecord, p.gate.loadedRevision)
 		out.block = p.gate.Append(out.block)
 	}
+	for _, d := range p.open {
+		out.record(openDictionaryRecord)
+		out.block = codec.AppendBytes(out.block, d.Bytes())
+	}
 	if p.gate.owned != nil {
 		out.record(ownershipRecord)
 		out.block = codec.AppendBytes(out.block, p.gate.owned.Append(nil))
@@ -168,21 +178,30 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 	defer h.release()
 	reader.Reset(s.db)
 	stopIfUseless()
+	written := slices.Clone(p.open)
 	reader.Dump(p.heldFrom, p.revision, func(v *mvcc.Version, rank int64) {
-		out.block = appendVersion(out.block, v, rank)
+		if id, _ := packing.Header(v.Value()); v.Packed() && written.Find(id) == nil {
+			d := p.dictionaries.Find(id)
+			out.block, written = codec.AppendBytes(append(out.block, dictionaryRecord), d.Bytes()), append(written, d)
+			reader.Copied(len(d.Bytes()))
+		}
+		out.block = appendVersion(out.block, v, rank, v.Value(), v.Packed())
 		reader.Copied(int(v.Size()))
 	})
 }
 
-func appendVersion(b []byte, v *mvcc.Version, rank int64) []byte {
-	if v.Loaded() {
+func appendVersion(b []byte, v *mvcc.Version, rank int64, value []byte, packed bool) []byte {
+	switch {
+	case v.Loaded(): // and so not packed
 		b = codec.AppendInt(append(b, loadedVersionRecord), v.ModRevision())
-	} else {
+	case packed:
+		b = append(b, packedVersionRecord)
+	default:
 		b = append(b, versionRecord)
 	}
 	b = codec.AppendInt(codec.AppendInt(b, rank), v.Mod)
 	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.ModRevision()-v.Create()), v.Version()), v.Lease())
-	return codec.AppendBytes(codec.AppendBytes(b, v.Key()), v.Value())
+	return codec.AppendBytes(codec.AppendBytes(b, v.Key()), value)
 }
 
 // A blockWriter does nothing more once it has an error.

@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyspace/internal/packing"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state/mvcc"
 )
@@ -31,7 +32,7 @@ type Stats struct {
 	Revision        int64
 	CompactRevision int64 // 0 before the first compaction
 	Keys            int64
-	LiveBytes       int64         // of keys and values
+	LiveBytes       int64         // of keys, and of values as they are stored
 	HistoryBytes    int64         // of keys and values that were replaced or deleted and are still held
 	MemoryBytes     int64         // what holds both, with headers, index and free space
 	HistoryAge      time.Duration // since the compaction revision was written
@@ -42,6 +43,7 @@ type Stats struct {
 	Epoch           uint64
 	Owned           *shardapi.Ownership // nil until a leader has said
 	Gate            shardapi.Gate
+	Dictionary      packing.ID // the one that values should be packed with, or 0
 }
 
 // A Store is the state of one shard. It holds memory that only Close frees.
@@ -54,11 +56,14 @@ type Store struct {
 	leases   leases
 	sessions sessions
 	gate     gate
+	open     packing.Set // the dictionaries that writes may use; replaced and never changed
 	// memorySettled is the clock at the last db.Settle. It differs between replicas.
 	memorySettled time.Duration
 
 	history sync.RWMutex // is held, with mu, to free or move what db holds, and to set closed
 	frozen  atomic.Pointer[frozenStore]
+
+	dictionaries atomic.Pointer[packing.Set] // all that are held; only the writer replaces it
 
 	writer  writer
 	pins    pins
@@ -86,6 +91,7 @@ type position struct {
 func New() *Store {
 	s := &Store{position: position{revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
 	s.tenants.init()
+	s.dictionaries.Store(new(packing.Set))
 	s.db = mvcc.New(s.tenants.note)
 	s.freezeLocked()
 	s.publish(s.statsLocked())
@@ -119,7 +125,7 @@ func (s *Store) statsLocked() *Stats {
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: int64(s.leases.byID.Len()) - s.db.LeasesInUse(),
-		Owned:       s.gate.owned, Gate: s.gate.Gate,
+		Owned:       s.gate.owned, Gate: s.gate.Gate, Dictionary: s.newestDictionary(),
 	}
 }
 

@@ -1,0 +1,153 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/packing"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state/mvcc"
+)
+
+// A value stays as its router packed it. Its dictionary came through the log before it, is in
+// every snapshot that has the value, and is held for as long as any version needs it.
+//
+// That last depends on when memory is freed, which differs between replicas. So a write may use only the
+// newest few dictionaries, the open ones, which every replica holds.
+const openDictionaries = 4
+
+// Dictionaries returns all that the store holds, oldest first. It never blocks.
+func (s *Store) Dictionaries() packing.Set { return *s.dictionaries.Load() }
+
+// holdDictionary returns nil if the bytes are not a dictionary.
+func (s *Store) holdDictionary(stored []byte) *packing.Dictionary {
+	d, err := packing.Parse(stored)
+	if err == nil {
+		s.dictionaries.Store(new(append(without(s.Dictionaries(), d), d)))
+	}
+	return d
+}
+
+func without(set packing.Set, d *packing.Dictionary) packing.Set {
+	return slices.DeleteFunc(slices.Clone(set), func(other *packing.Dictionary) bool { return other.ID() == d.ID() })
+}
+
+func (s *Store) addDictionary(body []byte) shardapi.Code {
+	d := s.holdDictionary(body)
+	if d == nil {
+		return shardapi.Malformed
+	}
+	open := append(without(s.open, d), d)
+	s.open = open[max(0, len(open)-openDictionaries):]
+	return shardapi.OK
+}
+
+func (s *Store) newestDictionary() packing.ID {
+	if len(s.open) == 0 {
+		return 0
+	}
+	return s.open[len(s.open)-1].ID()
+}
+
+func (s *Store) dropUnusedDictionaries() {
+	s.dictionaries.Store(new(slices.DeleteFunc(slices.Clone(s.Dictionaries()), func(d *packing.Dictionary) bool {
+		return s.open.Find(d.ID()) == nil && !s.db.Uses(d.ID())
+	})))
+}
+
+// mayStore reports whether a put's value is plain, or has an open dictionary.
+func (s *Store) mayStore(put *etcdwire.Op) bool {
+	if !put.Packed {
+		return true
+	}
+	id, _ := packing.Header(put.Value)
+	return s.open.Find(id) != nil
+}
+
+// listDictionaries answers OpDictionaries.
+func (x *execution) listDictionaries() {
+	for _, d := range x.store.Dictionaries() {
+		x.out = codec.AppendUint(x.out, uint64(d.ID()))
+		if slices.Contains(x.askerHolds, d.ID()) {
+			x.out = codec.AppendBytes(x.out, "")
+		} else {
+			x.out = codec.AppendBytes(x.out, d.Bytes())
+		}
+	}
+}
+
+// An unpacker is the part of an execution that deals with packed values.
+type unpacker struct {
+	askerHolds []packing.ID
+	plain      [2][]byte // room for a value and for the one that it replaced
+	damaged    bool      // a value did not unpack, so the reply must not be sent
+}
+
+// unpackCost is how many bytes can be copied in the time that one is unpacked.
+const unpackCost = 4
+
+func (x *execution) unpack(room *[]byte, key, packed []byte) []byte {
+	var err error
+	*room, err = x.store.Dictionaries().Unpack((*room)[:0], key, packed)
+	x.damaged = x.damaged || err != nil
+	x.reader.Copied(unpackCost * len(*room))
+	return *room
+}
+
+// value returns a version's plain value, which is good until the next call.
+func (x *execution) value(v *mvcc.Version) []byte {
+	if !v.Packed() {
+		return v.Value()
+	}
+	return x.unpack(&x.plain[0], v.Key(), v.Value())
+}
+
+// fitToAsker unpacks a value into room, unless the asker can. It returns by how much the value will grow there.
+func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) (growth int) {
+	if !kv.Packed {
+		return 0
+	}
+	id, size := packing.Header(kv.Value)
+	if slices.Contains(x.askerHolds, id) {
+		return size - len(kv.Value)
+	}
+	kv.Value, kv.Packed = x.unpack(room, kv.Key, kv.Value), false
+	return 0
+}
+
+// Written returns a number that rises by one with each version.
+func (s *Store) Written() int64 {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.db.Written()
+}
+
+// Sample returns some of the values that were written lately and are still live, newest first, to learn a dictionary from.
+func (s *Store) Sample(mostBytes int) (samples []packing.Sample) {
+	const (
+		mostVersions, stepVersions = 64 << 10, 256
+		stepBytes                  = mvcc.StepBytes / unpackCost
+		mostValueBytes             = 32 << 10 // of one value, so that no few make up the whole
+	)
+	x := s.beginRead(nil)
+	defer x.endRead()
+	end, pausedAt := s.db.Written(), mostBytes
+	for position := end - 1; position >= end-mostVersions && mostBytes > 0 && !s.closed; position-- {
+		v, logged := s.db.LiveAt(position)
+		if !logged {
+			break
+		}
+		if v != nil && v.PlainSize()-int64(len(v.Key())) >= packing.MinValueBytes {
+			value := x.value(v)
+			value = value[:min(len(value), mostValueBytes)]
+			samples, mostBytes = append(samples, packing.Sample{Key: bytes.Clone(v.Key()), Value: bytes.Clone(value)}), mostBytes-len(value)
+		}
+		if position%stepVersions == 0 || pausedAt-mostBytes >= stepBytes {
+			pausedAt = mostBytes
+			x.pause()
+		}
+	}
+	return samples
+}
