@@ -3,24 +3,24 @@
 //
 // Rules turn a request into a Ticket: a priority level, a flow within the
 // level, and a cost. A router holds writes in a Queue, which shares a shard out
-// between levels and flows, and sends them while the leader's Window has room.
+// between levels and flows, and sends them while the leader's Credit allows.
 // Lists and watch catch-up pass a Gate, which bounds the bytes that they hold.
 // A Budget keeps a shard within its memory, and Caps are an operator's limits.
 //
-// Queue and Window take the time as an input, have no goroutines, and need the
+// Queue and Credit take the time as an input, have no goroutines, and need the
 // caller's lock. The other types are safe for concurrent use.
 package admission
 
 import (
 	"fmt"
-	"math/rand/v2"
+	"sync/atomic"
 	"time"
 )
 
 // A Level is a class of requests with a share of the shard that other levels cannot take.
 type Level uint8
 
-// The levels. System and Critical may also use the part of the window that is never lent.
+// The levels. levelPolicies says what each means.
 const (
 	System   Level = iota // health, compaction and Keyspace's own housekeeping
 	Critical              // node liveness and the control plane's leader elections
@@ -30,12 +30,32 @@ const (
 	Levels = int(iota) // how many there are
 )
 
-var levelNames = [Levels]string{"system", "critical", "high", "normal", "bulk"}
+// A levelPolicy is all that a level means.
+type levelPolicy struct {
+	name  string
+	share int64 // backlogged levels are served in these proportions
+	// A reserved level may use a Grant's reserve, and refuses only what it has no room for.
+	reserved bool
+	// An impatient level takes a backlog that keeps growing for overload.
+	impatient bool
+}
 
-// levelShares are the proportions in which backlogged levels are served.
-var levelShares = [Levels]int64{8, 16, 8, 4, 1}
+var levelPolicies = [Levels]levelPolicy{
+	System:   {name: "system", share: 8, reserved: true},
+	Critical: {name: "critical", share: 16, reserved: true},
+	High:     {name: "high", share: 8},
+	Normal:   {name: "normal", share: 4},
+	Bulk:     {name: "bulk", share: 1, impatient: true},
+}
 
-func (l Level) String() string { return levelNames[l] }
+func levelNames() (names []string) {
+	for _, p := range levelPolicies {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+func (l Level) String() string { return levelPolicies[l].name }
 
 // A Flow identifies those requests of a level that count as one tenant's.
 type Flow uint64
@@ -60,6 +80,14 @@ func (e *RefusedError) Error() string {
 	return fmt.Sprintf("too many requests: retry after %v", e.RetryAfter)
 }
 
-// jitter spreads a retry hint over half to one and a half times d, so that
-// clients that were refused together do not return together.
-func jitter(d time.Duration) time.Duration { return d/2 + rand.N(d) }
+// hints spreads retry hints, so that clients that were refused together do not return together.
+type hints struct{ phase atomic.Uint32 }
+
+// around returns the next of a sequence that covers half to one and a half times d evenly.
+func (h *hints) around(d time.Duration) time.Duration {
+	const goldenRatio = 0x9e3779b9
+	return d/2 + time.Duration(float64(d)*float64(h.phase.Add(goldenRatio))/(1<<32))
+}
+
+// jitter serves the types that have no hints of their own.
+var jitter = new(hints).around

@@ -109,7 +109,7 @@ func (r Rule) compile() (c rule, err error) {
 		c.verbs |= 1 << verb
 	}
 	if r.Level != "" {
-		if c.level, err = choose("level", r.Level, levelNames[:]); err != nil {
+		if c.level, err = choose("level", r.Level, levelNames()); err != nil {
 			return c, err
 		}
 	}

@@ -204,7 +204,7 @@ func (g *Gate) admitLocked() {
 
 func (g *Gate) shedLocked(now time.Duration) {
 	var asked []*Pass
-	g.entering.Shed(now, false, func(p *Pass, retryAfter time.Duration) {
+	g.entering.Shed(now, func(p *Pass, retryAfter time.Duration) {
 		if p.wake <- (&RefusedError{retryAfter}); p.then != nil {
 			asked = append(asked, p)
 		}
@@ -219,7 +219,7 @@ func (g *Gate) shedLocked(now time.Duration) {
 	// With every holder stuck, nothing else would notice that a read has waited too long.
 	if !g.sweeping && g.entering.Len() > 0 {
 		g.sweeping = true
-		time.AfterFunc(sweepInterval, func() {
+		time.AfterFunc(period, func() {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.sweeping = false

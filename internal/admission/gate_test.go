@@ -147,10 +147,10 @@ func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
 		if synctest.Wait(); runtime.NumGoroutine() > waiting/2 || refused.Load() != asks-waiting {
 			t.Errorf("%d were refused, and there are %d goroutines", refused.Load(), runtime.NumGoroutine())
 		}
-		time.Sleep(maxDelay + 2*sweepInterval)
+		time.Sleep(maxWait + 2*period)
 		ask(100)
 		holder.Leave()
-		if time.Sleep(sweepInterval); admitted.Load() != 1 || refused.Load() != asks {
+		if time.Sleep(period); admitted.Load() != 1 || refused.Load() != asks {
 			t.Errorf("%d were admitted and %d refused", admitted.Load(), refused.Load())
 		}
 	})

@@ -3,9 +3,8 @@ package admission
 import "time"
 
 const (
-	retryHint      = 500 * time.Millisecond // the mean of the hints that a Queue gives
-	shortestStall  = 150 * time.Millisecond // a slow shard pauses for less than this all the time
-	stallAftermath = 2 * sweepInterval
+	retryHint = 500 * time.Millisecond // the mean of the hints that a Queue gives
+	shedEvery = 10 * time.Millisecond
 )
 
 // A Queue holds requests until a shard can take them, and sheds those that it cannot.
@@ -13,26 +12,27 @@ const (
 // Backlogged levels are served in proportion to their shares, and the flows of
 // a level equally, both by cost. One flow's requests keep their order.
 //
-// A queue is patient. A burst, a closed-loop client or a failover builds a
-// backlog that ends by itself, so it waits. Only load that does not let up
-// reaches a level's limits of size or delay. The flow that is furthest ahead of
-// its share is then refused and counts as flooding: until it has gone a second
-// without a refusal, it may queue only what will be served within floodDelay,
-// and Push refuses the rest at once.
+// A burst, a closed-loop client or a failover builds a backlog that ends by itself, so it
+// waits. Load that does not let up overloads its level. The flows that ask for more than
+// an equal share may then queue only a short delay's worth, and the rest is refused at once.
 type Queue[T any] struct {
-	levels       [Levels]level[T]
-	turn         int64         // the greatest level turn served so far
-	answeredAt   time.Duration // when the shard was last not stalled
-	excusedUntil time.Duration // a backlog before this time is a stall's doing
+	levels [Levels]level[T]
+	turn   int64 // the greatest level turn served so far
+	shedAt time.Duration
+	hints  hints
 
 	// Grace, where it is longer than the usual limit, is how long an item may wait.
 	Grace time.Duration
+	// RoundTrip is how long the shard takes to answer, and so how much of its work it can ask for at once.
+	RoundTrip time.Duration
 }
 
 // NewQueue returns an empty queue.
 func NewQueue[T any]() *Queue[T] {
 	q := &Queue[T]{}
-	q.levels[Bulk].impatient = true
+	for i := range q.levels {
+		q.levels[i] = level[T]{levelPolicy: levelPolicies[i], flows: map[Flow]*flow[T]{}}
+	}
 	return q
 }
 
@@ -42,53 +42,50 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 	if l.items == 0 {
 		l.turn = max(l.turn, q.turn)
 	}
-	if !l.push(now, t, item, now < q.excusedUntil) {
-		return jitter(retryHint), false
+	if !l.push(now, t, item, q.floodQueue()) {
+		return q.hints.around(retryHint), false
 	}
 	return 0, true
 }
 
+// floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.
+func (q *Queue[T]) floodQueue() time.Duration { return max(leastFloodQueue, q.RoundTrip*3/2) }
+
 // Pop removes the item whose turn it is.
-func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, Bulk) }
+func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, false) }
 
-// PopReserved is Pop for the System and Critical levels alone. It is for the
-// part of a window that other levels may not borrow: see Reserve.
-func (q *Queue[T]) PopReserved(now time.Duration) (T, bool) { return q.pop(now, Critical) }
+// PopReserved is Pop for the levels that may use a Grant's reserve. That comes on top of their shares.
+func (q *Queue[T]) PopReserved(now time.Duration) (T, bool) { return q.pop(now, true) }
 
-func (q *Queue[T]) pop(now time.Duration, lowest Level) (item T, ok bool) {
-	var next Level
-	for i := System; i <= lowest; i++ {
-		if l := &q.levels[i]; l.items > 0 && (!ok || l.turn < q.levels[next].turn) {
-			next, ok = i, true
+func (q *Queue[T]) pop(now time.Duration, reserve bool) (item T, ok bool) {
+	var next *level[T]
+	for i := range q.levels {
+		if l := &q.levels[i]; l.items > 0 && (l.reserved || !reserve) && (next == nil || l.turn < next.turn) {
+			next = l
 		}
 	}
-	if !ok {
+	if next == nil {
 		return item, false
 	}
-	l := &q.levels[next]
-	w := l.pop(now)
-	if lowest == Bulk { // the reserve comes on top of a level's share
-		q.turn = max(q.turn, l.turn)
-		l.turn += w.cost * levelShares[Critical] / levelShares[next]
+	w := next.pop(now)
+	if !reserve {
+		q.turn = max(q.turn, next.turn)
+		next.turn += w.cost * levelPolicies[Critical].share / next.share
 	}
 	return w.item, true
 }
 
 // Charge bills a flow for cost that was not known when its item was pushed.
-func (q *Queue[T]) Charge(t Ticket) { q.levels[t.Level].charge(t) }
+func (q *Queue[T]) Charge(t Ticket) { q.levels[t.Level].charge(t.Flow, int64(t.Cost)) }
 
-// Shed refuses the items that lighter flows have displaced, and those that have
-// waited too long. Call it after popping, and every few milliseconds while the
-// queue is not empty. stalled says that the shard is answering nothing just now,
-// as in an election: that is no flow's fault, so none is taken for flooding.
-func (q *Queue[T]) Shed(now time.Duration, stalled bool, refuse func(item T, retryAfter time.Duration)) {
-	if !stalled {
-		q.answeredAt = now
-	} else if now-q.answeredAt >= shortestStall {
-		q.excusedUntil = now + stallAftermath
+// Shed refuses the items that have waited too long. Call it every few milliseconds while the queue is not empty.
+func (q *Queue[T]) Shed(now time.Duration, refuse func(item T, retryAfter time.Duration)) {
+	if now-q.shedAt < shedEvery {
+		return
 	}
+	q.shedAt = now
 	for i := range q.levels {
-		q.levels[i].shed(now, max(maxDelay, q.Grace), now < q.excusedUntil, func(item T) { refuse(item, jitter(retryHint)) })
+		q.levels[i].shed(now, max(maxWait, q.Grace), q.floodQueue(), func(item T) { refuse(item, q.hints.around(retryHint)) })
 	}
 }
 
@@ -103,23 +100,25 @@ func (q *Queue[T]) Len() (n int) {
 // Flows returns the number of flows that have an item waiting.
 func (q *Queue[T]) Flows() (n int) {
 	for i := range q.levels {
-		n += len(q.levels[i].byStart.flows)
+		n += len(q.levels[i].waiting)
 	}
 	return n
 }
 
 // LevelStats describes one level of a Queue.
 type LevelStats struct {
-	Waiting int           // items
-	Served  uint64        // items popped so far
-	Waited  time.Duration // the sum of their waits
+	Waiting         int           // items
+	Served, Refused uint64        // items so far
+	Waited          time.Duration // the sum of the waits of those served
+	Overloaded      bool
 }
 
 // Stats describes each level.
-func (q *Queue[T]) Stats() (s [Levels]LevelStats) {
+func (q *Queue[T]) Stats(now time.Duration) (s [Levels]LevelStats) {
 	for i := range q.levels {
 		l := &q.levels[i]
-		s[i] = LevelStats{Waiting: l.items, Served: l.served, Waited: l.waited}
+		s[i] = l.stats
+		s[i].Waiting, s[i].Overloaded = l.items, now < l.overloadedUntil
 	}
 	return s
 }

@@ -61,7 +61,7 @@ func TestFloodKeepsAShortQueue(t *testing.T) {
 		s.run(4 * time.Second)
 		s.resetCounts()
 		s.run(time.Second)
-		if p99(heavy.waits) > 2*floodDelay || len(heavy.refusals) > 0 || heavy.totalCost() < 0.99*s.capacity {
+		if p99(heavy.waits) > 40*ms || len(heavy.refusals) > 0 || heavy.totalCost() < 0.99*s.capacity {
 			t.Errorf("%v times capacity: p99 %v, %d refused after waiting, %d served", overload, p99(heavy.waits), len(heavy.refusals), len(heavy.waits))
 		}
 	}
@@ -83,8 +83,8 @@ func TestCrowdSettlesToAShortQueue(t *testing.T) {
 	s.run(8 * time.Second)
 	s.resetCounts()
 	s.run(4 * time.Second)
-	if p99(crowd.waits) > 250*ms || len(crowd.refusals) > crowd.refused/1000 || crowd.totalCost() < 0.99*4*s.capacity {
-		t.Errorf("p99 %v, %d refused after waiting, %d served", p99(crowd.waits), len(crowd.refusals), len(crowd.waits))
+	if p99(crowd.waits) > 250*ms || p99(crowd.refusals) > 100*ms || crowd.totalCost() < 0.99*4*s.capacity {
+		t.Errorf("p99 %v, refusals' p99 %v, %d served", p99(crowd.waits), p99(crowd.refusals), len(crowd.waits))
 	}
 }
 
@@ -147,7 +147,7 @@ func TestLevelsGetTheirShares(t *testing.T) {
 	}
 	newSimulation(4, 37_000*eventCost, sources...).run(time.Second)
 	for level, from := range sources {
-		if want := float64(1000 * levelShares[level]); math.Abs(float64(len(from.waits))-want) > want/50 {
+		if want := float64(1000 * levelPolicies[level].share); math.Abs(float64(len(from.waits))-want) > want/50 {
 			t.Errorf("%v served %d, want %v", Level(level), len(from.waits), want)
 		}
 	}
@@ -261,7 +261,7 @@ func TestEveryItemLeavesOnceAndInOrder(t *testing.T) {
 			},
 			"shed": func(t *rapid.T) {
 				now += time.Duration(rapid.IntRange(0, 2000).Draw(t, "ms")) * ms
-				q.Shed(now, rapid.Bool().Draw(t, "stalled"), func(item int, _ time.Duration) { leave(item) })
+				q.Shed(now, func(item int, _ time.Duration) { leave(item) })
 			},
 			"": func(t *rapid.T) {
 				if q.Len() != len(waiting) {
@@ -281,7 +281,7 @@ func BenchmarkQueue(b *testing.B) {
 				q.Push(now, Ticket{Bulk, Flow(i * 7919 % flows), eventCost}, i)
 				if i%10 == 0 {
 					q.Pop(now)
-					q.Shed(now, false, func(int, time.Duration) {})
+					q.Shed(now, func(int, time.Duration) {})
 				}
 			}
 		})

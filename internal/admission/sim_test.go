@@ -1,10 +1,13 @@
 package admission
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"time"
 )
+
+var simulationSeed = flag.Uint64("seed", 0, "varies the simulated traffic")
 
 const tick = 100 * time.Microsecond
 
@@ -41,7 +44,7 @@ type simulation struct {
 }
 
 func newSimulation(seed uint64, capacity float64, sources ...*source) *simulation {
-	s := &simulation{queue: NewQueue[request](), random: rand.New(rand.NewPCG(seed, 0)), capacity: capacity, batchEvery: tick, sources: sources}
+	s := &simulation{queue: NewQueue[request](), random: rand.New(rand.NewPCG(seed, *simulationSeed)), capacity: capacity, batchEvery: tick, sources: sources}
 	s.resetCounts()
 	return s
 }
@@ -69,7 +72,7 @@ func (s *simulation) advance(d time.Duration, stalled bool) {
 		if !stalled {
 			s.serve()
 		}
-		s.queue.Shed(s.now, stalled, func(r request, _ time.Duration) {
+		s.queue.Shed(s.now, func(r request, _ time.Duration) {
 			r.from.refusals = append(r.from.refusals, s.now-r.since)
 			r.from.answer(false)
 		})
@@ -84,6 +87,7 @@ func (s *simulation) send(index int, from *source) {
 }
 
 func (s *simulation) serve() {
+	s.queue.RoundTrip = s.batchEvery
 	if s.now%s.batchEvery == 0 {
 		s.credit = min(s.credit, 0) + s.capacity*s.batchEvery.Seconds()
 	}

@@ -10,11 +10,14 @@ import (
 
 // A batch is the writes that become one entry.
 type batch struct {
-	commands   []byte
-	writes     []pendingWrite // one for each command
-	term       uint64
-	cost       int
-	receivedAt time.Duration // of the first write
+	commands []byte
+	writes   []pendingWrite // one for each command
+	term     uint64
+	cost     int
+	demand   *shardapi.Demand // that came with them, while they are one router's
+
+	// receivedAt is that of the first write.
+	receivedAt, proposedAt, committedAt time.Duration
 
 	// reads arrived after these writes, and start once they are in the log.
 	reads []func(ok bool)

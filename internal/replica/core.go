@@ -58,7 +58,7 @@ type core struct {
 	ticks    *metronome
 	role     role
 	proposer proposer
-	brake    brake
+	creditor creditor
 	routers  map[*router]struct{}
 }
 
@@ -80,7 +80,8 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.store.Store(state.New())
 	c.tickedAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.self.Shard.Class, p.now())
-	c.proposer.wake, c.proposer.window = make(chan struct{}, 1), c.newWindow()
+	c.proposer.wake = make(chan struct{}, 1)
+	c.creditor.reset(p.self.Shard.Class, nil)
 	for _, r := range p.self.Shard.Replicas {
 		if r != p.self {
 			c.peers[r.RaftID] = &peer{Replica: r}
@@ -196,7 +197,9 @@ func (c *core) diskLoop() {
 		for group := range consensus.Groups(jobs, maxWriteBytes) {
 			began := time.Now()
 			err := consensus.Write(c.log, group)
-			c.metrics.sync.Observe(time.Since(began).Seconds())
+			took := time.Since(began)
+			c.metrics.sync.Observe(took.Seconds())
+			c.creditor.lastSync.Store(int64(took))
 			if err != nil {
 				c.fail(err)
 				return
@@ -257,7 +260,7 @@ type outputs struct{ *core }
 func (o outputs) Persist(job consensus.DiskJob) { o.diskJobs.put(job) }
 
 func (o outputs) Apply(job consensus.ApplyJob) {
-	o.applyJobs.put(applyJob{ApplyJob: job, batches: o.proposer.committed(job.Entries)})
+	o.applyJobs.put(applyJob{ApplyJob: job, batches: o.proposer.committed(job.Entries, o.now())})
 }
 
 func (o outputs) Send(to uint64, m consensus.Message) {

@@ -10,7 +10,6 @@ import (
 // metrics are those that the replica updates as it works. The rest are read when scraped.
 type metrics struct {
 	sync, commit prometheus.Histogram
-	braked       prometheus.Counter
 }
 
 func (p *process) registerMetrics() metrics {
@@ -40,7 +39,13 @@ func (p *process) registerMetrics() metrics {
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
 	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.BudgetBytes })
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
-	gauge("window_bytes", "The cost that routers may have outstanding at this leader; 0 on a follower.", p.windowSize)
+	leading := func(name, help string, value func(*creditor) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " 0 on a follower."}, func() float64 { return p.ofCreditor(value) })
+	}
+	leading("credit_bytes", "The cost that routers may have outstanding at this leader.", func(k *creditor) float64 { return float64(k.credit.Total()) })
+	leading("credit_target_seconds", "How long this leader lets writes take under overload.", func(k *creditor) float64 { return k.credit.Target().Seconds() })
+	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(k *creditor) float64 { return k.credit.Rate() })
+	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(k *creditor) float64 { return k.follower.costRate() })
 
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
@@ -48,7 +53,6 @@ func (p *process) registerMetrics() metrics {
 	return metrics{
 		sync:   histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),
 		commit: histogram("commit_seconds", "Time from a batch of writes reaching the leader to its answers."),
-		braked: factory.NewCounter(prometheus.CounterOpts{Name: "braked_seconds_total", Help: "Time for which this leader has held writes back so that a follower keeps up."}),
 	}
 }
 
@@ -59,7 +63,7 @@ func (p *process) storeStats() state.Stats {
 	return state.Stats{}
 }
 
-func (p *process) windowSize() int64 {
+func (p *process) ofCreditor(value func(*creditor) float64) float64 {
 	c := p.core.Load()
 	if c == nil {
 		return 0
@@ -69,7 +73,7 @@ func (p *process) windowSize() int64 {
 	if !c.role.serving {
 		return 0
 	}
-	return int64(c.proposer.window.Size())
+	return value(&c.creditor)
 }
 
 func (p *process) electionTimeout() float64 {

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/admission"
 	"keyspace/internal/codec"
 	"keyspace/internal/consensus"
 	"keyspace/internal/etcdwire"
@@ -25,7 +24,7 @@ const (
 	// Where a commit takes long, a critical batch does not wait for one: it goes this soon after the last.
 	criticalBatchEvery = 2 * time.Millisecond
 
-	// Routers' windows keep the queue far shorter than this.
+	// Routers' credit keeps the queue far shorter than this.
 	maxQueuedBatches = 256
 	queueFullRetry   = 100 * time.Millisecond
 
@@ -35,9 +34,8 @@ const (
 
 // The proposer is a leader's queue of writes. The core's lock guards it.
 type proposer struct {
-	wake   chan struct{}
-	clock  consensus.ShardClock
-	window *admission.Window
+	wake  chan struct{}
+	clock consensus.ShardClock
 
 	queue     []*batch // received, oldest first
 	encoding  *batch   // taken from queue, and not yet proposed
@@ -58,18 +56,7 @@ func (c *core) resetProposerLocked() {
 	}
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.busyAt = c.now()
-	p.window = c.newWindow()
-}
-
-func (c *core) newWindow() *admission.Window {
-	switch c.self.Shard.Class {
-	case topology.Critical:
-		return admission.NewWindow(admission.Critical)
-	case topology.Bulk:
-		return admission.NewWindow(admission.Bulk)
-	default:
-		return admission.NewWindow(admission.Normal)
-	}
+	c.creditor.reset(c.self.Shard.Class, c.routers)
 }
 
 // enqueue copies the writes that a router has just sent into the queue.
@@ -88,11 +75,11 @@ func (c *core) enqueue(from *router, received *batch) {
 		received.turnAway(shardapi.Reply{Code: shardapi.Refused, RetryAfter: queueFullRetry})
 		return
 	}
-	from.wroteAt = c.now()
-	p.busyAt = from.wroteAt
+	p.busyAt = c.now()
+	c.creditor.received(from, received)
 	if len(p.queue) == 0 || len(p.queue[len(p.queue)-1].commands) >= fullBatchBytes {
 		b := newBatch()
-		b.term, b.receivedAt = received.term, from.wroteAt
+		b.term, b.receivedAt = received.term, p.busyAt
 		p.queue = append(p.queue, b)
 	}
 	p.queue[len(p.queue)-1].absorb(received)
@@ -165,7 +152,6 @@ func (c *core) proposeNext() {
 		b.add(nil, shardapi.WriteRequest{Term: b.term, Command: own})
 	}
 	entry := state.EncodeEntry(stamp, b.commands)
-	defer c.brakeAfter(len(entry))
 
 	c.drive(func(n *consensus.Node) {
 		p := &c.proposer
@@ -180,6 +166,7 @@ func (c *core) proposeNext() {
 			p.queue = slices.Insert(p.queue, 0, b) // a handover has begun, and may yet be called off
 			return
 		}
+		b.proposedAt = c.now()
 		p.proposed = append(p.proposed, b)
 		p.unapplied++
 		p.lastIndex = b.index
@@ -231,22 +218,23 @@ func (p *proposer) supersedes(to *peer, m *raftpb.Message) bool {
 }
 
 // committed returns, for each entry, the batch that awaits its answers, or nil.
-func (p *proposer) committed(entries []*raftpb.Entry) []*batch {
+func (p *proposer) committed(entries []*raftpb.Entry, now time.Duration) []*batch {
 	batches := make([]*batch, len(entries))
 	for i, e := range entries {
 		if len(p.proposed) > 0 && p.proposed[0].index == e.GetIndex() && p.proposed[0].term == e.GetTerm() {
 			batches[i] = p.proposed[0]
+			batches[i].committedAt = now
 			p.proposed = slices.Delete(p.proposed, 0, 1)
 		}
 	}
 	return batches
 }
 
-// appliedLocked makes room for another entry, and lets the window learn from this one.
+// appliedLocked makes room for another entry, and lets the credit learn from this one.
 func (c *core) appliedLocked(b *batch) {
 	if p, now := &c.proposer, c.now(); b.term == c.role.term && p.unapplied > 0 {
 		p.unapplied--
-		p.window.Observe(now, b.cost, now-b.receivedAt)
+		c.creditor.applied(b, now, c.routers)
 		c.metrics.commit.Observe((now - b.receivedAt).Seconds())
 	}
 	b.release()

@@ -10,11 +10,7 @@ import (
 	"keyspace/internal/topology"
 )
 
-const (
-	beaconEvery     = 250 * time.Millisecond
-	busyBeaconEvery = 40 * time.Millisecond // to a router that is writing, whose window may move
-	busyFor         = time.Second           // after its last write
-)
+const beaconEvery = 250 * time.Millisecond
 
 // A router is one router's write connection.
 type router struct {
@@ -22,15 +18,14 @@ type router struct {
 	claim *claim
 
 	// The core's lock guards these.
-	flows             int // that have writes waiting
-	wroteAt, beaconAt time.Duration
+	account  admission.Account
+	granted  shardapi.Grant
+	beaconAt time.Duration
 }
 
 func (r *router) answer(seq, term uint64, reply shardapi.Reply) {
 	r.conn.Queue(shardapi.FrameWriteAnswer, shardapi.WriteAnswer{Seq: seq, Term: term, Reply: reply}.Append)
 }
-
-func (r *router) busy(now time.Duration) bool { return r.wroteAt != 0 && now-r.wroteAt < busyFor }
 
 // serveRouter takes a router's writes until the connection ends.
 func (c *core) serveRouter(conn *link.Conn, cl *claim) {
@@ -66,17 +61,16 @@ type intake struct {
 	from     *router
 	request  etcdwire.Request
 	received batch
+	demand   shardapi.Demand
 	refused  bool
 	ttls     map[int64]time.Duration // of the TTL leases lately seen
 }
 
 func (in *intake) take(kind link.Kind, payload []byte) error {
 	if kind == shardapi.FrameDemand {
-		demand, err := shardapi.ParseDemand(payload)
-		in.mu.Lock()
-		in.from.flows = demand.Flows
-		in.proposer.window.Refused(demand.Refused)
-		in.mu.Unlock()
+		var err error
+		in.demand, err = shardapi.ParseDemand(payload)
+		in.received.demand = &in.demand
 		return err
 	}
 	w, err := shardapi.ParseWriteRequest(payload)
@@ -130,12 +124,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 
 // sendBeaconsLocked sends a beacon to each router that is due one, or to all.
 func (c *core) sendBeaconsLocked(all bool) {
-	now, flows, busy := c.now(), 0, 0
-	for r := range c.routers {
-		if r.busy(now) {
-			flows, busy = flows+r.flows, busy+1
-		}
-	}
+	now := c.now()
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
@@ -143,15 +132,8 @@ func (c *core) sendBeaconsLocked(all bool) {
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.BudgetBytes,
 	}
 	for r := range c.routers {
-		every := beaconEvery
-		if r.busy(now) {
-			every = busyBeaconEvery
-		}
-		if !all && r.beaconAt != 0 && now-r.beaconAt < every {
+		if !all && r.beaconAt != 0 && now-r.beaconAt < beaconEvery {
 			continue
-		}
-		if c.role.serving {
-			beacon.Window = admission.Share(c.proposer.window.Size(), r.flows, flows, max(busy, 1))
 		}
 		r.beaconAt = now
 		r.conn.Send(shardapi.FrameBeacon, beacon.Append)

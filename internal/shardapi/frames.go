@@ -14,6 +14,7 @@ const (
 	FrameReadAnswer             // ReadAnswer
 	FrameBeacon                 // Beacon
 	FrameDemand                 // Demand
+	FrameGrant                  // Grant
 )
 
 // A WriteRequest is one attempt to have a command appended.
@@ -23,7 +24,7 @@ type WriteRequest struct {
 	// read settles a write that timed out.
 	Term     uint64
 	AppendBy time.Duration
-	Cost     int  // against the router's window
+	Cost     int  // against the router's credit
 	InDoubt  bool // an earlier attempt may have been appended
 	Command  Command
 }
@@ -123,7 +124,6 @@ type Beacon struct {
 	Readable           bool          // it takes other reads
 	Healthy            bool          // it is applying new entries
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
-	Window             int           // the cost that this router may have outstanding
 	Revision           int64
 	Bytes, BudgetBytes int64
 }
@@ -132,7 +132,7 @@ type Beacon struct {
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy)
-	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), int64(n.Window))
+	b = codec.AppendInt(b, int64(n.Clock))
 	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
 }
 
@@ -142,26 +142,8 @@ func ParseBeacon(b []byte) (Beacon, error) {
 	n := Beacon{
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(),
-		Clock: time.Duration(r.Int()), Window: int(r.Int()),
+		Clock:    time.Duration(r.Int()),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
 	}
 	return n, r.Err()
-}
-
-// A Demand is what a router tells the leader of the writes that it holds back.
-type Demand struct {
-	Flows   int // that have writes waiting
-	Refused int // the cost of those that it has shed since its last Demand
-}
-
-// Append appends the demand's encoding to b.
-func (d Demand) Append(b []byte) []byte {
-	return codec.AppendUint(codec.AppendUint(b, uint64(d.Flows)), uint64(d.Refused))
-}
-
-// ParseDemand decodes what Demand.Append wrote.
-func ParseDemand(b []byte) (Demand, error) {
-	r := codec.NewReader(b)
-	d := Demand{Flows: int(uint32(r.Uint())), Refused: int(uint32(r.Uint()))}
-	return d, r.Err()
 }

@@ -138,7 +138,7 @@ func (c *Client) View() View {
 func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.writer.queue.Stats()
+	return c.writer.queue.Stats(c.now())
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.started) }
@@ -201,7 +201,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 		c.chooseRoutesLocked(now)
 	})
 	// Answers that came together take the lock once. In a flood, new writes would
-	// otherwise win it most of the time, and the window would stay full.
+	// otherwise win it most of the time, and the credit would stay used up.
 	var answers []shardapi.WriteAnswer
 	for {
 		kind, payload, err := conn.Receive()
@@ -218,6 +218,16 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			c.update(func(now time.Duration) {
 				r.contact.hear(conn, beacon, now)
 				c.chooseRoutesLocked(now)
+				c.writer.pump(now)
+			})
+		case shardapi.FrameGrant:
+			grant, err := shardapi.ParseGrant(payload)
+			if err != nil {
+				return
+			}
+			answers = c.takeAnswers(r, conn, answers)
+			c.update(func(now time.Duration) {
+				c.writer.granted(conn, grant)
 				c.writer.pump(now)
 			})
 		case shardapi.FrameWriteAnswer:

@@ -66,7 +66,7 @@ func (l *scriptedLeader) beacon(newTerms uint64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.term += newTerms
-	l.conn.Send(shardapi.FrameBeacon, shardapi.Beacon{Term: l.term, Serving: true, Readable: true, Healthy: true, Clock: l.clock(), Window: 1 << 20}.Append)
+	l.conn.Send(shardapi.FrameBeacon, shardapi.Beacon{Term: l.term, Serving: true, Readable: true, Healthy: true, Clock: l.clock()}.Append)
 }
 
 func (l *scriptedLeader) receive() {

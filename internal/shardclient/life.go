@@ -53,5 +53,6 @@ func (w *writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 
 // park sets a write aside until its caller has been heard from. It holds nothing of the shard's meanwhile.
 func (w *writer) park(write *Write) {
+	write.progress.parked = true
 	write.Presence.AwaitSeen(func() { w.resume(write) })
 }

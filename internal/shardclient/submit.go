@@ -56,6 +56,7 @@ type progress struct {
 
 	roundTrip time.Duration // of its last attempt
 
+	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
 	inDoubt bool // an earlier attempt was given up without an answer
 }
 

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// With writes outstanding and no answer for this long, the shard is stalled, not overloaded.
-	stalledAfter = 50 * time.Millisecond
-
 	// A new leader has this long for the writes that waited for it, before their age counts as overload.
 	backlogGrace = time.Second
 
@@ -20,8 +17,10 @@ const (
 	// an answer comes. That saves a busy router most system calls, and needs no timer.
 	flushParts = 16
 
-	demandEvery = 50 * time.Millisecond
-	sweepEvery  = 25 * time.Millisecond
+	// More writes than this that come back from waiting for their callers queue again.
+	maxReady = 256
+
+	sweepEvery = 25 * time.Millisecond
 )
 
 // A writer takes writes from the fair queue, numbers them in a session, and
@@ -52,9 +51,10 @@ type writer struct {
 	unflushed   int  // the cost of the attempts that conn has not been told to write
 	unsent      bool // some of numbered have no attempt under way
 
-	progressAt, sweptAt, demandAt time.Duration
-	demand                        shardapi.Demand // the flows that the leader has heard of, and the refusals that it has not
-	ticking                       bool            // the housekeeper is on its busy tick
+	credit  credit
+	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers
+	sweptAt time.Duration
+	ticking bool // the housekeeper is on its busy tick
 }
 
 type ended struct {
@@ -62,21 +62,23 @@ type ended struct {
 	reply  shardapi.Reply
 }
 
-func (w *writer) hasWork() bool { return w.queue.Len() > 0 || len(w.numbered) > 0 }
+func (w *writer) hasWork() bool { return w.needsPromptTick() || len(w.numbered) > 0 }
 
-func (w *writer) needsPromptTick() bool { return w.queue.Len() > 0 }
+func (w *writer) needsPromptTick() bool { return w.queue.Len()+len(w.ready) > 0 }
 
 func (w *writer) submit(write *Write, now time.Duration) {
 	if w.failFast {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 		return
 	}
-	if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
-		w.refuse(write, retryAfter)
+	if write.progress.parked && len(w.ready) < maxReady {
+		w.ready = append(w.ready, write)
+	} else if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
+		w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 		return
 	}
 	if w.fill(now); w.unflushed*flushParts >= w.outstanding {
-		w.flush()
+		w.flush(now)
 	}
 }
 
@@ -95,7 +97,7 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 	if leader == nil || (leader.conn == w.conn && leader.beacon.Term == w.term) {
 		return
 	}
-	w.conn, w.term, w.demand = leader.conn, leader.beacon.Term, shardapi.Demand{}
+	w.conn, w.term, w.credit = leader.conn, leader.beacon.Term, newCredit()
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
 			write.progress.conn, write.progress.inDoubt = nil, true
@@ -104,14 +106,15 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 	w.sweep(now)
 }
 
-// pump sends as many queued writes as the leader's window allows.
+// pump sends as many queued writes as the credit allows.
 func (w *writer) pump(now time.Duration) {
 	w.fill(now)
-	w.flush()
+	w.flush(now)
 }
 
-func (w *writer) flush() {
+func (w *writer) flush(now time.Duration) {
 	if w.unflushed > 0 {
+		w.credit.demand(w.conn, w.queue.Flows(), now)
 		w.unflushed = 0
 		w.conn.Flush()
 	}
@@ -119,7 +122,7 @@ func (w *writer) flush() {
 
 // fill is pump without the flush.
 func (w *writer) fill(now time.Duration) {
-	if w.leader == nil || w.queue.Len() == 0 {
+	if w.leader == nil || !w.needsPromptTick() {
 		return
 	}
 	if w.session == 0 {
@@ -127,19 +130,29 @@ func (w *writer) fill(now time.Duration) {
 		return
 	}
 	for write, ok := w.next(now); ok; write, ok = w.next(now) {
-		w.number(write, now)
+		w.number(write)
 		w.attempt(write, now)
 	}
 }
 
-func (w *writer) next(now time.Duration) (*Write, bool) {
-	switch share := w.leader.beacon.Window; {
-	case w.outstanding == 0 || w.outstanding < share:
+func (w *writer) next(now time.Duration) (write *Write, ok bool) {
+	switch ordinary, reserved := w.credit.room(w.outstanding, now); {
+	case ordinary && len(w.ready) > 0:
+		write, w.ready = w.ready[0], w.ready[1:]
+		return write, true
+	case ordinary:
 		return w.queue.Pop(now)
-	case w.outstanding < share+admission.Reserve(share):
+	case reserved:
 		return w.queue.PopReserved(now)
 	default:
 		return nil, false
+	}
+}
+
+// granted takes a leader's grant.
+func (w *writer) granted(conn *link.Conn, g shardapi.Grant) {
+	if conn == w.conn {
+		w.credit.grant, w.credit.slowest = admission.Grant{Credit: g.Credit, Rate: g.Rate}, g.Slowest
 	}
 }
 
@@ -149,14 +162,11 @@ func (w *writer) openSession(now time.Duration) {
 	}
 	w.opening = &Write{Op: shardapi.OpOpenSession}
 	w.opening.progress = progress{session: rand.Uint64() | 1, sendBy: now + maxWait, answerBy: now + maxWait}
-	w.number(w.opening, now)
+	w.number(w.opening)
 	w.attempt(w.opening, now)
 }
 
-func (w *writer) number(write *Write, now time.Duration) {
-	if len(w.numbered) == 0 {
-		w.progressAt = now
-	}
+func (w *writer) number(write *Write) {
 	write.progress.seq = w.floor + uint64(len(w.numbered))
 	w.numbered = append(w.numbered, write)
 	w.outstanding += write.Ticket.Cost
@@ -187,6 +197,7 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 	}
 	p.conn, p.term, p.sentAt, p.appendableUntil = w.conn, w.term, now, max(p.appendableUntil, until)
 	w.unflushed += max(1, write.Ticket.Cost)
+	w.credit.spend(write.Ticket.Cost, now)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
 		AppendBy: w.leader.clockAt(until),
@@ -215,7 +226,10 @@ func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Dura
 		w.unsent = true
 		return
 	}
-	w.progressAt = now
+	w.credit.answered(p.roundTrip)
+	if a.Reply.Work > 0 && !code.DidNotRun() {
+		w.queue.Charge(admission.Ticket{Level: write.Ticket.Level, Flow: write.Ticket.Flow, Cost: int(a.Reply.Work)})
+	}
 	if write == w.opening && code == shardapi.OK {
 		w.session = p.session
 	}
@@ -262,18 +276,13 @@ func (w *writer) end(write *Write, reply shardapi.Reply) {
 	w.ended = append(w.ended, ended{write.Caller, reply})
 }
 
-func (w *writer) refuse(write *Write, retryAfter time.Duration) {
-	w.demand.Refused += write.Ticket.Cost
-	w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
-}
-
 // shed ends a write that the queue has given up on. With no leader, that was not for overload.
 func (w *writer) shed(write *Write, retryAfter time.Duration) {
+	code := shardapi.Refused
 	if w.leader == nil {
-		w.end(write, shardapi.Reply{Code: shardapi.NoLeader, RetryAfter: retryAfter})
-	} else {
-		w.refuse(write, retryAfter)
+		code = shardapi.NoLeader
 	}
+	w.end(write, shardapi.Reply{Code: code, RetryAfter: retryAfter})
 }
 
 // sweep times out numbered writes, and sends those that have no attempt under way.
@@ -289,7 +298,7 @@ func (w *writer) sweep(now time.Duration) {
 			w.attempt(write, now)
 		}
 	}
-	w.flush()
+	w.flush(now)
 }
 
 func (w *writer) tick(now time.Duration) {
@@ -300,16 +309,15 @@ func (w *writer) tick(now time.Duration) {
 		w.failQueued(now)
 	}
 	w.pump(now)
-	stalled := w.leader == nil || (len(w.numbered) > 0 && now-w.progressAt > stalledAfter)
-	w.queue.Shed(now, stalled, w.shed)
-
-	if d := (shardapi.Demand{Flows: w.queue.Flows()}); w.leader != nil && d != w.demand && now-w.demandAt >= demandEvery {
-		w.conn.Send(shardapi.FrameDemand, shardapi.Demand{Flows: d.Flows, Refused: w.demand.Refused}.Append)
-		w.demand, w.demandAt = d, now
-	}
+	w.queue.RoundTrip = w.trips.usual()
+	w.queue.Shed(now, w.shed)
 }
 
 func (w *writer) failQueued(now time.Duration) {
+	for _, write := range w.ready {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
+	}
+	w.ready = nil
 	for write, ok := w.queue.Pop(now); ok; write, ok = w.queue.Pop(now) {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 	}

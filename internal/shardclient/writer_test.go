@@ -32,13 +32,14 @@ func TestWritesThatWaitedForALateLeaderAreNotRefusedWhenItComes(t *testing.T) {
 		ticket := admission.Ticket{Level: admission.Normal, Cost: 1}
 		w.submit(&Write{Ticket: ticket, Caller: waitingCaller{}, progress: progress{sendBy: maxWait, answerBy: maxWait}}, 0)
 	}
-	// Its window takes one write at a time.
-	leader := &contact{conn: new(link.Conn), beacon: shardapi.Beacon{Term: 1, Window: 1}}
+	// It grants credit for one write at a time.
+	leader := &contact{conn: new(link.Conn), beacon: shardapi.Beacon{Term: 1}}
 	for now := time.Duration(0); len(w.ended) < writes; now += roundTrip {
 		if now < electedAt {
 			w.follow(nil, now, electionGrace)
 		} else {
 			w.follow(leader, now, electionGrace)
+			w.granted(leader.conn, shardapi.Grant{Credit: 1})
 			w.answered(leader.conn, shardapi.WriteAnswer{Seq: w.floor, Term: 1}, now)
 		}
 		w.tick(now)
@@ -52,7 +53,7 @@ func TestWritesThatWaitedForALateLeaderAreNotRefusedWhenItComes(t *testing.T) {
 
 // leaderOnPaper is a leader that takes attempts and answers none by itself.
 func leaderOnPaper() *contact {
-	return &contact{conn: new(link.Conn), beacon: shardapi.Beacon{Term: 1, Window: 1 << 20}}
+	return &contact{conn: new(link.Conn), beacon: shardapi.Beacon{Term: 1}}
 }
 
 func TestNoTimeoutIsReportedWhileAnAttemptCanBeAppended(t *testing.T) {

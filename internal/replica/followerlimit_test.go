@@ -1,15 +1,16 @@
 package replica
 
 import (
+	"cmp"
 	"testing"
 	"time"
 )
 
 const mib = 1 << 20
 
-// A floodModel is a leader that could write 60 MiB a second, and a follower that applies in steps of 2 MiB.
+// A floodModel is a leader that could write 60 MiB a second, at twice that cost, and a follower that applies in steps of 2 MiB.
 type floodModel struct {
-	brake
+	followerLimit
 	now             time.Duration
 	leader, written float64 // bytes
 	worstLag        float64
@@ -17,18 +18,16 @@ type floodModel struct {
 
 // run plays a minute, and returns the leader's MiB a second overall, and in its worst quarter of a second.
 func (m *floodModel) run(followerRate float64) (mean, worst float64) {
-	const step, entryBytes, freeRate = time.Millisecond, 60 * mib / 1000, 60
-	began, quarter, resumeAt := m.leader, m.leader, m.now
+	const step, freeRate = time.Millisecond, 60
+	began, quarter := m.leader, m.leader
 	worst, m.worstLag = freeRate, 0
 	for range time.Minute / step {
-		if m.now += step; m.now >= resumeAt {
-			m.leader += entryBytes
-			resumeAt = m.now + m.pauseAfter(m.now, entryBytes)
-		}
+		m.now += step
+		m.leader += min(cmp.Or(m.costRate()/2, freeRate*mib), freeRate*mib) * step.Seconds()
 		m.written = min(m.leader, m.written+followerRate*mib*step.Seconds())
 		m.worstLag = max(m.worstLag, (m.leader-m.written)/mib)
 		if m.now%(50*time.Millisecond) == 0 {
-			m.observe(lagSample{m.now, int64(m.leader), int64(m.written) &^ (2*mib - 1)})
+			m.observe(lagSample{m.now, int64(m.leader), int64(m.written) &^ (2*mib - 1), 2 * int64(m.leader)})
 		}
 		if m.now%(time.Second/4) == 0 {
 			worst, quarter = min(worst, (m.leader-quarter)*4/mib), m.leader
@@ -37,7 +36,7 @@ func (m *floodModel) run(followerRate float64) (mean, worst float64) {
 	return (m.leader - began) / mib / 60, worst
 }
 
-func TestBrakeKeepsASlowFollowerNear(t *testing.T) {
+func TestFollowerLimitKeepsASlowFollowerNear(t *testing.T) {
 	for _, rate := range []float64{25, 40, 55} {
 		var m floodModel
 		mean, worst := m.run(rate)
@@ -50,7 +49,7 @@ func TestBrakeKeepsASlowFollowerNear(t *testing.T) {
 	}
 }
 
-func TestBrakeIgnoresAFollowerThatIsQuickOrHopeless(t *testing.T) {
+func TestFollowerLimitIgnoresAFollowerThatIsQuickOrHopeless(t *testing.T) {
 	for _, rate := range []float64{0, 1, 10, 60, 200} {
 		var m floodModel
 		m.run(100)
@@ -60,7 +59,7 @@ func TestBrakeIgnoresAFollowerThatIsQuickOrHopeless(t *testing.T) {
 	}
 }
 
-func TestBrakeLetsAFollowerCatchUpAfterAnOutage(t *testing.T) {
+func TestFollowerLimitLetsAFollowerCatchUpAfterAnOutage(t *testing.T) {
 	var m floodModel
 	m.run(0)
 	for range 5 {
@@ -73,7 +72,7 @@ func TestBrakeLetsAFollowerCatchUpAfterAnOutage(t *testing.T) {
 	}
 }
 
-func TestBrakeLetsGoOfAFollowerThatStops(t *testing.T) {
+func TestFollowerLimitLetsGoOfAFollowerThatStops(t *testing.T) {
 	var m floodModel
 	m.run(30)
 	if mean, worst := m.run(0); mean < 57 || worst < 10 {
@@ -82,18 +81,18 @@ func TestBrakeLetsGoOfAFollowerThatStops(t *testing.T) {
 }
 
 // A leader that was itself paused has no recent sample to take a rate from.
-func TestBrakeLetsGoAfterTheLeaderWasPaused(t *testing.T) {
+func TestFollowerLimitLetsGoAfterTheLeaderWasPaused(t *testing.T) {
 	const step, leaderBytes, followerBytes = 50 * time.Millisecond, 5 << 20, 2 << 20
-	var b brake
+	var b followerLimit
 	var s lagSample
 	for ; b.rate == 0; b.observe(s) {
-		if s = (lagSample{s.at + step, s.leader + leaderBytes, s.follower + followerBytes}); s.at > time.Minute {
-			t.Fatal("the brake does not go on")
+		if s = (lagSample{s.at + step, s.leader + leaderBytes, s.follower + followerBytes, s.cost + leaderBytes}); s.at > time.Minute {
+			t.Fatal("the limit does not go on")
 		}
 	}
 	s.at += rateSpan + step
 	b.observe(s)
-	if pause := b.pauseAfter(s.at, fullBatchBytes); pause != 0 {
-		t.Errorf("it waits %v, at a rate of %v", pause, b.rate)
+	if rate := b.costRate(); rate != 0 {
+		t.Errorf("it is held to %v", rate)
 	}
 }

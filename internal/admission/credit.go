@@ -1,0 +1,198 @@
+package admission
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The credit of a shard whose routers hold nothing back is at least restingCredit. It is never outside the other two.
+	leastCredit   = 64 << 10
+	restingCredit = 512 << 10
+	mostCredit    = 64 << 20
+	// leastGrant lets a router with little to send do so without asking.
+	leastGrant = 16 << 10
+
+	// The delivery rate is taken from so many rounds.
+	rateRounds = 8
+
+	// With group commit a write waits for the sync in progress and then for its own.
+	// So a shard needs twice the round trip that it has when empty, and room to grow.
+	emptyTrips = 3
+
+	// A shard whose routers have held writes back for this long, and for so many rounds, is drained for
+	// at most drainRounds. Nothing else would show what its round trip is without the queue.
+	drainEvery       = 2 * time.Second
+	drainEveryRounds = 48
+	drainRounds      = 6
+
+	// This part of the credit is divided by the routers' waiting flows, and the rest by what they have been sending.
+	// So none is left with a router that has no use for it, and busy routers converge on equal shares for their flows.
+	fairPart = 0.25
+)
+
+// A Grant is what a router may send to a leader.
+type Grant struct {
+	Credit int // the cost that it may have outstanding. With nothing outstanding, it may send one request of any cost
+	Rate   int // the cost that it may send in a second, or 0 for any
+}
+
+// FirstGrant holds until a leader has made one.
+var FirstGrant = Grant{Credit: restingCredit / 2}
+
+// Reserve is the further cost that a router may have outstanding, for the items of Queue.PopReserved alone.
+func (g Grant) Reserve() int { return max(g.Credit/2, 128<<10) }
+
+// An Account is one router's standing with a Credit.
+type Account struct {
+	Grant Grant
+
+	open  bool
+	sent  float64 // cost, fading with each round
+	flows int     // that it last said were waiting
+}
+
+// A Credit is the cost that a leader lets all its routers have outstanding: what the shard
+// delivers in a target time. Whatever exceeds it waits in the routers' fair queues, where a
+// quiet tenant can pass it, and not in a socket, the log or the apply loop.
+//
+// A shard that is slower than the target even when empty would be throttled to nothing,
+// so the target is never below a multiple of that round trip.
+type Credit struct {
+	aim      time.Duration
+	accounts []*Account
+
+	total     float64
+	limit     float64       // cost a second, or 0
+	emptyTrip time.Duration // as routers see it
+	rates     [rateRounds]float64
+	rounds    int
+	freeFor   int           // rounds in a row in which no router held writes back
+	drainFor  int           // rounds
+	emptyAt   time.Duration // when the shard last was, or needed no drain
+
+	// The current round lasts the target time, or a round trip if that is longer.
+	began          time.Duration
+	cost, requests int
+	held           bool
+	trips          time.Duration // the sum of those reported
+	reports        int
+}
+
+// NewCredit returns the credit of a new leader, which aims for writes to take the given time under overload.
+func NewCredit(aim time.Duration) *Credit {
+	return &Credit{aim: aim, total: restingCredit, freeFor: rateRounds}
+}
+
+// Received records cost that a router has sent.
+func (c *Credit) Received(from *Account, cost int) {
+	if from.sent += float64(cost); !from.open {
+		from.open = true
+		c.accounts = append(c.accounts, from)
+	}
+}
+
+// Report records how many flows a router is holding back, and how long its writes have taken since its last report, or 0.
+func (c *Credit) Report(from *Account, flows int, trip time.Duration) {
+	from.flows, c.held = flows, c.held || flows > 0
+	if trip > 0 {
+		c.trips, c.reports = c.trips+trip, c.reports+1
+	}
+}
+
+// Limit caps the cost that may be sent in a second. 0 lifts the cap.
+func (c *Credit) Limit(rate float64) { c.limit = rate }
+
+// Delivered records an applied entry, and reports whether the accounts have new grants.
+func (c *Credit) Delivered(now time.Duration, cost, requests int) bool {
+	c.cost, c.requests = c.cost+cost, c.requests+requests
+	elapsed, target := now-c.began, c.Target()
+	// A round that has already delivered twice the credit ends early, so that a small credit grows quickly.
+	if c.requests == 0 || elapsed < max(target, c.trip()) && (c.drainFor > 0 || float64(c.cost) < 2*c.total) {
+		return false
+	}
+	rate := float64(c.cost) / max(elapsed, target).Seconds()
+	floor := float64(max(leastCredit, leastGrant*len(c.accounts), 2*c.cost/c.requests))
+	if c.freeFor++; c.held {
+		c.freeFor = 0
+	}
+	if c.drainFor > 0 {
+		c.drainFor--
+	} else {
+		for range min(max(elapsed/target/2, 1), 3) { // a long round counts as several
+			c.rates[c.rounds%rateRounds] = rate
+			c.rounds++
+		}
+		rate = c.Rate()
+	}
+	// By Little's law, that much was outstanding. The first round of a drain still has the queue in it.
+	empty := c.reports > 0 && c.drainFor < drainRounds-1 && rate*c.trip().Seconds() <= 2*floor
+	switch {
+	case empty:
+		c.sampleEmptyTrip()
+		c.drainFor, c.emptyAt = 0, now
+	case c.freeFor >= rateRounds:
+		c.emptyAt = now
+	case now-c.emptyAt >= max(drainEvery, drainEveryRounds*target):
+		c.drainFor, c.emptyAt = drainRounds, now
+	}
+	c.resize(floor)
+	c.divide()
+	c.began, c.cost, c.requests, c.held, c.trips, c.reports = now, 0, 0, false, 0, 0
+	return true
+}
+
+// trip is the mean of the round trips reported in this round.
+func (c *Credit) trip() time.Duration { return c.trips / time.Duration(max(c.reports, 1)) }
+
+// sampleEmptyTrip moves the estimate towards this round's. Where trips vary, the longer ones set the pace, so they
+// count for more. So do drains, which are rare.
+func (c *Credit) sampleEmptyTrip() {
+	step := min(c.trip(), 4*c.Target()) - c.emptyTrip
+	if step < 0 && c.drainFor == 0 {
+		step /= 4
+	}
+	c.emptyTrip += step / 2
+}
+
+func (c *Credit) resize(floor float64) {
+	if c.freeFor >= rateRounds {
+		floor = max(floor, restingCredit)
+	}
+	c.total = min(max(c.Rate()*c.Target().Seconds(), floor), mostCredit)
+	if c.drainFor > 0 {
+		c.total = floor
+	}
+}
+
+// divide makes each account's grant, and closes those that have fallen silent.
+func (c *Credit) divide() {
+	var sent, weight float64
+	for _, a := range c.accounts {
+		sent, weight = sent+a.sent, weight+float64(max(a.flows, 1))
+	}
+	c.accounts = slices.DeleteFunc(c.accounts, func(a *Account) bool {
+		part := (1-fairPart)*a.sent/max(sent, 1) + fairPart*float64(max(a.flows, 1))/weight
+		a.Grant = Grant{Credit: max(int(part*c.total), leastGrant)}
+		if c.limit > 0 {
+			a.Grant.Rate = max(int(part*c.limit), leastGrant)
+		}
+		a.sent *= fade
+		a.open = a.sent >= 1
+		return !a.open
+	})
+}
+
+// Rate returns the cost that the shard can deliver in a second. A stall lowers one round's
+// figure and raises the next one's, so it is the third best of the last rounds, or the very last.
+func (c *Credit) Rate() float64 {
+	sorted := c.rates
+	slices.Sort(sorted[:])
+	return max(sorted[rateRounds-3], c.rates[(c.rounds+rateRounds-1)%rateRounds])
+}
+
+// Target returns how long writes may take under overload.
+func (c *Credit) Target() time.Duration { return max(c.aim, emptyTrips*c.emptyTrip) }
+
+// Total returns the cost that the routers may have outstanding.
+func (c *Credit) Total() int { return int(c.total) }

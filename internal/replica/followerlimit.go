@@ -1,0 +1,101 @@
+package replica
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// The limit goes on when the follower would need limitOnLag to catch up. It then steers
+	// for heldLag, and goes off at limitOffLag.
+	limitOnLag  = time.Second
+	heldLag     = 700 * time.Millisecond
+	limitOffLag = 200 * time.Millisecond
+
+	// The leader writes at the rate that the follower has managed over rateSpan, less what would
+	// bring it to heldLag within steerSpan, but at least leastRateShare of that rate.
+	rateSpan       = 3 * time.Second
+	steerSpan      = 2 * time.Second
+	leastRateShare = 0.75
+
+	// A follower that manages less than this share of the unlimited rate is left behind.
+	leastFollowerShare = 0.25
+	// Below this many bytes a second a follower's rate shows only that there is little to do.
+	leastLimit = 1 << 20
+)
+
+// A followerLimit holds a bulk shard's leader back for the slowest follower that a
+// failover would need. A flood otherwise runs at the speed of the quickest
+// majority, and the next leader cannot commit until that follower has caught up.
+//
+// It limits the rate at which routers send, and never waits for an acknowledgement.
+// So the follower's stalls do not become the shard's, and what is held back waits in the fair queues.
+type followerLimit struct {
+	samples   []lagSample // since the limit last went off, and over rateSpan at most
+	rate      float64     // bytes a second; 0 while the limit is off
+	unlimited float64     // the leader's rate when the limit went on
+}
+
+// A lagSample says how many bytes of the log the two had applied.
+type lagSample struct {
+	at               time.Duration
+	leader, follower int64
+	cost             int64 // of the requests that the leader had applied
+}
+
+// observe takes a sample, and sets the rate.
+func (b *followerLimit) observe(now lagSample) {
+	b.samples = append(slices.DeleteFunc(b.samples, func(s lagSample) bool { return now.at-s.at > rateSpan }), now)
+	if b.samples[0].at == now.at { // this process was paused, and no rate can be had from one moment
+		*b = followerLimit{samples: b.samples}
+	}
+	if b.rate == 0 && !b.engage(now) {
+		return
+	}
+	_, follower := ratesBetween(b.samples[0], now)
+	least := leastFollowerShare * b.unlimited
+	// Acknowledgements come in bursts, so a short span cannot show that a follower is too slow.
+	hopeless := follower < least && now.at-b.samples[0].at >= 2*limitOnLag
+	follower = max(follower, least)
+	lag := float64(now.leader-now.follower) / follower
+	if hopeless || lag < limitOffLag.Seconds() {
+		*b = followerLimit{}
+		return
+	}
+	b.rate = max(follower*max(1-(lag-heldLag.Seconds())/steerSpan.Seconds(), leastRateShare), leastLimit)
+}
+
+// engage reports whether the follower is behind, and has been quick enough throughout the last limitOnLag.
+// If so, it forgets the samples from before that.
+func (b *followerLimit) engage(now lagSample) bool {
+	after := slices.IndexFunc(b.samples, func(s lagSample) bool { return now.at-s.at < limitOnLag })
+	if after == 0 {
+		return false
+	}
+	then, midway := b.samples[after-1], b.samples[(after+len(b.samples))/2]
+	if now.follower >= midway.leader || midway == now {
+		return false // as at the start of a flood, when the rates say little
+	}
+	leader, follower := ratesBetween(then, now)
+	_, lately := ratesBetween(midway, now)
+	throughout := b.samples[after].follower > then.follower && min(follower, lately) >= leastFollowerShare*leader
+	if !throughout || leader <= 0 || float64(now.leader-now.follower) < follower*limitOnLag.Seconds() {
+		return false
+	}
+	b.samples, b.unlimited = slices.Delete(b.samples, 0, after-1), leader
+	return true
+}
+
+func ratesBetween(from, to lagSample) (leader, follower float64) {
+	seconds := (to.at - from.at).Seconds()
+	return float64(to.leader-from.leader) / seconds, float64(to.follower-from.follower) / seconds
+}
+
+// costRate returns the limit in the cost of requests, or 0 if there is none.
+func (b *followerLimit) costRate() float64 {
+	if b.rate == 0 {
+		return 0
+	}
+	first, last := b.samples[0], b.samples[len(b.samples)-1]
+	return b.rate * float64(last.cost-first.cost) / float64(max(last.leader-first.leader, 1))
+}
