@@ -20,7 +20,12 @@ import (
 
 // play runs `keyspace drill`, and checks that its exit code is its verdict,
 // that it found no wrong answer and that it left no temporary file.
-func play(t *testing.T, args ...string) (r report.Report) {
+func play(t *testing.T, args ...string) report.Report {
+	t.Helper()
+	return playWith(t, func(r report.Report) bool { return r.Passed }, args...)
+}
+
+func playWith(t *testing.T, verdict func(report.Report) bool, args ...string) (r report.Report) {
 	t.Helper()
 	file, scratch := filepath.Join(t.TempDir(), "report.json"), t.TempDir()
 	cmd := exec.CommandContext(t.Context(), harness.Binary(t, false), append(append([]string{"drill"}, args...), "--json", file)...)
@@ -30,7 +35,7 @@ func play(t *testing.T, args ...string) (r report.Report) {
 	if err == nil {
 		err = json.Unmarshal(text, &r)
 	}
-	if err != nil || r.Passed != (exit == nil) {
+	if err != nil || verdict(r) != (exit == nil) {
 		t.Fatalf("passed = %t, exit: %v, report: %v\n%s", r.Passed, exit, err, output)
 	}
 	if r.Counts[record.WrongAnswers]+r.Counts[record.Undelivered]+r.Counts[record.Unchecked] > 0 {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"keyspace/internal/drill/actor"
@@ -23,6 +24,10 @@ func startCluster(ctx context.Context, o Options, s scenario.Scenario) (dir stri
 		return "", nil, err
 	}
 	options := host.LocalOptions{Executable: o.Executable, Dir: filepath.Join(root, "cluster"), Config: o.ClusterFile}
+	if s.Budget != nil {
+		shard, bytes := s.Budget(o.Plan)
+		s.Cluster = strings.Replace("shards: [leases, events, pods, nodes, default]", shard, fmt.Sprintf("{name: %s, budget: %dKiB}", shard, bytes>>10), 1)
+	}
 	if options.Config == "" && s.Cluster != "" {
 		options.Config = filepath.Join(root, "cluster.yaml")
 		err = os.WriteFile(options.Config, []byte(s.Cluster), 0o600)

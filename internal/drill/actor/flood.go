@@ -45,6 +45,7 @@ type Flood struct {
 	// Writer is which of Writers processes this is. They share the namespaces, and the first watches for all.
 	Writer, Writers int
 	UpdateShare     float64 // of the writes, those that change an earlier key
+	Keys            int64   // unless it is 0, every write is an update once there are this many
 	MaxInFlight     int     // raises the limit above a third of a second's writes
 
 	RetryAtOnce bool // offer another write for each one refused, until the schedule ends
@@ -107,7 +108,7 @@ func (f *Flood) Run(ctx context.Context) {
 			random, buffer := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(f.Writer<<16+i))), make([]byte, 0, 256)
 			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
 				key, found := floodKey{}, false
-				if random.Float64() < f.UpdateShare {
+				if random.Float64() < f.UpdateShare || f.Keys > 0 && f.stored.Load() >= f.Keys {
 					key, found = f.recent.take(random, due, f.TTL)
 				}
 				if !found {
@@ -140,10 +141,13 @@ func (f *Flood) write(ctx context.Context, buffer []byte, key floodKey, due time
 	if f.leases != nil {
 		w.Lease = f.leases.next(ctx)
 	}
+	lease := w.Lease
 	f.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
 		f.answered(sequence, a)
 		if a.Outcome == record.Stored && !a.Succeeded {
-			f.recorder.Wrong("%s: write %d, which nothing had come before, failed its comparison with revision %d", f.Flow, sequence, key.revision)
+			if key.lease == 0 || a.Found != nil || !f.leases.mayHaveExpired(key.lease, time.Now()) {
+				f.recorder.Wrong("%s: write %d failed its comparison with revision %d, though nothing else had changed its key", f.Flow, sequence, key.revision)
+			}
 			a.Outcome, a.Why = record.Unknown, "the comparison failed"
 		}
 		if key.revision == 0 && a.Succeeded {
@@ -151,8 +155,10 @@ func (f *Flood) write(ctx context.Context, buffer []byte, key floodKey, due time
 		} else if key.revision == 0 && a.Outcome == record.Unknown {
 			f.inDoubt.Add(1)
 		}
-		if a.Succeeded && f.UpdateShare > 0 {
-			f.recent.put(floodKey{key.namespace, key.number, a.Revision, due.UnixNano()})
+		if a.Succeeded && (f.UpdateShare > 0 || f.Keys > 0) {
+			f.recent.put(floodKey{key.namespace, key.number, a.Revision, lease, due.UnixNano()})
+		} else if a.Outcome == record.Refused && key.revision != 0 && !f.RetryAtOnce {
+			f.recent.put(key)
 		}
 		f.flow.Finish(due, a.Outcome, a.Why)
 		if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {

@@ -16,7 +16,8 @@ type floodKey struct {
 	namespace int
 	number    uint64 // the sequence of its create
 	revision  int64  // 0 before that
-	written   int64  // in Unix nanoseconds
+	lease     int64
+	written   int64 // in Unix nanoseconds
 }
 
 // recentKeys are those that a Flood may update. A key is out of it while its update is in flight.

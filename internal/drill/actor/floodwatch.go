@@ -61,7 +61,7 @@ func (f *Flood) changed(ctx context.Context, c *client.Change) {
 // if the revision before it is compacted, and then only the age of the oldest lease can tell.
 func (f *Flood) mayHaveExpired(ctx context.Context, c *client.Change) bool {
 	if stamp, _ := objects.Verify(c.KV.Key, c.Prev.Value); stamp.Tag>>writerShift > 0 {
-		return c.Arrived.Sub(time.Unix(0, stamp.Due)) >= f.TTL/2 // another process granted its lease, and uses one for a quarter of the TTL
+		return c.Arrived.Sub(f.leases.began) >= f.TTL/2 // only the process that granted its lease knows when
 	} else if len(c.Prev.Key) > 0 {
 		return f.leases.mayHaveExpired(c.Prev.Lease, c.Arrived)
 	}

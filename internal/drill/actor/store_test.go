@@ -85,7 +85,7 @@ func (s *store) header() *pb.ResponseHeader {
 
 // apply puts the value, or deletes the key if there is none.
 func (s *store) apply(key, value []byte) {
-	kv := &mvccpb.KeyValue{Key: key, Value: value, ModRevision: s.header().Revision + 1}
+	kv := &mvccpb.KeyValue{Key: key, Value: value, ModRevision: s.header().Revision + 1, Version: s.keys[string(key)].GetVersion() + 1}
 	event := &mvccpb.Event{Kv: kv, PrevKv: s.keys[string(key)]}
 	s.keys[string(key)] = kv
 	if value == nil {

@@ -90,12 +90,8 @@ func (w *Write) appendTxn(b []byte) []byte {
 
 func readAnswer(reply []byte, st *status.Status, read bool) Answer {
 	const succeededField = 2
-	switch {
-	case st == nil:
-	case refusal(st):
-		return Answer{Outcome: record.Refused, Why: st.Message()}
-	default:
-		return Answer{Outcome: record.Unknown, Why: st.Message()}
+	if st != nil {
+		return Answer{Outcome: OutcomeOf(st), Why: st.Message()}
 	}
 	revision := headerRevision(reply)
 	succeeded, ok := etcdwire.Int(reply, succeededField)
@@ -110,6 +106,17 @@ func readAnswer(reply []byte, st *status.Status, read bool) Answer {
 		a.Found = kvs[0]
 	}
 	return a
+}
+
+// OutcomeOf says how a call that has ended is counted.
+func OutcomeOf(st *status.Status) record.Outcome {
+	switch {
+	case st.Err() == nil:
+		return record.Stored
+	case refusal(st):
+		return record.Refused
+	}
+	return record.Unknown
 }
 
 // refusal reports whether an error says that a request was not applied. It goes

@@ -59,6 +59,47 @@ func TestBatchesCompressLittle(t *testing.T) {
 	}
 }
 
+func TestAnUpdateChangesLittleOfAnObject(t *testing.T) {
+	for name, kind := range kinds() {
+		maker, sizes := NewMaker(kind, 1), map[int]bool{}
+		first := maker.Append(nil, nil, Stamp{Object: 7})
+		for i := range uint64(50) {
+			update, other := maker.Append(nil, nil, Stamp{Object: 7, Sequence: i + 1}), maker.Append(nil, nil, Stamp{Object: 8 + i})
+			if sizes[len(update)] = true; 2*changedBytes(first, update) > changedBytes(first, other) {
+				t.Fatalf("%s: an update differs in %d bytes, and another object in %d", name, changedBytes(first, update), changedBytes(first, other))
+			}
+		}
+		if len(sizes) < 2 {
+			t.Errorf("every update of a %s has the same size", name)
+		}
+	}
+}
+
+// changedBytes counts the bytes of b that a has at the same distance from neither end.
+func changedBytes(a, b []byte) (n int) {
+	for i := range b {
+		if back := len(a) - len(b) + i; (i >= len(a) || a[i] != b[i]) && (back < 0 || a[back] != b[i]) {
+			n++
+		}
+	}
+	return n
+}
+
+func TestNoSeedDrawsValuesThatCompressTooWell(t *testing.T) {
+	for seed := range uint64(30) {
+		for _, kind := range []Kind{Event(), Pod()} {
+			maker := NewMaker(kind.Drawn(seed), seed)
+			var batch []byte
+			for i := range uint64(200) {
+				batch = maker.Append(batch, []byte("key"), Stamp{Sequence: i, Due: 1.8e18 + int64(i)*6667})
+			}
+			if ratio := float64(len(batch)) / float64(len(s2.Encode(nil, batch))); ratio > 3.5 {
+				t.Errorf("seed %d: values of %d bytes compress %.1f times", seed, len(batch)/200, ratio)
+			}
+		}
+	}
+}
+
 func BenchmarkEvent(b *testing.B) {
 	maker, key := NewMaker(Event(), 1), []byte("/registry/events/namespace/pod.0123456789abcdef")
 	var value []byte

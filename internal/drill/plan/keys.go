@@ -24,13 +24,16 @@ func (p *Plan) NamespacePrefix(r Resource, namespace string) string {
 	return p.Prefix(r) + name + "/"
 }
 
+// BesideNodeLeases selects the drill's keys in the namespace of node leases.
+func (p *Plan) BesideNodeLeases() string { return p.Root + "/leases/kube-node-lease/" + p.Run }
+
 // NodeLeasePrefix selects the leases of the drill's nodes.
-func (p *Plan) NodeLeasePrefix() string { return p.Root + "/leases/kube-node-lease/" + p.Run + "-" }
+func (p *Plan) NodeLeasePrefix() string { return p.BesideNodeLeases() + "-" }
 
 // OwnPrefixes together select every key of a resource that the drill may write, and no other.
 func (p *Plan) OwnPrefixes(r Resource) []string {
 	if r == Leases {
-		return []string{p.Prefix(r), p.NodeLeasePrefix()}
+		return []string{p.Prefix(r), p.BesideNodeLeases()}
 	}
 	return []string{p.Prefix(r)}
 }

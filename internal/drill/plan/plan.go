@@ -27,6 +27,11 @@ const (
 // Resources lists every Resource.
 func Resources() []Resource { return []Resource{Leases, Events, Pods, Nodes, ConfigMaps} }
 
+// Shard names the standard shard that holds the resource.
+func (r Resource) Shard() string {
+	return map[Resource]string{Leases: "leases", Events: "events", Pods: "pods", Nodes: "nodes", ConfigMaps: "default"}[r]
+}
+
 // Kubernetes' own periods, and how long a client waits for a write.
 const (
 	RenewInterval  = 10 * time.Second

@@ -18,6 +18,8 @@ const (
 	Pods       = "pods"
 	NodeStatus = "node status"
 	AllPods    = "pod controllers" // the watchers of every pod
+	Offender   = "offender"        // of a costly load
+	Bystander  = "bystander"       // another tenant, beside it
 	RoundTrips = "probe round trips"
 	Syncs      = "probe syncs"   // a round trip with a write and a sync at the far end
 	Resumes    = "watch resumes" // from the break to the new watch's creation

@@ -55,18 +55,27 @@ func (r *Report) Brief() string {
 		return fmt.Sprintf("offered %d/s stored %d/s delivered %d/s", t.Offered/n, t.Stored/n, t.Delivered/n)
 	}
 	events, quiet, leases := r.Seconds.Flow(record.Events), r.Seconds.Flow(record.Quiet), r.Seconds.Flow(record.Leases)
-	fmt.Fprintf(&b, "events: %s; refused %d, timed out %d, unsent %d\n", rates(r.Flood()), events.Refused, events.Unknown, events.Unsent)
-	fmt.Fprintf(&b, "  p99: write %s, delivery %s, refusal %s, generator late %s\n", p99(events.Write), p99(events.Delivery), p99(events.Refusal), p99(events.Lateness))
+	if events.Offered > 0 {
+		fmt.Fprintf(&b, "events: %s; refused %d, timed out %d, unsent %d\n", rates(r.Flood()), events.Refused, events.Unknown, events.Unsent)
+		fmt.Fprintf(&b, "  p99: write %s, delivery %s, refusal %s, generator late %s\n", p99(events.Write), p99(events.Delivery), p99(events.Refusal), p99(events.Lateness))
+	}
 	if from, to := r.Plan.SurgeTimes(); r.Plan.Surge > 0 {
 		fmt.Fprintf(&b, "  in the surge: %s; back to normal %s\n", rates(r.Seconds.Between(from, to)), r.Recovery())
 	}
-	fmt.Fprintf(&b, "quiet: %s stored, p99 %s\n", percent(quiet.Success()), p99(quiet.Write))
+	if quiet.Offered > 0 {
+		fmt.Fprintf(&b, "quiet: %s stored, p99 %s\n", percent(quiet.Success()), p99(quiet.Write))
+	}
+	for _, name := range []string{record.Offender, record.Bystander} {
+		if t := r.Seconds.Flow(name); t.Offered > 0 {
+			fmt.Fprintf(&b, "%s: %d served, %d refused, %d failed; p99 %s\n", name, t.Stored, t.Refused, t.Unknown+t.Unsent, p99(t.Write))
+		}
+	}
 	if pods := r.Seconds.Flow(record.Pods); pods.Offered > 0 {
 		fmt.Fprintf(&b, "pods: %s of %.0f/s stored; p99: write %s, delivery %s, to watchers of all %s\n",
 			percent(pods.Success()), r.Plan.PodRate, p99(pods.Write), p99(pods.Delivery), p99(r.Seconds.Flow(record.AllPods).Delivery))
 	}
-	fmt.Fprintf(&b, "leases: %s stored; p99: write %s, delivery %s; gate held: %t\n  floor: %s\n",
-		percent(leases.Success()), Time(r.leaseP99(writes)), Time(r.leaseP99(deliveries)), r.GateHeld, r.Floor())
+	fmt.Fprintf(&b, "leases: %s stored; p99: write %s, delivery %s; longest gap %s; gate held: %t\n  floor: %s\n",
+		percent(leases.Success()), Time(r.leaseP99(writes)), Time(r.leaseP99(deliveries)), Time(leases.LongestGap), r.GateHeld, r.Floor())
 	fmt.Fprintf(&b, "relists %d, wrong answers %d, undelivered %d, unchecked %d, dead nodes %d\n", r.Counts[record.Relists],
 		r.Counts[record.WrongAnswers], r.Counts[record.Undelivered], r.Counts[record.Unchecked], r.Counts[record.DeadNodes])
 	if len(r.Wrong) > 0 {

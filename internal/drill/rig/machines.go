@@ -2,8 +2,10 @@ package rig
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"os/exec"
+	"path/filepath"
 	"runtime"
 	"strings"
 )
@@ -31,7 +33,7 @@ func (m *machine) do(f func() error) error {
 }
 
 // divideCores deals cores to three stores, two clients and the agents, as 4:4:4:9:9:2. With fewer than six, machines share.
-func divideCores(cores []int, storeCores int) (shares [6][]int, err error) {
+func divideCores(cores []int, storeCores, clientCores int) (shares [6][]int, err error) {
 	n := len(cores)
 	if n < len(shares) {
 		for i := range shares {
@@ -41,9 +43,10 @@ func divideCores(cores []int, storeCores int) (shares [6][]int, err error) {
 	}
 	store, agents := cmp.Or(storeCores, max(1, n/8)), max(1, n/16)
 	rest := n - 3*store - agents
-	if rest < 2 {
-		return shares, fmt.Errorf("%d cores are too few for three stores of %d", n, store)
+	if rest < 2*max(1, clientCores) {
+		return shares, fmt.Errorf("%d cores are too few for three stores of %d and two clients of %d", n, store, max(1, clientCores))
 	}
+	rest = cmp.Or(2*clientCores, rest)
 	for i, count := range []int{store, store, store, rest - rest/2, rest / 2, agents} {
 		shares[i], cores = cores[:count], cores[count:]
 	}
@@ -56,7 +59,7 @@ func (r *rig) build() error {
 	if err != nil {
 		return err
 	}
-	shares, err := divideCores(cores, r.StoreCores)
+	shares, err := divideCores(cores, r.StoreCores, r.ClientCores)
 	if err != nil {
 		return err
 	}
@@ -84,7 +87,23 @@ func (r *rig) build() error {
 		all = append(all, m)
 	}
 	r.stores, r.clients, r.agents = all[:3], all[3:5], all[5]
-	return nil
+	if r.DiskMiB == 0 {
+		return nil
+	}
+	for _, m := range r.stores {
+		err = errors.Join(err, mountDisk(filepath.Join(r.dir, m.name), r.DiskMiB))
+	}
+	return err
+}
+
+// cut loses all that two machines send each other, without a word to either, until heal is called.
+func cut(a, b *machine) (heal func() error, err error) {
+	both := func(format string) error {
+		return errors.Join(
+			a.do(func() error { return batch("ip", fmt.Sprintf(format, b.ip)) }),
+			b.do(func() error { return batch("ip", fmt.Sprintf(format, a.ip)) }))
+	}
+	return func() error { return both("neighbour delete %s dev eth0") }, both("neighbour replace %s dev eth0 lladdr 02:00:00:00:00:00 nud permanent")
 }
 
 func (r *rig) linkMbit() float64 { return r.LinkMbit * r.size }

@@ -1,7 +1,9 @@
 package rig
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -19,6 +21,9 @@ import (
 func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int, s record.Sample)) error {
 	var group errgroup.Group
 	group.Go(func() error { return r.inspect(ctx, start) })
+	if r.Cut {
+		group.Go(func() error { return r.cutOffLeaseLeader(ctx, start) })
+	}
 	group.Go(func() error {
 		m := meter{machines: r.machines(), totals: map[string]float64{}}
 		for second := 0; second <= int(r.Plan.Length()/time.Second) && client.Sleep(ctx, time.Until(start.Add(time.Duration(second)*time.Second))); second++ {
@@ -35,6 +40,24 @@ func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int,
 	return group.Wait()
 }
 
+func (r *rig) cutOffLeaseLeader(ctx context.Context, start time.Time) error {
+	client.Sleep(ctx, time.Until(start.Add(r.Plan.Calm)))
+	status, err := r.describe(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(r.stores, func(m *machine) bool { return leaders(status, m, "leases") > 0 })
+	if i < 0 {
+		return errors.New("the lease shard has no leader to cut off")
+	}
+	heal, err := cut(r.agents, r.stores[i])
+	if err != nil {
+		return err
+	}
+	client.Sleep(ctx, time.Until(start.Add(r.Plan.FloodEnd())))
+	return heal()
+}
+
 // A meter turns the kernel's running totals into what was used since it was last read.
 type meter struct {
 	machines []*machine
@@ -49,7 +72,7 @@ func (m *meter) growth(total float64, name ...any) float64 {
 }
 
 func (m *meter) read() (record.Sample, error) {
-	sample := record.Sample{Machines: map[string]record.Machine{}}
+	sample := record.Sample{Machines: map[string]record.Machine{}, Store: map[string]record.Usage{}}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return sample, err
@@ -83,8 +106,12 @@ func (m *meter) read() (record.Sample, error) {
 		for _, p := range byNetwork[network(machine.thread)] {
 			args, _ := p.CmdLine()
 			if stat, err := p.Stat(); err == nil { // or else it has ended
-				used.CPU[kindOf(args)] += time.Duration(1e9 * m.growth(stat.CPUTime(), p.PID))
+				cpu := time.Duration(1e9 * m.growth(stat.CPUTime(), p.PID))
+				used.CPU[kindOf(args)] += cpu
 				used.ResidentBytes += int64(stat.ResidentMemory())
+				if id := idOf(args); id != "" {
+					sample.Store[id] = record.Usage{CPU: cpu, ResidentBytes: int64(stat.ResidentMemory())}
+				}
 			}
 		}
 		for _, core := range machine.cores {
@@ -101,18 +128,24 @@ func network(pid int) string {
 	return name
 }
 
+// idOf returns a replica's or router's ID from its arguments, or nothing for any other process.
+func idOf(args []string) string {
+	if i := slices.Index(args, "--id") + 1; i > 0 && i < len(args) {
+		return args[i]
+	}
+	return ""
+}
+
 // kindOf names a process by its arguments: a replica by its shard, a router by its lane.
 func kindOf(args []string) string {
-	switch id := slices.Index(args, "--id") + 1; {
+	switch name, _, _ := strings.Cut(idOf(args), "-"); {
 	case slices.Contains(args, "--initial-cluster"):
 		return "etcd"
 	case slices.Contains(args, "drill"):
 		return "drill"
-	case id == 0 || id == len(args):
-		return "host"
-	case args[1] == "router":
-		return strings.Split(args[id], "-")[0] + "-router"
+	case slices.Contains(args, "router"):
+		return name + "-router"
 	default:
-		return strings.Split(args[id], "-")[0]
+		return cmp.Or(name, "host")
 	}
 }

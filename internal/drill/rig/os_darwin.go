@@ -11,5 +11,6 @@ var errNotLinux = errors.New("the rig needs Linux")
 func Enclose(context.Context, func(dir string) error) error { return errNotLinux }
 
 func mountProc() error                { return errNotLinux }
+func mountDisk(string, int) error     { return errNotLinux }
 func ownCores() ([]int, error)        { return nil, errNotLinux }
 func (*machine) isolateThread() error { return errNotLinux }

@@ -49,6 +49,13 @@ func mountProc() error {
 	return os.NewSyscallError("mount /proc", unix.Mount("proc", "/proc", "proc", 0, ""))
 }
 
+func mountDisk(dir string, mib int) error {
+	if err := os.Mkdir(dir, 0o700); err != nil {
+		return err
+	}
+	return os.NewSyscallError("mount a disk", unix.Mount("tmpfs", dir, "tmpfs", 0, fmt.Sprintf("size=%dm,mode=700", mib)))
+}
+
 func ownCores() (cores []int, err error) {
 	var set unix.CPUSet
 	err = unix.SchedGetaffinity(0, &set)

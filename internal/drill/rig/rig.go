@@ -41,10 +41,13 @@ type Options struct {
 	Plan   *plan.Plan
 	Layout Layout
 	// LinkMbit is each link's rate on a full rig. Queue is how long a packet may wait for its link.
-	LinkMbit   float64
-	Queue      time.Duration
-	StoreCores int // 0 for the rig's proportions
-	Routers    int // of each lane on each client
+	LinkMbit float64
+	Queue    time.Duration
+	// StoreCores and ClientCores are 0 for the rig's proportions.
+	StoreCores, ClientCores int
+	DiskMiB                 int  // unless it is 0, each store has a disk of this size, in memory
+	Cut                     bool // during the flood, the agents cannot reach the lease leader's machine
+	Routers                 int  // of each lane on each client
 
 	Executable    string   // this program
 	Keyspace      string   // the store's program, unless it is Etcd
@@ -63,8 +66,12 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("the layout must be %s, %s or %s, not %q", Own, Both, Stores, o.Layout)
 	case !(o.LinkMbit >= 1 && o.LinkMbit <= 100_000) || o.Queue < time.Millisecond || o.Queue > time.Second:
 		return errors.New("a link must have from 1 to 100,000 Mbit/s, and a queue of 1 ms to 1 s")
-	case o.StoreCores < 0 || o.Routers < 1:
-		return errors.New("there must be at least one router, and no fewer than no cores")
+	case min(o.StoreCores, o.ClientCores, o.DiskMiB) < 0:
+		return errors.New("cores and disks cannot be negative")
+	case o.Routers < 1:
+		return errors.New("there must be at least one router")
+	case o.Etcd != "" && (o.Cut || o.Profile || len(o.ShardSettings) > 0):
+		return errors.New("a cut, profiles and shards' settings are for Keyspace, not etcd")
 	case o.Profile && o.Keep == "":
 		return errors.New("profiles need a directory to be kept in")
 	}

@@ -16,6 +16,7 @@ import (
 
 	"keyspace/internal/drill/client"
 	"keyspace/internal/drill/plan"
+	"keyspace/internal/drill/scenario"
 	"keyspace/internal/host"
 )
 
@@ -23,13 +24,10 @@ const startLimit = 30 * time.Second
 
 type settings = map[string]any
 
-// shardOf names the standard shard that holds each resource.
-var shardOf = map[plan.Resource]string{plan.Leases: "leases", plan.Events: "events", plan.Pods: "pods", plan.Nodes: "nodes", plan.ConfigMaps: "default"}
-
 // shardSettings returns the standard shards' entries for a cluster file.
 func shardSettings(given []string) (shards []settings, err error) {
 	for _, r := range plan.Resources() {
-		shards = append(shards, settings{"name": shardOf[r]})
+		shards = append(shards, settings{"name": r.Shard()})
 	}
 	for _, text := range given {
 		name, setting, _ := strings.Cut(text, ":")
@@ -59,8 +57,16 @@ func (r *rig) writeClusterFile() error {
 	if err != nil {
 		return err
 	}
-	file := settings{}
-	if file["shards"], err = shardSettings(r.ShardSettings); err != nil {
+	s, err := scenario.Named(r.Plan.Scenario)
+	if err != nil {
+		return err
+	}
+	file, given := settings{}, r.ShardSettings
+	if s.Budget != nil {
+		shard, bytes := s.Budget(r.Plan)
+		given = append([]string{fmt.Sprintf("%s:budget=%dKiB", shard, bytes>>10)}, given...)
+	}
+	if file["shards"], err = shardSettings(given); err != nil {
 		return err
 	}
 	var machines []settings
@@ -105,18 +111,10 @@ func (r *rig) startStore(ctx context.Context) error {
 		}
 	}
 	return r.await(ctx, func() (err error) {
-		if r.status, err = r.describe(ctx); err != nil {
-			return err
+		if r.status, err = r.describe(ctx); err == nil && !r.status.Ready() {
+			return errors.New("not every process is ready")
 		}
-		for _, shard := range r.status.Shards {
-			if !shard.Healthy || slices.ContainsFunc(shard.Replicas, func(r host.ReplicaStatus) bool { return !r.Voting() }) {
-				return fmt.Errorf("shard %s is not ready", shard.Name)
-			}
-		}
-		if slices.ContainsFunc(r.status.Routers, func(r host.RouterStatus) bool { return !r.Up }) {
-			return errors.New("a router is not ready")
-		}
-		return nil
+		return err
 	})
 }
 
@@ -172,7 +170,7 @@ func (r *rig) Endpoints(number int) map[plan.Resource][]string {
 	for _, resource := range plan.Resources() {
 		var all, own []string
 		for _, shard := range r.status.Shards {
-			if shard.Name == shardOf[resource] {
+			if shard.Name == resource.Shard() {
 				all = shard.Endpoints
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
+	"keyspace/internal/host"
 )
 
 // summary is what was played, what came of it, and what each machine used during the flood.
@@ -40,15 +41,15 @@ func (r *rig) usage(m *machine, seconds record.Record) string {
 	line := fmt.Sprintf("%s: %.0f/%.0f, %.1f, %.1f of %d:", m.name, sent/1e6, received/1e6, resident/1e9, busy, len(m.cores))
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		if kinds[kind] >= 0.05 {
-			line += fmt.Sprintf(" %s%s %.1f", kind, strings.Repeat("*", r.leaders(m, kind)), kinds[kind])
+			line += fmt.Sprintf(" %s%s %.1f", kind, strings.Repeat("*", leaders(r.status, m, kind)), kinds[kind])
 		}
 	}
 	return line
 }
 
 // leaders counts a shard's leaders on a machine.
-func (r *rig) leaders(m *machine, name string) (n int) {
-	for _, shard := range r.status.Shards {
+func leaders(status host.Status, m *machine, name string) (n int) {
+	for _, shard := range status.Shards {
 		for _, replica := range shard.Replicas {
 			if shard.Name == name && replica.Machine == m.name && replica.Role == "leader" {
 				n++

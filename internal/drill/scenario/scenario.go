@@ -23,6 +23,8 @@ type Scenario struct {
 	Name, About string
 	// Cluster is the text of a cluster file, for a drill that starts its own cluster.
 	Cluster string
+	// Budget, in place of Cluster, gives one of the standard shards a budget that suits the plan.
+	Budget func(*plan.Plan) (shard string, bytes int64)
 	// Shape changes the plan, which has been sized for the machine. The user's flags come after it.
 	Shape func(*plan.Plan)
 	// Parts divides the actors among processes.
@@ -60,7 +62,7 @@ func All() []Scenario {
 		leaderKilled(),
 		leaderPaused(),
 		leaderStopped(),
-	}, overloads(), eventTroubles(), otherFloods(), fullSizeScenarios())
+	}, overloads(), eventTroubles(), otherFloods(), costlyLoads(), fullSizeScenarios())
 }
 
 // Named returns a scenario with every function set but Script, which is nil if it has none.

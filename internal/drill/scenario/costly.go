@@ -1,0 +1,188 @@
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"keyspace/internal/drill/actor"
+	"keyspace/internal/drill/objects"
+	"keyspace/internal/drill/plan"
+	"keyspace/internal/drill/record"
+	"keyspace/internal/drill/report"
+)
+
+// A costlyLoad is a client whose requests cost the store far more than their own bytes, beside the renewals.
+// Its figures are for the full size. Rates shrink with the plan, and callers down to a quarter.
+type costlyLoad struct {
+	name, about string
+	resource    plan.Resource
+	rate        float64
+	callers     int
+	held        bool // each caller makes one request, in the first third of the flood, and leaves it open
+	calls       func(*plan.Plan) (setup, call)
+	// bystander is another tenant of the same shard. From halfway on it makes bystanderRate requests a second, which must all succeed.
+	bystander func(*plan.Plan) (setup, call)
+	// budget is the shard's, in bytes. If the load fills it, the offender must be refused.
+	budget func(*plan.Plan) float64
+	fills  bool
+}
+
+type (
+	setup = func(context.Context, actor.Store) error
+	call  = func(context.Context, actor.Store, int) error
+)
+
+const (
+	bystanderRate = 10
+	// processLimit is the most memory that any router or replica should need under these loads, whose shards hold little.
+	processLimit = 1536 << 20
+)
+
+// CostlyPrefix begins the names of the scenarios in which one client is costly.
+const CostlyPrefix = "costly-"
+
+func costlyLoads() (scenarios []Scenario) {
+	const leaseBytes, podBytes, createRate, podRate, grantRate = 700, 7000, 10_000, 1000, 100_000
+	// filling returns a budget that a load fills a third of the way into the flood.
+	filling := func(heldPerNode, bytesPerSecond float64) func(*plan.Plan) float64 {
+		return func(p *plan.Plan) float64 {
+			return heldPerNode*float64(p.Nodes) + bytesPerSecond*size(p)*p.Flood.Seconds()/3
+		}
+	}
+	for _, load := range []costlyLoad{
+		{
+			name: "lease-creates", about: "10,000 creates/s beside the node leases fill the lease shard",
+			resource: plan.Leases, rate: createRate, budget: filling(leaseBytes, createRate*leaseBytes), fills: true,
+			calls: creates(objects.Lease(), func(p *plan.Plan, n int) string { return fmt.Sprint(p.BesideNodeLeases(), ".", n) }),
+		},
+		{
+			name: "lease-namespaces", about: "10,000 creates/s, each in a new namespace, fill the lease shard",
+			resource: plan.Leases, rate: createRate, budget: filling(leaseBytes, createRate*leaseBytes), fills: true,
+			calls: creates(objects.Lease(), func(p *plan.Plan, n int) string { return fmt.Sprint(p.Prefix(plan.Leases), n, "/lease") }),
+		},
+		{name: "sorted-reads", about: "100 callers read the one lease with the highest revision", resource: plan.Leases, callers: 100, calls: sortedReads},
+		{name: "txn-lists", about: "10 callers put a key and list every lease in one Txn", resource: plan.Leases, callers: 10, calls: putsWithLists},
+		{name: "range-compares", about: "100 callers compare every lease in a Txn", resource: plan.Leases, callers: 100, calls: rangeCompares},
+		{name: "stale-swaps", about: "200 callers lose a swap of a 1.5 MB lease, and read it back", resource: plan.Leases, callers: 200, calls: staleSwaps},
+		{
+			name: "lease-rewrites", about: "50 callers put a 1.5 MB lease with --ignore-value",
+			resource: plan.Leases, callers: 50, calls: rewrites(plan.Leases, largestValue),
+		},
+		{
+			name: "history", about: "200 callers put a 1 MB value with --ignore-value",
+			resource: plan.ConfigMaps, callers: 200, calls: rewrites(plan.ConfigMaps, 1e6), bystander: smallPuts(plan.ConfigMaps),
+			budget: func(*plan.Plan) float64 { return 256 << 20 },
+		},
+		{
+			name: "empty-leases", about: "100,000 TTL leases a second are granted, and no key uses them",
+			resource: plan.Events, rate: grantRate, calls: grants, bystander: smallPuts(plan.Events), budget: filling(0, grantRate*100), fills: true,
+		},
+		{
+			name: "unread-watches", about: "6,000 watches from a past revision are never read",
+			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists,
+		},
+		{
+			name: "unread-lists", about: "one client sends 1,000 lists and reads nothing",
+			resource: plan.ConfigMaps, callers: 1000, held: true, calls: unreadLists, bystander: lists,
+		},
+		{
+			name: "pods", about: "a Deployment fills the pod shard, and its first pods must still be marked and deleted",
+			resource: plan.Pods, rate: podRate, bystander: podDeletions, fills: true,
+			calls: creates(objects.Pod(), podOfDeployment),
+			budget: func(p *plan.Plan) float64 {
+				return float64(bystanderCalls(p))*podBytes + filling(0, podRate*podBytes)(p)
+			},
+		},
+	} {
+		scenarios = append(scenarios, load.scenario())
+	}
+	return append(scenarios, sharedConnections(), eventUpdates())
+}
+
+func size(p *plan.Plan) float64 { return float64(p.Nodes) / plan.FullNodes }
+
+func bystanderCalls(p *plan.Plan) int { return 1 + int(bystanderRate*p.Flood.Seconds()/2) }
+
+func (l costlyLoad) scenario() Scenario {
+	s := Scenario{Name: CostlyPrefix + l.name, About: l.about, Shape: shapeCostly}
+	if l.budget != nil {
+		s.Budget = func(p *plan.Plan) (string, int64) { return l.resource.Shard(), max(1<<20, int64(l.budget(p))) }
+	}
+	s.Parts = func(p *plan.Plan) []Part {
+		offender := &actor.Calls{
+			Flow: record.Offender, Resource: l.resource, Held: l.held,
+			Schedule: actor.Schedule{From: p.Calm, To: p.FloodEnd()}, Callers: int(float64(l.callers) * max(0.25, size(p))),
+		}
+		if offender.Setup, offender.Call = l.calls(p); l.rate > 0 {
+			offender.Schedule = actor.Steady(p.Calm, p.FloodEnd(), l.rate*size(p))
+		} else if l.held {
+			offender.Schedule = actor.Steady(p.Calm, p.Calm+p.Flood/3, float64(offender.Callers)/(p.Flood/3).Seconds())
+		}
+		parts := []Part{leasePart(), {"offender", []actor.Actor{offender}}}
+		if l.bystander != nil {
+			other := &actor.Calls{Flow: record.Bystander, Resource: l.resource, Schedule: actor.Steady(p.Calm+p.Flood/2, p.FloodEnd(), bystanderRate)}
+			other.Setup, other.Call = l.bystander(p)
+			parts = append(parts, Part{"bystander", []actor.Actor{other}})
+		}
+		return parts
+	}
+	s.Judge = func(r *report.Report) {
+		judgeCostly(r)
+		if refused := r.Flows[record.Offender].Refused; l.fills {
+			r.Check(report.Target, "the offender is refused", fmt.Sprint(refused, " times"), refused > 0)
+		}
+		if l.bystander != nil {
+			r.CheckShare(report.Target, "the bystander's requests served", r.Flows[record.Bystander].Success, 1)
+		}
+	}
+	return s
+}
+
+func shapeCostly(p *plan.Plan) {
+	p.Calm, p.Flood, p.Recovery, p.GateP99 = time.Second, 30*time.Second, time.Second, 25*time.Millisecond
+	p.PodsPerNode, p.PodRate, p.EventRate, p.QuietRate = 0, 0, 0, 0
+}
+
+func judgeCostly(r *report.Report) {
+	r.CheckShare(report.Target, "lease renewals stored", r.Flows[record.Leases].Success, 0.9999)
+	var largest string
+	processes := r.Seconds.Store()
+	for name, usage := range processes {
+		if usage.ResidentBytes > processes[largest].ResidentBytes {
+			largest = name
+		}
+	}
+	if bytes := processes[largest].ResidentBytes; largest != "" {
+		r.Check(report.Target, fmt.Sprintf("no process above %d MiB", processLimit>>20), fmt.Sprintf("%s: %d MiB", largest, bytes>>20), bytes <= processLimit)
+	}
+}
+
+func sharedConnections() Scenario {
+	return Scenario{
+		Name: CostlyPrefix + "neighbour", About: "another tenant sends 100,000 updates/s to the lease shard on the renewals' own connections",
+		Shape: shapeCostly, Judge: judgeCostly,
+		Parts: func(p *plan.Plan) []Part {
+			part := leasePart()
+			part.Actors = append(part.Actors, updateFlood(p, plan.Leases, objects.Lease(), 100_000, 20_000))
+			return []Part{part}
+		},
+	}
+}
+
+func eventUpdates() Scenario {
+	return Scenario{
+		Name: CostlyPrefix + "updates", About: "150,000 updates/s of 200,000 events, which on the rig with --disk 3072 would soon fill the disk",
+		Shape: shapeCostly, Judge: judgeCostly,
+		Parts: func(p *plan.Plan) []Part {
+			return []Part{leasePart(), {"offender", []actor.Actor{updateFlood(p, plan.Events, objects.Event(), plan.FullEventRate, 200_000)}}}
+		},
+	}
+}
+
+func updateFlood(p *plan.Plan, resource plan.Resource, kind objects.Kind, rate, keys float64) *actor.Flood {
+	return &actor.Flood{
+		Flow: record.Offender, Resource: resource, Kind: kind, Tenant: "offender", Namespaces: 1, Keys: 1 + int64(keys*size(p)),
+		Schedule: actor.Steady(p.Calm, p.FloodEnd(), rate*size(p)), PeakRate: rate * size(p),
+	}
+}
