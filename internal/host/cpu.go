@@ -3,6 +3,7 @@ package host
 import (
 	"os"
 	"runtime"
+	"slices"
 
 	"keyspace/internal/topology"
 )
@@ -40,6 +41,12 @@ func crowded(processes []member, cores int) bool {
 	return len(shards) > max(few, cores)
 }
 
+// anythingToProtect reports whether a machine has replicas. On one that has only routers,
+// stepping back would put them behind their own clients, and make those wait in their sockets.
+func anythingToProtect(processes []member) bool {
+	return slices.ContainsFunc(processes, func(m member) bool { return m.kind == Replica })
+}
+
 // takeCPUShare applies a class's share to the calling process. A machine runs
 // many processes, and each would otherwise spin and collect on every core. A
 // GOMAXPROCS in the environment wins.
@@ -51,7 +58,7 @@ func takeCPUShare(class topology.Class, neighbours []member) error {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), share.maxProcs)))
 	}
-	if share.nice == 0 {
+	if share.nice == 0 || !anythingToProtect(neighbours) {
 		return nil
 	}
 	return lowerPriority(share.nice)
