@@ -29,10 +29,10 @@ func verifyCommand() *cobra.Command {
 	}
 }
 
-// addRestoreFlag adds --restore, which sets *found.
-func addRestoreFlag(cmd *cobra.Command, found *host.Founder) {
+// addRestoreFlag adds --restore, which calls use with what founds a replica, and the backup's cluster file.
+func addRestoreFlag(cmd *cobra.Command, use func(found host.Founder, layout string)) {
 	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(dir string) error {
-		*found = backup.Founder(dir, cmd.ErrOrStderr())
+		use(backup.Founder(dir, cmd.ErrOrStderr()), backup.Layout(dir))
 		return checkLocalPath(dir)
 	})
 }

@@ -35,6 +35,6 @@ func hostCommand() *cobra.Command {
 	flags.BoolVar(&o.Insecure, "insecure", false, "listen beyond loopback without TLS, open to anyone who can connect")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
-	addRestoreFlag(cmd, &o.Found)
+	addRestoreFlag(cmd, func(found host.Founder, layout string) { o.Found, o.Layout = found, layout })
 	return cmd
 }

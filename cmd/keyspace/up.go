@@ -44,6 +44,6 @@ func upCommand() *cobra.Command {
 	flags.StringVar(&o.Config, "config", "", "a cluster file (default: the layout that the directory last ran with, or five standard shards)")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
 	flags.DurationVar(&o.WatchProgressInterval, "watch-progress-interval", 0, "how often watches that ask for progress get it (default 5s)")
-	addRestoreFlag(cmd, &o.Found)
+	addRestoreFlag(cmd, func(found host.Founder, _ string) { o.Found = found })
 	return cmd
 }

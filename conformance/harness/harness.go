@@ -175,7 +175,7 @@ func (c *Cluster) WaitFor(what string, ok func(host.Status) bool) host.Status {
 	}
 }
 
-// WaitReady waits until every shard is healthy and every process is up and has recovered.
+// WaitReady waits until every shard commits and every process is up and has recovered.
 func (c *Cluster) WaitReady() host.Status {
 	c.t.Helper()
 	return c.WaitFor("the cluster to be ready", host.Status.Ready)
@@ -186,10 +186,10 @@ func Shard(status host.Status, name string) host.ShardStatus {
 	return status.Shards[slices.IndexFunc(status.Shards, func(s host.ShardStatus) bool { return s.Name == name })]
 }
 
-// Leader waits for a shard to be healthy, and returns its leader's ID.
+// Leader waits for a shard to commit, and returns its leader's ID.
 func (c *Cluster) Leader(shard string) string {
 	c.t.Helper()
-	replicas := Shard(c.WaitFor(shard+" to be healthy", func(s host.Status) bool { return Shard(s, shard).Healthy }), shard).Replicas
+	replicas := Shard(c.WaitFor(shard+" to commit", func(s host.Status) bool { return Shard(s, shard).Committing }), shard).Replicas
 	return replicas[slices.IndexFunc(replicas, func(r host.ReplicaStatus) bool { return r.Role == "leader" })].ID
 }
 

@@ -68,6 +68,7 @@ func (f *fleet) stop(name string) {
 func (f *fleet) waitReady() (status host.Status) {
 	f.t.Helper()
 	for ctx := patient(f.t); ; time.Sleep(50 * time.Millisecond) {
+		status = host.Status{} // or a problem that has gone would stay
 		check(f.t, json.Unmarshal([]byte(run(f.t, f.Cluster, "status", "--config", f.ConfigFile, "--json")), &status))
 		if status.Ready() {
 			return status

@@ -30,6 +30,9 @@ const (
 	clusterFile  = "cluster.yaml"
 )
 
+// Layout returns the name of the cluster file that the backup in dir was taken with.
+func Layout(dir string) string { return filepath.Join(dir, clusterFile) }
+
 // A Manifest lists what a backup holds.
 type Manifest struct {
 	Format int       `json:"format"`

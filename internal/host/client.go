@@ -15,6 +15,8 @@ import (
 	"keyspace/internal/trust"
 )
 
+const reportTimeout = 3 * time.Second
+
 // A Client talks to the admin servers of a cluster's processes. It is safe for concurrent use.
 type Client struct {
 	Cluster *topology.Cluster
@@ -132,4 +134,17 @@ func (c *Client) call(ctx context.Context, method, address, path string, request
 		return err
 	}
 	return json.NewDecoder(body).Decode(reply)
+}
+
+// Report asks the process with that ID, at its admin address, what it runs with.
+func (c *Client) Report(ctx context.Context, id, address string) (report ProcessReport, err error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if err = c.Get(ctx, address, "/process", &report); err != nil {
+		return report, fmt.Errorf("%s does not answer: %w", id, err)
+	}
+	if report.ID != id {
+		return report, fmt.Errorf("the address of %s is answered by %s", id, report.ID)
+	}
+	return report, nil
 }

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 
+	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
 
@@ -75,35 +76,48 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	name := l.Machines[0]
-	switch machine := cluster.Machine(name); {
+	switch {
 	case cluster.Generation == l.cluster.Generation && cluster.SameLayout(l.cluster):
 		return nil, nil // `keyspace up` hears it once for each of its machines
 	case l.whole && !cluster.AdvancesSplit(l.cluster):
 		return nil, errors.New("`keyspace up` takes a new cluster file only when it starts")
 	case cluster.Generation <= l.cluster.Generation:
-		return nil, fmt.Errorf("%s already runs generation %d", name, l.cluster.Generation)
-	case machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress:
-		return nil, fmt.Errorf("the file moves the supervisor of %s: restart `keyspace host` there with it", name)
+		return nil, fmt.Errorf("%s already runs generation %d", l.Machines[0], l.cluster.Generation)
+	}
+	next := l.site
+	next.cluster = cluster
+	leaving := slices.DeleteFunc(l.members(), func(m member) bool {
+		return slices.ContainsFunc(next.members(), func(staying member) bool { return staying.id == m.id })
+	})
+	unfounded, err := next.unfoundedShard(r.Context(), l.cluster)
+	if err != nil {
+		return nil, err
+	}
+	return nil, l.changeTo(cluster, leaving, unfounded)
+}
+
+// changeTo stops some processes, founds a shard unless that is nil, saves a file, and starts all that the file puts here.
+func (l *Local) changeTo(cluster *topology.Cluster, stop []member, unfounded *topology.Shard) error {
+	name := l.Machines[0]
+	if machine := cluster.Machine(name); machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress {
+		return fmt.Errorf("the file moves the supervisor of %s: restart `keyspace host` there with it", name)
 	}
 	next := l.site
 	next.cluster = cluster
 	defer l.startMissing() // after an error too, which leaves the old file in force
-	l.stopInOrder(slices.DeleteFunc(l.members(), func(m member) bool {
-		return slices.ContainsFunc(next.members(), func(staying member) bool { return staying.id == m.id })
-	}))
+	l.stopInOrder(stop)
 	if err := next.setAsideLeavers(); err != nil {
-		return nil, err
+		return err
 	}
-	if err := next.foundNewShard(l.cluster); err != nil {
-		return nil, err
+	if err := next.foundNewShard(unfounded); err != nil {
+		return err
 	}
 	if err := l.dir.saveCluster(cluster); err != nil {
-		return nil, err
+		return err
 	}
 	l.cluster = cluster
 	l.log.Info("the cluster changed", "generation", cluster.Generation)
-	return nil, nil
+	return nil
 }
 
 func (l *Local) restartProcess(r *http.Request) (any, error) {

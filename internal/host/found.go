@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"keyspace/internal/disk"
 	"keyspace/internal/replica"
@@ -45,11 +46,31 @@ func (s *site) found(founder Founder) error {
 	return nil
 }
 
+// unfoundedShard returns the shard that a split has just added, or nil. A machine
+// that hears late of one that has run must copy it, as if it had lost its disk.
+func (s *site) unfoundedShard(ctx context.Context, before *topology.Cluster) (*topology.Shard, error) {
+	i := slices.IndexFunc(s.cluster.Shards, func(shard *topology.Shard) bool {
+		return shard.Split == topology.Copying && before.Shard(shard.Name) == nil
+	})
+	if i < 0 {
+		return nil, nil
+	}
+	client, err := s.client()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	if client.checkNeverRan(ctx, s.cluster.Shards[i]) != nil {
+		return nil, nil //nolint:nilerr // it has run, so there is nothing to found
+	}
+	return s.cluster.Shards[i], nil
+}
+
 // foundNewShard creates the replicas of a shard that a split adds. It comes before
 // the file is saved, so no process has run on what an earlier attempt left.
-func (s *site) foundNewShard(before *topology.Cluster) error {
+func (s *site) foundNewShard(shard *topology.Shard) error {
 	for _, m := range s.members() {
-		if m.kind != Replica || before.Shard(m.shard.Name) != nil {
+		if m.kind != Replica || m.shard != shard {
 			continue
 		}
 		if err := os.RemoveAll(s.dir.dataDir(m.id)); err != nil {
@@ -80,9 +101,28 @@ func (s *site) checkUnfounded(ctx context.Context) error {
 		if m.kind != Replica {
 			continue
 		}
-		for _, peer := range client.Patient().DescribeShard(ctx, m.shard).Replicas {
-			if peer.Applied > 1 {
-				return fmt.Errorf("the shard %s is already running on %s: leave out --init, and %s will copy its data from its peers", m.shard.Name, peer.Machine, m.id)
+		if err := client.checkNeverRan(ctx, m.shard); err != nil {
+			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, m.id)
+		}
+	}
+	return client.checkSamePlaces(ctx)
+}
+
+func (c *Client) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
+	for _, peer := range c.Patient().DescribeShard(ctx, shard).Replicas {
+		if peer.Applied > 1 {
+			return fmt.Errorf("the shard %s is already running on %s", shard.Name, peer.Machine)
+		}
+	}
+	return nil
+}
+
+// checkSamePlaces refuses to found a cluster from a file that has a replica elsewhere than a running machine's does.
+func (c *Client) checkSamePlaces(ctx context.Context) error {
+	for name, theirs := range c.filesOn(ctx, stores(c.Cluster)) {
+		for _, m := range members(c.Cluster) {
+			if r := theirs.Replica(m.id); m.kind == Replica && (r == nil || r.Machine.Name != m.machine.Name) {
+				return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.id, m.machine.Name, name)
 			}
 		}
 	}

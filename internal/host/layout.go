@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -11,7 +12,7 @@ import (
 const supervisorTimeout = 2 * time.Second
 
 // CheckShards fails if a command on all of the client's shards could miss keys which have left
-// the default one. It asks that shard's machines, which hear of a split before any key moves.
+// the default one, or find them twice. It asks that shard's machines, which hear of a split before any key moves.
 func (c *Client) CheckShards(ctx context.Context) error {
 	for _, r := range c.Cluster.Default().Replicas {
 		var file ClusterFile
@@ -32,6 +33,14 @@ func (c *Client) CheckShards(ctx context.Context) error {
 			case known == nil || known.Split != shard.Split:
 				return fmt.Errorf("this cluster file lacks the shard %s as it now is: use cluster.yaml from a machine's directory", shard.Name)
 			}
+		}
+	}
+	for _, shard := range c.Cluster.Shards {
+		if shard.Split != topology.SplitOff {
+			continue
+		}
+		if problem := c.Patient().DescribeShard(ctx, shard.From).Problem; problem == unfinishedSplit(shard) {
+			return errors.New(problem)
 		}
 	}
 	return nil

@@ -77,6 +77,12 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 	if before == nil && o.Found == nil {
 		o.Found = replica.Found
 	}
+	if before != nil {
+		if err := l.checkFits(before); err != nil {
+			return err
+		}
+		l.cluster = l.cluster.WithGeneration(before.cluster.Generation)
+	}
 	return l.start(ctx, before, o.Found)
 }
 
@@ -88,6 +94,7 @@ type MachineOptions struct {
 	Machine    string
 	Init       bool    // found this machine's replicas; only for the cluster's first start
 	Found      Founder // if set, it implies Init and founds the replicas
+	Layout     string  // with Found, the cluster file of the backup that it restores
 	Insecure   bool    // allow plaintext beyond loopback
 	NoRestart  bool
 	Output     io.Writer
@@ -97,6 +104,9 @@ type MachineOptions struct {
 func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	cluster, err := topology.Load(o.Config)
 	if err != nil {
+		return nil, err
+	}
+	if cluster, err = laterOf(cluster, o); err != nil {
 		return nil, err
 	}
 	switch machine := cluster.Machine(o.Machine); {
@@ -114,14 +124,67 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	}
 	l.restart, l.outlive, l.config = !o.NoRestart, true, o.Config
 	l.cluster, l.Executable, l.Machines = cluster, o.Executable, []string{o.Machine}
-	if err = l.checkMachine(ctx, o, before); err == nil {
-		err = l.start(ctx, before, o.Found)
-	}
-	if err != nil {
+	if err := l.startMachine(ctx, o, before); err != nil {
 		l.Stop()
 		return nil, err
 	}
 	return l, nil
+}
+
+// laterOf returns a backup's layout in place of a machine's own file, if the cluster was changed in between.
+func laterOf(own *topology.Cluster, o MachineOptions) (*topology.Cluster, error) {
+	if o.Layout == "" {
+		return own, nil
+	}
+	text, err := os.ReadFile(o.Layout)
+	if err != nil {
+		return own, nil //nolint:nilerr // the founder says what is wrong with the backup
+	}
+	saved, err := own.ParseLater(text)
+	switch {
+	case err != nil || saved.Generation <= own.Generation:
+		return own, nil //nolint:nilerr // it is another cluster's, and only the shards' keys must match
+	case saved.Machine(o.Machine) == nil:
+		return nil, fmt.Errorf("%s is older than the backup, whose layout has no machine %s: give every machine an edited copy of %s", o.Config, o.Machine, o.Layout)
+	}
+	fmt.Fprintf(cmp.Or(o.Output, io.Discard), "%s is older than the backup, so the cluster is restored as in %s\n", o.Config, o.Layout)
+	return saved, nil
+}
+
+func (l *Local) startMachine(ctx context.Context, o MachineOptions, before *site) error {
+	if err := l.checkMachine(ctx, o, before); err != nil {
+		return err
+	}
+	if o.Found != nil {
+		return l.start(ctx, nil, o.Found)
+	}
+	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
+	generation := 0
+	if before != nil {
+		generation = before.cluster.Generation
+	}
+	later, settled, _ := l.learn(ctx, generation) // keepLearning reports a failure
+	switch {
+	case later != nil:
+		l.log.Warn("the cluster has been changed without this machine, which runs as its peers do", "generation", later.Generation)
+		l.cluster = later
+	case before != nil:
+		if err := cmp.Or(l.cluster.CheckMoves(before.cluster), l.checkFits(before)); err != nil {
+			return err
+		}
+		fallthrough
+	default:
+		l.cluster = l.cluster.WithGeneration(generation)
+	}
+	l.unsure = !settled
+	return l.start(ctx, before, nil)
+}
+
+func (l *Local) checkFits(before *site) error {
+	if err := l.cluster.CheckChange(before.cluster); err != nil {
+		return fmt.Errorf("%s does not fit the data in %s: %w", l.cluster.Path, l.dir, err)
+	}
+	return nil
 }
 
 func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site) error {
@@ -132,17 +195,18 @@ func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site
 	switch machine := l.cluster.Machine(o.Machine); {
 	case before != nil && before.Machines[0] != o.Machine:
 		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, before.Machines[0], o.Machine)
+	case before != nil && before.cluster.ID != l.cluster.ID:
+		return l.checkFits(before)
 	case machine.TLS == nil && !machine.Loopback() && !o.Insecure:
 		return fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, o.Config)
 	case before == nil && o.Found != nil:
 		return l.checkUnfounded(ctx)
 	case before == nil:
 		l.log.Warn("the directory is new, so its replicas wait to copy their data from peers; a new cluster needs --init")
-		return nil
 	case o.Found != nil:
 		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
 	}
-	return l.cluster.CheckMoves(before.cluster)
+	return nil
 }
 
 // newLocal takes over a directory. It returns what last ran there, or nil.
@@ -178,15 +242,9 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder) (err e
 	if err := l.checkCertificates(); err != nil {
 		return err
 	}
-	generation := 0 // only a change that was pushed here counts, never a file that may be ahead of the cluster
 	if before != nil {
-		generation = before.cluster.Generation
-		if err := l.cluster.CheckChange(before.cluster); err != nil {
-			return fmt.Errorf("%s does not fit the data in %s: %w", l.cluster.Path, l.dir, err)
-		}
 		l.stopInOrder(before.members()) // those that outlived their supervisor
 	}
-	l.cluster = l.cluster.WithGeneration(generation)
 	if err := l.checkPortsFree(); err != nil {
 		return err
 	}

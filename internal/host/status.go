@@ -39,9 +39,15 @@ type ShardStatus struct {
 	Class     topology.Class `json:"class"`
 	Prefixes  []string       `json:"prefixes"`
 	Endpoints []string       `json:"endpoints"`
-	// Healthy means that a leader is making commit progress, and a majority answers.
-	Healthy  bool            `json:"healthy"`
+	// Committing means that a leader is making commit progress, and a majority answers.
+	// Healthy also means that clients can write: the shard is not fenced, loading or full.
+	Committing bool `json:"committing"`
+	Healthy    bool `json:"healthy"`
+	// Problem says what an operator must do about a shard that commits.
+	Problem  string          `json:"problem,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
+
+	obstacle obstacle
 }
 
 // ProcessStatus is what replicas and routers have in common. PID and Argv are
@@ -71,6 +77,7 @@ type ReplicaStatus struct {
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
 
+	access      replica.Access
 	progressing bool
 	epoch       uint64
 }
@@ -116,6 +123,7 @@ func (c *Client) Describe(ctx context.Context) Status {
 }
 
 // DescribeShard is Describe for one shard, which may come from another file of the same cluster.
+// It then says only whether the shard commits.
 func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
 	status := ShardStatus{
 		Name: shard.Name, Class: shard.Class, Prefixes: append([]string{}, shard.Prefixes...),
@@ -127,6 +135,9 @@ func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) Shard
 	}
 	asking.Wait()
 	status.judge()
+	if c.Cluster.Shard(shard.Name) == shard {
+		status.judgeAccess(c.Cluster, shard)
+	}
 	return status
 }
 
@@ -152,7 +163,8 @@ func (s *ShardStatus) judge() {
 	}
 	if leader != nil {
 		leader.Role = replica.RoleLeader
-		s.Healthy = leader.progressing && voters > len(s.Replicas)/2
+		s.Committing = leader.progressing && voters > len(s.Replicas)/2
+		s.Healthy = s.Committing
 	}
 }
 
@@ -170,14 +182,17 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.epoch = own.Term, own.Applied, own.Revision, own.Epoch
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
-		status.CompactRevision, status.SnapshotBytes = own.CompactRevision, own.SnapshotBytes
+		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}
 	return status
 }
 
 func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterStatus {
-	status := RouterStatus{ProcessStatus: c.ask(ctx, routerMember(r), "/livez", nil)}
-	status.Up = status.Problem == ""
+	var view routerView
+	status := RouterStatus{ProcessStatus: c.ask(ctx, routerMember(r), "/status", &view)}
+	if status.Up = status.Problem == ""; status.Up {
+		status.Problem = view.lacks(c.Cluster, r)
+	}
 	for _, port := range r.Ports {
 		status.Endpoints = append(status.Endpoints, port.Address)
 	}
@@ -211,11 +226,13 @@ func (c *Client) ask(ctx context.Context, m member, path string, reply any) Proc
 	return status
 }
 
-// Ready reports whether every shard is healthy, and every process is up and has recovered.
+// Ready reports whether every shard commits, and every process is up, has recovered and knows every shard.
 func (s Status) Ready() bool {
 	unready := func(r ReplicaStatus) bool { return !r.Voting() }
-	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return !r.Up }) &&
-		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool { return !s.Healthy || slices.ContainsFunc(s.Replicas, unready) })
+	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return r.Problem != "" }) &&
+		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool {
+			return !s.Committing || s.Problem == staleFile || slices.ContainsFunc(s.Replicas, unready)
+		})
 }
 
 // WaitReady returns the first status that is Ready, or the last one and an error if ctx ends.

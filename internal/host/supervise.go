@@ -33,6 +33,7 @@ type Local struct {
 	restart bool
 	outlive bool
 	whole   bool // the whole cluster runs here, so its layout is fixed
+	unsure  bool // too few peers have said that the cluster file is current
 
 	changing atomic.Bool // an operator's command holds the cluster's lock here
 	tasks    sync.WaitGroup
@@ -77,6 +78,9 @@ func (l *Local) supervise() error {
 		return err
 	}
 	l.startMissing()
+	if l.unsure {
+		l.tasks.Go(func() { l.keepLearning(ctx) })
+	}
 	if l.config != "" {
 		text, _ := os.ReadFile(l.config) // if it has gone, its return is an edit
 		l.tasks.Go(func() { l.followAdmissionRules(ctx, text) })

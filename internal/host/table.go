@@ -47,21 +47,24 @@ func (s Status) WriteTable(out io.Writer, all bool) error {
 	for _, r := range s.Routers {
 		if r.Up {
 			up++
-		} else {
+		}
+		if r.Problem != "" {
 			problems = append(problems, r.ProcessStatus)
 		}
 	}
 	fmt.Fprintf(w, "\nRouters up: %d of %d. Unified port: %s\n", up, len(s.Routers), abridge(s.Endpoints, all))
 	writeProblems(w, problems, all)
-	s.writeAdvice(w)
+	s.writeAdvice(w, all)
 	return w.Flush()
 }
 
 func (s ShardStatus) health() string {
 	switch {
+	case s.Committing && s.obstacle != "":
+		return string(s.obstacle)
 	case !s.Healthy:
 		return "DOWN"
-	case slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return !r.Voting() }):
+	case s.Problem != "" || slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return !r.Voting() || r.Problem != "" }):
 		return "degraded"
 	}
 	return "healthy"
@@ -106,10 +109,19 @@ func writeProblems(w io.Writer, problems []ProcessStatus, all bool) {
 	}
 }
 
-// writeAdvice names the override for the first shard that is down while a replica waits to recover.
-func (s Status) writeAdvice(w io.Writer) {
+// writeAdvice gives each problem of a shard once, and names the override for the first that is down while a replica waits to recover.
+func (s Status) writeAdvice(w io.Writer, all bool) {
+	troubled := map[string][]string{}
 	for _, shard := range s.Shards {
-		if !shard.Healthy && slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
+		if shard.Problem != "" {
+			troubled[shard.Problem] = append(troubled[shard.Problem], shard.Name)
+		}
+	}
+	for _, problem := range slices.Sorted(maps.Keys(troubled)) {
+		fmt.Fprintf(w, "\n%s: %s.\n", abridge(troubled[problem], all), printable(problem))
+	}
+	for _, shard := range s.Shards {
+		if !shard.Committing && slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
 			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If their data is gone for good, `keyspace recover --shard %[1]s`\n"+
 				"goes on without them, and may lose acknowledged writes.\n", shard.Name)
 			return

@@ -53,6 +53,8 @@ type Status struct {
 
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
+
+	Access Access `json:"access"`
 }
 
 func (p *process) addAdminRoutes() {
@@ -115,6 +117,7 @@ func (p *process) status() Status {
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.LiveBytes+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
+	s.Access = c.access(stats)
 	if check := c.lastCheck.Load(); check != nil && role.serving {
 		s.Differing = check.Differing
 	}

@@ -73,7 +73,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 			switch old := s.cluster.Replica(r.ID); {
 			case old != nil && old.Machine.Name == r.Machine.Name && old.Address == r.Address:
 			case old != nil && old.Machine.Name == r.Machine.Name:
-				if _, err := s.report(ctx, r.ID, r.AdminAddress); err != nil {
+				if _, err := s.client.Report(ctx, r.ID, r.AdminAddress); err != nil {
 					return fmt.Errorf("%s has a new address: first restart `keyspace host` on %s with this file", r.ID, r.Machine.Name)
 				}
 			case s.running[r.Machine.Name] == nil:
@@ -157,7 +157,7 @@ func chooseMoves(shard host.ShardStatus, pending []*topology.Replica) (moving []
 			moving = append(moving, pending[i])
 		}
 	}
-	if !shard.Healthy {
+	if !shard.Committing {
 		return nil, errors.New("the shard has no healthy majority to copy from")
 	}
 	if len(moving) > 0 {
@@ -177,7 +177,7 @@ func (s *session) awaitRecovery(ctx context.Context, shard *topology.Shard, exce
 	return s.await(ctx, recoveryPatience, func() error {
 		status := s.client.DescribeShard(ctx, shard)
 		for _, r := range status.Replicas {
-			if status.Healthy && r.Role == replica.RoleRecovering && !slices.ContainsFunc(except, func(e *topology.Replica) bool { return e.ID == r.ID }) {
+			if status.Committing && r.Role == replica.RoleRecovering && !slices.ContainsFunc(except, func(e *topology.Replica) bool { return e.ID == r.ID }) {
 				return fmt.Errorf("%s is recovering: %s", r.ID, r.Problem)
 			}
 		}
@@ -216,7 +216,7 @@ func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 func (s *session) conclude(before *topology.Cluster) {
 	for _, m := range s.cluster.Machines {
 		if s.running[m.Name] == nil {
-			s.say("%s does not answer and has an older file: run `keyspace apply` when it is back", m.Name)
+			s.say("%s does not answer and has an older file: it learns this one when it starts, or else run `keyspace apply` when it is back", m.Name)
 		}
 	}
 	for _, r := range s.cluster.Routers {

@@ -57,7 +57,7 @@ func (s *session) restartRoutersWhere(ctx context.Context, due func(host.Process
 			continue
 		}
 		// One that does not answer may be listening at the ports of an older file.
-		if report, err := s.report(ctx, r.ID, r.AdminAddress); err == nil && !due(report) {
+		if report, err := s.client.Report(ctx, r.ID, r.AdminAddress); err == nil && !due(report) {
 			continue
 		}
 		if previous != nil && previous.Lane == r.Lane {
@@ -85,7 +85,7 @@ func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due f
 		}
 	}
 	for _, r := range append(order, leader...) {
-		report, err := s.report(ctx, r.ID, r.AdminAddress)
+		report, err := s.client.Report(ctx, r.ID, r.AdminAddress)
 		if err != nil {
 			return err
 		}

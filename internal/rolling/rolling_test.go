@@ -21,7 +21,7 @@ func shardOf(roles string) host.ShardStatus {
 			voting++
 		}
 	}
-	shard.Healthy = voting > len(shard.Replicas)/2
+	shard.Committing = voting > len(shard.Replicas)/2
 	return shard
 }
 

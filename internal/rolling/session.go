@@ -121,13 +121,3 @@ func (s *session) tell(ctx context.Context, address, path string, request any) e
 	defer cancel()
 	return s.client.Post(ctx, address, path, request, nil)
 }
-
-func (s *session) report(ctx context.Context, id, address string) (report host.ProcessReport, err error) {
-	if err = s.ask(ctx, address, "/process", &report); err != nil {
-		return report, fmt.Errorf("%s does not answer: %w", id, err)
-	}
-	if report.ID != id {
-		return report, fmt.Errorf("the address of %s is answered by %s", id, report.ID)
-	}
-	return report, nil
-}

@@ -111,7 +111,7 @@ func (s *session) announceHandover(ctx context.Context) error {
 	// A router reads the file when it is asked for a report, and otherwise within a second.
 	var asking sync.WaitGroup
 	for _, r := range s.cluster.Routers {
-		asking.Go(func() { _, _ = s.report(ctx, r.ID, r.AdminAddress) })
+		asking.Go(func() { _, _ = s.client.Report(ctx, r.ID, r.AdminAddress) })
 	}
 	asking.Wait()
 	return nil

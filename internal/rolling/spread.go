@@ -91,8 +91,8 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		return err
 	}
 	for r := range arriving {
-		if err := s.await(ctx, safePatience, func() error { return s.checkFenced(ctx, r, arriving) }); err != nil {
-			return fmt.Errorf("%s cannot start on %s until its peers all know that it has moved: %w", r.ID, r.Machine.Name, err)
+		if err := s.await(ctx, safePatience, func() error { return s.client.CheckArrival(ctx, r, arriving) }); err != nil {
+			return err
 		}
 	}
 	return s.push(ctx, gainers)
@@ -119,23 +119,6 @@ func moves(from, to *topology.Cluster) (moved []*topology.Replica) {
 		}
 	}
 	return moved
-}
-
-// checkFenced passes once no replica that stays in r's shard would talk to r's old self.
-func (s *session) checkFenced(ctx context.Context, r *topology.Replica, arriving map[*topology.Replica]bool) error {
-	for _, peer := range r.Shard.Replicas {
-		if arriving[peer] {
-			continue
-		}
-		report, err := s.report(ctx, peer.ID, peer.AdminAddress)
-		if err != nil {
-			return err
-		}
-		if report.Peers[r.ID] != r.Address {
-			return fmt.Errorf("%s still has it at %s", peer.ID, report.Peers[r.ID])
-		}
-	}
-	return nil
 }
 
 func (s *session) push(ctx context.Context, machines []string) error {

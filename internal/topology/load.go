@@ -114,20 +114,28 @@ func (c *Cluster) WithGeneration(generation int) *Cluster {
 	return &changed
 }
 
-// ParseSuccessor reads a file that is to take the place of c's. It keeps c's
+// ParseLater reads another file of c's cluster. It keeps c's
 // tls section, whose paths mean something only on the machine that read them.
-func (c *Cluster) ParseSuccessor(text []byte) (*Cluster, error) {
+func (c *Cluster) ParseLater(text []byte) (*Cluster, error) {
 	s, err := decode(text)
-	if err != nil {
+	switch {
+	case err != nil:
 		return nil, err
-	}
-	if (s.TLS == nil) != (c.file.TLS == nil) {
+	case s.ID != c.ID:
+		return nil, fmt.Errorf("this is the cluster with id %s, and the file's id is %q", c.ID, s.ID)
+	case (s.TLS == nil) != (c.file.TLS == nil):
 		return nil, errors.New("TLS cannot be turned on or off while the cluster runs")
 	}
 	s.TLS = c.file.TLS
-	next, err := build(s, "", nil)
-	if err != nil {
-		return nil, err
+	return build(s, "", nil)
+}
+
+// ParseSuccessor is ParseLater for a file that is to take the place of c's. If it is
+// more than one generation ahead, the machines that took the steps between have checked them.
+func (c *Cluster) ParseSuccessor(text []byte) (*Cluster, error) {
+	next, err := c.ParseLater(text)
+	if err != nil || next.Generation > c.Generation+1 {
+		return next, err
 	}
 	return next, next.CheckChange(c)
 }
