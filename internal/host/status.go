@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,7 +78,8 @@ type ReplicaStatus struct {
 
 	access      replica.Access
 	progressing bool
-	epoch       uint64
+	history     uint64
+	cutOff      []string
 }
 
 // Voting reports whether the replica is up and has recovered.
@@ -145,12 +145,9 @@ func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) Shard
 func (s *ShardStatus) judge() {
 	var leader *ReplicaStatus
 	voters := 0
-	newest := slices.MaxFunc(s.Replicas, func(a, b ReplicaStatus) int { return cmp.Compare(a.epoch, b.epoch) }).epoch
+	s.judgePeers()
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
-		if r.epoch < newest && (r.Role == replica.RoleLeader || r.Role == replica.RoleFollower) {
-			r.Role, r.Problem = replica.RoleRecovering, "holds history from before the shard was recovered"
-		}
 		if r.Role == replica.RoleLeader {
 			r.Role = replica.RoleFollower
 			if leader == nil || r.Term > leader.Term {
@@ -180,7 +177,8 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 	}
 	if status.Problem == "" {
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
-		status.Term, status.Applied, status.Revision, status.epoch = own.Term, own.Applied, own.Revision, own.Epoch
+		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
+		status.cutOff = own.CutOff
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

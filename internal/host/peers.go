@@ -1,0 +1,32 @@
+package host
+
+import (
+	"slices"
+	"strings"
+
+	"keyspace/internal/replica"
+)
+
+// judgePeers corrects what replicas say of themselves by what the others say.
+func (s *ShardStatus) judgePeers() {
+	holders, running := map[uint64]int{}, map[string]bool{}
+	for _, r := range s.Replicas {
+		if running[r.ID] = r.Role != RoleDown; running[r.ID] {
+			holders[r.history]++
+		}
+	}
+	for i := range s.Replicas {
+		r := &s.Replicas[i]
+		outvoted := slices.ContainsFunc(s.Replicas, func(other ReplicaStatus) bool {
+			return other.Voting() && other.history != r.history && holders[other.history] >= holders[r.history]
+		})
+		cutOff := slices.DeleteFunc(r.cutOff, func(id string) bool { return !running[id] })
+		switch {
+		case !r.Voting():
+		case outvoted:
+			r.Role, r.Problem = replica.RoleRecovering, "holds data from another founding, restore or recovery"
+		case len(cutOff) > 0 && r.Problem == "":
+			r.Problem = "cannot talk to " + strings.Join(cutOff, ", ")
+		}
+	}
+}
