@@ -87,7 +87,9 @@ func TestAWipedMachineThatCannotLearnServesNothingWrong(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
-	watch := client.Watch(t.Context(), sales, clientv3.WithPrefix(), clientv3.WithRev(1))
+	if changes := <-client.Watch(ctx, sales, clientv3.WithPrefix(), clientv3.WithCreatedNotify()); changes.Created && changes.Err() == nil {
+		t.Error("a router with the old map began a watch that would stay silent")
+	}
 	for _, op := range []clientv3.Op{
 		clientv3.OpGet(sales + "a"), clientv3.OpGet(sales, clientv3.WithPrefix(), clientv3.WithSerializable()),
 		clientv3.OpGet("/", clientv3.WithPrefix()), clientv3.OpDelete(sales + "a"), clientv3.OpPut(sales+"b", "lost"),
@@ -97,13 +99,6 @@ func TestAWipedMachineThatCannotLearnServesNothingWrong(t *testing.T) {
 			t.Errorf("a router with the old map answered %+v", reply)
 		}
 		cancel()
-	}
-	select {
-	case changes := <-watch:
-		if len(changes.Events) > 0 {
-			t.Errorf("a watch by the old map got %v", changes.Events)
-		}
-	case <-ctx.Done():
 	}
 	resume()
 	f.waitReadyOn(victim, 3)

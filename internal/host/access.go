@@ -45,7 +45,7 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 		s.Problem = fenceProblem(c, shard, fences[0])
 	}
 	if access.Full && s.obstacle == "" {
-		s.obstacle, s.Problem = full, cmp.Or(s.Problem, "it has no room, and refuses every write that adds to it: delete keys, or raise its budget")
+		s.obstacle, s.Problem = full, cmp.Or(s.Problem, "it has no room, and refuses every write that adds to it: delete keys, free its disks, or raise its budget")
 	}
 	s.Healthy = s.Committing && s.obstacle == ""
 }

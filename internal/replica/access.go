@@ -13,5 +13,5 @@ type Access struct {
 }
 
 func (c *core) access(stats state.Stats) Access {
-	return Access{Gate: stats.Gate, Owned: stats.Owned, Full: budgetUsed(stats) >= c.BudgetBytes}
+	return Access{Gate: stats.Gate, Owned: stats.Owned, Full: stats.Used() >= c.BudgetBytes || c.account.disks.shard().full()}
 }
