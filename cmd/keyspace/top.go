@@ -20,8 +20,8 @@ import (
 func topCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "top",
-		Short: "Show live rates, latency, refusals and the heaviest tenants",
-		Long:  "Show live rates, latency, refusals and the heaviest tenants.\nWhen the output is not a terminal, print them once.",
+		Short: "Show live rates, latency, refusals, and who sends and holds the most",
+		Long:  "Show live rates, latency, refusals, and who sends and holds the most.\nWhen the output is not a terminal, print them once.",
 		Args:  cobra.NoArgs,
 	}
 	rows := cmd.Flags().Uint16("rows", 10, "the most shards, and tenants, to show")
@@ -47,6 +47,8 @@ func topCommand() *cobra.Command {
 }
 
 func writeTop(ctx context.Context, w io.Writer, client *host.Client, rows int) error {
+	holders := make(chan []traffic.Holder, 1)
+	go func() { holders <- throttle.Holders(ctx, client, rows) }()
 	snapshots := throttle.Traffic(ctx, client)
 	if len(snapshots) == 0 {
 		return errors.New("no router answers: see `keyspace status`")
@@ -54,5 +56,8 @@ func writeTop(ctx context.Context, w io.Writer, client *host.Client, rows int) e
 	if silent := len(client.Cluster.Routers) - len(snapshots); silent > 0 {
 		fmt.Fprintf(w, "%d of %d routers did not answer, and are left out.\n\n", silent, len(client.Cluster.Routers))
 	}
-	return traffic.WriteTop(w, snapshots, rows)
+	if err := traffic.WriteTop(w, snapshots, rows); err != nil {
+		return err
+	}
+	return traffic.WriteHolders(w, <-holders, rows)
 }

@@ -71,6 +71,7 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
 	p.Admin.HandleFunc("POST /members", p.verb((*core).changeMembers))
 	p.Admin.HandleFunc("POST /check", p.withCore((*core).serveCheck))
+	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
 	p.addOverrideRoutes()
@@ -115,7 +116,7 @@ func (p *process) status() Status {
 
 	s.Waiting, s.Healthy, s.History, s.CutOff = node.Waiting, role.healthy, node.Name(), cutOff
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
-	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.LiveBytes+stats.HistoryBytes, c.log.Sizes().Total
+	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
 	s.Access = c.access(stats)
 	if check := c.lastCheck.Load(); check != nil && role.serving {

@@ -136,7 +136,7 @@ func (r *reader) answer(q shardapi.ReadRequest) {
 // mostWork keeps a read that was taken for cheap from holding up the others on its connection.
 func (r *reader) mostWork(q shardapi.ReadRequest) int64 {
 	switch {
-	case q.Op != 0:
+	case !q.Cheap:
 		return 0
 	case r.bulk:
 		return 4 * shardapi.PageBytes // a page of the smallest keys

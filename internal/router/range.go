@@ -21,7 +21,7 @@ import (
 const (
 	// maxResponseBytes keeps a response within what a gRPC client can accept.
 	maxResponseBytes = math.MaxInt32 - 1<<10
-	// maxStall is how long a client may leave a page unread, and so keep other lists waiting.
+	// maxStall is how long a client may leave a page unread when nobody wants its memory.
 	maxStall = 30 * time.Second
 )
 
@@ -168,10 +168,16 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 // stream sends the range a page at a time. The last message alone has the summary.
 func (q *query) stream(stream *rpc.Stream) (err error) {
 	ctx, room := stream.Context(), &room{gate: q.gate(), ticket: q.ticket}
+	readers, who := q.shard.readers, reader{stream.Peer().ID, q.ticket.Flow}
+	readers.begin(who)
+	defer readers.end(who)
 	if room.pass, err = room.gate.Enter(ctx, q.ticket, q.stepBytes()); err != nil {
 		return err
 	}
 	defer room.leave()
+	if err := readers.check(who); err != nil {
+		return err
+	}
 	for scan := q.scan(room); !scan.totals().done; {
 		kvs, buffer, err := scan.next(ctx)
 		if err != nil {
@@ -184,7 +190,9 @@ func (q *query) stream(stream *rpc.Stream) (err error) {
 			summary = q.summary(t)
 		}
 		if size := len(summary) + len(kvs); size > 0 {
-			if err := sendPromptly(stream, etcdwire.AppendLength(nil, 1, size), summary, kvs); err != nil {
+			sent := readers.sending(who, stream.Backlog(), q.stepBytes()+scan.aheadBytes())
+			err := sendPromptly(stream, etcdwire.AppendLength(nil, 1, size), summary, kvs)
+			if sent(); err != nil {
 				return err
 			}
 		}

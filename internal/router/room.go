@@ -72,28 +72,37 @@ func (r *room) leave() {
 // serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
 func (c claim) serveRead(call *rpc.Call, gate *admission.Gate, expected int, read func(context.Context, *room) (response, error)) {
 	if expected == 0 {
-		c.serve(call, func(ctx context.Context) (response, error) { return c.readInRoom(ctx, gate, nil, 0, read) })
-	} else if c.startServing(call) {
+		c.serve(call, func(context.Context) (response, error) { return c.readInRoom(call, gate, nil, 0, read) })
+	} else if who := (reader{conn: call.Peer().ID}); c.startServing(call) {
+		c.shard.readers.begin(who)
 		gate.Ask(c.ticket, expected, func(pass *admission.Pass, err error) {
 			var r response
 			if err == nil {
-				r, err = c.readInRoom(call.Context(), gate, pass, expected, read)
+				r, err = c.readInRoom(call, gate, pass, expected, read)
 			}
+			c.shard.readers.end(who)
 			c.answer(call, r, err)
 		})
 	}
 }
 
 // readInRoom takes over pass, which holds the expected bytes, or is nil if there are none.
-func (c *claim) readInRoom(ctx context.Context, gate *admission.Gate, pass *admission.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
+func (c *claim) readInRoom(call *rpc.Call, gate *admission.Gate, pass *admission.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
+	ctx, readers, who := call.Context(), c.shard.readers, reader{conn: call.Peer().ID}
 	for attempt := 1; ; attempt++ {
 		room := &room{gate: gate, ticket: c.ticket, pass: pass}
 		r, err := response{}, ctx.Err()
+		if err == nil && pass != nil {
+			err = readers.check(who)
+		}
 		if err == nil {
 			r, err = read(ctx, room)
 		}
 		if err == nil {
-			r.sent = room.leave
+			if r.sent = room.leave; room.pass != nil {
+				sent := readers.sending(who, call.Backlog(), rpc.Size(r.parts))
+				r.sent = func() { sent(); room.leave() }
+			}
 			return r, nil
 		}
 		if room.leave(); !errors.Is(err, errStartAgain) {
@@ -103,7 +112,9 @@ func (c *claim) readInRoom(ctx context.Context, gate *admission.Gate, pass *admi
 			return response{}, outcome{shardapi.Refused, crowdedRetryAfter}
 		}
 		expected = max(expected, room.pieces)
-		if pass, err = gate.Enter(ctx, c.ticket, expected); err != nil {
+		readers.begin(who)
+		pass, err = gate.Enter(ctx, c.ticket, expected)
+		if readers.end(who); err != nil {
 			return response{}, err
 		}
 	}

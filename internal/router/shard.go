@@ -38,6 +38,7 @@ type shard struct {
 	meter     *traffic.Meter
 	pageReads chan struct{} // a token for each in flight
 	lists     *admission.Gate
+	readers   *readers
 	scans     *admission.Gate // counts reads, not bytes
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
@@ -45,7 +46,7 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), scans: admission.NewGate(maxScans), pageReads: make(chan struct{}, maxPageReads)}
+	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans), pageReads: make(chan struct{}, maxPageReads)}
 	s.client = shardclient.New(shardclient.Options{
 		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
 		RestAfter: r.restAfter(of),

@@ -66,6 +66,7 @@ type ReadRequest struct {
 	ID           uint64
 	Op           Op
 	Linearizable bool
+	Cheap        bool // if it is not, the answer is Underpriced
 	MinRevision  int64
 	// Reign is what OpVouch asks about. On a linearizable read it says that the
 	// router is asking the followers, so a leader that vouches for it need not.
@@ -84,7 +85,7 @@ func (r Reign) Witnesses() int { return r.Voters / 2 }
 
 // Append appends the request's encoding to b.
 func (q ReadRequest) Append(b []byte) []byte {
-	b = codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable)
+	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	return append(codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters)), q.Body...)
 }
@@ -93,7 +94,7 @@ func (q ReadRequest) Append(b []byte) []byte {
 func ParseReadRequest(b []byte) (ReadRequest, error) {
 	r := codec.NewReader(b)
 	q := ReadRequest{
-		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), MinRevision: r.Int(),
+		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
 		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
 	}
 	return q, r.Err()

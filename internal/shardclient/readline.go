@@ -66,7 +66,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	}
 	l.lastID++
 	l.waiting[l.lastID] = waiter{answer, q.Partial}
-	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
+	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	if l.conn != nil {
 		l.conn.Send(shardapi.FrameRead, request.Append)
 	} else {

@@ -98,6 +98,9 @@ func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket adm
 	c.Submit(&Write{Op: op, Body: bytes.Clone(body), Deadline: deadline, Ticket: ticket, Caller: caller})
 	select {
 	case reply := <-caller.reply:
+		if reply.Code == shardapi.Underpriced {
+			return c.Do(ctx, op, body, ticket.Costly(reply.Work))
+		}
 		return reply
 	case <-ctx.Done():
 		return shardapi.Reply{Code: shardapi.Unknown}
