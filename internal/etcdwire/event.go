@@ -76,7 +76,7 @@ func ParseChanges(body []byte) (changes []KeyValue, through int64, err error) {
 	return changes, reply.Through, err
 }
 
-// AppendWithoutPrev appends the event as it is for a watcher that did not ask for prev_kv.
-func (e Event) AppendWithoutPrev(b []byte) []byte {
-	return AppendBytes(beginEvent(b, e.Deleted, sizeBytes(len(e.KV))), 2, e.KV)
+// AppendHeadWithoutPrev appends what comes before KV, which ends the event, for a watcher that did not ask for prev_kv.
+func (e Event) AppendHeadWithoutPrev(b []byte) []byte {
+	return AppendLength(beginEvent(b, e.Deleted, sizeBytes(len(e.KV))), 2, len(e.KV))
 }

@@ -166,7 +166,7 @@ func TestEventsAreProtobuf(t *testing.T) {
 		t.Fatalf("got %+v, %v", e, err)
 	}
 	deletion.PrevKv = nil
-	if got := e.AppendWithoutPrev(nil); !bytes.Equal(got, marshal(t, &pb.WatchResponse{Events: want.Events[:1]})) {
+	if got := append(e.AppendHeadWithoutPrev(nil), e.KV...); !bytes.Equal(got, marshal(t, &pb.WatchResponse{Events: want.Events[:1]})) {
 		t.Errorf("without prev_kv: %x", got)
 	}
 }

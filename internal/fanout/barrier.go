@@ -30,7 +30,7 @@ type milestone struct {
 func (m *milestone) announce() {
 	m.reached.Store(true)
 	for _, s := range m.waiting {
-		s.raise(requestDue)
+		s.conn.Wake()
 	}
 	m.waiting = nil
 }
@@ -88,9 +88,7 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 		h.unfed = append(h.unfed, b)
 	}
 	fed := h.takeFedLocked()
-	if len(h.unfed) > 0 {
-		h.feed.inFlight.hurry()
-	}
+	h.serveUnfedLocked()
 	h.mu.Unlock()
 	b.read.announce()
 	announceFed(fed)

@@ -38,7 +38,7 @@ type sink struct {
 	sent func()
 }
 
-func (s sink) TrySend(...[]byte) bool { s.sent(); return true }
+func (s sink) Post(...[]byte) { s.sent() }
 
 type bench struct {
 	*testing.B
@@ -62,7 +62,7 @@ func newBench(b *testing.B) *bench {
 func (b *bench) open(streams, each, responses int, request func(i int) *pb.WatchCreateRequest) {
 	b.awaited.Store(int64(responses))
 	for i := range streams {
-		c := &testClient{ctx: b.Context(), abort: func(error) {}, requests: make(chan []byte, min(each, 8))}
+		c := &testClient{ctx: b.Context(), abort: func(error) {}, room: 1 << 20, woken: newSignal(), requests: make(chan []byte, min(each, 8))}
 		Serve(sink{c, func() {
 			if b.awaited.Add(-1) == 0 {
 				b.done.send()

@@ -14,27 +14,50 @@ const (
 	// maxRound is how many watchers one read serves. Its request names their
 	// ranges exactly, so the replica scans once and sends only what they want.
 	maxRound = 2048
+	// maxLoans bounds the search for the one that holds a cursor.
+	maxLoans = 512
 )
 
-// A loan is what one catch-up read found for one interest: a trail that is
-// complete through a fixed revision, until its page is dropped.
+// A loan is what one catch-up read found for one interest: a trail that is complete through
+// a fixed revision. Until its page is dropped, it serves any of the interest's watchers that come to it.
 type loan struct {
 	trail
 	through int64
-	lost    int64 // as in changes
 }
 
-// holds reports whether the loan, which may be nil, can move a cursor that is at next.
-func (l *loan) holds(next int64) bool { return l != nil && l.since <= next && next <= l.through }
+func (l *loan) holds(next int64) bool { return l.since <= next && next <= l.through }
+
+// loanFor returns a loan that can move a cursor that is at next, or nil.
+func (in *interest) loanFor(next int64) *loan {
+	if in.loans = slices.DeleteFunc(in.loans, func(l *loan) bool { return len(l.runs) == 0 }); len(in.loans) == 0 {
+		in.loans = nil
+	}
+	for _, l := range slices.Backward(in.loans) {
+		if l.holds(next) {
+			return l
+		}
+	}
+	return nil
+}
+
+// lend gives w a loan that holds its cursor, and reports whether there are events to read. If not, it moves the cursor on.
+func (l *loan) lend(w *watcher) bool {
+	if len(l.runs) == 0 {
+		w.next = l.through + 1
+	} else if in := l.of; len(in.loans) == 0 || in.loans[len(in.loans)-1] != l {
+		in.loans = append(in.loans[max(0, len(in.loans)+1-maxLoans):], l)
+	}
+	return len(l.runs) > 0
+}
 
 // catchUp serves a round of lagging watchers with one read. It reports false if there are none.
 func (h *Hub) catchUp(ctx context.Context) bool {
-	r := h.beginRound()
-	if len(r.watchers) == 0 {
-		return false
+	r, served := h.beginRound()
+	wake(served)
+	if len(r.watchers) > 0 {
+		h.readRound(ctx, r)
 	}
-	h.readRound(ctx, r)
-	return true
+	return len(r.watchers) > 0
 }
 
 func (h *Hub) readRound(ctx context.Context, r round) {
@@ -62,17 +85,18 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 	var wanted index[*loan]
 	for _, in := range interests {
 		if loans[in] == nil {
-			loans[in] = &loan{trail: trail{since: from}}
+			loans[in] = &loan{trail: trail{of: in, since: from}}
 			request.PrevKV = request.PrevKV || in.name.prevKV
 			spans = append(spans, in.name.span)
 			wanted.insert(*in.name).value = loans[in]
 		}
 	}
 	request.Ranges = coverOf(spans).ranges()
+	request.MaxBytes = h.pageBytes(len(request.Ranges))
 	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: minRevision, Bulk: true}, request)
 
 	for _, l := range loans {
-		l.through, l.lost = c.through, c.lost
+		l.through = c.through
 	}
 	var found []**loan
 	for i, key := range c.keys {
@@ -84,13 +108,6 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 	return c, loans
 }
 
-// keepLentLocked takes in a page whose loans have gone to watchers.
-func (h *Hub) keepLentLocked(p *page) {
-	h.stats.CatchUpReads++
-	h.stats.CatchUpBytes += int64(len(p.events))
-	h.lent.add(p)
-}
-
 type round struct {
 	watchers   []*watcher
 	from, head int64
@@ -98,16 +115,21 @@ type round struct {
 
 // beginRound takes the watchers that have waited longest, and starts at the
 // least of their cursors. If that did nothing for the oldest last time, it starts
-// at the oldest's, so that watchers far behind cannot starve it.
-func (h *Hub) beginRound() round {
+// at the oldest's, so that watchers far behind cannot starve it. A range has one read
+// at a time, whose loan may then serve others: those are returned apart.
+func (h *Hub) beginRound() (r round, served []*watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	r := round{head: h.head}
+	r.head = h.head
 	var later []*watcher
 	seen := 0
 	for ; seen < len(h.lagging) && len(r.watchers)+len(later) < maxRound; seen++ {
 		switch w := h.lagging[seen]; {
 		case w.place == closed:
+		case w.interest.loanFor(w.next) != nil:
+			w.place, served = active, append(served, w)
+		case w.interest.reading:
+			later = append(later, w)
 		case len(r.watchers) == 0:
 			r.watchers, r.from = append(r.watchers, w), w.next
 		case h.passed && w.next < r.from:
@@ -117,10 +139,13 @@ func (h *Hub) beginRound() round {
 		}
 	}
 	h.lagging = slices.Replace(h.lagging, 0, seen, later...)
-	if len(h.lagging) > 0 {
+	for _, w := range r.watchers {
+		w.interest.reading = true
+	}
+	if len(r.watchers) > 0 && len(h.lagging) > 0 {
 		h.catchUpWork.send()
 	}
-	return r
+	return r, served
 }
 
 // endRound returns the watchers that the read has served. The rest keep their place in the queue.
@@ -129,19 +154,25 @@ func (h *Hub) endRound(r round, c changes, loans map[*interest]*loan) (served []
 	defer h.mu.Unlock()
 	var unserved []*watcher
 	for _, w := range r.watchers {
-		switch {
+		switch w.interest.reading = false; {
 		case w.place == closed:
-		case w.next <= c.through || w.next < c.lost:
-			w.place, w.loan = active, loans[w.interest]
-			served = append(served, w)
+		case w.next < c.lost:
+			w.place, w.lost, served = active, c.lost, append(served, w)
+		case w.next <= c.through:
+			loans[w.interest].lend(w)
+			w.place, served = active, append(served, w)
 		default:
 			unserved = append(unserved, w)
 		}
 	}
 	h.passed = r.watchers[0].place == lagging
 	h.lagging = slices.Insert(h.lagging, 0, unserved...)
-	if c.page != nil && len(served) > 0 {
-		h.keepLentLocked(c.page)
+	if c.page != nil {
+		h.stats.CatchUpReads++
+		h.stats.CatchUpBytes += int64(len(c.page.events))
+		if len(served) > 0 {
+			h.lent.add(c.page)
+		}
 	}
 	return served
 }

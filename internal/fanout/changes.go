@@ -9,8 +9,11 @@ import (
 	"keyspace/internal/shardclient"
 )
 
-// pageBytes returns the size at which a replica is asked to cut a reply.
-func (h *Hub) pageBytes() int { return int(min(4<<20, h.options.HistoryBytes/4+1)) }
+// pageBytes returns the size at which a replica is asked to cut a reply. Small pages make short bursts
+// on the links that leases share, but a request that names many ranges is too dear to repeat often.
+func (h *Hub) pageBytes(ranges int) int {
+	return min(1<<20+ranges*(3<<20/maxRound), int(h.options.HistoryBytes/4+1))
+}
 
 // changes is a replica's answer to a request for history.
 type changes struct {
@@ -25,7 +28,6 @@ type changes struct {
 
 // readChanges reports false, after a pause unless ctx has ended, if it got no answer.
 func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request shardapi.ChangesRequest) (changes, bool) {
-	request.MaxBytes = h.pageBytes()
 	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
 	reply := h.options.Source.Read(ctx, read)
 	if reply.Code == shardapi.Resend {

@@ -13,13 +13,18 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// A testClient is both ends of a stream. Send blocks until the test reads.
+// testRoomBytes is the room of each turn.
+const testRoomBytes = 128 << 10
+
+// A testClient is both ends of a stream, which gets its next turn when the test has read all that the last sent.
 type testClient struct {
 	tb        testing.TB
 	ctx       context.Context
 	abort     context.CancelCauseFunc
 	hasLeader bool
-	changed   func()
+	room      int
+	woken     signal
+	posted    [][]byte
 	requests  chan []byte
 	responses chan []byte
 	status    error // once ended is closed
@@ -27,8 +32,12 @@ type testClient struct {
 }
 
 func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
+	return dialWithRoom(tb, resolve, hasLeader, testRoomBytes)
+}
+
+func dialWithRoom(tb testing.TB, resolve Resolver, hasLeader bool, room int) *testClient {
 	c := &testClient{
-		tb: tb, hasLeader: hasLeader,
+		tb: tb, hasLeader: hasLeader, room: room, woken: newSignal(),
 		requests: make(chan []byte, 1000), responses: make(chan []byte), ended: make(chan struct{}),
 	}
 	c.ctx, c.abort = context.WithCancelCause(context.Background())
@@ -49,19 +58,31 @@ func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
-func (c *testClient) Detach(changed func()) {
-	c.changed = changed
-	context.AfterFunc(c.ctx, changed)
+func (c *testClient) Wake()                { c.woken.send() }
+func (c *testClient) Post(parts ...[]byte) { c.posted = append(c.posted, bytes.Join(parts, nil)) }
+
+func (c *testClient) Detach(turn func(int), closed func()) {
+	context.AfterFunc(c.ctx, closed)
+	go c.woken.serve(c.ctx, func(ctx context.Context) bool {
+		turn(c.room)
+		for ; len(c.posted) > 0; c.posted = c.posted[1:] {
+			select {
+			case c.responses <- c.posted[0]:
+			case <-ctx.Done():
+			}
+		}
+		return false
+	})
 }
 
 func (c *testClient) send(request []byte) {
 	c.requests <- request
-	go c.changed()
+	c.Wake()
 }
 
 func (c *testClient) closeSend() {
 	close(c.requests)
-	go c.changed()
+	c.Wake()
 }
 
 func (c *testClient) TryRecv() ([]byte, bool, error) {
@@ -73,24 +94,6 @@ func (c *testClient) TryRecv() ([]byte, bool, error) {
 		return b, true, nil
 	default:
 		return nil, false, c.ctx.Err()
-	}
-}
-
-func (c *testClient) TrySend(parts ...[]byte) bool {
-	select {
-	case c.responses <- bytes.Join(parts, nil):
-		return true
-	default:
-		return false
-	}
-}
-
-func (c *testClient) Send(parts ...[]byte) error {
-	select {
-	case c.responses <- bytes.Join(parts, nil):
-		return nil
-	case <-c.ctx.Done():
-		return c.ctx.Err()
 	}
 }
 

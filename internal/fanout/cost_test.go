@@ -1,9 +1,11 @@
 package fanout
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
@@ -49,14 +51,7 @@ func TestStalledReaderCostsOthersNothingAndMissesNothing(t *testing.T) {
 		if held := s.hub.Stats().HistoryBytes; held > limit {
 			t.Errorf("history holds %d bytes", held)
 		}
-		for next := int64(2); next < 2+writes; {
-			for _, e := range stalled.next().Events {
-				if e.Kv.ModRevision != next {
-					t.Fatalf("got revision %d, want %d", e.Kv.ModRevision, next)
-				}
-				next++
-			}
-		}
+		stalled.readThrough(2, 1+writes)
 	})
 }
 
@@ -90,7 +85,7 @@ func TestResumingWatchersShareCatchUp(t *testing.T) {
 
 func TestStalledStreamsHoldUpNoneOfACrowd(t *testing.T) {
 	withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
-		crowd := make([]*testClient, 2*crowdShare+10)
+		crowd := make([]*testClient, 522)
 		for i := range crowd {
 			crowd[i] = dial(t, s.resolve, false)
 			crowd[i].watch(prefix("a", 0))
@@ -106,6 +101,96 @@ func TestStalledStreamsHoldUpNoneOfACrowd(t *testing.T) {
 		for i := 0; i < len(crowd); i += 2 {
 			crowd[i].expect(fmt.Sprintf("0@%d a", first))
 			crowd[i].expect(fmt.Sprintf("0@%d a", second))
+		}
+	})
+}
+
+// readThrough reads until the event of a revision has come, and checks that none from next on is missing.
+func (c *testClient) readThrough(next, last int64) {
+	c.tb.Helper()
+	for next <= last {
+		for _, e := range c.next().Events {
+			if e.Kv.ModRevision != next {
+				c.tb.Fatalf("got revision %d, want %d", e.Kv.ModRevision, next)
+			}
+			next++
+		}
+	}
+}
+
+func TestHistoryGrowsOnlyWhileAWatcherIsBehind(t *testing.T) {
+	const valueBytes, writes = 1 << 20, 3 * spareHistoryBytes >> 20
+	withShard(t, Options{}, func(t *testing.T, s *testShard, slow *testClient) {
+		slow.watch(prefix("a", 0))
+		for range writes {
+			s.put("a", strings.Repeat("v", valueBytes))
+			time.Sleep(100 * time.Millisecond)
+		}
+		slow.readThrough(2, 1+writes)
+		time.Sleep(2 * tickInterval)
+		if stats := s.hub.Stats(); stats.CatchUpReads > 0 || stats.HistoryBytes > spareHistoryBytes {
+			t.Errorf("after a watcher has caught up: %+v", stats)
+		}
+	})
+}
+
+func TestLaggingWatchersOfOneRangeShareItsChanges(t *testing.T) {
+	const valueBytes, writes, watchers = 100_000, 200, 5
+	withShard(t, Options{}, func(t *testing.T, s *testShard, _ *testClient) {
+		for range writes {
+			s.put("a", strings.Repeat("v", valueBytes))
+		}
+		var clients []*testClient
+		for range watchers {
+			clients = append(clients, dial(t, s.resolve, false))
+			clients[len(clients)-1].watch(prefix("a", 2))
+		}
+		for _, c := range clients {
+			c.readThrough(2, 1+writes)
+			time.Sleep(2 * tickInterval)
+		}
+		stats := s.hub.Stats()
+		if stats.CatchUpBytes > writes*valueBytes*5/4 || stats.HistoryBytes > 0 {
+			t.Errorf("%d watchers of %d bytes, each far behind the last: %+v", watchers, writes*valueBytes, stats)
+		}
+	})
+}
+
+func TestProgressRequestsDoNotRestartABusyFeed(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
+		c.watch(prefix("a", 0))
+		s.slowFeed(3 * time.Millisecond)
+		time.Sleep(pollWait + 10*time.Millisecond)
+		c.readThrough(s.put("a", ""), 2)
+		s.takeRequests()
+		for range 20 {
+			revision := s.put("a", "")
+			c.requestProgress()
+			c.expect(fmt.Sprintf("0@%d a", revision), fmt.Sprintf("-1@%d", revision))
+		}
+		if polls := len(s.takeRequests()); polls > 0 {
+			t.Errorf("the feed was asked for again %d times", polls)
+		}
+	})
+}
+
+func TestATurnSendsLittleMoreThanItsRoom(t *testing.T) {
+	const valueBytes, watches = 10_000, 100
+	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
+		for range watches {
+			c.watch(prefix("a", 0))
+		}
+		for range 50 {
+			s.put("a", strings.Repeat("v", valueBytes))
+		}
+		c.requestProgress()
+		for range 20 {
+			time.Sleep(pollWait)
+			synctest.Wait()
+			if held := len(bytes.Join(c.posted, nil)); held > testRoomBytes+2*valueBytes {
+				t.Fatalf("a stream with room for %d bytes built %d", testRoomBytes, held)
+			}
+			c.next()
 		}
 	})
 }

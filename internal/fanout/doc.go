@@ -10,7 +10,7 @@
 // A watcher is a cursor: the next revision that it is owed. Serve moves it with
 // one step, deliver, whatever its lag. A cursor that the trail does not reach
 // joins a queue, and one catch-up read serves many queued cursors by lending
-// each a trail of its own, or the news that its revision is compacted.
+// their interests older trails, or with the news that a revision is compacted.
 // While a flood makes the feed late, such reads also take quiet watchers past it.
 //
 // Every read names the revision that it starts from and says which one it ran
@@ -20,6 +20,7 @@
 //
 // Hub.mu guards the index, the trails and every cursor. It is never held across
 // I/O or while a stream is woken. Pages are immutable, so streams encode and send
-// from them with no lock. A stream has at most one sender, and none while it is
-// idle; stream.inbox is all that the sender and the hubs share.
+// from them with no lock. A stream has no goroutine and builds nothing ahead: its
+// connection gives it a turn when the client has room, and says how much.
+// stream.inbox is all that its turns and the hubs share.
 package fanout

@@ -14,6 +14,8 @@ const (
 	pollWait = 250 * time.Millisecond
 	// maxFeedSpans keeps a poll's request small however many ranges are watched.
 	maxFeedSpans = 32
+	// A feed that has had no events for idleAfter has none on their way, so nothing is sent twice if its poll is hurried.
+	idleAfter = 10 * time.Millisecond
 	// narrowLimit is the most interests for which the cover is worked out afresh when some have gone.
 	narrowLimit = 4096
 )
@@ -23,7 +25,9 @@ type feedState struct {
 	loose         bool  // interests have gone since cover was worked out
 	prevInterests int   // those that want prev_kv
 	hurried       bool  // the next poll must not wait
+	rechecking    bool  // serveUnfedLocked is going to run again
 	inFlight      *poll
+	pageAt        time.Time // when the last page with events came
 }
 
 // A poll is the feed's one request in flight. One that waits gets a page whenever there are
@@ -43,6 +47,24 @@ func (p *poll) hurry() {
 	if p != nil && p.waits {
 		p.hurried = true
 		p.cancel()
+	}
+}
+
+// serveUnfedLocked sees that the feed soon passes the barriers that wait for it. A busy one does so by itself.
+func (h *Hub) serveUnfedLocked() {
+	f := &h.feed
+	switch wait := idleAfter - time.Since(f.pageAt); {
+	case len(h.unfed) == 0 || f.rechecking:
+	case wait <= 0:
+		f.inFlight.hurry()
+	default:
+		f.rechecking = true
+		time.AfterFunc(wait, func() {
+			h.mu.Lock()
+			defer h.mu.Unlock()
+			f.rechecking = false
+			h.serveUnfedLocked()
+		})
 	}
 }
 
@@ -104,7 +126,7 @@ func (h *Hub) poll(ctx context.Context) bool {
 	p := &poll{cover: f.cover, prevKV: f.prevInterests > 0, cancel: cancel}
 	p.waits = len(h.unfed) == 0 && !f.hurried
 	f.inFlight = p
-	request := shardapi.ChangesRequest{From: h.head + 1, PrevKV: p.prevKV}
+	request := shardapi.ChangesRequest{From: h.head + 1, PrevKV: p.prevKV, MaxBytes: h.pageBytes(0)}
 	h.mu.Unlock()
 
 	request.Ranges = p.cover.ranges()
@@ -164,7 +186,7 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	from := h.head + 1
 	// skip leaves an interest's watchers to find out by catch-up what lies between from and head.
 	skip := func(in *interest) {
-		in.trail = trail{since: h.head + 1}
+		in.since, in.runs = h.head+1, nil
 		woken = in.rouse(from, woken)
 	}
 	if c.lost > from {
@@ -178,7 +200,9 @@ func (h *Hub) advanceLocked(p *poll, c changes) (woken []*watcher) {
 	if c.through < from {
 		return woken
 	}
-	h.head = c.through
+	if h.head = c.through; len(c.keys) > 0 {
+		h.feed.pageAt = time.Now()
+	}
 	h.stats.FeedBytes += int64(len(c.page.events))
 	for _, in := range p.unpolled {
 		skip(in)

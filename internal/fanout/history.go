@@ -1,6 +1,7 @@
 package fanout
 
 import (
+	"math"
 	"sort"
 	"unsafe"
 
@@ -70,6 +71,7 @@ func (r run) search(test func(mark) bool) int32 {
 
 // A trail locates one interest's events in shared pages. It has all of them from revision since on.
 type trail struct {
+	of    *interest
 	since int64
 	runs  []run // ascending
 }
@@ -95,12 +97,15 @@ func (t *trail) extend(p *page, i int32) {
 }
 
 // read appends the runs from revision from on, and stops after the revision that
-// reaches maxBytes. It returns the first revision left out, or 0 if none is.
+// reaches maxBytes, if that is above 0. It returns the first revision left out, or 0 if none is.
 func (t *trail) read(from int64, maxBytes int, runs []run) (_ []run, rest int64) {
 	var full int64 // the revision that reached maxBytes
 	for _, r := range t.runs[sort.Search(len(t.runs), func(i int) bool { return t.runs[i].last() >= from }):] {
 		if r.first() < from {
 			r.lo = r.search(func(m mark) bool { return m.revision >= from })
+		}
+		if full == 0 && maxBytes <= 0 {
+			return runs, r.first()
 		}
 		if full == 0 && r.size() >= maxBytes {
 			limit := r.page.offset(r.lo) + maxBytes
@@ -118,6 +123,18 @@ func (t *trail) read(from int64, maxBytes int, runs []run) (_ []run, rest int64)
 	return runs, 0
 }
 
+// wantedFrom returns the least cursor of the watchers that may yet read the trail. Those
+// behind a loan may reach it, but the feed's own trail would be gone before they did.
+func (t *trail) wantedFrom() int64 {
+	in, least := t.of, int64(math.MaxInt64)
+	for _, w := range in.watchers[in.parked:] {
+		if w.next >= t.since || t != &in.trail {
+			least = min(least, w.next)
+		}
+	}
+	return least
+}
+
 // A history holds the newest pages that fit its limit, and always the last one.
 type history struct {
 	pages        []*page
@@ -133,6 +150,25 @@ func (h *history) add(p *page) {
 	h.bytes += p.bytes
 	for h.bytes > h.limit && len(h.pages) > 1 {
 		h.dropOldest()
+	}
+}
+
+// trim drops the oldest pages, down to keepBytes, for as long as no watcher has yet to read them.
+func (h *history) trim(keepBytes int64) {
+	wantedFrom := map[*trail]int64{}
+	for ; h.bytes > keepBytes; h.dropOldest() {
+		p := h.pages[0]
+		for _, t := range p.trails {
+			if len(t.of.watchers) == int(t.of.parked) {
+				continue
+			}
+			if _, known := wantedFrom[t]; !known {
+				wantedFrom[t] = t.wantedFrom()
+			}
+			if wantedFrom[t] <= p.marks[len(p.marks)-1].revision {
+				return
+			}
+		}
 	}
 }
 

@@ -22,7 +22,9 @@ type limits struct {
 var defaultLimits = limits{watches: 4_000_000, rangeBytes: 1 << 30, streamWatches: 1_000_000}
 
 const (
-	defaultHistoryBytes     = 64 << 20
+	defaultHistoryBytes = 64 << 20
+	// spareHistoryBytes are kept though no watcher needs them, for those that resume on a range that is still watched.
+	spareHistoryBytes       = 16 << 20
 	defaultProgressInterval = 5 * time.Second
 
 	// leaderlessLimit is how long a stream that requires a leader outlasts its
@@ -47,19 +49,23 @@ type Options struct {
 	Header func(b []byte, revision int64) []byte
 	// ProgressInterval is the time between notices to an idle watch that asked for them. Default 5 s.
 	ProgressInterval time.Duration
-	// HistoryBytes bounds recent history, and separately what catch-up has read. Default 64 MiB.
+	// HistoryBytes bounds recent history, and separately what catch-up has read. They
+	// grow to that only while watchers are behind. Default 64 MiB.
 	HistoryBytes int64
 	Log          *slog.Logger
 }
 
 // Stats describe a hub. The counters run from its creation.
 type Stats struct {
-	Watches      int
-	CatchingUp   int   // watches that wait for a catch-up read
-	HistoryBytes int64 // recent history and catch-up pages together
-	FeedBytes    int64 // counter
-	CatchUpBytes int64 // counter
-	CatchUpReads int64 // counter
+	Watches       int
+	CatchingUp    int   // watches that wait for a catch-up read
+	HistoryBytes  int64 // recent history and catch-up pages together
+	FeedBytes     int64 // counter
+	CatchUpBytes  int64 // counter
+	CatchUpReads  int64 // counter
+	OvertakeBytes int64 // counter
+	// FeedLag is the revisions by which the feed is short of what the shard had a tick ago.
+	FeedLag int64
 }
 
 // A Hub brings one shard's changes to its watchers.
@@ -70,6 +76,8 @@ type Hub struct {
 	running sync.WaitGroup
 
 	feedWork, catchUpWork, overtakeWork, barrierWork signal
+
+	notices calendar
 
 	nextMu      sync.Mutex
 	nextBarrier *barrier // not yet begun
@@ -121,6 +129,7 @@ func NewHub(o Options) *Hub {
 	}
 	h.running.Go(func() { h.overtakeWork.serve(ctx, h.overtake) })
 	h.running.Go(func() { h.tick(ctx) })
+	h.running.Go(func() { h.notices.run(ctx, o.ProgressInterval) })
 	return h
 }
 
@@ -137,6 +146,9 @@ func (h *Hub) Stats() Stats {
 	defer h.mu.Unlock()
 	stats := h.stats
 	stats.CatchingUp, stats.HistoryBytes = len(h.lagging), h.recent.bytes+h.lent.bytes
+	if h.feedIsLateLocked() {
+		stats.FeedLag = h.due - h.head
+	}
 	return stats
 }
 
@@ -169,6 +181,8 @@ func (h *Hub) tick(ctx context.Context) {
 		var alarmed []*stream
 		h.mu.Lock()
 		h.narrowCoverLocked()
+		h.recent.trim(spareHistoryBytes)
+		h.lent.trim(0)
 		if h.due = due; h.feedIsLateLocked() {
 			h.overtakeWork.send()
 		}

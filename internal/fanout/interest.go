@@ -10,10 +10,13 @@ import (
 // An interest is what the watchers of the same range share.
 type interest struct {
 	trail
-	name     *interestName // its node's
-	parked   []*watcher    // up to date, and to be woken by the next event
-	watchers int32
-	unpolled bool // the poll in flight was sent without it
+	name *interestName // its node's
+	// The first of watchers, as many as parked says, are up to date and to be woken by the next event.
+	watchers []*watcher
+	parked   int32
+	unpolled bool    // the poll in flight was sent without it
+	reading  bool    // a catch-up read for it is in flight
+	loans    []*loan // oldest first
 }
 
 type interestName struct {
@@ -61,12 +64,12 @@ func (h *Hub) add(w *watcher, name interestName) error {
 			h.head = max(h.head, h.known)
 		}
 		n = h.interests.insert(name)
-		n.value = interest{name: &n.name, trail: trail{since: h.head + 1}}
+		n.value = interest{name: &n.name, trail: trail{of: &n.value, since: h.head + 1}}
 		h.rangeBytes += name.bytes()
 		h.widenFeedLocked(&n.value)
 	}
-	w.interest = &n.value
-	w.interest.watchers++
+	in := &n.value
+	w.interest, w.slot, in.watchers = in, int32(len(in.watchers)), append(in.watchers, w)
 	h.stats.Watches++
 	return nil
 }
@@ -78,42 +81,44 @@ func (h *Hub) remove(w *watcher) {
 	defer h.mu.Unlock()
 	in := w.interest
 	in.unpark(w)
-	w.place, w.loan = closed, nil
+	w.place = closed
 	h.stats.Watches--
-	if in.watchers--; in.watchers > 0 {
+	last := len(in.watchers) - 1
+	in.move(w, int32(last))
+	if in.watchers[last], in.watchers = nil, in.watchers[:last]; last > 0 {
 		return
 	}
 	h.interests.delete(*in.name)
 	h.rangeBytes -= in.name.bytes()
-	in.runs = nil
+	in.runs, in.loans = nil, nil
 	h.dropFromFeedLocked(in)
 }
 
+// move has w change places with the watcher in a slot.
+func (in *interest) move(w *watcher, slot int32) {
+	other := in.watchers[slot]
+	in.watchers[w.slot], other.slot = other, w.slot
+	in.watchers[slot], w.slot = w, slot
+}
+
 func (in *interest) park(w *watcher) {
-	w.place, w.slot = parked, int32(len(in.parked))
-	in.parked = append(in.parked, w)
+	in.move(w, in.parked)
+	w.place, in.parked = parked, in.parked+1
 }
 
 func (in *interest) unpark(w *watcher) {
-	if w.place != parked {
-		return
+	if w.place == parked {
+		w.place, in.parked = active, in.parked-1
+		in.move(w, in.parked)
 	}
-	last := len(in.parked) - 1
-	moved := in.parked[last]
-	in.parked[w.slot], moved.slot = moved, w.slot
-	in.parked[last] = nil
-	in.parked = in.parked[:last]
-	w.place = active
 }
 
-// rouse moves the parked watchers, which have missed nothing before revision
-// next, to woken.
+// rouse adds the parked watchers, which have missed nothing before revision next, to woken.
 func (in *interest) rouse(next int64, woken []*watcher) []*watcher {
-	for _, w := range in.parked {
+	for _, w := range in.watchers[:in.parked] {
 		w.place, w.next = active, max(w.next, next)
+		woken = append(woken, w)
 	}
-	woken = append(woken, in.parked...)
-	clear(in.parked)
-	in.parked = in.parked[:0]
+	in.parked = 0
 	return woken
 }

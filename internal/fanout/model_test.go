@@ -48,6 +48,7 @@ type model struct {
 	revision  int64
 	compacted int64
 	streams   []*modelStream
+	room      int // of each turn
 }
 
 type modelStream struct {
@@ -70,7 +71,7 @@ func runModel(t *testing.T, seed uint64, feedPause time.Duration) {
 	shard.mu.Lock()
 	shard.chaos = rand.New(rand.NewPCG(seed, 1))
 	shard.mu.Unlock()
-	m := &model{t: t, random: random, shard: shard, keys: map[string]*mvccpb.KeyValue{}, revision: 1}
+	m := &model{t: t, random: random, shard: shard, keys: map[string]*mvccpb.KeyValue{}, revision: 1, room: 1 << (seed % 5 * 5)}
 	for range 4 {
 		m.streams = append(m.streams, m.dial())
 	}
@@ -106,7 +107,7 @@ func (s *modelStream) unsettled() bool {
 }
 
 func (m *model) dial() *modelStream {
-	return &modelStream{testClient: dial(m.t, m.shard.resolve, false), watches: map[int64]*modelWatch{}}
+	return &modelStream{testClient: dialWithRoom(m.t, m.shard.resolve, false, m.room), watches: map[int64]*modelWatch{}}
 }
 
 func (m *model) key() string { return fmt.Sprintf("%c/%d", 'a'+m.random.IntN(4), m.random.IntN(20)) }

@@ -19,8 +19,9 @@ const (
 	// maxOvertakers interests share a read. That few let a replica use its index, and pass over the flood.
 	maxOvertakers = 1024
 	overtakePause = 100 * time.Millisecond
-	// When a pass has read half a page, the interests that stay quiet are the least that had one part in quietShare of it.
-	quietShare = 8
+	// When a pass has read maxPassBytes or half a page, the interests that stay quiet are the least that had one part in quietShare of it.
+	maxPassBytes = 512 << 10
+	quietShare   = 8
 )
 
 func (h *Hub) feedIsLateLocked() bool { return h.head < h.due && h.interests.size > 0 }
@@ -32,7 +33,7 @@ func (h *Hub) overtake(ctx context.Context) bool {
 		if !late {
 			return false
 		}
-		for _, in := range loudest(h.pass(ctx, quiet), h.pageBytes()/2) {
+		for _, in := range loudest(h.pass(ctx, quiet), min(maxPassBytes, h.pageBytes(maxOvertakers)/2)) {
 			loud[in.interest] = true
 		}
 		if !sleep(ctx, overtakePause) {
@@ -48,9 +49,9 @@ func (h *Hub) quietInterests(loud map[*interest]bool) (quiet []*interest, late b
 	if !h.feedIsLateLocked() {
 		return nil, false
 	}
-	maps.DeleteFunc(loud, func(in *interest, _ bool) bool { return in.watchers == 0 })
+	maps.DeleteFunc(loud, func(in *interest, _ bool) bool { return len(in.watchers) == 0 })
 	for in := range h.interests.all() {
-		if len(in.parked) > 0 && !loud[in] {
+		if in.parked > 0 && !loud[in] {
 			quiet = append(quiet, in)
 		}
 	}
@@ -102,7 +103,7 @@ func (h *Hub) earliestParked(interests []*interest) (from, due int64) {
 	defer h.mu.Unlock()
 	from = math.MaxInt64
 	for _, in := range interests {
-		for _, w := range in.parked {
+		for _, w := range in.watchers[:in.parked] {
 			from = min(from, max(w.next, h.head+1))
 		}
 	}
@@ -114,19 +115,18 @@ func (h *Hub) lendToParked(c changes, loans map[*interest]*loan) (woken []*watch
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for in, l := range loans {
-		for _, w := range slices.Backward(in.parked) { // unpark moves only the last
-			switch w.next = max(w.next, h.head+1); {
-			case !l.holds(w.next):
-			case len(l.runs) == 0:
-				w.next = l.through + 1
-			default:
+		for _, w := range slices.Backward(in.watchers[:in.parked]) { // unpark moves only the last
+			if w.next = max(w.next, h.head+1); l.holds(w.next) && l.lend(w) {
 				in.unpark(w)
-				w.loan, woken = l, append(woken, w)
+				woken = append(woken, w)
 			}
 		}
 	}
+	if c.page != nil {
+		h.stats.OvertakeBytes += int64(len(c.page.events))
+	}
 	if len(woken) > 0 {
-		h.keepLentLocked(c.page)
+		h.lent.add(c.page)
 	}
 	return woken
 }

@@ -1,26 +1,18 @@
 package fanout
 
-import (
-	"math/rand/v2"
-	"time"
-)
-
 // A client resumes from the revision after a progress notice's, even backwards.
 // So a notice always names the watcher's own cursor, never the shard's revision.
 // As in etcd, a watch gets none until the shard has reached its start.
 
-// scheduleNotices arranges the next round of notices, with jitter so that
-// streams opened together drift apart.
 func (s *stream) scheduleNotices(h *Hub) {
-	if s.notifyTimer == nil {
-		interval := h.options.ProgressInterval
-		s.notifyTimer = time.AfterFunc(interval-rand.N(interval/10+1), func() { s.attend(notifyDue) })
+	if s.notice.calendar == nil {
+		s.notice = h.notices.book(s)
 	}
 }
 
 // notifyIdle sends a notice to each watch that wants them and has had no event since the last round.
 func (s *stream) notifyIdle() {
-	s.notifyTimer = nil
+	s.notice = appointment{}
 	for _, w := range s.watchers {
 		if !w.notify {
 			continue

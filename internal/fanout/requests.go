@@ -60,20 +60,16 @@ func (s *stream) receive() {
 	}
 }
 
-// handleNext handles the oldest request, unless it must wait.
-func (s *stream) handleNext() {
-	if len(s.requests) == 0 || !s.handle(s.requests[0]) {
-		return
+// handleRequests handles requests until one must wait. It reports whether that has made room for some that receive left unread.
+func (s *stream) handleRequests() (unread bool) {
+	full := len(s.requests) == maxWaitingRequests
+	for len(s.requests) > 0 && s.handle(s.requests[0]) {
+		s.requests[0], s.requests, unread = nil, s.requests[1:], full
 	}
-	next := requestDue
-	if len(s.requests) == maxWaitingRequests {
-		next |= connChanged // receive stopped short
-	}
-	if s.requests[0], s.requests = nil, s.requests[1:]; len(s.requests) > 0 {
-		s.raise(next)
-	} else {
+	if len(s.requests) == 0 {
 		s.requests = nil
 	}
+	return unread
 }
 
 func (r *request) route(create *pb.WatchCreateRequest, resolve Resolver) {

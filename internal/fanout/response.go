@@ -11,8 +11,6 @@ const (
 	noWatchID = -1
 	// fragmentBytes of events leave room for the other fields under etcd's 2 MiB.
 	fragmentBytes = 2<<20 - 128
-	// minSharedBytes is the least that is sent straight from a page instead of copied.
-	minSharedBytes = 16 << 10
 )
 
 // A response is a WatchResponse but for its events.
@@ -51,14 +49,12 @@ func (s *stream) send(r response) {
 	e.flush(s, r)
 }
 
-// An encoder gathers one message as parts: slices of pages, and of its own copies.
+// An encoder gathers one message as parts: slices of pages, and small pieces of its own.
 // Streams borrow one for each message, so an idle stream has no buffer.
 type encoder struct {
 	runs   []run
 	parts  [][]byte // parts[0] is for the fields before the events
-	fields []byte
-	copies []byte
-	sealed int // copies up to here are in parts
+	pieces []byte
 	size   int // of the events gathered
 }
 
@@ -67,9 +63,6 @@ var encoders = sync.Pool{New: func() any { return &encoder{parts: make([][]byte,
 func (e *encoder) release() {
 	clear(e.runs)
 	e.runs = e.runs[:0]
-	if cap(e.copies) > 4*responseBytes {
-		e.copies = nil
-	}
 	encoders.Put(e)
 }
 
@@ -84,27 +77,25 @@ func (e *encoder) sendEvents(w *watcher, through int64) bool {
 		for i := run.lo; i < run.hi; i++ {
 			m, start, end := p.marks[i], p.offset(i), p.offset(i+1)
 			if m.deleted && w.noDelete || !m.deleted && w.noPut {
-				e.add(p, kept, start)
+				e.add(p.events[kept:start])
 				kept = end
 				continue
 			}
 			if gathered := e.size + start - kept; w.fragment && gathered > 0 && gathered+end-start > fragmentBytes {
-				e.add(p, kept, start)
+				e.add(p.events[kept:start])
 				kept = start
 				fragment := r
 				fragment.fragment = true
 				e.flush(w.stream, fragment)
 			}
 			if m.hasPrev && (!prevKV || w.startsAtCompaction && m.revision == w.start) {
-				e.add(p, kept, start)
+				e.add(p.events[kept:start])
 				kept = end
 				e.addWithoutPrev(p.events[start:end])
 			}
 		}
-		e.add(p, kept, p.offset(run.hi))
+		e.add(p.events[kept:p.offset(run.hi)])
 	}
-	// A send may block for as long as the client likes, and must not keep pages alive that it does not use.
-	clear(e.runs)
 	if e.size == 0 {
 		return false
 	}
@@ -112,36 +103,27 @@ func (e *encoder) sendEvents(w *watcher, through int64) bool {
 	return true
 }
 
-// add gathers part of a page. It copies a small share, which would otherwise keep the whole page alive.
-func (e *encoder) add(p *page, start, end int) {
-	e.size += end - start
-	if end-start < max(minSharedBytes, len(p.events)/8) {
-		e.copies = append(e.copies, p.events[start:end]...)
-		return
+func (e *encoder) add(part []byte) {
+	if len(part) > 0 {
+		e.parts, e.size = append(e.parts, part), e.size+len(part)
 	}
-	e.seal()
-	e.parts = append(e.parts, p.events[start:end])
 }
 
 func (e *encoder) addWithoutPrev(raw []byte) {
 	event, _, _ := etcdwire.NextEvent(raw) // newPage has parsed it once
-	before := len(e.copies)
-	e.copies = event.AppendWithoutPrev(e.copies)
-	e.size += len(e.copies) - before
-}
-
-func (e *encoder) seal() {
-	if len(e.copies) > e.sealed {
-		e.parts, e.sealed = append(e.parts, e.copies[e.sealed:]), len(e.copies)
-	}
+	start := len(e.pieces)
+	e.pieces = event.AppendHeadWithoutPrev(e.pieces)
+	e.add(e.pieces[start:])
+	e.add(event.KV)
 }
 
 // flush sends r with the events gathered.
 func (e *encoder) flush(s *stream, r response) {
-	e.seal()
-	e.fields = r.append(e.fields[:0])
-	e.parts[0] = e.fields
-	s.transmit(e.parts)
+	start := len(e.pieces)
+	e.pieces = r.append(e.pieces)
+	e.parts[0] = e.pieces[start:]
+	s.room -= len(e.parts[0]) + e.size
+	s.conn.Post(e.parts...)
 	clear(e.parts)
-	e.parts, e.copies, e.sealed, e.size = e.parts[:1], e.copies[:0], 0, 0
+	e.parts, e.pieces, e.size = e.parts[:1], e.pieces[:0], 0
 }

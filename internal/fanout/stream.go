@@ -3,20 +3,25 @@ package fanout
 import (
 	"context"
 	"slices"
-	"time"
+	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"keyspace/internal/shardapi"
 )
 
-// A Stream is the server's side of one Watch call. Only Send may wait.
+// maxTurnSteps bounds the watchers that one turn moves, since those with nothing to send use no room.
+const maxTurnSteps = 256
+
+// A Stream is the server's side of one Watch call. None of its methods waits.
 type Stream interface {
-	// Detach has changed called whenever TryRecv gains something to report, and when the context ends.
-	Detach(changed func())
+	// Detach has turn called after each Wake and each new request, once the client has
+	// room for some bytes. It has closed called when the context has ended.
+	Detach(turn func(roomBytes int), closed func())
+	Wake()
 	TryRecv() (message []byte, ok bool, err error)
-	TrySend(parts ...[]byte) bool
-	Send(parts ...[]byte) error
+	// Post sends a message, of any size, from within a turn. It keeps only parts of pages.
+	Post(parts ...[]byte)
 	Context() context.Context
 	RequiresLeader() bool
 	// Abort ends the call and its context, unless they have ended.
@@ -27,28 +32,28 @@ type Stream interface {
 // and its range. Its error refuses that watch alone.
 type Resolver func(key, end []byte) (*Hub, shardapi.KeyRange, error)
 
-// Serve answers a Watch call. It returns when the call is first idle, and calls
-// ended once the call's context has ended and its watches are gone.
+// Serve starts answering a Watch call. It calls ended once the call's context has ended and its watches are gone.
 func Serve(conn Stream, resolve Resolver, ended func()) {
-	s := &stream{conn: conn, ctx: conn.Context(), resolve: resolve, ended: ended, watchers: make(map[int64]*watcher)}
-	conn.Detach(func() { s.attend(connChanged) })
-	s.attend(connChanged)
+	s := &stream{conn: conn, ctx: conn.Context(), resolve: resolve, watchers: make(map[int64]*watcher)}
+	conn.Detach(s.turn, func() {
+		s.close()
+		ended()
+	})
 }
 
 type stream struct {
 	conn    Stream
 	ctx     context.Context
 	resolve Resolver
-	ended   func()
 	inbox   inbox
 
-	// The sender's.
-	requests    []*request // in order of arrival
-	watchers    map[int64]*watcher
-	nextID      int64
-	hubs        []*hubUse
-	notifyTimer *time.Timer
-	behind      []*watcher // of other streams, which this goroutine is to serve next
+	mu       sync.Mutex // held through a turn
+	room     int        // the bytes that this turn may still send
+	requests []*request // in order of arrival
+	watchers map[int64]*watcher
+	nextID   int64
+	hubs     []*hubUse
+	notice   appointment
 }
 
 // A hubUse is a stream's dealings with one hub.
@@ -58,32 +63,44 @@ type hubUse struct {
 	progress []*barrier // progress requests not yet answered, oldest first
 }
 
-// turn does a little of each kind of work.
-func (s *stream) turn(w *watcher, alarms alarm) {
-	if alarms&connChanged != 0 {
-		s.receive()
+// turn does a little of each kind of work, and asks for another if any is left.
+func (s *stream) turn(roomBytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
 	}
+	s.room = roomBytes
+	s.receive()
+	alarms := s.inbox.takeAlarms()
 	if alarms&leaderLost != 0 && s.needsMissingLeader() {
 		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
 		return
 	}
+	for steps := 0; steps < maxTurnSteps && s.room > 0; steps++ {
+		w := s.inbox.pop()
+		if w == nil {
+			break
+		}
+		s.deliver(w)
+	}
 	if alarms&notifyDue != 0 {
 		s.notifyIdle()
 	}
-	if w != nil {
-		s.deliver(w)
-	}
-	s.handleNext()
+	unread := s.handleRequests()
 	s.answerProgressRequests()
+	if unread || s.inbox.hasReady() {
+		s.conn.Wake()
+	}
 }
 
-// deliver sends the watcher's next response, if it has one. Live events,
-// catch-up and the compaction notice all pass through here, and every progress
+// deliver sends the watcher's next response, if it has one and there is room. Live
+// events, catch-up and the compaction notice all pass through here, and every progress
 // notice comes from the step that it returns.
 func (s *stream) deliver(w *watcher) step {
 	e := encoders.Get().(*encoder)
 	defer e.release()
-	st := w.hub.advance(w, e.runs)
+	st := w.hub.advance(w, s.room, e.runs)
 	e.runs, st.runs = st.runs, nil
 	if st.compacted != 0 {
 		s.drop(w)
@@ -94,7 +111,7 @@ func (s *stream) deliver(w *watcher) step {
 		w.heard = true
 	}
 	if st.place == active {
-		s.inbox.claim(w) // it has a sender, so this queues w
+		s.inbox.push(w)
 	}
 	if w.owed != 0 && st.through >= w.owed && st.place != closed {
 		w.owed = 0
@@ -132,14 +149,13 @@ func (s *stream) drop(w *watcher) {
 
 // close frees a stream whose context has ended.
 func (s *stream) close() {
-	if s.notifyTimer != nil {
-		s.notifyTimer.Stop()
-	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notice.cancel(s)
 	for _, w := range s.watchers {
 		s.drop(w)
 	}
 	for _, u := range s.hubs {
 		u.hub.forget(s)
 	}
-	s.ended()
 }

@@ -11,8 +11,8 @@ type watcher struct {
 
 	// Guarded by Hub.mu.
 	next  int64 // nothing before this revision is owed; while parked, nothing through Hub.head is either
-	loan  *loan
-	slot  int32 // in interest.parked
+	lost  int64 // if next is before this revision, no replica can send what is owed
+	slot  int32 // in interest.watchers
 	place place
 
 	// Fixed at creation.
@@ -21,7 +21,7 @@ type watcher struct {
 
 	ready bool // in stream.inbox.ready, whose lock guards this
 
-	// The stream's sender's.
+	// Guarded by stream.mu.
 	heard bool  // it was sent events since the last round of progress notices
 	owed  int64 // a progress request awaits its reaching this revision; 0 if none
 }
@@ -36,10 +36,6 @@ const (
 	closed               // nobody
 )
 
-// responseBytes is the size at which a response ends with the current revision.
-// It bounds what a blocked stream holds, and the wait of its other watches.
-const responseBytes = 1 << 20
-
 // A step is a move of a watcher's cursor.
 type step struct {
 	runs      []run // the events that it passed
@@ -48,10 +44,9 @@ type step struct {
 	compacted int64 // if not zero, the watch cannot go on
 }
 
-// advance moves the cursor over the next response's worth of events, whose runs it
-// appends. The watcher's stream may call it at any time, and must again if it
-// leaves the watcher active.
-func (h *Hub) advance(w *watcher, runs []run) step {
+// advance moves the cursor over events, whose runs it appends, up to the end of the revision that reaches
+// maxBytes. The watcher's stream may call it at any time, and must again if it leaves the watcher active.
+func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if w.place == closed || w.place == lagging {
@@ -61,27 +56,25 @@ func (h *Hub) advance(w *watcher, runs []run) step {
 	in.unpark(w)
 
 	t, through := &in.trail, h.head
-	switch l := w.loan; {
-	case w.next >= in.since && (!l.holds(w.next) || l.through <= h.head):
-		w.loan = nil
-	case l != nil && w.next < l.lost:
-		return step{runs: runs, compacted: l.lost}
-	case l.holds(w.next):
+	switch l := in.loanFor(w.next); {
+	case l != nil && (w.next < in.since || l.through > h.head):
 		t, through = &l.trail, l.through
+	case w.next >= in.since:
+	case w.next < w.lost:
+		return step{runs: runs, compacted: w.lost}
 	default:
-		w.place, w.loan = lagging, nil
+		w.place = lagging
 		h.lagging = append(h.lagging, w)
 		h.catchUpWork.send()
 		return step{runs: runs, through: w.next - 1, place: lagging}
 	}
 
-	runs, rest := t.read(w.next, responseBytes, runs)
+	runs, rest := t.read(w.next, maxBytes, runs)
 	if rest != 0 {
 		through = rest - 1
 	}
 	w.next = max(w.next, through+1)
 	if rest == 0 && w.next > h.head {
-		w.loan = nil
 		in.park(w)
 	}
 	return step{runs: runs, through: w.next - 1, place: w.place}
