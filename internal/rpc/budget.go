@@ -34,6 +34,10 @@ type budget struct {
 	// Requests are refused past one limit, and replies dropped past a higher
 	// one, since a dropped reply leaves its client in doubt.
 	refuseBytes, dropBytes int64
+
+	// Detached streams have an account of their own (server_pull.go).
+	overflowBytes, droppedStreams atomic.Int64
+	overflowLimit                 int64
 }
 
 // allows reports whether a connection that holds heldBytes may have more. Past

@@ -13,12 +13,15 @@
 //	read.go, frames.go   bytes -> frames -> streams, on one goroutine per connection
 //	messages.go          DATA frames <-> gRPC messages, within the flow-control windows
 //	write.go             gathers everyone's frames into few writes
+//	server_pull.go       asks detached streams for messages when the client has room
 //	budget.go            bounds the memory that clients can make a server hold
 //	server_presence.go   bounds how long ago a request was sent, and its client last waited for it
 //
 // A message that fits one frame is copied straight to the output. Others queue
 // on their stream, and streams take turns a frame at a time. So neither a large
 // reply nor a stream whose reader has stopped holds up the rest of a connection.
+//
+// A detached stream queues nothing ahead: the writer asks it for a message.
 //
 // One mutex guards a connection and all its streams, and methods that need it
 // end in Locked. Users' callbacks fall due under it and run after it is released.

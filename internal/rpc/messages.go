@@ -70,7 +70,8 @@ type stream struct {
 	sendCredit int
 
 	heldBytes  int     // this stream's part of t.heldBytes
-	next, prev *stream // in t.turns, or nil
+	next, prev *stream // in t.turns if there are unsent bytes, or else in t.pulls; or nil
+	pull       *puller // nil unless the stream is detached
 	nextDue    *stream
 
 	wide bool // the peer may send connWindow ahead, not streamWindow
@@ -88,9 +89,12 @@ func (s *stream) closeLocked(why *status.Status) {
 	}
 	s.closed = true
 	delete(s.t.streams, s.id)
-	if s.next != nil {
+	if s.next != nil && s.unsentBytes > 0 {
 		s.t.turns.remove(s)
+	} else if s.next != nil {
+		s.t.pulls.remove(s)
 	}
+	s.releaseOverflowLocked()
 	s.t.unsentBytes -= s.unsentBytes
 	s.parts = nil
 	s.exchange.closedLocked(why)
@@ -230,8 +234,12 @@ func (s *stream) queueDataLocked(size int, parts [][]byte) {
 }
 
 func (s *stream) awaitTurnLocked() {
-	if s.next == nil && s.unsentBytes > 0 && s.sendWindowLocked() > 0 {
+	switch {
+	case s.next != nil || s.closed || s.sendWindowLocked() <= 0:
+	case s.unsentBytes > 0:
 		s.t.turns.push(s)
+	case s.pull != nil && s.pull.wanted && !s.pull.inTurn:
+		s.t.pulls.push(s)
 	}
 }
 
@@ -253,12 +261,12 @@ func (s *stream) takeTurnLocked() int {
 			s.sentParts++
 		}
 	}
-	if s.unsentBytes > 0 {
-		s.awaitTurnLocked()
-	} else {
-		s.parts = nil
+	if s.unsentBytes == 0 {
+		s.parts, s.sentParts = nil, 0
+		s.releaseOverflowLocked()
 		s.exchange.sentLocked()
 	}
+	s.awaitTurnLocked()
 	return length
 }
 

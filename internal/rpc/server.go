@@ -29,6 +29,10 @@ type limits struct {
 	// heldBytes of calls, requests and waiting replies make the server refuse
 	// the connections that hold the most. Twice as many make it drop their replies.
 	heldBytes int64
+	// overflowBytes that detached streams have posted beyond their clients' room stop the turns of the
+	// connections that hold the most. Their streams that then do not move for overflowStall are ended.
+	overflowBytes int64
+	overflowStall time.Duration
 	// handshake is the time allowed for TLS and the HTTP/2 greeting.
 	handshake time.Duration
 	// stall is the time, or up to twice that, after which a unary reply that
@@ -42,6 +46,8 @@ var defaultLimits = limits{
 	connections:    200_000,
 	streamsPerConn: 250_000,
 	heldBytes:      1 << 30,
+	overflowBytes:  128 << 20,
+	overflowStall:  time.Second,
 	handshake:      30 * time.Second,
 	stall:          15 * time.Second,
 	notice:         100 * time.Millisecond,
@@ -116,6 +122,7 @@ func newServer(o ServerOptions, l limits) *Server {
 	}
 	s := &Server{options: o, limits: l, handlers: map[string]handler{}}
 	s.budget.refuseBytes, s.budget.dropBytes = l.heldBytes, 2*l.heldBytes
+	s.budget.overflowLimit = l.overflowBytes
 	s.draining, s.drain = context.WithCancel(context.Background())
 	s.stopping, s.stop = context.WithCancel(context.Background())
 	return s

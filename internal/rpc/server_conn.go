@@ -26,8 +26,9 @@ type serverConn struct {
 	// unfinished counts streams that are open, or whose handlers are still at work.
 	unfinished int
 	// watchingStalls says that dropStalledReplies is going to run.
-	watchingStalls bool
-	usual          usualResponses
+	watchingStalls   bool
+	watchingOverflow bool // likewise for dropStalledOverflow
+	usual            usualResponses
 
 	presence presence
 }

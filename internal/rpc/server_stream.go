@@ -13,8 +13,6 @@ type Stream struct {
 	request
 	ctx    context.Context
 	cancel context.CancelFunc
-	// onChange is set by Detach, under t.mu.
-	onChange func()
 }
 
 func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream {
@@ -27,7 +25,7 @@ func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream 
 	}
 	r.conn.server.running.Add(1)
 	go func() {
-		if err := handle(s); s.onChange == nil {
+		if err := handle(s); s.pull == nil {
 			s.End(err)
 		}
 	}()
@@ -83,13 +81,14 @@ func (s *Stream) End(err error) {
 
 func (s *Stream) endedLocked() {
 	s.changed.Broadcast()
-	s.reportChangeLocked()
+	s.wakeLocked()
 }
 
 func (s *Stream) abortLocked(why *status.Status) { s.conn.finishLocked(&s.stream, why, 0) }
 
 func (s *Stream) closedLocked(why *status.Status) {
 	s.cancel()
-	s.duplex.closedLocked(why)
-	s.reportChangeLocked()
+	if s.duplex.closedLocked(why); s.pull != nil {
+		go s.pull.onClosed()
+	}
 }

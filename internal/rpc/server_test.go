@@ -61,7 +61,7 @@ func newTestServer(tb testing.TB, o ServerOptions, l limits) *testServer {
 		cancel()
 		s.Shutdown(ended)
 		eventually(tb, "the budget is given back", func() bool {
-			return s.budget.heldUnits.Load() == 0 && s.budget.connections.Load() == 0
+			return s.budget.heldUnits.Load() == 0 && s.budget.overflowBytes.Load() == 0 && s.budget.connections.Load() == 0
 		})
 	})
 	return s

@@ -91,6 +91,10 @@ type transport struct {
 	// turns holds the streams that have unsent bytes and room in their own window.
 	turns       ring
 	unsentBytes int
+	// pulls holds the detached streams that want a turn and have room for one.
+	pulls         ring
+	pullFirst     bool
+	overflowBytes int
 
 	sendWindow       int
 	peerStreamWindow int
@@ -126,7 +130,7 @@ func (t *transport) greetLocked(settings ...http2.Setting) {
 // it starts the writer and runs the callbacks that fell due.
 func (t *transport) unlock() {
 	t.accountOutputLocked()
-	pending := t.out != nil || t.turns.first != nil && t.sendWindow > 0
+	pending := t.out != nil || t.turns.first != nil && t.sendWindow > 0 || t.mayPullLocked()
 	start := pending && !t.writing && !t.corked.Load()
 	if start {
 		t.writing = true

@@ -64,7 +64,16 @@ func (t *transport) settingsLocked(settings []http2.Setting) {
 func (t *transport) write() {
 	for {
 		t.mu.Lock()
-		t.takeTurnsLocked()
+		if t.turns.first != nil && t.mayPullLocked() {
+			t.pullFirst = !t.pullFirst // so that neither kind can keep the connection's window from the other
+		}
+		if t.pullFirst {
+			t.pullLocked()
+			t.takeTurnsLocked()
+		} else {
+			t.takeTurnsLocked()
+			t.pullLocked()
+		}
 		out := t.out
 		t.writingBytes = t.outBytesLocked()
 		t.out, t.writing = nil, out != nil

@@ -1,0 +1,200 @@
+package rpc
+
+import (
+	"slices"
+	"time"
+)
+
+// A detached stream builds a message only when the connection's writer asks it for one, which
+// that does only while the client has room. So a stream that is not read holds next to nothing,
+// and a reply finds at most one write of such streams ahead of it, however much they have to send.
+
+const (
+	// pullBytes is about how much one write takes from detached streams.
+	pullBytes = 128 << 10
+	// maxPulls bounds the streams that are asked for one write, since they may have nothing to add.
+	maxPulls = 1024
+	// sharedBytes is the size from which a part that must wait is kept, and not copied.
+	sharedBytes = 128 << 10
+)
+
+// puller is the part of a stream that Detach uses.
+type puller struct {
+	turn     func(roomBytes int)
+	onClosed func()
+	// wanted says that the stream has asked for a turn, and inTurn that it is having one.
+	wanted, inTurn bool
+	// overflowBytes were posted beyond the client's room. They are released once all are sent.
+	overflowBytes   int
+	lastUnsentBytes int // as dropStalledOverflow last saw it
+}
+
+// Detach lets a handler return and leave its stream open until End, so that an idle
+// stream costs no goroutine. The stream then gets a turn: at first, after each Wake, and when TryRecv
+// gains something to report. Turns run on the connection's writer, and must not block.
+// closed is called once, on a goroutine of its own, when the stream has closed.
+func (s *Stream) Detach(turn func(roomBytes int), closed func()) {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.pull = &puller{turn: turn, onClosed: closed}
+	if s.wakeLocked(); s.closed {
+		go closed()
+	}
+}
+
+// Wake asks for a turn. Calls that come before it begins count as one.
+func (s *Stream) Wake() {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.wakeLocked()
+}
+
+func (s *Stream) wakeLocked() {
+	if s.pull != nil {
+		s.pull.wanted = true
+		s.awaitTurnLocked()
+	}
+}
+
+func (s *Stream) messageLocked(message []byte) {
+	s.duplex.messageLocked(message)
+	s.wakeLocked()
+}
+
+// TryRecv is Recv, but reports false, with no error, where that would wait.
+func (s *Stream) TryRecv() (message []byte, ok bool, err error) {
+	s.t.mu.Lock()
+	message, ok, err = s.takeLocked()
+	s.t.unlock()
+	if ok {
+		message, err = s.inflateReceived(message)
+	}
+	return message, ok && err == nil, err
+}
+
+// Post sends the concatenation of parts as one message, from within a turn. It does not wait: what does not
+// fit is queued, and the next turn comes after it. A part of 128 KiB or more may be kept, and must never change.
+func (s *Stream) Post(parts ...[]byte) {
+	t := s.t
+	t.mu.Lock()
+	defer t.unlock()
+	if s.conn.respondLocked(&s.stream); s.closed {
+		return
+	}
+	size := Size(parts)
+	f := framer{stream: &s.stream}
+	if s.unsentBytes == 0 {
+		f.leftBytes = max(0, min(prefixBytes+size, s.sendWindowLocked(), t.sendWindow, turnBytes-t.outBytesLocked()))
+	}
+	overflow := prefixBytes + size - f.leftBytes
+	var prefix [prefixBytes]byte
+	copies := slices.Clone(f.add(appendPrefix(prefix[:0], size)))
+	for _, part := range parts {
+		if rest := f.add(part); len(rest) < sharedBytes {
+			copies = append(copies, rest...)
+		} else {
+			s.parts, copies = append(s.parts, copies, rest), nil
+		}
+	}
+	if overflow > 0 {
+		s.parts = append(s.parts, copies)
+		s.unsentBytes, t.unsentBytes = s.unsentBytes+overflow, t.unsentBytes+overflow
+		s.countOverflowLocked(overflow)
+		s.conn.watchOverflowLocked()
+		s.awaitTurnLocked()
+	}
+}
+
+// A framer copies a number of bytes to the output, as a stream's DATA frames.
+type framer struct {
+	stream                *stream
+	leftBytes, frameBytes int // in all, and in the open frame
+}
+
+// add returns what is beyond that number.
+func (f *framer) add(b []byte) (rest []byte) {
+	for len(b) > 0 && f.leftBytes > 0 {
+		if f.frameBytes == 0 {
+			f.frameBytes = min(f.leftBytes, maxFrameBytes)
+			f.stream.dataFrameLocked(f.frameBytes, false)
+		}
+		n := min(len(b), f.frameBytes)
+		f.stream.t.out.add(b[:n])
+		b, f.frameBytes, f.leftBytes = b[n:], f.frameBytes-n, f.leftBytes-n
+	}
+	return b
+}
+
+func (t *transport) mayPullLocked() bool {
+	return t.pulls.first != nil && t.sendWindow > 0 && !t.overflowsLocked()
+}
+
+// pullLocked gives detached streams their turns. It releases the lock for each.
+func (t *transport) pullLocked() {
+	most := t.outputLimitLocked(pullBytes)
+	full := t.outBytesLocked() + most
+	for n := 0; n < maxPulls && t.outBytesLocked() < full && t.mayPullLocked(); n++ {
+		s := t.pulls.first
+		t.pulls.remove(s)
+		if room := min(s.sendWindowLocked(), t.sendWindow, max(full-t.outBytesLocked(), most/4)); room > 0 {
+			s.pull.wanted, s.pull.inTurn = false, true
+			t.unlock()
+			s.pull.turn(room)
+			t.mu.Lock()
+			s.pull.inTurn = false
+			s.awaitTurnLocked()
+		}
+	}
+}
+
+func (s *stream) countOverflowLocked(change int) {
+	s.pull.overflowBytes += change
+	s.t.overflowBytes += change
+	s.t.budget.overflowBytes.Add(int64(change))
+}
+
+func (s *stream) releaseOverflowLocked() {
+	if s.pull != nil && s.pull.overflowBytes > 0 {
+		s.pull.lastUnsentBytes = 0
+		s.countOverflowLocked(-s.pull.overflowBytes)
+	}
+}
+
+// overflowsLocked reports whether the server holds too much overflow, and this connection more than its share of that.
+func (t *transport) overflowsLocked() bool {
+	b := t.budget
+	return t.overflowBytes > 0 && b.overflowBytes.Load() >= b.overflowLimit && int64(t.overflowBytes)*b.connections.Load() >= b.overflowLimit
+}
+
+func (c *serverConn) watchOverflowLocked() {
+	if !c.watchingOverflow && c.t.overflowBytes > 0 {
+		c.watchingOverflow = true
+		time.AfterFunc(c.server.limits.overflowStall, c.dropStalledOverflow)
+	}
+}
+
+// dropStalledOverflow ends the streams that keep the connection's others from their turns, and are not being read.
+func (c *serverConn) dropStalledOverflow() {
+	t := &c.t
+	t.mu.Lock()
+	defer t.unlock()
+	if t.overflowsLocked() {
+		for _, s := range t.streams {
+			switch {
+			case s.pull == nil || s.unsentBytes == 0:
+			case s.unsentBytes == s.pull.lastUnsentBytes:
+				t.budget.droppedStreams.Add(1)
+				s.exchange.abortLocked(statusNotRead)
+			default:
+				s.pull.lastUnsentBytes = s.unsentBytes
+			}
+		}
+	}
+	c.watchingOverflow = false
+	c.watchOverflowLocked()
+}
+
+// Overflow returns the bytes that detached streams have posted beyond their clients' room, and how many streams have been ended for that.
+func (s *Server) Overflow() (bytes, droppedStreams int64) {
+	return s.budget.overflowBytes.Load(), s.budget.droppedStreams.Load()
+}
