@@ -8,8 +8,12 @@ import (
 )
 
 func runRouter(ctx context.Context, p host.Process) error {
+	memory, err := host.MachineMemory()
+	if err != nil {
+		return err
+	}
 	return router.Run(ctx, router.Options{
-		Cluster: p.Cluster, ID: p.ID, RunDir: p.RunDir,
+		Cluster: p.Cluster, ID: p.ID, RunDir: p.RunDir, MemoryBytes: memory,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
 	})
 }

@@ -11,6 +11,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -27,6 +28,7 @@ import (
 
 	"keyspace/internal/admission"
 	"keyspace/internal/netpace"
+	"keyspace/internal/rpc"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -47,6 +49,8 @@ type Options struct {
 	Log     *slog.Logger
 	Admin   *http.ServeMux // gets /status, /readyz and /livez
 	Metrics prometheus.Registerer
+	// MemoryBytes is the machine's, unless the cluster file gives that.
+	MemoryBytes int64
 }
 
 // router is what the ports of one process share.
@@ -56,6 +60,7 @@ type router struct {
 	log                 *slog.Logger
 	admin               http.Handler
 	clusterID, memberID uint64
+	historyBytes        int64  // for each shard's watches
 	scheme              string // of the client URLs
 
 	shards    map[*topology.Shard]*shard // only those that some port serves
@@ -75,7 +80,7 @@ func Run(ctx context.Context, o Options) error {
 	}
 	listeners := make([]net.Listener, len(r.self.Ports))
 	for i, p := range r.self.Ports {
-		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", p.Address); err != nil {
+		if listeners[i], err = listen(ctx, p.Address); err != nil {
 			return fmt.Errorf("router %s: %w", o.ID, err)
 		}
 		defer listeners[i].Close()
@@ -97,8 +102,10 @@ func Run(ctx context.Context, o Options) error {
 	streams, endStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer endStreams()
 	context.AfterFunc(ctx, func() { time.AfterFunc(streamDrainTime, endStreams) })
+	var servers []*rpc.Server
 	for i, p := range r.self.Ports {
 		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
+		servers = append(servers, server)
 		group.Go(func() error { return server.Serve(netpace.Listen(listeners[i], r.self.Class)) })
 		group.Go(func() error {
 			<-ctx.Done()
@@ -108,6 +115,7 @@ func Run(ctx context.Context, o Options) error {
 			return nil
 		})
 	}
+	registerOverflow(o.Metrics, servers)
 	return group.Wait()
 }
 
@@ -123,7 +131,8 @@ func newRouter(o Options) (*router, error) {
 	r := &router{
 		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, scheme: "http://",
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
-		shards: map[*topology.Shard]*shard{}, rules: rules, merges: admission.NewGate(listBytes),
+		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
+		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: admission.NewGate(listBytes),
 	}
 	if o.Trust != nil {
 		r.scheme = "https://"

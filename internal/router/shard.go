@@ -53,7 +53,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
-		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, Log: log,
+		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
 	})
 	return s
 }

@@ -3,6 +3,8 @@ package router
 import (
 	"context"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"keyspace/internal/admission"
@@ -12,7 +14,27 @@ import (
 	"keyspace/internal/shardapi"
 )
 
-// watch serves a stream until ctx ends, but returns as soon as it is idle.
+// watchHistoryBytes returns how much of a shard's changes a router holds for watchers that are behind.
+// What it holds need not cross the network again.
+func watchHistoryBytes(memoryBytes int64) int64 { return min(max(memoryBytes/64, 64<<20), 512<<20) }
+
+func registerOverflow(metrics prometheus.Registerer, servers []*rpc.Server) {
+	sum := func() (bytes, dropped float64) {
+		for _, s := range servers {
+			b, d := s.Overflow()
+			bytes, dropped = bytes+float64(b), dropped+float64(d)
+		}
+		return bytes, dropped
+	}
+	promauto.With(metrics).NewGaugeFunc(
+		prometheus.GaugeOpts{Name: "keyspace_watch_unread_bytes", Help: "Watch responses that are built and wait for their clients to read."},
+		func() float64 { bytes, _ := sum(); return bytes })
+	promauto.With(metrics).NewCounterFunc(
+		prometheus.CounterOpts{Name: "keyspace_watch_streams_dropped_total", Help: "Watch streams ended because too much was unread."},
+		func() float64 { _, dropped := sum(); return dropped })
+}
+
+// watch serves a stream until ctx ends, but returns at once.
 func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 	p.watchStreams.Store(stream, nil)
 	keep := context.AfterFunc(ctx, func() { stream.Abort(rpctypes.ErrGRPCStopped) })
