@@ -20,7 +20,7 @@ func capCommand() *cobra.Command {
 		Short: "Limit or block a namespace's writes for a time",
 		Long: "Limit or block a namespace's puts on every router, for a time.\n" +
 			"Reads, deletes and the critical level, which has the node leases, are never capped.",
-		Example: "  keyspace cap shop --shard events --rate 100 --for 30m\n  keyspace cap shop --shard events --lift",
+		Example: "  keyspace cap shop --shard events --rate 100 --for 30m\n  keyspace cap shop --shard events --lift\n  keyspace cap shop --flowschema | kubectl apply -f -",
 		Args:    exactArgs(1),
 	}
 	var limit admission.Cap
@@ -28,10 +28,9 @@ func capCommand() *cobra.Command {
 	cmd.Flags().DurationVar(&limit.For, "for", 15*time.Minute, "how long the cap lasts")
 	cmd.Flags().StringVar(&limit.Shard, "shard", "", "cap only this shard, such as events")
 	lift := cmd.Flags().Bool("lift", false, "end the cap now; without --shard, all the namespace's caps")
-	cmd.MarkFlagsOneRequired("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("for", "lift")
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return withFlowSchema(onCluster(cmd, func(client *host.Client, args []string) error {
 		limit.Namespace = strings.TrimSpace(args[0])
 		if *lift {
 			return liftCap(cmd, client, limit.Namespace, limit.Shard)
@@ -44,7 +43,7 @@ func capCommand() *cobra.Command {
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%q may put %d keys a second for the next %v.\n", limit.Namespace, limit.PerSecond, limit.For)
 		return nil
-	})
+	}))
 }
 
 // liftCap lifts a namespace's cap on one shard or, if shard is empty, all its caps.

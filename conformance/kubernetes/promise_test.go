@@ -109,11 +109,16 @@ func TestPromise(t *testing.T) {
 func applyFlowSchema(t *testing.T, admin *kubernetes.Clientset) {
 	text, err := os.ReadFile("../../deploy/events-flowschema.yaml")
 	must(t, err)
+	applyFlowControl(t, admin, text)
+}
+
+// applyFlowControl creates a priority level and a flow schema.
+func applyFlowControl(t *testing.T, admin *kubernetes.Clientset, text []byte) {
 	var level flowcontrol.PriorityLevelConfiguration
 	var schema flowcontrol.FlowSchema
 	documents := yaml.NewYAMLToJSONDecoder(bytes.NewReader(text))
 	must(t, errors.Join(documents.Decode(&level), documents.Decode(&schema)))
-	_, err = admin.FlowcontrolV1().PriorityLevelConfigurations().Create(t.Context(), &level, metav1.CreateOptions{})
+	_, err := admin.FlowcontrolV1().PriorityLevelConfigurations().Create(t.Context(), &level, metav1.CreateOptions{})
 	must(t, err)
 	_, err = admin.FlowcontrolV1().FlowSchemas().Create(t.Context(), &schema, metav1.CreateOptions{})
 	must(t, err)

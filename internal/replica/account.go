@@ -63,7 +63,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	quote, stats := store.Quote(r), store.Stats()
 	var firstPut []byte
 	for i := range r.Ops {
-		if put := &r.Ops[i]; put.Kind == etcdwire.Put && !topology.EveryShardKey(put.Key) {
+		if put := &r.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) {
 			if retryAfter, ok := in.withinBudget(stats, put, r.Creates(i)); !ok {
 				return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 			}

@@ -96,6 +96,11 @@ var badRequests = []struct {
 	{"two messages", func(s *script) { s.open(1, methodEcho); do(s.WriteData(1, true, append(framed(nil), framed(nil)...))) }, codes.Internal},
 	{"half a message", func(s *script) { s.open(1, methodMirror); do(s.WriteData(1, true, framed([]byte("abc"))[:6])) }, codes.Internal},
 	{"compressed flag", func(s *script) { s.open(1, methodEcho); do(s.WriteData(1, true, []byte{1, 0, 0, 0, 0})) }, codes.Internal},
+	{"damaged gzip", func(s *script) {
+		s.open(1, methodEcho, "grpc-encoding", "gzip")
+		do(s.WriteData(1, true, []byte{1, 0, 0, 0, 1, 'x'}))
+	}, codes.Internal},
+	{"unknown encoding", func(s *script) { s.open(1, methodEcho, "grpc-encoding", "snappy") }, codes.Unimplemented},
 	{"only the length of an oversized message", func(s *script) {
 		s.open(1, methodEcho)
 		do(s.WriteData(1, false, appendPrefix(nil, 1<<32-1)))
@@ -117,6 +122,20 @@ func TestBadRequestsFailAlone(t *testing.T) {
 			c.expectReply(3, []byte("next"))
 		})
 	}
+}
+
+func TestMalformedHeadersResetTheStream(t *testing.T) {
+	c := dialRaw(t, startPlainServer(t).address)
+	malformed := [][]string{{":scheme", ""}, {":path", ""}, {":authority", "after a regular field"}, {"Upper", "x"}, {"connection", "close"}, {"te", "gzip"}}
+	for i, field := range malformed {
+		id := uint32(2*i + 1)
+		c.open(id, methodEcho, field...)
+		if f := readUntil[*http2.RSTStreamFrame](c, nil); f.StreamID != id || f.ErrCode != http2.ErrCodeProtocol {
+			t.Errorf("%q: got %v on stream %d", field, f.ErrCode, f.StreamID)
+		}
+	}
+	c.call(99, methodEcho, []byte("next"))
+	c.expectReply(99, []byte("next"))
 }
 
 func TestStreamViolationsResetTheStream(t *testing.T) {
