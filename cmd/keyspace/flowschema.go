@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"strings"
 
@@ -14,7 +13,7 @@ import (
 func withFlowSchema(cmd *cobra.Command) *cobra.Command {
 	wanted := cmd.Flags().Bool("flowschema", false, "cap nothing here, and print a FlowSchema with which the apiservers limit the namespace's Events")
 	cmd.MarkFlagsOneRequired("rate", "lift", "flowschema")
-	for _, other := range []string{"lift", "for", "shard"} {
+	for _, other := range []string{"rate", "lift", "for", "shard"} {
 		cmd.MarkFlagsMutuallyExclusive("flowschema", other)
 	}
 	setCap := cmd.RunE
@@ -22,11 +21,7 @@ func withFlowSchema(cmd *cobra.Command) *cobra.Command {
 		if !*wanted {
 			return setCap(cmd, args)
 		}
-		rate := cmd.Flag("rate")
-		if rate.Value.String() != "0" {
-			return errors.New("a FlowSchema limits the writes under way, not their rate: leave --rate out, or give 0 to block")
-		}
-		objects, err := kubeflags.FlowSchema(strings.TrimSpace(args[0]), rate.Changed)
+		objects, err := kubeflags.FlowSchema(strings.TrimSpace(args[0]))
 		if err == nil {
 			_, err = fmt.Fprint(cmd.OutOrStdout(), objects)
 		}

@@ -11,12 +11,14 @@ import (
 
 func kubeFlagsCommand() *cobra.Command {
 	var unified bool
+	var machine string
 	cmd := &cobra.Command{
 		Use:   "kube-flags",
 		Short: "Print the flags that point kube-apiserver at the cluster, one to a line",
 		Args:  cobra.NoArgs,
 	}
 	cmd.Flags().BoolVar(&unified, "unified", false, "use the unified port alone, instead of a port for each shard")
+	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
 	where := addClusterFlags(cmd)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		client, err := where.open()
@@ -24,7 +26,10 @@ func kubeFlagsCommand() *cobra.Command {
 			return err
 		}
 		defer client.Close()
-		flags, notes, err := kubeflags.For(client.Cluster, unified)
+		if cmd.Flags().Changed("machine") && client.Cluster.Machine(machine) == nil {
+			return fmt.Errorf("the cluster has no machine named %q", machine)
+		}
+		flags, notes, err := kubeflags.For(client.Cluster, unified, client.Cluster.Machine(machine))
 		if err != nil {
 			return err
 		}

@@ -34,21 +34,30 @@ func TestACapIsA500AndAFlowSchemaA429(t *testing.T) {
 		return code, retryAfter
 	}
 	limit := func(args ...string) string {
-		out, err := store.Run(append([]string{"cap", shop, "--rate", "0"}, args...)...)
+		out, err := store.Run(append([]string{"cap", shop}, args...)...)
 		if err != nil {
 			t.Fatalf("%v\n%s", err, out)
 		}
 		return out
 	}
 
-	limit("--shard", "events", "--dir", store.Dir)
+	limit("--rate", "0", "--shard", "events", "--dir", store.Dir)
 	if code, retryAfter := create(shop); code != http.StatusInternalServerError || retryAfter {
 		t.Errorf("under a cap: %d, with Retry-After: %v", code, retryAfter)
 	}
 	applyFlowControl(t, admin, []byte(limit("--flowschema")))
 	eventually(t, patience, "a 429 with Retry-After", func() bool {
-		code, retryAfter := create(shop)
-		return code == http.StatusTooManyRequests && retryAfter
+		var toldToWait atomic.Bool
+		var writing sync.WaitGroup
+		for range 64 {
+			writing.Go(func() {
+				if code, retryAfter := create(shop); code == http.StatusTooManyRequests && retryAfter {
+					toldToWait.Store(true)
+				}
+			})
+		}
+		writing.Wait()
+		return toldToWait.Load()
 	})
 	if code, _ := create("quiet"); code != http.StatusCreated {
 		t.Errorf("in another namespace: %d", code)

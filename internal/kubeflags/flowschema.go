@@ -14,7 +14,7 @@ metadata:
 spec:
   type: Limited
   limited:
-    nominalConcurrencyShares: %[2]d
+    nominalConcurrencyShares: 1 # 3 of the default 600 seats
     borrowingLimitPercent: 0
     lendablePercent: 0
     limitResponse: {type: Reject}
@@ -37,14 +37,10 @@ spec:
 `
 
 // FlowSchema returns the objects with which kube-apiserver itself refuses a namespace's writes of
-// Events, with a 429: all of them if block is set, and otherwise those beyond a few at a time.
-func FlowSchema(namespace string, block bool) (string, error) {
+// Events beyond a few at a time, with a 429. It cannot refuse them all: a level with no share still runs one.
+func FlowSchema(namespace string) (string, error) {
 	if !namespacePattern.MatchString(namespace) {
 		return "", fmt.Errorf("%q is not a Kubernetes namespace, which has up to 63 lower-case letters, digits and dashes", namespace)
 	}
-	shares := 1
-	if block {
-		shares = 0
-	}
-	return fmt.Sprintf(flowSchema, namespace, shares), nil
+	return fmt.Sprintf(flowSchema, namespace), nil
 }

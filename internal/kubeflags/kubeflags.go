@@ -2,6 +2,7 @@
 package kubeflags
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -32,14 +33,20 @@ var overridable = map[string]string{
 // For returns kube-apiserver's flags, and notes for the operator. Unless
 // unifiedOnly, each resource that can have its shard's own port gets it. It
 // fails if the cluster lays keys out in a way that kube-apiserver cannot use.
-func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err error) {
+// Unless machine is nil, the flags are for an apiserver there, and name that machine's routers.
+func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flags, notes []string, err error) {
 	scheme := "http://"
 	if c.Machines[0].TLS != nil {
 		scheme = "https://"
 		notes = append(notes, "Also set --etcd-cafile, --etcd-certfile and --etcd-keyfile to the cluster's CA and a client certificate.")
 	}
+	var crossing []string
 	urls := func(s *topology.Shard, separator string) string {
-		return scheme + strings.Join(c.Endpoints(s), separator+scheme)
+		endpoints, crosses := endpointsFor(c, s, machine)
+		if crosses {
+			crossing = append(crossing, cmp.Or(s, &topology.Shard{Name: "the unified port"}).Name)
+		}
+		return scheme + strings.Join(endpoints, separator+scheme)
 	}
 	rest := c.Default() // nil, for the unified port, once a shard cannot be reached otherwise
 	if unifiedOnly || len(c.Endpoints(rest)) == 0 {
@@ -68,6 +75,10 @@ func For(c *topology.Cluster, unifiedOnly bool) (flags, notes []string, err erro
 	if len(overrides) > 0 {
 		slices.Sort(overrides)
 		flags = append(flags, "--etcd-servers-overrides="+strings.Join(overrides, ","))
+	}
+	if len(crossing) > 0 {
+		notes = append(notes, fmt.Sprintf("%s has fewer than two routers for %s, so some of that traffic goes through another machine. "+
+			"To keep it here, give each lane two `routers` for each of its machines.", machine.Name, strings.Join(slices.Compact(crossing), ", ")))
 	}
 	// The ports are right under this prefix alone, so it is given even if it is the default.
 	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil

@@ -2,6 +2,7 @@ package kubeflags
 
 import (
 	"cmp"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -39,7 +40,7 @@ func TestFor(t *testing.T) {
 			if err != nil {
 				t.Fatal(err)
 			}
-			flags, notes, err := For(cluster, c.unifiedOnly)
+			flags, notes, err := For(cluster, c.unifiedOnly, nil)
 			if (err != nil) != (c.err != "") || err != nil && !strings.Contains(err.Error(), c.err) {
 				t.Fatalf("got error %v, want %q", err, c.err)
 			}
@@ -60,5 +61,34 @@ func TestFor(t *testing.T) {
 				t.Errorf("got notes %q, want %q", notes, c.note)
 			}
 		})
+	}
+}
+
+func TestAnApiserverGetsItsOwnRoutersAndAtLeastTwo(t *testing.T) {
+	cluster, err := topology.Parse([]byte(`
+machines: [s1, s2, s3, {name: a, runs: routers}, {name: b, runs: routers}, {name: c, runs: routers}]
+shards: [leases, events]
+lanes:
+  - {name: events, shards: [events], routers: 6, machines: [a, b, c]}
+  - {name: leases, shards: [leases], routers: 3, machines: [a, b, c]}
+  - {name: main, shards: [default], unified: true, routers: 3, machines: [s1, s2, s3]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for machine, leases := range map[string]string{"a": "a;b", "b": "b;c", "c": "c;a"} {
+		flags, notes, err := For(cluster, false, cluster.Machine(machine))
+		got := regexp.MustCompile(`http://|:\d+`).ReplaceAllString(strings.Join(flags[:2], " "), "")
+		want := "--etcd-servers=s1,s2 --etcd-servers-overrides=/events#" + machine + ";" + machine + ",coordination.k8s.io/leases#" + leases
+		if err != nil || got != want || len(notes) != 1 || !strings.Contains(notes[0], "for leases, default,") {
+			t.Errorf("%s: got %s with %q and %v, want %s", machine, got, notes, err, want)
+		}
+	}
+}
+
+func TestAFlowSchemaTakesOnlyANamespace(t *testing.T) {
+	for name, ok := range map[string]bool{"shop-1": true, "123": true, "": false, "*": false, "a\nkind: Pod": false, "Shop": false} {
+		if objects, err := FlowSchema(name); (err == nil) != ok || ok && !strings.Contains(objects, `namespaces: ["`+name+`"]`) {
+			t.Errorf("%q: %v\n%s", name, err, objects)
+		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
 )
 
 const beaconEvery = 250 * time.Millisecond
@@ -111,7 +110,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 			return shardapi.Reply{Code: shardapi.Malformed}
 		}
 		for i := range in.request.Ops {
-			if put := &in.request.Ops[i]; put.Kind == etcdwire.Put && !topology.EveryShardKey(put.Key) && !in.Cluster.MayStore(in.self.Shard, put.Key) {
+			if put := &in.request.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) && !in.Cluster.MayStore(in.self.Shard, put.Key) {
 				return shardapi.Reply{Code: shardapi.WrongKey}
 			}
 		}

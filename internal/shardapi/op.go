@@ -25,9 +25,9 @@ const (
 	OpLeaseKeepAlive               // etcd's
 	OpCompactByAge                 // Age: compacts to the newest revision at least that old
 	OpLeaseShare                   // LeaseCopy without Serial, to the owner; replies with Serial set
-	OpLeaseAdopt                   // LeaseCopy, to the shard that is to hold the copy
-	OpLeaseEndCopy                 // LeaseCopy, to the shard that holds the copy: deletes it and its keys
-	OpLeaseForget                  // LeaseCopy, to the owner, once that copy has ended
+	OpLeaseAdopt                   // LeaseCopy, and perhaps the one that it replaces, to the shard that is to hold it
+	OpLeaseEndCopy                 // LeaseCopies, to their holder: deletes the first few and their keys, and replies with how many
+	OpLeaseForget                  // LeaseCopies, to the owner, once they have ended
 	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions
 	OpFence                        // Fence
 	OpBeginLoad                    // a name; closes an empty shard to clients
@@ -48,7 +48,7 @@ const (
 	OpLeaseLeases                    // etcd's
 	OpHashKV                         // etcd's
 	OpRevisionAge                    // a varint revision; replies with an Age
-	OpEndedLeases                    // no body; replies with the LeaseCopies that the owner wants ended
+	OpEndedLeases                    // a shard's name; replies with some LeaseCopies there that the owner wants ended
 	OpChanges                        // ChangesRequest; replies with Changes
 	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
 	OpHeldCopies                     // a varint lease ID, to a holder; replies with some of its LeaseCopies from that ID up, without Shard; none at the end

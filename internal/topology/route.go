@@ -24,11 +24,6 @@ type Piece struct {
 	Shards []*Shard
 }
 
-// EveryShardKey is Cluster.EveryShardKey under the default etcd prefix.
-func EveryShardKey(key []byte) bool { return defaultKeys.EveryShardKey(key) }
-
-var defaultKeys = Cluster{EtcdPrefix: DefaultEtcdPrefix}
-
 // Owner returns the shard that stores key. It does not allocate.
 func (c *Cluster) Owner(key []byte) *Shard { return ownerIn(c.currentSpans(), key) }
 
