@@ -1,6 +1,7 @@
 package main
 
 import (
+	"net"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -10,18 +11,33 @@ import (
 
 func hostCommand() *cobra.Command {
 	var o host.MachineOptions
+	var probes string
 	cmd := &cobra.Command{
 		Use:    "host --config FILE",
 		Short:  "Run one machine's part of a cluster, until interrupted",
 		Args:   cobra.NoArgs,
 		PreRun: stopOnlyInOrder,
-		RunE: func(cmd *cobra.Command, _ []string) error {
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			o.Output = cmd.ErrOrStderr()
+			o.Init = o.Init || host.MarkedForInit(o.Dir)
+			var listener net.Listener
+			if probes != "" {
+				if listener, err = host.ListenForProbes(cmd.Context(), probes); err != nil {
+					return err
+				}
+				defer listener.Close()
+			}
 			local, err := host.StartMachine(cmd.Context(), o)
 			if err != nil {
 				return err
 			}
 			defer local.Stop()
+			if err := local.RemoveInitMark(); err != nil {
+				return err
+			}
+			if listener != nil {
+				go local.ServeProbes(listener)
+			}
 			<-cmd.Context().Done()
 			return nil
 		},
@@ -33,6 +49,7 @@ func hostCommand() *cobra.Command {
 	flags.StringVar(&o.Dir, "dir", defaultDir, "where this machine keeps its data and logs")
 	flags.BoolVar(&o.Init, "init", false, "found this machine's replicas: only at the cluster's first start")
 	flags.BoolVar(&o.Insecure, "insecure", false, "listen beyond loopback without TLS, open to anyone who can connect")
+	flags.StringVar(&probes, "probes", "", "a loopback `ADDRESS` at which to answer /livez and /readyz with no certificate")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	addRestoreFlag(cmd, func(found host.Founder, layout string) { o.Found, o.Layout = found, layout })
