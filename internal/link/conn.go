@@ -50,14 +50,15 @@ var (
 
 // A Conn is one framed connection.
 type Conn struct {
-	socket net.Conn // the TCP connection
-	stream net.Conn // socket, or TLS on top of it
-	remote bool
-	frames frameReader
-	packed frameReader // what is left of the last pack
-	packs  atomic.Bool // set once the handshake is over
-	wake   chan struct{}
-	closed chan struct{}
+	socket   net.Conn // the TCP connection
+	stream   net.Conn // socket, or TLS on top of it
+	remote   bool
+	frames   frameReader
+	packed   frameReader  // what is left of the last pack
+	packs    atomic.Bool  // set once the handshake is over
+	received atomic.Int64 // bytes
+	wake     chan struct{}
+	closed   chan struct{}
 
 	writing sync.Mutex // held through each write to stream
 	pacer   atomic.Pointer[netpace.Pacer]
@@ -72,7 +73,7 @@ type Conn struct {
 
 func newConn(socket, stream net.Conn) *Conn {
 	c := &Conn{socket: socket, stream: stream, remote: netpace.Remote(socket), wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	c.frames = frameReader{source: impatientReader{stream}, limit: maxHelloBytes}
+	c.frames = frameReader{source: impatientReader{stream, &c.received}, limit: maxHelloBytes}
 	c.mu.written.L = &c.mu
 	go c.writeLoop()
 	return c
@@ -168,6 +169,9 @@ func (c *Conn) More() bool {
 // Remote reports whether the peer is on another machine.
 func (c *Conn) Remote() bool { return c.remote }
 
+// ReceivedBytes returns how much has come from the peer, as it crossed the network.
+func (c *Conn) ReceivedBytes() int64 { return c.received.Load() }
+
 // Closed returns a channel that is closed when the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
 
@@ -258,11 +262,16 @@ func appendFrame(b []byte, kind Kind, payload func([]byte) []byte) []byte {
 }
 
 // An impatientReader fails a read that gets nothing for silenceLimit.
-type impatientReader struct{ conn net.Conn }
+type impatientReader struct {
+	conn     net.Conn
+	received *atomic.Int64
+}
 
 func (r impatientReader) Read(p []byte) (int, error) {
 	if err := r.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
 		return 0, err
 	}
-	return r.conn.Read(p)
+	n, err := r.conn.Read(p)
+	r.received.Add(int64(n))
+	return n, err
 }

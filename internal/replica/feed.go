@@ -2,9 +2,16 @@ package replica
 
 import (
 	"bytes"
+	"time"
 
 	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
 )
+
+// gatherFor is the least time between the pages of a normal shard's feed while writes overlap. Each page wakes
+// a router's every connection that has a watcher of it, which costs more than its bytes. Leases cannot spare
+// the time, and a flood's pages are large already.
+const gatherFor = 4 * time.Millisecond
 
 // startChanges gives a request for changes a goroutine.
 func (r *reader) startChanges(q shardapi.ReadRequest) {
@@ -35,6 +42,7 @@ func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesR
 			return
 		}
 		body = request.Append(body[:0])
+		next := r.now()
 		open := r.read(q.Op, body, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
@@ -44,12 +52,16 @@ func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesR
 				reply.Code = shardapi.Partial
 				r.reply(q, reply)
 				r.conn.Flush()
+				if r.self.Shard.Class == topology.Normal && changes.Through > request.From && changes.Through == reply.Revision {
+					next += gatherFor
+				}
 			}
 			request.From = max(request.From, changes.Through+1)
 		})
 		if ended || !open {
 			return
 		}
+		time.Sleep(next - r.now())
 		if !r.awaitRevision(request.From, deadline-r.now(), r.conn.Closed()) {
 			deadline = 0
 		}

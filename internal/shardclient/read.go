@@ -7,7 +7,6 @@ import (
 
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
 )
 
 const readRetryEvery = 10 * time.Millisecond
@@ -66,20 +65,20 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		}
 	}
 	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
-	floodFeed := q.Partial != nil && c.options.Shard.Class == topology.Bulk
+	changes := q.Op == shardapi.OpChanges && !q.Linearizable
 	for ; ; offload = false {
 		routes := c.routes.Load()
 		target := routes.primary(q)
 		if offload && len(routes.followers) > 0 {
 			target = routes.followers[c.turn.Add(1)%uint64(len(routes.followers))]
 		}
-		if floodFeed {
-			target = c.feeder.pick(routes)
+		if changes {
+			target = c.pickFeeder(routes, q)
 		}
 		if target != nil {
-			reply := c.ask(ctx, target, routes, q, offload || floodFeed)
-			if floodFeed {
-				c.feeder.judge(c.routes.Load(), reply.Reply)
+			reply := c.ask(ctx, target, routes, q, offload || changes)
+			if changes && (!q.Bulk || reply.Code == shardapi.Resend) {
+				c.feeder.judge(target, reply.Reply, c.routes.Load().earlierRevision, c.now())
 			}
 			if reply.Code != shardapi.Resend {
 				return reply

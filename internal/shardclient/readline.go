@@ -77,6 +77,16 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	return l.lastID
 }
 
+// receivedBytes returns what the line's present connection has brought.
+func (l *readLine) receivedBytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil {
+		return 0
+	}
+	return l.conn.ReceivedBytes()
+}
+
 // forget stops waiting for a read, and returns where its answer was to go, or nil.
 func (l *readLine) forget(id uint64) chan<- result {
 	l.mu.Lock()

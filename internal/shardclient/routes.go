@@ -62,7 +62,6 @@ type routes struct {
 	replaced   chan struct{}   // closed when requests should go elsewhere
 
 	earlierRevision int64 // in the beacon before news
-	leaderRemote    bool
 }
 
 func (c *Client) forgiveSilenceLocked(now time.Duration) {
@@ -122,7 +121,6 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	var leader *contact
 	if next.leader != nil {
 		leader, next.fallback = &next.leader.contact, next.leader
-		next.leaderRemote = leader.conn.Remote()
 	}
 	if next.fallback != nil {
 		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision

@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"github.com/prometheus/procfs"
+)
+
+const linkLoadEvery = 200 * time.Millisecond
+
+// A linkLoad measures how fast this machine sends, whichever process does. Routers choose by it where their feeds come from.
+type linkLoad struct {
+	mu         sync.Mutex
+	measuredAt time.Duration
+	sent       procfs.NetDev
+	perSecond  int64
+}
+
+// sentPerSecond returns the recent rate of the busiest network device, in bytes, or 0 where there is no /proc.
+// It does not wait for the kernel: a figure that is old is renewed for later callers.
+func (l *linkLoad) sentPerSecond(now time.Duration) int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if elapsed := now - l.measuredAt; elapsed >= linkLoadEvery {
+		l.measuredAt = now
+		go l.measure(elapsed)
+	}
+	return l.perSecond
+}
+
+func (l *linkLoad) measure(elapsed time.Duration) {
+	var sent procfs.NetDev
+	if proc, err := procfs.NewDefaultFS(); err == nil {
+		sent, _ = proc.NetDev() // none, and so no load, on an error
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	var most uint64
+	for name, device := range sent {
+		if before, known := l.sent[name]; known && name != "lo" && device.TxBytes > before.TxBytes {
+			most = max(most, device.TxBytes-before.TxBytes)
+		}
+	}
+	l.sent, l.perSecond = sent, int64(float64(most)/elapsed.Seconds())
+}
