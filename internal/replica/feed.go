@@ -46,6 +46,7 @@ func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesR
 		open := r.read(q.Op, body, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
+			r.metrics.changesSent.Add(float64(len(changes.Events)))
 			if ended = reply.Code != shardapi.OK || found && !request.Follow || r.now() >= deadline; ended {
 				r.reply(q, reply)
 			} else if found {

@@ -10,6 +10,7 @@ import (
 // metrics are those that the replica updates as it works. The rest are read when scraped.
 type metrics struct {
 	sync, commit prometheus.Histogram
+	changesSent  prometheus.Counter
 }
 
 func (p *process) registerMetrics() metrics {
@@ -50,9 +51,11 @@ func (p *process) registerMetrics() metrics {
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
 	}
+	gauge("link_sent_bytes_per_second", "What this machine sends, for all its processes. Feeds move to where it is least.", func() int64 { return p.link.sentPerSecond(p.now()) })
 	return metrics{
-		sync:   histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),
-		commit: histogram("commit_seconds", "Time from a batch of writes reaching the leader to its answers."),
+		changesSent: factory.NewCounter(prometheus.CounterOpts{Name: "changes_sent_bytes_total", Help: "Changes sent to routers for their watches."}),
+		sync:        histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),
+		commit:      histogram("commit_seconds", "Time from a batch of writes reaching the leader to its answers."),
 	}
 }
 

@@ -58,6 +58,7 @@ type process struct {
 	witness wal.Witness
 	started time.Time
 	metrics metrics
+	link    linkLoad
 
 	diskReserve diskReserve
 

@@ -131,6 +131,9 @@ func (c *core) sendBeaconsLocked(all bool) {
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.BudgetBytes,
 	}
 	for r := range c.routers {
+		if beacon.SentPerSecond == 0 && r.conn.Remote() {
+			beacon.SentPerSecond = c.link.sentPerSecond(now)
+		}
 		if !all && r.beaconAt != 0 && now-r.beaconAt < beaconEvery {
 			continue
 		}
