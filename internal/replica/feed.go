@@ -5,13 +5,7 @@ import (
 	"time"
 
 	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
 )
-
-// gatherFor is the least time between the pages of a normal shard's feed while writes overlap. Each page wakes
-// a router's every connection that has a watcher of it, which costs more than its bytes. Leases cannot spare
-// the time, and a flood's pages are large already.
-const gatherFor = 4 * time.Millisecond
 
 // startChanges gives a request for changes a goroutine.
 func (r *reader) startChanges(q shardapi.ReadRequest) {
@@ -53,8 +47,8 @@ func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesR
 				reply.Code = shardapi.Partial
 				r.reply(q, reply)
 				r.conn.Flush()
-				if r.self.Shard.Class == topology.Normal && changes.Through > request.From && changes.Through == reply.Revision {
-					next += gatherFor
+				if changes.Through > request.From && changes.Through == reply.Revision {
+					next += r.self.Shard.Class.Policy().FeedGathering
 				}
 			}
 			request.From = max(request.From, changes.Through+1)

@@ -7,7 +7,7 @@ import (
 	"github.com/prometheus/procfs"
 )
 
-const linkLoadEvery = 200 * time.Millisecond
+const linkLoadEvery = 150 * time.Millisecond
 
 // A linkLoad measures how fast this machine sends, whichever process does. Routers choose by it where their feeds come from.
 type linkLoad struct {

@@ -127,13 +127,14 @@ type Beacon struct {
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
 	Bytes, BudgetBytes int64
+	SentPerSecond      int64 // the bytes that its whole machine sends
 }
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy)
-	b = codec.AppendInt(b, int64(n.Clock))
+	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
 	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
 }
 
@@ -143,7 +144,7 @@ func ParseBeacon(b []byte) (Beacon, error) {
 	n := Beacon{
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(),
-		Clock:    time.Duration(r.Int()),
+		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
 	}
 	return n, r.Err()

@@ -63,7 +63,7 @@ type lapse struct {
 func (c *Client) pickFeeder(r *routes, q Read) *replica {
 	offers := c.offers(r)
 	switch {
-	case len(offers) == 0 || c.options.Shard.Class == topology.Critical && !q.Bulk:
+	case len(offers) == 0 || c.options.Shard.Class.Policy().FedByLeader && !q.Bulk:
 		return r.fallback
 	case q.Bulk:
 		return c.feeder.idlest(offers, c.now())
@@ -176,14 +176,4 @@ func (f *feeder) judge(from *replica, reply shardapi.Reply, earlierRevision int6
 		f.lapses = map[*replica]lapse{}
 	}
 	f.lapses[from] = failed
-}
-
-// FeedSource returns the Raft ID of the replica that was last asked for new changes, or 0.
-func (c *Client) FeedSource() uint64 {
-	c.feeder.mu.Lock()
-	defer c.feeder.mu.Unlock()
-	if c.feeder.current == nil {
-		return 0
-	}
-	return c.feeder.current.id
 }

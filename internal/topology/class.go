@@ -9,11 +9,16 @@ type ClassPolicy struct {
 	// WaitsForFollower holds a leader to the speed of a slow follower that a failover would need.
 	// Other shards' writes matter more than a quick failover, so one bad disk must not slow them.
 	WaitsForFollower bool
+	// FedByLeader takes watches' changes from the leader, which has them first, however busy its link is.
+	FedByLeader bool
+	// FeedGathering is the least time between a feed's pages while writes overlap. Each page wakes every connection
+	// that has a watcher of it, which costs more than its bytes. Leases cannot spare the time, and a flood's pages are large already.
+	FeedGathering time.Duration
 }
 
 var classPolicies = map[Class]*ClassPolicy{
-	Critical: {WriteDelay: 3 * time.Millisecond},
-	Normal:   {WriteDelay: 15 * time.Millisecond},
+	Critical: {FedByLeader: true, WriteDelay: 3 * time.Millisecond},
+	Normal:   {FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond},
 	Bulk:     {WriteDelay: 15 * time.Millisecond, WaitsForFollower: true},
 }
 
