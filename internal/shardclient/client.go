@@ -51,6 +51,8 @@ type Options struct {
 	Queue   *admission.Queue[*Write] // the Client locks around it
 	// RestAfter, unless it is 0, makes the Client connect only when it is used, and hang up once unused for this long.
 	RestAfter time.Duration
+	// Keyless says that no call will name a key. The Client then claims none, and stays good after a split that Cluster does not show.
+	Keyless bool
 }
 
 // A View is what the Client last heard of its shard.
@@ -145,7 +147,11 @@ func (c *Client) now() time.Duration { return time.Since(c.started) }
 
 func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
 	cluster, shard := c.options.Cluster, c.options.Shard
-	return link.Hello{Cluster: cluster.ID, Shard: shard.Name, To: r.id, Purpose: purpose, Claim: string(cluster.Ownership(shard).Append(nil))}
+	hello := link.Hello{Cluster: cluster.ID, Shard: shard.Name, To: r.id, Purpose: purpose}
+	if !c.options.Keyless {
+		hello.Claim = string(cluster.Ownership(shard).Append(nil))
+	}
+	return hello
 }
 
 // update runs change under the lock, then tells callers of the writes that it ended.
