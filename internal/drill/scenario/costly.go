@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -26,6 +27,8 @@ type costlyLoad struct {
 	// budget is the shard's, in bytes. If the load fills it, the offender must be refused.
 	budget func(*plan.Plan) float64
 	fills  bool
+	// processMiB is the most memory that any router or replica should need; 0 for usualMiB.
+	processMiB int64
 }
 
 type (
@@ -35,8 +38,7 @@ type (
 
 const (
 	bystanderRate = 10
-	// processLimit is the most memory that any router or replica should need under these loads, whose shards hold little.
-	processLimit = 1536 << 20
+	usualMiB      = 768
 )
 
 // CostlyPrefix begins the names of the scenarios in which one client is costly.
@@ -44,6 +46,7 @@ const CostlyPrefix = "costly-"
 
 func costlyLoads() (scenarios []Scenario) {
 	const leaseBytes, podBytes, createRate, podRate, grantRate = 700, 7000, 10_000, 1000, 100_000
+	fixed := func(bytes float64) func(*plan.Plan) float64 { return func(*plan.Plan) float64 { return bytes } }
 	// filling returns a budget that a load fills a third of the way into the flood.
 	filling := func(heldPerNode, bytesPerSecond float64) func(*plan.Plan) float64 {
 		return func(p *plan.Plan) float64 {
@@ -67,12 +70,12 @@ func costlyLoads() (scenarios []Scenario) {
 		{name: "stale-swaps", about: "200 callers lose a swap of a 1.5 MB lease, and read it back", resource: plan.Leases, callers: 200, calls: staleSwaps},
 		{
 			name: "lease-rewrites", about: "50 callers put a 1.5 MB lease with --ignore-value",
-			resource: plan.Leases, callers: 50, calls: rewrites(plan.Leases, largestValue),
+			resource: plan.Leases, callers: 50, calls: rewrites(plan.Leases, largestValue), budget: fixed(128 << 20),
 		},
 		{
 			name: "history", about: "200 callers put a 1 MB value with --ignore-value",
 			resource: plan.ConfigMaps, callers: 200, calls: rewrites(plan.ConfigMaps, 1e6), bystander: smallPuts(plan.ConfigMaps),
-			budget: func(*plan.Plan) float64 { return 256 << 20 },
+			budget: fixed(256 << 20),
 		},
 		{
 			name: "empty-leases", about: "100,000 TTL leases a second are granted, and no key uses them",
@@ -80,11 +83,11 @@ func costlyLoads() (scenarios []Scenario) {
 		},
 		{
 			name: "unread-watches", about: "6,000 watches from a past revision are never read",
-			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists,
+			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists, processMiB: 512,
 		},
 		{
 			name: "unread-lists", about: "one client sends 1,000 lists and reads nothing",
-			resource: plan.ConfigMaps, callers: 1000, held: true, calls: unreadLists, bystander: lists,
+			resource: plan.ConfigMaps, callers: 1000, held: true, calls: unreadLists, bystander: lists, processMiB: 1024,
 		},
 		{
 			name: "pods", about: "a Deployment fills the pod shard, and its first pods must still be marked and deleted",
@@ -129,6 +132,7 @@ func (l costlyLoad) scenario() Scenario {
 	}
 	s.Judge = func(r *report.Report) {
 		judgeCostly(r)
+		checkLargestProcess(r, cmp.Or(l.processMiB, usualMiB))
 		if refused := r.Flows[record.Offender].Refused; l.fills {
 			r.Check(report.Target, "the offender is refused", fmt.Sprint(refused, " times"), refused > 0)
 		}
@@ -146,6 +150,9 @@ func shapeCostly(p *plan.Plan) {
 
 func judgeCostly(r *report.Report) {
 	r.CheckShare(report.Target, "lease renewals stored", r.Flows[record.Leases].Success, 0.9999)
+}
+
+func checkLargestProcess(r *report.Report, limitMiB int64) {
 	var largest string
 	processes := r.Seconds.Store()
 	for name, usage := range processes {
@@ -154,7 +161,7 @@ func judgeCostly(r *report.Report) {
 		}
 	}
 	if bytes := processes[largest].ResidentBytes; largest != "" {
-		r.Check(report.Target, fmt.Sprintf("no process above %d MiB", processLimit>>20), fmt.Sprintf("%s: %d MiB", largest, bytes>>20), bytes <= processLimit)
+		r.Check(report.Target, fmt.Sprintf("no process above %d MiB", limitMiB), fmt.Sprintf("%s: %d MiB", largest, bytes>>20), bytes>>20 <= limitMiB)
 	}
 }
 
