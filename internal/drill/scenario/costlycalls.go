@@ -162,11 +162,11 @@ func unreadLists(p *plan.Plan) (setup, call) {
 }
 
 func unreadWatches(p *plan.Plan) (setup, call) {
-	revisions := make([]int64, listedValues) // more than a router keeps
+	revisions := make([]int64, 40)
 	store, all := longList(p, "offender", len(revisions), largestValue, func(i int, revision int64) { revisions[i] = revision })
 	return store, func(ctx context.Context, s actor.Store, n int) error {
 		return sendOnly(ctx, s, pb.Watch_Watch_FullMethodName, true, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
-			CreateRequest: &pb.WatchCreateRequest{Key: all.Key, RangeEnd: all.RangeEnd, StartRevision: revisions[n%listedValues]},
+			CreateRequest: &pb.WatchCreateRequest{Key: all.Key, RangeEnd: all.RangeEnd, StartRevision: revisions[n%len(revisions)]},
 		}})
 	}
 }
