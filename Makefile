@@ -51,7 +51,7 @@ dist/%: NAME = keyspace-$(VERSION)-$*
 dist/%:
 	mkdir -p dist/$(NAME)
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
-		go build -trimpath -ldflags '-X main.release=$(VERSION)' -o dist/$(NAME)/keyspace ./cmd/keyspace
+		go build -trimpath -ldflags '-X keyspace/internal/build.release=$(VERSION)' -o dist/$(NAME)/keyspace ./cmd/keyspace
 	cp -R LICENSE $(wildcard README.md docs) deploy dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)

@@ -37,7 +37,8 @@ var mayImport = map[string]string{
 	"router":      "fanout rpc traffic",
 
 	// Running and operating a cluster.
-	"host":      "replica",
+	"build":     "link",
+	"host":      "build replica",
 	"kubeflags": "topology",
 	"leasecopy": "shardclient",
 	"split":     "shardclient",

@@ -13,8 +13,10 @@ func restartCommand() *cobra.Command {
 		Short: "Restart, one at a time, the processes whose program has been replaced",
 		Args:  cobra.NoArgs,
 	}
-	all := cmd.Flags().Bool("all", false, "restart those that are up to date too")
+	var o rolling.RestartOptions
+	cmd.Flags().BoolVar(&o.All, "all", false, "restart those that are up to date too")
+	cmd.Flags().BoolVar(&o.Together, "together", false, "restart at once those that cannot talk to the new program; their shards pause")
 	return onCluster(cmd, func(client *host.Client, _ []string) error {
-		return rolling.Restart(cmd.Context(), client, *all, cmd.OutOrStdout())
+		return rolling.Restart(cmd.Context(), client, o, cmd.OutOrStdout())
 	})
 }

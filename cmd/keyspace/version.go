@@ -2,14 +2,11 @@ package main
 
 import (
 	"fmt"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/spf13/cobra"
-)
 
-// release is set by `make dist`. Other builds take their version from the checkout.
-var release string
+	"keyspace/internal/build"
+)
 
 func versionCommand() *cobra.Command {
 	return &cobra.Command{
@@ -22,10 +19,4 @@ func versionCommand() *cobra.Command {
 	}
 }
 
-func version() string {
-	name := release
-	if info, ok := debug.ReadBuildInfo(); ok && name == "" {
-		name = info.Main.Version
-	}
-	return fmt.Sprintf("keyspace %s %s %s/%s", name, runtime.Version(), runtime.GOOS, runtime.GOARCH)
-}
+func version() string { return build.String() }

@@ -299,6 +299,11 @@ func TestRestartOntoANewProgram(t *testing.T) {
 	}
 
 	install("#!/bin/sh\nexit 1\n")
+	refused(t, c, "nothing was stopped", "restart", "--dir", c.Dir)
+	if !c.Status().Ready() {
+		t.Error("a program that does not run at all took a process down")
+	}
+	install("#!/bin/sh\n[ $1 = version ] && exec " + c.Executable + " version\nexit 1\n")
 	refused(t, c, "has not come back", "restart", "--dir", c.Dir)
 	down := 0
 	for _, p := range harness.Processes(c.Status()) {

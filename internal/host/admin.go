@@ -10,6 +10,7 @@ import (
 	"net/http/pprof"
 	"net/netip"
 	"net/url"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"keyspace/internal/build"
 	"keyspace/internal/trust"
 )
 
@@ -24,6 +26,11 @@ import (
 func (p *Process) addCommonRoutes() {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	this := build.This()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_build_info", Help: "Always 1. The labels name the build that the process runs.",
+		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(this.Protocol)},
+	}, func() float64 { return 1 }))
 	if p.Trust != nil {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keyspace_certificate_expiry_timestamp_seconds",
@@ -77,6 +84,7 @@ func answer(do func(*http.Request) (any, error)) http.HandlerFunc {
 
 // guard keeps monitors to metrics and health, and profiles, which show memory's content, to this machine.
 func guard(store *trust.Store, next http.Handler) http.Handler {
+	this := build.String()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
 		case path != "/metrics" && path != "/readyz" && path != "/livez" && !store.Allows(r.TLS, trust.Admin):
@@ -84,6 +92,7 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 		case strings.HasPrefix(path, "/debug/") && !fromThisMachine(r):
 			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
 		default:
+			w.Header().Set(buildHeader, this)
 			next.ServeHTTP(w, r)
 		}
 	})

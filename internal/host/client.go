@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"keyspace/internal/build"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -89,6 +90,14 @@ func (c *Client) Close() { c.http.CloseIdleConnections() }
 // Do sends a request to an admin address. Any status but success is an error
 // that holds the server's explanation. The caller closes the body.
 func (c *Client) Do(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := c.send(ctx, method, address, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func (c *Client) send(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
 	scheme := "http://"
 	if c.Trust != nil {
 		scheme = "https://"
@@ -106,12 +115,13 @@ func (c *Client) Do(ctx context.Context, method, address, path string, body io.R
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // as much as arrived
 		return nil, fmt.Errorf("%s%s: %s: %s", address, path, response.Status, strings.TrimSpace(string(text)))
 	}
-	return response.Body, nil
+	return response, nil
 }
 
 // Get decodes the JSON at a path into reply, unless that is nil.
 func (c *Client) Get(ctx context.Context, address, path string, reply any) error {
-	return c.call(ctx, http.MethodGet, address, path, nil, reply)
+	_, err := c.call(ctx, http.MethodGet, address, path, nil, reply)
+	return err
 }
 
 // Post sends request as JSON, and decodes the answer into reply unless that is nil.
@@ -120,27 +130,30 @@ func (c *Client) Post(ctx context.Context, address, path string, request, reply 
 	if err != nil {
 		return err
 	}
-	return c.call(ctx, http.MethodPost, address, path, bytes.NewReader(text), reply)
+	_, err = c.call(ctx, http.MethodPost, address, path, bytes.NewReader(text), reply)
+	return err
 }
 
-func (c *Client) call(ctx context.Context, method, address, path string, request io.Reader, reply any) error {
-	body, err := c.Do(ctx, method, address, path, request)
+// call also returns the build that answered.
+func (c *Client) call(ctx context.Context, method, address, path string, request io.Reader, reply any) (build.Info, error) {
+	response, err := c.send(ctx, method, address, path, request)
 	if err != nil {
-		return err
+		return build.Info{}, err
 	}
-	defer body.Close()
+	defer response.Body.Close()
 	if reply == nil {
-		_, err = io.Copy(io.Discard, body)
-		return err
+		_, err = io.Copy(io.Discard, response.Body)
+	} else {
+		err = json.NewDecoder(response.Body).Decode(reply)
 	}
-	return json.NewDecoder(body).Decode(reply)
+	return build.Parse(response.Header.Get(buildHeader)), err
 }
 
 // Report asks the process with that ID, at its admin address, what it runs with.
 func (c *Client) Report(ctx context.Context, id, address string) (report ProcessReport, err error) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	if err = c.Get(ctx, address, "/process", &report); err != nil {
+	if report.Build, err = c.call(ctx, http.MethodGet, address, "/process", nil, &report); err != nil {
 		return report, fmt.Errorf("%s does not answer: %w", id, err)
 	}
 	if report.ID != id {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"slices"
 
+	"keyspace/internal/build"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -18,6 +19,8 @@ const maxClusterFileBytes = 16 << 20
 // ClusterFile is what a supervisor's GET /cluster answers, and its POST /cluster takes.
 type ClusterFile struct {
 	Text string `json:"text"`
+	// The rest is only in the answer.
+	Build build.Info `json:"build"` // the supervisor's
 }
 
 // serveControl starts the supervisor's admin server, through which a running cluster is changed:
@@ -64,7 +67,7 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 
 func (l *Local) showCluster(*http.Request) (any, error) {
 	text, err := l.cluster.Encode()
-	return ClusterFile{string(text)}, err
+	return ClusterFile{Text: string(text), Build: build.This()}, err
 }
 
 func (l *Local) changeCluster(r *http.Request) (any, error) {

@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"keyspace/internal/build"
 	"keyspace/internal/topology"
 )
 
@@ -21,6 +22,10 @@ type ProcessReport struct {
 	// OldSettings and OldProgram say that a restart would change something.
 	OldSettings bool `json:"old_settings"`
 	OldProgram  bool `json:"old_program"`
+	// Build is what it runs, and Installed what a restart would. BadProgram says why that would not start.
+	Build      build.Info `json:"-"`
+	Installed  build.Info `json:"installed"`
+	BadProgram string     `json:"bad_program,omitempty"`
 }
 
 // A follower keeps a process in step with cluster.yaml. Replicas' moves take
@@ -89,6 +94,11 @@ func (f *follower) report() (ProcessReport, error) {
 		// A machine that has gained replicas has less memory for each.
 		OldSettings: settings(latest, f.self.id) != settings(started, f.self.id) || f.share(latest).BudgetBytes < f.share(started).BudgetBytes*9/10,
 	}
+	if report.Installed = build.This(); report.OldProgram {
+		if report.Installed, err = build.Of(f.site.Executable); err != nil {
+			report.BadProgram = err.Error()
+		}
+	}
 	if f.self.kind == Replica {
 		report.Peers = map[string]string{}
 		for _, r := range f.self.shard.Replicas {
@@ -108,7 +118,11 @@ func (f *follower) share(c *topology.Cluster) Share {
 // settings spells out what a process reads only when it starts.
 func settings(c *topology.Cluster, id string) string {
 	if r := c.Replica(id); r != nil {
-		return fmt.Sprintln(r.Address, r.Shard.Class, r.Shard.HistoryAge, r.Shard.BudgetBytes, len(r.Shard.Replicas))
+		parts := []any{r.Address, r.Shard.Class, r.Shard.HistoryAge, r.Shard.BudgetBytes, len(r.Shard.Replicas)}
+		for _, lender := range c.Lenders(r.Shard) { // it dials their replicas
+			parts = append(parts, len(lender.Replicas))
+		}
+		return fmt.Sprintln(parts...)
 	}
 	r := c.Router(id)
 	if r == nil {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
 	"slices"
 	"sync"
 	"syscall"
 	"time"
 
+	"keyspace/internal/build"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
@@ -52,11 +54,12 @@ type ShardStatus struct {
 // ProcessStatus is what replicas and routers have in common. PID and Argv are
 // known only on the process's own machine, and PID is 0 if it is not running.
 type ProcessStatus struct {
-	ID      string   `json:"id"`
-	Machine string   `json:"machine"`
-	PID     int      `json:"pid"`
-	Argv    []string `json:"argv"`
-	Admin   string   `json:"admin"`
+	ID         string   `json:"id"`
+	Machine    string   `json:"machine"`
+	PID        int      `json:"pid"`
+	Argv       []string `json:"argv"`
+	Admin      string   `json:"admin"`
+	build.Info          // empty unless it answers
 	// Problem says why the process is down, or what it waits for.
 	Problem string `json:"problem,omitempty"`
 }
@@ -119,6 +122,7 @@ func (c *Client) Describe(ctx context.Context) Status {
 		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
 	}
 	asking.Wait()
+	status.judgeProtocols()
 	return status
 }
 
@@ -204,7 +208,8 @@ func (c *Client) ask(ctx context.Context, m member, path string, reply any) Proc
 	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
 	defer cancel()
 	status := ProcessStatus{ID: m.id, Machine: m.machine.Name, Admin: m.admin, Argv: []string{}}
-	switch err := c.Get(ctx, m.admin, path, reply); {
+	var err error
+	switch status.Info, err = c.call(ctx, http.MethodGet, m.admin, path, nil, reply); {
 	case errors.Is(err, context.DeadlineExceeded):
 		status.Problem = "does not answer"
 	case errors.Is(err, syscall.ECONNREFUSED):

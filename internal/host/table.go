@@ -53,6 +53,9 @@ func (s Status) WriteTable(out io.Writer, all bool) error {
 		}
 	}
 	fmt.Fprintf(w, "\nRouters up: %d of %d. Unified port: %s\n", up, len(s.Routers), abridge(s.Endpoints, all))
+	if builds := s.builds(); builds != "" {
+		fmt.Fprintf(w, "Version: %s\n", builds)
+	}
 	writeProblems(w, problems, all)
 	s.writeAdvice(w, all)
 	return w.Flush()

@@ -25,7 +25,7 @@ func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, s
 	}
 	defer s.lock.Close()
 	before := s.cluster
-	if err := s.checkTarget(ctx, target); err != nil {
+	if err := cmp.Or(s.checkTarget(ctx, target), s.checkOneProtocol(ctx)); err != nil {
 		return err
 	}
 	// The first step moves no replica, and finishes a step that was interrupted.

@@ -18,20 +18,35 @@ import (
 // its lane goes. gRPC waits a second after a failed attempt.
 const reconnectTime = 1500 * time.Millisecond
 
+// RestartOptions widen what Restart does.
+type RestartOptions struct {
+	All      bool // restart the processes that are up to date too
+	Together bool // if the installed program speaks another protocol, restart at once all that speak the old one
+}
+
 // Restart restarts, one at a time, every process whose program file or settings
 // have changed since it started, or all of them. It stops at the first that does not come back.
-func Restart(ctx context.Context, client *host.Client, all bool, out io.Writer) error {
+func Restart(ctx context.Context, client *host.Client, o RestartOptions, out io.Writer) error {
 	s, err := begin(ctx, client, out)
 	if err != nil {
 		return err
 	}
 	defer s.lock.Close()
-	if err := s.restartWhere(ctx, func(r host.ProcessReport) bool { return all || r.OldProgram || r.OldSettings }); err != nil {
+	prepare := s.checkOneProtocol
+	if o.Together {
+		prepare = s.restartTogether
+	}
+	if err := prepare(ctx); err != nil {
+		return err
+	}
+	if err := s.restartWhere(ctx, func(r host.ProcessReport) bool { return o.All || r.OldProgram || r.OldSettings }); err != nil {
 		return err
 	}
 	for _, m := range s.cluster.Machines {
 		if s.running[m.Name] == nil {
 			s.say("%s does not answer, and was left out", m.Name)
+		} else if s.supervisors[m.Name].Build != s.installed {
+			s.say("the supervisor of %s still runs %s: restart its service, one machine at a time", m.Name, s.supervisors[m.Name].Build.Name())
 		}
 	}
 	s.say("every running process has its machine's program and settings")

@@ -19,6 +19,7 @@ import (
 	"slices"
 	"time"
 
+	"keyspace/internal/build"
 	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
@@ -31,6 +32,8 @@ const (
 	// how long a replica may take to load or copy its data.
 	safePatience     = 10 * time.Second
 	recoveryPatience = time.Hour
+	logPatience      = time.Minute     // for a replica to open its log
+	queuedPatience   = 5 * time.Minute // a supervisor restarts one process at a time
 
 	poll        = 100 * time.Millisecond
 	reportEvery = 5 * time.Second
@@ -45,11 +48,14 @@ type session struct {
 	// cluster is the newest file, and running has the one that each supervisor that answered runs.
 	cluster *topology.Cluster
 	running map[string]*topology.Cluster
+	// supervisors has what else each of those said.
+	supervisors map[string]host.ClusterFile
+	installed   build.Info // as the last census found
 }
 
 // begin takes the cluster's lock and finds out what is running.
 func begin(ctx context.Context, client *host.Client, out io.Writer) (*session, error) {
-	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}}
+	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}, supervisors: map[string]host.ClusterFile{}}
 	if err := s.survey(ctx, client.Cluster.Machines); err != nil {
 		return nil, err
 	}

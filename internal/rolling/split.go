@@ -24,6 +24,9 @@ func Split(ctx context.Context, client *host.Client, n topology.NewShard, out io
 		return err
 	}
 	defer s.lock.Close()
+	if err := s.checkOneProtocol(ctx); err != nil {
+		return err
+	}
 	if err := s.addShard(ctx, n); err != nil {
 		return err
 	}

@@ -40,7 +40,7 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 		if c.ID != s.client.Cluster.ID || c.Machine(m.Name) == nil {
 			return fmt.Errorf("%s answers for another cluster or machine than %s", m.AdminAddress, m.Name)
 		}
-		s.running[m.Name] = c
+		s.running[m.Name], s.supervisors[m.Name] = c, files[i]
 		votes[c]++
 		if s.cluster == nil || c.Generation > s.cluster.Generation || c.Generation == s.cluster.Generation && votes[c] > votes[s.cluster] {
 			s.cluster = c

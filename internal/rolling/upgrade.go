@@ -1,0 +1,232 @@
+package rolling
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyspace/internal/build"
+	"keyspace/internal/host"
+	"keyspace/internal/replica"
+	"keyspace/internal/topology"
+)
+
+// A process is a replica or a router, and what it has said of itself.
+type process struct {
+	id      string
+	machine *topology.Machine
+	admin   string
+	shard   *topology.Shard // nil for a router
+	class   topology.Class  // for a router, that of the most important shard that it serves
+	report  host.ProcessReport
+}
+
+// A census is the processes that answer, on machines whose supervisors do.
+type census struct {
+	processes []*process
+	installed build.Info // the program that a process would start from
+}
+
+// takeCensus fails unless every machine has a program that runs, and all those speak one protocol.
+func (s *session) takeCensus(ctx context.Context) (c census, err error) {
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return s.running[p.machine.Name] == nil })
+	for _, p := range all {
+		asking.Go(func() error {
+			p.report, _ = s.client.Report(ctx, p.id, p.admin) // one that is down will start from what is installed
+			return nil
+		})
+	}
+	_ = asking.Wait()
+	c.processes = slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.id })
+
+	installed := map[string]build.Info{}
+	for _, p := range c.processes {
+		switch name, r := p.machine.Name, p.report; {
+		case r.BadProgram != "":
+			return c, fmt.Errorf("nothing was stopped, since on %s %s", name, r.BadProgram)
+		case r.Build.Protocol > 0:
+			installed[name] = r.Installed
+		case r.OldProgram: // it is too old to look, so this program is taken to be the one
+			installed[name] = cmp.Or(installed[name], build.This())
+		default:
+			installed[name] = cmp.Or(installed[name], r.Build)
+		}
+	}
+	names := slices.Sorted(maps.Keys(installed))
+	for _, name := range names {
+		if c.installed = installed[names[0]]; installed[name].Protocol != c.installed.Protocol {
+			return c, fmt.Errorf("nothing was stopped, since %s has %s installed and %s has %s, and those cannot talk to each other: install the same program on every machine",
+				names[0], c.installed.Name(), name, installed[name].Name())
+		}
+	}
+	s.installed = c.installed
+	return c, nil
+}
+
+func processesOf(c *topology.Cluster) (all []*process) {
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			all = append(all, &process{id: r.ID, machine: r.Machine, admin: r.AdminAddress, shard: shard, class: shard.Class})
+		}
+	}
+	for _, r := range c.Routers {
+		class := topology.Bulk
+		for _, shard := range c.Shards {
+			if byImportance(shard.Class, class) < 0 && slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Serves(shard) }) {
+				class = shard.Class
+			}
+		}
+		all = append(all, &process{id: r.ID, machine: r.Machine, admin: r.AdminAddress, class: class})
+	}
+	return all
+}
+
+// behind returns the processes that could not talk to one which was started now.
+func (c census) behind() ([]*process, error) {
+	behind := slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.report.Build.Protocol == c.installed.Protocol })
+	if i := slices.IndexFunc(behind, func(p *process) bool { return p.report.Build.Protocol > c.installed.Protocol }); i >= 0 {
+		return nil, fmt.Errorf("nothing was stopped, since %s runs %s, and %s is installed, which may not read its data: put the newer program back",
+			behind[i].id, behind[i].report.Build.Name(), c.installed.Name())
+	}
+	return behind, nil
+}
+
+// checkOneProtocol passes if processes can be started and restarted one at a time.
+func (s *session) checkOneProtocol(ctx context.Context) error {
+	c, err := s.takeCensus(ctx)
+	if err != nil {
+		return err
+	}
+	behind, err := c.behind()
+	if len(behind) > 0 {
+		return fmt.Errorf("nothing was stopped, since %d processes run %s, which cannot talk to the installed %s.\n"+
+			"`keyspace restart --together` restarts them at once. Critical shards go first and are back in seconds; the others wait until they have read their data",
+			len(behind), behind[0].report.Build.Name(), c.installed.Name())
+	}
+	return err
+}
+
+// restartTogether takes every process to the installed program's protocol.
+func (s *session) restartTogether(ctx context.Context) error {
+	c, err := s.takeCensus(ctx)
+	if err != nil {
+		return err
+	}
+	behind, err := c.behind()
+	if err != nil || len(behind) == 0 {
+		return err
+	}
+	for _, shard := range s.cluster.Shards {
+		if up := len(slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.shard != shard })); up <= len(shard.Replicas)/2 {
+			return fmt.Errorf("nothing was stopped, since only %d of the %d replicas of %s can be restarted: start the others' machines", up, len(shard.Replicas), shard.Name)
+		}
+	}
+	if len(behind) == len(c.processes) {
+		if behind, err = s.tryOnOne(ctx, behind, c.installed); err != nil {
+			return err
+		}
+	}
+	// From here on an interruption would only leave the cluster down for longer.
+	began, steady := time.Now(), context.WithoutCancel(ctx)
+	var failures error
+	for _, class := range []topology.Class{topology.Critical, topology.Normal, topology.Bulk} {
+		// Routers go first, while their shards can still answer the calls in progress.
+		for _, routers := range []bool{true, false} {
+			failures = errors.Join(failures, s.restartAtOnce(steady, slices.DeleteFunc(slices.Clone(behind), func(p *process) bool {
+				return p.class != class || (p.shard == nil) != routers
+			})))
+		}
+	}
+	if failures != nil {
+		return fmt.Errorf("run the command again for the rest: %w", failures)
+	}
+	return s.awaitUpgraded(ctx, behind, c.installed, began)
+}
+
+// tryOnOne restarts a follower that its shard can spare, to see that the new program reads the data. It returns the other processes.
+func (s *session) tryOnOne(ctx context.Context, all []*process, want build.Info) ([]*process, error) {
+	for _, p := range slices.SortedStableFunc(slices.Values(all), func(a, b *process) int { return byImportance(b.class, a.class) }) {
+		if p.shard == nil || len(p.shard.Replicas) == 1 {
+			continue
+		}
+		shard := s.client.DescribeShard(ctx, p.shard)
+		own := func(r host.ReplicaStatus) bool { return r.ID == p.id && r.Role == replica.RoleFollower }
+		if !slices.ContainsFunc(shard.Replicas, own) || checkSpare(shard, p.id, p.report.Peers) != nil {
+			continue
+		}
+		if err := s.restart(ctx, p.id, p.machine, p.admin, "/status"); err != nil {
+			return nil, err
+		}
+		err := s.await(ctx, logPatience, func() error {
+			var status replica.Status
+			if err := s.ask(ctx, p.admin, "/status", &status); err != nil || status.LogClosed {
+				return cmp.Or(err, errors.New(status.Waiting))
+			}
+			return s.checkRuns(ctx, p, want)
+		})
+		if err != nil {
+			return nil, fmt.Errorf("%s does not work with the new program, and nothing else was touched: %w", p.id, err)
+		}
+		return slices.DeleteFunc(all, func(other *process) bool { return other == p }), nil
+	}
+	return all, nil
+}
+
+func (s *session) checkRuns(ctx context.Context, p *process, want build.Info) error {
+	report, err := s.client.Report(ctx, p.id, p.admin)
+	if err == nil && report.Build.Protocol != want.Protocol {
+		return fmt.Errorf("%s has come back as %s: use the program that is installed on %s for this command", p.id, report.Build.Name(), p.machine.Name)
+	}
+	return err
+}
+
+// restartAtOnce returns when the old processes have ended.
+func (s *session) restartAtOnce(ctx context.Context, processes []*process) error {
+	errs := make([]error, len(processes))
+	var telling sync.WaitGroup
+	for i, p := range processes {
+		s.say("restarting %s on %s", p.id, p.machine.Name)
+		telling.Go(func() {
+			ctx, cancel := context.WithTimeout(ctx, queuedPatience)
+			defer cancel()
+			errs[i] = s.client.Post(ctx, s.supervisor(p.machine.Name), "/restart?id="+url.QueryEscape(p.id), nil, nil)
+		})
+	}
+	telling.Wait()
+	return errors.Join(errs...)
+}
+
+func (s *session) awaitUpgraded(ctx context.Context, restarted []*process, want build.Info, began time.Time) error {
+	for _, p := range restarted {
+		if err := s.await(ctx, safePatience, func() error { return s.checkRuns(ctx, p, want) }); err != nil {
+			return fmt.Errorf("see logs/%s.stderr on %s: %w", p.id, p.machine.Name, err)
+		}
+	}
+	for _, shard := range slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) }) {
+		err := s.await(ctx, recoveryPatience, func() error {
+			status := s.client.DescribeShard(ctx, shard)
+			if status.Committing {
+				return nil
+			}
+			if i := slices.IndexFunc(status.Replicas, func(r host.ReplicaStatus) bool { return !r.Voting() }); i >= 0 {
+				return fmt.Errorf("%s is %s: %s", status.Replicas[i].ID, status.Replicas[i].Role, status.Replicas[i].Problem)
+			}
+			return fmt.Errorf("%s has no leader", shard.Name)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	s.say("every shard commits again, after %v", time.Since(began).Round(10*time.Millisecond))
+	return nil
+}
