@@ -11,16 +11,17 @@ import (
 // also import what those may, and a directory's subpackages count as it.
 var mayImport = map[string]string{
 	// Parts that know nothing of the store.
-	"codec":  "",
-	"faults": "",
-	"tlsio":  "",
-	"rpc":    "tlsio",
-	"trust":  "",
-	"disk":   "faults",
+	"codec":   "",
+	"packing": "codec",
+	"faults":  "",
+	"tlsio":   "",
+	"rpc":     "tlsio",
+	"trust":   "",
+	"disk":    "faults",
 
 	// What routers and replicas agree on.
 	"shardapi":  "codec",
-	"etcdwire":  "shardapi",
+	"etcdwire":  "packing shardapi",
 	"admission": "etcdwire",
 	"traffic":   "admission",
 	"topology":  "admission trust",
