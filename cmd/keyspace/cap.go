@@ -19,7 +19,7 @@ func capCommand() *cobra.Command {
 		Use:   "cap NAMESPACE",
 		Short: "Limit or block a namespace's writes for a time",
 		Long: "Limit or block a namespace's puts on every router, for a time.\n" +
-			"Reads, deletes and the critical level, which has the node leases, are never capped.",
+			"Reads and deletes are never capped, nor are renewals of the node leases and leader elections that exist.",
 		Example: "  keyspace cap shop --shard events --rate 100 --for 30m\n  keyspace cap shop --shard events --lift\n  keyspace cap shop --flowschema | kubectl apply -f -",
 		Args:    exactArgs(1),
 	}
@@ -42,6 +42,9 @@ func capCommand() *cobra.Command {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%q may put %d keys a second for the next %v.\n", limit.Namespace, limit.PerSecond, limit.For)
+		if limit.Namespace == "kube-node-lease" || limit.Namespace == "kube-system" {
+			fmt.Fprintln(cmd.OutOrStdout(), "Renewals of its Leases are never capped. New Leases are, such as that of a node that joins.")
+		}
 		return nil
 	}))
 }

@@ -8,8 +8,8 @@ import (
 
 const (
 	roomTurns = 4
-	// A payer that has written less than this in about the last second is quiet.
-	quietBytes = 512 << 10
+	// A payer that has written less than this in about the last second is quiet, if that is a small part of what is left.
+	quietBytes, quietParts = 512 << 10, 32
 	// One that has asked for more TTL leases than this in about ten seconds is busy.
 	busyGrants = 100
 )
@@ -32,11 +32,11 @@ func NewTurnover() *Turnover {
 }
 
 // Ample reports whether no writer could run short, so that none need ask.
-func (r Room) Ample() bool { return r.Open > 4<<30 }
+func (r Room) Ample() bool { return r.Open > 1<<30 }
 
 // Allow says whether a payer may write so many bytes, and counts them if so.
 func (t *Turnover) Allow(now time.Duration, payer Flow, bytes int64, room Room) (retryAfter time.Duration, ok bool) {
-	most := max(roomTurns*room.Open, min(room.Quiet, quietBytes))
+	most := max(roomTurns*room.Open, min(room.Quiet/quietParts, quietBytes))
 	if !t.written.addWithin(now, payer, float64(bytes), float64(most)) {
 		return jitter(time.Second), false
 	}

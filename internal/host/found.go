@@ -32,7 +32,12 @@ func (s *site) found(founder Founder) error {
 	if err := s.dir.writeFile(mark, nil); err != nil {
 		return err
 	}
-	if err := errors.Join(os.RemoveAll(s.dir.path("data")), s.dir.create()); err != nil {
+	// The folder itself stays, since it may be a disk of its own.
+	abandoned, err := os.ReadDir(s.dir.path("data"))
+	for _, entry := range abandoned {
+		err = errors.Join(err, os.RemoveAll(s.dir.dataDir(entry.Name())))
+	}
+	if err != nil {
 		return err
 	}
 	for _, m := range s.members() {

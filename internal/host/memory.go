@@ -70,7 +70,7 @@ func measureMachine(d dir) (capacity, error) {
 		return capacity{}, err
 	}
 	var disk syscall.Statfs_t
-	if err := syscall.Statfs(string(d), &disk); err != nil {
+	if err := syscall.Statfs(d.path("data"), &disk); err != nil {
 		return capacity{}, err
 	}
 	return capacity{float64(memory), float64(disk.Blocks) * float64(disk.Bsize)}, nil

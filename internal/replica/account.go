@@ -42,8 +42,8 @@ func (c *core) historyCeiling(stats state.Stats) int64 {
 
 // room returns what is left of memory or of disk, whichever is less.
 func (c *core) room(stats state.Stats) admission.Room {
-	left, disk := c.historyCeiling(stats)-stats.HistoryBytes, c.account.disks.shard()
-	return admission.Room{Open: min(left-quietGraceBytes, disk.open), Quiet: min(left, disk.open+c.diskReserve.quiet)}
+	left, disk := c.historyCeiling(stats)-stats.HistoryBytes, c.account.disks.shard().forWriters(c.diskReserve)
+	return admission.Room{Open: min(left-quietGraceBytes, disk.Open), Quiet: min(left, disk.Quiet)}
 }
 
 // afford returns the refusal, if any, of a write that is not in doubt. A Put or Txn has been parsed.
@@ -61,6 +61,9 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	}
 	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body))
 	quote, stats := store.Quote(r), store.Stats()
+	if quote.Work >= shardapi.CostlyWork && quote.Work > 2*int64(w.Cost) {
+		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}
+	}
 	var firstPut []byte
 	for i := range r.Ops {
 		if put := &r.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) {

@@ -57,21 +57,28 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 // A diskRoom is how a replica stands with its disk.
 type diskRoom struct {
 	open     int64 // that its log may add, with its reserve and its next snapshot set aside
-	freeable int64 // that a snapshot and a compaction would add to that
+	freeable int64 // that a compaction and a snapshot would open to busy writers
+	snapshot int64 // about the size of the next
+}
+
+// forWriters returns the room in which writes are admitted. Busy writers leave the snapshot's size a second
+// time, since one that is being saved counts twice. They see a quarter, since news of a disk comes late.
+func (r diskRoom) forWriters(reserve diskReserve) admission.Room {
+	return admission.Room{Open: (r.open - r.snapshot) / 4, Quiet: r.open + reserve.quiet}
 }
 
 var ampleDisk = diskRoom{open: math.MaxInt64 / 2}
 
-func (r diskRoom) ample() bool { return admission.Room{Open: r.open}.Ample() && !r.tight() }
+func (r diskRoom) ample() bool { return r.forWriters(diskReserve{}).Ample() && !r.tight() }
 
 // tight reports whether it is time to free what can be.
-func (r diskRoom) tight() bool { return r.open < r.freeable }
+func (r diskRoom) tight() bool { return r.open-r.snapshot < r.freeable }
 
 // full reports whether waiting would bring no room.
-func (r diskRoom) full() bool { return r.open+r.freeable <= spareLogBytes }
+func (r diskRoom) full() bool { return r.open-r.snapshot+r.freeable <= spareLogBytes }
 
 func (r diskRoom) append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendInt(b, r.open), r.freeable)
+	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, r.open), r.freeable), r.snapshot)
 }
 
 // measureDisk returns the replica's room, and about the size of a snapshot of its keys alone.
@@ -85,7 +92,9 @@ func (c *core) measureDisk() (room diskRoom, keyBytes int64) {
 	if !leanPromises(stats) {
 		next = min(stats.Used()+stats.HistoryBytes, replaced)
 	}
-	return diskRoom{open: (free-c.diskReserve.floor)/c.diskReserve.mates - next, freeable: sizes.Total + next - 2*keyBytes}, keyBytes
+	return diskRoom{
+		open: (free-c.diskReserve.floor)/c.diskReserve.mates - next, freeable: sizes.Total - keyBytes + 2*(next-keyBytes), snapshot: next,
+	}, keyBytes
 }
 
 // shareDiskRoom tells the other replicas of a disk that is not ample, and reports whether any is known.
@@ -107,7 +116,7 @@ func (c *core) shareDiskRoom() (short bool) {
 
 func (c *core) hearDiskRoom(from uint64, payload []byte) {
 	r := codec.NewReader(payload)
-	if room := (diskRoom{open: r.Int(), freeable: r.Int()}); r.Err() == nil {
+	if room := (diskRoom{open: r.Int(), freeable: r.Int(), snapshot: r.Int()}); r.Err() == nil {
 		c.account.disks.note(from, room, c.now())
 	}
 }
