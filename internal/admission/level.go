@@ -87,14 +87,14 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 
 	full := l.items >= maxItems || l.cost >= maxCost
 	if full || l.impatient && len(l.waiting) >= crowdFlows && l.items >= len(l.waiting)*5/4 {
-		l.overloadedUntil = now + overloadMemory
+		l.overload(now)
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
 	switch {
 	case flooding && (full || float64(f.cost) > f.served*float64(floodQueue)/float64(l.memory(now))),
 		full && f.cost*int64(len(l.waiting)) >= l.cost, // it holds an equal part already
 		l.items >= 2*maxItems || l.cost >= 2*maxCost:
-		l.refused(now)
+		l.overload(now)
 		return false
 	}
 	if f.push(waiter[T]{item: item, cost: cost, since: now, flooded: flooding}); f.len() == 1 {
@@ -105,10 +105,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	return true
 }
 
-func (l *level[T]) refused(now time.Duration) {
-	l.overloadedUntil = now + overloadMemory
-	l.stats.Refused++
-}
+func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overloadMemory }
 
 func (l *level[T]) pop(now time.Duration) waiter[T] {
 	l.age(now)
@@ -158,7 +155,7 @@ func (l *level[T]) shed(now, patience, floodQueue time.Duration, refuse func(T))
 	}
 	for _, f := range slices.Clone(l.waiting) {
 		for expired(f) {
-			l.refused(now)
+			l.overload(now)
 			refuse(l.remove(f).item)
 		}
 	}
@@ -191,7 +188,7 @@ func (l *level[T]) age(now time.Duration) {
 		l.grownFor = 0
 	}
 	if l.costBefore = l.cost; l.impatient && l.grownFor >= growingPeriods {
-		l.overloadedUntil = now + overloadMemory
+		l.overload(now)
 	}
 	if l.period/flowMemory != before/flowMemory {
 		for id, f := range l.flows {

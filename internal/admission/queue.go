@@ -107,10 +107,11 @@ func (q *Queue[T]) Flows() (n int) {
 
 // LevelStats describes one level of a Queue.
 type LevelStats struct {
-	Waiting         int           // items
-	Served, Refused uint64        // items so far
-	Waited          time.Duration // the sum of the waits of those served
-	Overloaded      bool
+	Waiting    int           // items
+	Served     uint64        // items so far
+	Waited     time.Duration // the sum of the waits of those served
+	Overloaded bool
+	LimitedBy  string // what its items wait for. Only the queue's owner knows
 }
 
 // Stats describes each level.

@@ -23,7 +23,6 @@ import (
 	"time"
 
 	"keyspace/internal/netpace"
-	"keyspace/internal/topology"
 )
 
 // A Kind says what a frame holds. Kind 0 is the link's own.
@@ -79,8 +78,8 @@ func newConn(socket, stream net.Conn) *Conn {
 	return c
 }
 
-// Pace has this end keep out of the way of critical traffic, as far as that class should.
-func (c *Conn) Pace(class topology.Class) { c.pacer.Store(netpace.New(c.socket, class)) }
+// Pace has this end keep out of the way of critical traffic, as far as its priority says.
+func (c *Conn) Pace(p netpace.Priority) { c.pacer.Store(netpace.New(c.socket, p)) }
 
 // Send queues a frame and has it written at once. Payload appends the frame's
 // payload to its argument. On a closed connection the frame is dropped.

@@ -4,8 +4,6 @@ import (
 	"math"
 	"slices"
 	"time"
-
-	"keyspace/internal/topology"
 )
 
 // Rates are in bytes a second.
@@ -49,15 +47,14 @@ const (
 
 // A sample is what TCP knows of a socket.
 type sample struct {
-	acknowledged, received uint64 // bytes, ever
+	acknowledged           uint64 // bytes, ever
 	inFlight, segmentBytes float64
 	roundTrip, shortest    time.Duration
 	stale                  bool // nothing was acknowledged since the last, so roundTrip is old
 }
 
-// A governor chooses the limit for one direction of a socket.
+// A governor chooses the limit for a socket.
 type governor struct {
-	inbound   bool
 	tolerated time.Duration // of queue
 	floor     float64
 
@@ -71,12 +68,12 @@ type governor struct {
 	sinceCut, calm, floored, slow int
 }
 
-// newGovernor has a bulk socket give way before a normal one, and further.
-func newGovernor(class topology.Class, inbound bool) governor {
-	if class == topology.Bulk {
-		return governor{inbound: inbound, tolerated: 2 * time.Millisecond, floor: 2e6, limit: unlimited}
+// newGovernor has a Spare socket give way before a Steady one, and further.
+func newGovernor(p Priority) governor {
+	if p == Spare {
+		return governor{tolerated: 2 * time.Millisecond, floor: 2e6, limit: unlimited}
 	}
-	return governor{inbound: inbound, tolerated: 4 * time.Millisecond, floor: 16e6, limit: unlimited}
+	return governor{tolerated: 5 * time.Millisecond, floor: 16e6, limit: unlimited}
 }
 
 // step takes a sample and the rate since the one before, and reports whether the limit has changed.
@@ -106,14 +103,11 @@ func (g *governor) queueIn(s sample) time.Duration {
 	timeFor := func(bytes float64) time.Duration {
 		return time.Duration(bytes / max(g.rate, g.floor) * float64(time.Second))
 	}
-	trip := s.roundTrip
-	if !g.inbound {
-		if s.inFlight <= fewSegments*s.segmentBytes {
-			return 0
-		}
-		// TCP's average remembers a late acknowledgement for a while. What is in flight does not.
-		trip = min(trip, timeFor(s.inFlight))
+	if s.inFlight <= fewSegments*s.segmentBytes {
+		return 0
 	}
+	// TCP's average remembers a late acknowledgement for a while. What is in flight does not.
+	trip := min(s.roundTrip, timeFor(s.inFlight))
 	return max(trip-s.shortest-timeFor(pairedSegments*s.segmentBytes), 0)
 }
 
@@ -145,12 +139,3 @@ func (g *governor) giveWay(queue, roundTrip time.Duration) {
 }
 
 func (g *governor) busy() bool { return g.slow < restSteps }
-
-// window returns the bytes in flight at which a peer sends at the limit, once the queue is as long as is tolerated.
-func (g *governor) window(s sample) int {
-	const widest = 1 << 30
-	if g.limit == unlimited {
-		return widest
-	}
-	return int(min(max(g.limit*(s.shortest+g.foreign+g.tolerated).Seconds(), pairedSegments*s.segmentBytes), widest))
-}

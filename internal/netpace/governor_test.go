@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"keyspace/internal/topology"
 )
 
 const (
@@ -30,10 +28,9 @@ type hop struct {
 
 // A flow is a model of a socket. As TCP does, it sends until a megabyte is in flight.
 type flow struct {
-	class       topology.Class
+	priority    Priority
 	demand      float64 // 0 for all that it can send
 	from, until time.Duration
-	client      bool // it is held by its window and not by its rate
 
 	governor
 	sample
@@ -52,7 +49,7 @@ func (h hop) run(paced bool, flows ...flow) (time.Duration, []float64) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for i := range flows {
 		f := &flows[i]
-		f.governor, f.sample = newGovernor(f.class, f.client), sample{segmentBytes: 1448, shortest: h.roundTrip, roundTrip: h.roundTrip}
+		f.governor, f.sample = newGovernor(f.priority), sample{segmentBytes: 1448, shortest: h.roundTrip, roundTrip: h.roundTrip}
 		if f.until == 0 {
 			f.until = length
 		}
@@ -112,9 +109,6 @@ func (f *flow) send(now time.Duration) float64 {
 		f.backlog = 1 << 20
 	}
 	room := min(1<<20-f.inFlight, f.limit*tick.Seconds())
-	if f.client {
-		room = float64(min(1<<20, f.window(f.sample))) - f.inFlight
-	}
 	bytes := max(min(f.backlog, room), 0)
 	f.backlog, f.inFlight = f.backlog-bytes, f.inFlight+bytes
 	return bytes
@@ -130,18 +124,17 @@ func sum(rates []float64) (total float64) {
 var gigabit = hop{capacity: 125e6, roundTrip: ms}
 
 func TestAFullHopKeepsAShortQueue(t *testing.T) {
-	bulk, client := flow{class: topology.Bulk}, flow{class: topology.Bulk, client: true}
+	spare := flow{priority: Spare}
 	for _, c := range []struct {
 		name     string
 		hop      hop
 		flows    []flow
 		maxQueue time.Duration
 	}{
-		{"two senders", gigabit, []flow{bulk, bulk}, 6 * ms},
-		{"four", gigabit, slices.Repeat([]flow{bulk}, 4), 6 * ms},
-		{"twenty", gigabit, slices.Repeat([]flow{bulk}, 20), 12 * ms},
-		{"clients", gigabit, slices.Repeat([]flow{client}, 8), 8 * ms},
-		{"a quarter of the speed", hop{capacity: 30e6, roundTrip: ms}, []flow{bulk, bulk}, 10 * ms},
+		{"two senders", gigabit, []flow{spare, spare}, 6 * ms},
+		{"four", gigabit, slices.Repeat([]flow{spare}, 4), 6 * ms},
+		{"twenty", gigabit, slices.Repeat([]flow{spare}, 20), 12 * ms},
+		{"a quarter of the speed", hop{capacity: 30e6, roundTrip: ms}, []flow{spare, spare}, 10 * ms},
 	} {
 		t.Run(c.name, func(t *testing.T) {
 			unpaced, _ := c.hop.run(false, slices.Clone(c.flows)...)
@@ -155,7 +148,7 @@ func TestAFullHopKeepsAShortQueue(t *testing.T) {
 }
 
 func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
-	queue, rates := gigabit.run(true, flow{class: topology.Bulk}, flow{class: topology.Bulk}, flow{class: topology.Bulk, from: 20 * time.Second, until: 30 * time.Second})
+	queue, rates := gigabit.run(true, flow{priority: Spare}, flow{priority: Spare}, flow{priority: Spare, from: 20 * time.Second, until: 30 * time.Second})
 	t.Logf("queue p99 %v, rates %.0f", queue, rates)
 	if queue > 6*ms || rates[0]+rates[1] < 100e6 || rates[2] < 25e6 {
 		t.Fail()
@@ -163,21 +156,21 @@ func TestASnapshotGetsAShareAndGivesItBack(t *testing.T) {
 }
 
 func TestTheRateReturnsAfterADip(t *testing.T) {
-	_, rates := hop{capacity: 125e6, roundTrip: ms, dips: true}.run(true, flow{class: topology.Bulk}, flow{class: topology.Bulk})
+	_, rates := hop{capacity: 125e6, roundTrip: ms, dips: true}.run(true, flow{priority: Spare}, flow{priority: Spare})
 	if t.Logf("rates %.0f", rates); sum(rates) < 100e6 {
 		t.Fail()
 	}
 }
 
 func TestTheRateReturnsAfterSeveralDips(t *testing.T) {
-	_, rates := hop{capacity: 125e6, roundTrip: ms, stutters: true}.run(true, flow{class: topology.Bulk}, flow{class: topology.Bulk})
+	_, rates := hop{capacity: 125e6, roundTrip: ms, stutters: true}.run(true, flow{priority: Spare}, flow{priority: Spare})
 	if t.Logf("rates %.0f", rates); sum(rates) < 0.8*105e6 { // of the hop's mean
 		t.Fail()
 	}
 }
 
-func TestBulkGivesWayToNormal(t *testing.T) {
-	_, rates := gigabit.run(true, flow{class: topology.Normal, demand: 60e6}, flow{class: topology.Bulk}, flow{class: topology.Bulk}, flow{class: topology.Bulk})
+func TestSpareGivesWayToSteady(t *testing.T) {
+	_, rates := gigabit.run(true, flow{priority: Steady, demand: 60e6}, flow{priority: Spare}, flow{priority: Spare}, flow{priority: Spare})
 	if rates[0] < 59e6 || sum(rates) < 100e6 {
 		t.Errorf("the rates are %.0f", rates)
 	}
@@ -189,14 +182,14 @@ func TestDelayThatIsNotOursCostsLittle(t *testing.T) {
 		"a standing queue": {capacity: 1250e6, roundTrip: ms, foreign: 6 * ms},
 		"a long way":       {capacity: 1250e6, roundTrip: 8 * ms},
 	} {
-		if _, rates := h.run(true, flow{class: topology.Bulk, demand: 100e6}); rates[0] < 95e6 {
+		if _, rates := h.run(true, flow{priority: Spare, demand: 100e6}); rates[0] < 95e6 {
 			t.Errorf("with %s, only %.0f of 100 MB/s were sent", name, rates[0]/1e6)
 		}
 	}
 }
 
 func TestAGovernorRestsOnlyWithoutALimit(t *testing.T) {
-	g := newGovernor(topology.Bulk, false)
+	g := newGovernor(Spare)
 	for range 20 {
 		g.step(sample{inFlight: 1 << 20, roundTrip: 20 * ms, shortest: ms}, 50e6)
 	}

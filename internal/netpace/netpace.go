@@ -4,8 +4,7 @@
 // TCP sends until the slowest hop has a queue of several round trips. A Pacer
 // watches a busy socket's round trip, which shows that queue wherever it is, and
 // has the kernel hold the socket to a rate at which it stays short. What then
-// waits in the sender holds back whoever makes it, and in the end admission.
-// A client does not pace itself, so the window that it is offered is narrowed in the same way.
+// waits in the sender holds back whoever makes it.
 // Each socket decides alone, and those that share a hop converge on equal rates.
 //
 // A Pacer may be used from any goroutine. It has one of its own only while its
@@ -13,38 +12,52 @@
 package netpace
 
 import (
-	"errors"
 	"net"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"keyspace/internal/topology"
 )
+
+// A Priority says when a socket gives way. It goes by what the socket carries, and not by whose that is.
+type Priority uint8
+
+// The priorities.
+const (
+	// Urgent traffic never gives way: a critical shard's, and writes on their way to a leader, which its credit bounds.
+	Urgent Priority = iota
+	// Steady traffic grows only with the writes that are stored, so nothing is gained by holding it up for long: logs and live feeds.
+	Steady
+	// Spare traffic would take any room there is: snapshots, lists, catching up, and all that clients can ask a router for.
+	Spare
+)
+
+var held atomic.Int64
+
+// Held returns how many of this process's sockets are being held back.
+func Held() int64 { return held.Load() }
 
 // wakeBytes of traffic start the watching.
 const wakeBytes = 256 << 10
 
 // A Pacer paces one socket. A nil Pacer leaves it alone.
 type Pacer struct {
-	socket  syscall.RawConn
-	class   topology.Class
-	inbound bool // the peer is paced too
+	socket   syscall.RawConn
+	priority Priority
 	// unwatched counts bytes since the watching last ended. It goes on while they are wakeBytes or more.
 	unwatched atomic.Int64
 }
 
-// New returns a Pacer for what is sent on a socket, or nil if that is critical or stays on this machine.
-func New(socket net.Conn, class topology.Class) *Pacer {
+// New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine.
+func New(socket net.Conn, priority Priority) *Pacer {
 	tcp, ok := socket.(*net.TCPConn)
-	if !ok || class == topology.Critical || !Remote(socket) {
+	if !ok || priority == Urgent || !Remote(socket) {
 		return nil
 	}
 	raw, err := tcp.SyscallConn()
 	if err != nil {
 		return nil // it is closed
 	}
-	return &Pacer{socket: raw, class: class}
+	return &Pacer{socket: raw, priority: priority}
 }
 
 // Remote reports whether a socket's two ends have different addresses, and so are taken to be on different machines.
@@ -54,7 +67,7 @@ func Remote(socket net.Conn) bool {
 	return here != there
 }
 
-// Count says that some bytes are about to be written, or have been read.
+// Count says that some bytes are about to be written.
 func (p *Pacer) Count(bytes int) {
 	if p == nil {
 		return
@@ -73,9 +86,10 @@ func (p *Pacer) Count(bytes int) {
 func (p *Pacer) watch() error {
 	ticker := time.NewTicker(stepEvery)
 	defer ticker.Stop()
-	out, in := newGovernor(p.class, false), newGovernor(p.class, true)
+	g, holding := newGovernor(p.priority), int64(0)
+	defer func() { held.Add(-holding) }()
 	last, err := inspect(p.socket)
-	for lastAt := time.Now(); err == nil && (out.busy() || p.inbound && in.busy()); {
+	for lastAt := time.Now(); err == nil && g.busy(); {
 		<-ticker.C
 		var s sample
 		if s, err = inspect(p.socket); err != nil {
@@ -84,29 +98,30 @@ func (p *Pacer) watch() error {
 		now := time.Now()
 		elapsed, sent := now.Sub(lastAt).Seconds(), float64(s.acknowledged-last.acknowledged)
 		s.stale = sent == 0
-		if out.step(s, sent/elapsed) {
-			err = limitRate(p.socket, out.limit)
+		if g.step(s, sent/elapsed) {
+			err = limitRate(p.socket, g.limit)
 		}
-		if p.inbound && in.step(s, float64(s.received-last.received)/elapsed) {
-			err = errors.Join(err, limitWindow(p.socket, in.window(s)))
+		held.Add(-holding)
+		if holding = 0; g.limit < burstiness*g.rate {
+			holding = 1
 		}
+		held.Add(holding)
 		last, lastAt = s, now
 	}
 	return err
 }
 
-// Listen has the connections that a listener accepts paced in both directions.
-func Listen(l net.Listener, class topology.Class) net.Listener { return listener{l, class} }
+// Listen has the connections that a listener accepts paced.
+func Listen(l net.Listener, priority Priority) net.Listener { return listener{l, priority} }
 
 type listener struct {
 	net.Listener
-	class topology.Class
+	priority Priority
 }
 
 func (l listener) Accept() (net.Conn, error) {
 	socket, err := l.Listener.Accept()
-	if pacer := New(socket, l.class); pacer != nil {
-		pacer.inbound = true
+	if pacer := New(socket, l.priority); pacer != nil {
 		return pacedConn{socket, pacer}, err
 	}
 	return socket, err
@@ -115,12 +130,6 @@ func (l listener) Accept() (net.Conn, error) {
 type pacedConn struct {
 	net.Conn
 	pacer *Pacer
-}
-
-func (c pacedConn) Read(b []byte) (int, error) {
-	n, err := c.Conn.Read(b)
-	c.pacer.Count(n)
-	return n, err
 }
 
 func (c pacedConn) Write(b []byte) (int, error) {

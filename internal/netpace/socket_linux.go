@@ -17,7 +17,7 @@ func inspect(socket syscall.RawConn) (sample, error) {
 		return sample{}, err
 	}
 	return sample{
-		acknowledged: info.Bytes_acked, received: info.Bytes_received, inFlight: float64(max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0)), segmentBytes: float64(info.Snd_mss),
+		acknowledged: info.Bytes_acked, inFlight: float64(max(int64(info.Bytes_sent-info.Bytes_retrans-info.Bytes_acked), 0)), segmentBytes: float64(info.Snd_mss),
 		roundTrip: time.Duration(info.Rtt) * time.Microsecond, shortest: time.Duration(info.Min_rtt) * time.Microsecond,
 	}, nil
 }
@@ -30,10 +30,5 @@ func limitRate(socket syscall.RawConn, bytesPerSecond float64) (err error) {
 	closed := socket.Control(func(fd uintptr) {
 		err = unix.SetsockoptUint64(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE, limit)
 	})
-	return cmp.Or(closed, err)
-}
-
-func limitWindow(socket syscall.RawConn, bytes int) (err error) {
-	closed := socket.Control(func(fd uintptr) { err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP, bytes) })
 	return cmp.Or(closed, err)
 }

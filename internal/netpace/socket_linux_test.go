@@ -6,20 +6,18 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/internal/topology"
-
 	"golang.org/x/sys/unix"
 )
 
 // connect returns a paced server's end and a client's. Another loopback address stands for another machine.
-func connect(t *testing.T, class topology.Class, from string) (server, client net.Conn) {
+func connect(t *testing.T, priority Priority, from string) (server, client net.Conn) {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer l.Close()
 	client, err = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", l.Addr().String())
 	must(t, err)
-	server, err = Listen(l, class).Accept()
+	server, err = Listen(l, priority).Accept()
 	must(t, err)
 	t.Cleanup(func() { _, _ = server.Close(), client.Close() })
 	return server, client
@@ -32,33 +30,31 @@ func must(t *testing.T, err error) {
 	}
 }
 
-func TestCriticalAndLocalSocketsAreLeftAlone(t *testing.T) {
-	for class, from := range map[topology.Class]string{topology.Critical: "127.0.0.2", topology.Bulk: "127.0.0.1"} {
-		server, _ := connect(t, class, from)
+func TestUrgentAndLocalSocketsAreLeftAlone(t *testing.T) {
+	for priority, from := range map[Priority]string{Urgent: "127.0.0.2", Spare: "127.0.0.1"} {
+		server, _ := connect(t, priority, from)
 		if _, plain := server.(*net.TCPConn); !plain {
-			t.Errorf("a %s socket from %s is paced", class, from)
+			t.Errorf("a socket of priority %d from %s is paced", priority, from)
 		}
 	}
 }
 
 func TestTheKernelTakesLimitsAndLiftsThem(t *testing.T) {
-	server, _ := connect(t, topology.Bulk, "127.0.0.2")
+	server, _ := connect(t, Spare, "127.0.0.2")
 	socket := server.(pacedConn).pacer.socket
 	for limit, want := range map[float64]uint64{5e6: 5e6, unlimited: 1<<64 - 1} {
 		must(t, limitRate(socket, limit))
-		must(t, limitWindow(socket, 100_000))
 		must(t, socket.Control(func(fd uintptr) {
 			rate, _ := unix.GetsockoptUint64(int(fd), unix.SOL_SOCKET, unix.SO_MAX_PACING_RATE)
-			window, _ := unix.GetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_WINDOW_CLAMP)
-			if rate != want || window != 100_000 {
-				t.Errorf("a limit of %.0f gave a rate of %d and a window of %d", limit, rate, window)
+			if rate != want {
+				t.Errorf("a limit of %.0f gave a rate of %d", limit, rate)
 			}
 		}))
 	}
 }
 
 func TestWatchingEndsWhenASocketFallsQuiet(t *testing.T) {
-	server, client := connect(t, topology.Bulk, "127.0.0.2")
+	server, client := connect(t, Spare, "127.0.0.2")
 	go func() { _, _ = io.Copy(io.Discard, client) }()
 	pacer := server.(pacedConn).pacer
 	for range 2 {

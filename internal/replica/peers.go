@@ -11,6 +11,7 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
+	"keyspace/internal/netpace"
 	"keyspace/internal/topology"
 )
 
@@ -50,13 +51,14 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 	return conn, release, nil
 }
 
-// pace has a connection give way by the shard's class, except that snapshots and lists are never critical.
+// pace has a connection give way according to what it carries.
 func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
-	class := c.self.Shard.Class
-	if class == topology.Critical && (purpose == link.Snapshots || purpose == link.Bulk) {
-		class = topology.Normal
+	switch {
+	case purpose == link.Snapshots || purpose == link.Bulk:
+		conn.Pace(netpace.Spare)
+	case purpose != link.Writes && c.self.Shard.Class.Policy().GivesWay:
+		conn.Pace(netpace.Steady)
 	}
-	conn.Pace(class)
 }
 
 // admitPeer refuses the old self of a replica that has moved, which would be a

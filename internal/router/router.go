@@ -106,7 +106,10 @@ func Run(ctx context.Context, o Options) error {
 	for i, p := range r.self.Ports {
 		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
 		servers = append(servers, server)
-		group.Go(func() error { return server.Serve(netpace.Listen(listeners[i], r.self.Class)) })
+		if r.self.Class.Policy().GivesWay {
+			listeners[i] = netpace.Listen(listeners[i], netpace.Spare)
+		}
+		group.Go(func() error { return server.Serve(listeners[i]) })
 		group.Go(func() error {
 			<-ctx.Done()
 			drain, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTime)

@@ -140,7 +140,13 @@ func (c *Client) View() View {
 func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.writer.queue.Stats(c.now())
+	stats := c.writer.queue.Stats(c.now())
+	for i := range stats {
+		if stats[i].LimitedBy = c.writer.credit.slowest.String(); c.writer.leader == nil {
+			stats[i].LimitedBy = "no leader"
+		}
+	}
+	return stats
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.started) }
@@ -201,7 +207,6 @@ func (c *Client) keepHouse() {
 
 // listen takes beacons and answers from a replica until the connection ends.
 func (c *Client) listen(r *replica, conn *link.Conn) {
-	conn.Pace(c.options.Shard.Class)
 	defer c.update(func(now time.Duration) {
 		r.contact = contact{}
 		c.chooseRoutesLocked(now)

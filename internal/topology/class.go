@@ -9,6 +9,8 @@ type ClassPolicy struct {
 	// WaitsForFollower holds a leader to the speed of a slow follower that a failover would need.
 	// Other shards' writes matter more than a quick failover, so one bad disk must not slow them.
 	WaitsForFollower bool
+	// GivesWay paces its logs, feeds and replies on a busy network.
+	GivesWay bool
 	// FedByLeader takes watches' changes from the leader, which has them first, however busy its link is.
 	FedByLeader bool
 	// FeedGathering is the least time between a feed's pages while writes overlap. Each page wakes every connection
@@ -18,8 +20,8 @@ type ClassPolicy struct {
 
 var classPolicies = map[Class]*ClassPolicy{
 	Critical: {FedByLeader: true, WriteDelay: 3 * time.Millisecond},
-	Normal:   {FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond},
-	Bulk:     {WriteDelay: 15 * time.Millisecond, WaitsForFollower: true},
+	Normal:   {FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true},
+	Bulk:     {WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, GivesWay: true},
 }
 
 // Policy returns what the class means. It must not be changed.

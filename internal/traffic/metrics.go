@@ -6,23 +6,24 @@ import (
 	"keyspace/internal/admission"
 )
 
-type descriptions struct{ requests, latency, waiting, wait *prometheus.Desc }
+type descriptions struct{ requests, latency, waiting, overloaded, wait *prometheus.Desc }
 
 func describe(shard string) descriptions {
 	desc := func(name, help string, labels ...string) *prometheus.Desc {
 		return prometheus.NewDesc(name, help, labels, prometheus.Labels{"shard": shard})
 	}
 	return descriptions{
-		requests: desc("keyspace_requests_total", "Requests answered.", "level", "verb", "outcome"),
-		latency:  desc("keyspace_request_seconds", "Time in the router and shard of requests that succeeded.", "level", "kind"),
-		waiting:  desc("keyspace_queue_length", "Writes waiting in the fair queue.", "level"),
-		wait:     desc("keyspace_queue_wait_seconds", "Time that writes waited in the fair queue before they were sent.", "level"),
+		requests:   desc("keyspace_requests_total", "Requests answered.", "level", "verb", "outcome"),
+		latency:    desc("keyspace_request_seconds", "Time in the router and shard of requests that succeeded.", "level", "kind"),
+		waiting:    desc("keyspace_queue_length", "Writes waiting in the fair queue.", "level"),
+		overloaded: desc("keyspace_queue_overloaded", "1 while the fair queue refuses the flows that ask for more than their share.", "level"),
+		wait:       desc("keyspace_queue_wait_seconds", "Time that writes waited in the fair queue before they were sent.", "level"),
 	}
 }
 
 // Describe implements prometheus.Collector.
 func (m *Meter) Describe(out chan<- *prometheus.Desc) {
-	for _, desc := range []*prometheus.Desc{m.metrics.requests, m.metrics.latency, m.metrics.waiting, m.metrics.wait} {
+	for _, desc := range []*prometheus.Desc{m.metrics.requests, m.metrics.latency, m.metrics.waiting, m.metrics.overloaded, m.metrics.wait} {
 		out <- desc
 	}
 }
@@ -53,6 +54,11 @@ func (m *Meter) Collect(out chan<- prometheus.Metric) {
 			out <- level.latency[kind].metric(m.metrics.latency, name, kindNames[kind])
 		}
 		out <- prometheus.MustNewConstMetric(m.metrics.waiting, prometheus.GaugeValue, float64(queue.Waiting), name)
+		overloaded := 0.0
+		if queue.Overloaded {
+			overloaded = 1
+		}
+		out <- prometheus.MustNewConstMetric(m.metrics.overloaded, prometheus.GaugeValue, overloaded, name)
 		out <- prometheus.MustNewConstSummary(m.metrics.wait, queue.Served, queue.Waited.Seconds(), nil, name)
 	}
 }

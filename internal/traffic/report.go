@@ -11,18 +11,21 @@ import (
 const (
 	reportEvery = time.Second
 	logEvery    = 10 * time.Second
+
+	noticeableWait = time.Millisecond // on average
 )
 
 // A Report is about a second of one shard's traffic.
 type Report struct {
-	Shard    string            `json:"shard"`
-	Rates    [outcomes]float64 `json:"rates"` // per second, by Outcome
-	Writes   Histogram         `json:"writes"`
-	Reads    Histogram         `json:"reads"`
-	Waiting  int               `json:"waiting"`
-	Served   uint64            `json:"served"`    // writes that left the queue
-	Waited   time.Duration     `json:"waited_ns"` // the sum of their waits
-	Heaviest []*Tenant         `json:"heaviest"`
+	Shard     string            `json:"shard"`
+	Rates     [outcomes]float64 `json:"rates"` // per second, by Outcome
+	Writes    Histogram         `json:"writes"`
+	Reads     Histogram         `json:"reads"`
+	Waiting   int               `json:"waiting"`
+	Served    uint64            `json:"served"`               // writes that left the queue
+	Waited    time.Duration     `json:"waited_ns"`            // the sum of their waits
+	LimitedBy string            `json:"limited_by,omitempty"` // set if writes had to wait
+	Heaviest  []*Tenant         `json:"heaviest"`
 }
 
 // Shed returns the requests a second that were refused with a hint to retry.
@@ -43,6 +46,7 @@ func Merge(reports []Report) []Report {
 		for o, rate := range r.Rates {
 			sum.Rates[o] += rate
 		}
+		sum.LimitedBy = cmp.Or(sum.LimitedBy, r.LimitedBy)
 		sum.Writes.Add(r.Writes)
 		sum.Reads.Add(r.Reads)
 		sum.Waiting, sum.Served, sum.Waited = sum.Waiting+r.Waiting, sum.Served+r.Served, sum.Waited+r.Waited
@@ -59,18 +63,20 @@ func Merge(reports []Report) []Report {
 
 // totals are a meter's counts since it began.
 type totals struct {
-	at       time.Time
-	requests [outcomes]uint64
-	latency  [kinds]Histogram
-	waiting  int
-	served   uint64
-	waited   time.Duration
+	at        time.Time
+	requests  [outcomes]uint64
+	latency   [kinds]Histogram
+	waiting   int
+	served    uint64
+	waited    time.Duration
+	limitedBy string
 }
 
 func (m *Meter) totals() totals {
 	t := totals{at: time.Now()}
 	for i, queue := range m.queue() {
 		t.waiting, t.served, t.waited = t.waiting+queue.Waiting, t.served+queue.Served, t.waited+queue.Waited
+		t.limitedBy = cmp.Or(t.limitedBy, queue.LimitedBy)
 		level := &m.levels[i]
 		for verb := range level.requests {
 			for o := range t.requests {
@@ -99,6 +105,9 @@ func (m *Meter) cutReport() Report {
 	r := Report{
 		Shard: m.shard, Waiting: now.waiting, Served: now.served - before.served, Waited: now.waited - before.waited,
 		Heaviest: m.tenants.cut(seconds),
+	}
+	if r.Waiting > 0 && r.Served == 0 || r.Waited > time.Duration(r.Served)*noticeableWait {
+		r.LimitedBy = now.limitedBy
 	}
 	for o := range r.Rates {
 		r.Rates[o] = float64(now.requests[o]-before.requests[o]) / seconds
@@ -145,7 +154,7 @@ func logShedding(log *slog.Logger, r Report) {
 	if worst.Shed == 0 {
 		worst.Name = "(none of the heaviest)"
 	}
-	log.Warn("shedding requests", "shard", r.Shard, "most_shed", worst.Name, "its_shed_per_s", int(worst.Shed),
+	log.Warn("shedding requests", "shard", r.Shard, "limited_by", r.LimitedBy, "most_shed", worst.Name, "its_shed_per_s", int(worst.Shed),
 		"ok_per_s", int(r.Rates[OK]), "refused_per_s", int(r.Rates[Refused]),
 		"no_space_per_s", int(r.Rates[NoSpace]), "capped_per_s", int(r.Rates[Capped]))
 }

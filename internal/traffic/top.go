@@ -42,12 +42,12 @@ func writeShards(w io.Writer, shards []Report, rows int) {
 			return cmp.Compare(b.Rates[OK]+b.Shed()+b.failed(), a.Rates[OK]+a.Shed()+a.failed())
 		})[:rows]
 	}
-	fmt.Fprint(w, "SHARD\tOK/s\tREFUSED/s\tNO SPACE/s\tCAPPED/s\tFAILED/s\tWRITE P99\tREAD P99\tQUEUED\tQUEUE DELAY\n")
+	fmt.Fprint(w, "SHARD\tOK/s\tREFUSED/s\tNO SPACE/s\tCAPPED/s\tFAILED/s\tWRITE P99\tREAD P99\tQUEUED\tQUEUE DELAY\tLIMITED BY\n")
 	for _, r := range shards {
 		delay := r.Waited / time.Duration(max(r.Served, 1))
-		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%d\t%v\n", r.Shard,
+		fmt.Fprintf(w, "%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%d\t%v\t%s\n", r.Shard,
 			r.Rates[OK], r.Rates[Refused], r.Rates[NoSpace], r.Rates[Capped], r.failed(),
-			p99Cell(r.Writes), p99Cell(r.Reads), r.Waiting, delay.Round(100*time.Microsecond))
+			p99Cell(r.Writes), p99Cell(r.Reads), r.Waiting, delay.Round(100*time.Microsecond), printable(cmp.Or(r.LimitedBy, "-")))
 	}
 	fmt.Fprintln(w, more)
 }

@@ -93,7 +93,7 @@ func TestSeriesDoNotGrowWithTenants(t *testing.T) {
 			requests += metric.GetCounter().GetValue()
 		}
 	}
-	if series != outcomes+kinds+2 || requests != 1000 {
+	if series != outcomes+kinds+3 || requests != 1000 {
 		t.Errorf("%d series count %v requests", series, requests)
 	}
 }
