@@ -20,8 +20,8 @@ var mayImport = map[string]string{
 	"disk":    "faults",
 
 	// What routers and replicas agree on.
-	"shardapi":  "codec",
-	"etcdwire":  "packing shardapi",
+	"shardapi":  "packing",
+	"etcdwire":  "shardapi",
 	"admission": "etcdwire",
 	"traffic":   "admission",
 	"topology":  "admission trust",

@@ -97,6 +97,7 @@ func TestRecordCorpus(t *testing.T) {
 func record(t *testing.T, client *clientv3.Client, prefix, path string) {
 	last, err := client.Put(t.Context(), prefix+"end", "")
 	must(t, err)
+	must(t, os.MkdirAll(filepath.Dir(path), 0o700))
 	file, err := os.Create(path)
 	must(t, err)
 	out := bufio.NewWriter(file)

@@ -59,7 +59,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	default:
 		return shardapi.Reply{}
 	}
-	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body))
+	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body)+etcdwire.PlainSize(w.Command.Packed, true))
 	quote, stats := store.Quote(r), store.Stats()
 	if quote.Work >= shardapi.CostlyWork && quote.Work > 2*int64(w.Cost) {
 		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}

@@ -14,6 +14,7 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
+	"keyspace/internal/packing"
 	"keyspace/internal/state"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
@@ -47,7 +48,8 @@ type core struct {
 	readable       atomic.Bool
 	lastCheck      atomic.Pointer[Check]
 	tickedAt       atomic.Int64
-	compactTo      atomic.Int64 // a revision for the next entry to compact to, or 0
+	compactTo      atomic.Int64                       // a revision for the next entry to compact to, or 0
+	learned        atomic.Pointer[packing.Dictionary] // for the next entry to add, or nil
 
 	ctx     context.Context // ends when the core must close; its cause says why
 	fail    context.CancelCauseFunc
@@ -101,7 +103,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
-	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.balanceLoop, c.checkLoop} {
+	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.balanceLoop, c.checkLoop, c.learnLoop} {
 		c.spawn(loop)
 	}
 	for _, p := range c.peers {

@@ -200,6 +200,8 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 		own = c.firstOwnership()
 	} else if revision := c.compactTo.Swap(0); revision != 0 {
 		own = shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
+	} else if d := c.learned.Swap(nil); d != nil {
+		own = shardapi.Command{Op: shardapi.OpAddDictionary, Body: d.Bytes()}
 	}
 	return b, p.clock.Stamp(now), own
 }

@@ -126,7 +126,7 @@ func (r *reader) inTime(q shardapi.ReadRequest) bool {
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
-	r.readFor(state.Asker{MostWork: r.mostWork(q)}, q.Op, q.Body, func(reply shardapi.Reply) {
+	r.read(state.Asker{MostWork: r.mostWork(q), Dictionaries: q.Dictionaries}, q.Op, q.Body, func(reply shardapi.Reply) {
 		body := reply.Body
 		reply.Body = nil
 		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
@@ -145,11 +145,7 @@ func (r *reader) mostWork(q shardapi.ReadRequest) int64 {
 }
 
 // read lends use the state's reply, unless the connection closes before its turn.
-func (r *reader) read(op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
-	return r.readFor(state.Asker{}, op, body, use)
-}
-
-func (r *reader) readFor(asker state.Asker, op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
+func (r *reader) read(asker state.Asker, op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
 	slots := r.otherAnswers
 	if r.isQuick(op) {
 		slots = r.quickAnswers

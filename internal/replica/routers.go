@@ -102,11 +102,11 @@ func (in *intake) pass() {
 // check decides whether a write may enter the log.
 func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	op := w.Command.Op
-	if !op.IsWrite() || op == shardapi.OpNewEpoch || w.Command.Session == 0 {
+	if !op.IsWrite() || op == shardapi.OpNewEpoch || op == shardapi.OpAddDictionary || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
 	if op == shardapi.OpPut || op == shardapi.OpTxn {
-		if in.request.Parse(op, w.Command.Body) != nil {
+		if in.request.ParseCommand(&w.Command) != nil {
 			return shardapi.Reply{Code: shardapi.Malformed}
 		}
 		for i := range in.request.Ops {
@@ -129,6 +129,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: c.role.healthy,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.BudgetBytes,
+		Dictionary: stats.Dictionary,
 	}
 	for r := range c.routers {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/packing"
 )
 
 // The kinds of link frame between a router and a replica.
@@ -71,7 +72,9 @@ type ReadRequest struct {
 	// Reign is what OpVouch asks about. On a linearizable read it says that the
 	// router is asking the followers, so a leader that vouches for it need not.
 	Reign Reign
-	Body  []byte
+	// Dictionaries are those that the router holds, with which values may be sent packed.
+	Dictionaries []packing.ID
+	Body         []byte
 }
 
 // A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters. The zero Reign is nobody's.
@@ -85,6 +88,10 @@ func (r Reign) Witnesses() int { return r.Voters / 2 }
 
 // Append appends the request's encoding to b.
 func (q ReadRequest) Append(b []byte) []byte {
+	b = codec.AppendUint(b, uint64(len(q.Dictionaries)))
+	for _, id := range q.Dictionaries {
+		b = codec.AppendUint(b, uint64(id))
+	}
 	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	return append(codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters)), q.Body...)
@@ -93,8 +100,13 @@ func (q ReadRequest) Append(b []byte) []byte {
 // ParseReadRequest decodes what ReadRequest.Append wrote.
 func ParseReadRequest(b []byte) (ReadRequest, error) {
 	r := codec.NewReader(b)
+	var dictionaries []packing.ID
+	for range r.Count() {
+		dictionaries = append(dictionaries, packing.ID(r.Uint()))
+	}
 	q := ReadRequest{
-		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
+		Dictionaries: dictionaries,
+		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
 		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
 	}
 	return q, r.Err()
@@ -127,11 +139,13 @@ type Beacon struct {
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
 	Bytes, BudgetBytes int64
-	SentPerSecond      int64 // the bytes that its whole machine sends
+	SentPerSecond      int64      // the bytes that its whole machine sends
+	Dictionary         packing.ID // to pack values with, or 0
 }
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
+	b = codec.AppendUint(b, uint64(n.Dictionary))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
@@ -142,7 +156,8 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
-		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
+		Dictionary: packing.ID(r.Uint()),
+		History:    r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(),
 		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),

@@ -79,6 +79,7 @@ type Client struct {
 	rest     rest
 	feeder   feeder
 
+	dictionaries dictionaries
 	linearizable atomic.Int64 // reads under way
 
 	mu     sync.Mutex // guards writer, and each replica's contact

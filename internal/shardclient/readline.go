@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"keyspace/internal/link"
+	"keyspace/internal/packing"
 	"keyspace/internal/shardapi"
 )
 
@@ -53,8 +54,10 @@ type readLine struct {
 
 // A waiter is where the replies to one read go.
 type waiter struct {
-	answer  chan<- result
-	partial func(shardapi.Reply)
+	answer       chan<- result
+	partial      func(shardapi.Reply)
+	op           shardapi.Op
+	dictionaries packing.Set // with which its replies may be packed
 }
 
 func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read, answer chan<- result) (id uint64) {
@@ -65,8 +68,10 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 		go l.run(c, target, purpose)
 	}
 	l.lastID++
-	l.waiting[l.lastID] = waiter{answer, q.Partial}
+	held := c.dictionariesFor(q)
+	l.waiting[l.lastID] = waiter{answer, q.Partial, q.Op, held.set}
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
+	request.Dictionaries = held.ids
 	if l.conn != nil {
 		l.conn.Send(shardapi.FrameRead, request.Append)
 	} else {
@@ -87,23 +92,32 @@ func (l *readLine) receivedBytes() int64 {
 	return l.conn.ReceivedBytes()
 }
 
-// forget stops waiting for a read, and returns where its answer was to go, or nil.
-func (l *readLine) forget(id uint64) chan<- result {
+// forget stops waiting for a read, and returns its waiter, which has no channel if there was none.
+func (l *readLine) forget(id uint64) waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	answer := l.waiting[id].answer
+	w := l.waiting[id]
 	delete(l.waiting, id)
-	return answer
+	return w
 }
 
 // passPartial hands over a reply that is not the read's last, unless nobody waits for it any more.
-func (l *readLine) passPartial(a shardapi.ReadAnswer) {
+func (l *readLine) passPartial(a shardapi.ReadAnswer) error {
 	l.mu.Lock()
-	partial := l.waiting[a.ID].partial
+	w := l.waiting[a.ID]
 	l.mu.Unlock()
-	if partial != nil {
-		partial(shardapi.Reply{Revision: a.Reply.Revision, Body: bytes.Clone(a.Reply.Body)})
+	if w.partial == nil {
+		return nil
 	}
+	r, unpacked := unpack(w.op, shardapi.Reply{Revision: a.Reply.Revision, Body: a.Reply.Body}, w.dictionaries)
+	if !unpacked {
+		r.Reply = shardapi.Reply{Revision: a.Reply.Revision, Body: bytes.Clone(a.Reply.Body)}
+	}
+	if r.Code != shardapi.OK {
+		return packing.ErrCorrupt // the pages after it would leave a gap
+	}
+	w.partial(r.Reply)
+	return nil
 }
 
 func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
@@ -133,11 +147,16 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 			return
 		}
 		if a.Reply.Code == shardapi.Partial {
-			l.passPartial(a)
-		} else if answer := l.forget(a.ID); answer != nil {
-			r := result{Reply: a.Reply}
-			r.Body, r.buffer = conn.Keep(r.Body)
-			answer <- r
+			if l.passPartial(a) != nil {
+				return
+			}
+		} else if w := l.forget(a.ID); w.answer != nil {
+			r, unpacked := unpack(w.op, a.Reply, w.dictionaries)
+			if !unpacked {
+				r.Reply = a.Reply
+				r.Body, r.buffer = conn.Keep(r.Body)
+			}
+			w.answer <- r
 		}
 	}
 }

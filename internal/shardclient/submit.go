@@ -48,6 +48,7 @@ type progress struct {
 	// appendableUntil is when the last of its unanswered attempts runs out.
 	appendableUntil time.Duration
 	session, seq    uint64
+	packed          *packedWrite // nil for a write that goes as it is
 
 	// conn and term name the attempt that awaits its answer. conn is nil if there is none.
 	conn   *link.Conn
@@ -62,13 +63,14 @@ type progress struct {
 
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *Write) {
+	packed := c.pack(w)
 	c.update(func(now time.Duration) {
 		wait := maxWait
 		if !w.Deadline.IsZero() {
 			wait = min(wait, w.Deadline.Sub(c.started)-now)
 		}
 		margin := min(wait/10, maxDeadlineMargin)
-		p := progress{answerBy: now + wait, sendBy: now + wait - margin}
+		p := progress{answerBy: now + wait, sendBy: now + wait - margin, packed: packed}
 		if p.surelyWantedUntil = p.sendBy; w.Presence != nil && !w.Deadline.IsZero() {
 			p.surelyWantedUntil = min(p.sendBy, max(w.Presence.EarliestDeadline().Sub(c.started), 0)-margin)
 		}

@@ -203,7 +203,7 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 		AppendBy: w.leader.clockAt(until),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
-		Command:  shardapi.Command{Session: p.session, Seq: p.seq, Floor: w.floor, Op: write.Op, Body: write.Body},
+		Command:  write.command(w.floor),
 	}.Append)
 }
 
@@ -273,6 +273,11 @@ func (w *writer) forget(write *Write) {
 }
 
 func (w *writer) end(write *Write, reply shardapi.Reply) {
+	if reply.Code == shardapi.NoDictionary {
+		reply.Code = shardapi.Refused // it changed nothing, and would now be packed otherwise
+	}
+	write.progress.packed.recycle()
+	write.progress.packed = nil
 	w.ended = append(w.ended, ended{write.Caller, reply})
 }
 

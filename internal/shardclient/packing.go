@@ -1,0 +1,154 @@
+package shardclient
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/link"
+	"keyspace/internal/packing"
+	"keyspace/internal/shardapi"
+)
+
+// Values are packed here on their way in, and unpacked here on their way out. Neither ever waits for
+// a dictionary: until the Client has the shard's, values travel plain.
+
+const fetchAgainAfter = 50 * time.Millisecond
+
+// dictionaries is the Client's copy of its shard's.
+type dictionaries struct {
+	held     atomic.Pointer[heldDictionaries]
+	fetching atomic.Bool
+}
+
+type heldDictionaries struct {
+	set packing.Set
+	ids []packing.ID
+}
+
+// currentDictionaries returns those that the Client holds, and the one to pack with or nil. If it lacks that, it begins to fetch it.
+func (c *Client) currentDictionaries() (held heldDictionaries, newest *packing.Dictionary) {
+	if h := c.dictionaries.held.Load(); h != nil {
+		held = *h
+	}
+	news := &c.routes.Load().news
+	if newest = held.set.Find(news.Dictionary); newest == nil && news.Dictionary != 0 && c.dictionaries.fetching.CompareAndSwap(false, true) {
+		go c.fetchDictionaries(held, news.Revision)
+	}
+	return held, newest
+}
+
+func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
+	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
+	defer cancel()
+	reply := c.Read(ctx, Read{Op: shardapi.OpDictionaries, Bulk: true, MinRevision: revision})
+	var set packing.Set
+	for r := codec.NewReader(reply.Body); reply.Code == shardapi.OK && r.Len() > 0; {
+		if d, stored := old.set.Find(packing.ID(r.Uint())), r.Bytes(); d != nil {
+			set = append(set, d)
+		} else if d, err := packing.Parse(stored); err == nil {
+			set = append(set, d)
+		}
+	}
+	if len(set) > 0 {
+		c.dictionaries.held.Store(&heldDictionaries{set, set.IDs()})
+	}
+	time.AfterFunc(fetchAgainAfter, func() { c.dictionaries.fetching.Store(false) })
+}
+
+// A packedWrite is a write's body without its value, and that value packed.
+type packedWrite struct {
+	body, value []byte
+}
+
+var (
+	packedWrites = sync.Pool{New: func() any { return new(packedWrite) }}
+	parsers      = sync.Pool{New: func() any { return new(etcdwire.Request) }}
+)
+
+// pack returns nil for a write that goes as it is.
+func (c *Client) pack(w *Write) *packedWrite {
+	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn || len(w.Body) < packing.MinValueBytes {
+		return nil
+	}
+	_, d := c.currentDictionaries()
+	if d == nil {
+		return nil
+	}
+	request := parsers.Get().(*etcdwire.Request)
+	defer parsers.Put(request)
+	if request.Parse(w.Op, w.Body) != nil || request.FirstPut() == nil {
+		return nil
+	}
+	put, p, ok := request.FirstPut(), packedWrites.Get().(*packedWrite), false
+	if p.value, ok = d.Pack(p.value[:0], put.Key, put.Value); ok {
+		p.body, ok = etcdwire.AppendWithout(p.body[:0], w.Body, put.Value)
+	}
+	if !ok {
+		p.recycle()
+		return nil
+	}
+	return p
+}
+
+// command returns a numbered write as it is sent.
+func (w *Write) command(floor uint64) shardapi.Command {
+	p := &w.progress
+	c := shardapi.Command{Session: p.session, Seq: p.seq, Floor: floor, Op: w.Op, Body: w.Body}
+	if p.packed != nil {
+		c.Body, c.Packed = p.packed.body, p.packed.value
+	}
+	return c
+}
+
+func (p *packedWrite) recycle() {
+	const keptBytes = 16 << 10
+	if p != nil && cap(p.body)+cap(p.value) <= keptBytes {
+		packedWrites.Put(p)
+	}
+}
+
+// dictionariesFor returns those with which the replies to a read may be packed. A small read's are not: the replica unpacks as quickly.
+func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
+	if q.Bulk && q.Op.AnswersWithPage() || q.Op == shardapi.OpChanges || q.Op == shardapi.OpDictionaries {
+		held, _ = c.currentDictionaries()
+	}
+	return held
+}
+
+// unpack returns a copy of a reply with its values plain, or false if there is nothing to unpack.
+func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool) {
+	if len(set) == 0 || reply.Code != shardapi.OK {
+		return result{}, false
+	}
+	r, err := result{Reply: reply}, error(nil)
+	switch {
+	case op == shardapi.OpChanges:
+		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
+		size, packed := etcdwire.UnpackedEventsSize(changes.Events)
+		if !packed {
+			return result{}, false
+		}
+		head := reply.Body[:len(reply.Body)-len(changes.Events)]
+		r.Body, err = etcdwire.UnpackEvents(append(make([]byte, 0, len(head)+size), head...), changes.Events, set)
+	case op.AnswersWithPage():
+		page, _ := shardapi.ParsePage(reply.Body)
+		size, packed := etcdwire.UnpackedKeyValuesSize(page.KVs)
+		if !packed {
+			return result{}, false
+		}
+		tail := reply.Body[len(page.KVs):]
+		r.Body, r.buffer = link.Room(size + len(tail))
+		r.Body, err = etcdwire.UnpackKeyValues(r.Body, page.KVs, set)
+		r.Body = append(r.Body, tail...)
+	default:
+		return result{}, false
+	}
+	if err != nil {
+		return failure(shardapi.Malformed), true
+	}
+	return r, true
+}

@@ -1,0 +1,67 @@
+# Encode once
+
+**Problem.** An event was packed by the router's link, unpacked by the leader, packed as an entry, packed again for each follower,
+kept plain by every replica, and packed once more for each feed. A 700-byte event took 900 bytes in each replica.
+
+## Where the time went
+
+640632b under the drill's flood on one busy machine (ten cores for the store, about 70,000 events/s stored, four seconds of `perf`). On one machine links do not pack,
+so the leader's two further packings are not in these figures. Times are for one event. A floor is what the stage must do, at this machine's speed for that kind of work.
+
+| Stage | Share | Time | Floor | The floor is |
+|---|--:|--:|--:|---|
+| Leader: read from routers, check | 7% | 0.5 µs | 0.2 | One copy, one checksum, one parse |
+| Leader: pack the entry | 8% | 0.5 | 0.1 | Packing keys alone |
+| Leader: send to followers and routers | 7% | 0.5 | 0.2 | Three copies of 300 bytes |
+| Leader: read changes for the feed | 7% | 0.4 | 0.1 | One copy |
+| Each replica: write and sync the log | 9 to 15% | 0.6 | 0.2 | A sync for every 500 events |
+| Each replica: apply | 19 to 26% | 1.1 to 1.3 | 0.7 | A search with its cache misses overlapped, and one copy |
+| Each replica: fault in fresh memory | 21 to 34% | 1.4 | 0.05 | Clearing 400 bytes. Here the virtual machine's host must also find each page, so the cost follows the bytes kept |
+| Each replica: Go's scheduler and its monitor | 12 to 17% | 0.8 | near 0 | It follows commits, not events |
+
+So two things decide the cost: the bytes kept, and [the number of commits](fewer-commits.md). Packing itself was the smaller part.
+
+## Blocks, or single values with a dictionary
+
+The real objects are what kube-apiserver 1.34 stored for 150 varied Deployments in 25 namespaces on 300 nodes, with the real controllers and scheduler, while every pod crashed
+three times (`TestRecordCorpus`). Each dictionary was learned from the 4 MiB before the last third of the writes, and everything was measured on that third, in the order of writing.
+The trial is `TestRivals` in `internal/packing`, at commit 6d4a889. Cells are bytes, and then µs to pack and to unpack one value, on busy cores where S2 ran at half its usual speed.
+
+| | Real events, 773 B | Real pods, 5,448 B | Drill's events, 692 B | Drill's pods, 7,009 B | Random, 700 B |
+|---|---|---|---|---|---|
+| S2, alone | 578; 1.1, 0.6 | 2,554; 6.5, 2.6 | 625; 0.8, 0.5 | 3,896; 5.1, 1.8 | 700; 0.5 |
+| S2, blocks of 8 | 269; 0.7, 0.4 | 1,200; 4.5, 2.0 | 389; 0.6, 0.2 | 3,488; 5.2, 1.5 | 700; 0.3 |
+| S2 and Huffman, blocks of 64 KiB (the old link) | 127; 1.3, 0.6 | 905; 8.8, 3.7 | 246; 1.3, 0.6 | 2,445; 13, 5.7 | 700; 0.5 |
+| zstd, blocks of 64 KiB | 103; 2.4, 0.6 | 781; 16, 3.7 | 220; 3.2, 0.5 | 2,167; 31, 5.5 | 700; 0.5 |
+| S2 with a dictionary (64 KiB is its most) | 221; 2.5, 0.7 | 938; 5.7, 1.9 | 309; 2.1, 0.4 | 3,196; 15, 2.4 | 700; 2.4 |
+| zstd with our dictionary's text | 229; 29, 4.2 | 517; 35, 11 | 263; 15, 4.5 | 1,450; 42, 11 | 700; 22 |
+| **Ours** | 163; 3.9, 1.1 | 448; 13, 2.8 | 248; 2.1, 1.0 | 1,522; 18, 7.0 | No dictionary is added |
+
+Large blocks are smaller for events, since neighbours in time share a pod and a node. But they exist only in a flood: at a pod shard's thousands of writes a second a batch
+has a few values. And in memory a block must be unpacked whole, 50 µs for 64 KiB, for each get, and for each key of a list, whose order is not the blocks'. One live
+value also keeps its whole block. Single values have none of that, and on pods they are half the size of the best block.
+
+Neither library suits single values. zstd resets its tables for each, and S2 has no entropy coder, without which UIDs and names cost twice what they must.
+Ours is LZ against the dictionary and the key, with one Huffman code that is part of the dictionary, so a value carries no tables. Its one idea of its own is the
+diagonal: objects of a kind differ in fields of nearly fixed size, so most steps go on in the same example and take two or three bytes.
+
+| Tried | Real events | Real pods | Drill's events |
+|---|--:|--:|--:|
+| Text of 128 KiB | 171 | 706 | 238 |
+| 256 KiB | 162 | 508 | 230 |
+| 512 KiB, every third word indexed, every second sought | 157 | 423 | 236 |
+| The same, every fourth sought (kept: a quarter to a third quicker on events) | 163 | 448 | 248 |
+
+## Who has which dictionary
+
+- **The leader learns**, from live values near the end of its log, and judges on the newest quarter, which it did not learn from. Routers see plain values for free, but sixty of them would add sixty dictionaries.
+  It uses at most one part in 200 of a core. A new dictionary must save an eighth more than the last, and more as more are held, so there are never over 32.
+- **It goes through the log**, so it is as durable as any value that follows it. A snapshot has each dictionary that its versions need.
+- **Its name is its hash.** A number would be reused after a restore or a forced recovery, and a router's old copy would then unpack a value to other bytes without any error.
+- **Writes may use the newest four.** Older ones go when their last version is freed, which is at different times on different replicas, so no outcome may depend on them.
+  A write that names another is refused, unapplied. A router packs only with the one that the last beacon named, so that needs a restore to come between.
+- **A read lists the dictionaries that its router holds**, and the replica unpacks the rest itself. We first meant the router to fetch what a page named. That dictionary could have gone by then, and a read would have had a new way to fail.
+- **HashKV hashes plain values**, so it is the same as before for the same writes, and it checks the dictionaries too.
+- **Limits on replies count plain bytes.** Otherwise a page of 1 MiB could unpack to gigabytes in a router.
+
+Only a request's first put is packed, which for Kubernetes is its only one. Values that `migrate` and `split` load, and those of older builds, stay plain until they are next written.
