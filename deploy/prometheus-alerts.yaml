@@ -40,6 +40,14 @@ groups:
           summary: "{{ $labels.instance }} is down, or is not applying its shard's log"
           runbook: docs/monitoring.md#keyspaceprocessdown
 
+      - alert: KeyspaceMachineSick
+        expr: count by (peer_machine) (avg_over_time(keyspace_replica_finds_sick[1m]) > 0.5)
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The machine {{ $labels.peer_machine }} is much slower than its peers"
+          runbook: docs/monitoring.md#keyspacemachinesick
+
       - alert: KeyspaceShedding
         expr: sum by (shard) (rate(keyspace_requests_total{outcome=~"refused|no_space"}[30s])) > 1
         for: 1m

@@ -45,6 +45,7 @@ func rootCommand() *cobra.Command {
 		statusCommand(),
 		moveLeaderCommand(),
 		checkCommand(),
+		vouchCommand(),
 		recoverCommand(),
 		backupCommand(),
 		verifyCommand(),

@@ -21,6 +21,21 @@ func moveLeaderCommand() *cobra.Command {
 	})
 }
 
+func vouchCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "vouch MACHINE",
+		Short: "Let a rebooted machine's replicas vote, on your word that its disk is not an older copy",
+		Args:  exactArgs(1),
+	}
+	return onCluster(cmd, func(client *host.Client, args []string) error {
+		machine := client.Cluster.Machine(args[0])
+		if machine == nil {
+			return fmt.Errorf("the cluster has no machine named %q", args[0])
+		}
+		return operate.Vouch(cmd.Context(), client, machine, cmd.OutOrStdout())
+	})
+}
+
 func recoverCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "recover --shard NAME",

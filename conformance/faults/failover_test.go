@@ -48,6 +48,7 @@ var (
 		switched(switches.HangSync), switched(switches.SlowSync), switched(switches.FailSync), switched(switches.HangApply),
 		cut("cut-off", func(s *stage, victim []string) { s.separate(victim, s.everyone()) }),
 		cut("cut-from-peers", func(s *stage, victim []string) { s.separate(victim, s.members) }),
+		cutFromRouters,
 		cut("deaf", func(s *stage, victim []string) { s.drop(s.members, victim) }),
 		cut("mute", func(s *stage, victim []string) { s.drop(victim, s.members) }),
 	}

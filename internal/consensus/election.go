@@ -15,6 +15,7 @@ type election struct {
 	heardLeaderAt int  // or when the term began, if that is later
 	gaveUp        bool // on waiting, since then
 	campaignAt    int
+	abstainUntil  int
 	fruitless     int  // terms begun since a leader was last heard
 	yielded       bool // to another's campaign, in this term
 	withdrawn     bool // from its own last campaign
@@ -87,7 +88,7 @@ func (n *Node) tickFollower() {
 	if n.backlogTicks() > electionTicks {
 		due += 2 * electionTicks // let a replica that is keeping up go first
 	}
-	if n.now < due {
+	if n.now < max(due, n.election.abstainUntil) {
 		return
 	}
 	if n.election.gaveUp = true; n.mayLead() {
@@ -150,7 +151,7 @@ func (n *Node) tickLeader() {
 	if n.now%n.heartbeatEvery() == 0 {
 		n.stepLocal(raftpb.MsgBeat, 0)
 	}
-	n.watchOwnProgress()
+	n.tickPolicy()
 	n.renewTermForRecovery()
 	if n.role == raft.StateLeader {
 		n.resignIfStuck()
@@ -202,7 +203,9 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	e := &n.election
 	n.failReads()
 	n.idle, n.changedAt, n.health.headway = false, n.now, headway{at: n.now}
-	n.health.stall, n.health.handoverTo, n.proposedAt = stall{}, 0, 0
+	n.proposedAt = 0
+	n.startPolicy()
+	n.noteLeader()
 	if newTerm {
 		e.heardLeaderAt, e.gaveUp, e.yielded, e.falseAlarmTicks = n.now, false, false, 0
 		e.fruitless++

@@ -9,46 +9,15 @@ import (
 	"keyspace/internal/wal"
 )
 
-const (
-	// A replica is unhealthy once it has applied nothing for this long, or has a job this old.
-	// An idle leader proposes probes far more often.
-	unhealthyTicks = 80
-
-	// A leader hands over when a follower is ahead and it has applied nothing for stallTicks,
-	// or when it has taken over a heartbeat to catch up with one for slowTicks on end.
-	stallTicks = 10
-	slowTicks  = 60
-
-	// Slowness may be the load's doing, and so go wherever leadership goes. Each handover
-	// within calmTicks of the last doubles slowTicks, up to maxDoublings times.
-	calmTicks    = 2400
-	maxDoublings = 3
-)
+// A replica is unhealthy once it has applied nothing for this long, or has a job this old.
+// An idle leader proposes probes far more often.
+const unhealthyTicks = 80
 
 type health struct {
 	disk, apply backlog
 	appliedAt   int
 	readableAt  uint64 // the state is too old to read until it has applied this index
-
-	headway                headway
-	answering              bool
-	stall                  stall
-	doublings, lastStallAt int
-	handoverTo             uint64
-	handoverAt             int
-}
-
-// A stall tracks how a leader keeps up with its followers.
-//
-// Measuring against them, not against a deadline, is what keeps leadership from
-// flapping: overload, or a stall that all share, leaves no follower ahead.
-type stall struct {
-	index     uint64 // a follower had applied this at tick since, and we had not; 0 if none had
-	since     int
-	slowTicks int
-	// sharedTicks is how old our oldest job was when no follower was last ahead. What
-	// took them all that long may well end that much later here.
-	sharedTicks int
+	headway     headway
 }
 
 // A backlog holds the tick at which each unfinished job was given out, oldest first.
@@ -65,90 +34,6 @@ func (b *backlog) age(now int) int {
 }
 
 func (n *Node) backlogTicks() int { return max(n.health.disk.age(n.now), n.health.apply.age(n.now)) }
-
-func (n *Node) watchOwnProgress() {
-	h := &n.health
-	if h.handoverTo != 0 {
-		if n.now-h.handoverAt >= n.patience {
-			n.log.Warn("the handover did not complete", "to", n.name(h.handoverTo))
-			n.raft.TransferLeader(n.id) // calls it off
-			h.handoverTo, h.stall = 0, stall{}
-		}
-		return
-	}
-	if n.applied.Index >= h.stall.index {
-		if n.now-h.stall.since <= heartbeatTicks {
-			h.stall.slowTicks = max(0, h.stall.slowTicks-stallTicks)
-		}
-		h.stall.index, h.stall.since = 0, n.now
-		if id := n.successor(); id != 0 && n.peers[id].applied > n.applied.Index {
-			h.stall.index = n.peers[id].applied
-		} else {
-			h.stall.sharedTicks = min(n.backlogTicks(), mostPatienceTicks)
-		}
-		return
-	}
-	if h.answering {
-		h.stall.since = n.now
-		return
-	}
-	if n.now-h.stall.since <= h.stall.sharedTicks+n.extraPatience() {
-		return
-	}
-	if n.now-h.lastStallAt > calmTicks {
-		h.doublings = 0
-	}
-	h.stall.slowTicks++
-	progressAt := h.stall.since
-	if n.Serving() { // until then its progress serves nobody, as when it replays its log
-		progressAt = max(progressAt, h.appliedAt)
-	}
-	if n.now-progressAt >= stallTicks || h.stall.slowTicks >= slowTicks<<h.doublings {
-		why := "applying has fallen behind a follower's"
-		if h.disk.age(n.now) > h.apply.age(n.now) {
-			why = "syncing the log has fallen behind a follower's"
-		}
-		if n.Handover(0, why) {
-			h.doublings, h.lastStallAt = min(h.doublings+1, maxDoublings), n.now
-		}
-	}
-}
-
-// SetAnswering tells a leader whether its state is at work on large replies. Followers
-// are spared that work and so get ahead, but whichever of them led would get it all again.
-func (n *Node) SetAnswering(answering bool) { n.health.answering = answering }
-
-// successor returns the proven, responsive follower that has applied most, or 0.
-func (n *Node) successor() uint64 {
-	var best uint64
-	for _, id := range n.voters {
-		if n.couldSucceed(id) && (best == 0 || n.peers[id].applied > n.peers[best].applied) {
-			best = id
-		}
-	}
-	return best
-}
-
-func (n *Node) couldSucceed(id uint64) bool { return n.isFit(id) && slices.Contains(n.voters, id) }
-
-// Handover starts passing leadership to a replica, or to the best one if to is 0.
-// It reports whether a handover is under way. One that does not complete is called off.
-func (n *Node) Handover(to uint64, why string) bool {
-	if n.health.handoverTo != 0 {
-		return true
-	}
-	if to == 0 {
-		to = n.successor()
-	}
-	if n.role != raft.StateLeader || !n.couldSucceed(to) {
-		return false
-	}
-	n.log.Info("handing over leadership", "to", n.name(to), "term", n.term, "why", why)
-	n.health.handoverTo, n.health.handoverAt = to, n.now
-	n.raft.TransferLeader(to)
-	n.flush()
-	return true
-}
 
 // Status is a Node's account of itself.
 type Status struct {
@@ -199,8 +84,8 @@ func (n *Node) Unsent(follower uint64) (lo, hi uint64) {
 		return 0, 0
 	}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
-		if id == follower && p.Next <= n.applied.Index {
-			lo, hi = p.Next, n.applied.Index+1
+		if end := min(n.applied.Index, n.syncedIndex()); id == follower && p.Next <= end {
+			lo, hi = p.Next, end+1
 		}
 	})
 	return lo, hi

@@ -7,8 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"go.etcd.io/raft/v3"
-
 	"keyspace/internal/wal"
 )
 
@@ -23,7 +21,7 @@ const forcedTermJump = 1 << 20
 type lineage struct {
 	wal.Lineage
 	changing bool // a new one is on its way to the disk
-	retired  bool // the log is being set aside, and the Node waits to be closed
+	retired  bool // the log is being sealed or set aside, and the Node waits to be closed
 
 	strangerAt int // when one was last heard
 	changedAt  int // when the history or the leader last changed; answers to earlier questions may be out of date
@@ -93,7 +91,9 @@ func (n *Node) enter(h wal.History, then func()) {
 			n.Lineage, n.changing, n.changedAt = next, false, n.now
 			// A welcome or an answer that is still on its way was meant for the old history.
 			n.recovery.nonce = n.rand.Uint64() | 1
+			n.recovery.seal = wal.Seal{}
 			clear(n.recovery.reports)
+			clear(n.sealing.kept)
 			if then != nil {
 				then()
 			}
@@ -118,8 +118,8 @@ func (n *Node) Force(epoch uint64) error {
 	switch {
 	case n.leader != 0:
 		return errLed
-	case n.changing || n.retired:
-		return errors.New("this replica is moving to another history")
+	case n.changing || n.retired || n.recovery.marking:
+		return errors.New("this replica is changing its standing: try again")
 	case n.last.Index == 0 || !slices.Contains(n.voters, n.id):
 		return errors.New("this replica holds no data")
 	case epoch <= n.Epoch:
@@ -149,7 +149,5 @@ func (n *Node) Yield(epoch uint64) error {
 
 func (n *Node) retire(successor wal.History, why string) {
 	n.log.Warn("setting this replica's data aside", "why", why, "epoch", successor.Epoch)
-	n.failReads()
-	n.retired, n.role, n.leader = true, raft.StateFollower, 0
-	n.persist(DiskJob{change: func(log Log) error { return errors.Join(log.Discard(successor), ErrSuperseded) }})
+	n.leave(func(log Log) error { return errors.Join(log.Discard(successor), ErrSuperseded) })
 }

@@ -33,7 +33,7 @@ func (n *Node) heardNow() int { return n.now + n.heartbeatEvery() - heartbeatTic
 // owner may sleep through them, if it makes up those that are due before any other call.
 func (n *Node) QuietTicks() int {
 	switch {
-	case !n.idle:
+	case !n.idle || n.sealing.tokens != nil:
 		return 0
 	case n.role == raft.StateLeader:
 		return idleHeartbeatTicks - 1 - n.now%idleHeartbeatTicks

@@ -22,6 +22,7 @@ type Log interface {
 	Standing() wal.Standing
 	MarkProven() error
 	SetLineage(wal.Lineage) error
+	SetSeal(wal.Seal) error
 	Discard(wal.History) error
 }
 
@@ -59,10 +60,7 @@ func Groups(jobs []DiskJob, mostBytes int) iter.Seq[[]DiskJob] {
 	return func(yield func([]DiskJob) bool) {
 		start, bytes := 0, 0
 		for i, job := range jobs {
-			size := 0
-			for _, e := range job.append.GetEntries() {
-				size += len(e.GetData())
-			}
+			size := dataBytes(job.append.GetEntries())
 			if bytes += size; bytes > mostBytes && i > start {
 				if !yield(jobs[start:i]) {
 					return
@@ -89,6 +87,9 @@ func (n *Node) Persisted(jobs ...DiskJob) {
 		if job.then != nil {
 			job.then()
 		}
+		if entries := job.append.GetEntries(); len(entries) > 0 {
+			n.unsynced.synced(entries[len(entries)-1])
+		}
 		if !raft.IsEmptySnap(job.append.GetSnapshot()) {
 			n.apply(ApplyJob{Restore: true})
 		}
@@ -108,7 +109,7 @@ type ApplyJob struct {
 	// Restore asks for the state to be replaced by the log's newest snapshot. That
 	// may be ahead of later jobs, whose entries up to its index are to be skipped.
 	Restore bool
-	// Entries are committed and on this replica's disk. One without data changes nothing.
+	// Entries are committed, and on a leader may not be on its own disk yet. One without data changes nothing.
 	Entries []*raftpb.Entry
 
 	changes   []*raftpb.Entry // to the membership; blank in Entries

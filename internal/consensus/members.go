@@ -18,6 +18,7 @@ type membership struct {
 	configured []uint64
 	conf       *raftpb.ConfState
 	confAt     uint64 // conf holds from this index on
+	changeAt   uint64 // the log has no change after this index
 	proposedAt uint64 // the index of the last change that this replica proposed in this term
 
 	voters []uint64 // ascending; those configured, while the log is empty
@@ -55,6 +56,19 @@ func (n *Node) quorum() int { return len(n.voters)/2 + 1 }
 // stores an entry whose commit rests on it.
 func (n *Node) changingMembers() bool { return n.applied.Index < n.proposedAt }
 
+func isChange(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
+
+// membersMayChange notes that the log up to an index may name other members.
+func (n *Node) membersMayChange(index uint64) {
+	n.changeAt = max(n.changeAt, index)
+	clear(n.sealing.kept)
+}
+
+// membersSettled reports whether nothing in this log has begun a change of members.
+func (n *Node) membersSettled() bool {
+	return n.applied.Index >= n.changeAt && len(n.conf.GetLearners()) == 0
+}
+
 // knowsItIsNoVoter reports whether no commit can have rested on this replica's log.
 func (n *Node) knowsItIsNoVoter() bool {
 	return n.applied.Index >= n.commit && !slices.Contains(n.voters, n.id)
@@ -73,7 +87,7 @@ func (n *Node) Conf() *raftpb.ConfState {
 func splitChanges(entries []*raftpb.Entry) (forState, changes []*raftpb.Entry) {
 	forState = entries
 	for i, e := range entries {
-		if e.GetType() != raftpb.EntryConfChange {
+		if !isChange(e) {
 			continue
 		}
 		if changes == nil {

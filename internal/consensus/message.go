@@ -20,18 +20,21 @@ func (p Position) Before(q Position) bool {
 	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
 }
 
-// A Message goes from one replica to another. At most one of its last four fields is set.
+// A Message goes from one replica to another. At most one of its last five fields is set.
 type Message struct {
-	From      uint64
-	History   wal.History
-	Applied   uint64
-	Proven    bool
-	DiskTicks int  // the age of the sender's oldest unsynced job
-	Idle      bool // the sender leads, and beats slowly
+	From    uint64
+	History wal.History
+	Applied uint64
+	Proven  bool
+	Idle    bool // the sender leads, and beats slowly
+
+	DiskTicks, ApplyTicks int // the ages of the sender's oldest jobs
+	Unreached             Set // replicas that its routers cannot reach
 
 	Raft     *raftpb.Message
 	Report   *Report
 	Welcome  *Welcome
+	Seal     *SealRequest
 	Resigned uint64 // the term in which the sender has stopped leading
 }
 
@@ -45,6 +48,7 @@ type Report struct {
 	Members []uint64
 
 	Origin, Token uint64 // see wal.Lineage
+	Kept          uint64 // the token of the asker's seal, or 0
 
 	Silent, Proven, Lost, Forced, Leads bool
 	Led                                 bool // it leads, or follows a leader
@@ -58,22 +62,25 @@ const (
 	raftMessage
 	reportMessage
 	welcomeMessage
+	sealMessage
 )
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks)), m.Proven, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Unreached)), m.Proven, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
 		return b
 	case m.Report != nil:
 		r := m.Report
-		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, uint64(r.AskedAt), r.Term, r.Last.Term, r.Last.Index, r.Origin, r.Token)
+		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, uint64(r.AskedAt), r.Term, r.Last.Term, r.Last.Index, r.Origin, r.Token, r.Kept)
 		b = appendFlags(b, r.Silent, r.Proven, r.Lost, r.Forced, r.Leads, r.Led)
 		return appendUints(codec.AppendUint(b, uint64(len(r.Members))), r.Members...)
 	case m.Welcome != nil:
 		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
+	case m.Seal != nil:
+		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Voters, m.Seal.Token)
 	default:
 		return codec.AppendUint(append(b, plainMessage), m.Resigned)
 	}
@@ -97,7 +104,8 @@ func appendFlags(b []byte, flags ...bool) []byte {
 func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{
-		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), DiskTicks: int(r.Uint()),
+		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(),
+		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Unreached: Set(r.Uint()),
 		Proven: r.Bool(), Idle: r.Bool(),
 	}
 	switch kind := r.Byte(); kind {
@@ -111,7 +119,7 @@ func ParseMessage(b []byte) (Message, error) {
 	case reportMessage:
 		m.Report = &Report{
 			Nonce: r.Uint(), Answers: r.Uint(), AskedAt: int(r.Uint()), Term: r.Uint(), Last: Position{Term: r.Uint(), Index: r.Uint()},
-			Origin: r.Uint(), Token: r.Uint(),
+			Origin: r.Uint(), Token: r.Uint(), Kept: r.Uint(),
 			Silent: r.Bool(), Proven: r.Bool(), Lost: r.Bool(), Forced: r.Bool(), Leads: r.Bool(), Led: r.Bool(),
 		}
 		for range r.Count() {
@@ -119,6 +127,8 @@ func ParseMessage(b []byte) (Message, error) {
 		}
 	case welcomeMessage:
 		m.Welcome = &Welcome{Nonce: r.Uint(), Term: r.Uint()}
+	case sealMessage:
+		m.Seal = &SealRequest{Nonce: r.Uint(), LedTerm: r.Uint(), Voters: r.Uint(), Token: r.Uint()}
 	default:
 		return Message{}, fmt.Errorf("%w: kind %d", codec.ErrMalformed, kind)
 	}

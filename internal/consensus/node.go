@@ -1,6 +1,6 @@
 // Package consensus drives Raft for one replica, and adds what plain Raft
 // lacks: it distrusts a restarted disk until that is proven (recovery.go), and
-// replaces a leader that is alive but makes no progress (health.go).
+// replaces a leader that is alive but sick, stuck or badly placed (policy.go, stuck.go).
 //
 // A Node is a state machine with no goroutines, clock or I/O. Its owner calls
 // Tick at a steady rate, feeds it messages and finished jobs, and carries out
@@ -51,14 +51,15 @@ type Outputs interface {
 
 // Config describes a Node.
 type Config struct {
-	ID      uint64
-	Members []uint64               // the replicas that the shard is meant to have, this one too
-	Name    func(id uint64) string // what operators call a replica
-	Log     Log
-	Rand    *rand.Rand
-	Logger  *slog.Logger
-	Outputs Outputs
-	// Hasty gives up on a silent leader sooner. It is for a shard whose processes never wait long for a core.
+	ID        uint64
+	Members   []uint64               // the replicas that the shard is meant to have, this one too
+	Name      func(id uint64) string // what operators call a replica
+	Log       Log
+	Rand      *rand.Rand
+	Logger    *slog.Logger
+	Outputs   Outputs
+	Placement Placement
+	// Hasty gives up on a silent leader sooner.
 	Hasty bool
 	// InflightBytes is the most that a leader sends a follower unacknowledged. When one returns from
 	// an absence, that much is read from the log within one step, and queued ahead of any heartbeat.
@@ -90,17 +91,22 @@ type Node struct {
 	election                election
 	recovery                recovery
 	health                  health
+	policy                  policy
+	sealing                 sealing
+	unsynced                unsynced
 	reads                   reads
 }
 
 // A peer is what another replica last said of itself.
 type peer struct {
-	heardAt   int // its last Raft message
-	applied   uint64
-	proven    bool
-	diskTicks int // the age of its oldest unsynced job
+	heardAt               int // its last Raft message
+	applied               uint64
+	proven                bool
+	diskTicks, applyTicks int // the ages of its oldest jobs
+	unreached             Set // by its routers
 
-	nextProbeAt int // see probes.go
+	chart       chart // what this leader makes of it
+	nextProbeAt int   // see probes.go
 }
 
 // New returns a Node for the log's content. If the log has a snapshot, the Node's first output is a job to restore it.
@@ -120,7 +126,8 @@ func New(c Config) (*Node, error) {
 	if c.Hasty {
 		n.leastPatience = hastyTicks
 	}
-	n.patience = n.leastPatience
+	n.patience, n.policy.Placement = n.leastPatience, c.Placement
+	n.unsynced.restartAt(snapshot.GetMetadata().GetIndex())
 	n.storage = &storage{Log: c.Log}
 	n.configured = slices.Sorted(slices.Values(c.Members))
 	n.setConf(conf, snapshot.GetMetadata().GetIndex())
@@ -130,6 +137,7 @@ func New(c Config) (*Node, error) {
 	if n.last.Term, err = c.Log.Term(n.last.Index); err != nil {
 		return nil, err
 	}
+	n.changeAt, n.sealing.kept = n.last.Index, map[uint64]keptToken{}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID: c.ID, Storage: n.storage, Applied: snapshot.GetMetadata().GetIndex(),
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
@@ -163,7 +171,9 @@ func (n *Node) Tick() {
 	} else {
 		n.tickFollower()
 	}
-	n.flush()
+	if n.flush(); n.sealing.tokens != nil && !n.retired {
+		n.tickStop()
+	}
 }
 
 // Step takes a message from a peer.
@@ -179,7 +189,8 @@ func (n *Node) Step(m Message) {
 		}
 		return
 	}
-	from.applied, from.proven, from.diskTicks = m.Applied, m.Proven, m.DiskTicks
+	from.applied, from.proven, from.unreached = m.Applied, m.Proven, m.Unreached
+	from.diskTicks, from.applyTicks = m.DiskTicks, m.ApplyTicks
 	switch {
 	case m.Raft != nil:
 		n.stepRaft(from, m.Raft, m.Idle)
@@ -187,6 +198,8 @@ func (n *Node) Step(m Message) {
 		n.hearReport(m.From, m.History, *m.Report)
 	case m.Welcome != nil:
 		n.hearWelcome(m.From, *m.Welcome)
+	case m.Seal != nil:
+		n.hearSealRequest(m.From, *m.Seal)
 	case m.Resigned != 0 && m.Resigned == n.term:
 		n.leaderResigned(m.From)
 	}
@@ -240,7 +253,7 @@ func (n *Node) Serving() bool { return n.role == raft.StateLeader && n.applied.T
 // Accepting reports whether Propose would succeed. It differs from Serving during
 // a handover or a change of members.
 func (n *Node) Accepting() bool {
-	return n.Serving() && n.health.handoverTo == 0 && !n.changingMembers()
+	return n.Serving() && n.policy.handoverTo == 0 && !n.changingMembers()
 }
 
 // Term returns the Node's current term.
@@ -296,6 +309,7 @@ func (n *Node) flush() {
 		for range ready.ReadStates {
 			n.readRoundConfirmed()
 		}
+		n.applyUnsynced()
 		n.checkProof()
 	}
 }
@@ -307,14 +321,20 @@ func (n *Node) dispatch(m *raftpb.Message) {
 			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
 			n.setConf(meta.GetConfState(), meta.GetIndex())
 			n.logReplaced(0)
+			n.membersMayChange(meta.GetIndex())
+			n.unsynced.restartAt(meta.GetIndex())
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])
 			n.logReplaced(entries[0].GetIndex())
+			n.unsynced.add(entries)
+			if slices.ContainsFunc(entries, isChange) {
+				n.membersMayChange(n.last.Index)
+			}
 		}
 		n.persist(DiskJob{append: m})
 	case raftpb.MsgStorageApply:
-		entries, changes := splitChanges(m.GetEntries())
+		entries, changes := splitChanges(n.unsynced.notHandedOut(m.GetEntries()))
 		n.apply(ApplyJob{Entries: entries, changes: changes, responses: m.GetResponses()})
 	case raftpb.MsgSnap:
 		n.out.SendSnapshot(m.GetTo(), n.sign(Message{Raft: m}))
@@ -327,7 +347,7 @@ func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
-	m.DiskTicks = n.health.disk.age(n.now)
+	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.unreached()
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m
 }

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -24,6 +25,8 @@ import (
 //
 // Either way it is proven once its disk holds a committed entry of the new term. A
 // vote needs only the log. Reads wait until the state has applied that entry.
+//
+// A disk that was sealed at a clean stop has a quicker way; see seal.go.
 type stage uint8
 
 const (
@@ -36,15 +39,17 @@ const (
 const reportLifeTicks = 2 * electionTicks
 
 type recovery struct {
-	stage   stage
-	nonce   uint64 // names this start
-	marking bool   // the proof is on its way to the disk
-	lost    bool
-	forced  bool     // an operator chose this log, and it has not led since
-	term    uint64   // a committed entry of this term or later is the proof
-	proofAt uint64   // the index of such an entry in the log, committed or not, or 0
-	floor   Position // while electing
-	waiting string
+	stage     stage
+	nonce     uint64 // names this start
+	marking   bool   // the proof is on its way to the disk
+	lost      bool
+	forced    bool     // an operator chose this log, and it has not led since
+	term      uint64   // a committed entry of this term or later is the proof
+	proofAt   uint64   // the index of such an entry in the log, committed or not, or 0
+	floor     Position // while electing
+	seal      wal.Seal
+	witnessed bool // but sealed, so a keeper must hear of this start first
+	waiting   string
 
 	reports map[uint64]heardReport // answers to our nonce
 	pleas   map[uint64]plea        // from peers that are silent
@@ -65,11 +70,12 @@ type plea struct {
 func (n *Node) startRecovery(s wal.Standing) {
 	n.Lineage, n.strangerAt = s.Lineage, -reportLifeTicks
 	n.recovery = recovery{nonce: n.rand.Uint64() | 1, lost: s.Lost, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
-	if s.Proven {
+	n.recovery.seal, n.recovery.witnessed = s.Seal, s.Proven
+	if s.Proven && s.Seal.Keepers == 0 {
 		n.recovery.stage = proven
 		return
 	}
-	n.log.Warn("not voting until this disk is proven current", "why", s.Why)
+	n.log.Warn("not voting until this disk is proven current", "why", cmp.Or(s.Why, "its seal is unbroken"))
 	// Asking costs the shard an election, which a full or failing disk would repeat at every start.
 	n.recovery.waiting = "checking that the disk takes writes"
 	if n.founding() && s.Token == 0 {
@@ -112,9 +118,10 @@ func (n *Node) report(answers uint64, askedAt int) *Report {
 	if n.knowsItIsNoVoter() {
 		last = Position{} // it could not be elected, so its log must not set the floor
 	}
+	hopeful := r.marking || (r.seal.Keepers != 0 && n.now < n.patience) // of being proven without a new term
 	return &Report{
 		Nonce: r.nonce, Answers: answers, AskedAt: askedAt, Term: n.term, Last: last, Members: n.voters, Origin: n.Origin, Token: n.Token,
-		Silent: r.stage == silent, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader, Led: n.leader != 0,
+		Silent: r.stage == silent && !hopeful, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader, Led: n.leader != 0,
 	}
 }
 
@@ -138,8 +145,10 @@ func (n *Node) hearReport(from uint64, history wal.History, report Report) {
 		}
 		return
 	}
-	if !n.replayingGrowth() {
-		n.send(from, Message{Report: n.report(report.Nonce, report.AskedAt)})
+	if kept := n.tokenFor(from, report.Nonce); !n.replayingGrowth() {
+		answer := n.report(report.Nonce, report.AskedAt)
+		answer.Kept = kept
+		n.send(from, Message{Report: answer})
 	}
 	if !report.Silent || history != n.History {
 		delete(r.pleas, from)
@@ -174,7 +183,7 @@ func (n *Node) renewTermForRecovery() {
 }
 
 func (n *Node) hearWelcome(from uint64, w Welcome) {
-	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce && !n.changing {
+	if r := &n.recovery; r.stage == silent && w.Nonce == r.nonce && !n.changing && !r.marking {
 		r.stage, r.term, r.proofAt = catchingUp, w.Term, 0
 		n.waitFor("catching up from " + n.name(from))
 		n.raiseTerm(w.Term)
@@ -185,7 +194,10 @@ func (n *Node) hearWelcome(from uint64, w Welcome) {
 func (n *Node) weighReports() {
 	r := &n.recovery
 	maps.DeleteFunc(r.reports, func(_ uint64, heard heardReport) bool { return n.now-heard.at > reportLifeTicks })
-	if n.weighHistories(r.reports) || r.stage == proven {
+	if n.weighHistories(r.reports) || r.stage == proven || r.marking {
+		return
+	}
+	if n.weighSeal(r.reports); r.marking {
 		return
 	}
 	reports := map[uint64]Report{n.id: *n.report(0, n.now)}
@@ -317,12 +329,17 @@ func (n *Node) checkProof() {
 		return
 	}
 	n.health.readableAt = max(n.health.readableAt, r.proofAt)
-	// Nobody hears of the proof until it is on disk. They might act on it, by
-	// promoting this replica or wiping the next, and a power cut then undo it.
+	n.prove("it holds an entry that was committed since it started")
+}
+
+// prove ends the recovery. Nobody hears of that until it is on disk. They might act on
+// it, by promoting this replica or wiping the next, and a power cut then undo it.
+func (n *Node) prove(why string) {
+	r := &n.recovery
 	r.marking = true
 	n.persist(DiskJob{change: Log.MarkProven, then: func() {
-		r.stage, r.marking, r.lost, r.forced, r.waiting = proven, false, false, false, ""
+		r.stage, r.marking, r.lost, r.forced, r.waiting, r.seal = proven, false, false, false, "", wal.Seal{}
 		clear(r.reports)
-		n.log.Info("proven current; voting again", "term", n.term, "index", r.proofAt)
+		n.log.Info("proven current; voting again", "term", n.term, "why", why)
 	}})
 }

@@ -36,5 +36,6 @@ func (n *Node) resignIfStuck() {
 		*h = headway{held, n.now}
 	case n.now-h.at >= stuckTicks+2*n.extraPatience():
 		n.resign("it has committed nothing")
+		n.election.abstainUntil = n.now + 3*n.patience // its log is the longest, so it would otherwise win again
 	}
 }

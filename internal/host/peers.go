@@ -1,6 +1,7 @@
 package host
 
 import (
+	"maps"
 	"slices"
 	"strings"
 
@@ -9,10 +10,11 @@ import (
 
 // judgePeers corrects what replicas say of themselves by what the others say.
 func (s *ShardStatus) judgePeers() {
-	holders, running := map[uint64]int{}, map[string]bool{}
+	holders, running, sick := map[uint64]int{}, map[string]bool{}, map[string]string{}
 	for _, r := range s.Replicas {
 		if running[r.ID] = r.Role != RoleDown; running[r.ID] {
 			holders[r.history]++
+			maps.Copy(sick, r.findsSick)
 		}
 	}
 	for i := range s.Replicas {
@@ -27,6 +29,8 @@ func (s *ShardStatus) judgePeers() {
 			r.Role, r.Problem = replica.RoleRecovering, "holds data from another founding, restore or recovery"
 		case len(cutOff) > 0 && r.Problem == "":
 			r.Problem = "cannot talk to " + strings.Join(cutOff, ", ")
+		case sick[r.ID] != "" && r.Problem == "":
+			r.Problem = "sick: " + sick[r.ID]
 		}
 	}
 }

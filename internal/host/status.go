@@ -83,6 +83,7 @@ type ReplicaStatus struct {
 	progressing bool
 	history     uint64
 	cutOff      []string
+	findsSick   map[string]string
 }
 
 // Voting reports whether the replica is up and has recovered.
@@ -182,7 +183,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 	if status.Problem == "" {
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
-		status.cutOff = own.CutOff
+		status.cutOff, status.findsSick = own.CutOff, own.Sick
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

@@ -35,6 +35,8 @@ type Status struct {
 	LogClosed bool `json:"log_closed,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
+	// Sick says, on a leader, what is slow on each replica that does not keep up.
+	Sick map[string]string `json:"sick,omitempty"`
 	// CutOff names the replicas that this one cannot both reach and hear.
 	CutOff []string `json:"cut_off,omitempty"`
 
@@ -124,7 +126,7 @@ func (p *process) status() Status {
 	}
 	switch {
 	case role.serving:
-		s.Role = RoleLeader
+		s.Role, s.Sick = RoleLeader, p.sick()
 	case role.readable && isolated:
 		s.Waiting = "cannot talk to " + strings.Join(cutOff, ", ")
 	case role.readable:
@@ -159,7 +161,7 @@ func (c *core) live(*http.Request) error {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if time.Duration(c.node.Status().ApplyTicks)*c.ticks.every > stuckApplyAfter {
+	if time.Duration(c.node.Status().ApplyTicks)*tickEvery > stuckApplyAfter {
 		return errors.New("applying has stopped")
 	}
 	return nil

@@ -65,7 +65,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	}
 	ctx, cancel := context.WithTimeout(r.Context(), stateWithin)
 	defer cancel()
-	for ; ; time.Sleep(c.ticks.every) {
+	for ; ; time.Sleep(tickEvery) {
 		if ctx.Err() != nil || !c.readable.Load() {
 			return errors.New("this replica is behind")
 		}

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -28,8 +27,6 @@ const (
 	// its disk and its state all work at once. A paced write of more is synced in steps anyway.
 	maxWriteBytes = 2 << 20
 )
-
-var errStopping = errors.New("stopping")
 
 // A core is the replica during one opening of its log.
 type core struct {
@@ -81,7 +78,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
 	c.tickedAt.Store(int64(p.now()))
-	c.ticks = newMetronome(p.self.Shard.Class, p.now())
+	c.ticks = newMetronome(p.now())
 	c.proposer.wake = make(chan struct{}, 1)
 	c.creditor.reset(p.self.Shard.Class, nil)
 	for _, r := range p.self.Shard.Replicas {
@@ -96,14 +93,14 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.node, err = consensus.New(consensus.Config{
 		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
-		InflightBytes: c.inflightBytes(), Hasty: p.self.Shard.Class == topology.Critical,
+		InflightBytes: c.inflightBytes(), Hasty: p.self.Shard.Class.Policy().HastyElections, Placement: p.placement(),
 	})
 	return c, err
 }
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
-	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.balanceLoop, c.checkLoop, c.learnLoop} {
+	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop} {
 		c.spawn(loop)
 	}
 	for _, p := range c.peers {
@@ -111,8 +108,7 @@ func (c *core) run(ctx context.Context) error {
 	}
 	select {
 	case <-ctx.Done():
-		c.handOver(0, "this replica is stopping")
-		c.fail(errStopping)
+		c.stop()
 	case <-c.ctx.Done():
 	}
 	c.core.Store(nil)

@@ -48,6 +48,8 @@ func (p *process) registerMetrics() metrics {
 	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(k *creditor) float64 { return k.credit.Rate() })
 	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(k *creditor) float64 { return k.follower.costRate() })
 
+	p.registerSickness(factory)
+
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})
 	}
@@ -86,5 +88,5 @@ func (p *process) electionTimeout() float64 {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return float64(c.node.Status().PatienceTicks) * c.ticks.every.Seconds()
+	return float64(c.node.Status().PatienceTicks) * tickEvery.Seconds()
 }

@@ -12,6 +12,10 @@ import (
 func (p *process) addOverrideRoutes() {
 	p.Admin.HandleFunc("POST /force", p.override("epoch", (*consensus.Node).Force))
 	p.Admin.HandleFunc("POST /yield", p.override("epoch", (*consensus.Node).Yield))
+	p.Admin.HandleFunc("POST /vouch", p.verb(func(c *core, _ *http.Request) (err error) {
+		c.drive(func(n *consensus.Node) { err = n.Vouch() })
+		return err
+	}))
 }
 
 // override makes a handler for an order that takes one number.

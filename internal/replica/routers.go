@@ -66,6 +66,9 @@ type intake struct {
 }
 
 func (in *intake) take(kind link.Kind, payload []byte) error {
+	if kind == shardapi.FrameUnreached {
+		return in.hearUnreached(payload)
+	}
 	if kind == shardapi.FrameDemand {
 		var err error
 		in.demand, err = shardapi.ParseDemand(payload)

@@ -134,10 +134,13 @@ var errNotCompacted = errors.New("the history that the snapshot lacks has not be
 
 func (c *core) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error {
 	for {
-		if usable, err := snapshot.Usable(); usable || err != nil {
+		var logged bool
+		c.drive(func(n *consensus.Node) { logged = n.MaySnapshot(snapshot.at.Index) })
+		usable, err := snapshot.Usable()
+		if (usable && logged) || err != nil {
 			return err
 		}
-		if c.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
+		if !usable && c.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
 			return errNotCompacted
 		}
 		if !c.await(time.After(leanCheckEvery)) {

@@ -4,14 +4,11 @@ import (
 	"time"
 
 	"keyspace/internal/consensus"
-	"keyspace/internal/topology"
 )
 
 const (
-	// With consensus's timers, a tick of 25 ms means a heartbeat each 50 ms and an election after
-	// 300 ms. Bulk shards wait longer, since their processes are the first to go short of CPU.
-	tickEvery     = 25 * time.Millisecond
-	bulkTickEvery = 50 * time.Millisecond
+	// With consensus's timers, this means a heartbeat each 50 ms, and an election after 300 ms, or 200 ms if hasty.
+	tickEvery = 25 * time.Millisecond
 
 	idleAfter = time.Second // with no write
 )
@@ -19,25 +16,20 @@ const (
 // A metronome ticks a Node, and sleeps through its quiet ticks. Ticks that a paused
 // or starved process missed besides those are dropped. The core's lock guards it.
 type metronome struct {
-	every time.Duration
 	timer *time.Timer
 	next  time.Duration // when the next tick is due
 	quiet int           // ticks that come before the timer's
 }
 
-func newMetronome(class topology.Class, now time.Duration) *metronome {
-	every := tickEvery
-	if class == topology.Bulk {
-		every = bulkTickEvery
-	}
-	return &metronome{every: every, timer: time.NewTimer(every), next: now + every}
+func newMetronome(now time.Duration) *metronome {
+	return &metronome{timer: time.NewTimer(tickEvery), next: now + tickEvery}
 }
 
 // catchUp makes the quiet ticks that are due.
 func (m *metronome) catchUp(n *consensus.Node, now func() time.Duration) {
 	for ; m.quiet > 0 && now() >= m.next; m.quiet-- {
 		n.Tick()
-		m.next += m.every
+		m.next += tickEvery
 	}
 }
 
@@ -52,14 +44,14 @@ func (m *metronome) wakeSooner(n *consensus.Node, now func() time.Duration) {
 func (m *metronome) ring(n *consensus.Node, now time.Duration) {
 	if now >= m.next {
 		n.Tick()
-		m.next = now + m.every - (now-m.next)%m.every
+		m.next = now + tickEvery - (now-m.next)%tickEvery
 	}
 	m.sleep(n, now)
 }
 
 func (m *metronome) sleep(n *consensus.Node, now time.Duration) {
 	m.quiet = n.QuietTicks()
-	m.timer.Reset(m.next + time.Duration(m.quiet)*m.every - now)
+	m.timer.Reset(m.next + time.Duration(m.quiet)*tickEvery - now)
 }
 
 func (c *core) idleLocked() bool { return c.now()-c.proposer.busyAt > idleAfter }

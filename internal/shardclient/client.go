@@ -82,8 +82,9 @@ type Client struct {
 	dictionaries dictionaries
 	linearizable atomic.Int64 // reads under way
 
-	mu     sync.Mutex // guards writer, and each replica's contact
-	writer writer
+	mu         sync.Mutex // guards these, and each replica's contact
+	writer     writer
+	complaints complaints
 }
 
 // New returns a Client and starts connecting to the shard's replicas.
@@ -196,6 +197,7 @@ func (c *Client) keepHouse() {
 			last = now
 			c.chooseRoutesLocked(now)
 			c.writer.tick(now)
+			c.complainLocked(now)
 			rests = c.restIfUnusedLocked(now)
 			if c.writer.ticking = c.writer.hasWork(); c.writer.ticking {
 				timer.Reset(busyTick)

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/disk"
+	"keyspace/internal/consensus"
 )
 
 // A plan is one run's choice of faults. Leaving kinds out makes the rest meet more often.
@@ -29,6 +29,8 @@ type faultKind struct {
 var faultKinds = []faultKind{
 	{"kill", func(p *plan, m *machine) { p.restart(m, m.kill) }},
 	{"power cut", func(p *plan, m *machine) { p.restart(m, m.cutPower) }},
+	{"clean stop", (*plan).stopAndCopy},
+	{"clean stop", (*plan).stopAndCopy},
 	{"power cut to all", (*plan).cutAllPower},
 	{"crash during a disk operation", (*plan).crashMidway},
 	{"failed disk operation", func(p *plan, m *machine) { m.fuse, m.blow = 1+p.rand.IntN(8), func() {} }},
@@ -46,6 +48,10 @@ var faultKinds = []faultKind{
 	{"connection reset", func(p *plan, m *machine) {
 		peer := pick(p.world, p.machines...)
 		m.receive(func(r *process) { r.node.PeerLost(peer.id) })
+	}},
+	{"unreached by a router", func(p *plan, m *machine) {
+		unreached := consensus.Set(p.rand.Uint64())
+		m.receive(func(r *process) { r.node.Unreached(unreached) })
 	}},
 	{"clock jump", (*plan).jumpClock},
 	{"handover", func(_ *plan, m *machine) { m.receive(func(r *process) { r.node.Handover(0, "asked to") }) }},
@@ -111,6 +117,21 @@ func (p *plan) restart(m *machine, stop func()) {
 	m.startAfter(p.length())
 }
 
+// stopAndCopy also copies the sealed disk, as a machine's snapshot would, and often puts that copy back soon.
+func (p *plan) stopAndCopy(m *machine) {
+	m.stopCleanly(func() {
+		sealed := m.disk.Clone()
+		m.copies = append(m.copies, sealed)
+		p.restart(m, pick(p.world, m.cutPower, func() {}))
+		p.after(p.length()+p.length(), func() {
+			if !p.calm && !p.disaster && p.chance(0.5) {
+				p.counts["old sealed copy"]++
+				p.loseData(m, func() { m.mount(sealed.Clone()) })
+			}
+		})
+	})
+}
+
 func (p *plan) cutAllPower(*machine) {
 	for _, m := range p.machines {
 		p.restart(m, m.cutPower)
@@ -136,7 +157,7 @@ func (p *plan) loseData(m *machine, tamper func()) {
 	tamper()
 }
 
-func (p *plan) wipe(m *machine) { p.loseData(m, func() { m.mount(disk.NewMem(p.rand.Uint64())) }) }
+func (p *plan) wipe(m *machine) { p.loseData(m, m.wipeDisk) }
 
 // rollBack is no part of a disaster: after a reboot nothing can tell that a majority is old.
 func (p *plan) rollBack(m *machine) {

@@ -31,6 +31,7 @@ type machine struct {
 	amnesiac bool
 	// newcomer: the disk started empty, and has not been proven yet.
 	newcomer bool
+	trusted  logEnd // when the disk was last written while proven
 
 	clockOffset time.Duration
 	tickEvery   time.Duration
@@ -159,6 +160,26 @@ func (m *machine) kill() {
 		}
 	}
 }
+
+// stopCleanly hands over and seals, as a replica does when it is asked to stop, and then runs stopped.
+func (m *machine) stopCleanly(stopped func()) {
+	m.receive(func(p *process) {
+		p.stopped = stopped
+		p.node.Handover(0, "stopping")
+		var stop func()
+		deadline := m.now + time.Second
+		stop = func() {
+			if p.node.Status().Leader == m.id && m.now < deadline {
+				p.later(5*time.Millisecond, stop)
+			} else {
+				p.node.Stop(p.members)
+			}
+		}
+		stop()
+	})
+}
+
+func (m *machine) wipeDisk() { m.mount(disk.NewMem(m.rand.Uint64())) }
 
 // cutPower ends the process without a word to anyone.
 func (m *machine) cutPower() {

@@ -21,12 +21,14 @@ type process struct {
 	*machine
 	members []uint64 // it has no address for any other
 	log     *wal.Log
+	opened  logEnd
 	node    *consensus.Node
 	store   *state.Store
 	applied consensus.Position
 	conf    *raftpb.ConfState // at applied, or nil if that is not known
 	saving  *state.Snapshot   // on its way to disk, or nil
 
+	stopped   func()   // runs when a clean stop is over
 	deferred  []func() // steps that came due during a pause
 	diskJobs  []consensus.DiskJob
 	applyJobs []consensus.ApplyJob
@@ -34,14 +36,19 @@ type process struct {
 }
 
 func startProcess(m *machine, log *wal.Log) {
-	p := &process{machine: m, members: firstIDs(m.listed), log: log, store: state.New()}
+	p := &process{machine: m, members: firstIDs(m.listed), log: log, opened: endOf(log), store: state.New()}
 	p.waiting = map[consensus.Position][]request{}
 	m.process = p
+	var placement consensus.Placement
+	if m.bestPlaced != 0 && m.bestPlaced != m.id {
+		placement = consensus.Placement{Better: []uint64{m.bestPlaced}, InTheWay: m.id == m.inTheWay}
+	}
 	var err error
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.id, Members: p.members, Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("replica ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id), InflightBytes: 1 << 20,
-		Hasty: len(m.machines) > 3, // as a critical shard is
+		Hasty:     len(m.machines) > 3, // as a critical shard is
+		Placement: placement,
 	})
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)
@@ -134,11 +141,19 @@ func (p *process) planWrite() {
 			p.kill()
 			p.startAfter(time.Millisecond)
 			return
+		} else if errors.Is(err, consensus.ErrStopped) {
+			if p.log.Standing().Seal.Keepers != 0 {
+				p.note("sealed", "replica", p.id)
+			}
+			p.kill()
+			p.stopped()
+			return
 		} else if err != nil {
 			p.fail(err)
 			return
 		}
 		if p.log.Standing().Proven {
+			p.checkTrust()
 			p.amnesiac, p.newcomer = false, false
 		}
 		p.later(p.upTo(time.Millisecond), func() {
@@ -148,6 +163,31 @@ func (p *process) planWrite() {
 			p.node.Persisted(jobs...)
 		})
 	})
+}
+
+type logEnd struct {
+	history wal.History
+	term    uint64
+	last    consensus.Position
+}
+
+func endOf(log *wal.Log) logEnd {
+	hard, _, err := log.InitialState()
+	must(err)
+	last, err := log.LastIndex()
+	must(err)
+	term, err := log.Term(last)
+	must(err)
+	return logEnd{log.Standing().History, hard.GetTerm(), consensus.Position{Term: term, Index: last}}
+}
+
+// checkTrust catches an old disk that is trusted as it is, whether or not that goes on to lose a write.
+func (p *process) checkTrust() {
+	end := endOf(p.log)
+	if was := p.trusted; p.amnesiac && end == p.opened && was.history == end.history && (end.term < was.term || end.last.Before(was.last)) {
+		violated("replica %d trusts a disk that ends at %+v, though it had reached %+v", p.id, end, was)
+	}
+	p.trusted = end
 }
 
 func (p *process) Apply(job consensus.ApplyJob) {

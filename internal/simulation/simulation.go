@@ -46,15 +46,16 @@ type Result struct {
 type world struct {
 	scheduler
 	sizes
-	rand     *rand.Rand
-	trace    *slog.Logger
-	counts   map[string]int
-	network  network
-	history  history
-	machines []*machine
-	clients  []*client
-	undos    []func() // end the faults so far
-	calm     bool     // faults have ended
+	rand                 *rand.Rand
+	trace                *slog.Logger
+	counts               map[string]int
+	network              network
+	history              history
+	machines             []*machine
+	clients              []*client
+	undos                []func() // end the faults so far
+	bestPlaced, inTheWay uint64   // replicas, or 0
+	calm                 bool     // faults have ended
 }
 
 // A violation is a broken promise. It unwinds the run as a panic.
@@ -85,6 +86,7 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		result = Result{w.counts, w.fingerprint}
 	}()
 	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
+	w.bestPlaced, w.inTheWay = pick(w, uint64(0), 1), 2
 	w.start(min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5)), total)
 	w.planFaults()
 	w.runFor(w.between(2*time.Second, 8*time.Second))

@@ -55,7 +55,7 @@ func TestSeeds(t *testing.T) {
 	if *seeds < 50 || t.Failed() {
 		return
 	}
-	for _, what := range []string{"write acknowledged", "write in doubt", "read answered", "lease expired", "snapshot received", "disk error", "growth"} {
+	for _, what := range []string{"write acknowledged", "write in doubt", "read answered", "lease expired", "snapshot received", "disk error", "growth", "sealed", "old sealed copy"} {
 		if counts[what] == 0 {
 			t.Errorf("no run saw %q", what)
 		}

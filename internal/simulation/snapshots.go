@@ -32,7 +32,7 @@ func (p *process) planSnapshot() {
 func (p *process) planSave(snapshot *state.Snapshot, meta *raftpb.SnapshotMetadata, delay time.Duration, tries int) {
 	p.once(&p.diskStalled, delay, func() {
 		usable, err := snapshot.Usable()
-		if !usable && err == nil && tries > 0 {
+		if usable = usable && p.node.MaySnapshot(meta.GetIndex()); !usable && err == nil && tries > 0 {
 			p.planSave(snapshot, meta, 400*time.Millisecond, tries-1)
 			return
 		}

@@ -11,6 +11,8 @@ type ClassPolicy struct {
 	WaitsForFollower bool
 	// GivesWay paces its logs, feeds and replies on a busy network.
 	GivesWay bool
+	// HastyElections gives up on a silent leader sooner. Renewals must not wait, and a flood piles up fast.
+	HastyElections bool
 	// FedByLeader takes watches' changes from the leader, which has them first, however busy its link is.
 	FedByLeader bool
 	// FeedGathering is the least time between a feed's pages while writes overlap. Each page wakes every connection
@@ -19,9 +21,9 @@ type ClassPolicy struct {
 }
 
 var classPolicies = map[Class]*ClassPolicy{
-	Critical: {FedByLeader: true, WriteDelay: 3 * time.Millisecond},
+	Critical: {FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true},
 	Normal:   {FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true},
-	Bulk:     {WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, GivesWay: true},
+	Bulk:     {WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, HastyElections: true, GivesWay: true},
 }
 
 // Policy returns what the class means. It must not be changed.

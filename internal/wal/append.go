@@ -78,8 +78,11 @@ func (l *Log) write(c change) error {
 		return err
 	}
 	c.priorRun, c.run = c.run, l.run
+	if c.breaksSeal(&l.view.manifest) {
+		c.seal = Seal{}
+	}
 	// A snapshot ends the segment too, so that a quiet log can be truncated.
-	c.sealed = l.tail.offset >= l.segmentBytes || c.file != nil
+	c.endsSegment = l.tail.offset >= l.segmentBytes || c.file != nil
 	slots, size, err := l.store(c)
 	if err != nil {
 		err = fmt.Errorf("write to the log: %w", err)
@@ -96,7 +99,7 @@ var buffers = sync.Pool{New: func() any { return new(sectorBuffer) }}
 // store does a write's I/O, and returns its entries' slots and its size.
 func (l *Log) store(c change) ([]slot, int64, error) {
 	t := &l.tail
-	if c.sealed {
+	if c.endsSegment {
 		if err := l.dir.createSegment(t.nextWrite+1, nil); err != nil {
 			return nil, 0, err
 		}
@@ -107,7 +110,7 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 	slots := encodeRecord(buf, c.manifest, c.entries, t.segment, t.offset, make([]slot, 0, len(c.entries)))
 	buf.finish(t.nextWrite, t.offset)
 	size := int64(len(buf.sectors))
-	if t.offset+size > t.size && !c.sealed {
+	if t.offset+size > t.size && !c.endsSegment {
 		buf.sectors = append(buf.sectors, make([]byte, blankAhead(t.offset, size))...)
 	}
 	if _, err := t.file.WriteAt(buf.sectors, t.offset); err != nil {
@@ -123,7 +126,7 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 	t.offset += size
 	t.nextWrite++
 	t.commit = c.commit
-	if c.sealed {
+	if c.endsSegment {
 		return slots, size, l.moveTail(t.nextWrite, headerBytes)
 	}
 	return slots, size, nil
@@ -176,7 +179,7 @@ func (l *Log) show(c change, slots []slot, size int64) {
 		v.staged = slices.DeleteFunc(v.staged, func(f snapshotFile) bool { return f.meta.GetIndex() <= c.snapshot.index })
 	}
 	v.written += size
-	if c.sealed {
+	if c.endsSegment {
 		v.segments = append(v.segments, extent{number: l.tail.segment, start: v.written})
 		v.written += headerBytes
 	}

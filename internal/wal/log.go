@@ -72,6 +72,7 @@ type Standing struct {
 	Lost bool
 	Why  string // it is not Proven
 	Lineage
+	Seal Seal
 }
 
 // Standing never waits for the disk.
@@ -79,7 +80,7 @@ func (l *Log) Standing() Standing {
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage}
+	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage, Seal: v.seal}
 	switch {
 	case v.lost:
 		s.Why = cmp.Or(v.whyLost, "the log lost data before this start")

@@ -11,17 +11,18 @@ type entryID struct{ index, term uint64 }
 
 // A manifest is all that the log knows besides its entries. Every write repeats it.
 type manifest struct {
-	run        uint64 // drawn by each Open, so that two histories never share a write
-	priorRun   uint64 // of the write before this one
-	term       uint64
-	vote       uint64
-	commit     uint64
-	snapshot   entryID // zero if there is none
-	base       entryID // the entry before the first that is kept; at most snapshot
-	firstWrite uint64  // earlier writes are void, and their segments need not exist
-	lineage    Lineage
-	lost       bool
-	sealed     bool // this write ends its segment, and the next segment exists
+	run         uint64 // drawn by each Open, so that two histories never share a write
+	priorRun    uint64 // of the write before this one
+	term        uint64
+	vote        uint64
+	commit      uint64
+	snapshot    entryID // zero if there is none
+	base        entryID // the entry before the first that is kept; at most snapshot
+	firstWrite  uint64  // earlier writes are void, and their segments need not exist
+	lineage     Lineage
+	seal        Seal
+	lost        bool
+	endsSegment bool // and the next segment exists
 }
 
 func (m *manifest) numbers() [11]*uint64 {
@@ -33,7 +34,7 @@ func (m *manifest) numbers() [11]*uint64 {
 
 // trailer returns the numbers that follow a write's entries. Format 1 has none.
 func (m *manifest) trailer() []*uint64 {
-	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token}
+	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token, &m.seal.Keepers, &m.seal.Sum}
 }
 
 // A slot says where one entry is.
@@ -59,7 +60,7 @@ func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segmen
 	for _, field := range m.numbers() {
 		b = codec.AppendUint(b, *field)
 	}
-	b = codec.AppendBool(codec.AppendBool(b, m.lost), m.sealed)
+	b = codec.AppendBool(codec.AppendBool(b, m.lost), m.endsSegment)
 	var firstIndex uint64
 	if len(entries) > 0 {
 		firstIndex = entries[0].GetIndex()
@@ -86,7 +87,7 @@ func parseRecord(payload []byte, segment uint64, fileOffset int64) (record, erro
 	for _, field := range rec.numbers() {
 		*field = r.Uint()
 	}
-	rec.lost, rec.sealed, rec.firstIndex = r.Bool(), r.Bool(), r.Uint()
+	rec.lost, rec.endsSegment, rec.firstIndex = r.Bool(), r.Bool(), r.Uint()
 	rec.slots = make([]slot, r.Count())
 	for i := range rec.slots {
 		term, kind, size := r.Uint(), raftpb.EntryType(r.Byte()), len(r.Bytes())

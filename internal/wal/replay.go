@@ -32,8 +32,8 @@ func (d directory) readHistory(numbers []uint64) (history, manifest, error) {
 		if err != nil {
 			return nil, newest, err
 		}
-		if len(newestFirst) == 1 && newest.firstWrite == 0 && newestFirst[0].tail == tailBlank && !s.sealed() {
-			newestFirst = nil // made for a seal that was never written
+		if len(newestFirst) == 1 && newest.firstWrite == 0 && newestFirst[0].tail == tailBlank && !s.ended() {
+			newestFirst = nil // made for an ending write that never came
 		}
 		if newest.firstWrite == 0 && len(s.records) > 0 {
 			newest = s.records[len(s.records)-1].manifest
@@ -88,9 +88,9 @@ func (d directory) scanBackward(numbers []uint64) iter.Seq2[*scan, error] {
 func (d directory) checkLink(s *scan, later history) error {
 	path := d.file(s.number, segmentSuffix)
 	switch {
-	case s.tail == tailHole, len(later) > 0 && !s.sealed():
+	case s.tail == tailHole, len(later) > 0 && !s.ended():
 		return corrupt(path, s.end, "a synced write is unreadable")
-	case s.sealed() && (len(later) == 0 || later[len(later)-1].number != s.nextWrite()):
+	case s.ended() && (len(later) == 0 || later[len(later)-1].number != s.nextWrite()):
 		return corrupt(d.file(s.nextWrite(), segmentSuffix), 0, "the file is missing")
 	}
 	return nil

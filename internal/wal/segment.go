@@ -49,7 +49,7 @@ type scan struct {
 
 func (s *scan) nextWrite() uint64 { return s.number + uint64(len(s.records)) }
 
-func (s *scan) sealed() bool { return len(s.records) > 0 && s.records[len(s.records)-1].sealed }
+func (s *scan) ended() bool { return len(s.records) > 0 && s.records[len(s.records)-1].endsSegment }
 
 // scanSegment reads a segment by way of *buf, which it may grow.
 func (d directory) scanSegment(number uint64, buf *[]byte) (*scan, error) {

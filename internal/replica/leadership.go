@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"keyspace/internal/consensus"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/topology"
+)
+
+// placement tells the leadership policy what the cluster file implies.
+func (p *process) placement() (placement consensus.Placement) {
+	var better []*topology.Replica
+	better, placement.InTheWay = p.Cluster.BetterLeaders(p.self)
+	for _, r := range better {
+		placement.Better = append(placement.Better, r.RaftID)
+	}
+	return placement
+}
+
+// hearUnreached passes on which replicas a router cannot reach.
+func (c *core) hearUnreached(payload []byte) error {
+	replicas, err := shardapi.ParseUnreached(payload)
+	if err == nil {
+		c.drive(func(n *consensus.Node) { n.Unreached(consensus.Set(replicas)) })
+	}
+	return err
+}
+
+// sick returns, on a leader, what is slow on each replica that does not keep up.
+func (p *process) sick() map[string]string {
+	c, found := p.core.Load(), map[string]string{}
+	if c == nil {
+		return nil
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, r := range p.self.Shard.Replicas {
+		if illness := c.node.IllnessOf(r.RaftID); illness != "" {
+			found[r.ID] = string(illness)
+		}
+	}
+	return found
+}
+
+func (p *process) registerSickness(factory promauto.Factory) {
+	for _, r := range p.self.Shard.Replicas {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "finds_sick", Help: "1 if this replica leads, and finds the peer much slower than the others.",
+			ConstLabels: prometheus.Labels{"peer": r.ID, "peer_machine": r.Machine.Name},
+		}, func() float64 {
+			if p.sick()[r.ID] != "" {
+				return 1
+			}
+			return 0
+		})
+	}
+}
