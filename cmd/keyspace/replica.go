@@ -11,7 +11,7 @@ import (
 func runReplica(ctx context.Context, p host.Process) error {
 	return replica.Run(ctx, replica.Options{
 		Cluster: p.Cluster, ID: p.ID, DataDir: p.DataDir, RunDir: p.RunDir,
-		BudgetBytes: p.Share.BudgetBytes, HistoryBytes: p.Share.HistoryBytes,
+		Share: p.Share,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
 		Beside: func(ctx context.Context, standing func() (leads, holdsCopies bool)) {
 			leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: p.Cluster.Replica(p.ID).Shard, Trust: p.Trust, Log: p.Log, Standing: standing})

@@ -6,9 +6,11 @@ import (
 	"log/slog"
 	"os"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyspace/internal/build"
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
@@ -28,14 +30,16 @@ type ProcessReport struct {
 	BadProgram string     `json:"bad_program,omitempty"`
 }
 
-// A follower keeps a process in step with cluster.yaml. Replicas' moves take
-// effect at once; for anything else it can only say that a restart is due.
+// A follower keeps a process in step with cluster.yaml. Replicas' moves and shares
+// of memory take effect at once; for anything else it can only say that a restart is due.
 type follower struct {
 	site    *site // as the process started
 	self    member
 	machine capacity
 	program os.FileInfo
 	log     *slog.Logger
+
+	share atomic.Pointer[replica.Share]
 
 	mu     sync.Mutex
 	seen   os.FileInfo // of the file that latest came from
@@ -46,6 +50,7 @@ func newFollower(s *site, self member, log *slog.Logger) (f *follower, err error
 	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster}
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = measureMachine(s.dir)
+	f.takeShare(s.cluster)
 	return f, err
 }
 
@@ -77,6 +82,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	for _, id := range f.site.cluster.Follow(latest) {
 		f.log.Info("a replica moved", "replica", id, "to", latest.Replica(id).Address)
 	}
+	f.takeShare(latest)
 	f.seen, f.latest = info, latest
 	return latest, nil
 }
@@ -89,10 +95,9 @@ func (f *follower) report() (ProcessReport, error) {
 	program, _ := os.Stat(f.site.Executable) // nil if it has gone
 	started := f.site.cluster
 	report := ProcessReport{
-		ID:         f.self.id,
-		OldProgram: !sameFile(program, f.program),
-		// A machine that has gained replicas has less memory for each.
-		OldSettings: settings(latest, f.self.id) != settings(started, f.self.id) || f.share(latest).BudgetBytes < f.share(started).BudgetBytes*9/10,
+		ID:          f.self.id,
+		OldProgram:  !sameFile(program, f.program),
+		OldSettings: settings(latest, f.self.id) != settings(started, f.self.id),
 	}
 	if report.Installed = build.This(); report.OldProgram {
 		if report.Installed, err = build.Of(f.site.Executable); err != nil {
@@ -108,17 +113,20 @@ func (f *follower) report() (ProcessReport, error) {
 	return report, nil
 }
 
-func (f *follower) share(c *topology.Cluster) Share {
-	if f.self.kind != Replica {
-		return Share{}
+func (f *follower) takeShare(c *topology.Cluster) {
+	if f.self.kind != Replica || c.Shard(f.self.shard.Name) == nil {
+		return
 	}
-	return shardShare(c, c.Shard(f.self.shard.Name), f.machine)
+	share := shardShare(c, c.Shard(f.self.shard.Name), f.machine)
+	if before := f.share.Swap(&share); before == nil || *before != share {
+		f.log.Info("its share of memory is set", "budget_bytes", share.BudgetBytes, "history_bytes", share.HistoryBytes)
+	}
 }
 
 // settings spells out what a process reads only when it starts.
 func settings(c *topology.Cluster, id string) string {
 	if r := c.Replica(id); r != nil {
-		parts := []any{r.Address, r.Shard.Class, r.Shard.HistoryAge, r.Shard.BudgetBytes, len(r.Shard.Replicas)}
+		parts := []any{r.Address, r.Shard.Class, r.Shard.HistoryAge, len(r.Shard.Replicas)}
 		for _, lender := range c.Lenders(r.Shard) { // it dials their replicas
 			parts = append(parts, len(lender.Replicas))
 		}

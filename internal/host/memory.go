@@ -8,14 +8,9 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
-
-// A Share is what each replica of a shard may hold in memory.
-type Share struct {
-	BudgetBytes  int64 // current keys and values
-	HistoryBytes int64 // superseded versions
-}
 
 const (
 	usableMemory = 0.92      // the rest is the kernel's
@@ -55,6 +50,12 @@ func weightOf(m member) weight {
 // capacity is the size of a machine.
 type capacity struct{ memoryBytes, diskBytes float64 }
 
+// storable returns the bytes of keys, values and history that fit beside so many processes' fixed needs.
+func (size capacity) storable(processes int) float64 {
+	usable := size.memoryBytes * usableMemory
+	return (usable - min(float64(processes)*processBytes, usable/2)) / memoryPerByte
+}
+
 // MachineMemory returns the bytes of memory that this machine or container has.
 func MachineMemory() (int64, error) {
 	memory, err := memlimit.FromSystem()
@@ -79,17 +80,19 @@ func measureMachine(d dir) (capacity, error) {
 // shardShare returns what the most crowded of a shard's machines can give it,
 // since every replica must hold what the leader admits. A machine whose memory
 // is not in the cluster file is taken to be like this one.
-func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) Share {
+func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) replica.Share {
 	w := weightOf(replicaMember(shard.Replicas[0]))
 	budget := float64(shard.BudgetBytes)
 	if budget == 0 {
 		budget = math.Inf(1)
 		for _, r := range shard.Replicas {
 			size := capacity{cmp.Or(float64(r.Machine.MemoryBytes), here.memoryBytes), here.diskBytes}
-			budget = min(budget, max(replicaBudget(neighbours(c, r.Machine), w, shard.Class, size), floor(shard, size)))
+			// The keys of a split that is copying are still counted in their old shard.
+			beside := slices.DeleteFunc(neighbours(c, r.Machine), func(m member) bool { return m.shard != nil && m.shard != shard && m.shard.Split == topology.Copying })
+			budget = min(budget, max(replicaBudget(beside, w, shard.Class, size), floor(shard, size)))
 		}
 	}
-	return Share{int64(budget), int64(max(budget*w.history/w.live, leastHistory))}
+	return replica.Share{BudgetBytes: int64(budget), HistoryBytes: int64(max(budget*w.history/w.live, leastHistory))}
 }
 
 // floor is the budget that a shard gets however crowded its machine. The small
@@ -115,8 +118,7 @@ func neighbours(c *topology.Cluster, machine *topology.Machine) []member {
 // replicaBudget divides what is left of a machine, after its processes' fixed
 // needs and the budgets set in the file, by weight.
 func replicaBudget(processes []member, own weight, class topology.Class, size capacity) float64 {
-	usable := size.memoryBytes * usableMemory
-	free := (usable - min(float64(len(processes))*processBytes, usable/2)) / memoryPerByte
+	free := size.storable(len(processes))
 	var total, bulk float64
 	for _, m := range processes {
 		w := weightOf(m)

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -20,9 +21,9 @@ import (
 type Process struct {
 	Cluster *topology.Cluster
 	ID      string
-	DataDir string // a replica's own
-	RunDir  string // shared by the machine's processes
-	Share   Share  // a replica's part of the machine's memory
+	DataDir string               // a replica's own
+	RunDir  string               // shared by the machine's processes
+	Share   func() replica.Share // a replica's present part of the machine's memory
 	Trust   *trust.Store
 	Log     *slog.Logger
 	Admin   *http.ServeMux // already being served
@@ -75,7 +76,7 @@ func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run fu
 	if err != nil {
 		return err
 	}
-	p.Share = follower.share(s.cluster)
+	p.Share = func() replica.Share { return *follower.share.Load() }
 	_, _ = follower.refresh() // run reports a failure
 	debug.FreeOSMemory()      // reading a large cluster file leaves more garbage than an idle process makes in an hour
 	go follower.run(ctx)
@@ -90,7 +91,7 @@ func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run fu
 		return err
 	}
 	defer server.Close()
-	log.Info("starting", "id", m.id, "pid", os.Getpid(), "class", m.class, "budget_bytes", p.Share.BudgetBytes, "history_bytes", p.Share.HistoryBytes)
+	log.Info("starting", "id", m.id, "pid", os.Getpid(), "class", m.class)
 	if err := run(ctx, p); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}

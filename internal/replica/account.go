@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"keyspace/internal/admission"
@@ -24,7 +25,7 @@ const (
 // charges for the work, for the bytes that stay, and for the history and log that go again.
 type account struct {
 	rules    *admission.Rules // tell renewals, and a tenant's flows, apart
-	budget   *admission.Budget
+	budget   atomic.Pointer[sizedBudget]
 	turnover *admission.Turnover
 	ration   admission.Ration
 	disks    disks
@@ -32,12 +33,27 @@ type account struct {
 
 func newAccount(p *process) (*account, error) {
 	rules, err := admission.NewRules(p.Cluster.Admission, p.Cluster.EtcdPrefix)
-	return &account{rules: rules, budget: admission.NewBudget(p.BudgetBytes, p.self.Shard.Class == topology.Bulk), turnover: admission.NewTurnover()}, err
+	return &account{rules: rules, turnover: admission.NewTurnover()}, err
+}
+
+type sizedBudget struct {
+	*admission.Budget
+	bytes int64
+}
+
+// budget returns the Budget for the replica's present share. After a change it judges tenants afresh, as a new leader does.
+func (c *core) budget() *admission.Budget {
+	b := c.account.budget.Load()
+	if bytes := c.Share().BudgetBytes; b == nil || b.bytes != bytes {
+		b = &sizedBudget{admission.NewBudget(bytes, c.self.Shard.Class == topology.Bulk), bytes}
+		c.account.budget.Store(b)
+	}
+	return b.Budget
 }
 
 // historyCeiling is the most history that the replica may hold: its share, and what the keys leave of theirs.
 func (c *core) historyCeiling(stats state.Stats) int64 {
-	return c.HistoryBytes + graceBytes + max(0, c.BudgetBytes-stats.Used())
+	return c.Share().HistoryBytes + graceBytes + max(0, c.Share().BudgetBytes-stats.Used())
 }
 
 // room returns what is left of memory or of disk, whichever is less.
@@ -113,7 +129,7 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 func (in *intake) affordLease(body []byte) shardapi.Reply {
 	asker, _ := etcdwire.Int(body, 3)
 	stats, busy := in.store.Load().Stats(), in.account.turnover.AsksForLease(in.now(), admission.Flow(asker))
-	if retryAfter, ok := in.account.budget.AllowLease(stats.Used(), state.LeaseBytes*stats.EmptyLeases, busy); !ok {
+	if retryAfter, ok := in.budget().AllowLease(stats.Used(), state.LeaseBytes*stats.EmptyLeases, busy); !ok {
 		return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 	}
 	return shardapi.Reply{}
@@ -122,7 +138,7 @@ func (in *intake) affordLease(body []byte) shardapi.Reply {
 // withinBudget says whether the shard has room for a put. A flood is of creates,
 // and would be held to the speed of the store's lock if each were looked up.
 func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates bool) (retryAfter time.Duration, ok bool) {
-	if !in.account.budget.Tight(stats.Used()) || put.IgnoreValue {
+	if !in.budget().Tight(stats.Used()) || put.IgnoreValue {
 		return 0, true
 	}
 	store, g := in.store.Load(), admission.Growth{Key: put.Key}
@@ -138,7 +154,7 @@ func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates bool
 		}
 	}
 	g.Bytes = int64(len(put.Key)+len(put.Value)) + state.KeyOverheadBytes - g.Replaces
-	return in.account.budget.Allow(in.now(), stats.Used(), g)
+	return in.budget().Allow(in.now(), stats.Used(), g)
 }
 
 // historyLimits returns the age and size past which history should be compacted.
@@ -148,13 +164,13 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 		leastAge    = 2 * time.Second
 	)
 	stats := store.Stats()
-	age, bytes = c.self.Shard.HistoryAge, c.HistoryBytes
+	age, bytes = c.self.Shard.HistoryAge, c.Share().HistoryBytes
 	if c.self.Shard.Class == topology.Normal {
 		// A long list, and the watch that follows it, need all the history that memory allows.
-		bytes += max(0, c.BudgetBytes-stats.Used())
+		bytes += max(0, c.Share().BudgetBytes-stats.Used())
 	}
 	ceiling := c.historyCeiling(stats)
-	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredLately()), c.HistoryBytes/8)
+	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredLately()), c.Share().HistoryBytes/8)
 	if c.account.disks.shard().tight() {
 		age = max(min(age, stats.HistoryAge*3/4), leastAge) // so that the next snapshot can do without it
 	}

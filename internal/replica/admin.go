@@ -104,7 +104,7 @@ func (p *process) verb(do func(*core, *http.Request) error) http.HandlerFunc {
 }
 
 func (p *process) status() Status {
-	s := Status{ID: p.ID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.BudgetBytes}
+	s := Status{ID: p.ID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.Share().BudgetBytes}
 	c := p.core.Load()
 	if c == nil {
 		s.LogClosed = true

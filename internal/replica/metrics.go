@@ -30,6 +30,7 @@ func (p *process) registerMetrics() metrics {
 	flag("healthy", "1 if the replica is applying new entries.", func(s Status) bool { return s.Healthy })
 	flag("leader", "1 if the replica leads its shard.", func(s Status) bool { return s.Role == RoleLeader })
 	flag("recovering", "1 while the replica neither votes nor answers.", func(s Status) bool { return s.Role == RoleRecovering })
+	gauge("differing", "On a leader, the replicas whose keys were not like the rest at the last comparison.", func() int64 { return int64(len(p.status().Differing)) })
 	gauge("term", "The Raft term, which rises with each election.", func() int64 { return int64(p.status().Term) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "election_timeout_seconds", Help: "The silence after which the replica takes its leader or quorum to be gone."}, p.electionTimeout)
 	gauge("applied_index", "The last log entry applied.", func() int64 { return int64(p.status().Applied) })
@@ -38,7 +39,7 @@ func (p *process) registerMetrics() metrics {
 	gauge("ttl_leases", "TTL leases that have not ended.", func() int64 { return p.storeStats().Leases })
 	gauge("used_bytes", "Current keys, values and TTL leases with their overhead, which count against the budget.", func() int64 { return p.storeStats().Used() })
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
-	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.BudgetBytes })
+	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.Share().BudgetBytes })
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
 	leading := func(name, help string, value func(*creditor) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " 0 on a follower."}, func() float64 { return p.ofCreditor(value) })

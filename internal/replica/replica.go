@@ -34,13 +34,18 @@ const (
 	stopWithin = 3 * time.Second
 )
 
+// A Share is what each replica of a shard may hold in memory.
+type Share struct {
+	BudgetBytes  int64 // current keys and values
+	HistoryBytes int64 // superseded versions
+}
+
 // Options describe a replica's process.
 type Options struct {
 	Cluster         *topology.Cluster
 	ID              string
 	DataDir, RunDir string
-	BudgetBytes     int64 // of keys and values
-	HistoryBytes    int64 // of superseded versions
+	Share           func() Share // may change at any time, and must not block
 	Trust           *trust.Store
 	Log             *slog.Logger
 	Admin           *http.ServeMux

@@ -131,7 +131,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: c.role.healthy,
-		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.BudgetBytes,
+		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary,
 	}
 	for r := range c.routers {

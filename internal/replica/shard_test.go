@@ -136,8 +136,9 @@ func (s *testShard) start(r *topology.Replica) {
 	go func() {
 		defer close(stopped)
 		err := replica.Run(ctx, replica.Options{
-			Cluster: s.cluster, ID: r.ID, DataDir: dataDir, RunDir: runDir, BudgetBytes: s.budget, HistoryBytes: 1 << 20,
-			Log: s.logger(r.ID), Admin: admin, Metrics: prometheus.NewRegistry(),
+			Cluster: s.cluster, ID: r.ID, DataDir: dataDir, RunDir: runDir,
+			Share: func() replica.Share { return replica.Share{BudgetBytes: s.budget, HistoryBytes: 1 << 20} },
+			Log:   s.logger(r.ID), Admin: admin, Metrics: prometheus.NewRegistry(),
 		})
 		if err != nil {
 			s.t.Error(err)
