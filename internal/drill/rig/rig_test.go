@@ -1,8 +1,11 @@
 package rig
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
+
+	"keyspace/internal/host"
 )
 
 func TestCoresAreDividedInTheRigsProportions(t *testing.T) {
@@ -43,6 +46,16 @@ func TestShardSettings(t *testing.T) {
 	for _, bad := range []string{"", "events", "events:budget", "widgets:budget=1GiB", "events:budget=["} {
 		if _, err := shardSettings([]string{bad}); err == nil {
 			t.Errorf("%q is accepted", bad)
+		}
+	}
+}
+
+func TestAnOlderBuildsStatusCanBeReady(t *testing.T) {
+	for role, want := range map[string]bool{"follower": true, "recovering": false} {
+		var status host.Status
+		text := `{"routers": [{"up": true}], "shards": [{"healthy": true, "replicas": [{"role": "leader"}, {"role": "` + role + `"}]}]}`
+		if err := json.Unmarshal([]byte(text), &status); err != nil || ready(status) != want {
+			t.Errorf("%s: ready = %t, %v", text, ready(status), err)
 		}
 	}
 }

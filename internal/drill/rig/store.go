@@ -111,11 +111,19 @@ func (r *rig) startStore(ctx context.Context) error {
 		}
 	}
 	return r.await(ctx, func() (err error) {
-		if r.status, err = r.describe(ctx); err == nil && !r.status.Ready() {
+		if r.status, err = r.describe(ctx); err == nil && !ready(r.status) {
 			return errors.New("not every process is ready")
 		}
 		return err
 	})
+}
+
+// ready reads only what every build's status has.
+func ready(status host.Status) bool {
+	return !slices.ContainsFunc(status.Routers, func(r host.RouterStatus) bool { return !r.Up }) &&
+		!slices.ContainsFunc(status.Shards, func(s host.ShardStatus) bool {
+			return !s.Healthy || slices.ContainsFunc(s.Replicas, func(r host.ReplicaStatus) bool { return !r.Voting() })
+		})
 }
 
 func (r *rig) describe(ctx context.Context) (status host.Status, err error) {
