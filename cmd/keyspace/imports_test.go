@@ -28,14 +28,15 @@ var mayImport = map[string]string{
 	"netpace":   "topology",
 	"link":      "netpace tlsio",
 
-	// The replica's side and the router's side, which never import each other.
+	// The replica's side and the router's side. A stripe's replica is also a client of its ordering group.
 	"wal":         "codec disk",
 	"consensus":   "shardapi wal",
 	"state":       "etcdwire",
-	"replica":     "consensus link state topology traffic",
+	"replica":     "consensus shardclient state topology traffic",
 	"shardclient": "link topology",
+	"stripes":     "shardclient",
 	"fanout":      "shardclient",
-	"router":      "fanout rpc traffic",
+	"router":      "fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":     "link",
@@ -46,7 +47,7 @@ var mayImport = map[string]string{
 	"rolling":   "host split",
 	"operate":   "host",
 	"backup":    "operate",
-	"migrate":   "shardclient",
+	"migrate":   "stripes",
 	"throttle":  "host",
 	"drill":     "host rpc",
 

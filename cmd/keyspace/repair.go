@@ -51,6 +51,9 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if len(shards[0].Stripes) > 0 {
+			return operate.RecoverStriped(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
+		}
 		if len(shards) > 1 {
 			return fmt.Errorf("%s is partitioned: name one partition, such as %s", *name, shards[0].Name)
 		}

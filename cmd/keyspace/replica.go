@@ -14,7 +14,9 @@ func runReplica(ctx context.Context, p host.Process) error {
 		Share: p.Share,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
 		Beside: func(ctx context.Context, standing func() (leads, holdsCopies bool)) {
-			leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: p.Cluster.Replica(p.ID).Shard, Trust: p.Trust, Log: p.Log, Standing: standing})
+			if shard := p.Cluster.Replica(p.ID).Shard; shard.Whole == nil { // a stripe's leases are its ordering group's
+				leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log, Standing: standing})
+			}
 		},
 	})
 }

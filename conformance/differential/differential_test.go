@@ -20,8 +20,6 @@ import (
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protopath"
-	"google.golang.org/protobuf/reflect/protorange"
 
 	"keyspace/conformance/harness"
 	"keyspace/internal/etcdwire"
@@ -69,6 +67,8 @@ type trial struct {
 	*testing.T
 	*randomreq.Source
 	ours, etcd  *grpc.ClientConn
+	striped     bool
+	numbers     renumbering
 	compacted   int64
 	compactions []int64
 	fragile     []int64 // see mayChangeKeyTwice
@@ -76,14 +76,22 @@ type trial struct {
 	seen        map[string]int // outcomes, to show what the run has covered
 }
 
-func TestShardAnswersAsEtcdDoes(t *testing.T) {
+func TestShardAnswersAsEtcdDoes(t *testing.T) { runTrials(t, 1) }
+
+func TestStripedShardAnswersAsEtcdDoes(t *testing.T) { runTrials(t, 3) }
+
+func runTrials(t *testing.T, stripes int) {
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, harness.Options{Config: "shards: [default]\n"})
+			cluster := harness.Start(t, harness.Options{Config: fmt.Sprintf("shards: [{name: default, stripes: %d}]", stripes)})
 			run := &trial{
 				T: t, Source: randomreq.New(seed), seen: map[string]int{},
 				ours: dial(t, cluster.Endpoints("default")[0]), etcd: dial(t, startEtcd(t)),
+			}
+			if run.striped = stripes > 1; run.striped {
+				run.numbers.ours = []int64{1}
 			}
 			for range *requests {
 				run.step()
@@ -105,6 +113,9 @@ func (t *trial) step() {
 		compare(t, t.DeleteRange(), unary[pb.DeleteRangeResponse](pb.KV_DeleteRange_FullMethodName))
 	case n < 630:
 		request := t.Txn()
+		if t.striped && !t.OneIn(5) {
+			confine(request, t.Key())
+		}
 		if compare(t, request, unary[pb.TxnResponse](pb.KV_Txn_FullMethodName)) && mayChangeKeyTwice(request) {
 			t.fragile = append(t.fragile, t.Revision)
 		}
@@ -220,12 +231,21 @@ func (t *trial) send(conn *grpc.ClientConn, request proto.Message, do call) outc
 
 // compare sends a request to both stores, and reports whether it succeeded.
 func compare(t *trial, request proto.Message, do call) bool {
-	want, got := t.send(t.etcd, request, do), t.send(t.ours, request, do)
+	renumbered := t.numbers.request(request)
+	got := t.send(t.ours, renumbered, do)
+	if _, isTxn := request.(*pb.TxnRequest); isTxn && t.striped && refusedForStripes(got) {
+		t.seen["across stripes"]++
+		return false
+	}
+	want := t.send(t.etcd, request, do)
+	t.numbers.note(want.response, got.response)
+	t.numbers.response(got.response)
 	// A serializable read may come from a replica that lags, but not for ever.
 	for deadline := time.Now().Add(harness.Patience / 6); !got.equal(want) && mayBeStale(request) && time.Now().Before(deadline); {
 		t.seen["stale"]++
 		time.Sleep(5 * time.Millisecond)
-		got = t.send(t.ours, request, do)
+		got = t.send(t.ours, renumbered, do)
+		t.numbers.response(got.response)
 	}
 	if !got.equal(want) {
 		t.Fatalf("at revision %d, compacted at %d: %T %v\nours: %v %v\netcd: %v %v",
@@ -268,14 +288,7 @@ func mayBeStale(request proto.Message) bool {
 
 // normalise clears what two separate stores cannot agree on: their identities and
 // terms, the hash function, seconds that have passed, and the order of a set.
-func normalise(m proto.Message) {
-	_ = protorange.Range(m.ProtoReflect(), func(path protopath.Values) error { // never fails
-		if inner, ok := path.Index(-1).Value.Interface().(interface{ Interface() proto.Message }); ok {
-			normaliseFields(inner.Interface())
-		}
-		return nil
-	})
-}
+func normalise(m proto.Message) { eachMessage(m, normaliseFields) }
 
 func normaliseFields(m proto.Message) {
 	switch r := m.(type) {

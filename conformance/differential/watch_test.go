@@ -25,11 +25,15 @@ type watchPair struct {
 
 type watch struct {
 	stream    pb.Watch_WatchClient
+	isOurs    bool
 	responses chan *pb.WatchResponse
 	err       error // set before responses is closed
 }
 
 func (t *trial) watchOn(ctx context.Context, conn *grpc.ClientConn, request *pb.WatchCreateRequest) *watch {
+	if conn == t.ours {
+		request = t.numbers.request(request).(*pb.WatchCreateRequest)
+	}
 	stream, err := pb.NewWatchClient(conn).Watch(ctx)
 	if err == nil {
 		err = stream.Send(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: request}})
@@ -37,7 +41,7 @@ func (t *trial) watchOn(ctx context.Context, conn *grpc.ClientConn, request *pb.
 	if err != nil {
 		t.Fatal(err)
 	}
-	w := &watch{stream: stream, responses: make(chan *pb.WatchResponse, *requests)}
+	w := &watch{stream: stream, isOurs: conn == t.ours, responses: make(chan *pb.WatchResponse, *requests)}
 	go func() {
 		defer close(w.responses)
 		for {
@@ -63,6 +67,9 @@ func (t *trial) next(w *watch, wait time.Duration) *pb.WatchResponse {
 		if !ok {
 			t.Fatalf("a watch stream ended: %v", w.err)
 		}
+		if w.isOurs {
+			t.numbers.response(response)
+		}
 		return response
 	case <-time.After(wait):
 		return nil
@@ -80,6 +87,9 @@ func (t *trial) openWatch() {
 	request := &pb.WatchCreateRequest{PrevKv: t.OneIn(2), WatchId: t.Int64N(3)}
 	request.Key, request.RangeEnd = t.Span()
 	request.StartRevision = []int64{0, t.NearRevision(), t.NearRevision(), t.compacted}[t.IntN(4)]
+	if t.striped { // where the revision of a later change cannot be foretold
+		request.StartRevision = min(request.StartRevision, t.Revision+1)
+	}
 	if t.OneIn(4) {
 		request.Filters = append(request.Filters, pb.WatchCreateRequest_FilterType(t.IntN(2)))
 	}

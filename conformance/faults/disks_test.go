@@ -29,7 +29,7 @@ func (s *stage) reboot(ids ...string) {
 	s.must(err)
 	for _, id := range ids {
 		s.t.Logf("%v: reboot %s", s.now(), id)
-		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: cluster.ID, Shard: s.shard, Replica: cluster.Replica(id).RaftID}, s.dataDir(id)))
+		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: cluster.ID, Shard: cluster.Replica(id).Shard.Name, Replica: cluster.Replica(id).RaftID}, s.dataDir(id)))
 	}
 }
 

@@ -51,6 +51,7 @@ func TestMain(m *testing.M) {
 type layout struct {
 	shard    string
 	replicas int
+	stripes  int
 	rate     int
 	mix      workload.Mix
 	proxied  bool // the shard's replicas and routers talk through a network that can be cut
@@ -77,13 +78,13 @@ type stage struct {
 
 func newStage(t testing.TB, l layout) *stage {
 	l.shard, l.replicas, l.rate = cmp.Or(l.shard, "leases"), cmp.Or(l.replicas, 3), cmp.Or(l.rate, *rate)
-	config := fmt.Sprintf("shards: [{name: leases, replicas: %d}, events, {name: default, replicas: 1}]", l.replicas)
+	config := fmt.Sprintf("shards: [{name: leases, replicas: %d, stripes: %d}, events, {name: default, replicas: 1}]", l.replicas, max(l.stripes, 1))
 	s := &stage{
 		Cluster: harness.Start(t, harness.Options{Config: config, Faults: !l.plain, Args: []string{"--no-restart", "--watch-progress-interval", "200ms"}}),
 		layout:  l, t: t, routers: []string{l.shard + "-a", l.shard + "-b"}, pids: map[string]int{}, dice: rand.New(rand.NewPCG(*seed, uint64(l.replicas))),
 	}
 	status := s.Status()
-	for _, r := range harness.Shard(status, l.shard).Replicas {
+	for _, r := range harness.Shard(status, l.shard).AllReplicas() {
 		s.members = append(s.members, r.ID)
 	}
 	for _, p := range harness.Processes(status) {
@@ -96,7 +97,7 @@ func newStage(t testing.TB, l layout) *stage {
 		s.WaitReady()
 	}
 	var err error
-	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Seed: *seed})
+	s.load, err = workload.Start(workload.Options{Endpoints: s.Endpoints(l.shard), Prefix: "/registry/" + l.shard + "/", Renewals: l.rate, Mix: l.mix, Stripes: l.stripes, Seed: *seed})
 	s.must(err)
 	t.Cleanup(s.load.Abandon)
 	s.flood()
@@ -236,7 +237,7 @@ func without(ids []string, unwanted ...string) []string {
 }
 
 func (s *stage) replica(id string) host.ReplicaStatus {
-	return harness.Shard(s.Status(), s.shard).Replicas[slices.Index(s.members, id)]
+	return harness.Shard(s.Status(), s.shard).AllReplicas()[slices.Index(s.members, id)]
 }
 
 // home returns the directory that a process is started from.

@@ -74,7 +74,7 @@ func (p *Process) failed() bool {
 func Processes(status host.Status) []host.ProcessStatus {
 	var all []host.ProcessStatus
 	for _, shard := range status.Shards {
-		for _, r := range shard.Replicas {
+		for _, r := range shard.AllReplicas() {
 			all = append(all, r.ProcessStatus)
 		}
 	}

@@ -18,8 +18,14 @@ import (
 // They share one shard, and some expect consecutive revisions, so they run one at a time.
 func TestStorageSuite(t *testing.T) {
 	t.Parallel()
+	// Feature gates belong to the process, so the two take turns.
+	t.Run("whole", func(t *testing.T) { runStorageSuite(t, "shards: [default]") })
+	t.Run("striped", func(t *testing.T) { runStorageSuite(t, "shards: [{name: default, stripes: 3}]") })
+}
+
+func runStorageSuite(t *testing.T, config string) {
 	endpoints := harness.Start(t, harness.Options{
-		Config: "shards: [default]", Args: []string{"--watch-progress-interval=1s"},
+		Config: config, Args: []string{"--watch-progress-interval=1s"},
 	}).Endpoints("default")
 	type gates = gatetesting.FeatureOverrides
 	runWith := func(set gates, name string, test func(context.Context, *testing.T, *rig)) {

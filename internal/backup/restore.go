@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -85,16 +86,28 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 		if err := manifest.fits(cluster); err != nil {
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}
-		began, shard := time.Now(), manifest.Shards[manifest.find(cluster.Replica(id).Shard.Name)]
+		began, group := time.Now(), cluster.Replica(id).Shard
+		parts, merged := manifest.parts(group.Served()), manifest.merged(cluster)
+		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
+			parts = manifest.Shards[manifest.find(group.Name):][:1]
+		}
+		write := func(w io.Writer) error { return rebuild(dir, parts, merged, group, w) }
+		if parts == nil {
+			parts = manifest.Shards[manifest.find(group.Name):][:1]
+			write = func(w io.Writer) error {
+				return parts[0].read(dir, func(r io.Reader) error {
+					_, err := io.Copy(w, r)
+					return err
+				})
+			}
+		}
+		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clocks only put revisions past those of histories that nobody remembers. The replicas settle on one epoch when they meet.
 		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), began.Unix(), 0)))
-		err = replica.FoundFrom(cluster, id, dataDir, epoch, func(w io.Writer) error {
-			return shard.read(dir, func(r io.Reader) error {
-				_, err := io.Copy(w, r)
-				return err
-			})
-		})
-		if err == nil {
+		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
+		if err == nil && len(parts) > 1 {
+			_, _ = fmt.Fprintf(progress, "restored %s from the %d files of %s, in %s\n", id, len(parts), group.Resource, time.Since(began).Round(time.Millisecond))
+		} else if err == nil {
 			shard.report(progress, "restored "+id+" from", began)
 		}
 		return err
@@ -107,7 +120,15 @@ func (m Manifest) find(name string) int {
 
 // fits reports why a cluster would not give every key of the backup the home that it had.
 func (m Manifest) fits(cluster *topology.Cluster) error {
-	for _, shard := range cluster.Shards {
+	var rebuilt []Shard
+	for _, shard := range cluster.Served() {
+		if parts := m.parts(shard); parts != nil {
+			if err := checkParts(parts); err != nil {
+				return err
+			}
+			rebuilt = append(rebuilt, parts...)
+			continue
+		}
 		i := m.find(shard.Name)
 		if i < 0 {
 			return fmt.Errorf("the backup has no shard %s", shard.Name)
@@ -117,7 +138,7 @@ func (m Manifest) fits(cluster *topology.Cluster) error {
 		}
 	}
 	for _, saved := range m.Shards {
-		if cluster.Shard(saved.Name) == nil {
+		if cluster.Shard(saved.Name) == nil && !slices.Contains(rebuilt, saved) {
 			return fmt.Errorf("the cluster has no shard %q", saved.Name)
 		}
 	}

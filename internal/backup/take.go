@@ -45,12 +45,18 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
 	for _, shard := range lendersLast(client.Cluster) {
 		began := time.Now()
-		saved, err := takeShard(ctx, client, shard, files, dir)
+		saved, err := takeShard(ctx, client, shard, 0, files, dir)
+		var stripes []Shard
+		if err == nil {
+			stripes, err = takeStripes(ctx, client, shard, saved.Revision, files, dir)
+		}
 		if err != nil {
 			return fmt.Errorf("back up %s: %w", shard.Name, err)
 		}
-		manifest.Shards = append(manifest.Shards, saved)
-		saved.report(progress, "saved", began)
+		for _, group := range append([]Shard{saved}, stripes...) {
+			manifest.Shards = append(manifest.Shards, group)
+			group.report(progress, "saved", began)
+		}
 	}
 	if err := client.CheckShards(ctx); err != nil {
 		return err
@@ -71,7 +77,7 @@ func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, p
 
 // lendersLast orders the shards so that a backup which has a key also has the key's TTL lease, unless that has ended.
 func lendersLast(c *topology.Cluster) []*topology.Shard {
-	return slices.SortedStableFunc(slices.Values(c.Shards), func(a, b *topology.Shard) int { return len(c.Lenders(b)) - len(c.Lenders(a)) })
+	return slices.SortedStableFunc(slices.Values(c.Served()), func(a, b *topology.Shard) int { return len(c.Lenders(b)) - len(c.Lenders(a)) })
 }
 
 // checkOnlyOurs keeps a backup from replacing a cluster file, or anything else, that it did not write.
@@ -86,12 +92,13 @@ func checkOnlyOurs(files disk.FS, dir string) error {
 	return err
 }
 
-// takeShard copies from a follower if it can, to spare the leader.
-func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, files disk.FS, dir string) (Shard, error) {
+// takeShard copies from a follower if it can, to spare the leader. Unless revision is 0, the copy can be read at it.
+func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) (Shard, error) {
 	leader, mark, err := operate.AcknowledgedIndex(ctx, client, shard)
 	if err != nil {
 		return Shard{}, err
 	}
+	mark.Revision = revision
 	sources := append(slices.DeleteFunc(slices.Clone(shard.Replicas), func(r *topology.Replica) bool { return r == leader }), leader)
 	saved := Shard{Name: shard.Name, Owns: owns(shard)}
 	var failures []error
@@ -158,10 +165,20 @@ func writing(content []byte) func(io.Writer) error {
 }
 
 func owns(shard *topology.Shard) string {
-	prefixes := fmt.Sprintf("%q", slices.Sorted(slices.Values(shard.Prefixes)))
-	if shard.Partitions > 1 {
-		return fmt.Sprintf("part %d of %d, by %s, of %s", shard.Partition+1, shard.Partitions, shard.PartitionBy, prefixes)
+	switch keys := ownedKeys(shard); {
+	case shard.Whole != nil:
+		return fmt.Sprintf("%s%d of %d of %s", stripeOwns, shard.Stripe, len(shard.Whole.Stripes), keys)
+	case len(shard.Stripes) > 0:
+		return fmt.Sprintf("%s%d stripes of %s", orderOwns, len(shard.Stripes), keys)
+	case shard.Partitions > 1:
+		return fmt.Sprintf("part %d of %d, by %s, of %s", shard.Partition+1, shard.Partitions, shard.PartitionBy, keys)
+	default:
+		return keys
 	}
+}
+
+func ownedKeys(shard *topology.Shard) string {
+	prefixes := fmt.Sprintf("%q", slices.Sorted(slices.Values(shard.Prefixes)))
 	if from := shard.From; from != nil && len(from.Prefixes) > 0 {
 		return prefixes + " from " + from.Name // which, unlike the default shard, lends it leases only if the file says so
 	}

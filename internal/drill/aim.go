@@ -56,7 +56,7 @@ func aim(p *plan.Plan, cluster *topology.Cluster) {
 }
 
 func owners(p *plan.Plan, r plan.Resource, cluster *topology.Cluster) []*topology.Shard {
-	return slices.DeleteFunc(slices.Clone(cluster.Shards), func(shard *topology.Shard) bool {
+	return slices.DeleteFunc(cluster.Served(), func(shard *topology.Shard) bool {
 		return !slices.Contains(shard.Prefixes, p.Root+"/"+string(r)+"/")
 	})
 }

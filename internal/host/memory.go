@@ -24,6 +24,7 @@ const (
 	leastBudget         = 32 << 20
 	leastCriticalBudget = 128 << 20 // three times the leases of 60,000 nodes
 	leastNodesBudget    = 448 << 20 // 60,000 nodes
+	orderBudget         = 256 << 20 // an ordering group holds only TTL leases: two million of them
 	leastHistory        = 16 << 20
 )
 
@@ -31,7 +32,16 @@ const (
 type weight struct{ live, history float64 }
 
 // weightOf follows the sizes in a Kubernetes cluster, where pods and a flood of events dwarf the rest.
+// The stripes of a shard that meet on a machine share its weight.
 func weightOf(m member) weight {
+	if m.kind == Router || m.shard.Whole == nil {
+		return wholeWeight(m)
+	}
+	w, crowd := wholeWeight(m), m.shard.Whole.StripesPerMachine()
+	return weight{w.live / crowd, w.history / crowd}
+}
+
+func wholeWeight(m member) weight {
 	switch {
 	case m.kind == Router:
 		return weight{history: 2}
@@ -81,6 +91,9 @@ func measureMachine(d dir) (capacity, error) {
 // since every replica must hold what the leader admits. A machine whose memory
 // is not in the cluster file is taken to be like this one.
 func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) replica.Share {
+	if len(shard.Stripes) > 0 {
+		return replica.Share{BudgetBytes: orderBudget, HistoryBytes: leastHistory}
+	}
 	w := weightOf(replicaMember(shard.Replicas[0]))
 	budget := float64(shard.BudgetBytes)
 	if budget == 0 {
@@ -121,6 +134,9 @@ func replicaBudget(processes []member, own weight, class topology.Class, size ca
 	free := size.storable(len(processes))
 	var total, bulk float64
 	for _, m := range processes {
+		if m.kind == Replica && len(m.shard.Stripes) > 0 {
+			continue // an ordering group needs little beyond processBytes
+		}
 		w := weightOf(m)
 		if m.kind == Replica && m.shard.BudgetBytes > 0 {
 			free -= float64(m.shard.BudgetBytes) * (w.live + w.history) / w.live

@@ -47,6 +47,9 @@ type ShardStatus struct {
 	// Problem says what an operator must do about a shard that commits.
 	Problem  string          `json:"problem,omitempty"`
 	Replicas []ReplicaStatus `json:"replicas"`
+	// The Replicas of a shard with Stripes are theirs. Order has those of the group that orders their writes.
+	Stripes int             `json:"stripes,omitempty"`
+	Order   []ReplicaStatus `json:"order,omitempty"`
 
 	obstacle obstacle
 }
@@ -68,6 +71,7 @@ type ProcessStatus struct {
 type ReplicaStatus struct {
 	ProcessStatus
 	Role        string `json:"role"`
+	Stripe      *int   `json:"stripe,omitempty"` // from 0
 	DataDir     string `json:"data_dir"`
 	Term        uint64 `json:"term"`
 	Applied     uint64 `json:"applied"`
@@ -124,10 +128,11 @@ func (c *Client) Describe(ctx context.Context) Status {
 	}
 	asking.Wait()
 	status.judgeProtocols()
+	status.Shards = joinStripes(c.Cluster, status.Shards)
 	return status
 }
 
-// DescribeShard is Describe for one shard, which may come from another file of the same cluster.
+// DescribeShard is Describe for one Raft group, which may come from another file of the same cluster.
 // It then says only whether the shard commits.
 func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
 	status := ShardStatus{
@@ -235,7 +240,7 @@ func (s Status) Ready() bool {
 	unready := func(r ReplicaStatus) bool { return !r.Voting() }
 	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return r.Problem != "" }) &&
 		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool {
-			return !s.Committing || s.Problem == staleFile || slices.ContainsFunc(s.Replicas, unready)
+			return !s.Committing || s.Problem == staleFile || slices.ContainsFunc(s.AllReplicas(), unready)
 		})
 }
 

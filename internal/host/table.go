@@ -34,7 +34,7 @@ func (s Status) WriteTable(out io.Writer, all bool) error {
 		} else {
 			hidden[shard.health()]++
 		}
-		for _, r := range shard.Replicas {
+		for _, r := range shard.AllReplicas() {
 			if r.Problem != "" {
 				problems = append(problems, r.ProcessStatus)
 			}
@@ -67,7 +67,7 @@ func (s ShardStatus) health() string {
 		return string(s.obstacle)
 	case !s.Healthy:
 		return "DOWN"
-	case s.Problem != "" || slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return !r.Voting() || r.Problem != "" }):
+	case s.Problem != "" || slices.ContainsFunc(s.AllReplicas(), func(r ReplicaStatus) bool { return !r.Voting() || r.Problem != "" }):
 		return "degraded"
 	}
 	return "healthy"
@@ -75,24 +75,20 @@ func (s ShardStatus) health() string {
 
 func (s ShardStatus) writeRow(w io.Writer) {
 	leader, voting := "-", 0
-	var newest ReplicaStatus
-	for _, r := range s.Replicas {
+	for _, r := range s.AllReplicas() {
 		if r.Voting() {
 			voting++
 		}
-		if r.Role == replica.RoleLeader {
+		if r.Role == replica.RoleLeader && r.Stripe == nil {
 			leader = r.ID
-		}
-		if r.Role != RoleDown && r.Applied >= newest.Applied {
-			newest = r
 		}
 	}
 	figures := "-\t-\t-\t-"
-	if newest.ID != "" {
+	if newest, ok := s.sizes(); ok {
 		figures = fmt.Sprintf("%d\t%s\t%s\t%s", newest.Revision, humanize.Comma(newest.Keys),
 			humanize.IBytes(uint64(newest.Bytes)), humanize.IBytes(uint64(newest.BudgetBytes)))
 	}
-	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\n", s.Name, s.Class, s.health(), leader, voting, len(s.Replicas), figures, abridge(s.Endpoints, false))
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\n", s.Name, s.Class, s.health(), leader, voting, len(s.AllReplicas()), figures, abridge(s.Endpoints, false))
 }
 
 func writeProblems(w io.Writer, problems []ProcessStatus, all bool) {
@@ -124,7 +120,7 @@ func (s Status) writeAdvice(w io.Writer, all bool) {
 		fmt.Fprintf(w, "\n%s: %s.\n", abridge(troubled[problem], all), printable(problem))
 	}
 	for _, shard := range s.Shards {
-		if !shard.Committing && slices.ContainsFunc(shard.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
+		if !shard.Committing && slices.ContainsFunc(shard.AllReplicas(), func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
 			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If their data is gone for good, `keyspace recover --shard %[1]s`\n"+
 				"goes on without them, and may lose acknowledged writes.\n", shard.Name)
 			return

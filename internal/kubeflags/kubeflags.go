@@ -53,7 +53,7 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 		rest = nil
 	}
 	var overrides []string
-	for _, s := range c.Shards {
+	for _, s := range c.Served() {
 		for _, prefix := range s.Prefixes {
 			if err := checkWhole(c, s, prefix); err != nil {
 				return nil, nil, err

@@ -13,6 +13,7 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
+	"keyspace/internal/stripes"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -20,7 +21,7 @@ import (
 // A shard is reached as a router reaches it.
 type shard struct {
 	*topology.Shard
-	client *shardclient.Client
+	client stripes.Shard
 }
 
 type shardSide struct {
@@ -31,8 +32,8 @@ type shardSide struct {
 
 func connectShards(cluster *topology.Cluster, store *trust.Store) *shardSide {
 	s := &shardSide{cluster: cluster, of: map[*topology.Shard]*shard{}}
-	for _, each := range cluster.Shards {
-		s.of[each] = &shard{each, shardclient.ForCommand(cluster, each, store)}
+	for _, each := range cluster.Served() {
+		s.of[each] = &shard{each, stripes.ForCommand(cluster, each, store)}
 		s.all = append(s.all, s.of[each])
 	}
 	return s

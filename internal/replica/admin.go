@@ -33,6 +33,8 @@ type Status struct {
 	Healthy bool   `json:"healthy"`           // it is applying new entries
 	// LogClosed says that it is reading its log, or cannot, so the figures below are unknown.
 	LogClosed bool `json:"log_closed,omitempty"`
+	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
+	AwaitsOrder bool `json:"awaits_order,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
 	// Sick says, on a leader, what is slow on each replica that does not keep up.
@@ -121,6 +123,9 @@ func (p *process) status() Status {
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
 	s.Access = c.access(stats)
+	if p := c.store.Load().Progress(); p != nil {
+		s.AwaitsOrder = p.AwaitsOrder
+	}
 	if check := c.lastCheck.Load(); check != nil && role.serving {
 		s.Differing = check.Differing
 	}

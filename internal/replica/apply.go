@@ -26,6 +26,7 @@ const (
 type applyJob struct {
 	consensus.ApplyJob
 	batches []*batch
+	lesson  *lesson // in place of those, in a stripe
 }
 
 // An applier is the state's one writer.
@@ -41,7 +42,9 @@ func (c *core) applyLoop() {
 	a, switches := applier{core: c}, faults.For(c.RunDir, c.DataDir)
 	for jobs := range c.applyJobs.batches(c.ctx) {
 		switches.Wait(faults.HangApply)
-		a.ahead.expect(jobs)
+		if a.stripe == nil { // whose entries are decoded when they run
+			a.ahead.expect(jobs)
+		}
 		for _, job := range jobs {
 			if err := a.run(job); err != nil {
 				c.fail(err)
@@ -56,6 +59,9 @@ func (c *core) applyLoop() {
 }
 
 func (a *applier) run(job applyJob) error {
+	if job.lesson != nil {
+		return a.stripe.learn(job.lesson, a.answerHeld)
+	}
 	stamped := job.Restore
 	if job.Restore {
 		if err := a.restore(); err != nil {
@@ -84,7 +90,10 @@ func (a *applier) run(job applyJob) error {
 }
 
 func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
-	decoded := a.ahead.take()
+	var decoded *state.DecodedEntry
+	if a.stripe == nil {
+		decoded = a.ahead.take()
+	}
 	if entry.GetIndex() <= a.at.Index {
 		return nil // a snapshot has covered it
 	}
@@ -92,22 +101,37 @@ func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
 	if len(entry.GetData()) == 0 {
 		return nil
 	}
-	var answer func(int, shardapi.Reply)
-	if b != nil {
-		answer = func(i int, reply shardapi.Reply) {
-			if len(reply.Body) >= largeReplyBytes {
-				a.answeringAt.Store(int64(a.now()))
-				defer b.flushTo(i) // an entry's worth of them would overflow the link
-			}
-			b.answer(i, reply)
-		}
-		defer a.answeringAt.Store(0)
-		defer b.flush()
+	if a.stripe != nil {
+		return a.stripe.hold(entry, b, a.answerHeld)
 	}
+	answer, finish := a.answerer(b)
+	defer finish()
 	if decoded != nil {
 		return a.store.Load().ApplyDecoded(decoded, answer)
 	}
 	return a.store.Load().Apply(entry.GetData(), answer)
+}
+
+// answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.
+func (a *applier) answerer(b *batch) (answer func(int, shardapi.Reply), finish func()) {
+	if b == nil {
+		return nil, func() {}
+	}
+	answer = func(i int, reply shardapi.Reply) {
+		if len(reply.Body) >= largeReplyBytes {
+			a.answeringAt.Store(int64(a.now()))
+			defer b.flushTo(i) // an entry's worth of them would overflow the link
+		}
+		b.answer(i, reply)
+	}
+	return answer, func() {
+		b.flush()
+		a.answeringAt.Store(0)
+	}
+}
+
+func (a *applier) answerHeld(index uint64) (answer func(int, shardapi.Reply), finish func()) {
+	return a.answerer(a.stripe.takeUnanswered(index))
 }
 
 // restore replaces the state with the log's newest snapshot. The old one goes first: two might not fit.
@@ -118,6 +142,7 @@ func (a *applier) restore() error {
 		store, err := state.Restore(r)
 		if err == nil {
 			a.store.Store(store)
+			err = a.checkStriping(store)
 		}
 		return err
 	})
@@ -146,7 +171,11 @@ func (a *applier) planCompaction() {
 	if now := a.now(); now-a.checkedAt >= compactEvery {
 		a.checkedAt = now
 		store := a.store.Load()
-		a.compactTo.Store(store.CompactionDue(a.historyLimits(store)))
+		plan := &a.compactTo
+		if a.stripe != nil {
+			plan = &a.stripe.compactTo
+		}
+		plan.Store(store.CompactionDue(a.historyLimits(store)))
 	}
 }
 

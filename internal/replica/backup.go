@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -33,10 +34,14 @@ func Summarize(s state.Stats) StateSummary {
 type Mark struct {
 	History uint64 `json:"history"`
 	Index   uint64 `json:"index"`
+	// Revision, unless it is 0, is one at which the state must be readable.
+	Revision int64 `json:"-"`
 }
 
 // Query returns the mark as GET /state takes it.
-func (m Mark) Query() string { return fmt.Sprintf("history=%d&since=%d", m.History, m.Index) }
+func (m Mark) Query() string {
+	return fmt.Sprintf("history=%d&since=%d&revision=%d", m.History, m.Index, m.Revision)
+}
 
 // serveIndex answers with a Mark that covers every acknowledged write. Only a leader that a majority confirms can.
 func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
@@ -48,7 +53,7 @@ func (c *core) serveIndex(w http.ResponseWriter, r *http.Request) error {
 			return errors.New("this replica does not lead")
 		}
 		s := c.status()
-		return json.NewEncoder(w).Encode(Mark{s.History, s.Applied})
+		return json.NewEncoder(w).Encode(Mark{History: s.History, Index: s.Applied})
 	case <-r.Context().Done():
 		return r.Context().Err()
 	}
@@ -60,6 +65,10 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	if err != nil {
 		return fmt.Errorf("since: %w", err)
 	}
+	revision, err := strconv.ParseInt(cmp.Or(r.FormValue("revision"), "0"), 10, 64)
+	if err != nil {
+		return fmt.Errorf("revision: %w", err)
+	}
 	if r.FormValue("history") != strconv.FormatUint(c.status().History, 10) {
 		return errors.New("this replica holds data from another restore or recovery than its leader")
 	}
@@ -69,7 +78,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 		if ctx.Err() != nil || !c.readable.Load() {
 			return errors.New("this replica is behind")
 		}
-		if c.status().Applied >= since {
+		if s := c.status(); s.Applied >= since && s.Revision >= revision {
 			break
 		}
 	}
@@ -78,6 +87,9 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 		return errors.New("this replica is applying nothing")
 	}
 	defer snapshot.Close()
+	if revision > 0 && !snapshot.Covers(revision) {
+		return fmt.Errorf("this replica no longer holds revision %d", revision)
+	}
 	if err := json.NewEncoder(w).Encode(Summarize(snapshot.stats)); err != nil {
 		return err
 	}

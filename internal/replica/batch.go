@@ -28,6 +28,7 @@ type batch struct {
 type pendingWrite struct {
 	from     *router // nil for the leader's own
 	seq      uint64
+	op       shardapi.Op
 	appendBy time.Duration
 	size     int // of its command
 	cost     int
@@ -50,7 +51,7 @@ func (b *batch) release() {
 func (b *batch) add(from *router, w shardapi.WriteRequest) {
 	start := len(b.commands)
 	b.commands = w.Command.Append(b.commands)
-	b.writes = append(b.writes, pendingWrite{from: from, seq: w.Command.Seq, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost})
+	b.writes = append(b.writes, pendingWrite{from: from, seq: w.Command.Seq, op: w.Command.Op, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost})
 	b.term = w.Term
 	b.cost += w.Cost
 }

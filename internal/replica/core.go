@@ -35,6 +35,7 @@ type core struct {
 	ahead   *readAheadLog
 	store   atomic.Pointer[state.Store]
 	peers   map[uint64]*peer
+	stripe  *stripe // nil unless the replica is a stripe's
 	account *account
 
 	diskJobs       *mailbox[consensus.DiskJob]
@@ -95,6 +96,9 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
 		InflightBytes: c.inflightBytes(), Hasty: p.self.Shard.Class.Policy().HastyElections, Placement: p.placement(),
 	})
+	if err == nil {
+		c.stripe = c.newStripe()
+	}
 	return c, err
 }
 
@@ -102,6 +106,9 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 func (c *core) run(ctx context.Context) error {
 	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop} {
 		c.spawn(loop)
+	}
+	if c.stripe != nil {
+		c.workers.Go(c.stripe.run)
 	}
 	for _, p := range c.peers {
 		c.spawn(func() { c.keepConnected(p) })

@@ -6,14 +6,17 @@ import (
 	"io"
 
 	"keyspace/internal/disk"
-	"keyspace/internal/state"
 	"keyspace/internal/topology"
 	"keyspace/internal/wal"
 )
 
 // Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.
 func Found(cluster *topology.Cluster, id, dataDir string) error {
-	store := state.New()
+	self, err := find(cluster, id)
+	if err != nil {
+		return err
+	}
+	store := EmptyState(self.Shard)
 	defer store.Close()
 	return FoundFrom(cluster, id, dataDir, 0, func(w io.Writer) error {
 		snapshot := store.Snapshot()

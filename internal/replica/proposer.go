@@ -152,6 +152,9 @@ func (c *core) proposeNext() {
 		b.add(nil, shardapi.WriteRequest{Term: b.term, Command: own})
 	}
 	entry := state.EncodeEntry(stamp, b.commands)
+	if c.stripe != nil {
+		entry = c.stripe.wrap(entry, b)
+	}
 
 	c.drive(func(n *consensus.Node) {
 		p := &c.proposer

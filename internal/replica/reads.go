@@ -95,7 +95,7 @@ func (r *reader) start(q shardapi.ReadRequest, allowed bool) {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	case q.Op == shardapi.OpChanges:
 		r.startChanges(q)
-	case r.isQuick(q.Op) && q.MinRevision <= r.store.Load().Stats().Revision:
+	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision:
 		r.answer(q)
 	default:
 		q.Body = bytes.Clone(q.Body)
@@ -118,7 +118,8 @@ func (r *reader) answerInTime(q shardapi.ReadRequest) {
 
 // inTime waits for the read's MinRevision, and sends the read elsewhere if that does not come soon.
 func (r *reader) inTime(q shardapi.ReadRequest) bool {
-	reached := r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed())
+	reached := (r.stripe == nil || r.stripe.catchUp(q)) &&
+		(r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed()) || q.Op == shardapi.OpFrontier)
 	if !reached {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	}

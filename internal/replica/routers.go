@@ -113,13 +113,16 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 			return shardapi.Reply{Code: shardapi.Malformed}
 		}
 		for i := range in.request.Ops {
-			if put := &in.request.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) && !in.Cluster.MayStore(in.self.Shard, put.Key) {
+			if put := &in.request.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) && !in.Cluster.MayStore(in.self.Shard.Served(), put.Key) {
 				return shardapi.Reply{Code: shardapi.WrongKey}
 			}
 		}
 	}
 	if w.InDoubt {
 		return shardapi.Reply{} // it may be in the log already, and only the log can tell its router
+	}
+	if in.stripe != nil && in.stripe.crowded() {
+		return shardapi.Reply{Code: shardapi.Refused, RetryAfter: queueFullRetry}
 	}
 	return in.afford(w)
 }

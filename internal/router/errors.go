@@ -32,6 +32,8 @@ var statuses = map[shardapi.Code]*status.Status{
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),
 	shardapi.TooMuchWork: status.New(codes.InvalidArgument,
 		"keyspace: the ranges of this txn cover too many keys: narrow them, or split it"),
+	shardapi.AcrossStripes: status.New(codes.InvalidArgument,
+		"keyspace: this shard spreads its keys over stripes, and a transaction must stay within one stripe: name only one key in it, and no range"),
 	shardapi.Fenced: status.New(codes.FailedPrecondition,
 		"keyspace: these keys are being moved in, or have been moved out"),
 	shardapi.WrongKey: status.New(codes.FailedPrecondition,

@@ -22,7 +22,7 @@ func (r *router) clientFiles() (*semaphore.Weighted, error) {
 	}
 	files, kept := int64(min(limit.Cur, 1<<31)), int64(ownFiles)
 	for _, s := range r.servedShards() {
-		kept += int64(filesPerReplica * len(s.Replicas))
+		kept += int64(filesPerReplica * len(s.Replicas) * len(s.Groups()))
 	}
 	return semaphore.NewWeighted(files - min(kept, files/2)), nil
 }

@@ -127,21 +127,6 @@ func (m *merge) advance(ctx context.Context, h *head) (err error) {
 	return nil
 }
 
-func (m *merge) compare(a, b *etcdwire.KeyValue) (order int) {
-	switch m.op.SortTarget {
-	case pb.RangeRequest_KEY:
-		order = bytes.Compare(a.Key, b.Key)
-	case pb.RangeRequest_VERSION:
-		order = cmp.Compare(a.Version, b.Version)
-	case pb.RangeRequest_CREATE:
-		order = cmp.Compare(a.Create, b.Create)
-	case pb.RangeRequest_MOD:
-		order = cmp.Compare(a.Mod, b.Mod)
-	case pb.RangeRequest_VALUE:
-		order = bytes.Compare(a.Value, b.Value)
-	}
-	if m.op.SortOrder == pb.RangeRequest_DESCEND {
-		order = -order
-	}
-	return cmp.Or(order, bytes.Compare(a.Key, b.Key))
+func (m *merge) compare(a, b *etcdwire.KeyValue) int {
+	return cmp.Or(m.op.Compare(a, b), bytes.Compare(a.Key, b.Key))
 }

@@ -12,6 +12,7 @@ import (
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
+	"keyspace/internal/stripes"
 	"keyspace/internal/topology"
 	"keyspace/internal/traffic"
 	"keyspace/internal/trust"
@@ -33,7 +34,7 @@ const headerBytes = 48
 type shard struct {
 	*topology.Shard
 	router    *router
-	client    *shardclient.Client
+	client    stripes.Shard
 	hub       *fanout.Hub
 	meter     *traffic.Meter
 	pageReads chan struct{} // a token for each in flight
@@ -47,9 +48,11 @@ type shard struct {
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
 	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans), pageReads: make(chan struct{}, maxPageReads)}
-	s.client = shardclient.New(shardclient.Options{
-		Cluster: r.cluster, Shard: of, Trust: store, Log: log, Queue: admission.NewQueue[*shardclient.Write](),
-		RestAfter: r.restAfter(of),
+	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
+		return shardclient.New(shardclient.Options{
+			Cluster: r.cluster, Shard: group, Trust: store, Log: r.log.With("shard", group.Name), Queue: admission.NewQueue[*shardclient.Write](),
+			RestAfter: r.restAfter(of),
+		})
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{

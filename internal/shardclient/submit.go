@@ -95,13 +95,18 @@ func (c *Client) submitLocked(w *Write, now time.Duration) {
 
 // Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.
 func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
+	return Await(ctx, c.Submit, op, body, ticket)
+}
+
+// Await is Do for any way to submit a write.
+func Await(ctx context.Context, submit func(*Write), op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
 	caller := waitingCaller{gone: ctx.Done(), reply: make(chan shardapi.Reply, 1)}
 	deadline, _ := ctx.Deadline()
-	c.Submit(&Write{Op: op, Body: bytes.Clone(body), Deadline: deadline, Ticket: ticket, Caller: caller})
+	submit(&Write{Op: op, Body: bytes.Clone(body), Deadline: deadline, Ticket: ticket, Caller: caller})
 	select {
 	case reply := <-caller.reply:
 		if reply.Code == shardapi.Underpriced {
-			return c.Do(ctx, op, body, ticket.Costly(reply.Work))
+			return Await(ctx, submit, op, body, ticket.Costly(reply.Work))
 		}
 		return reply
 	case <-ctx.Done():

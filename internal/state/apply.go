@@ -81,18 +81,25 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 
 // write runs change under the lock at the entry's time, unless the store is closed.
 func (s *Store) write(change func()) bool {
+	return s.change(func() {
+		s.clock = max(s.clock, s.writer.entry.clock)
+		change()
+	}) == nil
+}
+
+// change runs do under the lock, and publishes the result.
+func (s *Store) change(do func()) error {
 	s.mu.Lock()
 	if s.closed {
 		s.mu.Unlock()
-		return false
+		return ErrClosed
 	}
-	s.clock = max(s.clock, s.writer.entry.clock)
-	change()
+	do()
 	s.freezeLocked()
 	stats := s.statsLocked()
 	s.mu.Unlock()
 	s.publish(stats)
-	return true
+	return nil
 }
 
 func (s *Store) runStep(first int, quiet bool) {
@@ -213,7 +220,14 @@ func isKeyValueWrite(op shardapi.Op) bool {
 }
 
 func (s *Store) run(c *shardapi.Command) (o outcome) {
+	if s.ledgers != nil && usesKeys(c.Op) {
+		return outcome{code: shardapi.AcrossStripes, revision: s.revision}
+	}
 	switch c.Op {
+	case shardapi.OpReport:
+		o.code = s.takeReport(c.Body)
+	case shardapi.OpDeleteAcross:
+		o.code = s.deleteAcross(c.Body)
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
 		o.code, o.detail = s.writer.run.write()
 	case shardapi.OpCompact:
@@ -265,7 +279,9 @@ func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
 	case shardapi.Compacted:
 		x.out = codec.AppendInt(x.out, max(s.compacted, 0))
 	case shardapi.OK:
-		x.out = appendLeaseReply(x.out, c, o.detail)
+		if x.out = appendLeaseReply(x.out, c, o.detail); c.Op == shardapi.OpReport && !x.quiet {
+			x.appendDirectives(c.Body)
+		}
 	}
 }
 
@@ -298,7 +314,8 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 	if r.Err() != nil || epoch > maxEpoch {
 		return shardapi.Malformed
 	}
-	if epoch > s.epoch {
+	if epoch > s.epoch && s.stripe == nil { // a stripe's begins in Hold
+		s.orphanStripes()
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)

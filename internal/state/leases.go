@@ -36,6 +36,7 @@ type leases struct {
 	byID       *btree.BTreeG[lease]
 	byDeadline *btree.BTreeG[lease] // without the copies
 	lastSerial uint64
+	began      func(lease) // unless nil, is told of each new ID
 	copyRecords
 }
 
@@ -62,6 +63,8 @@ func (ls *leases) running(id int64, now time.Duration) (lease, bool) {
 func (ls *leases) set(l lease) {
 	if old, ok := ls.byID.Set(l); ok {
 		ls.byDeadline.Delete(old)
+	} else if ls.began != nil {
+		ls.began(l)
 	}
 	if !l.isCopy() {
 		ls.byDeadline.Set(l)
@@ -91,6 +94,10 @@ func (s *Store) endLease(l lease) int64 {
 	s.leases.byID.Delete(l)
 	s.leases.byDeadline.Delete(l)
 	s.leases.orphanCopies(l.id)
+	if s.ledgers != nil {
+		s.announceLeaseEnd(l.id)
+		return 0
+	}
 	deleted := s.db.DeleteLeased(l.id, s.revision+1)
 	if deleted > 0 {
 		s.advance()

@@ -152,8 +152,9 @@ func (s *Store) endLoad(body []byte) shardapi.Code {
 		return shardapi.Malformed
 	}
 	if s.gate.Loading {
-		s.gate.Loading = false
-		s.restartAt(max(revision, s.gate.loadedRevision, s.revision+1))
+		if s.gate.Loading = false; s.stripe == nil { // a stripe follows its ordering group there
+			s.restartAt(max(revision, s.gate.loadedRevision, s.revision+1))
+		}
 	}
 	return shardapi.OK
 }

@@ -125,7 +125,14 @@ func (x *execution) pause() {
 }
 
 func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
+	if x.store.ledgers != nil && usesKeys(op) {
+		return shardapi.AcrossStripes
+	}
 	switch op {
+	case shardapi.OpDirectives:
+		return x.appendDirectives(body)
+	case shardapi.OpFrontier:
+		return x.appendFrontier()
 	case shardapi.OpRevision:
 		return shardapi.OK
 	case shardapi.OpGate:

@@ -133,9 +133,9 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	case versionRecord, loadedVersionRecord, packedVersionRecord:
 		return rs.readVersion(r)
 	case endRecord:
-		return rs.finish()
+		return rs.finish() && s.finishStriping()
 	default:
-		return false
+		return s.readStripingRecord(rs.kind, r)
 	}
 	return true
 }

@@ -55,6 +55,9 @@ const (
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
 func sectionOf(kind byte) byte {
+	if isStripingRecord(kind) {
+		return endedCopyRecord
+	}
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
@@ -79,6 +82,7 @@ type Snapshot struct {
 	shared             *btree.BTreeG[shardapi.LeaseCopy]
 	ended              []endedCopy
 	open, dictionaries packing.Set
+	striping           striping
 	release            sync.Once
 }
 
@@ -94,7 +98,8 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	return &Snapshot{
 		store: s, gate: s.gate, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
-		open: s.open, dictionaries: s.Dictionaries(),
+		striping: s.copyStriping(),
+		open:     s.open, dictionaries: s.Dictionaries(),
 	}
 }
 
@@ -106,6 +111,7 @@ func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
 	n, err := w.Write(codec.AppendBool(append([]byte(snapshotMagic), currentFormat), p.incomplete()))
 	out := blockWriter{w: w, written: int64(n), err: err, block: make([]byte, blockLengthBytes)}
 	p.writeBookkeeping(&out)
+	p.striping.write(&out)
 	p.writeVersions(&out)
 	out.record(endRecord)
 	out.flush()

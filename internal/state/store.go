@@ -57,6 +57,8 @@ type Store struct {
 	sessions sessions
 	gate     gate
 	open     packing.Set // the dictionaries that writes may use; replaced and never changed
+	stripe   *stripe     // nil unless the store is a stripe's
+	ledgers  []ledger    // nil unless it is an ordering group's
 	// memorySettled is the clock at the last db.Settle. It differs between replicas.
 	memorySettled time.Duration
 

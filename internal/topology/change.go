@@ -42,6 +42,8 @@ func (s *Shard) checkKeys(old *Shard, prefixes []string) error {
 	switch {
 	case !slices.Equal(sorted(s.Prefixes), sorted(prefixes)):
 		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Resource, old.Prefixes, s.Prefixes)
+	case len(s.Stripes) != len(old.Stripes):
+		return fmt.Errorf("%s must keep `stripes: %d`, or its keys would be stranded: to change that, restore a backup into a new cluster", s.Resource, max(len(old.Stripes), 1))
 	case s.Partitions != old.Partitions || s.Partitions > 1 && s.PartitionBy != old.PartitionBy:
 		return fmt.Errorf("%s has %d partitions by %s, and changing that would strand stored keys", s.Resource, old.Partitions, old.PartitionBy)
 	}

@@ -93,6 +93,12 @@ type Shard struct {
 	Partition, Partitions int
 	PartitionBy           PartitionBy
 
+	// A shard with Stripes keeps its keys in them, and its own replicas only put their writes in order.
+	// Each stripe is also in Cluster.Shards, with the shard that it is part of as Whole, and its place in Stripes.
+	Stripes []*Shard
+	Whole   *Shard
+	Stripe  int
+
 	// Split is as the file had it; see PendingHandover.
 	Split SplitState
 	// From is the shard that this one was split off, or nil.

@@ -52,6 +52,7 @@ type shardEntry struct {
 	Replicas    int           `yaml:"replicas,omitempty"`
 	Budget      size          `yaml:"budget,omitempty"`
 	History     time.Duration `yaml:"history,omitempty"`
+	Stripes     int           `yaml:"stripes,omitempty"`
 	Partitions  int           `yaml:"partitions,omitempty"`
 	PartitionBy PartitionBy   `yaml:"partition_by,omitempty"`
 	Machines    []string      `yaml:"machines,omitempty,flow"`

@@ -16,7 +16,7 @@ const (
 func (b *builder) defaultLanes() []laneEntry {
 	var lanes []laneEntry
 	rest := laneEntry{Name: mainLane, Unified: true}
-	for _, shard := range b.cluster.Shards {
+	for _, shard := range b.cluster.Served() {
 		switch {
 		case shard.Partition > 0:
 		case shard.Class == Normal || shard.Resource == mainLane:
@@ -77,7 +77,7 @@ func (b *builder) lanePorts(at path, e laneEntry) ([]Port, error) {
 	}
 	for i, name := range e.Shards {
 		shards := b.resources[name]
-		if shard := b.cluster.shards[name]; shard != nil {
+		if shard := b.cluster.shards[name]; shard != nil && shard.Whole == nil {
 			shards = []*Shard{shard}
 		}
 		if shards == nil {

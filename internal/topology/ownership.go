@@ -26,6 +26,9 @@ func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
 		}
 		o.Ranges[len(o.Ranges)-1].End = end
 	}
+	if s.Whole != nil {
+		o.Part = fmt.Sprintf("stripe %d of %d", s.Stripe, len(s.Whole.Stripes))
+	}
 	if s.Partitions > 1 {
 		o.Part = fmt.Sprintf("%d of %d by %s", s.Partition+1, s.Partitions, s.PartitionBy)
 	}

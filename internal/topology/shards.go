@@ -111,6 +111,8 @@ func (b *builder) checkShard(at path, e shardEntry) error {
 		return b.errorf(at, "the shard %q needs prefixes (only leases, events, pods, nodes and default have their own)", e.Name)
 	case e.PartitionBy != ByNamespace && e.PartitionBy != ByKey:
 		return b.errorf(at.to("partition_by"), "partition_by is %q, and must be namespace or key", e.PartitionBy)
+	case e.Stripes > 1 && (e.Partitions > 1 || e.Split != ""):
+		return b.errorf(at.to("stripes"), "a shard that has partitions, or was split off another, cannot have stripes")
 	case e.History < time.Second:
 		return b.errorf(at.to("history"), "the history %v is below 1s", e.History)
 	case e.Replicas > 0 && e.Replicas%2 == 0:
@@ -121,6 +123,7 @@ func (b *builder) checkShard(at path, e shardEntry) error {
 		b.checkSplit(at, e),
 		b.checkClass(at.to("class"), e.Class),
 		b.checkCount(at.to("replicas"), e.Replicas, maxReplicas),
+		b.checkCount(at.to("stripes"), e.Stripes, maxStripes),
 		b.checkCount(at.to("partitions"), e.Partitions, maxPartitions),
 	)
 }
@@ -154,6 +157,9 @@ func (b *builder) addResource(at path, e shardEntry) error {
 		}
 		b.addShard(shard, count, machines)
 		shards = append(shards, shard)
+		if err := b.addStripes(at, shard, e.Stripes, machines); err != nil {
+			return err
+		}
 	}
 	b.resources[e.Name] = shards
 	return nil

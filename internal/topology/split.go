@@ -96,6 +96,8 @@ func (b *builder) prepareHandover(at path, owners map[string][]*Shard) error {
 	switch holders := c.Split([]byte(prefix), []byte(strings.TrimSuffix(prefix, "/")+"0"))[0].Shards; {
 	case len(holders) > 1:
 		return b.errorf(at, "the keys under %s are spread over the partitions of %s, and a split takes keys from one shard", prefix, holders[0].Resource)
+	case len(holders[0].Stripes) > 0:
+		return b.errorf(at, "the keys under %s are spread over the stripes of %s, and a split takes keys from one Raft group", prefix, holders[0].Name)
 	case slices.Equal(holders[0].Prefixes, to.Prefixes):
 		return b.errorf(at, "%s has the shard %s to itself already", prefix, holders[0].Name)
 	case holders[0] != to.From:
@@ -150,7 +152,7 @@ func (c *Cluster) AdvancesSplit(before *Cluster) bool {
 // Serves reports whether a port may pass calls to s. A shard's port goes on
 // serving what was split off it, so that its clients need not be told.
 func (p Port) Serves(s *Shard) bool {
-	return p.Shard == nil || p.Shard == s || s.From != nil && p.Serves(s.From)
+	return s.Whole == nil && p.Shard == nil || p.Shard == s || s.From != nil && p.Serves(s.From)
 }
 
 // Lenders returns the shards whose TTL leases s may hold copies of: those whose ports

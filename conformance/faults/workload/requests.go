@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"keyspace/conformance/faults/history"
+	"keyspace/internal/topology"
 )
 
 const (
@@ -101,7 +102,7 @@ func (r *Run) request(op history.Op, data string, options []clientv3.OpOption) c
 		unchanged := clientv3.Compare(clientv3.ModRevision(op.Key), "=", op.Expect)
 		return clientv3.OpTxn([]clientv3.Cmp{unchanged}, []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(op.Key)})
 	case history.Delete:
-		return clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete(op.Key, clientv3.WithPrevKV()), clientv3.OpPut(r.Prefix+"deleter", data)}, nil)
+		return clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete(op.Key, clientv3.WithPrevKV()), clientv3.OpPut(r.deleterOf(op.Key), data)}, nil)
 	case history.List:
 		options = append(options, clientv3.WithPrefix())
 	}
@@ -109,6 +110,15 @@ func (r *Run) request(op history.Op, data string, options []clientv3.OpOption) c
 		options = append(options, clientv3.WithSerializable())
 	}
 	return clientv3.OpGet(op.Key, options...)
+}
+
+// deleterOf returns the key whose put marks a delete, which a striped shard must keep beside the deleted one.
+func (r *Run) deleterOf(key string) string {
+	marker, stripes := r.Prefix+"deleter", max(r.Stripes, 1)
+	for topology.StripeOf([]byte(marker), stripes) != topology.StripeOf([]byte(key), stripes) {
+		marker += "+"
+	}
+	return marker
 }
 
 func unpack(reply clientv3.OpResponse) (revision int64, wrote bool, saw []*mvccpb.KeyValue) {

@@ -35,6 +35,7 @@ type Options struct {
 	Renewals  int      // compare-and-swaps a second on keys that nobody contends for
 	Mix       Mix
 	Seed      uint64
+	Stripes   int // the shard's, if it has several
 	// KeepHistory leaves compaction to the store, so that other clients' watches may lag as far as it allows.
 	KeepHistory bool
 }

@@ -1,0 +1,95 @@
+package faults
+
+import (
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"keyspace/conformance/harness"
+	switches "keyspace/internal/faults"
+	"keyspace/internal/host"
+)
+
+var striped = layout{stripes: 2}
+
+// groups returns the replicas of each stripe and, last, of the ordering group, with the leader first.
+func (s *stage) groups() (groups [][]string) {
+	for group := range slices.Chunk(harness.Shard(s.WaitReady(), s.shard).AllReplicas(), s.replicas) {
+		var ids []string
+		for _, r := range group {
+			if ids = append(ids, r.ID); r.Role == "leader" {
+				slices.Reverse(ids)
+			}
+		}
+		groups = append(groups, ids)
+	}
+	return groups
+}
+
+func (s *stage) awaitSuccessor(old string) {
+	s.WaitFor("a successor to "+old, func(status host.Status) bool {
+		shard := harness.Shard(status, s.shard)
+		return shard.Healthy && shard.AllReplicas()[slices.Index(s.members, old)].Role != "leader"
+	})
+}
+
+func TestStripedLeadersFailAndNoWriteDoes(t *testing.T) {
+	play(t, striped, func(s *stage) {
+		for _, m := range []mishap{killed, paused, switched(switches.HangSync), switched(switches.HangApply)} {
+			for _, group := range []int{s.dice.IntN(s.stripes), s.stripes} {
+				old := s.groups()[group][0]
+				s.seamlessly(func() {
+					mend := m.begin(s, old)
+					s.awaitSuccessor(old)
+					s.serves()
+					mend()
+					s.WaitReady()
+				})
+			}
+		}
+	})
+}
+
+func TestStripedGroupsLoseTheirMajority(t *testing.T) {
+	play(t, striped, func(s *stage) {
+		groups := s.groups()
+		stripe, order := groups[s.dice.IntN(s.stripes)], groups[s.stripes]
+
+		s.kill(stripe[:2]...)
+		time.Sleep(3500 * time.Millisecond) // so that leases end meanwhile
+		s.serves()
+		s.start(stripe[:2]...)
+		s.WaitReady()
+
+		s.signal(syscall.SIGSTOP, order...)
+		s.waits("nothing orders it")
+		s.signal(syscall.SIGCONT, order...)
+		s.servesEverywhere()
+
+		s.kill(s.everyone()...)
+		s.reboot(s.members...)
+		s.start(s.everyone()...)
+		s.WaitReady()
+		s.servesEverywhere()
+	})
+}
+
+func TestStripedDisksAreRebuilt(t *testing.T) {
+	play(t, striped, func(s *stage) {
+		for _, bad := range []spoiler{emptyDisk, oldDisk} {
+			groups := s.groups()
+			victims := []string{groups[s.dice.IntN(s.stripes)][0], groups[s.stripes][0]}
+			s.seamlessly(func() {
+				spoilStripe, spoilOrder := bad.prepare(s, victims[0]), bad.prepare(s, victims[1])
+				s.WaitReady()
+				s.serves()
+				s.kill(victims...)
+				spoilStripe()
+				spoilOrder()
+				s.start(victims...)
+				s.WaitReady()
+			})
+		}
+	})
+}

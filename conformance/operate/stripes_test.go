@@ -1,0 +1,125 @@
+package operate
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"keyspace/conformance/harness"
+	"keyspace/internal/host"
+)
+
+const eventPrefix = "/registry/events/"
+
+func list(t *testing.T, client *clientv3.Client, prefix string) *clientv3.GetResponse {
+	t.Helper()
+	got, err := client.Get(patient(t), prefix, clientv3.WithPrefix())
+	check(t, err)
+	return got
+}
+
+// Each cluster is restored from a backup of the one before.
+func TestRestoreDealsKeysToAnyNumberOfStripes(t *testing.T) {
+	t.Parallel()
+	config := func(layout string) string {
+		return fmt.Sprintf("shards: [{name: events, replicas: 1, %s}, {name: default, replicas: 1}]", layout)
+	}
+	c := harness.Start(t, harness.Options{Config: config("partitions: 2")})
+	lease, err := c.Client("").Grant(patient(t), 3600)
+	check(t, err)
+	for i, client := 0, c.Client(""); i < 60; i++ {
+		_, err := client.Put(patient(t), fmt.Sprint(eventPrefix, "ns", i%7, "/", i), strings.Repeat(fmt.Sprint(i), 100), clientv3.WithLease(lease.ID*clientv3.LeaseID(i%2)))
+		check(t, err)
+	}
+	want := list(t, c.Client(""), eventPrefix)
+	for _, layout := range []string{"stripes: 3", "stripes: 3", "stripes: 2", "stripes: 1", "stripes: 2"} {
+		dir := filepath.Join(t.TempDir(), "backup")
+		run(t, c, "backup", dir, "--dir", c.Dir)
+		run(t, c, "verify", dir)
+		c.Stop()
+		c = harness.Start(t, harness.Options{Config: config(layout), Args: []string{"--restore", dir}})
+		got := list(t, c.Client("events"), eventPrefix)
+		if fmt.Sprint(got.Kvs) != fmt.Sprint(want.Kvs) || got.Header.Revision < want.Header.Revision+1_000_000_000 {
+			t.Fatalf("with %s, got at revision %d\n%v\nwant\n%v", layout, got.Header.Revision, got.Kvs, want.Kvs)
+		}
+		want = got
+	}
+	_, err = c.Client("").Revoke(patient(t), lease.ID)
+	check(t, err)
+	c.WaitFor("the lease's keys to go", func(host.Status) bool { return list(t, c.Client("events"), eventPrefix).Count == 30 })
+}
+
+// One client writes its keys in turn, so a backup of one moment has no gap among them.
+func TestBackupOfStripesIsOfOneMoment(t *testing.T) {
+	t.Parallel()
+	const config = "shards: [{name: default, stripes: 3}]"
+	c := harness.Start(t, harness.Options{Config: config})
+	client, dir, done := c.Client(""), filepath.Join(t.TempDir(), "backup"), make(chan struct{})
+	put(t, client, "n/000000", "v")
+	var load errgroup.Group
+	load.Go(func() (err error) {
+		for n := 1; err == nil; n++ {
+			select {
+			case <-done:
+				return nil
+			default:
+				_, err = client.Put(t.Context(), fmt.Sprintf("n/%06d", n), "v")
+			}
+		}
+		return err
+	})
+	before := list(t, client, "n/").Count
+	run(t, c, "backup", dir, "--dir", c.Dir)
+	close(done)
+	check(t, load.Wait())
+	c.Stop()
+	restored := harness.Start(t, harness.Options{Config: config, Args: []string{"--restore", dir}})
+	got := list(t, restored.Client(""), "n/")
+	if last := string(got.Kvs[got.Count-1].Key); got.Count < before || last != fmt.Sprintf("n/%06d", got.Count-1) {
+		t.Errorf("the backup has %d keys up to %s, and there were %d before it", got.Count, last, before)
+	}
+	run(t, restored, "check", "--dir", restored.Dir)
+}
+
+func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := c.Client("leases")
+	loseTwo := func(groups ...string) {
+		for _, group := range groups {
+			run(t, c, "move-leader", group+"-3", "--dir", c.Dir)
+			c.Kill(group+"-1", group+"-2")
+			check(t, os.RemoveAll(filepath.Join(c.Dir, "data", group+"-1")))
+			check(t, os.RemoveAll(filepath.Join(c.Dir, "data", group+"-2")))
+			c.Restart(group+"-1", group+"-2")
+		}
+	}
+	recovers := func(seen int64, keys int64) {
+		t.Helper()
+		run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+		c.WaitReady()
+		if got := list(t, client, leaseKey).Count; got != keys {
+			t.Errorf("%d keys are left of %d", got, keys)
+		}
+		mustRelist(t, client, seen)
+		put(t, client, leaseKey+"0", "again")
+		run(t, c, "check", "--dir", c.Dir)
+	}
+	for i := range 10 {
+		put(t, client, fmt.Sprint(leaseKey, i), "v")
+	}
+	seen := list(t, client, leaseKey).Header.Revision
+	loseTwo("leases-s0")
+	recovers(seen, 10)
+
+	seen = list(t, client, leaseKey).Header.Revision
+	loseTwo("leases")
+	refused(t, c, "only together with all its stripes", "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	loseTwo("leases-s0", "leases-s1")
+	recovers(seen, 10)
+}

@@ -1,0 +1,109 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyspace/internal/disk"
+	"keyspace/internal/host"
+	"keyspace/internal/replica"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+)
+
+// A striped shard is saved as its ordering group, and then its stripes, each with history back to the
+// ordering group's revision. A restore reads them all at that revision, so they can be dealt out to any number of stripes.
+
+// takeStripes saves all at once, before any has let go of that history.
+func takeStripes(ctx context.Context, client *host.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) ([]Shard, error) {
+	saved := make([]Shard, len(shard.Stripes))
+	taking, ctx := errgroup.WithContext(ctx)
+	for i, stripe := range shard.Stripes {
+		taking.Go(func() (err error) {
+			saved[i], err = takeShard(ctx, client, stripe, revision, files, dir)
+			return err
+		})
+	}
+	return saved, taking.Wait()
+}
+
+// parts returns what the backup has of a shard that was striped or partitioned, or is to be striped. It returns nothing if the shard's file can be used as it is.
+func (m Manifest) parts(shard *topology.Shard) (parts []Shard) {
+	keys, divided := ownedKeys(shard), len(shard.Stripes) > 0
+	for _, saved := range m.Shards {
+		if isPart := strings.HasSuffix(saved.Owns, " of "+keys); isPart || saved.Name == shard.Name && saved.Owns == keys {
+			parts, divided = append(parts, saved), divided || isPart
+		}
+	}
+	if !divided || shard.Partitions > 1 {
+		return nil
+	}
+	return parts
+}
+
+// merged returns, by the name of each saved partition that the cluster no longer has, the shard that takes its keys.
+func (m Manifest) merged(cluster *topology.Cluster) map[string]string {
+	names := map[string]string{}
+	for _, shard := range cluster.Served() {
+		for _, part := range m.parts(shard) {
+			if !part.isStripe() && part.Name != shard.Name {
+				names[part.Name] = shard.Name
+			}
+		}
+	}
+	return names
+}
+
+func (s Shard) isOrder() bool  { return strings.HasPrefix(s.Owns, orderOwns) }
+func (s Shard) isStripe() bool { return strings.HasPrefix(s.Owns, stripeOwns) }
+
+const orderOwns, stripeOwns = "the order of ", "stripe "
+
+// rebuild writes the state of one Raft group, with the keys that are its own among the parts'. It holds one part at a time.
+func rebuild(dir string, parts []Shard, merged map[string]string, group *topology.Shard, w io.Writer) error {
+	store := replica.EmptyState(group)
+	defer store.Close()
+	stripes := len(group.Served().Stripes)
+	wanted := func(key []byte) bool { return stripes == 0 || topology.StripeOf(key, stripes) == group.Stripe }
+	result, ordered := state.NewRebuild(store), int64(0)
+	for _, part := range parts {
+		if part.isStripe() && (len(group.Stripes) > 0 || len(parts)-1 == stripes && part.Owns != owns(group)) {
+			continue // it has nothing for this group
+		}
+		err := part.read(dir, func(r io.Reader) error {
+			source, err := state.Restore(r)
+			if err != nil {
+				return err
+			}
+			defer source.Close()
+			if part.isStripe() {
+				return result.AddKeys(source, ordered, wanted)
+			}
+			if result.AddLeases(source, merged); part.isOrder() || len(group.Stripes) > 0 {
+				ordered = part.Revision
+				return nil
+			}
+			return result.AddKeys(source, part.Revision, wanted)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	snapshot := result.Snapshot()
+	defer snapshot.Close()
+	_, err := snapshot.WriteTo(w)
+	return err
+}
+
+// checkParts refuses a manifest from which some stripe has been taken out.
+func checkParts(parts []Shard) error {
+	var stripes int
+	if _, err := fmt.Sscanf(parts[0].Owns, orderOwns+"%d", &stripes); err == nil && len(parts) != 1+stripes || parts[0].isStripe() {
+		return fmt.Errorf("the backup does not have all the stripes of %s", parts[0].Name)
+	}
+	return nil
+}

@@ -1,0 +1,308 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"keyspace/internal/admission"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+	"keyspace/internal/state"
+	"keyspace/internal/topology"
+)
+
+const (
+	// With two reports on their way, an entry seldom waits for the one before it to be ordered.
+	reportsAtOnce = 2
+	reportRetry   = 10 * time.Millisecond
+	// A stripe takes no more writes while so many wait for their revisions. Routers' windows keep it far below that.
+	maxUnorderedWrites = 1 << 17
+	// A linearizable read waits this long for the writes before it to be ordered, and is then sent again.
+	settleWithin = time.Second
+)
+
+// A stripe is a replica's dealings with its shard's ordering group. Package state has the protocol.
+type stripe struct {
+	*core
+	order *shardclient.Client
+
+	unreported   chan struct{}
+	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
+	compactTo    atomic.Int64  // for the next report, or 0
+	fresh, quick puller        // linearizable, and not
+
+	unanswered map[uint64]*batch // by the index of their entries; the applier's
+}
+
+// newStripe returns nil unless the replica is a stripe's.
+func (c *core) newStripe() *stripe {
+	whole := c.self.Shard.Whole
+	if whole == nil {
+		return nil
+	}
+	return &stripe{
+		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*batch{},
+		fresh: puller{linearizable: true, wake: make(chan struct{}, 1)}, quick: puller{wake: make(chan struct{}, 1)},
+		order: shardclient.New(shardclient.Options{
+			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Queue: admission.NewQueue[*shardclient.Write](),
+		}),
+	}
+}
+
+// run returns when the core closes.
+func (s *stripe) run() {
+	defer s.order.Close()
+	var loops sync.WaitGroup
+	for range reportsAtOnce {
+		loops.Go(s.reportLoop)
+	}
+	loops.Go(func() { s.pullLoop(&s.fresh) })
+	loops.Go(func() { s.pullLoop(&s.quick) })
+	loops.Wait()
+}
+
+// progress is zero until the state has been loaded.
+func (s *stripe) progress() *state.Progress {
+	if p := s.store.Load().Progress(); p != nil {
+		return p
+	}
+	return new(state.Progress)
+}
+
+func (s *stripe) crowded() bool {
+	p := s.progress()
+	return p.Held.Slots-p.Ran.Slots > maxUnorderedWrites
+}
+
+// wrap makes the stripe's entry for a batch.
+func (s *stripe) wrap(entry []byte, b *batch) []byte {
+	slots := 0
+	for _, w := range b.writes {
+		if w.from != nil && w.op != shardapi.OpOpenSession {
+			slots++
+		}
+	}
+	s.mu.Lock()
+	epoch := s.node.Status().Epoch
+	s.mu.Unlock()
+	return s.progress().Wrap(entry, epoch, slots)
+}
+
+// hold takes the place of applying. The batch, if there is one, is answered when its entry runs.
+func (s *stripe) hold(entry *raftpb.Entry, b *batch, answerer state.Answerer) error {
+	if b != nil && entry.GetIndex() > s.progress().Held.Index {
+		s.unanswered[entry.GetIndex()] = &batch{writes: slices.Clone(b.writes), term: b.term}
+	} else if b != nil {
+		b.turnAway(shardapi.Reply{Code: shardapi.Unknown})
+	}
+	defer signal(s.unreported)
+	return s.store.Load().Hold(entry.GetIndex(), entry.GetTerm(), entry.GetData(), answerer)
+}
+
+// takeUnanswered returns the batch that awaits an entry, or nil.
+func (s *stripe) takeUnanswered(index uint64) *batch {
+	defer delete(s.unanswered, index)
+	return s.unanswered[index]
+}
+
+// A lesson is an answer of the ordering group, on its way to the applier.
+type lesson struct {
+	shardapi.Directives
+	learnt chan struct{} // closed afterwards, unless it is nil
+}
+
+func (s *stripe) learn(l *lesson, answerer state.Answerer) error {
+	if l.learnt != nil {
+		defer close(l.learnt)
+	}
+	store := s.store.Load()
+	if !s.readable.Load() && !store.Stats().Incomplete || store.Progress() == nil {
+		return nil // it may be about to begin an epoch, before which every replica must have done the same
+	}
+	if err := s.holdOrdered(l.Directives, answerer); err != nil {
+		return err
+	}
+	return store.Learn(l.Directives, answerer)
+}
+
+// holdOrdered takes entries from the log before Raft says that they are committed, if a directive proves that.
+// So the last replica of a stripe that has lost its quorum can still give watchers all that it has.
+func (s *stripe) holdOrdered(d shardapi.Directives, answerer state.Answerer) error {
+	p := s.progress()
+	s.mu.Lock()
+	leads := s.role.serving
+	s.mu.Unlock()
+	if leads || d.Epoch != p.Epoch {
+		return nil
+	}
+	for _, directive := range slices.Backward(d.List) {
+		through := directive.Through
+		if through.Index <= p.Held.Index {
+			continue
+		}
+		entries, err := s.log.Entries(p.Held.Index+1, through.Index+1, maxWriteBytes)
+		if n := len(entries); err != nil || n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
+			continue
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+				if err := s.hold(e, nil, answerer); err != nil {
+					return err
+				}
+			}
+		}
+		break
+	}
+	return nil
+}
+
+// reportLoop has the entries that this replica holds ordered, while it leads.
+func (s *stripe) reportLoop() {
+	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
+	for s.awaitSignal(s.unreported) {
+		s.mu.Lock()
+		leads := s.role.serving
+		s.mu.Unlock()
+		report := s.progress().Report
+		if !leads || s.reported.Swap(report.Held.Index) == report.Held.Index {
+			continue
+		}
+		report.Compact = s.compactTo.Swap(0)
+		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
+		if d, err := shardapi.ParseDirectives(reply.Body); reply.Code == shardapi.OK && err == nil {
+			s.applyJobs.put(applyJob{lesson: &lesson{Directives: d}})
+			if n := len(d.List); n > 0 && d.List[n-1].Number < d.Issued {
+				s.quick.next()
+			}
+		} else if reply.Code != shardapi.StripeAway && s.await(time.After(reportRetry)) {
+			s.reported.Store(math.MaxUint64)
+			signal(s.unreported)
+		}
+	}
+}
+
+func (c *core) awaitSignal(wake <-chan struct{}) bool {
+	select {
+	case <-wake:
+		return true
+	case <-c.ctx.Done():
+		return false
+	}
+}
+
+// A puller asks the ordering group for directives, once for all who have asked since it last began to.
+type puller struct {
+	linearizable bool
+	wake         chan struct{}
+	mu           sync.Mutex
+	upcoming     *pull
+}
+
+type pull struct {
+	done chan struct{}
+	code shardapi.Code // OK if the replica has all that the shard had when the pull began
+}
+
+// next returns a pull that begins after this call.
+func (p *puller) next() *pull {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.upcoming == nil {
+		p.upcoming = &pull{done: make(chan struct{})}
+		signal(p.wake)
+	}
+	return p.upcoming
+}
+
+func (s *stripe) pullLoop(p *puller) {
+	for s.awaitSignal(p.wake) {
+		p.mu.Lock()
+		next := p.upcoming
+		p.upcoming = nil
+		p.mu.Unlock()
+		next.code = s.pull(p.linearizable)
+		close(next.done)
+	}
+}
+
+func (s *stripe) pull(linearizable bool) shardapi.Code {
+	ctx, cancel := context.WithTimeout(s.ctx, settleWithin)
+	defer cancel()
+	for {
+		before := s.progress()
+		reply := s.order.Read(ctx, shardclient.Read{Op: shardapi.OpDirectives, Body: before.Append(nil), Linearizable: linearizable})
+		d, err := shardapi.ParseDirectives(reply.Body)
+		if reply.Code != shardapi.OK || err != nil {
+			return shardapi.Resend
+		}
+		l := &lesson{Directives: d, learnt: make(chan struct{})}
+		s.applyJobs.put(applyJob{lesson: l})
+		if !s.awaitSignal(l.learnt) {
+			return shardapi.Resend
+		}
+		switch after := s.progress(); {
+		case after.Epoch == d.Epoch && after.Done >= d.Issued && !d.Owed && s.store.Load().Stats().Revision >= d.Revision:
+			return shardapi.OK
+		case after.Done >= d.Issued || after.Done == before.Done:
+			return shardapi.Resend
+		}
+	}
+}
+
+// catchUp readies the state for a read, and reports false if the read must be sent again. A linearizable one has waited for the
+// stripe's own log. It must also see those writes run, and all that the ordering group has decided for the shard.
+func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
+	if !q.Linearizable {
+		if s.store.Load().Stats().Revision < q.MinRevision {
+			s.quick.next()
+		}
+		return true
+	}
+	held := s.progress().Held.Slots
+	pull := s.fresh.next()
+	if !s.awaitSignal(pull.done) || pull.code != shardapi.OK {
+		return false
+	}
+	for deadline := s.now() + settleWithin; ; {
+		p := s.progress()
+		if p.Ran.Slots >= held {
+			return true
+		}
+		select {
+		case <-p.Outdated:
+		case <-time.After(deadline - s.now()):
+			return false
+		}
+	}
+}
+
+// EmptyState returns the state with which a group is founded.
+func EmptyState(group *topology.Shard) *state.Store {
+	switch {
+	case group.Whole != nil:
+		return state.NewStripe(group.Stripe)
+	case len(group.Stripes) > 0:
+		return state.NewOrder(len(group.Stripes))
+	default:
+		return state.New()
+	}
+}
+
+// checkStriping refuses a state that plays another part in its shard than the cluster file says, and forgets the writes that waited for the last.
+func (c *core) checkStriping(store *state.Store) error {
+	group, p := c.self.Shard, store.Progress()
+	if store.Orders() != len(group.Stripes) || (p != nil) != (group.Whole != nil) || p != nil && p.Stripe != group.Stripe {
+		return fmt.Errorf("the data is not that of %s with the stripes that the cluster file gives it", group.Name)
+	}
+	if c.stripe != nil {
+		clear(c.stripe.unanswered)
+	}
+	return nil
+}

@@ -1,0 +1,334 @@
+package stripes
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/shardclient"
+	"keyspace/internal/topology"
+)
+
+// The shard's changes are its stripes' changes, merged up to the revision through which all have been heard.
+// The ordering group's frontier says which stripes have changed at all, so one that is quiet is
+// not asked, and one that is down holds nothing up once its last changes have been read.
+
+const (
+	leastLaneBytes = 128 << 10
+	maxDues        = 1024
+	// A tail that has answered goes on reading for this long, for a request that continues it.
+	tailRest = time.Second
+	// A request that does not ask to wait still waits this long for a stripe.
+	longestCatchUp = 5 * time.Second
+)
+
+// A tail reads the changes to some ranges from all stripes, ahead of those that it has handed out.
+type tail struct {
+	client  *Client
+	request shardapi.ChangesRequest // From is the first revision that has not been handed out
+	bulk    bool
+	stop    context.CancelFunc
+	expiry  *time.Timer
+	news    signal
+
+	mu       sync.Mutex
+	frontier shardapi.Frontier // zero until the first is known
+	lanes    []*lane
+}
+
+// A lane is what a tail has of one stripe.
+type lane struct {
+	number  int
+	through int64 // events has all from the tail's From through here
+	events  []event
+	bytes   int
+	dues    []due          // ascending, and each beyond through
+	failure shardapi.Reply // unless OK, why the stripe cannot go past through
+	work    signal
+}
+
+// A due says that a stripe has no change after last, through revision.
+type due struct{ last, revision int64 }
+
+type event struct {
+	revision int64
+	key, raw []byte
+}
+
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi.Frontier, shardapi.Reply) {
+	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpFrontier, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	f, err := shardapi.ParseFrontier(reply.Body)
+	if reply.Code == shardapi.OK && (err != nil || len(f.Last) != len(c.stripes)) {
+		return f, malformed
+	}
+	return f, reply
+}
+
+// readChanges gives one reply, as soon as it has events, even to a request that follows.
+func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
+	if err != nil {
+		return malformed
+	}
+	if q.Linearizable {
+		f, reply := c.readFrontier(ctx, q)
+		if q.MinRevision = f.Revision; reply.Code != shardapi.OK {
+			return reply
+		} else if request.From > f.Revision && request.Wait == 0 {
+			return shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: f.Revision, Compacted: f.Compacted}.Append(nil)}
+		}
+	}
+	if q.Bulk {
+		t := c.newTail(request, q)
+		defer t.stop()
+		return t.await(ctx, request.Wait, q.MinRevision)
+	}
+	t := c.resting.Swap(nil)
+	if t == nil || !t.expiry.Stop() || !t.continuedBy(request) {
+		t.close()
+		t = c.newTail(request, q)
+	}
+	reply := t.await(ctx, request.Wait, q.MinRevision)
+	if reply.Code != shardapi.OK {
+		t.close()
+		return reply
+	}
+	t.expiry = time.AfterFunc(tailRest, t.stop)
+	c.resting.Swap(t).close()
+	return reply
+}
+
+func (t *tail) close() {
+	if t != nil {
+		t.stop()
+	}
+}
+
+func (t *tail) continuedBy(r shardapi.ChangesRequest) bool {
+	return r.From == t.request.From && r.PrevKV == t.request.PrevKV && slices.EqualFunc(r.Ranges, t.request.Ranges, func(a, b shardapi.KeyRange) bool {
+		return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End)
+	})
+}
+
+func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *tail {
+	ctx, stop := context.WithCancel(c.ctx)
+	t := &tail{client: c, request: request, bulk: q.Bulk, stop: stop, news: make(signal, 1)}
+	for number := range c.stripes {
+		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool {
+			return !isOneKey(r.Start, r.End) || topology.StripeOf(r.Start, len(c.stripes)) == number
+		}) {
+			t.lanes = append(t.lanes, &lane{number: number, through: request.From - 1, work: make(signal, 1)})
+		}
+	}
+	request.Wait, request.Follow = 0, false
+	request.MaxBytes = max(request.MaxBytes/max(len(t.lanes), 1), min(request.MaxBytes, leastLaneBytes), 1)
+	for _, l := range t.lanes {
+		go t.fill(ctx, l, request)
+	}
+	go t.followFrontier(ctx, q.MinRevision)
+	return t
+}
+
+func (t *tail) followFrontier(ctx context.Context, wanted int64) {
+	for ctx.Err() == nil {
+		f, reply := t.client.readFrontier(ctx, shardclient.Read{MinRevision: wanted})
+		if reply.Code != shardapi.OK {
+			sleep(ctx, retryPause)
+			continue
+		}
+		t.mu.Lock()
+		if f.Revision >= t.frontier.Revision {
+			t.frontier, wanted = f, f.Revision+1
+			for _, l := range t.lanes {
+				l.expect(due{f.Last[l.number], f.Revision})
+			}
+		}
+		t.mu.Unlock()
+		t.news.send()
+	}
+}
+
+func (l *lane) expect(d due) {
+	if n := len(l.dues); n == maxDues || n > 0 && l.dues[n-1].last == d.last {
+		l.dues = l.dues[:n-1]
+	}
+	l.dues = append(l.dues, d)
+	if l.reach(l.through); len(l.dues) > 0 {
+		l.work.send()
+	}
+}
+
+func (l *lane) reach(through int64) {
+	for l.through = max(l.through, through); len(l.dues) > 0 && l.dues[0].last <= l.through; l.dues = l.dues[1:] {
+		l.through = max(l.through, l.dues[0].revision)
+	}
+}
+
+// fill reads a stripe whenever it is known to have changed, and its lane has room.
+func (t *tail) fill(ctx context.Context, l *lane, request shardapi.ChangesRequest) {
+	for ctx.Err() == nil {
+		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk}
+		t.mu.Lock()
+		if len(l.dues) > 0 && l.bytes < request.MaxBytes {
+			request.From, q.MinRevision = l.through+1, l.dues[0].last
+			q.Body = request.Append(nil)
+		}
+		t.mu.Unlock()
+		if q.Body == nil {
+			select {
+			case <-l.work:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		reply := t.client.stripes[l.number].Read(ctx, q)
+		if reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend {
+			sleep(ctx, retryPause)
+		} else if !t.take(l, reply) {
+			return
+		}
+	}
+}
+
+// take reports whether the lane can go on.
+func (t *tail) take(l *lane, reply shardapi.Reply) bool {
+	var changes shardapi.Changes
+	var events []event
+	if reply.Code == shardapi.OK {
+		var err error
+		if changes, events, err = parseChanges(reply.Body); err != nil {
+			reply = malformed
+		}
+	}
+	defer t.news.send()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if reply.Code != shardapi.OK {
+		l.failure = reply
+		return false
+	}
+	l.events, l.bytes = append(l.events, events...), l.bytes+len(changes.Events)
+	l.reach(changes.Through)
+	return true
+}
+
+func parseChanges(body []byte) (changes shardapi.Changes, events []event, err error) {
+	changes, err = shardapi.ParseChanges(body)
+	for rest := changes.Events; err == nil && len(rest) > 0; {
+		var e etcdwire.Event
+		if e, rest, err = etcdwire.NextEvent(rest); err == nil {
+			if events == nil {
+				events = make([]event, 0, min(len(changes.Events)/len(e.Raw), 1<<14)+1)
+			}
+			events = append(events, event{e.Revision, e.Key, e.Raw})
+		}
+	}
+	return changes, events, err
+}
+
+// await answers once there are events, or when the wait is over. With no wait, it answers on reaching minRevision.
+func (t *tail) await(ctx context.Context, wait time.Duration, minRevision int64) shardapi.Reply {
+	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
+	defer timeout.Stop()
+	for late := false; ; {
+		t.mu.Lock()
+		through, lists, size := t.readyLocked()
+		known, failure := t.frontier.Revision > 0, t.failureLocked()
+		f, moved := t.frontier, through >= t.request.From
+		stuck := slices.ContainsFunc(t.lanes, func(l *lane) bool { return l.failure.Code != shardapi.OK })
+		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
+		due := known && failure.Code == shardapi.OK && (size > 0 || caughtUp || late && wait > 0 || moved && (late || stuck))
+		if due {
+			t.handOutLocked(through, lists)
+		}
+		t.mu.Unlock()
+		switch {
+		case due:
+			body := shardapi.Changes{Through: through, Compacted: f.Compacted}.Append(make([]byte, 0, size+32))
+			for e := range merged(lists, compareEvents) {
+				body = append(body, e.raw...)
+			}
+			return shardapi.Reply{Revision: f.Revision, Body: body}
+		case failure.Code != shardapi.OK:
+			return failure
+		case late:
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		select {
+		case <-t.news:
+		case <-timeout.C:
+			late = true
+		case <-ctx.Done():
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+	}
+}
+
+// compareEvents puts the keys of a revision that several stripes share in order, as etcd deletes them.
+func compareEvents(a, b *event) int {
+	if a.revision != b.revision {
+		return cmp.Compare(a.revision, b.revision)
+	}
+	return bytes.Compare(a.key, b.key)
+}
+
+// readyLocked returns the revision through which every lane has been heard, and each lane's events up to there.
+func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
+	through = t.frontier.Revision
+	for _, l := range t.lanes {
+		through = min(through, l.through)
+	}
+	for _, l := range t.lanes {
+		list := l.events[:sort.Search(len(l.events), func(i int) bool { return l.events[i].revision > through })]
+		lists, size = append(lists, list), size+bytesOf(list)
+	}
+	return through, lists, size
+}
+
+func bytesOf(events []event) (size int) {
+	for i := range events {
+		size += len(events[i].raw)
+	}
+	return size
+}
+
+func (t *tail) handOutLocked(through int64, lists [][]event) {
+	t.request.From = max(t.request.From, through+1)
+	for i, l := range t.lanes {
+		if l.events, l.bytes = l.events[len(lists[i]):], l.bytes-bytesOf(lists[i]); len(l.events) == 0 {
+			l.events = nil
+		}
+		if len(lists[i]) > 0 {
+			l.work.send()
+		}
+	}
+}
+
+// failureLocked returns why the next revision cannot be handed out, or OK.
+func (t *tail) failureLocked() shardapi.Reply {
+	if t.request.From < t.frontier.Kept && t.frontier.Revision > 0 {
+		return shardapi.Reply{Code: shardapi.Compacted, Revision: t.frontier.Revision, Body: codec.AppendInt(nil, t.frontier.Compacted)}
+	}
+	for _, l := range t.lanes {
+		if l.failure.Code != shardapi.OK && l.through < t.request.From {
+			return l.failure
+		}
+	}
+	return shardapi.Reply{}
+}
