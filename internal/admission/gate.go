@@ -12,13 +12,14 @@ import (
 //
 // A read's size is not known when it enters, and reads that all wait to grow
 // would deadlock. So one at a time may leave the account and grow freely: the
-// bound is the capacity plus one response.
+// bound is the capacity plus one response, and a quarter more for flows that hold little.
 type Gate struct {
 	capacity int
 	epoch    time.Time
 
 	mu        sync.Mutex
 	held      int
+	byFlow    map[Flow]int // what each holds
 	entering  *Queue[*Pass]
 	growing   []*Pass // in order of arrival
 	unbounded *Pass
@@ -38,7 +39,7 @@ type Pass struct {
 
 // NewGate returns a gate for capacity bytes.
 func NewGate(capacity int) *Gate {
-	return &Gate{capacity: capacity, epoch: time.Now(), entering: NewQueue[*Pass]()}
+	return &Gate{capacity: capacity, epoch: time.Now(), byFlow: map[Flow]int{}, entering: NewQueue[*Pass]()}
 }
 
 // Enter waits for room for a read's first step, of up to the given size. It
@@ -66,6 +67,10 @@ func (g *Gate) Ask(t Ticket, bytes int, then func(*Pass, error)) {
 func (g *Gate) push(p *Pass) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
+	if p.modestLocked(p.wanted) {
+		p.grantLocked()
+		return nil
+	}
 	retryAfter, ok := g.entering.Push(time.Since(g.epoch), p.ticket, p)
 	g.admitLocked()
 	switch {
@@ -78,6 +83,12 @@ func (g *Gate) push(p *Pass) error {
 	return nil
 }
 
+// modestLocked reports whether a pass may have more whatever others hold, since they may be slow to give it back.
+func (p *Pass) modestLocked(more int) bool {
+	g := p.gate
+	return g.byFlow[p.ticket.Flow]+more <= g.capacity/32 && g.held+more <= g.capacity+g.capacity/4
+}
+
 // Empty returns a pass that holds nothing yet.
 func (g *Gate) Empty(t Ticket) *Pass { return &Pass{gate: g, ticket: t, wake: make(chan error, 1)} }
 
@@ -86,7 +97,7 @@ func (p *Pass) TryHold(bytes int) bool {
 	g := p.gate
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if bytes > p.held && g.unbounded != p && g.held-p.held >= g.capacity {
+	if bytes > p.held && g.unbounded != p && g.held-p.held >= g.capacity && !p.modestLocked(bytes-p.held) {
 		g.entering.Charge(Ticket{Level: p.ticket.Level, Flow: p.ticket.Flow, Cost: bytes - p.held})
 		return false
 	}
@@ -145,6 +156,10 @@ func (p *Pass) holdLocked(bytes int) {
 	if p.gate.unbounded != p {
 		p.gate.held += bytes - p.held
 	}
+	byFlow, flow := p.gate.byFlow, p.ticket.Flow
+	if byFlow[flow] += bytes - p.held; byFlow[flow] == 0 {
+		delete(byFlow, flow)
+	}
 	p.held = bytes
 }
 
@@ -177,6 +192,10 @@ func (p *Pass) wait(ctx context.Context) error {
 func (g *Gate) admitLocked() {
 	g.growing = slices.DeleteFunc(g.growing, func(p *Pass) bool {
 		if p.left {
+			return true
+		}
+		if p.modestLocked(p.wanted) {
+			p.grantLocked()
 			return true
 		}
 		if g.held+p.wanted > g.capacity/2 && g.unbounded == nil {

@@ -15,8 +15,8 @@ const (
 	// History may go this far past its share, for what is compacted and not yet freed. The last of it is for quiet writers.
 	graceBytes, quietGraceBytes = 96 << 20, 16 << 20
 
-	// A critical shard rations the writes that take this much work, their own bytes included.
-	rationedWork = 256 << 10
+	// A write's reply holds up the writes behind it, in the state and on the link. A critical shard allows this much, or two of the largest values.
+	mostCriticalReplyBytes = 4 << 20
 
 	maxKnownTTLs = 1024
 )
@@ -77,6 +77,10 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	}
 	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body)+etcdwire.PlainSize(w.Command.Packed, true))
 	quote, stats := store.Quote(r), store.Stats()
+	critical := in.self.Shard.Class == topology.Critical
+	if critical && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
+		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
+	}
 	if quote.Work >= shardapi.CostlyWork && quote.Work > 2*int64(w.Cost) {
 		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}
 	}
@@ -92,7 +96,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 		}
 	}
 	clearsUp := r.Ops[0].Kind == etcdwire.Delete && !r.Ops[0].PrevKV && size <= admission.RenewalBytes
-	if work := size + quote.Work; work >= rationedWork && in.self.Shard.Class == topology.Critical && !clearsUp {
+	if work := size + quote.Work; work >= admission.RationedWork && critical && !clearsUp {
 		if retryAfter, ok := in.account.ration.Allow(in.now(), work); !ok {
 			return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
 		}
@@ -100,7 +104,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	if firstPut == nil && size <= admission.RenewalBytes {
 		return shardapi.Reply{} // deletes and compaction's own key are how space is freed
 	}
-	return in.affordTurnover(stats, firstPut, size+quote.Copied)
+	return in.affordTurnover(stats, firstPut, int64(len(w.Command.Body)+len(w.Command.Packed))+quote.Copied)
 }
 
 func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) shardapi.Reply {

@@ -22,6 +22,7 @@ import (
 const listBytes = 512 << 20
 
 // maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
+// One flow may have only half, so that another's page does not wait behind all of its lists.
 const maxPageReads = 32
 
 // maxScans bounds a shard's reads in flight that scan many keys.
@@ -37,7 +38,8 @@ type shard struct {
 	client    stripes.Shard
 	hub       *fanout.Hub
 	meter     *traffic.Meter
-	pageReads chan struct{} // a token for each in flight
+	pageReads chan struct{}      // a token for each in flight
+	flowPages [256]chan struct{} // the same for each flow, by its hash
 	lists     *admission.Gate
 	readers   *readers
 	scans     *admission.Gate // counts reads, not bytes
@@ -48,6 +50,9 @@ type shard struct {
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
 	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans), pageReads: make(chan struct{}, maxPageReads)}
+	for i := range s.flowPages {
+		s.flowPages[i] = make(chan struct{}, maxPageReads/2)
+	}
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
 		return shardclient.New(shardclient.Options{
 			Cluster: r.cluster, Shard: group, Trust: store, Log: r.log.With("shard", group.Name), Queue: admission.NewQueue[*shardclient.Write](),
@@ -102,7 +107,7 @@ func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) sha
 // read serves a client's read. One that scans many keys takes its turn with others of that kind, by what it costs.
 func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	read.Cheap = true
-	reply, buffer := s.ask(ctx, read)
+	reply, buffer := s.ask(ctx, t.Flow, read)
 	if reply.Code != shardapi.Underpriced {
 		return reply, buffer
 	}
@@ -113,8 +118,8 @@ func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.R
 	}
 	defer turn.Leave()
 	read.Cheap, read.Bulk = false, true
-	reply, buffer = s.ask(context.WithoutCancel(ctx), read) // the replica would go on, so the turn must last as long
-	turn.Hold(reply.Work)                                   // which Leave bills
+	reply, buffer = s.ask(context.WithoutCancel(ctx), t.Flow, read) // the replica would go on, so the turn must last as long
+	turn.Hold(reply.Work)                                           // which Leave bills
 	return reply, buffer
 }
 
@@ -125,13 +130,15 @@ func (s *shard) answerLatest(ctx context.Context, t admission.Ticket, op shardap
 }
 
 // ask puts a read to a replica. A serializable one goes to the leader after all if it names a revision that the replica has not reached.
-func (s *shard) ask(ctx context.Context, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Bulk {
-		select {
-		case s.pageReads <- struct{}{}:
-			defer func() { <-s.pageReads }()
-		case <-ctx.Done():
-			return shardapi.Reply{Code: shardapi.NoLeader}, nil
+		for _, tokens := range []chan struct{}{s.flowPages[int(flow)&(len(s.flowPages)-1)], s.pageReads} {
+			select {
+			case tokens <- struct{}{}:
+				defer func() { <-tokens }()
+			case <-ctx.Done():
+				return shardapi.Reply{Code: shardapi.NoLeader}, nil
+			}
 		}
 	}
 	reply, buffer := s.client.Borrow(ctx, read)

@@ -1,8 +1,11 @@
 package router
 
 import (
+	"math/rand/v2"
 	"sync"
+	"time"
 
+	"keyspace/internal/admission"
 	"keyspace/internal/rpc"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
@@ -16,21 +19,31 @@ type write struct {
 	claim  claim
 	call   *rpc.Call
 	lender *shard // may own a TTL lease that the write names, or is nil
-	header [headerBytes]byte
-	parts  [2][]byte
+	// patient says that it is costly, and has not yet waited out a refusal. Its caller would only ask again at once.
+	patient bool
+	header  [headerBytes]byte
+	parts   [2][]byte
 }
 
 var writes = sync.Pool{New: func() any { return new(write) }}
 
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
-	w.claim, w.call, w.lender = c, call, lender
+	w.claim, w.call, w.lender, w.patient = c, call, lender, c.ticket.Cost >= admission.RationedWork
 	w.send(op, body)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = shardclient.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
 	w.claim.shard.client.Submit(&w.Write)
+}
+
+// patience returns how long to wait before the second attempt.
+func (w *write) patience(retryAfter time.Duration) time.Duration {
+	if deadline := w.call.Deadline(); !deadline.IsZero() {
+		retryAfter = min(retryAfter, time.Until(deadline)/2)
+	}
+	return min(retryAfter, time.Second/2+rand.N(time.Second))
 }
 
 // Canceled reports whether the client has given up.
@@ -44,8 +57,12 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
 	case reply.Code == shardapi.Underpriced:
-		w.claim.ticket = w.claim.ticket.Costly(reply.Work)
+		w.claim.ticket, w.patient = w.claim.ticket.Costly(reply.Work), true
 		w.send(w.Op, w.Body)
+		return
+	case reply.Code == shardapi.Refused && w.patient:
+		w.patient = false
+		time.AfterFunc(w.patience(reply.RetryAfter), func() { w.send(w.Op, w.Body) })
 		return
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
 		go w.adoptAndResend()

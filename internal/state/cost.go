@@ -65,7 +65,8 @@ func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 // A Quote is about what a write would take beyond its own bytes, if it ran both branches of each Txn.
 type Quote struct {
 	Work   int64
-	Copied int64 // the bytes that it would store again
+	Reply  int64 // of that, the key-values that it would return
+	Copied int64 // of that, the bytes that it would store again
 }
 
 // Quote prices a write. For the usual ones it returns nothing, and does not wait for the writer.
@@ -82,7 +83,7 @@ func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		if op.Kind == etcdwire.Range && !op.CountOnly || op.PrevKV {
-			q.Work += x.replyWork(op)
+			q.Reply += x.replyWork(op)
 		}
 		if op.Kind == etcdwire.Delete {
 			q.Work += changeWork * x.count(op.Key, op.End, mvcc.At(x.revision))
@@ -91,7 +92,7 @@ func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 			q.Copied += heldBytes(x.reader.Get(op.Key, mvcc.At(x.revision)))
 		}
 	}
-	q.Work += q.Copied
+	q.Work += q.Reply + q.Copied
 	return q
 }
 

@@ -173,13 +173,14 @@ type candidate struct {
 	number    int64
 }
 
+// candidateOf returns a candidate that is good until the next look at the store.
 func (x *execution) candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Version) candidate {
-	c := candidate{key: bytes.Clone(v.Key())}
+	c := candidate{key: v.Key()}
 	switch target {
 	case pb.RangeRequest_KEY:
 		c.text = c.key
 	case pb.RangeRequest_VALUE:
-		c.text = bytes.Clone(x.value(v))
+		c.text = x.value(v)
 	case pb.RangeRequest_VERSION:
 		c.number = v.Version()
 	case pb.RangeRequest_CREATE:
@@ -192,16 +193,17 @@ func (x *execution) candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Versi
 
 // listSorted holds little more than the limit's worth of candidates, however large the range.
 func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.Page) {
-	const spareCandidates = 1024
+	const spareCandidates, sortWork = 1024, 2048
 	limit := limitOf(op)
 	var best []candidate
+	compare := func(a, b candidate) int {
+		if op.SortOrder == pb.RangeRequest_DESCEND {
+			a, b = b, a
+		}
+		return cmp.Or(cmp.Compare(a.number, b.number), bytes.Compare(a.text, b.text))
+	}
 	keepBest := func() {
-		slices.SortFunc(best, func(a, b candidate) int {
-			if op.SortOrder == pb.RangeRequest_DESCEND {
-				a, b = b, a
-			}
-			return cmp.Or(cmp.Compare(a.number, b.number), bytes.Compare(a.text, b.text))
-		})
+		slices.SortFunc(best, compare)
 		if int64(len(best)) > limit {
 			best, page.More = best[:limit], true
 		}
@@ -211,7 +213,11 @@ func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.P
 	x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
 		if passesFilters(op, v) {
 			c := x.candidateOf(op.SortTarget, v)
-			x.reader.Copied(len(c.key) + len(c.text))
+			if x.reader.Copied(len(c.text)); page.More && compare(c, best[limit-1]) >= 0 {
+				return true
+			}
+			c.key, c.text = bytes.Clone(c.key), bytes.Clone(c.text)
+			x.reader.Copied(len(c.key) + sortWork)
 			if best = append(best, c); int64(len(best)) > 2*limit+spareCandidates {
 				keepBest()
 			}
