@@ -76,7 +76,7 @@ func storeProcesses(ctx context.Context, o Options) map[string]int {
 	}
 	status, _ := host.Describe(ctx, o.Dir) // with none to be seen, it is asked again
 	for _, shard := range status.Shards {
-		for _, r := range shard.Replicas {
+		for _, r := range shard.AllReplicas() {
 			pids[r.ID] = r.PID
 		}
 	}

@@ -24,12 +24,6 @@ func (k Kind) Drawn(seed uint64) Kind {
 	return k
 }
 
-// Sized returns the kind with values of that many bytes, less what a write's run falls short.
-func (k Kind) Sized(bytes int) Kind {
-	k.minBytes, k.maxBytes = bytes-k.runBytes, bytes
-	return k
-}
-
 // In a Kind's text, each of these stands for eight random characters.
 const (
 	writeWord   = '^' // drawn for each write, as times and counts are

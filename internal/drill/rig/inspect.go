@@ -40,7 +40,7 @@ func (r *rig) inspect(ctx context.Context, start time.Time) error {
 func (r *rig) keepPages(ctx context.Context, path, extension string) {
 	var processes []host.ProcessStatus
 	for _, shard := range r.status.Shards {
-		for _, replica := range shard.Replicas {
+		for _, replica := range shard.AllReplicas() {
 			processes = append(processes, replica.ProcessStatus)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"keyspace/internal/drill/actor"
@@ -24,11 +25,12 @@ type costlyLoad struct {
 	calls       func(*plan.Plan) (setup, call)
 	// bystander is another tenant of the same shard. From halfway on it makes bystanderRate requests a second, which must all succeed.
 	bystander func(*plan.Plan) (setup, call)
-	// budget is the shard's, in bytes. If the load fills it, the offender must be refused.
+	// budget is what the shard holds apart from what the load adds, in bytes; 0 for the store's own choice.
 	budget func(*plan.Plan) float64
-	fills  bool
-	// processMiB is the most memory that any router or replica should need; 0 for usualMiB.
-	processMiB int64
+	// addsBytes, unless it is 0, is what each request adds. The load then fills the shard, and must be refused.
+	addsBytes float64
+	// routerMiB is the most memory that a router should need; 0 for processMiB.
+	routerMiB int64
 }
 
 type (
@@ -38,31 +40,26 @@ type (
 
 const (
 	bystanderRate = 10
-	usualMiB      = 768
+	processMiB    = 768 // for any replica
 )
 
 // CostlyPrefix begins the names of the scenarios in which one client is costly.
 const CostlyPrefix = "costly-"
 
 func costlyLoads() (scenarios []Scenario) {
-	const leaseBytes, podBytes, createRate, podRate, grantRate = 700, 7000, 10_000, 1000, 100_000
+	const leaseBytes, createRate, podRate, grantRate = 700, 10_000, 1000, 100_000
 	fixed := func(bytes float64) func(*plan.Plan) float64 { return func(*plan.Plan) float64 { return bytes } }
-	// filling returns a budget that a load fills a third of the way into the flood.
-	filling := func(heldPerNode, bytesPerSecond float64) func(*plan.Plan) float64 {
-		return func(p *plan.Plan) float64 {
-			return heldPerNode*float64(p.Nodes) + bytesPerSecond*size(p)*p.Flood.Seconds()/3
-		}
-	}
+	nodeLeases := func(p *plan.Plan) float64 { return leaseBytes * float64(p.Nodes) }
 	for _, load := range []costlyLoad{
 		{
 			name: "lease-creates", about: "10,000 creates/s beside the node leases fill the lease shard",
-			resource: plan.Leases, rate: createRate, budget: filling(leaseBytes, createRate*leaseBytes), fills: true,
-			calls: creates(objects.Lease(), func(p *plan.Plan, n int) string { return fmt.Sprint(p.BesideNodeLeases(), ".", n) }),
+			resource: plan.Leases, rate: createRate, budget: nodeLeases, addsBytes: leaseBytes,
+			calls: creates(leaseValueBytes, func(p *plan.Plan, n int) string { return fmt.Sprint(p.BesideNodeLeases(), ".", n) }),
 		},
 		{
 			name: "lease-namespaces", about: "10,000 creates/s, each in a new namespace, fill the lease shard",
-			resource: plan.Leases, rate: createRate, budget: filling(leaseBytes, createRate*leaseBytes), fills: true,
-			calls: creates(objects.Lease(), func(p *plan.Plan, n int) string { return fmt.Sprint(p.Prefix(plan.Leases), n, "/lease") }),
+			resource: plan.Leases, rate: createRate, budget: nodeLeases, addsBytes: leaseBytes,
+			calls: creates(leaseValueBytes, func(p *plan.Plan, n int) string { return fmt.Sprint(p.Prefix(plan.Leases), n, "/lease") }),
 		},
 		{name: "sorted-reads", about: "100 callers read the one lease with the highest revision", resource: plan.Leases, callers: 100, calls: sortedReads},
 		{name: "txn-lists", about: "10 callers put a key and list every lease in one Txn", resource: plan.Leases, callers: 10, calls: putsWithLists},
@@ -79,23 +76,21 @@ func costlyLoads() (scenarios []Scenario) {
 		},
 		{
 			name: "empty-leases", about: "100,000 TTL leases a second are granted, and no key uses them",
-			resource: plan.Events, rate: grantRate, calls: grants, bystander: smallPuts(plan.Events), budget: filling(0, grantRate*100), fills: true,
+			resource: plan.Events, rate: grantRate, calls: grants, bystander: smallPuts(plan.Events), budget: fixed(0), addsBytes: 100,
 		},
 		{
 			name: "unread-watches", about: "6,000 watches from a past revision are never read",
-			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists, processMiB: 512,
+			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists, routerMiB: 512,
 		},
 		{
 			name: "unread-lists", about: "one client sends 1,000 lists and reads nothing",
-			resource: plan.ConfigMaps, callers: 1000, held: true, calls: unreadLists, bystander: lists, processMiB: 1024,
+			resource: plan.ConfigMaps, callers: 1000, held: true, calls: unreadLists, bystander: lists, routerMiB: 1024,
 		},
 		{
 			name: "pods", about: "a Deployment fills the pod shard, and its first pods must still be marked and deleted",
-			resource: plan.Pods, rate: podRate, bystander: podDeletions, fills: true,
-			calls: creates(objects.Pod(), podOfDeployment),
-			budget: func(p *plan.Plan) float64 {
-				return float64(bystanderCalls(p))*podBytes + filling(0, podRate*podBytes)(p)
-			},
+			resource: plan.Pods, rate: podRate, bystander: podDeletions, addsBytes: podBytes,
+			calls:  creates(podBytes, podOfDeployment),
+			budget: func(p *plan.Plan) float64 { return float64(bystanderCalls(p)) * podBytes },
 		},
 	} {
 		scenarios = append(scenarios, load.scenario())
@@ -107,10 +102,23 @@ func size(p *plan.Plan) float64 { return float64(p.Nodes) / plan.FullNodes }
 
 func bystanderCalls(p *plan.Plan) int { return 1 + int(bystanderRate*p.Flood.Seconds()/2) }
 
+// budgetBytes leaves room for a fifth of what the load adds.
+func (l costlyLoad) budgetBytes(p *plan.Plan) float64 {
+	return max(1<<20, l.budget(p)+l.addsBytes*l.rate*size(p)*p.Flood.Seconds()/5)
+}
+
+// rateFor is high enough, even in a short flood, to fill the budget before the bystander begins.
+func (l costlyLoad) rateFor(p *plan.Plan) float64 {
+	if l.addsBytes == 0 {
+		return l.rate * size(p)
+	}
+	return max(l.rate*size(p), 2.5*l.budgetBytes(p)/l.addsBytes/p.Flood.Seconds())
+}
+
 func (l costlyLoad) scenario() Scenario {
 	s := Scenario{Name: CostlyPrefix + l.name, About: l.about, Shape: shapeCostly}
 	if l.budget != nil {
-		s.Budget = func(p *plan.Plan) (string, int64) { return l.resource.Shard(), max(1<<20, int64(l.budget(p))) }
+		s.Budget = func(p *plan.Plan) (string, int64) { return l.resource.Shard(), int64(l.budgetBytes(p)) }
 	}
 	s.Parts = func(p *plan.Plan) []Part {
 		offender := &actor.Calls{
@@ -118,7 +126,7 @@ func (l costlyLoad) scenario() Scenario {
 			Schedule: actor.Schedule{From: p.Calm, To: p.FloodEnd()}, Callers: int(float64(l.callers) * max(0.25, size(p))),
 		}
 		if offender.Setup, offender.Call = l.calls(p); l.rate > 0 {
-			offender.Schedule = actor.Steady(p.Calm, p.FloodEnd(), l.rate*size(p))
+			offender.Schedule = actor.Steady(p.Calm, p.FloodEnd(), l.rateFor(p))
 		} else if l.held {
 			offender.Schedule = actor.Steady(p.Calm, p.Calm+p.Flood/3, float64(offender.Callers)/(p.Flood/3).Seconds())
 		}
@@ -132,8 +140,9 @@ func (l costlyLoad) scenario() Scenario {
 	}
 	s.Judge = func(r *report.Report) {
 		judgeCostly(r)
-		checkLargestProcess(r, cmp.Or(l.processMiB, usualMiB))
-		if refused := r.Flows[record.Offender].Refused; l.fills {
+		checkLargest(r, "router", "abcdefghijklmnopqrstuvwxyz", cmp.Or(l.routerMiB, processMiB))
+		checkLargest(r, "replica", "0123456789", processMiB)
+		if refused := r.Flows[record.Offender].Refused; l.addsBytes > 0 {
 			r.Check(report.Target, "the offender is refused", fmt.Sprint(refused, " times"), refused > 0)
 		}
 		if l.bystander != nil {
@@ -152,16 +161,17 @@ func judgeCostly(r *report.Report) {
 	r.CheckShare(report.Target, "lease renewals stored", r.Flows[record.Leases].Success, 0.9999)
 }
 
-func checkLargestProcess(r *report.Report, limitMiB int64) {
+// checkLargest checks the memory of the processes whose IDs have one of the endings.
+func checkLargest(r *report.Report, kind, endings string, limitMiB int64) {
 	var largest string
 	processes := r.Seconds.Store()
 	for name, usage := range processes {
-		if usage.ResidentBytes > processes[largest].ResidentBytes {
+		if strings.ContainsAny(name[len(name)-1:], endings) && usage.ResidentBytes > processes[largest].ResidentBytes {
 			largest = name
 		}
 	}
 	if bytes := processes[largest].ResidentBytes; largest != "" {
-		r.Check(report.Target, fmt.Sprintf("no process above %d MiB", limitMiB), fmt.Sprintf("%s: %d MiB", largest, bytes>>20), bytes>>20 <= limitMiB)
+		r.Check(report.Target, fmt.Sprintf("no %s above %d MiB", kind, limitMiB), fmt.Sprintf("%s: %d MiB", largest, bytes>>20), bytes>>20 <= limitMiB)
 	}
 }
 

@@ -2,8 +2,10 @@ package scenario
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -11,13 +13,13 @@ import (
 
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/client"
-	"keyspace/internal/drill/objects"
 	"keyspace/internal/drill/plan"
 )
 
 // The requests of the costly loads.
 
 const (
+	leaseValueBytes, podBytes = 540, 7000
 	largestValue              = 1_500_000
 	listedValues, listedBytes = 100, 100_000 // of a long list
 )
@@ -65,9 +67,8 @@ func repeatRange(request *pb.RangeRequest) call {
 // storeValues puts n values of a size, and tells stored of each one's revision if that is not nil.
 func storeValues(p *plan.Plan, n, bytes int, key func(i int) []byte, stored func(i int, revision int64)) setup {
 	return func(ctx context.Context, s actor.Store) error {
-		values := objects.NewMaker(objects.Pod().Sized(bytes), p.Seed)
 		return actor.Each(n, 8, func(i int) error {
-			put, err := s.Put(ctx, &pb.PutRequest{Key: key(i), Value: values.Append(nil, key(i), objects.Stamp{Sequence: uint64(i)})})
+			put, err := s.Put(ctx, &pb.PutRequest{Key: key(i), Value: noise(p, -1-i, bytes)})
 			if err != nil {
 				return fmt.Errorf("put %s: %w", key(i), err)
 			}
@@ -79,12 +80,21 @@ func storeValues(p *plan.Plan, n, bytes int, key func(i int) []byte, stored func
 	}
 }
 
-func creates(kind objects.Kind, name func(p *plan.Plan, n int) string) func(*plan.Plan) (setup, call) {
+// noise returns value n, which no store can pack.
+func noise(p *plan.Plan, n, bytes int) []byte {
+	var seed [32]byte
+	binary.LittleEndian.PutUint64(seed[:], p.Seed)
+	binary.LittleEndian.PutUint64(seed[8:], uint64(n))
+	value := make([]byte, bytes)
+	_, _ = rand.NewChaCha8(seed).Read(value) // it cannot fail
+	return value
+}
+
+func creates(bytes int, name func(p *plan.Plan, n int) string) func(*plan.Plan) (setup, call) {
 	return func(p *plan.Plan) (setup, call) {
-		values := objects.NewMaker(kind, p.Seed)
 		return nil, func(ctx context.Context, s actor.Store, n int) error {
 			key := []byte(name(p, n))
-			request := swap(key, 0, putOp(key, values.Append(nil, key, objects.Stamp{Sequence: uint64(n)})))
+			request := swap(key, 0, putOp(key, noise(p, n, bytes)))
 			request.Failure = nil
 			return repeatTxn(request)(ctx, s, n)
 		}
@@ -92,7 +102,7 @@ func creates(kind objects.Kind, name func(p *plan.Plan, n int) string) func(*pla
 }
 
 func smallPuts(r plan.Resource) func(*plan.Plan) (setup, call) {
-	return creates(objects.Lease(), func(p *plan.Plan, n int) string { return fmt.Sprint(p.NamespacePrefix(r, "bystander"), n) })
+	return creates(leaseValueBytes, func(p *plan.Plan, n int) string { return fmt.Sprint(p.NamespacePrefix(r, "bystander"), n) })
 }
 
 func sortedReads(p *plan.Plan) (setup, call) {
@@ -162,7 +172,7 @@ func unreadLists(p *plan.Plan) (setup, call) {
 }
 
 func unreadWatches(p *plan.Plan) (setup, call) {
-	revisions := make([]int64, 40)
+	revisions := make([]int64, listedValues) // more than a router keeps
 	store, all := longList(p, "offender", len(revisions), largestValue, func(i int, revision int64) { revisions[i] = revision })
 	return store, func(ctx context.Context, s actor.Store, n int) error {
 		return sendOnly(ctx, s, pb.Watch_Watch_FullMethodName, true, &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{
@@ -177,12 +187,11 @@ func podOfDeployment(p *plan.Plan, n int) string {
 
 // podDeletions deletes pods as Kubernetes does: it first adds a deletionTimestamp and a grace period to each.
 func podDeletions(p *plan.Plan) (setup, call) {
-	const podBytes, addedBytes = 7000, 24
+	const addedBytes = 24
 	revisions, key := make([]int64, bystanderCalls(p)), func(n int) []byte { return []byte(podOfDeployment(p, -1-n)) }
-	values := objects.NewMaker(objects.Pod().Sized(podBytes), p.Seed)
 	store := storeValues(p, len(revisions), podBytes, key, func(i int, revision int64) { revisions[i] = revision })
 	return store, func(ctx context.Context, s actor.Store, n int) error {
-		revision, marked := revisions[n], append(values.Append(nil, key(n), objects.Stamp{Sequence: uint64(n)}), make([]byte, addedBytes)...)
+		revision, marked := revisions[n], noise(p, -1-n, podBytes+addedBytes)
 		for _, op := range []*pb.RequestOp{putOp(key(n), marked), {Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: key(n)}}}} {
 			response, err := s.Txn(ctx, swap(key(n), revision, op))
 			if err != nil {
