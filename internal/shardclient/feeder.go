@@ -23,6 +23,8 @@ const (
 	shunFor = 2 * time.Second
 	// A follower has a change later than the leader, which is worth this much load, in bytes a second.
 	followerHandicap = 4 << 20
+	// A machine that is meant to lead a bulk shard counts as this much busier, since a flood comes faster than feeds move.
+	floodHandicap = 24 << 20
 )
 
 // A rank puts replicas in order before their load does.
@@ -37,9 +39,9 @@ const (
 // An offer is a replica that can send changes.
 type offer struct {
 	from          *replica
-	leads, nearby bool // nearby is on the router's own machine
-	leadsFlood    bool // its machine leads a bulk shard, or is meant to
-	sentPerSecond int64
+	leads, nearby bool  // nearby is on the router's own machine
+	leadsFlood    bool  // it leads a bulk shard
+	sentPerSecond int64 // by its machine, with any floodHandicap
 }
 
 // A feeder chooses the replica that a router reads changes from.
@@ -82,10 +84,13 @@ func (c *Client) offers(r *routes) (offers []offer) {
 		if o.contact.conn == nil || o != r.leader && !slices.Contains(r.followers, o) {
 			continue
 		}
-		machine := c.options.Shard.Replicas[i].Machine
+		sent := o.contact.beacon.SentPerSecond
+		if meantToLeadFlood(c.options.Cluster, c.options.Shard.Replicas[i].Machine) {
+			sent += floodHandicap
+		}
 		offers = append(offers, offer{
-			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(), sentPerSecond: o.contact.beacon.SentPerSecond,
-			leadsFlood: o == r.leader && c.options.Shard.Class == topology.Bulk || meantToLeadFlood(c.options.Cluster, machine),
+			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(),
+			leadsFlood: o == r.leader && c.options.Shard.Class == topology.Bulk, sentPerSecond: sent,
 		})
 	}
 	return offers
