@@ -1,0 +1,199 @@
+package etcdapi
+
+import (
+	"context"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"keyspace/conformance/harness"
+	"keyspace/internal/drill/objects"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/rpc"
+)
+
+var (
+	unreadWatches = flag.Int("unread-watches", 1500, "TestUnreadWatchesHoldLittle: how many streams are never read")
+	watchedBuild  = flag.String("keyspace", "", "BenchmarkPodWatchers: the program to measure, in place of this tree's")
+)
+
+const watchedPods = "/registry/pods/"
+
+func podWatch(prefix string, start int64) *pb.WatchRequest {
+	return &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(prefix), RangeEnd: etcdwire.PrefixEnd(prefix), StartRevision: start, PrevKv: true, ProgressNotify: true,
+	}}}
+}
+
+// Each stream is owed megabytes, from a revision of its own.
+func TestUnreadWatchesHoldLittle(t *testing.T) {
+	const writes, valueBytes = 600, 7000
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
+	endpoint := cluster.Endpoints("")[0]
+	client := cluster.Dial(nil, endpoint)
+	for range writes {
+		put(t, client, podKey, strings.Repeat("x", valueBytes))
+	}
+	conn, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	defer conn.Close()
+	var streams []pb.Watch_WatchClient
+	for i := range *unreadWatches {
+		stream, err := pb.NewWatchClient(conn).Watch(t.Context())
+		must(t, err)
+		must(t, stream.Send(podWatch(watchedPods, int64(2+i%(writes/2)))))
+		streams = append(streams, stream)
+	}
+	for _, stream := range streams {
+		for range 2 { // the creation, and a first response
+			_, err := stream.Recv()
+			must(t, err)
+		}
+	}
+
+	// A stream that is read, on the same connection, gets everything.
+	prompt := clientv3.NewWatchFromWatchClient(pb.NewWatchClient(conn), nil)
+	defer prompt.Close()
+	last, next := put(t, client, podKey, "last"), int64(2)
+	for changes := prompt.Watch(within(t), podKey, clientv3.WithRev(next)); next <= last; {
+		r := <-changes
+		if len(r.Events) == 0 || r.Events[0].Kv.ModRevision != next {
+			t.Fatalf("in place of revision %d: %v", next, r.Err())
+		}
+		next += int64(len(r.Events))
+	}
+	peak := peakBytes(t, harness.Find(cluster.Status(), "main-a").PID)
+	if t.Logf("the router's peak was %d MiB", peak>>20); peak > 256<<20+*unreadWatches*40<<10 {
+		t.Error("the router holds what its watchers have not read")
+	}
+}
+
+// One router serves only watchers, as an apiserver's machine has them: three of every pod, and one for each
+// node's. Pods are updated through the other. Run it with -benchtime 50000x, which is ten seconds.
+func BenchmarkPodWatchers(b *testing.B) {
+	const nodes, wide, connections, perSecond = 30_000, 3, 8, 5000
+	cluster := harness.New(b, harness.Options{Config: "shards: [default]"})
+	if *watchedBuild != "" {
+		cluster.Executable = *watchedBuild
+	}
+	cluster.Up()
+	check := func(err error) {
+		if err != nil {
+			b.Fatal(err)
+		}
+	}
+	dial := func(endpoint string) *rpc.Conn {
+		conn, err := rpc.Dial(context.Background(), endpoint, nil)
+		check(err)
+		b.Cleanup(conn.Close)
+		return conn
+	}
+	endpoints := cluster.Endpoints("")
+	writer, maker := dial(endpoints[1]), objects.NewMaker(objects.Pod(), 1)
+	prefix := func(node int) string { return fmt.Sprintf("%steam-%03d/node-%05d-", watchedPods, node%500, node) }
+	var sequence uint64
+	var writing sync.WaitGroup
+	// Half of the pods are on nodes whose watchers use another router.
+	write := func(node int) {
+		sequence++
+		key := []byte(prefix(node) + "pod")
+		body, err := proto.Marshal(&pb.PutRequest{Key: key, Value: maker.Append(nil, key, objects.Stamp{Sequence: sequence, Due: time.Now().UnixNano(), Object: uint64(node + 1)})})
+		check(err)
+		writing.Add(1)
+		writer.Go(pb.KV_Put_FullMethodName, body, time.Minute, func(_ []byte, st *status.Status) {
+			if writing.Done(); st != nil {
+				b.Error(st)
+			}
+		})
+	}
+	for node := range 2 * nodes {
+		if write(node); node%100 == 0 {
+			writing.Wait()
+		}
+	}
+	writing.Wait()
+
+	var mu sync.Mutex
+	var delays []time.Duration
+	var created, wideEvents, delivered atomic.Int64
+	var conns []*rpc.Conn
+	for range connections {
+		conns = append(conns, dial(endpoints[0]))
+	}
+	for i := range nodes + wide {
+		stream, err := conns[i%connections].NewStream(b.Context(), pb.Watch_Watch_FullMethodName)
+		check(err)
+		request, first := podWatch(prefix(i), 0), true
+		if i >= nodes {
+			request = podWatch(watchedPods, 0)
+			stream.Widen()
+		}
+		stream.Each(func(message []byte) {
+			if delivered.Add(int64(len(message))); first {
+				first = false
+				created.Add(1)
+			}
+			var r pb.WatchResponse
+			if len(message) < 100 || proto.Unmarshal(message, &r) != nil {
+				return
+			}
+			if i >= nodes {
+				wideEvents.Add(int64(len(r.Events)))
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			for _, e := range r.Events {
+				stamp, whole := objects.Verify(e.Kv.Key, e.Kv.Value)
+				if _, prevWhole := objects.Verify(e.Kv.Key, e.PrevKv.GetValue()); !whole || !prevWhole {
+					b.Errorf("%s is damaged", e.Kv.Key)
+				}
+				delays = append(delays, time.Since(time.Unix(0, stamp.Due)))
+			}
+		})
+		body, err := proto.Marshal(request)
+		check(err)
+		check(stream.Send(body))
+	}
+	await := func(count *atomic.Int64, want int) {
+		for deadline := time.Now().Add(harness.Patience); count.Load() < int64(want); time.Sleep(time.Millisecond) {
+			if time.Now().After(deadline) {
+				b.Fatalf("%d of %d came", count.Load(), want)
+			}
+		}
+	}
+	await(&created, nodes+wide)
+
+	router, err := procfs.NewProc(harness.Find(cluster.Status(), "main-a").PID)
+	check(err)
+	before, err := router.Stat()
+	check(err)
+	random, began, updates := rand.New(rand.NewPCG(1, 2)), time.Now(), 0
+	for ; b.Loop(); updates++ {
+		time.Sleep(time.Until(began.Add(time.Duration(updates) * time.Second / perSecond)))
+		write(random.IntN(2 * nodes))
+	}
+	await(&wideEvents, wide*updates)
+	after, err := router.Stat()
+	check(err)
+	mu.Lock()
+	defer mu.Unlock()
+	slices.Sort(delays)
+	b.ReportMetric((after.CPUTime()-before.CPUTime())/(float64(delivered.Load())/1e9), "core-s/GB")
+	b.ReportMetric(float64(delivered.Load())/1e6/time.Since(began).Seconds(), "MB/s")
+	b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "p50-ms")
+	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "p99-ms")
+}
