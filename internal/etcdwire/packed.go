@@ -10,6 +10,9 @@ import (
 // packedField takes the place of a KeyValue's value between a replica and a router. No client sees it.
 const packedField = 7
 
+// editsField, in an event, takes the place of prev_kv's value: it has the edits that make that of kv's. No client sees it either.
+const editsField = 4
+
 // FirstPut returns the only put whose value may be packed, or nil.
 func (r *Request) FirstPut() *Op {
 	for i := range r.Ops {
@@ -109,7 +112,33 @@ func UnpackKeyValues(b, kvs []byte, dictionaries packing.Set) (_ []byte, err err
 }
 
 // A parsedEvent is an element of a WatchResponse's events. It has a prev if that has a key.
-type parsedEvent struct{ kv, prev KeyValue }
+type parsedEvent struct {
+	kv, prev KeyValue
+	edits    []byte
+}
+
+// AppendEditedEvent is AppendEvent for a put whose prev has edits in place of its value.
+func AppendEditedEvent(b []byte, kv *KeyValue, prev KeyValue, edits []byte) []byte {
+	prev.Value, prev.Packed = nil, false
+	b = kv.Append(beginEvent(b, false, kv.FieldSize()+prev.FieldSize()+sizeBytes(len(edits))), 2)
+	return AppendBytes(prev.Append(b, 3), editsField, edits)
+}
+
+// plainSize returns the size of the event's key-values once unpacked.
+func (e *parsedEvent) plainSize() int {
+	if e.edits != nil {
+		return e.kv.PlainFieldSize() + sizeBytes(e.prev.sizeWith(packing.EditedSize(e.edits)))
+	}
+	return e.kv.PlainFieldSize() + e.prev.PlainFieldSize()
+}
+
+// appendEditedPrev needs b to end in the event's plain kv.
+func (e *parsedEvent) appendEditedPrev(b []byte) ([]byte, error) {
+	end := len(b) - sizeInt(e.kv.Lease)
+	from, size := b[end-PlainSize(e.kv.Value, e.kv.Packed):end], packing.EditedSize(e.edits)
+	b, err := packing.ApplyEdits(AppendLength(e.prev.appendHead(b, 3, e.prev.sizeWith(size)), 5, size), from, e.edits)
+	return AppendInt(b, 6, e.prev.Lease), err
+}
 
 func (e *parsedEvent) parse(b []byte) (err error) {
 	*e = parsedEvent{}
@@ -120,6 +149,8 @@ func (e *parsedEvent) parse(b []byte) (err error) {
 			err = e.kv.Parse(f.data)
 		case 3<<3 | bytesField:
 			err = e.prev.Parse(f.data)
+		case editsField<<3 | bytesField:
+			e.edits = f.data
 		}
 	}
 	if f.bad {
@@ -132,8 +163,8 @@ func (e *parsedEvent) parse(b []byte) (err error) {
 func UnpackedEventsSize(events []byte) (size int, packed bool) {
 	var e parsedEvent
 	for f := (fields{rest: events}); f.next() && e.parse(f.data) == nil; {
-		size += sizeBytes(sizeInt(1) + e.kv.PlainFieldSize() + e.prev.PlainFieldSize())
-		packed = packed || e.kv.Packed || e.prev.Packed
+		size += sizeBytes(sizeInt(1) + e.plainSize())
+		packed = packed || e.kv.Packed || e.prev.Packed || e.edits != nil
 	}
 	return size, packed
 }
@@ -144,9 +175,11 @@ func UnpackEvents(b, events []byte, dictionaries packing.Set) (_ []byte, err err
 	f := fields{rest: events}
 	for err == nil && f.next() {
 		if err = e.parse(f.data); err == nil {
-			b, err = e.kv.AppendPlain(beginEvent(b, e.kv.Version == 0, e.kv.PlainFieldSize()+e.prev.PlainFieldSize()), 2, dictionaries)
+			b, err = e.kv.AppendPlain(beginEvent(b, e.kv.Version == 0, e.plainSize()), 2, dictionaries)
 		}
-		if err == nil && len(e.prev.Key) > 0 {
+		if err == nil && e.edits != nil {
+			b, err = e.appendEditedPrev(b)
+		} else if err == nil && len(e.prev.Key) > 0 {
 			b, err = e.prev.AppendPlain(b, 3, dictionaries)
 		}
 	}

@@ -38,7 +38,7 @@ type sink struct {
 	sent func()
 }
 
-func (s sink) Post(...[]byte) { s.sent() }
+func (s sink) Post(...[]byte) bool { s.sent(); return false }
 
 type bench struct {
 	*testing.B

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
@@ -24,7 +25,7 @@ type testClient struct {
 	hasLeader bool
 	room      int
 	woken     signal
-	posted    [][]byte
+	posted    [][][]byte
 	requests  chan []byte
 	responses chan []byte
 	status    error // once ended is closed
@@ -58,8 +59,21 @@ func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
-func (c *testClient) Wake()                { c.woken.send() }
-func (c *testClient) Post(parts ...[]byte) { c.posted = append(c.posted, bytes.Join(parts, nil)) }
+func (c *testClient) Wake() { c.woken.send() }
+
+// Post keeps large parts until the test reads them, as a connection may.
+func (c *testClient) Post(parts ...[]byte) (kept bool) {
+	parts = slices.Clone(parts)
+	for i, part := range parts {
+		if len(part) < 500 {
+			parts[i] = bytes.Clone(part)
+		} else {
+			kept = true
+		}
+	}
+	c.posted = append(c.posted, parts)
+	return kept
+}
 
 func (c *testClient) Detach(turn func(int), closed func()) {
 	context.AfterFunc(c.ctx, closed)
@@ -67,7 +81,7 @@ func (c *testClient) Detach(turn func(int), closed func()) {
 		turn(c.room)
 		for ; len(c.posted) > 0; c.posted = c.posted[1:] {
 			select {
-			case c.responses <- c.posted[0]:
+			case c.responses <- bytes.Join(c.posted[0], nil):
 			case <-ctx.Done():
 			}
 		}

@@ -3,6 +3,7 @@ package fanout
 import (
 	"bytes"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -187,7 +188,7 @@ func TestATurnSendsLittleMoreThanItsRoom(t *testing.T) {
 		for range 20 {
 			time.Sleep(pollWait)
 			synctest.Wait()
-			if held := len(bytes.Join(c.posted, nil)); held > testRoomBytes+2*valueBytes {
+			if held := len(bytes.Join(slices.Concat(c.posted...), nil)); held > testRoomBytes+2*valueBytes {
 				t.Fatalf("a stream with room for %d bytes built %d", testRoomBytes, held)
 			}
 			c.next()

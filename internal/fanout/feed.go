@@ -132,7 +132,7 @@ func (h *Hub) poll(ctx context.Context) bool {
 	request.Ranges = p.cover.ranges()
 	if p.waits {
 		request.Wait, request.Follow = pollWait, true
-		read.Partial = func(reply shardapi.Reply) { h.takePartial(p, reply) }
+		read.Partial = func(reply shardapi.Reply, recycle func()) { h.takePartial(p, reply, recycle) }
 	}
 	c, ok := h.readChanges(ctx, read, request)
 
@@ -149,10 +149,11 @@ func (h *Hub) poll(ctx context.Context) bool {
 }
 
 // takePartial dispatches a page that is not the poll's last.
-func (h *Hub) takePartial(p *poll, reply shardapi.Reply) {
+func (h *Hub) takePartial(p *poll, reply shardapi.Reply, recycle func()) {
 	c, err := parseChanges(reply, 0)
 	h.update(p, func() []*watcher {
 		if err == nil {
+			c.page.recycle = recycle
 			return h.advanceLocked(p, c)
 		}
 		p.hurry() // its later pages would leave a gap, and a poll that does not wait reports the error

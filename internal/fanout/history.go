@@ -3,6 +3,7 @@ package fanout
 import (
 	"math"
 	"sort"
+	"sync/atomic"
 	"unsafe"
 
 	"keyspace/internal/etcdwire"
@@ -13,6 +14,11 @@ import (
 type page struct {
 	events []byte
 	marks  []mark
+
+	// The memory of events is used again once the history and every step that took runs of it have let go.
+	// Leaving it to the collector, which must then visit every stream, cost a fifth of a router's CPU.
+	recycle func() // may be nil
+	holds   atomic.Int32
 
 	// Guarded by Hub.mu.
 	trails []*trail // those with runs here
@@ -43,6 +49,12 @@ func newPage(reply shardapi.Reply, events []byte) (p *page, keys [][]byte, err e
 	}
 	p.bytes = int64(cap(reply.Body) + cap(p.marks)*int(unsafe.Sizeof(mark{})) + int(unsafe.Sizeof(*p)))
 	return p, keys, nil
+}
+
+func (p *page) release() {
+	if p.holds.Add(-1) == 0 && p.recycle != nil {
+		p.recycle()
+	}
 }
 
 // offset returns where event i starts, or the page's length if i is past the last.
@@ -143,7 +155,8 @@ type history struct {
 
 // add takes a page whose trails are all laid.
 func (h *history) add(p *page) {
-	if len(p.trails) == 0 {
+	if p.holds.Add(1); len(p.trails) == 0 {
+		p.release()
 		return
 	}
 	h.pages = append(h.pages, p)
@@ -192,4 +205,5 @@ func (h *history) dropOldest() {
 		}
 	}
 	p.trails = nil
+	p.release()
 }

@@ -55,14 +55,20 @@ type encoder struct {
 	runs   []run
 	parts  [][]byte // parts[0] is for the fields before the events
 	pieces []byte
-	size   int // of the events gathered
+	size   int  // of the events gathered
+	kept   bool // the connection refers to the runs' pages, so they are left to the collector
 }
 
 var encoders = sync.Pool{New: func() any { return &encoder{parts: make([][]byte, 1)} }}
 
 func (e *encoder) release() {
+	for _, r := range e.runs {
+		if !e.kept {
+			r.page.release()
+		}
+	}
 	clear(e.runs)
-	e.runs = e.runs[:0]
+	e.runs, e.kept = e.runs[:0], false
 	encoders.Put(e)
 }
 
@@ -123,7 +129,7 @@ func (e *encoder) flush(s *stream, r response) {
 	e.pieces = r.append(e.pieces)
 	e.parts[0] = e.pieces[start:]
 	s.room -= len(e.parts[0]) + e.size
-	s.conn.Post(e.parts...)
+	e.kept = s.conn.Post(e.parts...) || e.kept
 	clear(e.parts)
 	e.parts, e.pieces, e.size = e.parts[:1], e.pieces[:0], 0
 }

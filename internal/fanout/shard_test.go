@@ -185,7 +185,7 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 		if ended || reply.Code != shardapi.OK || !request.Follow {
 			return reply
 		}
-		read.Partial(reply)
+		read.Partial(reply, func() { clear(reply.Body) })
 		request.From = c.Through + 1
 	}
 }

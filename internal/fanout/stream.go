@@ -20,8 +20,8 @@ type Stream interface {
 	Detach(turn func(roomBytes int), closed func())
 	Wake()
 	TryRecv() (message []byte, ok bool, err error)
-	// Post sends a message, of any size, from within a turn. It keeps only parts of pages.
-	Post(parts ...[]byte)
+	// Post sends a message, of any size, from within a turn. It reports whether it has kept any large parts.
+	Post(parts ...[]byte) (kept bool)
 	Context() context.Context
 	RequiresLeader() bool
 	// Abort ends the call and its context, unless they have ended.

@@ -44,8 +44,8 @@ type step struct {
 	compacted int64 // if not zero, the watch cannot go on
 }
 
-// advance moves the cursor over events, whose runs it appends, up to the end of the revision that reaches
-// maxBytes. The watcher's stream may call it at any time, and must again if it leaves the watcher active.
+// advance moves the cursor over events, up to the end of the revision that reaches maxBytes. It puts their runs in
+// runs, which is empty, and holds their pages. The watcher's stream may call it at any time, and must again if it leaves the watcher active.
 func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -70,6 +70,9 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	}
 
 	runs, rest := t.read(w.next, maxBytes, runs)
+	for _, r := range runs {
+		r.page.holds.Add(1)
+	}
 	if rest != 0 {
 		through = rest - 1
 	}

@@ -38,7 +38,7 @@ func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesR
 		}
 		body = request.Append(body[:0])
 		next := r.now()
-		open := r.read(state.Asker{Dictionaries: q.Dictionaries}, q.Op, body, func(reply shardapi.Reply) {
+		open := r.read(state.Asker{Dictionaries: q.Dictionaries, Far: r.conn.Remote()}, q.Op, body, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
 			r.metrics.changesSent.Add(float64(len(changes.Events)))

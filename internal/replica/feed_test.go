@@ -24,7 +24,7 @@ func TestFollowingSendsEveryPageUntilTheNextRequest(t *testing.T) {
 
 	request := shardapi.ChangesRequest{From: 1, Ranges: []shardapi.KeyRange{{}}, MaxBytes: 1, Wait: time.Hour, Follow: true}
 	pages, last := make(chan shardapi.Reply, 2*all), make(chan shardapi.Reply, 1)
-	read := shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Partial: func(r shardapi.Reply) { pages <- r }}
+	read := shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Partial: func(r shardapi.Reply, _ func()) { pages <- r }}
 	go func() { last <- s.client.Read(t.Context(), read) }()
 	for i := range all {
 		if i == before {

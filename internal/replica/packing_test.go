@@ -76,7 +76,7 @@ func TestAShardLearnsToPackItsValues(t *testing.T) {
 		pages := make(chan []byte, 100)
 		s.await("a page of the feed", func() bool {
 			s.client.Read(t.Context(), shardclient.Read{
-				Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: int64(written + 1), Partial: func(r shardapi.Reply) { pages <- r.Body },
+				Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: int64(written + 1), Partial: func(r shardapi.Reply, _ func()) { pages <- r.Body },
 			})
 			return len(pages) > 0
 		})

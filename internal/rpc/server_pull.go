@@ -73,13 +73,14 @@ func (s *Stream) TryRecv() (message []byte, ok bool, err error) {
 }
 
 // Post sends the concatenation of parts as one message, from within a turn. It does not wait: what does not
-// fit is queued, and the next turn comes after it. A part of 128 KiB or more may be kept, and must never change.
-func (s *Stream) Post(parts ...[]byte) {
+// fit is queued, and the next turn comes after it. If it reports that it has kept
+// parts, those of 128 KiB or more must never change.
+func (s *Stream) Post(parts ...[]byte) (kept bool) {
 	t := s.t
 	t.mu.Lock()
 	defer t.unlock()
 	if s.conn.respondLocked(&s.stream); s.closed {
-		return
+		return false
 	}
 	size := Size(parts)
 	f := framer{stream: &s.stream}
@@ -93,7 +94,7 @@ func (s *Stream) Post(parts ...[]byte) {
 		if rest := f.add(part); len(rest) < sharedBytes {
 			copies = append(copies, rest...)
 		} else {
-			s.parts, copies = append(s.parts, copies, rest), nil
+			s.parts, copies, kept = append(s.parts, copies, rest), nil, true
 		}
 	}
 	if overflow > 0 {
@@ -103,6 +104,7 @@ func (s *Stream) Post(parts ...[]byte) {
 		s.conn.watchOverflowLocked()
 		s.awaitTurnLocked()
 	}
+	return kept
 }
 
 // A framer copies a number of bytes to the output, as a stream's DATA frames.

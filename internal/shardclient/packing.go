@@ -133,7 +133,8 @@ func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool
 			return result{}, false
 		}
 		head := reply.Body[:len(reply.Body)-len(changes.Events)]
-		r.Body, err = etcdwire.UnpackEvents(append(make([]byte, 0, len(head)+size), head...), changes.Events, set)
+		r.Body, r.buffer = link.Room(len(head) + size)
+		r.Body, err = etcdwire.UnpackEvents(append(r.Body, head...), changes.Events, set)
 	case op.AnswersWithPage():
 		page, _ := shardapi.ParsePage(reply.Body)
 		size, packed := etcdwire.UnpackedKeyValuesSize(page.KVs)

@@ -25,7 +25,8 @@ type Read struct {
 	Cheap bool
 	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
-	Partial func(shardapi.Reply)
+	// Calling recycle is optional, and gives back the reply's body.
+	Partial func(reply shardapi.Reply, recycle func())
 
 	reign shardapi.Reign
 }

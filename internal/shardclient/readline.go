@@ -55,7 +55,7 @@ type readLine struct {
 // A waiter is where the replies to one read go.
 type waiter struct {
 	answer       chan<- result
-	partial      func(shardapi.Reply)
+	partial      func(shardapi.Reply, func())
 	op           shardapi.Op
 	dictionaries packing.Set // with which its replies may be packed
 }
@@ -102,7 +102,7 @@ func (l *readLine) forget(id uint64) waiter {
 }
 
 // passPartial hands over a reply that is not the read's last, unless nobody waits for it any more.
-func (l *readLine) passPartial(a shardapi.ReadAnswer) error {
+func (l *readLine) passPartial(conn *link.Conn, a shardapi.ReadAnswer) error {
 	l.mu.Lock()
 	w := l.waiting[a.ID]
 	l.mu.Unlock()
@@ -111,12 +111,13 @@ func (l *readLine) passPartial(a shardapi.ReadAnswer) error {
 	}
 	r, unpacked := unpack(w.op, shardapi.Reply{Revision: a.Reply.Revision, Body: a.Reply.Body}, w.dictionaries)
 	if !unpacked {
-		r.Reply = shardapi.Reply{Revision: a.Reply.Revision, Body: bytes.Clone(a.Reply.Body)}
+		r.Revision = a.Reply.Revision
+		r.Body, r.buffer = conn.Keep(a.Reply.Body)
 	}
 	if r.Code != shardapi.OK {
 		return packing.ErrCorrupt // the pages after it would leave a gap
 	}
-	w.partial(r.Reply)
+	w.partial(r.Reply, r.buffer.Recycle)
 	return nil
 }
 
@@ -147,7 +148,7 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 			return
 		}
 		if a.Reply.Code == shardapi.Partial {
-			if l.passPartial(a) != nil {
+			if l.passPartial(conn, a) != nil {
 				return
 			}
 		} else if w := l.forget(a.ID); w.answer != nil {

@@ -81,6 +81,8 @@ func (x *execution) listDictionaries() {
 // An unpacker is the part of an execution that deals with packed values.
 type unpacker struct {
 	askerHolds []packing.ID
+	askerIsFar bool
+	edits      []byte
 	plain      [2][]byte // room for a value and for the one that it replaced
 	damaged    bool      // a value did not unpack, so the reply must not be sent
 }
@@ -115,6 +117,28 @@ func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) (growth int)
 	}
 	kv.Value, kv.Packed = x.unpack(room, kv.Key, kv.Value), false
 	return 0
+}
+
+// minEditedBytes is the size of a previous value, as it would be sent, below which edits save too little for their time.
+const minEditedBytes = 512
+
+// editsFor returns the edits that make prev's value of kv's, if the asker is better sent those. Both have been fitted to it.
+func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
+	if !x.askerIsFar || len(x.askerHolds) == 0 || prev == nil || len(kv.Value) == 0 ||
+		len(prev.Value) < minEditedBytes || len(prev.Value) > packing.MaxValueBytes {
+		return nil
+	}
+	from, to, ok := kv.Value, prev.Value, false
+	if kv.Packed {
+		from = x.unpack(&x.plain[0], kv.Key, from)
+	}
+	if prev.Packed {
+		to = x.unpack(&x.plain[1], prev.Key, to)
+	}
+	if x.edits, ok = packing.AppendEdits(x.edits[:0], from, to, len(prev.Value)*3/4); !ok {
+		return nil
+	}
+	return x.edits
 }
 
 // Written returns a number that rises by one with each version.

@@ -33,6 +33,8 @@ type Asker struct {
 	MostWork int64
 	// Values stay packed if the asker holds their dictionaries.
 	Dictionaries []packing.ID
+	// Far says that bytes to the asker are dearer than time here. If it unpacks, it may then get a previous value as edits.
+	Far bool
 }
 
 // ReadFor is Read that also tells its work, which differs between replicas.
@@ -45,7 +47,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 		x = s.beginRead(buf)
 	}
 	defer x.endRead()
-	x.mostWork, x.askerHolds = asker.MostWork, asker.Dictionaries
+	x.mostWork, x.askerHolds, x.askerIsFar = asker.MostWork, asker.Dictionaries, asker.Far
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)
@@ -271,7 +273,11 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 				size += x.fitToAsker(&x.plain[1], prev)
 			}
 		}
-		x.out = etcdwire.AppendEvent(x.out, &kv, prev)
+		if edits := x.editsFor(&kv, prev); edits != nil {
+			x.out, size = etcdwire.AppendEditedEvent(x.out, &kv, *prev, edits), size+len(prev.Value)-len(edits)
+		} else {
+			x.out = etcdwire.AppendEvent(x.out, &kv, prev)
+		}
 		x.reader.Copied(len(x.out) - start)
 		size += len(x.out) - start
 		return size < min(request.MaxBytes, MaxResponseBytes)
