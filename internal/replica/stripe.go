@@ -126,52 +126,26 @@ func (s *stripe) learn(l *lesson, answerer state.Answerer) error {
 	if !s.readable.Load() && !store.Stats().Incomplete || store.Progress() == nil {
 		return nil // it may be about to begin an epoch, before which every replica must have done the same
 	}
-	if err := s.holdOrdered(l.Directives, answerer); err != nil {
-		return err
+	if !s.leads() {
+		if err := store.HoldOrdered(l.Directives, s.log.Entries, answerer); err != nil {
+			return err
+		}
 	}
 	return store.Learn(l.Directives, answerer)
 }
 
-// holdOrdered takes entries from the log before Raft says that they are committed, if a directive proves that.
-// So the last replica of a stripe that has lost its quorum can still give watchers all that it has.
-func (s *stripe) holdOrdered(d shardapi.Directives, answerer state.Answerer) error {
-	p := s.progress()
+func (s *stripe) leads() bool {
 	s.mu.Lock()
-	leads := s.role.serving
-	s.mu.Unlock()
-	if leads || d.Epoch != p.Epoch {
-		return nil
-	}
-	for _, directive := range slices.Backward(d.List) {
-		through := directive.Through
-		if through.Index <= p.Held.Index {
-			continue
-		}
-		entries, err := s.log.Entries(p.Held.Index+1, through.Index+1, maxWriteBytes)
-		if n := len(entries); err != nil || n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
-			continue
-		}
-		for _, e := range entries {
-			if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
-				if err := s.hold(e, nil, answerer); err != nil {
-					return err
-				}
-			}
-		}
-		break
-	}
-	return nil
+	defer s.mu.Unlock()
+	return s.role.serving
 }
 
 // reportLoop has the entries that this replica holds ordered, while it leads.
 func (s *stripe) reportLoop() {
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 	for s.awaitSignal(s.unreported) {
-		s.mu.Lock()
-		leads := s.role.serving
-		s.mu.Unlock()
 		report := s.progress().Report
-		if !leads || s.reported.Swap(report.Held.Index) == report.Held.Index {
+		if !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
 		report.Compact = s.compactTo.Swap(0)
@@ -248,7 +222,7 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 			return shardapi.Resend
 		}
 		switch after := s.progress(); {
-		case after.Epoch == d.Epoch && after.Done >= d.Issued && !d.Owed && s.store.Load().Stats().Revision >= d.Revision:
+		case after.Knows(d):
 			return shardapi.OK
 		case after.Done >= d.Issued || after.Done == before.Done:
 			return shardapi.Resend

@@ -40,11 +40,10 @@ type call struct {
 	done     func(shardapi.Reply) // gets Unknown if the client gives up
 }
 
-func startClient(w *world, id uint64) *client {
+func newClient(w *world, id uint64) *client {
 	c := &client{world: w, id: id, leader: pick(w, w.machines...), leasing: true}
 	c.pause = pick(w, 60*time.Millisecond, 200*time.Millisecond, 600*time.Millisecond)
 	c.restart()
-	c.work()
 	return c
 }
 

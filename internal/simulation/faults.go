@@ -59,7 +59,7 @@ var faultKinds = []faultKind{
 
 func (w *world) planFaults() {
 	p := &plan{
-		world: w, disaster: w.chance(0.1),
+		world: w, disaster: w.chance(0.1) && w.shard == nil,
 		gap:  pick(w, 300*time.Millisecond, time.Second, 3*time.Second),
 		span: pick(w, 300*time.Millisecond, time.Second, 4*time.Second),
 	}

@@ -88,6 +88,10 @@ var everything, _ = proto.Marshal(&etcdserverpb.RangeRequest{Key: []byte{0}, Ran
 
 // checkApplied checks a replica that has applied an entry or restored a snapshot.
 func (h *history) checkApplied(p *process) {
+	if h.shard != nil {
+		h.shard.checkApplied(p)
+		return
+	}
 	if p.store.Stats().Epoch != h.epoch {
 		return
 	}
@@ -166,9 +170,12 @@ func (h *history) add(key string, v version) {
 	}
 }
 
+// valueAt returns the zero version for a key that is absent.
 func (h *history) valueAt(key string, revision int64) version {
 	for _, v := range slices.Backward(h.versions[key]) {
-		if v.revision <= revision {
+		if v.revision <= revision && v.value == "" {
+			break
+		} else if v.revision <= revision {
 			return v
 		}
 	}

@@ -77,6 +77,9 @@ func (m *machine) identity() wal.Identity {
 
 func (m *machine) found() {
 	store := state.New()
+	if m.shard != nil {
+		store = m.shard.emptyState(m.world)
+	}
 	defer store.Close()
 	snapshot := store.Snapshot()
 	defer snapshot.Close()

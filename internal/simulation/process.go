@@ -37,7 +37,7 @@ type process struct {
 
 func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, members: firstIDs(m.listed), log: log, opened: endOf(log), store: state.New()}
-	p.waiting = map[consensus.Position][]request{}
+	p.waiting, p.unanswered = map[consensus.Position][]request{}, map[uint64][]request{}
 	m.process = p
 	var placement consensus.Placement
 	if m.bestPlaced != 0 && m.bestPlaced != m.id {
@@ -230,7 +230,9 @@ func (p *process) applyEntry(e *raftpb.Entry) {
 		violated("replica %d applies entry %d after %d", p.id, e.GetIndex(), p.applied.Index)
 	}
 	p.applied = consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
-	if len(e.Data) > 0 {
+	if len(e.Data) > 0 && p.store.Progress() != nil {
+		p.hold(e.Data)
+	} else if len(e.Data) > 0 {
 		requests := p.waiting[p.applied]
 		delete(p.waiting, p.applied)
 		var decoded state.DecodedEntry

@@ -28,6 +28,7 @@ type proposer struct {
 	clock      consensus.ShardClock
 	queue      []request
 	waiting    map[consensus.Position][]request // in the log, by entry
+	unanswered map[uint64][]request             // held by a stripe, by index
 	proposedAt time.Duration
 	planned    bool
 }
@@ -43,7 +44,9 @@ func (p *process) serve(r request) {
 	default:
 		p.node.Read(func(ok bool) {
 			p.later(p.upTo(time.Millisecond), func() {
-				if ok {
+				if ok && p.store.Progress() != nil {
+					p.readStripe(r)
+				} else if ok {
 					r.answer(p.store.Read(r.Op, r.Body, nil))
 				} else {
 					r.answer(shardapi.Reply{Code: shardapi.Resend})
@@ -71,6 +74,9 @@ func (p *process) planProposal() {
 		commands = shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, p.node.Status().Epoch)}.Append(commands)
 	}
 	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), commands)
+	if progress := p.store.Progress(); progress != nil {
+		entry = progress.Wrap(entry, p.node.Status().Epoch, len(requests))
+	}
 	p.queue, p.planned, p.proposedAt = nil, true, p.now
 	p.later(p.upTo(2*time.Millisecond), func() {
 		p.planned = false

@@ -15,6 +15,7 @@
 //  3. A minority with the leader in it fails for good, and the rest must carry on.
 //
 // All along, a history checks each applied entry and each answer (history.go).
+// A striped shard is several such groups (stripes.go).
 // A run uses one goroutine and shares nothing with another.
 package simulation
 
@@ -42,9 +43,10 @@ type Result struct {
 	Fingerprint uint64         // of the times of all events
 }
 
-// A world is one run.
+// A world is one Raft group, its faults and its clients.
 type world struct {
-	scheduler
+	*scheduler
+	shard *stripedShard // nil unless this is one group of a striped shard
 	sizes
 	rand                 *rand.Rand
 	trace                *slog.Logger
@@ -72,8 +74,13 @@ func must(err error) {
 
 // Run plays the run that seed stands for, and returns the first broken promise.
 // If trace is not nil it gets the faults, the answers and the replicas' logs.
-func Run(seed uint64, trace io.Writer) (result Result, err error) {
+func Run(seed uint64, trace io.Writer) (Result, error) {
 	w := newWorld(seed, trace)
+	return play(seed, []*world{w}, w.playActs)
+}
+
+func play(seed uint64, groups []*world, acts func()) (result Result, err error) {
+	w := groups[0]
 	defer func() {
 		switch cause := recover().(type) {
 		case nil:
@@ -82,9 +89,16 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 		default:
 			err = fmt.Errorf("seed %d at %v: panic: %v\n%s", seed, w.now, cause, debug.Stack())
 		}
-		w.stop()
+		for _, w := range groups {
+			w.stop()
+		}
 		result = Result{w.counts, w.fingerprint}
 	}()
+	acts()
+	return result, nil
+}
+
+func (w *world) playActs() {
 	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
 	w.bestPlaced, w.inTheWay = pick(w, uint64(0), 1), 2
 	w.start(min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5)), total)
@@ -93,15 +107,14 @@ func Run(seed uint64, trace io.Writer) (result Result, err error) {
 	w.endFaults()
 	// After a disaster, and only then, the operator may step in.
 	if w.countAmnesiacs() > w.minority() && !w.runUntil(recoveryLimit/3, w.writesSince(w.now)) && !w.forceRecovery() {
-		return result, nil
+		return
 	}
 	w.awaitRecovery()
 	w.awaitFailover()
-	return result, nil
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	w := &world{rand: rand.New(rand.NewPCG(seed, 0)), counts: map[string]int{}, trace: slog.New(slog.DiscardHandler)}
+	w := &world{scheduler: new(scheduler), rand: rand.New(rand.NewPCG(seed, 0)), counts: map[string]int{}, trace: slog.New(slog.DiscardHandler)}
 	if trace != nil {
 		w.trace = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -114,6 +127,13 @@ func newWorld(seed uint64, trace io.Writer) *world {
 	return w
 }
 
+// newGroup returns another world on the same clock and dice.
+func (w *world) newGroup(name string) *world {
+	other := &world{scheduler: w.scheduler, rand: w.rand, counts: w.counts, trace: w.trace.With("group", name)}
+	other.network, other.history = newNetwork(other), newHistory(other)
+	return other
+}
+
 func (w *world) stop() {
 	for _, m := range w.machines {
 		if m.process != nil {
@@ -123,6 +143,15 @@ func (w *world) stop() {
 }
 
 func (w *world) start(founders, total int) {
+	w.startMachines(founders, total)
+	for id := range uint64(3) {
+		c := newClient(w, id)
+		c.work()
+		w.clients = append(w.clients, c)
+	}
+}
+
+func (w *world) startMachines(founders, total int) {
 	w.sizes = sizes{founders, founders, founders}
 	for _, id := range firstIDs(total) {
 		w.machines = append(w.machines, newMachine(w, id))
@@ -133,9 +162,6 @@ func (w *world) start(founders, total int) {
 	}
 	if !w.grown() {
 		w.after(w.between(0, 2*time.Second), w.grow)
-	}
-	for id := range uint64(3) {
-		w.clients = append(w.clients, startClient(w, id))
 	}
 }
 

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"flag"
+	"io"
 	"maps"
 	"runtime"
 	"slices"
@@ -19,8 +20,17 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
+	runSeeds(t, Run, "write acknowledged", "write in doubt", "read answered", "lease expired", "snapshot received", "disk error", "growth", "sealed", "old sealed copy")
+}
+
+func TestStriped(t *testing.T) {
+	runSeeds(t, RunStriped, "write acknowledged", "write in doubt", "read answered", "lease expired", "range deleted", "snapshot received", "wiped disk", "old copy of a disk")
+}
+
+// runSeeds fails unless some run has seen each of the wanted occurrences.
+func runSeeds(t *testing.T, run func(uint64, io.Writer) (Result, error), wanted ...string) {
 	if *replay {
-		if _, err := Run(*firstSeed, t.Output()); err != nil {
+		if _, err := run(*firstSeed, t.Output()); err != nil {
 			t.Fatal(err)
 		}
 		return
@@ -35,10 +45,10 @@ func TestSeeds(t *testing.T) {
 		workers.Go(func() {
 			for n := taken.Add(1); n <= *seeds && failures.Load() < *mostFailures; n = taken.Add(1) {
 				seed := *firstSeed + n - 1
-				result, err := Run(seed, nil)
+				result, err := run(seed, nil)
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("%v\nreplay: go test ./internal/simulation -run Seeds -replay -seed %d", err, seed)
+					t.Errorf("%v\nreplay: go test ./internal/simulation -run %s -replay -seed %d", err, t.Name(), seed)
 				}
 				mu.Lock()
 				for what, n := range result.Counts {
@@ -55,7 +65,7 @@ func TestSeeds(t *testing.T) {
 	if *seeds < 50 || t.Failed() {
 		return
 	}
-	for _, what := range []string{"write acknowledged", "write in doubt", "read answered", "lease expired", "snapshot received", "disk error", "growth", "sealed", "old sealed copy"} {
+	for _, what := range wanted {
 		if counts[what] == 0 {
 			t.Errorf("no run saw %q", what)
 		}

@@ -5,6 +5,8 @@ import (
 	"math"
 	"sync/atomic"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"keyspace/internal/codec"
 	"keyspace/internal/shardapi"
 )
@@ -45,6 +47,7 @@ type Progress struct {
 	shardapi.Report
 	AwaitsOrder bool          // it has begun an epoch, and has had no directive since
 	Outdated    chan struct{} // closed when there is a newer one
+	revision    int64
 	unlogged    []shardapi.Directive
 }
 
@@ -72,7 +75,7 @@ func (s *Store) publishProgress() {
 	old := st.progress.Swap(&Progress{
 		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged},
 		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), unlogged: st.unlogged,
+		Outdated:    make(chan struct{}), revision: s.revision, unlogged: st.unlogged,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -115,6 +118,35 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 		return s.change(func() { s.epoch = epoch })
 	}
 	return nil
+}
+
+// HoldOrdered takes entries from the replica's log before Raft says that they are committed, if a directive proves that.
+// So the last replica of a stripe that has lost its quorum can still give watchers all that it has.
+func (s *Store) HoldOrdered(d shardapi.Directives, read func(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error), answerer Answerer) error {
+	const mostBytes = 2 << 20
+	for _, directive := range d.List {
+		held, through := s.stripe.held, directive.Through
+		if through.Index <= held.Index || d.Epoch != s.epoch {
+			continue
+		}
+		entries, err := read(held.Index+1, through.Index+1, mostBytes)
+		if n := len(entries); err != nil || n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
+			break
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+				if err := s.Hold(e.GetIndex(), e.GetTerm(), e.GetData(), answerer); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Knows reports whether a stripe that has learnt an answer has all that the shard had when that was given.
+func (p *Progress) Knows(d shardapi.Directives) bool {
+	return p.Epoch == d.Epoch && p.Done >= d.Issued && !d.Owed && p.revision >= d.Revision
 }
 
 // Learn follows the ordering group's directives as far as the entries that it holds allow.
