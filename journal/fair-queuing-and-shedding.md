@@ -75,3 +75,22 @@ The test holds the whole run to 50 ms again. On a slow shard the onset still cos
 
 The byte budget is in [the-end-of-the-budget.md](the-end-of-the-budget.md), and clients that retry at once are in
 [retry-storms.md](retry-storms.md).
+
+## One rule in place of blame, ceiling, crowd and hurry
+
+Each flow used to be found out by itself, and remembered as flooding. That took a second heap, a ceiling to spread the blame, a census, a phase, an estimate
+of the virtual clock's speed, a way to hurry that clock, and an excuse for stalls. Now a *level* is overloaded, and a flow's fading sums say whether it asks
+for more than an equal share. Such a flow may queue 30 ms of what it is being served: the same law as [credit](credit.md).
+
+| Tried | Result |
+|---|---|
+| Let every request of a flood wait 25 ms, and drop it from the head. No prediction at all | On paper only. Every refusal is late and cache-cold, and at twice a slow shard's capacity the backlog from the onset is 13% of all refusals, each a second late |
+| Measure waits in time that the shard was serving, to excuse stalls | On paper only. On a shard that makes room every 100 ms, a refusal would take 500 |
+| One threshold for "over its share" | With 2 requests of slack, in a version that left a waiting flow its head start, quiet tenants at half a share beside 10,000 flows had a p99 of 205 ms. With 4, the crowd's own p99 was 3 s |
+| Two: one request over makes its waits short, and three take its head start. **Kept** | No quiet request refused in 16 seeds |
+| A flow's second waiting request is already a flood's | 2 to 7 quiet requests refused as a crowd arrived, and twice the late refusals: they were stuck behind patient ones |
+| 30 ms of queue on any shard | With room made every 100 ms, shares were 27 to 1, since whoever asks most gets what arrives in between. It is now at least 1.5 round trips |
+
+What it costs. In a crowd of 10,000 flows a sixth to a half of the refusals now come after up to 90 ms, where they came at once; the test's bound on those became the promised 100 ms.
+A request under tenfold overload takes 22 ns with one flow and 150 ns with 10,000, against 20 and 62 (both on a busy machine). In one seed of 16 the quiet p99 over a
+crowd's onset was 70 ms, against the test's 50. The one special case left is the crowd trigger: without it 1.5% of a crowd's refusals took over 100 ms.

@@ -78,3 +78,28 @@ We kept the last. It took about 3 ms off the usual second's p99, though its firs
 - What a narrowed window holds back waits in the client's socket, where no fair queue sees it. A quiet tenant on that connection waits too, and refusals come late.
 - Normal traffic that fills a link leaves bulk little: in the model, two lists left two event sockets 7 MB/s each.
 - No real network was measured. The tests have a model of one with 1,500-byte packets.
+
+## Priority by what a socket carries
+
+On [the rig](the-rig.md), with each client using both machines' routers, pod watchers ask for more than the clients' links carry. Events collapsed, with 300,000 timeouts.
+The pacer was doing as it was told: pod watchers were `normal` and events `bulk`, so the event sockets fell to their floor of 2 MB/s, and the narrowed windows
+kept the flood in the clients' sockets, where nothing could refuse it.
+
+The mistake was to rank sockets by whose they are. What matters is whether the traffic is elastic. Writes are bounded by credit, and logs and feeds by the writes;
+watchers, lists and snapshots take whatever there is. One run each, whole rollout, 1 Gbit/s:
+
+| Paced | Stored/s | Delivered/s | Timed out | Refusal p99 | Quiet p99 | Lease p99 |
+|---|---|---|---|---|---|---|
+| By class, both ways (640632b, three runs) | 37,000 to 42,000 | | 330,000 to 360,000 | | | |
+| Nothing | 92,000 | 90,000 | 0 | 975 ms | 848 ms | 11.5 ms |
+| Only routers' output, lists and snapshots, with a floor of 16 MB/s for pods | 101,000 | 79,000 | 0 | 283 ms | 1,827 ms | 8.9 ms |
+| The same with a floor of 2 MB/s | 134,000 | 133,000 | 0, but 6% of pod writes failed | 80 ms | 102 ms | 9.3 ms |
+| That, with logs and feeds giving way at 5 ms, and replies passing watch data in a socket. **Kept** | 117,000 | 117,000 | 0 | 73 ms | 50 ms | 15.8 ms |
+| The same build with only lists and snapshots paced | 105,000 | 67,000 | 0 | 500 ms | 319 ms | 13.7 ms |
+
+The failed pod writes were replies that stood behind megabytes of watch data in a slowed socket. In the last two runs one machine led every shard but one or none.
+
+Pacing the logs neither gains nor costs on the rig (178,000/s with it, 175,000 without), whose kernel uses BBR. It stays for the networks of the first section, where it halved the lease p99.
+
+We did not build one token bucket for a machine's link. It needs memory shared between processes and an estimate of a link that is often not the bottleneck, and it
+cannot see a queue on the way *into* a machine, which is where this one was. The narrowed client windows are gone.

@@ -1,0 +1,55 @@
+# Credit, in place of the leader's window
+
+## The problem
+
+[The window](the-leaders-window.md) had grown to 233 lines and two dozen constants. It stepped every 10 ms on latency, routers heard every 50, and its tests passed by their
+seed (6 of 30 failed, and 25 with the real delay). The brake's sleeps, the disk's pace and the sockets' all looked to it like slow hardware.
+
+The root of it: a window that is *adjusted* by latency is an integrator, and an integrator with delayed feedback swings. Each swing had been given a rule.
+
+## The design
+
+Credit is *computed*: the delivery rate times a target time. While the shard is the bottleneck its rate does not depend on the credit, so there is a fixed point and
+no loop to be late. While it is not, writes take less than the target, and the product is more than what is outstanding, so it grows by that ratio each round.
+
+That fails in one case: a shard whose round trip is over the target even when empty, where the credit shrinks to nothing. So the target is at least three empty
+round trips, and the one estimate left is that of the empty round trip.
+
+| Question | Options | Choice |
+|---|---|---|
+| Who computes it | Each router by itself needs no messages. But one that comes late takes the others' queue for the empty round trip, aims for three times that, and starts a race. Not built | The leader |
+| Who times the round trip | The leader does not see the way to and from a router, or the router's wait for a core | Routers, in a 5-byte frame that rides with their writes |
+| How routers hear | Beacons, 40 ms apart | A frame that rides with the answers, when it has changed by a sixteenth |
+| Dividing it | By waiting flows alone leaves credit with routers that have no use for it. By use alone, any split is a fixed point | Three quarters by use, and a quarter by flows. It converges on the flows' shares |
+| A slow follower | Capping the credit cannot cap a rate: 64 KiB at a round trip of 0.5 ms is still 128 MB/s | The grant has a rate too, which routers keep to. The estimator is the brake's. What is held back now waits in the fair queue, and not in the leader |
+
+## What the model found
+
+`credit_test.go` has two routers, a network, a group commit with one sync in a hundred ten times as slow, and the real delays. Figures are the worst of 32 seeds.
+
+| Version | 2 ms sync, aiming for 3 ms | 10 ms sync | A third of syncs wait 100 ms for a core |
+|---|---|---|---|
+| An empty shard is one where this round's rate times its round trip is small | 94% at 22 ms | 87% at 84 ms | 52% |
+| The rate is the third best of eight, not the second | 94% at 20 ms | 86% at 70 ms | 49% |
+| "Empty" goes by the filtered rate | 89% at 10 ms | 79% at 50 ms | **8%** |
+| The mean round trip in place of the least | 90% at 13 ms | 84% at 56 ms | 38% |
+| Long trips count four times as much as short ones. **Kept** | 89% at 11 ms | 82% at 58 ms | 48% |
+
+We blamed the first rows' latency on the rate filter, and changing it did next to nothing. The cause was that a round with a stall in it has a low rate, so it looked empty,
+its loaded round trip was believed, and the target doubled.
+
+The old window's one seed gave 85% or more on slow disks and 65% when starved, so **the model says that credit gives up some throughput there**. The new tests' bounds
+are set by the worst of those 32 seeds. On a quick disk it is 93 to 100% at 14 to 15 ms for every seed.
+
+## The target time
+
+Events and leases only, 300,000/s offered, on the rig at 1 Gbit/s, before values were packed in the routers. One run each.
+
+| Target | Stored/s | Quiet p99 | Lease p99 |
+|---|---|---|---|
+| 8 ms | 155,000 | 25 ms | 7.1 ms |
+| 15 ms | 175,000 | 33 ms | 8.8 ms |
+| 22 ms. **Kept** for bulk shards | 182,000, which fills the leader's link | 48 ms | 9.2 ms |
+
+The quiet tenant's p99 is a little over twice the target. Under the whole rollout 30 ms gave it 62 ms, and 40 ms gave it 99.
+The old window's "patience", which tripled the target while little was refused, is gone: it was why the quiet p99 was 0.2 to 0.5 s under a mild overload.
