@@ -20,6 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 )
 
@@ -128,13 +129,6 @@ func (s *etcdSide) close() {
 	}
 }
 
-func (s *etcdSide) parts() (parts []part) {
-	for _, e := range s.all {
-		parts = append(parts, e)
-	}
-	return parts
-}
-
 func (s *etcdSide) owner(key []byte) part {
 	owner, longest := s.all[0], 0
 	for prefix, e := range s.byPrefix {
@@ -158,7 +152,7 @@ func (e *etcd) String() string { return "etcd " + strings.Join(e.Endpoints(), ",
 
 func (e *etcd) named(err error) error {
 	if errors.Is(err, rpctypes.ErrCompacted) {
-		err = errOvertaken
+		err = livecopy.ErrOvertaken
 	}
 	if err != nil {
 		return fmt.Errorf("%v: %w", e, err)
@@ -178,7 +172,7 @@ func (e *etcd) get(ctx context.Context, key string, options ...clientv3.OpOption
 	return call(ctx, e, func(ctx context.Context) (*clientv3.GetResponse, error) { return e.Get(ctx, key, options...) })
 }
 
-func (e *etcd) revision(ctx context.Context) (int64, error) {
+func (e *etcd) Revision(ctx context.Context) (int64, error) {
 	reply, err := e.get(ctx, exportMark)
 	if err != nil {
 		return 0, err
@@ -187,7 +181,7 @@ func (e *etcd) revision(ctx context.Context) (int64, error) {
 }
 
 func (e *etcd) count(ctx context.Context, keys shardapi.KeyRange) (int64, error) {
-	reply, err := e.get(ctx, string(keys.Start), clientv3.WithRange(string(rangeEnd(keys))), clientv3.WithCountOnly())
+	reply, err := e.get(ctx, string(keys.Start), clientv3.WithRange(string(livecopy.RangeEnd(keys))), clientv3.WithCountOnly())
 	if err != nil {
 		return 0, err
 	}
@@ -198,11 +192,11 @@ func fromEtcd(kv *mvccpb.KeyValue) keyValue {
 	return keyValue{Key: kv.Key, Value: kv.Value, Create: kv.CreateRevision, Mod: kv.ModRevision, Version: kv.Version, Lease: kv.Lease}
 }
 
-// pages asks for large pages, because etcd counts the rest of the range for each.
-func (e *etcd) pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []keyValue) error) error {
+// Pages asks for large pages, because etcd counts the rest of the range for each.
+func (e *etcd) Pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []keyValue) error) error {
 	const pageBytes, firstLimit, maxLimit = 32 << 20, 100, 20_000
 	for limit := int64(firstLimit); ; {
-		reply, err := e.get(ctx, string(keys.Start), clientv3.WithRange(string(rangeEnd(keys))), clientv3.WithRev(revision), clientv3.WithLimit(limit))
+		reply, err := e.get(ctx, string(keys.Start), clientv3.WithRange(string(livecopy.RangeEnd(keys))), clientv3.WithRev(revision), clientv3.WithLimit(limit))
 		if err != nil {
 			return err
 		}
@@ -221,9 +215,16 @@ func (e *etcd) pages(ctx context.Context, keys shardapi.KeyRange, revision int64
 	}
 }
 
-// follow watches all keys. Every revision then has an event, which shows both
+// Follow gathers changes from the start. See follower.
+func (e *etcd) Follow(ctx context.Context, after int64, fail func(error)) livecopy.Changes {
+	f := newFollower(after)
+	go func() { fail(e.watch(ctx, after, f.add)) }()
+	return f.take
+}
+
+// watch watches all keys. Every revision then has an event, which shows both
 // how far the watch has come and that it has missed nothing.
-func (e *etcd) follow(ctx context.Context, after int64, deliver func([]keyValue, int64) error) error {
+func (e *etcd) watch(ctx context.Context, after int64, deliver func([]keyValue, int64) error) error {
 	for reply := range e.Watch(clientv3.WithRequireLeader(ctx), "\x00", clientv3.WithFromKey(), clientv3.WithRev(after+1)) {
 		if err := reply.Err(); err != nil {
 			return e.named(err)
@@ -242,7 +243,7 @@ func (e *etcd) follow(ctx context.Context, after int64, deliver func([]keyValue,
 	return e.named(errors.New("its watch has ended"))
 }
 
-func (e *etcd) write(ctx context.Context, batch []keyValue) error {
+func (e *etcd) Write(ctx context.Context, batch []keyValue) error {
 	ops := make([]clientv3.Op, len(batch))
 	for i, kv := range batch {
 		if kv.Version == 0 {

@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -12,6 +11,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
@@ -24,7 +24,7 @@ const revisionLead = 1_000_000_000
 
 // An exporter moves a cluster's keys into etcds that have none.
 type exporter struct {
-	transfer
+	*transfer
 	shards     *shardSide
 	etcds      *etcdSide
 	handedOver bool            // by an earlier run, after which the fence is never lifted
@@ -44,8 +44,8 @@ func Export(ctx context.Context, o Options) error {
 	defer etcds.close()
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
-	m := &exporter{shards: shards, etcds: etcds, keepAlives: ctx}
-	m.cluster, m.from, m.to, m.hold, m.same = o.Cluster, shards, etcds, m.holdLease, sameContent
+	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx}
+	m.Hold = m.holdLease
 
 	if m.handedOver, err = m.isHandedOver(ctx); err != nil {
 		return err
@@ -66,7 +66,7 @@ func Export(ctx context.Context, o Options) error {
 	if err := m.claimEtcds(ctx); err != nil {
 		return err
 	}
-	return run(ctx, o, &m.transfer, m)
+	return run(ctx, o, m.transfer, m)
 }
 
 // Reopen lifts the fence that an export has left around a cluster.
@@ -76,11 +76,9 @@ func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) 
 	return shards.fenceAll(ctx, shardapi.Open)
 }
 
-func sameContent(a, b *keyValue) bool { return bytes.Equal(a.Value, b.Value) && a.Lease == b.Lease }
-
 func (m *exporter) isHandedOver(ctx context.Context) (handedOver bool, err error) {
 	for _, s := range m.shards.all {
-		gate, err := s.gate(ctx)
+		gate, err := s.Gate(ctx)
 		if err != nil {
 			return false, err
 		}
@@ -116,8 +114,8 @@ func (m *exporter) claimEtcds(ctx context.Context) error {
 	if err := m.checkLead(ctx, revisionLead/2); err != nil {
 		return err
 	}
-	return each(ctx, parallelCalls, m.etcds.all, func(ctx context.Context, e *etcd) error {
-		return e.write(ctx, []keyValue{{Key: []byte(exportMark), Value: []byte(m.shards.cluster.ID), Version: 1}})
+	return each(ctx, m.etcds.all, func(ctx context.Context, e *etcd) error {
+		return e.Write(ctx, []keyValue{{Key: []byte(exportMark), Value: []byte(m.shards.cluster.ID), Version: 1}})
 	})
 }
 
@@ -125,7 +123,7 @@ func (m *exporter) claimEtcds(ctx context.Context) error {
 func (m *exporter) checkLead(ctx context.Context, lead int64) error {
 	var highest int64
 	for _, s := range m.shards.all {
-		revision, err := s.revision(ctx)
+		revision, err := s.Revision(ctx)
 		if err != nil {
 			return err
 		}
@@ -151,43 +149,45 @@ func (m *exporter) checkLead(ctx context.Context, lead int64) error {
 
 // holdLease grants a lease its whole TTL, and renews it until the run ends. So
 // it ends late by less than its TTL, as after any of etcd's own elections.
-func (m *exporter) holdLease(ctx context.Context, use leaseUse) error {
+func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	var left pb.LeaseTimeToLiveResponse
-	from := use.from.(*shard).Shard
+	from := use.From.(*shard).planned
 	for _, s := range append([]*topology.Shard{from}, m.shards.cluster.Lenders(from)...) { // the first may hold only a copy
 		if left.GrantedTTL == 0 {
-			if err := m.shards.of[s].ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.id}, &left); err != nil {
+			if err := m.shards.of[s].ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID}, &left); err != nil {
 				return err
 			}
 		}
 	}
 	const endedTTL = 60 // for a lease that has just ended, whose keys' deletions are on their way
-	e := use.to.(*etcd)
+	e := use.To.(*etcd)
 	_, err := call(ctx, e, func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
-		reply, err := clientv3.RetryLeaseClient(e.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: use.id, TTL: cmp.Or(left.GrantedTTL, endedTTL)})
+		reply, err := clientv3.RetryLeaseClient(e.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: use.ID, TTL: cmp.Or(left.GrantedTTL, endedTTL)})
 		return reply, rpctypes.Error(err)
 	})
 	if err != nil && !errors.Is(err, rpctypes.ErrLeaseExist) {
 		return err
 	}
-	_, err = e.KeepAlive(m.keepAlives, clientv3.LeaseID(use.id)) // the client drops answers that nobody reads
+	_, err = e.KeepAlive(m.keepAlives, clientv3.LeaseID(use.ID)) // the client drops answers that nobody reads
 	return e.named(err)
 }
 
 // settle brings over the leases that have no keys, which go to the main etcd.
 func (m *exporter) settle(ctx context.Context) error {
-	err := each(ctx, parallelLists, m.shards.all, func(ctx context.Context, s *shard) error {
+	withKeys := map[livecopy.LeaseUse]bool{}
+	for _, use := range m.Held() {
+		withKeys[livecopy.LeaseUse{From: use.From, ID: use.ID}] = true
+	}
+	err := each(ctx, m.shards.all, func(ctx context.Context, s *shard) error {
 		var listed pb.LeaseLeasesResponse
 		if err := s.ask(ctx, shardapi.OpLeaseLeases, &pb.LeaseLeasesRequest{}, &listed); err != nil {
 			return err
 		}
-		return each(ctx, parallelCalls, listed.Leases, func(ctx context.Context, l *pb.LeaseStatus) error {
-			for _, e := range m.etcds.all {
-				if _, held := m.held.Load(leaseUse{s, e, l.ID}); held {
-					return nil
-				}
+		return each(ctx, listed.Leases, func(ctx context.Context, l *pb.LeaseStatus) error {
+			if withKeys[livecopy.LeaseUse{From: s, ID: l.ID}] {
+				return nil
 			}
-			return m.holdOnce(ctx, leaseUse{s, m.etcds.all[0], l.ID})
+			return m.HoldOnce(ctx, livecopy.LeaseUse{From: s, To: m.etcds.all[0], ID: l.ID})
 		})
 	})
 	if err != nil {
@@ -198,20 +198,16 @@ func (m *exporter) settle(ctx context.Context) error {
 
 // renewLeases makes each lease outlast any renewal that the cluster confirmed before its fence.
 func (m *exporter) renewLeases(ctx context.Context) error {
-	var uses []leaseUse
-	for use := range m.held.Range {
-		uses = append(uses, use.(leaseUse))
-	}
-	return each(ctx, parallelCalls, uses, func(ctx context.Context, use leaseUse) error {
-		e := use.to.(*etcd)
-		_, err := e.KeepAliveOnce(ctx, clientv3.LeaseID(use.id))
+	return each(ctx, m.Held(), func(ctx context.Context, use livecopy.LeaseUse) error {
+		e := use.To.(*etcd)
+		_, err := e.KeepAliveOnce(ctx, clientv3.LeaseID(use.ID))
 		return e.named(err)
 	})
 }
 
 func (s *shardSide) fenceAll(ctx context.Context, level shardapi.FenceLevel) error {
 	return all(s.all, func(each *shard) error {
-		_, err := each.do(ctx, shardapi.OpFence, shardapi.Fence{Level: level}.Append(nil))
+		_, err := each.Do(ctx, shardapi.OpFence, shardapi.Fence{Level: level}.Append(nil))
 		return err
 	})
 }

@@ -12,8 +12,8 @@ const maxPendingBytes = 8 << 30
 
 var errTooManyChanges = errors.New("8 GiB of it changed during one pass over its keys: try again when it is less busy")
 
-// A follower keeps the latest change to each key of a source, from the moment
-// that the copy begins. Fetching them afterwards would race the source's
+// A follower keeps the latest change to each key of an etcd, from the moment
+// that the copy begins. Fetching them afterwards would race its
 // compaction, and etcd serves old events more slowly than it takes new writes.
 type follower struct {
 	mu       sync.Mutex

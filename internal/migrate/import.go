@@ -10,19 +10,21 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"keyspace/internal/codec"
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 )
 
 // An importer moves keys from etcd into a cluster that has none.
 type importer struct {
-	transfer
+	*transfer
 	etcds  *etcdSide
 	shards *shardSide
 	config Etcds
 	name   string // of the shards' load; it says which etcd holds what
 	alarm  uint64 // the member ID in the alarms that this cluster raises
 
-	left []clients // of each etcd, as last counted
+	watching bool      // the import has a watcher of its own on each etcd
+	left     []clients // of each etcd, as last counted
 }
 
 // Import copies the etcds into a new cluster. Keys keep their revisions,
@@ -39,7 +41,8 @@ func Import(ctx context.Context, o Options) error {
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
 	m := &importer{etcds: etcds, shards: shards, config: o.Etcds, name: loadName(etcds), alarm: o.Cluster.EtcdID()}
-	m.cluster, m.from, m.to, m.hold, m.same = o.Cluster, etcds, shards, m.holdLease, sameInAll
+	m.transfer = newTransfer(o.Cluster, etcds, shards, livecopy.SameInAll, o.Progress)
+	m.Hold = m.holdLease
 
 	begun, opened, err := m.survey(ctx)
 	switch {
@@ -53,25 +56,22 @@ func Import(ctx context.Context, o Options) error {
 			return err
 		}
 	}
-	if m.vet, err = m.newVetter(ctx); err != nil {
+	if m.Vet, err = m.newVetter(ctx); err != nil {
 		return err
 	}
-	err = each(ctx, parallelCalls, shards.all, func(ctx context.Context, s *shard) error {
-		_, err := s.do(ctx, shardapi.OpBeginLoad, []byte(m.name))
+	err = each(ctx, shards.all, func(ctx context.Context, s *shard) error {
+		_, err := s.Do(ctx, shardapi.OpBeginLoad, []byte(m.name))
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := run(ctx, o, &m.transfer, m); err != nil || !o.CutOver {
+	m.watching = true
+	if err := run(ctx, o, m.transfer, m); err != nil || !o.CutOver {
 		return err
 	}
 	m.reportClients(o.Progress)
 	return nil
-}
-
-func sameInAll(a, b *keyValue) bool {
-	return sameContent(a, b) && a.Create == b.Create && a.Mod == b.Mod && a.Version == b.Version
 }
 
 func loadName(etcds *etcdSide) string {
@@ -91,7 +91,7 @@ func (m *importer) survey(ctx context.Context) (begun, opened int, err error) {
 		}
 	}
 	for _, s := range m.shards.all {
-		gate, err := s.gate(ctx)
+		gate, err := s.Gate(ctx)
 		switch {
 		case err != nil:
 			return 0, 0, err
@@ -174,20 +174,20 @@ func (m *importer) isFenced(ctx context.Context, e *etcd) (bool, error) {
 }
 
 func (m *importer) open(ctx context.Context) error {
-	revisions := map[part]int64{}
+	revisions := map[livecopy.Store]int64{}
 	for _, e := range m.etcds.all {
-		revision, err := e.revision(ctx)
+		revision, err := e.Revision(ctx)
 		if err != nil {
 			return err
 		}
-		for _, r := range m.routes() {
-			if r.from == e {
-				revisions[r.to] = max(revisions[r.to], revision)
+		for _, r := range m.Routes {
+			if r.From == e {
+				revisions[r.To] = max(revisions[r.To], revision)
 			}
 		}
 	}
 	err := all(m.shards.all, func(s *shard) error {
-		_, err := s.do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, revisions[s]))
+		_, err := s.Do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, revisions[s]))
 		return err
 	})
 	// A second run that began just before the first shard opened may have lifted the fence.

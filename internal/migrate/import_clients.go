@@ -31,8 +31,8 @@ func (m *importer) countClients(ctx context.Context) {
 	m.left = nil
 	for _, e := range m.etcds.all {
 		c := e.clients(ctx, m.config)
-		if len(m.sources) > 0 {
-			c.watchers-- // this import's own
+		if m.watching {
+			c.watchers--
 		}
 		m.left = append(m.left, c)
 	}

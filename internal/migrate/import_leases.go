@@ -9,6 +9,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 )
 
@@ -17,28 +18,24 @@ const timeToMove = time.Minute
 
 // keeper returns the shard that times a lease. The main etcd's leases span
 // shards, as on the unified port. An override's belong to each shard, as on its own port.
-func (m *importer) keeper(use leaseUse) *shard {
-	if use.from == m.etcds.all[0] {
+func (m *importer) keeper(use livecopy.LeaseUse) *shard {
+	if use.From == m.etcds.all[0] {
 		return m.shards.home()
 	}
-	return use.to.(*shard)
+	return use.To.(*shard)
 }
 
 // holdLease gives a lease no time yet. Nothing expires during a load, and settle sets the time of those that last.
-func (m *importer) holdLease(ctx context.Context, use leaseUse) error {
-	keeper, holder := m.keeper(use), use.to.(*shard)
+func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
+	keeper, holder := m.keeper(use), use.To.(*shard)
 	if keeper == holder {
-		_, err := keeper.do(ctx, shardapi.OpLoad, shardapi.Load{Leases: []shardapi.LoadedLease{{ID: use.id, TTL: 1}}}.Append(nil))
+		_, err := keeper.Do(ctx, shardapi.OpLoad, shardapi.Load{Leases: []shardapi.LoadedLease{{ID: use.ID, TTL: 1}}}.Append(nil))
 		return err
 	}
-	if err := m.holdOnce(ctx, leaseUse{use.from, keeper, use.id}); err != nil {
+	if err := m.HoldOnce(ctx, livecopy.LeaseUse{From: use.From, To: keeper, ID: use.ID}); err != nil {
 		return err
 	}
-	shared, err := keeper.do(ctx, shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: use.id, Shard: holder.Name}.Append(nil))
-	if err == nil {
-		_, err = holder.do(ctx, shardapi.OpLeaseAdopt, shared.Body)
-	}
-	return err
+	return holder.Borrow(ctx, keeper.Shard, use.ID)
 }
 
 // settle gives every lease, with keys or not, its time in each shard that is still loading.
@@ -54,12 +51,12 @@ func (m *importer) settle(ctx context.Context) error {
 			loads[s] = append(loads[s], leases...)
 		}
 	}
-	return each(ctx, parallelCalls, slices.Collect(maps.Keys(loads)), func(ctx context.Context, s *shard) error {
-		if gate, err := s.gate(ctx); err != nil || !gate.Loading {
+	return each(ctx, slices.Collect(maps.Keys(loads)), func(ctx context.Context, s *shard) error {
+		if gate, err := s.Gate(ctx); err != nil || !gate.Loading {
 			return err
 		}
 		for leases := range slices.Chunk(loads[s], 10_000) {
-			if _, err := s.do(ctx, shardapi.OpLoad, shardapi.Load{Leases: leases}.Append(nil)); err != nil {
+			if _, err := s.Do(ctx, shardapi.OpLoad, shardapi.Load{Leases: leases}.Append(nil)); err != nil {
 				return err
 			}
 		}
@@ -69,8 +66,8 @@ func (m *importer) settle(ctx context.Context) error {
 
 // targetsOf returns the shards that may be the keeper of an etcd's leases.
 func (m *importer) targetsOf(e *etcd) (keepers []*shard) {
-	for _, r := range m.routes() {
-		if keeper := m.keeper(leaseUse{from: r.from, to: r.to}); r.from == e && !slices.Contains(keepers, keeper) {
+	for _, r := range m.Routes {
+		if keeper := m.keeper(livecopy.LeaseUse{From: r.From, To: r.To}); r.From == e && !slices.Contains(keepers, keeper) {
 			keepers = append(keepers, keeper)
 		}
 	}
@@ -86,7 +83,7 @@ func (e *etcd) timedLeases(ctx context.Context, renewed bool) (leases []shardapi
 		return nil, err
 	}
 	var mu sync.Mutex
-	err = each(ctx, parallelCalls, listed, func(ctx context.Context, l clientv3.LeaseStatus) error {
+	err = each(ctx, listed, func(ctx context.Context, l clientv3.LeaseStatus) error {
 		left, err := call(ctx, e, func(ctx context.Context) (*clientv3.LeaseTimeToLiveResponse, error) { return e.TimeToLive(ctx, l.ID) })
 		if err != nil || left.GrantedTTL == 0 {
 			return err

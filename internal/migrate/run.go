@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
 
 	"keyspace/internal/topology"
@@ -15,7 +14,6 @@ import (
 const (
 	// The source is fenced once a round of catching up takes less than this, and not before.
 	shortRound = 500 * time.Millisecond
-	maxRounds  = 30
 	// A freeze that lasts this long is given up, well before Kubernetes takes a node for dead.
 	maxFreeze = 20 * time.Second
 )
@@ -52,10 +50,7 @@ func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
 	defer stop(nil)
 	ignoreInterrupt := context.AfterFunc(interrupt, func() { stop(context.Cause(interrupt)) })
 	defer ignoreInterrupt()
-	err := t.begin(ctx, stop)
-	if err == nil {
-		err = prepare(ctx, o, t)
-	}
+	err := t.Prepare(ctx, stop)
 	if err == nil && o.CutOver {
 		err = cutOver(ctx, o, t, c, ignoreInterrupt)
 	} else if err == nil {
@@ -67,51 +62,9 @@ func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
 	return err
 }
 
-func prepare(ctx context.Context, o Options, t *transfer) error {
-	if err := showPass(ctx, o.Progress, t, "Copied", t.copyAll); err != nil {
-		return err
-	}
-	if err := t.catchUp(ctx); err != nil {
-		return err
-	}
-	return showPass(ctx, o.Progress, t, "Verified", t.verifyAll)
-}
-
-func showPass(ctx context.Context, out io.Writer, t *transfer, verb string, pass func(context.Context) error) error {
-	start, done := time.Now(), make(chan struct{})
-	var reporter sync.WaitGroup
-	reporter.Go(func() {
-		for {
-			select {
-			case <-done:
-				return
-			case <-time.After(2 * time.Second):
-				fmt.Fprintf(out, "%s %d keys so far\n", verb, t.read.Load())
-			}
-		}
-	})
-	err := pass(ctx)
-	close(done)
-	reporter.Wait()
-	if err == nil {
-		fmt.Fprintf(out, "%s %d keys in %v.\n", verb, t.read.Load(), time.Since(start).Round(time.Millisecond))
-	}
-	return err
-}
-
-func closeIn(ctx context.Context, t *transfer) error {
-	for range maxRounds {
-		start := time.Now()
-		if err := t.catchUp(ctx); err != nil || time.Since(start) < shortRound {
-			return err
-		}
-	}
-	return errors.New("the source changes faster than the copy can follow, so it was not fenced")
-}
-
 func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInterrupt func() bool) error {
-	if err := closeIn(ctx, t); err != nil {
-		return err
+	if err := t.CloseIn(ctx, shortRound); err != nil {
+		return fmt.Errorf("the source was not fenced: %w", err)
 	}
 	// With no source to go back to, only finishing puts a store in service.
 	if c.committed() && !ignoreInterrupt() {
@@ -149,7 +102,7 @@ func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error)
 	if err := c.fence(fencing); err != nil {
 		return 0, err
 	}
-	for _, step := range []func(context.Context) error{t.catchUp, c.settle} {
+	for _, step := range []func(context.Context) error{t.CatchUp, c.settle} {
 		if err := step(ctx); err != nil {
 			return 0, err
 		}

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"testing/synctest"
 
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 )
@@ -20,7 +21,7 @@ type memory struct {
 	mu      sync.Mutex
 	kvs     map[string]keyValue
 	now     int64
-	deliver chan func([]keyValue, int64) error // from follow
+	deliver chan func([]keyValue, int64) error // from Follow
 	mangle  bool                               // write loses each value
 }
 
@@ -32,11 +33,10 @@ func newMemory(keys ...string) *memory {
 	return m
 }
 
-func (m *memory) parts() []part                           { return []part{m} }
 func (m *memory) owner([]byte) part                       { return m }
 func (m *memory) bounds() [][]byte                        { return nil }
-func (m *memory) holders(shardapi.KeyRange) []part        { return m.parts() }
-func (m *memory) revision(context.Context) (int64, error) { return m.now, nil }
+func (m *memory) holders(shardapi.KeyRange) []part        { return []part{m} }
+func (m *memory) Revision(context.Context) (int64, error) { return m.now, nil }
 func (m *memory) String() string                          { return "memory" }
 
 func (m *memory) list(keys shardapi.KeyRange) (kvs []keyValue) {
@@ -54,17 +54,21 @@ func (m *memory) count(_ context.Context, keys shardapi.KeyRange) (int64, error)
 	return int64(len(m.list(keys))), nil
 }
 
-func (m *memory) pages(_ context.Context, keys shardapi.KeyRange, _ int64, use func(shardapi.KeyRange, []keyValue) error) error {
+func (m *memory) Pages(_ context.Context, keys shardapi.KeyRange, _ int64, use func(shardapi.KeyRange, []keyValue) error) error {
 	return use(keys, m.list(keys))
 }
 
-func (m *memory) follow(ctx context.Context, _ int64, deliver func([]keyValue, int64) error) error {
-	m.deliver <- deliver
-	<-ctx.Done()
-	return ctx.Err()
+func (m *memory) Follow(_ context.Context, after int64, _ func(error)) livecopy.Changes {
+	f := newFollower(after)
+	m.deliver <- f.add
+	return f.take
 }
 
-func (m *memory) write(_ context.Context, batch []keyValue) error {
+func between(from, to *memory) *transfer {
+	return newTransfer(topology.Default(topology.DefaultPort), from, to, livecopy.SameInAll, io.Discard)
+}
+
+func (m *memory) Write(_ context.Context, batch []keyValue) error {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	for _, kv := range batch {
@@ -103,7 +107,7 @@ func TestTheTargetOpensOnlyWithARightCopy(t *testing.T) {
 	late := []keyValue{{Key: []byte("late"), Version: 1}}
 	lastWrite := func(from *memory, followed []keyValue) error {
 		from.now++
-		return errors.Join(from.write(t.Context(), late), (<-from.deliver)(followed, from.now))
+		return errors.Join(from.Write(t.Context(), late), (<-from.deliver)(followed, from.now))
 	}
 	for name, c := range map[string]struct {
 		mangle       bool
@@ -126,7 +130,7 @@ func TestTheTargetOpensOnlyWithARightCopy(t *testing.T) {
 			from, to := newMemory("a", "c", "d", "compact_rev_key"), newMemory("b", "c", "e")
 			to.mangle = c.mangle
 			s := &script{hooks: map[string]func() error{c.at: func() error { return c.hook(from) }}}
-			err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{cluster: topology.Default(topology.DefaultPort), from: from, to: to, same: sameInAll}, s)
+			err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, between(from, to), s)
 			if steps := strings.Join(s.steps, " "); steps != c.steps || (err == nil) != (c.fails == "") || err != nil && !strings.Contains(err.Error(), c.fails) {
 				t.Fatalf("took the steps %q, and returned %v", steps, err)
 			}
@@ -158,7 +162,7 @@ func TestAnInterruptLeavesOneStoreInService(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			c := &interrupted{script{final: final}, cancel}
-			err := run(ctx, Options{CutOver: true, Progress: io.Discard}, &transfer{cluster: topology.Default(topology.DefaultPort), from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
+			err := run(ctx, Options{CutOver: true, Progress: io.Discard}, between(newMemory("a"), newMemory()), c)
 			if c.steps[len(c.steps)-1] != last || (err == nil) != final {
 				t.Errorf("with the source fenced for good: %v, took the steps %q and returned %v", final, c.steps, err)
 			}
@@ -177,7 +181,7 @@ func (*refusing) fence(ctx context.Context) error {
 func TestAFenceThatIsRefusedEndsWithTheFreeze(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := &refusing{}
-		err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, &transfer{cluster: topology.Default(topology.DefaultPort), from: newMemory("a"), to: newMemory(), same: sameInAll}, c)
+		err := run(t.Context(), Options{CutOver: true, Progress: io.Discard}, between(newMemory("a"), newMemory()), c)
 		if err == nil || !slices.Equal(c.steps, []string{"unfence"}) {
 			t.Errorf("took the steps %q and returned %v", c.steps, err)
 		}

@@ -1,13 +1,11 @@
 // Package migrate moves a running cluster's keys from etcd into Keyspace, or back.
 //
-// Both directions take the same steps. While the source serves, its changes are
-// followed and its keys are copied at one revision. The changes are applied, and
-// every key is compared at a second revision. Then the source is fenced, the
-// last changes are applied, and the keys are counted. Only then does the target
-// open, so there are never two stores that take the clients' writes.
+// Both directions take the same steps. While the source serves, livecopy copies and
+// compares its keys. Then the source is fenced, the last changes are applied, and the keys
+// are counted. Only then does the target open, so there are never two stores that take
+// the clients' writes.
 //
-// All progress is kept in the two stores. A run that is repeated compares again,
-// and writes only what differs. One run at a time may work on a pair of stores.
+// All progress is kept in the two stores. One run at a time may work on a pair of them.
 package migrate
 
 import (
@@ -15,34 +13,20 @@ import (
 	"context"
 	"slices"
 
-	"keyspace/internal/etcdwire"
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 )
 
-// A keyValue with no Version is a deletion.
-type keyValue = etcdwire.KeyValue
+type keyValue = livecopy.KeyValue
 
-// A part is one ordered store: an etcd cluster or a shard. Its errors name it.
+// A part is an etcd cluster or a shard.
 type part interface {
-	revision(ctx context.Context) (int64, error)
+	livecopy.Store
 	count(ctx context.Context, keys shardapi.KeyRange) (int64, error)
-	// pages lists a range at a revision, or at 0 as it is now. Each page comes with the range that it covers.
-	pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []keyValue) error) error
-	// follow delivers every change after a revision, until it fails.
-	follow(ctx context.Context, after int64, deliver func(changes []keyValue, through int64) error) error
-	// write takes at most maxBatchKeys distinct keys, of about maxBatchBytes.
-	write(ctx context.Context, batch []keyValue) error
 }
-
-// These fit a Txn of an etcd with default settings.
-const (
-	maxBatchKeys  = etcdwire.MaxTxnOps
-	maxBatchBytes = 1 << 20
-)
 
 // A side is a set of parts that share out the keys.
 type side interface {
-	parts() []part
 	owner(key []byte) part
 	// bounds returns the keys at which holders changes.
 	bounds() [][]byte
@@ -72,14 +56,6 @@ func (t *transfer) stretches() (ranges []shardapi.KeyRange) {
 		}
 	}
 	return ranges
-}
-
-// rangeEnd returns a range's end in etcd's convention.
-func rangeEnd(keys shardapi.KeyRange) []byte {
-	if len(keys.End) == 0 {
-		return []byte{0}
-	}
-	return keys.End
 }
 
 var allKeys = shardapi.KeyRange{Start: []byte{0}}

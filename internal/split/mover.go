@@ -18,6 +18,7 @@ import (
 
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
@@ -30,34 +31,32 @@ const (
 	// from the old one before every router has switched.
 	revisionGap = 1 << 30
 	purgeKeys   = 1000 // in one delete
-
-	patience   = 30 * time.Second // for a shard that is electing, starting or overloaded
-	retryEvery = 50 * time.Millisecond
+	// shortRound is a round of catching up after which so little is left that clients can wait for it.
+	shortRound = 100 * time.Millisecond
 )
 
 // A Mover belongs to one goroutine.
 type Mover struct {
-	source, target shard
-	lenders        []shard // of the keys' TTL leases; the first is source
+	source, target *livecopy.Shard
+	lenders        []*livecopy.Shard // of the keys' TTL leases; the first is source
 	ranges         []shardapi.KeyRange
 	kept           shardapi.Ownership // by the source, as the cluster file has it
 	say            func(format string, args ...any)
-
-	through int64          // the target holds the source's keys as of this revision
-	copied  map[int64]bool // TTL leases
 }
 
 // NewMover connects to target and to the shards that it takes keys and leases from. say reports progress.
 func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, say func(string, ...any)) *Mover {
-	connect := func(s *topology.Shard) shard { return shard{s.Name, shardclient.ForCommand(c, s, store)} }
-	var lenders []shard
+	connect := func(s *topology.Shard) *livecopy.Shard {
+		return &livecopy.Shard{Name: s.Name, Client: shardclient.ForCommand(c, s, store)}
+	}
+	var lenders []*livecopy.Shard
 	for _, s := range c.Lenders(target) {
 		lenders = append(lenders, connect(s))
 	}
 	prefix := target.Prefixes[0]
 	bare := prefix[:len(prefix)-1]
 	return &Mover{
-		source: lenders[0], target: connect(target), lenders: lenders, say: say, copied: map[int64]bool{}, kept: c.Ownership(target.From),
+		source: lenders[0], target: connect(target), lenders: lenders, say: say, kept: c.Ownership(target.From),
 		ranges: []shardapi.KeyRange{{Start: []byte(bare), End: []byte(bare + "\x00")}, {Start: []byte(prefix), End: []byte(bare + "0")}},
 	}
 }
@@ -65,19 +64,19 @@ func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, s
 // Close ends the Mover's connections.
 func (m *Mover) Close() {
 	for _, s := range m.lenders {
-		s.client.Close()
+		s.Client.Close()
 	}
-	m.target.client.Close()
+	m.target.Client.Close()
 }
 
 // Move copies the keys, and returns with them fenced off in the old shard
 // and served by the new one. Clients wait until routers are told, so announce,
 // which tells them, runs to its end even if ctx does not.
 func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) error {
-	if _, err := m.target.do(ctx, shardapi.OpBeginLoad, []byte(loadName)); err != nil {
+	if _, err := m.target.Do(ctx, shardapi.OpBeginLoad, []byte(loadName)); err != nil {
 		return err
 	}
-	target, err := m.target.gate(ctx)
+	target, err := m.target.Gate(ctx)
 	if err != nil {
 		return err
 	}
@@ -91,28 +90,55 @@ func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) 
 	if err := m.fence(ctx, shardapi.Open); err != nil {
 		return err
 	}
-	if err := m.copy(ctx); err != nil {
-		return err
+	copier := m.newCopier()
+	if err := copier.Prepare(ctx, nil); err != nil { // shards need no following in the background
+		return fmt.Errorf("nothing has moved; run the command again to go on: %w", err)
+	}
+	// If the rounds stay long, the pause will be as long as one.
+	if err := copier.CloseIn(ctx, shortRound); err != nil && !errors.Is(err, livecopy.ErrOutpaced) {
+		return fmt.Errorf("nothing has moved; run the command again to go on: %w", err)
 	}
 	ctx, began := context.WithoutCancel(ctx), time.Now()
-	if err := m.cutOver(ctx); err != nil {
+	if err := m.cutOver(ctx, copier); err != nil {
 		return fmt.Errorf("the keys are out of reach until the command is run again: %w", err)
 	}
 	if err := announce(ctx); err != nil {
 		return err
 	}
-	m.say("%s has the keys, after a pause of %v", m.target.name, time.Since(began).Round(time.Millisecond))
+	m.say("%s has the keys, after a pause of %v", m.target.Name, time.Since(began).Round(time.Millisecond))
 	return nil
 }
 
-func (m *Mover) cutOver(ctx context.Context) error {
+func (m *Mover) newCopier() *livecopy.Copier {
+	m.source.Followed = m.ranges
+	c := &livecopy.Copier{
+		Owners: func([]byte) (from, to livecopy.Store) { return m.source, m.target },
+		Same:   livecopy.SameInAll, Hold: m.copyLease, Say: m.say,
+	}
+	for _, keys := range m.ranges {
+		c.Routes = append(c.Routes, livecopy.Route{From: m.source, To: m.target, Keys: keys})
+	}
+	return c
+}
+
+// copyLease asks each lender in turn, since the source may hold only a copy itself.
+func (m *Mover) copyLease(ctx context.Context, use livecopy.LeaseUse) (err error) {
+	for _, lender := range m.lenders {
+		if err = m.target.Borrow(ctx, lender, use.ID); !errors.Is(err, livecopy.ErrNoLease) {
+			break
+		}
+	}
+	return err
+}
+
+func (m *Mover) cutOver(ctx context.Context, copier *livecopy.Copier) error {
 	if err := m.fence(ctx, shardapi.NoAccess); err != nil {
 		return err
 	}
-	if _, err := m.catchUp(ctx); err != nil {
+	if err := copier.CatchUp(ctx); err != nil {
 		return err
 	}
-	_, err := m.target.do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, m.through+revisionGap))
+	_, err := m.target.Do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, copier.Copied(m.source)+revisionGap))
 	return err
 }
 
@@ -120,14 +146,14 @@ func (m *Mover) cutOver(ctx context.Context) error {
 // step that shard refuses every router with the old map, so they should all have been restarted.
 // The Mover's own cluster file must say that the split is done.
 func (m *Mover) Purge(ctx context.Context) error {
-	target, err := m.target.gate(ctx)
+	target, err := m.target.Gate(ctx)
 	if err != nil {
 		return err
 	}
 	if target.Loading || target.Load != loadName {
-		return fmt.Errorf("%s has not finished its copy, so %s keeps the keys", m.target.name, m.source.name)
+		return fmt.Errorf("%s has not finished its copy, so %s keeps the keys", m.target.Name, m.source.Name)
 	}
-	if _, err := m.source.do(ctx, shardapi.OpOwn, m.kept.Append(nil)); err != nil {
+	if _, err := m.source.Do(ctx, shardapi.OpOwn, m.kept.Append(nil)); err != nil {
 		return err
 	}
 	for _, keys := range m.ranges {
@@ -140,7 +166,7 @@ func (m *Mover) Purge(ctx context.Context) error {
 				break
 			}
 			step := shardapi.KeyRange{Start: keys.Start, End: append(slices.Clip(left[len(left)-1].Key), 0)}
-			if _, err := m.source.do(ctx, shardapi.OpDiscard, step.Append(nil)); err != nil {
+			if _, err := m.source.Do(ctx, shardapi.OpDiscard, step.Append(nil)); err != nil {
 				return err
 			}
 		}
@@ -161,13 +187,13 @@ func (m *Mover) Purged(ctx context.Context) (bool, error) {
 
 // leftIn returns the first keys that the old shard has in a range.
 func (m *Mover) leftIn(ctx context.Context, keys shardapi.KeyRange) ([]etcdwire.KeyValue, error) {
-	kvs, _, err := m.source.page(ctx, etcdwire.EncodeRange(etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purgeKeys, KeysOnly: true}))
+	_, kvs, err := m.source.Page(ctx, etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purgeKeys, KeysOnly: true})
 	return kvs, err
 }
 
 func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {
 	for _, keys := range m.ranges {
-		if _, err := m.source.do(ctx, shardapi.OpFence, shardapi.Fence{Keys: keys, Level: level}.Append(nil)); err != nil {
+		if _, err := m.source.Do(ctx, shardapi.OpFence, shardapi.Fence{Keys: keys, Level: level}.Append(nil)); err != nil {
 			return err
 		}
 	}
@@ -175,7 +201,7 @@ func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {
 }
 
 func (m *Mover) fenced(ctx context.Context) (bool, error) {
-	source, err := m.source.gate(ctx)
+	source, err := m.source.Gate(ctx)
 	return slices.ContainsFunc(source.Fences, func(f shardapi.Fence) bool {
 		return f.Level == shardapi.NoAccess && slices.Equal(f.Keys.Start, m.ranges[1].Start)
 	}), err
