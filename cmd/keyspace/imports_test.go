@@ -44,13 +44,14 @@ var mayImport = map[string]string{
 	"kubeflags": "topology",
 	"leasecopy": "shardclient",
 	"livecopy":  "stripes",
-	"split":     "livecopy",
+	"purge":     "shardapi",
+	"split":     "livecopy purge",
 	"rolling":   "host split",
 	"operate":   "host",
 	"backup":    "operate",
 	"migrate":   "livecopy",
-	"throttle":  "host",
-	"drill":     "host rpc",
+	"throttle":  "host purge",
+	"drill":     "host purge rpc",
 
 	// For tests.
 	"randomreq":  "",

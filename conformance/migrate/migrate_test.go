@@ -29,7 +29,13 @@ func newer(before, after *mvccpb.KeyValue) bool {
 	return slices.Equal(before.Value, after.Value) && before.Lease == after.Lease && after.ModRevision > before.ModRevision
 }
 
-func TestThereAndBack(t *testing.T) {
+func TestThereAndBack(t *testing.T) { moveThereAndBack(t, layout) }
+
+func TestStripesMoveInAndOut(t *testing.T) {
+	moveThereAndBack(t, "shards: [leases, {name: events, stripes: 2}]")
+}
+
+func moveThereAndBack(t *testing.T, layout string) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: layout})
 	ours := single(cluster.Client(""))

@@ -236,12 +236,16 @@ func (c *Copier) apply(ctx context.Context, from Store, latest map[string]KeyVal
 	})
 }
 
-// CheckStill fails unless every source, which must be fenced whole, stands where the copy does.
+// CheckStill fails if a source has changed since the last CatchUp. Its revision
+// alone does not tell, since a striped shard spends revisions on writes that it refuses.
 func (c *Copier) CheckStill(ctx context.Context) error {
 	return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
 		now, err := from.Revision(ctx)
-		if err == nil && now != c.Copied(from) {
-			err = fmt.Errorf("%v took a write in spite of its fence", from)
+		for s := c.sources[from]; err == nil && s.copied < now; {
+			var latest map[string]KeyValue
+			if latest, s.copied, err = s.changes(ctx, now); len(latest) > 0 {
+				return fmt.Errorf("%v took a write in spite of its fence", from)
+			}
 		}
 		return err
 	})

@@ -10,6 +10,9 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
+	"keyspace/internal/stripes"
+	"keyspace/internal/topology"
+	"keyspace/internal/trust"
 )
 
 const (
@@ -22,20 +25,17 @@ const (
 	maxChangesBytes = 64 << 20
 )
 
-// A Client reaches a shard as a router does.
-type Client interface {
-	Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply
-	Read(ctx context.Context, q shardclient.Read) shardapi.Reply
-	View() shardclient.View
-	Close()
-}
-
 // A Shard is a Store. It reads past fences, and writes only while the shard is loading.
 type Shard struct {
 	Name   string
-	Client Client
+	Client stripes.Shard
 	// Followed are the keys whose changes Follow returns, or nil for all.
 	Followed []shardapi.KeyRange
+}
+
+// Connect reaches a shard as a router does. The caller closes its Client.
+func Connect(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) *Shard {
+	return &Shard{Name: shard.Name, Client: stripes.ForCommand(cluster, shard, store)}
 }
 
 func (s *Shard) String() string { return "shard " + s.Name }

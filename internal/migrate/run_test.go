@@ -121,7 +121,10 @@ func TestTheTargetOpensOnlyWithARightCopy(t *testing.T) {
 			at: "fence", hook: func(from *memory) error { return lastWrite(from, nil) }, steps: "fence settle unfence", fails: "in the copy",
 		},
 		"a fence that leaks": {
-			at: "settle", hook: func(from *memory) error { from.now++; return nil }, steps: "fence settle unfence", fails: "in spite of",
+			at: "settle", hook: func(from *memory) error {
+				from.now++
+				return (<-from.deliver)([]keyValue{{Key: []byte("a"), Version: 2}}, from.now)
+			}, steps: "fence settle unfence", fails: "in spite of",
 		},
 		"a fence in doubt":    {at: "fence", hook: func(*memory) error { return io.EOF }, steps: "fence unfence", fails: "called off"},
 		"an opening in doubt": {at: "open", hook: func(*memory) error { return io.EOF }, steps: "fence settle open", fails: "repeat the command"},

@@ -10,7 +10,6 @@ import (
 	"keyspace/internal/livecopy"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
-	"keyspace/internal/stripes"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -30,7 +29,7 @@ type shardSide struct {
 func connectShards(cluster *topology.Cluster, store *trust.Store) *shardSide {
 	s := &shardSide{cluster: cluster, of: map[*topology.Shard]*shard{}}
 	for _, each := range cluster.Served() {
-		s.of[each] = &shard{&livecopy.Shard{Name: each.Name, Client: stripes.ForCommand(cluster, each, store)}, each}
+		s.of[each] = &shard{livecopy.Connect(cluster, each, store), each}
 		s.all = append(s.all, s.of[each])
 	}
 	return s

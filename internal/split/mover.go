@@ -19,8 +19,8 @@ import (
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/livecopy"
+	"keyspace/internal/purge"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -30,7 +30,6 @@ const (
 	// revisionGap puts the new shard past any revision that a client can hear
 	// from the old one before every router has switched.
 	revisionGap = 1 << 30
-	purgeKeys   = 1000 // in one delete
 	// shortRound is a round of catching up after which so little is left that clients can wait for it.
 	shortRound = 100 * time.Millisecond
 )
@@ -46,17 +45,14 @@ type Mover struct {
 
 // NewMover connects to target and to the shards that it takes keys and leases from. say reports progress.
 func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, say func(string, ...any)) *Mover {
-	connect := func(s *topology.Shard) *livecopy.Shard {
-		return &livecopy.Shard{Name: s.Name, Client: shardclient.ForCommand(c, s, store)}
-	}
 	var lenders []*livecopy.Shard
 	for _, s := range c.Lenders(target) {
-		lenders = append(lenders, connect(s))
+		lenders = append(lenders, livecopy.Connect(c, s, store))
 	}
 	prefix := target.Prefixes[0]
 	bare := prefix[:len(prefix)-1]
 	return &Mover{
-		source: lenders[0], target: connect(target), lenders: lenders, say: say, kept: c.Ownership(target.From),
+		source: lenders[0], target: livecopy.Connect(c, target, store), lenders: lenders, say: say, kept: c.Ownership(target.From),
 		ranges: []shardapi.KeyRange{{Start: []byte(bare), End: []byte(bare + "\x00")}, {Start: []byte(prefix), End: []byte(bare + "0")}},
 	}
 }
@@ -156,19 +152,13 @@ func (m *Mover) Purge(ctx context.Context) error {
 	if _, err := m.source.Do(ctx, shardapi.OpOwn, m.kept.Append(nil)); err != nil {
 		return err
 	}
+	discarding := purge.Purge{List: m.leftIn, Delete: func(ctx context.Context, step shardapi.KeyRange) error {
+		_, err := m.source.Do(ctx, shardapi.OpDiscard, step.Append(nil))
+		return err
+	}}
 	for _, keys := range m.ranges {
-		for {
-			left, err := m.leftIn(ctx, keys)
-			if err != nil {
-				return err
-			}
-			if len(left) == 0 {
-				break
-			}
-			step := shardapi.KeyRange{Start: keys.Start, End: append(slices.Clip(left[len(left)-1].Key), 0)}
-			if _, err := m.source.Do(ctx, shardapi.OpDiscard, step.Append(nil)); err != nil {
-				return err
-			}
+		if err := discarding.Run(ctx, keys); err != nil {
+			return err
 		}
 	}
 	return m.fence(ctx, shardapi.Open)
@@ -186,9 +176,12 @@ func (m *Mover) Purged(ctx context.Context) (bool, error) {
 }
 
 // leftIn returns the first keys that the old shard has in a range.
-func (m *Mover) leftIn(ctx context.Context, keys shardapi.KeyRange) ([]etcdwire.KeyValue, error) {
-	_, kvs, err := m.source.Page(ctx, etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purgeKeys, KeysOnly: true})
-	return kvs, err
+func (m *Mover) leftIn(ctx context.Context, keys shardapi.KeyRange) (left [][]byte, err error) {
+	_, kvs, err := m.source.Page(ctx, etcdwire.Op{Key: keys.Start, End: keys.End, Limit: purge.StepKeys, KeysOnly: true})
+	for _, kv := range kvs {
+		left = append(left, kv.Key)
+	}
+	return left, err
 }
 
 func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {

@@ -13,11 +13,11 @@ import (
 
 	"keyspace/internal/admission"
 	"keyspace/internal/host"
+	"keyspace/internal/purge"
+	"keyspace/internal/shardapi"
 )
 
 const (
-	// One delete is one revision, which holds up the shard and goes to each watcher in one message.
-	purgeStep    = 500
 	stepTimeout  = 10 * time.Second
 	refusedPause = 100 * time.Millisecond
 )
@@ -29,76 +29,63 @@ func PurgeEvents(ctx context.Context, c *host.Client, namespace string, progress
 		return 0, err
 	}
 	prefix := c.Cluster.EtcdPrefix + "events/" + namespace + "/"
-	p := purge{progress: progress, reportedAt: time.Now()}
+	p := eventPurge{progress: progress, reportedAt: time.Now()}
 	for _, piece := range c.Cluster.Split([]byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix))) {
-		p.end, p.spread = string(piece.End), len(piece.Shards) > 1
+		partitioned := len(piece.Shards) > 1 // by key, so no one delete may take two
 		endpoints := c.Cluster.Endpoints(piece.Shards[0])
-		if p.spread || len(endpoints) == 0 {
+		if partitioned || len(endpoints) == 0 {
 			endpoints = c.Cluster.Endpoints(nil)
 		}
 		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.Trust.ClientTLS(), Logger: zap.NewNop()})
 		if err != nil {
 			return p.deleted, err
 		}
-		if err := errors.Join(p.run(ctx, client, string(piece.Start)), client.Close()); err != nil {
+		p.kv = client
+		steps := purge.Purge{List: p.list, Delete: p.delete, Apart: func(_, _ []byte) bool { return partitioned }}
+		if err := errors.Join(steps.Run(ctx, shardapi.KeyRange{Start: piece.Start, End: piece.End}), client.Close()); err != nil {
 			return p.deleted, fmt.Errorf("purging %s in the shard %s: %w", prefix, piece.Shards[0].Resource, err)
 		}
 	}
 	return p.deleted, nil
 }
 
-type purge struct {
-	end        string
-	spread     bool // the keys are spread over partitions, which no one delete may span
+type eventPurge struct {
+	kv         clientv3.KV
 	deleted    int64
 	progress   io.Writer
 	reportedAt time.Time
 }
 
-func (p *purge) run(ctx context.Context, kv clientv3.KV, from string) error {
-	for from != p.end {
-		next, err := p.step(ctx, kv, from)
-		switch {
-		case errors.Is(err, rpctypes.ErrTooManyRequests):
-			time.Sleep(refusedPause)
-		case err != nil:
-			return err
-		default:
-			from = next
+// do repeats a call for as long as it is refused.
+func (p *eventPurge) do(ctx context.Context, op clientv3.Op) (clientv3.OpResponse, error) {
+	for ; ; time.Sleep(refusedPause) {
+		step, cancel := context.WithTimeout(ctx, stepTimeout)
+		result, err := p.kv.Do(step, op)
+		if cancel(); !errors.Is(err, rpctypes.ErrTooManyRequests) {
+			return result, err
 		}
 	}
-	return nil
 }
 
-// step deletes the first keys at or after from, and returns where to go on.
-func (p *purge) step(ctx context.Context, kv clientv3.KV, from string) (next string, err error) {
-	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
-	defer cancel()
-	page, err := kv.Get(ctx, from, clientv3.WithRange(p.end), clientv3.WithKeysOnly(), clientv3.WithLimit(purgeStep))
-	if err != nil || len(page.Kvs) == 0 {
-		return p.end, err
-	}
-	next = string(page.Kvs[len(page.Kvs)-1].Key) + "\x00"
-	deletes := []clientv3.Op{clientv3.OpDelete(from, clientv3.WithRange(next))}
-	if p.spread {
-		deletes = nil
-		for _, found := range page.Kvs {
-			deletes = append(deletes, clientv3.OpDelete(string(found.Key)))
-		}
-	}
-	for _, op := range deletes {
-		result, err := kv.Do(ctx, op)
-		if err != nil {
-			return "", err
-		}
-		p.deleted += result.Del().Deleted
+func (p *eventPurge) list(ctx context.Context, rest shardapi.KeyRange) (keys [][]byte, err error) {
+	result, err := p.do(ctx, clientv3.OpGet(string(rest.Start), clientv3.WithRange(string(rest.End)), clientv3.WithKeysOnly(), clientv3.WithLimit(purge.StepKeys)))
+	if err != nil {
+		return nil, err
 	}
 	if time.Since(p.reportedAt) >= time.Second {
 		p.reportedAt = time.Now()
-		fmt.Fprintf(p.progress, "%d deleted, %d to go\n", p.deleted, page.Count-int64(len(page.Kvs)))
+		fmt.Fprintf(p.progress, "%d deleted, %d to go\n", p.deleted, result.Get().Count)
 	}
-	if !page.More {
-		return p.end, nil
+	for _, kv := range result.Get().Kvs {
+		keys = append(keys, kv.Key)
 	}
-	return next, nil
+	return keys, nil
+}
+
+func (p *eventPurge) delete(ctx context.Context, step shardapi.KeyRange) error {
+	result, err := p.do(ctx, clientv3.OpDelete(string(step.Start), clientv3.WithRange(string(step.End))))
+	if err == nil {
+		p.deleted += result.Del().Deleted
+	}
+	return err
 }

@@ -6,34 +6,33 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"keyspace/internal/purge"
+	"keyspace/internal/shardapi"
 )
 
-// purgeStepKeys bounds one deletion, so that it does not hold the store up.
+// purgeStepKeys is more than an operator's purge takes, since the drill's keys have no other users by then.
 const purgeStepKeys = 5000
 
 // Purge deletes every key with a prefix, a few thousand at a time. No step
 // spans two namespaces, which may be in different partitions.
 func (p *Pool) Purge(ctx context.Context, prefix string) error {
-	for {
-		page, err := p.Range(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: PrefixEnd(prefix), Limit: purgeStepKeys, KeysOnly: true})
-		if err != nil || len(page.Kvs) == 0 {
-			return err
-		}
-		for kvs := page.Kvs; len(kvs) > 0; {
-			first := kvs[0].Key
-			n, namespace := 1, first[:bytes.LastIndexByte(first, '/')+1]
-			for n < len(kvs) && bytes.HasPrefix(kvs[n].Key, namespace) {
-				n++
+	namespace := func(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
+	return purge.Purge{
+		List: func(ctx context.Context, rest shardapi.KeyRange) (keys [][]byte, err error) {
+			page, err := p.Range(ctx, &pb.RangeRequest{Key: rest.Start, RangeEnd: rest.End, Limit: purgeStepKeys, KeysOnly: true})
+			for _, kv := range page.GetKvs() {
+				keys = append(keys, kv.Key)
 			}
-			last := kvs[n-1].Key
-			if !bytes.HasPrefix(first, []byte(prefix)) || !bytes.HasPrefix(last, []byte(prefix)) {
-				return fmt.Errorf("%w: asked for %s, got %q to %q", ErrWrongList, prefix, first, last)
-			}
-			request := &pb.DeleteRangeRequest{Key: first, RangeEnd: append(bytes.Clone(last), 0)}
+			return keys, err
+		},
+		Delete: func(ctx context.Context, step shardapi.KeyRange) error {
+			request := &pb.DeleteRangeRequest{Key: step.Start, RangeEnd: step.End}
 			if err := p.Call(ctx, pb.KV_DeleteRange_FullMethodName, request, new(pb.DeleteRangeResponse)); err != nil {
-				return fmt.Errorf("delete from %s: %w", first, err)
+				return fmt.Errorf("delete from %s: %w", step.Start, err)
 			}
-			kvs = kvs[n:]
-		}
-	}
+			return nil
+		},
+		Apart: func(a, b []byte) bool { return !bytes.Equal(namespace(a), namespace(b)) },
+	}.Run(ctx, shardapi.KeyRange{Start: []byte(prefix), End: PrefixEnd(prefix)})
 }
