@@ -33,6 +33,7 @@ func replaceMachineCommand() *cobra.Command {
 // changeCommand returns a command that edits the cluster file, if edits is not nil, and applies it.
 func changeCommand(use, short string, arguments int, edits func(args []string) []topology.Edit) *cobra.Command {
 	var config, cert, key string
+	var o rolling.ApplyOptions
 	cmd := &cobra.Command{
 		Use:   use + " --config FILE",
 		Short: short,
@@ -65,12 +66,14 @@ func changeCommand(use, short string, arguments int, edits func(args []string) [
 				}
 				return replaceFile(config, stamped)
 			}
-			return rolling.Apply(cmd.Context(), client, target, stamp, cmd.OutOrStdout())
+			return rolling.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&config, "config", "", "the cluster file")
 	cmd.Flags().StringVar(&cert, "cert", "", "an administrator's certificate")
 	cmd.Flags().StringVar(&key, "key", "", "the certificate's private key")
+	cmd.Flags().BoolVar(&o.DryRun, "dry-run", false, "only show the moves, budgets, endpoints and clients that the change would touch")
+	cmd.Flags().BoolVar(&o.Force, "force", false, "go on although budgets do not fit, or connected clients would lose their last endpoint")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	return cmd
 }

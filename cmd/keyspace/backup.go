@@ -14,7 +14,13 @@ func backupCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return backup.Take(cmd.Context(), client, files, args[0], cmd.OutOrStdout())
+		if err := backup.Take(cmd.Context(), client, files, args[0], cmd.OutOrStdout()); err != nil {
+			return err
+		}
+		if !client.NoteBackup(cmd.Context()) {
+			cmd.PrintErrln("The backup is whole, but no supervisor took note of it, so the alert on old backups does not count it.")
+		}
+		return nil
 	})
 }
 

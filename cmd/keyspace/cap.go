@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -17,16 +18,18 @@ import (
 func capCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "cap NAMESPACE",
-		Short: "Limit or block a namespace's writes for a time",
-		Long: "Limit or block a namespace's puts on every router, for a time.\n" +
+		Short: "Limit or block a namespace's Events, or other writes, for a time",
+		Long: "Limit or block a namespace's puts to one shard on every router, for a time.\n" +
 			"Reads and deletes are never capped, nor are renewals of the node leases and leader elections that exist.",
-		Example: "  keyspace cap shop --shard events --rate 100 --for 30m\n  keyspace cap shop --shard events --lift\n  keyspace cap shop --flowschema | kubectl apply -f -",
+		Example: "  keyspace cap shop --rate 100 --for 30m\n  keyspace cap shop --lift\n  keyspace cap shop --flowschema | kubectl apply -f -",
 		Args:    exactArgs(1),
 	}
 	var limit admission.Cap
 	cmd.Flags().IntVar(&limit.PerSecond, "rate", 0, "puts a second through each lane of routers; 0 blocks")
 	cmd.Flags().DurationVar(&limit.For, "for", 15*time.Minute, "how long the cap lasts")
-	cmd.Flags().StringVar(&limit.Shard, "shard", "", "cap only this shard, such as events")
+	cmd.Flags().StringVar(&limit.Shard, "shard", "", "the shard to cap (default: the one with the Events)")
+	everywhere := cmd.Flags().Bool("all-shards", false, "cap every shard, which also holds back the namespace's rollouts and their undoing")
+	cmd.MarkFlagsMutuallyExclusive("shard", "all-shards")
 	lift := cmd.Flags().Bool("lift", false, "end the cap now; without --shard, all the namespace's caps")
 	cmd.MarkFlagsMutuallyExclusive("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("for", "lift")
@@ -38,10 +41,17 @@ func capCommand() *cobra.Command {
 		if limit.For <= 0 {
 			return errors.New("--for must be more than zero")
 		}
+		if limit.Shard == "" && !*everywhere {
+			events := client.Cluster.Owner([]byte(client.Cluster.EtcdPrefix + "events/" + limit.Namespace + "/"))
+			if events == client.Cluster.Default() {
+				return errors.New("no shard is set apart for Events: name one with --shard, or add --all-shards")
+			}
+			limit.Shard = events.Resource
+		}
 		if err := throttle.SetCap(cmd.Context(), client, limit); err != nil {
 			return err
 		}
-		fmt.Fprintf(cmd.OutOrStdout(), "%q may put %d keys a second for the next %v.\n", limit.Namespace, limit.PerSecond, limit.For)
+		fmt.Fprintf(cmd.OutOrStdout(), "%q may put %d keys a second into %s for the next %v.\n", limit.Namespace, limit.PerSecond, cmp.Or(limit.Shard, "any shard"), limit.For)
 		if limit.Namespace == "kube-node-lease" || limit.Namespace == "kube-system" {
 			fmt.Fprintln(cmd.OutOrStdout(), "Renewals of its Leases are never capped. New Leases are, such as that of a node that joins.")
 		}

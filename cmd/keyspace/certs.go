@@ -83,8 +83,13 @@ func (o *certsOptions) run(cmd *cobra.Command) (err error) {
 
 // wanted lists the holders that the cluster file and the flags name.
 func (o *certsOptions) wanted(cluster *topology.Cluster) (holders []trust.Holder) {
+	hosts := slices.Clone(o.hosts)
+	for _, r := range cluster.Routers {
+		hosts = append(hosts, r.Names...) // a router may move to any machine
+	}
+	hosts = slices.Compact(slices.Sorted(slices.Values(hosts)))
 	for _, m := range cluster.Machines {
-		holders = append(holders, trust.Holder{Role: trust.Peer, Name: m.Name, Hosts: append([]string{m.Host, "localhost", "127.0.0.1"}, o.hosts...)})
+		holders = append(holders, trust.Holder{Role: trust.Peer, Name: m.Name, Hosts: append([]string{m.Host, "localhost", "127.0.0.1"}, hosts...)})
 	}
 	for role, names := range o.names {
 		for _, name := range names {

@@ -13,7 +13,7 @@ import (
 func withFlowSchema(cmd *cobra.Command) *cobra.Command {
 	wanted := cmd.Flags().Bool("flowschema", false, "cap nothing here, and print a FlowSchema with which the apiservers limit the namespace's Events")
 	cmd.MarkFlagsOneRequired("rate", "lift", "flowschema")
-	for _, other := range []string{"rate", "lift", "for", "shard"} {
+	for _, other := range []string{"rate", "lift", "for", "shard", "all-shards"} {
 		cmd.MarkFlagsMutuallyExclusive("flowschema", other)
 	}
 	setCap := cmd.RunE

@@ -4,10 +4,14 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
+	"text/tabwriter"
 
+	"github.com/dustin/go-humanize"
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
+	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
 
@@ -22,7 +26,10 @@ func planCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if err := cluster.WritePlan(cmd.OutOrStdout()); err != nil || check {
+			if err := cluster.WritePlan(cmd.OutOrStdout()); err != nil {
+				return err
+			}
+			if err := planBudgets(cmd, cluster, check); err != nil || check {
 				return err
 			}
 			text, err := os.ReadFile(args[0])
@@ -39,8 +46,46 @@ func planCommand() *cobra.Command {
 			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&check, "check", false, "only check the file and show the placement")
+	cmd.Flags().BoolVar(&check, "check", false, "only check the file and show the placement and budgets")
 	return cmd
+}
+
+// planBudgets prints each shard's budget, and refuses budgets that do not fit. Where the file
+// does not give a machine's memory it must guess, so it then only warns, unless strict.
+func planBudgets(cmd *cobra.Command, c *topology.Cluster, strict bool) error {
+	sizes, err := host.LikeThisMachine()
+	if err != nil {
+		return err
+	}
+	w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
+	fmt.Fprintln(w, "\nSHARD\tBUDGET\tFROM")
+	for _, shard := range c.Shards {
+		if from := "its share of the machines"; shard.Partition == 0 {
+			if shard.BudgetBytes > 0 {
+				from = "the file"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\n", shard.Name, humanize.IBytes(uint64(sizes.Budget(c, shard))), from)
+		}
+	}
+	if slices.ContainsFunc(c.Machines, func(m *topology.Machine) bool { return m.MemoryBytes == 0 }) {
+		fmt.Fprintf(w, "A machine without `memory` is taken to have %s, like this one.\n", humanize.IBytes(uint64(sizes[""].MemoryBytes)))
+	}
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	var guessed error
+	for _, m := range c.Machines {
+		if err := sizes.CheckFit(c, m); err != nil && m.MemoryBytes > 0 {
+			return err
+		} else if err != nil && guessed == nil {
+			guessed = fmt.Errorf("%w. If it is larger than this machine, give its `memory` in the file", err)
+		}
+	}
+	if guessed != nil && !strict {
+		cmd.PrintErrf("\nWarning: %v.\n", guessed)
+		return nil
+	}
+	return guessed
 }
 
 // replaceFile rewrites an existing file atomically. A symbolic link stays one, and its target changes.

@@ -84,7 +84,7 @@ func TestCapOnNodeLeasesSparesOnlyRenewals(t *testing.T) {
 	c := harness.Start(t, harness.Options{Config: "shards: [leases, default]"})
 	kv := c.Client("leases")
 	revision := mustSwap(t, kv, nodeLeases+"old", 0, 400)
-	run(t, c, "cap", "kube-node-lease", "--rate=0")
+	run(t, c, "cap", "kube-node-lease", "--all-shards", "--rate=0")
 	if _, err := swap(t, kv, nodeLeases+"new", 0, 400); !errors.Is(err, rpctypes.ErrTooManyRequests) {
 		t.Errorf("a create under the cap: %v", err)
 	}

@@ -57,7 +57,7 @@ func expectPut(t *testing.T, kv clientv3.KV, key string, want error) {
 func TestCapBlocksOneNamespaceAndSurvivesARestart(t *testing.T) {
 	c := harness.Start(t, harness.Options{Config: layout})
 	kv := c.Client("")
-	run(t, c, "cap", "shop", "--shard=events", "--rate=0", "--for=1h")
+	run(t, c, "cap", "shop", "--rate=0", "--for=1h")
 	expectPut(t, kv, "/registry/events/shop/e", rpctypes.ErrTooManyRequests)
 	expectPut(t, kv, "/registry/events/bank/e", nil)
 	expectPut(t, kv, "/registry/secrets/shop/s", nil)
@@ -92,7 +92,7 @@ func TestLiftSaysOnlyWhatIsTrue(t *testing.T) {
 	run(t, c, "cap", "shop", "--lift")
 	expectPut(t, kv, "/registry/events/shop/e", nil)
 
-	run(t, c, "cap", "shop", "--rate=0")
+	run(t, c, "cap", "shop", "--all-shards", "--rate=0")
 	if out, err := c.Run("cap", "shop", "--shard=events", "--lift", "--dir", c.Dir); err == nil || !strings.Contains(out, "still capped") {
 		t.Errorf("lifting one shard of a cap on all printed: %s", out)
 	}

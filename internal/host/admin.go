@@ -23,7 +23,7 @@ import (
 )
 
 // addCommonRoutes sets p.Admin and p.Metrics, with what every process serves.
-func (p *Process) addCommonRoutes() {
+func (p *Process) addCommonRoutes(d dir) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	this := build.This()
@@ -31,6 +31,9 @@ func (p *Process) addCommonRoutes() {
 		Name: "keyspace_build_info", Help: "Always 1. The labels name the build that the process runs.",
 		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(this.Protocol)},
 	}, func() float64 { return 1 }))
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_backup_timestamp_seconds", Help: "When the last backup that this machine has heard of was finished, or 0.",
+	}, d.lastBackup))
 	if p.Trust != nil {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "keyspace_certificate_expiry_timestamp_seconds",

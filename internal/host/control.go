@@ -21,6 +21,7 @@ type ClusterFile struct {
 	Text string `json:"text"`
 	// The rest is only in the answer.
 	Build build.Info `json:"build"` // the supervisor's
+	Size  Size       `json:"size"`
 }
 
 // serveControl starts the supervisor's admin server, through which a running cluster is changed:
@@ -29,6 +30,8 @@ type ClusterFile struct {
 //	POST /cluster     stop what a new file takes away, save it, and start what it adds
 //	POST /restart?id= stop one process and start it again
 //	POST /tidy        delete the files of replicas that have left
+//	GET  /connections who is connected to the routers here
+//	POST /backed-up   note the time of a backup
 //	POST /lock        keep other commands out for as long as the reply is being read
 func (l *Local) serveControl(ctx context.Context) error {
 	routes := http.NewServeMux()
@@ -36,6 +39,8 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("POST /cluster", l.control(l.changeCluster))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /tidy", answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
+	routes.Handle("GET /connections", answer(l.showConnections))
+	routes.Handle("POST /backed-up", answer(func(*http.Request) (any, error) { return nil, l.dir.writeFile(l.dir.path(backupMark), nil) }))
 	routes.HandleFunc("POST /lock", l.holdLock)
 	for _, name := range l.Machines {
 		machine := l.cluster.Machine(name)
@@ -67,7 +72,8 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 
 func (l *Local) showCluster(*http.Request) (any, error) {
 	text, err := l.cluster.Encode()
-	return ClusterFile{Text: string(text), Build: build.This()}, err
+	size, _ := measureMachine(l.dir) // none, if the machine does not say
+	return ClusterFile{Text: string(text), Build: build.This(), Size: Size{int64(size.memoryBytes), int64(size.diskBytes)}}, err
 }
 
 func (l *Local) changeCluster(r *http.Request) (any, error) {

@@ -97,7 +97,7 @@ func (f *follower) report() (ProcessReport, error) {
 	report := ProcessReport{
 		ID:          f.self.id,
 		OldProgram:  !sameFile(program, f.program),
-		OldSettings: settings(latest, f.self.id) != settings(started, f.self.id),
+		OldSettings: NeedsRestart(started, latest, f.self.id),
 	}
 	if report.Installed = build.This(); report.OldProgram {
 		if report.Installed, err = build.Of(f.site.Executable); err != nil {
@@ -121,6 +121,11 @@ func (f *follower) takeShare(c *topology.Cluster) {
 	if before := f.share.Swap(&share); before == nil || *before != share {
 		f.log.Info("its share of memory is set", "budget_bytes", share.BudgetBytes, "history_bytes", share.HistoryBytes)
 	}
+}
+
+// NeedsRestart reports whether a process that started from one file must restart to run as another says.
+func NeedsRestart(started, latest *topology.Cluster, id string) bool {
+	return settings(latest, id) != settings(started, id)
 }
 
 // settings spells out what a process reads only when it starts.

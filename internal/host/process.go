@@ -84,7 +84,7 @@ func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run fu
 		return err
 	}
 	go p.Trust.Watch(ctx, log)
-	p.addCommonRoutes()
+	p.addCommonRoutes(s.dir)
 	p.Admin.Handle("GET /process", answer(func(*http.Request) (any, error) { return follower.report() }))
 	server, err := serveAdmin(m.admin, p.Admin, p.Trust, log)
 	if err != nil {

@@ -79,6 +79,7 @@ type ReplicaStatus struct {
 	Keys        int64  `json:"keys"`
 	Bytes       int64  `json:"bytes"`
 	BudgetBytes int64  `json:"budget_bytes"`
+	UsedBytes   int64  `json:"used_bytes"` // of the budget
 
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
@@ -188,7 +189,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 	if status.Problem == "" {
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
-		status.cutOff, status.findsSick = own.CutOff, own.Sick
+		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

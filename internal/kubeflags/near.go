@@ -21,6 +21,9 @@ func endpointsFor(c *topology.Cluster, s *topology.Shard, machine *topology.Mach
 	for _, m := range slices.Concat(c.Machines[i:], c.Machines[:i]) {
 		for _, r := range c.Routers {
 			at := slices.IndexFunc(r.Ports, func(p topology.Port) bool { return p.Shard == s })
+			if at >= 0 && len(r.Names) > 0 {
+				return c.Endpoints(s), true // names follow their routers, wherever those are
+			}
 			if at >= 0 && r.Machine == m && (m == machine || len(endpoints) < leastEndpoints) {
 				endpoints, crosses = append(endpoints, r.Ports[at].Address), m != machine
 			}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"keyspace/internal/host"
@@ -15,10 +16,16 @@ import (
 	"keyspace/internal/topology"
 )
 
+// ApplyOptions change how far Apply goes.
+type ApplyOptions struct {
+	DryRun bool // only say what would change, and whether that would be refused
+	Force  bool // go on although budgets do not fit or clients would be cut off
+}
+
 // Apply changes the running cluster until it is target. Before a machine gets a
 // new generation, and so before anything changes, it calls stamp to save target
 // with that generation: a file with an older one is refused.
-func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, stamp func(generation int) error, out io.Writer) error {
+func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, o ApplyOptions, stamp func(generation int) error, out io.Writer) error {
 	s, err := begin(ctx, client, out)
 	if err != nil {
 		return err
@@ -27,6 +34,13 @@ func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, s
 	before := s.cluster
 	if err := cmp.Or(s.checkTarget(ctx, target), s.checkOneProtocol(ctx)); err != nil {
 		return err
+	}
+	if err := s.review(ctx, target, o.Force); err != nil {
+		return err
+	}
+	if o.DryRun {
+		s.say("this was a dry run, and nothing has changed")
+		return nil
 	}
 	// The first step moves no replica, and finishes a step that was interrupted.
 	if err := s.step(ctx, target, nil, stamp); err != nil {
@@ -53,6 +67,35 @@ func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, s
 	}
 	s.conclude(before)
 	return nil
+}
+
+// review says what a change will do, and refuses one that would cause an outage.
+func (s *session) review(ctx context.Context, target *topology.Cluster, force bool) error {
+	for _, p := range processesOf(target) {
+		old := s.cluster.MachineOf(p.id)
+		switch {
+		case old == nil:
+			s.say("%s will start on %s", p.id, p.machine.Name)
+		case old.Name != p.machine.Name:
+			s.say("%s will go from %s to %s", p.id, old.Name, p.machine.Name)
+		case host.NeedsRestart(s.cluster, target, p.id):
+			s.say("%s will restart", p.id)
+		}
+	}
+	for _, r := range s.cluster.Routers {
+		if target.Router(r.ID) == nil {
+			s.say("%s will stop", r.ID)
+		}
+	}
+	objections := errors.Join(s.reviewBudgets(ctx, target, nil), s.reviewEndpoints(ctx, target))
+	switch {
+	case objections == nil || ctx.Err() != nil:
+		return objections
+	case force:
+		s.say("going on by force, although:\n%v", objections)
+		return nil
+	}
+	return fmt.Errorf("%w\nNothing has changed. --force goes on all the same", objections)
 }
 
 // checkTarget refuses what cannot be done, before anything has changed.
@@ -220,9 +263,14 @@ func (s *session) conclude(before *topology.Cluster) {
 		}
 	}
 	for _, r := range s.cluster.Routers {
-		if old := before.Router(r.ID); old == nil || old.Ports[0].Address != r.Ports[0].Address {
+		if old := before.Router(r.ID); old == nil || !slices.Equal(old.Endpoints(old.Ports[0]), r.Endpoints(r.Ports[0])) {
 			s.say("clients have new endpoints: `keyspace kube-flags` prints them")
 			break
+		}
+	}
+	for _, r := range s.cluster.Routers {
+		if old := before.MachineOf(r.ID); len(r.Names) > 0 && old != nil && old.Host != r.Machine.Host {
+			s.say("%s is now at %s: see that %s leads there", r.ID, r.Machine.Host, strings.Join(r.Names, " or "))
 		}
 	}
 	s.say("the cluster runs generation %d", s.cluster.Generation)

@@ -96,6 +96,13 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) (err error)
 		if err := s.checkSplitsFinished(ctx); err != nil {
 			return err
 		}
+		done, err := next.EndSplit()
+		if err != nil {
+			return err
+		}
+		if err := s.reviewBudgets(ctx, done, s.cluster.Shard(done.Shard(n.Name).From.Name)); err != nil {
+			return fmt.Errorf("%w\nNothing has moved. To make room for a new shard, first set budgets in the cluster file", err)
+		}
 	}
 	return s.spread(ctx, next, noStamp)
 }

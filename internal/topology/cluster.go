@@ -10,7 +10,9 @@ package topology
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -136,6 +138,10 @@ type Router struct {
 	Machine      *Machine
 	AdminAddress string
 	Ports        []Port
+	// Names are how clients reach the lane, if not by its machines' addresses.
+	Names []string
+
+	firstPort int // the same on every machine, unless it is 0
 }
 
 // A Port is an address on which a router serves one shard, or all of them if Shard is nil.
@@ -165,11 +171,43 @@ func (c *Cluster) Endpoints(shard *Shard) []string {
 	for _, router := range c.Routers {
 		for _, port := range router.Ports {
 			if port.Shard == shard {
-				addresses = append(addresses, port.Address)
+				addresses = append(addresses, router.Endpoints(port)...)
 			}
 		}
 	}
+	seen := map[string]bool{} // a lane's routers share its names
+	return slices.DeleteFunc(addresses, func(address string) (again bool) {
+		again, seen[address] = seen[address], true
+		return again
+	})
+}
+
+// Endpoints returns the addresses by which clients reach one of the router's ports.
+func (r *Router) Endpoints(p Port) (addresses []string) {
+	if len(r.Names) == 0 {
+		return []string{p.Address}
+	}
+	for _, name := range r.Names {
+		addresses = append(addresses, net.JoinHostPort(name, strconv.Itoa(p.Number())))
+	}
 	return addresses
+}
+
+// Number returns the TCP port.
+func (p Port) Number() int {
+	n, _ := strconv.Atoi(p.Address[strings.LastIndexByte(p.Address, ':')+1:]) // Machine.address wrote it
+	return n
+}
+
+// MachineOf returns where the replica or router with that ID runs, or nil.
+func (c *Cluster) MachineOf(id string) *Machine {
+	if r := c.replicas[id]; r != nil {
+		return r.Machine
+	}
+	if r := c.routers[id]; r != nil {
+		return r.Machine
+	}
+	return nil
 }
 
 // Loopback reports whether the machine's ports can be reached only from itself.

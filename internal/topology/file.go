@@ -65,6 +65,8 @@ type laneEntry struct {
 	Shards   []string `yaml:"shards,omitempty,flow"`
 	Unified  bool     `yaml:"unified,omitempty"`
 	Routers  int      `yaml:"routers,omitempty"`
+	Port     int      `yaml:"port,omitempty"`
+	Names    []string `yaml:"names,omitempty,flow"`
 	Class    Class    `yaml:"class,omitempty"`
 	Machines []string `yaml:"machines,omitempty,flow"`
 }

@@ -2,6 +2,7 @@ package topology
 
 import (
 	"cmp"
+	"net/netip"
 	"slices"
 )
 
@@ -52,13 +53,13 @@ func (b *builder) addLane(at path, e laneEntry) error {
 	machines, err := b.candidates(at, e.Machines, runsRouters)
 	class := cmp.Or(e.Class, laneClass(ports))
 	err = cmp.Or(err, b.checkName(at.to("name"), e.Name), b.checkClass(at.to("class"), class),
-		b.checkCount(at.to("routers"), e.Routers, maxRouters))
+		b.checkCount(at.to("routers"), e.Routers, maxRouters), b.checkCount(at.to("port"), e.Port, maxPort), b.checkLaneNames(at, e))
 	if err != nil {
 		return err
 	}
 	g := &group{class: class, candidates: machines}
 	for i := range cmp.Or(e.Routers, defaultRouters) {
-		r := &Router{ID: e.Name + "-" + letters(i), Lane: e.Name, Class: class, Ports: slices.Clone(ports)}
+		r := &Router{ID: e.Name + "-" + letters(i), Lane: e.Name, Class: class, Ports: slices.Clone(ports), Names: e.Names, firstPort: e.Port}
 		if b.cluster.routers[r.ID] != nil {
 			return b.errorf(at.to("name"), "there are two lanes named %s", e.Name)
 		}
@@ -67,6 +68,18 @@ func (b *builder) addLane(at path, e laneEntry) error {
 		g.members = append(g.members, member{r.ID, &r.Machine})
 	}
 	b.groups = append(b.groups, g)
+	return nil
+}
+
+func (b *builder) checkLaneNames(at path, e laneEntry) error {
+	for i, name := range e.Names {
+		if _, err := netip.ParseAddr(name); err != nil && !hostPattern.MatchString(name) {
+			return b.errorf(at.to("names", i), "%q is not a host name or IP address (a port goes in `port`)", name)
+		}
+	}
+	if len(e.Names) > 0 && e.Port == 0 {
+		return b.errorf(at.to("names"), "a lane with `names` needs a `port`, which its routers keep wherever they move")
+	}
 	return nil
 }
 

@@ -85,6 +85,9 @@ func (l *Local) override(f *file) {
 	for i := range f.Machines {
 		f.Machines[i].Address, f.Machines[i].Port = loopback, 0
 	}
+	for i := range f.Lanes {
+		f.Lanes[i].Names, f.Lanes[i].Port = nil, 0
+	}
 }
 
 // Encode returns a cluster file that loads as c from any directory, with its

@@ -51,10 +51,10 @@ func (c *Cluster) listeners() []listener {
 	for _, r := range c.Routers {
 		for i := range r.Ports {
 			port := &r.Ports[i]
-			if port.Shard == nil {
-				unified = append(unified, listener{r.ID + "/unified", r.Machine, []*string{&port.Address}})
+			if l := (listener{portListener(r, *port), r.Machine, []*string{&port.Address}}); port.Shard == nil {
+				unified = append(unified, l)
 			} else {
-				shardPorts = append(shardPorts, listener{r.ID + "/" + port.Shard.Name, r.Machine, []*string{&port.Address}})
+				shardPorts = append(shardPorts, l)
 			}
 		}
 		internal = append(internal, listener{r.ID, r.Machine, []*string{&r.AdminAddress}})
@@ -95,10 +95,30 @@ func (book portBook) holder(l listener, port int) (name string) {
 	return name
 }
 
+// pinLanePorts gives the routers of a lane with a `port` the same ports on every machine. It
+// returns those, which no other process gets anywhere, since a router may move there.
+func (b *builder) pinLanePorts(pins map[string]pin) map[int]bool {
+	taken := map[int]bool{}
+	for _, r := range b.cluster.Routers {
+		for i := 0; i < len(r.Ports) && r.firstPort != 0; i++ {
+			pins[portListener(r, r.Ports[i])], taken[r.firstPort+i] = pin{r.Machine, r.firstPort + i}, true
+		}
+	}
+	return taken
+}
+
+func portListener(r *Router, p Port) string {
+	if p.Shard == nil {
+		return r.ID + "/unified"
+	}
+	return r.ID + "/" + p.Shard.Name
+}
+
 // assignPorts gives every listener its pinned port or the lowest free one, and
 // records the finished placement in the cluster.
 func (b *builder) assignPorts(pins map[string]pin) error {
 	book, placement := portBook{}, map[string]string{}
+	ofLanes := b.pinLanePorts(pins)
 	listeners := b.cluster.listeners()
 	slices.SortStableFunc(listeners, func(x, y listener) int { // pinned ports first
 		return cmp.Compare(min(pins[y.name].port, 1), min(pins[x.name].port, 1))
@@ -115,7 +135,7 @@ func (b *builder) assignPorts(pins map[string]pin) error {
 		}
 		if p.port == 0 {
 			at = path{"port"}
-			for p.port = max(next[l.machine], l.machine.firstPort); book.holder(l, p.port)+reserved.holder(l, p.port) != ""; {
+			for p.port = max(next[l.machine], l.machine.firstPort); book.holder(l, p.port)+reserved.holder(l, p.port) != "" || ofLanes[p.port] || ofLanes[p.port+len(l.addresses)-1]; {
 				p.port++
 			}
 			next[l.machine] = p.port
