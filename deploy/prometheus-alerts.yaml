@@ -13,6 +13,16 @@ groups:
           summary: Over 0.1% of lease writes are failing
           runbook: docs/monitoring.md#keyspaceleasesfailing
 
+      - alert: KeyspaceRenewalsStopped
+        expr: |
+          (sum(rate(keyspace_requests_total{level="critical", verb="put"}[20s])) or vector(0))
+            < 0.5 * quantile_over_time(0.5, sum(rate(keyspace_requests_total{level="critical", verb="put"}[1m]))[1h:1m])
+        for: 5s
+        labels: {severity: page}
+        annotations:
+          summary: Under half of the usual lease writes are reaching the routers
+          runbook: docs/monitoring.md#keyspacerenewalsstopped
+
       - alert: KeyspaceLeasesSlow
         expr: |
           histogram_quantile(0.99, sum by (le) (rate(keyspace_request_seconds_bucket{level="critical", kind="write"}[30s]))) > 0.1
@@ -63,3 +73,25 @@ groups:
         annotations:
           summary: "The shard {{ $labels.shard }} has used over 70% of its byte budget"
           runbook: docs/monitoring.md#keyspacebudgetnearlyfull
+
+      - alert: KeyspaceReplicasDiffer
+        expr: max by (shard) (max_over_time(keyspace_replica_differing[35m])) > 0 # a new leader compares within 30 minutes
+        labels: {severity: page}
+        annotations:
+          summary: "The replicas of {{ $labels.shard }} do not hold the same keys"
+          runbook: docs/monitoring.md#keyspacereplicasdiffer
+
+      - alert: KeyspaceCertificateExpiring
+        expr: min(keyspace_certificate_expiry_timestamp_seconds) - time() < 30 * 24 * 3600
+        labels: {severity: ticket}
+        annotations:
+          summary: A machine's certificate expires within 30 days
+          runbook: docs/monitoring.md#keyspacecertificateexpiring
+
+      - alert: KeyspaceBackupOld
+        expr: time() - max(keyspace_backup_timestamp_seconds) > 26 * 3600
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: No backup has been finished for over a day
+          runbook: docs/monitoring.md#keyspacebackupold

@@ -12,26 +12,33 @@ import (
 )
 
 func applyCommand() *cobra.Command {
-	return changeCommand("apply", "Change the running cluster to match the cluster file", 0, nil)
+	return changeCommand("apply", "Change the running cluster to match the cluster file", 0,
+		func(c *topology.Cluster, _ []string) []topology.Edit { return c.SpreadStripes() })
 }
 
 func moveReplicaCommand() *cobra.Command {
 	return changeCommand("move-replica REPLICA MACHINE", "Move a replica to another machine", 2,
-		func(args []string) []topology.Edit { return []topology.Edit{topology.MoveReplica(args[0], args[1])} })
+		func(_ *topology.Cluster, args []string) []topology.Edit {
+			return []topology.Edit{topology.MoveReplica(args[0], args[1])}
+		})
 }
 
 func drainCommand() *cobra.Command {
 	return changeCommand("drain MACHINE", "Move everything off a machine, to the others", 1,
-		func(args []string) []topology.Edit { return []topology.Edit{topology.Drain(args[0])} })
+		func(_ *topology.Cluster, args []string) []topology.Edit {
+			return []topology.Edit{topology.Drain(args[0])}
+		})
 }
 
 func replaceMachineCommand() *cobra.Command {
 	return changeCommand("replace-machine OLD NEW", "Give all that a machine runs, dead or alive, to a new one", 2,
-		func(args []string) []topology.Edit { return []topology.Edit{topology.ReplaceMachine(args[0], args[1])} })
+		func(_ *topology.Cluster, args []string) []topology.Edit {
+			return []topology.Edit{topology.ReplaceMachine(args[0], args[1])}
+		})
 }
 
-// changeCommand returns a command that edits the cluster file, if edits is not nil, and applies it.
-func changeCommand(use, short string, arguments int, edits func(args []string) []topology.Edit) *cobra.Command {
+// changeCommand returns a command that edits the cluster file and applies it.
+func changeCommand(use, short string, arguments int, edits func(c *topology.Cluster, args []string) []topology.Edit) *cobra.Command {
 	var config, cert, key string
 	var o rolling.ApplyOptions
 	cmd := &cobra.Command{
@@ -49,8 +56,8 @@ func changeCommand(use, short string, arguments int, edits func(args []string) [
 				return fmt.Errorf("%s has no id: use the file that the machines were started with", config)
 			}
 			text, err := os.ReadFile(config)
-			if err == nil && edits != nil {
-				text, err = topology.Plan(text, edits(args)...)
+			if edits := edits(client.Cluster, args); err == nil && edits != nil {
+				text, err = topology.Plan(text, edits...)
 			}
 			if err != nil {
 				return err

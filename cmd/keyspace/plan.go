@@ -59,7 +59,7 @@ func planBudgets(cmd *cobra.Command, c *topology.Cluster, strict bool) error {
 	}
 	w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nSHARD\tBUDGET\tFROM")
-	for _, shard := range c.Shards {
+	for _, shard := range c.Served() {
 		if from := "its share of the machines"; shard.Partition == 0 {
 			if shard.BudgetBytes > 0 {
 				from = "the file"

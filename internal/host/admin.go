@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -34,12 +35,15 @@ func (p *Process) addCommonRoutes(d dir) {
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyspace_backup_timestamp_seconds", Help: "When the last backup that this machine has heard of was finished, or 0.",
 	}, d.lastBackup))
-	if p.Trust != nil {
-		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "keyspace_certificate_expiry_timestamp_seconds",
-			Help: "When the certificate in use expires.",
-		}, func() float64 { return float64(p.Trust.Expiry().Unix()) }))
-	}
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_certificate_expiry_timestamp_seconds",
+		Help: "When the certificate in use expires. Infinite without TLS.",
+	}, func() float64 {
+		if p.Trust == nil {
+			return math.Inf(1)
+		}
+		return float64(p.Trust.Expiry().Unix())
+	}))
 	p.Admin, p.Metrics = http.NewServeMux(), registry
 	p.Admin.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	p.Admin.HandleFunc("/debug/pprof/", pprof.Index)

@@ -32,9 +32,15 @@ func (sizes Sizes) of(m *topology.Machine) capacity {
 	return capacity{float64(size.MemoryBytes), float64(size.DiskBytes)}
 }
 
-// Budget returns the least budget that a shard has under any of its leaders.
-func (sizes Sizes) Budget(c *topology.Cluster, shard *topology.Shard) int64 {
-	budget, seen := int64(math.MaxInt64), map[capacity]bool{}
+// Budget returns the least budget that a shard has under any of its leaders, or the sum of its stripes'.
+func (sizes Sizes) Budget(c *topology.Cluster, shard *topology.Shard) (budget int64) {
+	if len(shard.Stripes) > 0 {
+		for _, stripe := range shard.Stripes {
+			budget += sizes.Budget(c, stripe)
+		}
+		return budget
+	}
+	budget, seen := math.MaxInt64, map[capacity]bool{}
 	for _, r := range shard.Replicas {
 		if size := sizes.of(r.Machine); !seen[size] {
 			seen[size], budget = true, min(budget, shardShare(c, shard, size).BudgetBytes)

@@ -15,9 +15,11 @@ const buildHeader = "Keyspace-Build"
 // answering returns every process that has answered.
 func (s Status) answering() (all []*ProcessStatus) {
 	for _, shard := range s.Shards {
-		for i, r := range shard.Replicas {
-			if r.Role != RoleDown {
-				all = append(all, &shard.Replicas[i].ProcessStatus)
+		for _, group := range [][]ReplicaStatus{shard.Replicas, shard.Order} {
+			for i, r := range group {
+				if r.Role != RoleDown {
+					all = append(all, &group[i].ProcessStatus)
+				}
 			}
 		}
 	}

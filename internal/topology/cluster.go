@@ -107,6 +107,8 @@ type Shard struct {
 	From *Shard
 
 	etcdPrefix string
+
+	candidates []*Machine // that its replicas may use
 }
 
 // PartitionBy names the part of a key whose hash chooses its partition.

@@ -186,6 +186,7 @@ func (b *builder) defaultReplicas(shard *Shard, machines int) int {
 func replicaID(shard *Shard, n int) string { return fmt.Sprintf("%s-%d", shard.Name, n) }
 
 func (b *builder) addShard(shard *Shard, replicas int, machines []*Machine) {
+	shard.candidates = machines
 	g := &group{class: shard.Class, replicas: true, candidates: machines}
 	for n := 1; n <= replicas; n++ {
 		r := &Replica{ID: replicaID(shard, n), RaftID: uint64(n), Shard: shard}

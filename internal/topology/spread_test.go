@@ -1,0 +1,68 @@
+package topology
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
+	machines := func(from, to int, zones bool) (text string) {
+		for i := from; i < to; i++ {
+			zone := ""
+			if zones {
+				zone = fmt.Sprint(", zone: z", i%3)
+			}
+			text += fmt.Sprintf("  - {name: m%d%s}\n", i, zone)
+		}
+		return text
+	}
+	for _, test := range []struct {
+		stripes, before, after int
+		zones                  bool
+	}{{3, 3, 4, false}, {4, 3, 4, false}, {3, 3, 6, false}, {6, 3, 6, true}, {12, 3, 9, true}, {12, 5, 12, false}, {2, 3, 9, false}} {
+		text, err := Plan(fmt.Appendf(nil, "shards: [leases, {name: events, stripes: %d}]\nmachines:\n%s", test.stripes, machines(0, test.before, test.zones)))
+		if err != nil {
+			t.Fatal(err)
+		}
+		text = []byte(strings.Replace(string(text), "\nmachines:\n", "\nmachines:\n"+machines(test.before, test.after, test.zones), 1))
+		before, err := Parse(text)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if text, err = Plan(text, before.SpreadStripes()...); err != nil {
+			t.Fatal(err)
+		}
+		c, _ := Parse(text)
+		replicas, firsts := map[string]int{}, map[string]int{}
+		for _, m := range c.Machines {
+			replicas[m.Name], firsts[m.Name] = 0, 0
+		}
+		for _, stripe := range c.Shard("events").Stripes {
+			zones := map[string]bool{}
+			firsts[stripe.Replicas[0].Machine.Name]++
+			for _, r := range stripe.Replicas {
+				replicas[r.Machine.Name]++
+				zones[r.Machine.Zone] = true
+			}
+			if test.zones && len(zones) < 3 {
+				t.Errorf("%+v: %s is in %d zones", test, stripe.Name, len(zones))
+			}
+		}
+		for _, counts := range []map[string]int{replicas, firsts} {
+			if all := slices.Collect(maps.Values(counts)); slices.Max(all)-slices.Min(all) > 1 {
+				t.Errorf("%+v: replicas %v, of which first %v", test, replicas, firsts)
+			}
+		}
+		for id, r := range c.replicas {
+			if r.Shard.Whole == nil && r.Machine.Name != before.replicas[id].Machine.Name {
+				t.Errorf("%+v: %s has moved", test, id)
+			}
+		}
+		if c.SpreadStripes() != nil {
+			t.Errorf("%+v: a second apply would move replicas again", test)
+		}
+	}
+}
