@@ -121,8 +121,8 @@ func (s Status) writeAdvice(w io.Writer, all bool) {
 	}
 	for _, shard := range s.Shards {
 		if !shard.Committing && slices.ContainsFunc(shard.AllReplicas(), func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
-			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If their data is gone for good, `keyspace recover --shard %[1]s`\n"+
-				"goes on without them, and may lose acknowledged writes.\n", shard.Name)
+			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If a recovering replica's machine only lost power, `keyspace vouch MACHINE` lets it vote.\n"+
+				"If data is gone for good, `keyspace recover --shard %[1]s` goes on without it, and may lose acknowledged writes.\n", shard.Name)
 			return
 		}
 	}

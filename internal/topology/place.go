@@ -10,6 +10,7 @@ import (
 type group struct {
 	class      Class
 	replicas   bool
+	whole      *Shard // if the replicas are a stripe's
 	candidates []*Machine
 	members    []member
 }
@@ -22,7 +23,8 @@ type member struct {
 // A tenancy counts what has been placed on a machine.
 type tenancy struct {
 	replicas, routers int
-	firsts            int // replicas that are their shard's first
+	firsts            int            // replicas that are their shard's first
+	leads             map[*Shard]int // those of them that are stripes', by shard
 	classes           map[Class]int
 }
 
@@ -47,7 +49,7 @@ func (b *builder) place() error {
 	p := placer{on: map[*Machine]*tenancy{}}
 	stores := 0
 	for _, m := range b.cluster.Machines {
-		p.on[m] = &tenancy{classes: map[Class]int{}}
+		p.on[m] = &tenancy{classes: map[Class]int{}, leads: map[*Shard]int{}}
 		if m.runs == "" || m.runs == runsReplicas {
 			stores++
 		}
@@ -102,7 +104,9 @@ func (p *placer) put(g *group, index int, machine *Machine) {
 	case !g.replicas:
 		t.routers++
 	case index == 0:
-		t.firsts++
+		if t.firsts++; g.whole != nil {
+			t.leads[g.whole]++
+		}
 		fallthrough
 	default:
 		t.replicas++
@@ -135,7 +139,9 @@ func (p *placer) placeRest(g *group) {
 		chosen = append(chosen, best)
 	}
 	if g.replicas {
-		slices.SortStableFunc(chosen, func(x, y *Machine) int { return cmp.Compare(p.on[x].firsts, p.on[y].firsts) })
+		slices.SortStableFunc(chosen, func(x, y *Machine) int {
+			return cmp.Or(cmp.Compare(p.on[x].leads[g.whole], p.on[y].leads[g.whole]), cmp.Compare(p.on[x].firsts, p.on[y].firsts))
+		})
 	}
 	for i, index := range open {
 		p.put(g, index, chosen[i])
@@ -143,7 +149,7 @@ func (p *placer) placeRest(g *group) {
 }
 
 // A cost ranks a machine for a process. An earlier term outweighs all later ones.
-type cost [6]int
+type cost [7]int
 
 func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int) cost {
 	t := p.on[m]
@@ -160,7 +166,7 @@ func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone in
 		if p.roomy {
 			excess = 0
 		}
-		return cost{siblingsOnMachine, siblingsInZone, excess, rivals, t.replicas, t.firsts}
+		return cost{siblingsOnMachine, siblingsInZone, excess, rivals, t.replicas, t.leads[g.whole], t.firsts}
 	}
 	return cost{siblingsOnMachine, siblingsInZone, rivals, t.routers, t.replicas}
 }

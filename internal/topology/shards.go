@@ -187,7 +187,7 @@ func replicaID(shard *Shard, n int) string { return fmt.Sprintf("%s-%d", shard.N
 
 func (b *builder) addShard(shard *Shard, replicas int, machines []*Machine) {
 	shard.candidates = machines
-	g := &group{class: shard.Class, replicas: true, candidates: machines}
+	g := &group{class: shard.Class, replicas: true, whole: shard.Whole, candidates: machines}
 	for n := 1; n <= replicas; n++ {
 		r := &Replica{ID: replicaID(shard, n), RaftID: uint64(n), Shard: shard}
 		shard.Replicas = append(shard.Replicas, r)

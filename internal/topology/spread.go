@@ -53,39 +53,43 @@ func newSpread(shard *Shard, moves map[*Replica]*Machine) *stripeSpread {
 	return s
 }
 
-// moveOneTo gives a replica to the emptiest of some machines that can take one, and reports whether any could.
+// moveOneTo makes the best move to one of some machines, and reports whether there was any.
 func (s *stripeSpread) moveOneTo(added []*Machine) bool {
-	slices.SortStableFunc(added, func(a, b *Machine) int { return cmp.Compare(s.replicas[a], s.replicas[b]) })
-	for _, to := range added {
-		var best *Replica
-		var bestGain [2]int
+	var best *Replica
+	var to *Machine
+	var bestGain [3]int
+	for _, m := range added {
 		for _, stripe := range s.stripes {
 			for _, r := range stripe.Replicas {
-				if gain := s.gain(r, to); gain[0] > 1 && slices.Compare(gain[:], bestGain[:]) > 0 && s.mayMove(r, to) {
-					best, bestGain = r, gain
+				if gain, ok := s.gain(r, m); ok && (best == nil || slices.Compare(gain[:], bestGain[:]) > 0) && s.mayMove(r, m) {
+					best, to, bestGain = r, m, gain
 				}
 			}
 		}
-		if best != nil {
-			s.moves[best] = to
-			s.replicas[best.Machine]--
-			s.replicas[to]++
-			if best.RaftID == 1 {
-				s.firsts[best.Machine]--
-				s.firsts[to]++
-			}
-			return true
-		}
 	}
-	return false
+	if best == nil {
+		return false
+	}
+	s.moves[best] = to
+	s.replicas[best.Machine]--
+	s.replicas[to]++
+	if best.RaftID == 1 {
+		s.firsts[best.Machine]--
+		s.firsts[to]++
+	}
+	return true
 }
 
-// gain is how many more replicas r's machine has than to, and then whether the move evens out leaders or the opposite.
-func (s *stripeSpread) gain(r *Replica, to *Machine) (gain [2]int) {
-	if gain[0] = s.replicas[r.Machine] - s.replicas[to]; r.RaftID == 1 {
-		gain[1] = 2*(s.firsts[r.Machine]-s.firsts[to]) - 1
+// gain ranks a move, if it is worth making. Leaders are evened out first, and then the rest, by followers where possible.
+func (s *stripeSpread) gain(r *Replica, to *Machine) (gain [3]int, ok bool) {
+	replicas, firsts := s.replicas[r.Machine]-s.replicas[to], s.firsts[r.Machine]-s.firsts[to]
+	switch {
+	case r.RaftID != 1:
+		return [3]int{0, replicas, 1}, replicas > 1
+	case firsts > 1:
+		return [3]int{firsts, replicas, 0}, true
 	}
-	return gain
+	return [3]int{0, replicas, 0}, replicas > 1 && firsts == 1
 }
 
 // mayMove keeps a stripe's replicas on different machines, and in no fewer zones. An only copy cannot move.

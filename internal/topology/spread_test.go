@@ -22,7 +22,12 @@ func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
 	for _, test := range []struct {
 		stripes, before, after int
 		zones                  bool
-	}{{3, 3, 4, false}, {4, 3, 4, false}, {3, 3, 6, false}, {6, 3, 6, true}, {12, 3, 9, true}, {12, 5, 12, false}, {2, 3, 9, false}} {
+		gap                    int // between the most and the least on a machine
+	}{
+		{3, 3, 4, false, 1}, {4, 3, 4, false, 1}, {3, 3, 6, false, 1}, {6, 3, 6, true, 1}, {12, 3, 9, true, 1}, {12, 5, 12, false, 1}, {2, 3, 9, false, 1}, {8, 3, 8, false, 1},
+		// These start uneven, and nothing moves between two old machines or from zone to zone.
+		{24, 6, 24, true, 2}, {5, 4, 5, false, 2},
+	} {
 		text, err := Plan(fmt.Appendf(nil, "shards: [leases, {name: events, stripes: %d}]\nmachines:\n%s", test.stripes, machines(0, test.before, test.zones)))
 		if err != nil {
 			t.Fatal(err)
@@ -52,7 +57,7 @@ func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
 			}
 		}
 		for _, counts := range []map[string]int{replicas, firsts} {
-			if all := slices.Collect(maps.Values(counts)); slices.Max(all)-slices.Min(all) > 1 {
+			if all := slices.Collect(maps.Values(counts)); slices.Max(all)-slices.Min(all) > test.gap {
 				t.Errorf("%+v: replicas %v, of which first %v", test, replicas, firsts)
 			}
 		}
