@@ -74,7 +74,7 @@ func (n *Node) tickPolicy() {
 	switch illness := p.chart.illness; {
 	case illness != "" && n.stalled():
 		n.Handover(0, string(illness))
-	case n.isUnreached(n.id):
+	case n.isUnreached(n.id) && n.now-n.election.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
 		if to := n.bestOf(n.voters, func(id uint64) bool { return !n.isUnreached(id) && n.peers[id].chart.illness == "" }); to != 0 {
 			n.Handover(to, "routers cannot reach it")
 		}

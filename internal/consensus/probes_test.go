@@ -8,14 +8,15 @@ import (
 
 // A recorder keeps a Node's messages and disk jobs.
 type recorder struct {
-	sent []*raftpb.Message
-	jobs []DiskJob
+	sent    []*raftpb.Message
+	jobs    []DiskJob
+	entries []*raftpb.Entry // given to the state
 }
 
 func (r *recorder) Send(_ uint64, m Message)   { r.sent = append(r.sent, m.Raft) }
 func (r *recorder) Persist(job DiskJob)        { r.jobs = append(r.jobs, job) }
 func (*recorder) SendSnapshot(uint64, Message) {}
-func (*recorder) Apply(ApplyJob)               {}
+func (r *recorder) Apply(job ApplyJob)         { r.entries = append(r.entries, job.Entries...) }
 
 // newLeader returns replica 1 of three, elected by replica 2.
 func newLeader(t *testing.T, r *recorder) *Node {

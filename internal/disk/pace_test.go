@@ -151,6 +151,8 @@ func TestPace(t *testing.T) {
 		{"a slow disk is shared", &device{mibs: 125}, 10 * ms, 85},
 		{"a capped disk is shared", &device{mibs: 125, burst: 100 * ms, stop: 10 * ms}, 10 * ms, 85},
 		{"a capped disk with long stops is shared", &device{mibs: 125, burst: time.Second, stop: 100 * ms}, 25 * ms, 85},
+		{"a very slow disk is shared", &device{mibs: 20}, 50 * ms, 12},
+		{"so is one with a very low cap", &device{mibs: 20, burst: 100 * ms, stop: 50 * ms}, 50 * ms, 12},
 		{"a fast disk is not held back", &device{mibs: 2000}, 10 * ms, 1500},
 		{"syncs that are always slow are not blamed on bulk", &device{mibs: 500, latency: 5 * ms}, 30 * ms, 350},
 		{"nor are frequent stalls", &device{mibs: 2000, noise: 20 * ms, noiseEvery: 50 * ms}, 50 * ms, 1200},
@@ -159,7 +161,7 @@ func TestPace(t *testing.T) {
 		for _, headStart := range []time.Duration{0, 100 * ms} {
 			t.Run(fmt.Sprintf("%s, critical log %v first", c.name, headStart), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					shared, d := &pace{}, &device{
+					shared, d := &bucket{}, &device{
 						mibs: c.disk.mibs, burst: c.disk.burst, stop: c.disk.stop, noise: c.disk.noise, noiseEvery: c.disk.noiseEvery,
 						latency: c.disk.latency + 200*time.Microsecond, rand: rand.New(rand.NewPCG(1, 1)),
 					}
@@ -179,7 +181,7 @@ func TestPace(t *testing.T) {
 // for how long the flood was over 50 ms behind, after the second in which the limit first rises to it.
 func heldBack(t *testing.T, d *device, length time.Duration) (held time.Duration) {
 	const every = 5 * time.Millisecond
-	shared, start := &pace{}, time.Now()
+	shared, start := &bucket{}, time.Now()
 	var logs sync.WaitGroup
 	for i := range 3 {
 		f, err := newPacedFS(d, shared, Options{Critical: true}).Create("", Foreground)
@@ -232,13 +234,25 @@ func TestANeighboursStallsDoNotSlowAFloodThatFits(t *testing.T) {
 	}
 }
 
+func TestAProvisionedRateIsNeverTried(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		shared, d := &bucket{}, &device{mibs: 125, burst: time.Second, stop: 100 * time.Millisecond, latency: 200 * time.Microsecond}
+		shared.provisioned.Store(125 << 20)
+		p99, mibs := contend(t, "", newPacedFS(d, shared, Options{Critical: true}), newPacedFS(d, shared, Options{Bulk: true}), time.Millisecond, 10*time.Second)
+		if p99 > time.Millisecond || mibs < 100 || shared.capacity.Load() != 0 {
+			t.Errorf("critical p99 %v, bulk %.0f MiB/s, and the disk was found full at %d", p99, mibs, shared.capacity.Load())
+		}
+	})
+}
+
 func TestPaceSurvivesClockJumps(t *testing.T) {
-	p, now := &pace{}, time.Unix(1e9, 0)
+	p, now := &bucket{}, time.Unix(1e9, 0)
+	p.provisioned.Store(10 << 20)
 	for _, jump := range []time.Duration{0, -time.Hour, 2 * time.Hour} {
 		now = now.Add(jump)
-		p.report(now, 0)
-		p.reserve(now, 1<<20)
-		if wait := p.reserve(now, 1<<20); wait <= 0 || wait > time.Second {
+		p.report(now, 0, 0)
+		p.take(now, 1<<20)
+		if wait := p.take(now, 1<<20); wait <= 0 || wait > time.Second {
 			t.Errorf("after a jump of %v the second MiB waits %v", jump, wait)
 		}
 	}
@@ -249,7 +263,7 @@ func BenchmarkSharedDisk(b *testing.B) {
 	for _, mode := range []string{"unpaced", "paced"} {
 		b.Run(mode, func(b *testing.B) {
 			critical, bulk := OS(), OS()
-			if shared := (&pace{}); mode == "paced" {
+			if shared := (&bucket{}); mode == "paced" {
 				critical, bulk = newPacedFS(OS(), shared, Options{Critical: true}), newPacedFS(OS(), shared, Options{Bulk: true})
 			}
 			for b.Loop() {

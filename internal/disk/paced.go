@@ -6,18 +6,18 @@ import (
 	"time"
 )
 
-// A pacedFS makes one replica's writes follow a pace, or set it.
+// A pacedFS makes one replica's writes take tokens from a bucket, or set its rate.
 type pacedFS struct {
 	FS
-	pace     *pace
+	bucket   *bucket
 	critical bool
 	bulk     bool
 	logLead  time.Duration // how long before they are due the log's bytes may go
 }
 
-func newPacedFS(files FS, p *pace, o Options) *pacedFS {
+func newPacedFS(files FS, p *bucket, o Options) *pacedFS {
 	// A lead puts a log ahead of snapshots, and a normal shard ahead of a bulk one.
-	fs := &pacedFS{FS: files, pace: p, critical: o.Critical, bulk: o.Bulk, logLead: 12 * time.Millisecond}
+	fs := &pacedFS{FS: files, bucket: p, critical: o.Critical, bulk: o.Bulk, logLead: 12 * time.Millisecond}
 	if o.Bulk {
 		fs.logLead = 4 * time.Millisecond
 	}
@@ -43,11 +43,11 @@ func (p *pacedFS) Open(path string) (File, error) {
 func (p *pacedFS) wrap(f File, use Use) File {
 	switch {
 	case use == Background:
-		return &pacedFile{File: f, pace: p.pace, uncaches: p.bulk}
+		return &pacedFile{File: f, bucket: p.bucket, uncaches: p.bulk}
 	case p.critical:
-		return timedFile{f, p.pace}
+		return &timedFile{File: f, bucket: p.bucket}
 	default:
-		return &pacedFile{File: f, pace: p.pace, lead: p.logLead, uncaches: p.bulk}
+		return &pacedFile{File: f, bucket: p.bucket, lead: p.logLead, uncaches: p.bulk}
 	}
 }
 
@@ -62,7 +62,7 @@ func (p *pacedFS) Remove(path string) error {
 	}
 	size, err := f.Size()
 	for err == nil && size > freedPerStep {
-		time.Sleep(p.pace.reserve(time.Now(), p.pace.stepBytes(time.Now())))
+		time.Sleep(p.bucket.take(time.Now(), p.bucket.stepBytes(time.Now())))
 		began := time.Now()
 		size -= freedPerStep
 		if err = f.Truncate(size); err == nil {
@@ -77,15 +77,22 @@ func (p *pacedFS) Remove(path string) error {
 	return f.Close()
 }
 
-// A timedFile reports how long its syncs take.
+// A timedFile never waits. It reports how long its syncs take.
 type timedFile struct {
 	File
-	pace *pace
+	bucket   *bucket
+	unsynced atomic.Int64
 }
 
-func (f timedFile) Sync() error {
+func (f *timedFile) WriteAt(b []byte, offset int64) (int, error) {
+	const pageBytes = 4096 // which the disk is sent whole
+	f.unsynced.Add((offset%pageBytes + int64(len(b)) + pageBytes - 1) / pageBytes * pageBytes)
+	return f.File.WriteAt(b, offset)
+}
+
+func (f *timedFile) Sync() error {
 	start := time.Now()
-	defer func() { f.pace.report(time.Now(), time.Since(start)) }()
+	defer func() { f.bucket.report(time.Now(), int(f.unsynced.Swap(0)), time.Since(start)) }()
 	return f.File.Sync()
 }
 
@@ -93,7 +100,7 @@ func (f timedFile) Sync() error {
 // that the page cache never holds a backlog to drop on the disk at once.
 type pacedFile struct {
 	File
-	pace               *pace
+	bucket             *bucket
 	lead               time.Duration
 	unpushed, unsynced atomic.Int64
 
@@ -112,7 +119,7 @@ const mostUnsyncedBytes = 4 << 20
 func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 	written := 0
 	for written < len(b) {
-		step := f.pace.stepBytes(time.Now())
+		step := f.bucket.stepBytes(time.Now())
 		room := step - int(f.unpushed.Load())
 		if room <= 0 {
 			if err := f.endStep(); err != nil {
@@ -121,7 +128,7 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 			room = step
 		}
 		piece := b[written:min(len(b), written+room)]
-		time.Sleep(f.pace.reserve(time.Now(), len(piece)) - f.lead)
+		time.Sleep(f.bucket.take(time.Now(), len(piece)) - f.lead)
 		n, err := f.File.WriteAt(piece, offset+int64(written))
 		written += n
 		f.end.Store(offset + int64(written))
@@ -138,25 +145,17 @@ func (f *pacedFile) endStep() error {
 	if f.unsynced.Load() >= mostUnsyncedBytes {
 		return f.Sync()
 	}
-	return f.timed(f.Push)
+	f.unpushed.Store(0)
+	return f.Push()
 }
 
 func (f *pacedFile) Sync() error {
 	f.unsynced.Store(0)
 	synced := f.end.Load() / uncacheBytes * uncacheBytes
-	err := f.timed(f.File.Sync)
+	f.unpushed.Store(0)
+	err := f.File.Sync()
 	if err == nil && f.uncaches && f.uncached.Swap(synced) < synced {
 		f.Uncache(synced)
 	}
 	return err
-}
-
-// timed tells the pace how long the disk took over the last step.
-func (f *pacedFile) timed(store func() error) error {
-	bytes, start := f.unpushed.Swap(0), time.Now()
-	if err := store(); err != nil {
-		return err
-	}
-	f.pace.synced(bytes, time.Since(start))
-	return nil
 }

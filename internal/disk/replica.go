@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"keyspace/internal/faults"
@@ -17,6 +18,8 @@ type Options struct {
 	RunDir   string // shared by the processes of this machine
 	Critical bool   // the shard's class; neither means normal
 	Bulk     bool
+	// Provisioned is the bytes a second that the disk is known to have, or 0. A critical replica passes it on.
+	Provisioned int64
 }
 
 // ForReplica returns the operating system's files for one replica, and makes its
@@ -32,12 +35,21 @@ func ForReplica(o Options) (FS, error) {
 	if err != nil {
 		return nil, fmt.Errorf("share the disk's pace: %w", err)
 	}
+	if o.Critical {
+		shared.provisioned.Store(o.Provisioned)
+	}
 	files = newPacedFS(files, shared, o)
 	if faults.Enabled {
 		// Outside the pacing, so that one replica's pretended stall slows no other.
 		files = faultyFS{files, faults.For(o.RunDir, o.Dir)}
 	}
 	return files, nil
+}
+
+// Gauge returns a function that reads the bytes a second to which a replica's disk is paced, or 0 while it is not.
+func Gauge(o Options) (func() int64, error) {
+	shared, err := mapPace(o.RunDir, o.Dir)
+	return func() int64 { return shared.allowed(time.Now()) }, err
 }
 
 // pacePath names the pace of the file system that holds dir.
@@ -49,7 +61,7 @@ func pacePath(runDir, dir string) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, paceLayout)))
+	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, bucketLayout)))
 	if HasVolatile {
 		path = VolatilePath(path, ".pace")
 	}
@@ -66,7 +78,7 @@ func RemovePace(runDir, dir string) error {
 }
 
 // mapPace maps a pace for the life of the process.
-func mapPace(runDir, dir string) (*pace, error) {
+func mapPace(runDir, dir string) (*bucket, error) {
 	path, err := pacePath(runDir, dir)
 	if err != nil {
 		return nil, err
@@ -76,7 +88,7 @@ func mapPace(runDir, dir string) (*pace, error) {
 		return nil, err
 	}
 	defer f.Close()
-	const size = int(unsafe.Sizeof(pace{}))
+	const size = int(unsafe.Sizeof(bucket{}))
 	// One byte past the end gives the page its memory, and leaves a pace in use as it is.
 	if _, err := f.WriteAt([]byte{0}, int64(size)); err != nil {
 		return nil, err
@@ -85,5 +97,5 @@ func mapPace(runDir, dir string) (*pace, error) {
 	if err != nil {
 		return nil, err
 	}
-	return (*pace)(unsafe.Pointer(&page[0])), nil
+	return (*bucket)(unsafe.Pointer(&page[0])), nil
 }

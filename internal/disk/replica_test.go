@@ -27,7 +27,7 @@ func TestPacedWritesArriveWholeAndAreCountedTogether(t *testing.T) {
 	log, err := critical.Create(root+"/leases/log", Foreground)
 	must(t, err)
 	must(t, errors.Join(log.Sync(), log.Close()))
-	if shared, err := mapPace(root+"/run", root+"/events"); err != nil || shared.lastReport.Load() == 0 {
+	if shared, err := mapPace(root+"/run", root+"/events"); err != nil || shared.reportedAt.Load() == 0 {
 		t.Fatalf("the critical sync is not seen through another mapping (%v)", err)
 	}
 

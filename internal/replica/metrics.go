@@ -13,7 +13,7 @@ type metrics struct {
 	changesSent  prometheus.Counter
 }
 
-func (p *process) registerMetrics() metrics {
+func (p *process) registerMetrics(diskRate func() int64) metrics {
 	labels := prometheus.Labels{"shard": p.self.Shard.Name, "class": string(p.self.Shard.Class), "replica": p.ID}
 	factory := promauto.With(prometheus.WrapRegistererWithPrefix("keyspace_replica_", prometheus.WrapRegistererWith(labels, p.Metrics)))
 	gauge := func(name, help string, value func() int64) {
@@ -40,6 +40,7 @@ func (p *process) registerMetrics() metrics {
 	gauge("used_bytes", "Current keys, values and TTL leases with their overhead, which count against the budget.", func() int64 { return p.storeStats().Used() })
 	gauge("history_bytes", "Superseded keys and values that are still held.", func() int64 { return p.storeStats().HistoryBytes })
 	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.Share().BudgetBytes })
+	gauge("disk_rate_bytes_per_second", "The rate to which writes to this disk are held for a critical log, or 0 if it has none.", diskRate)
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
 	leading := func(name, help string, value func(*creditor) float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " 0 on a follower."}, func() float64 { return p.ofCreditor(value) })

@@ -112,12 +112,16 @@ func newProcess(o Options) (*process, error) {
 	}
 	p := &process{Options: o, self: self, started: time.Now()}
 	p.trouble.Store(new("reading the log"))
-	p.metrics = p.registerMetrics()
 	class := self.Shard.Class
-	p.files, err = disk.ForReplica(disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class == topology.Critical, Bulk: class == topology.Bulk})
+	paced := disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class == topology.Critical, Bulk: class == topology.Bulk, Provisioned: self.Machine.DiskRate}
+	if p.files, err = disk.ForReplica(paced); err != nil {
+		return nil, err
+	}
+	diskRate, err := disk.Gauge(paced)
 	if err != nil {
 		return nil, err
 	}
+	p.metrics = p.registerMetrics(diskRate)
 	if p.diskReserve, p.files, err = reserveDisk(p.files, o.DataDir, self, o.Cluster); err != nil {
 		return nil, err
 	}

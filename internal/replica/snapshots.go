@@ -18,7 +18,7 @@ const (
 	spareLogBytes = 8 << 20
 
 	// longLogBytes take several seconds to replay.
-	longLogBytes = 5 << 30
+	longLogBytes = 2 << 30
 
 	// A lean snapshot frees no log until its history has been compacted. It is for a shard that has much history, and not for long.
 	leanHistoryAge = 30 * time.Second

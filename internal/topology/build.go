@@ -128,7 +128,7 @@ func (b *builder) addMachines() error {
 	for i, e := range entries {
 		at := path{"machines", i}
 		m := &Machine{
-			Name: e.Name, Host: cmp.Or(e.Address, e.Name), Zone: e.Zone, MemoryBytes: int64(e.Memory),
+			Name: e.Name, Host: cmp.Or(e.Address, e.Name), Zone: e.Zone, MemoryBytes: int64(e.Memory), DiskRate: int64(e.DiskRate),
 			TLS: b.TLS.ForMachine(e.Name), firstPort: cmp.Or(e.Port, b.Port, DefaultPort), runs: e.Runs,
 		}
 		if err := cmp.Or(b.checkMachine(at, m), b.checkCount(at.to("port"), cmp.Or(e.Port, m.firstPort), maxPort)); err != nil {

@@ -70,6 +70,8 @@ type Machine struct {
 	AdminAddress string
 	// MemoryBytes is what the machine's processes may use together; 0 means all that it has.
 	MemoryBytes int64
+	// DiskRate is the bytes a second that its disk is provisioned for; 0 if that is not known.
+	DiskRate int64
 	// TLS names the machine's certificate files. It is nil in a plaintext cluster.
 	TLS *trust.Config
 

@@ -1,0 +1,108 @@
+package disk
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// A bucket holds the tokens for the writes of all the processes on a disk. It is given
+// the time. It lies in shared memory, so it is nothing but atomic words, and it recovers
+// from a process that dies between two stores or a clock that jumps.
+type bucket struct {
+	estimator
+	provisioned atomic.Int64 // bytes a second that the operator says the disk has, or 0
+	paidAt      atomic.Int64 // when the bytes granted so far are paid for. Times are Unix nanoseconds
+
+	reportedAt atomic.Int64 // when a critical sync last ended
+	usual      atomic.Int64 // nanoseconds that one takes on a quiet disk
+	lateUntil  atomic.Int64
+
+	windowStart, late, bytes atomic.Int64
+}
+
+const (
+	// bucketLayout is in the name of the shared file, which outlives a build. Raise it when a field changes.
+	bucketLayout = 3
+
+	windowLength = 100 * time.Millisecond
+	// The bucket holds the tokens of so long a time.
+	bucketDepth = 50 * time.Millisecond
+
+	// A sync is late if it takes this much more than twice the usual time: nearly all that a renewal may take.
+	syncSlack = 8 * time.Millisecond
+
+	// With no report for this long there is no critical replica to protect. An idle one syncs more often.
+	reportLifetime = 2 * time.Second
+
+	// No honest queue of writers is this long, so the clock has jumped.
+	longestWait = 5 * time.Second
+)
+
+// report notes a critical sync that has just ended. Its bytes take their tokens afterwards, but cannot stop the other writers.
+func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
+	if b.paidAt.Load()-now.UnixNano() < int64(bucketDepth) {
+		b.take(now, bytes)
+	} else {
+		b.bytes.Add(int64(bytes))
+	}
+	// The usual time follows quick syncs at once, so it stays near the quiet disk's.
+	at, usual := now.UnixNano(), time.Duration(b.usual.Load())
+	if usual == 0 {
+		b.usual.Store(int64(took))
+	} else if took < usual {
+		b.usual.Add(int64(took-usual) / 8)
+	}
+	b.reportedAt.Store(at)
+	if took > 2*usual+syncSlack { // one stall is late for every replica on the disk, and counts once
+		b.late.Add(min(int64(took), max(at-b.lateUntil.Swap(at), 0)))
+	}
+
+	start := b.windowStart.Load()
+	if length := time.Duration(at - start); length.Abs() >= windowLength && b.windowStart.CompareAndSwap(start, at) {
+		if w := (window{b.bytes.Swap(0), length, time.Duration(b.late.Swap(0))}); length > 0 && start != 0 && b.step(w) {
+			b.usual.Add(int64(syncSlack / 4)) // the disk has become slower
+		}
+	}
+}
+
+// allowed returns the bytes a second that bulk writers may have, or 0 if no critical replica uses the disk.
+func (b *bucket) allowed(now time.Time) int64 {
+	if time.Duration(now.UnixNano()-b.reportedAt.Load()).Abs() > reportLifetime {
+		return 0
+	}
+	if provisioned := b.provisioned.Load(); provisioned > 0 {
+		return min(b.rate(), scale(provisioned, backOff))
+	}
+	return b.rate()
+}
+
+// stepBytes returns how much a writer may hand the disk at once: little enough that a
+// critical sync behind it is not late, and enough that the syncs of steps do not slow the writer.
+func (b *bucket) stepBytes(now time.Time) int {
+	const least, most = 64 << 10, 2 << 20
+	rate := b.allowed(now)
+	if rate == 0 {
+		return most
+	}
+	return int(min(max(scale(rate/2, (500*time.Microsecond+time.Duration(b.usual.Load())).Seconds()), least), most))
+}
+
+// take grants bytes, and returns how long until they are due. Grants are due
+// in the order they were made, so no writer starves.
+func (b *bucket) take(now time.Time, bytes int) time.Duration {
+	b.bytes.Add(int64(bytes))
+	at, rate := now.UnixNano(), b.allowed(now)
+	if rate == 0 {
+		return 0
+	}
+	for {
+		paidAt := b.paidAt.Load()
+		due := max(paidAt, at-int64(bucketDepth))
+		if due-at > int64(longestWait) {
+			due = at
+		}
+		if b.paidAt.CompareAndSwap(paidAt, due+int64(bytes)*int64(time.Second)/rate) {
+			return time.Duration(due - at)
+		}
+	}
+}

@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+)
+
+// An estimator finds the rate of bytes that a disk bears. It reads no clock. It lies in
+// shared memory, and one process at a time steps it, once in each window.
+//
+// A disk is full when critical syncs spend most of a window being late. Noise does not do that,
+// and one stall, however long, is one window. What the disk delivers over a few full windows
+// in a row is its capacity. The rate drops below that, and climbs back and past it. Each time
+// that the climb fills the disk again, the next takes longer. So a passing fault is soon
+// forgotten, and a lasting cap is tried about once a minute.
+type estimator struct {
+	capacity atomic.Int64 // bytes a second; 0 unless the disk has lately been full
+	limit    atomic.Int64 // bytes a second; 0 for topRate
+
+	climb, climbed atomic.Int64 // how long the way back to the capacity takes, and how much of that is over
+
+	// The present run of full windows. Its rate leaves out the first, which may hold a burst.
+	run, runBytes, runFor atomic.Int64
+}
+
+const (
+	topRate   = 2 << 30
+	leastRate = 2 << 20
+
+	fullShare   = 0.6 // of a window
+	fullWindows = 3
+	backOff     = 0.85
+
+	quickestClimb = 500 * time.Millisecond
+	slowestClimb  = 32 * time.Second
+	climbGrowth   = 16
+	// Past the capacity by as much as it began below, the rate leaps in each window, to headroom times what writers use.
+	leap, headroom = 1.5, 3
+	forgetAfter    = 3 * time.Second // of that
+	// Time in which writers leave the rate unused teaches little, and counts for one part in so many.
+	slackParts = 16
+)
+
+// A window is what happened on a disk in a tenth of a second or more.
+type window struct {
+	bytes  int64
+	length time.Duration
+	late   time.Duration // in which some critical sync was late
+}
+
+func scale(n int64, by float64) int64 { return int64(float64(n) * by) }
+
+func perSecond(bytes int64, in time.Duration) int64 {
+	return scale(bytes, 1/max(in, time.Microsecond).Seconds())
+}
+
+func (e *estimator) rate() int64 { return max(cmp.Or(e.limit.Load(), topRate), leastRate) }
+
+// step reports whether the disk has been full for a reason that a lower rate would not cure.
+func (e *estimator) step(w window) (blameless bool) {
+	if w.late < time.Duration(scale(int64(w.length), fullShare)) {
+		e.run.Store(0)
+		e.rise(w)
+		return false
+	}
+	capacity, rate := e.capacity.Load(), e.rate()
+	if e.run.Add(1) == 1 {
+		e.runBytes.Store(0)
+		e.runFor.Store(0)
+		if rate > capacity && rate < 2*capacity { // the climb has found it where it was
+			e.fall(capacity)
+		}
+		return false
+	}
+	delivered := perSecond(e.runBytes.Add(w.bytes), time.Duration(e.runFor.Add(int64(w.length))))
+	if e.run.Load() < fullWindows {
+		return false
+	}
+	if e.run.Store(0); delivered < leastRate || delivered > scale(rate, 0.95) {
+		// Next to nothing was written, or all that the rate allows: holding back has not helped.
+		e.climb.Store(0)
+		e.capacity.Store(0)
+		e.limit.Store(min(2*rate, topRate))
+		return true
+	}
+	e.fall(delivered)
+	return false
+}
+
+func (e *estimator) fall(capacity int64) {
+	climb := int64(quickestClimb)
+	if known := e.capacity.Swap(capacity); capacity > known/2 && capacity < 2*known {
+		climb = min(climbGrowth*e.climb.Load(), int64(slowestClimb))
+	}
+	e.climb.Store(climb)
+	e.climbed.Store(0)
+	e.limit.Store(scale(capacity, backOff))
+}
+
+func (e *estimator) rise(w window) {
+	rate, used, climb, spent := e.rate(), perSecond(w.bytes, w.length), e.climb.Load(), int64(w.length)
+	if e.climbed.Load() < 2*climb && climb > int64(quickestClimb) && used < rate/2 {
+		spent /= slackParts
+	}
+	climbed := e.climbed.Add(spent)
+	switch {
+	case climbed < 2*climb:
+		e.limit.Store(scale(e.capacity.Load(), backOff+(1-backOff)*float64(climbed)/float64(climb)))
+	case rate < headroom*used:
+		e.limit.Store(min(scale(rate, leap), topRate))
+	}
+	if climbed > 2*climb+int64(forgetAfter) {
+		e.capacity.Store(0)
+	}
+}
