@@ -26,6 +26,14 @@ one, and replays as before.
 | 30,000 leases with a key each in the node shard: the last key goes | 7.7 s late, as reported | 60 ms late |
 | 40 lone leases on an idle cluster: median and worst | 211 and 409 ms | 183 and 427 ms |
 
+Under load, on 16 cores: 1,800 leases a second of 2 to 4 s, each with a key in the lease, pod and striped event shards, a tenth of them
+renewed once, beside 64 writers of events. A watcher timed each deletion. None of 77,133 keys went early or stayed; the p99 was 104 ms
+late and the worst 305 ms. A second run killed four leaders, and had none early or left of 76,143, a p99 of 132 ms and a worst of 264 ms.
+
+**A failure.** The first version stopped working after any split. Its client claimed the keys that the lender had owned when the
+replica started, and a shard now refuses a stale claim. The split tests caught it. The client names no key, so it now claims none. For
+the same reason a replica must be restarted when its lender gains replicas, and `apply` does that.
+
 Most of an idle cluster's lateness is the lender's: its clock moves only with an entry, and an idle leader proposes one about every 250 ms.
 
 ## The audit

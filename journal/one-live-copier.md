@@ -13,4 +13,7 @@ Gathering is right for etcd, which serves old events more slowly than it takes n
 flood in the command's memory, and its long poll would have added up to a second to the clients' pause. So how to follow belongs to the store: etcd gathers, and a
 shard fetches up to 64 MiB at a time. What happens at the fence stays with each caller, since nothing there is alike.
 
+The first export from a striped shard was called off: "took a write in spite of its fence". The check compared revisions, and stripes
+spend revisions on writes that they refuse. It now asks for the changes since the fence, and wants none.
+
 The three paged deletes are one too. It has the drill's check that a list stays inside the range that was asked for, which the two that delete real data lacked.

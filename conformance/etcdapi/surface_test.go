@@ -2,17 +2,21 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/encoding/gzip"
@@ -273,4 +277,38 @@ func TestProbesWithoutAQuorum(t *testing.T) {
 			return code == want
 		})
 	}
+}
+
+func TestTheLockServiceExcludesThroughALeaderChange(t *testing.T) {
+	t.Parallel()
+	const holders, turns = 8, 10
+	cluster := harness.Start(t, harness.Options{Config: "shards: [pods]"})
+	client := cluster.Client("")
+	locks := v3lockpb.NewLockClient(client.ActiveConnection())
+	var inside, taken atomic.Int64
+	var holding errgroup.Group
+	for range holders {
+		request := &v3lockpb.LockRequest{Name: []byte("/registry/pods/lock"), Lease: int64(grant(t, client, 600))}
+		holding.Go(func() error {
+			for range turns {
+				held, err := locks.Lock(within(t), request)
+				if err != nil {
+					return err
+				}
+				if taken.Add(1); inside.Add(1) > 1 {
+					return errors.New("two hold the lock")
+				}
+				time.Sleep(5 * time.Millisecond)
+				inside.Add(-1)
+				if _, err := locks.Unlock(within(t), &v3lockpb.UnlockRequest{Key: held.Key}); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	leader := cluster.Leader("pods")
+	eventually(t, "the lock to be in use", func() bool { return taken.Load() >= holders })
+	cluster.Kill(leader)
+	must(t, holding.Wait())
 }

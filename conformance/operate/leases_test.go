@@ -86,13 +86,7 @@ func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	client = harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--restore", later}}).Client("")
 	awaitCount(t, client, fmt.Sprint(leaseKey, lost), 0)
 	for _, id := range []clientv3.LeaseID{kept, grantedAgain} {
-		// A lease lists the keys of its copies only once they are on record.
-		for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
-			left, err := client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())
-			if check(t, err); len(left.Keys) == 1 {
-				break
-			}
-		}
+		awaitRecord(t, client, id)
 		expect(t, client, fmt.Sprint(leaseKey, id), "v")
 	}
 	_, err = client.Revoke(patient(t), kept)
@@ -101,4 +95,44 @@ func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	_, err = client.Revoke(patient(t), grantedAgain)
 	check(t, err)
 	awaitCount(t, client, leaseKey, 0)
+}
+
+func TestARecoveryOfTheLenderEndsOnlyTheLeasesThatItLost(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--no-restart"}})
+	client := c.Client("")
+	putLeased := func(key string, lease clientv3.LeaseID) {
+		_, err := client.Put(patient(t), leaseKey+key, "v", clientv3.WithLease(lease))
+		check(t, err)
+	}
+	kept, err := client.Grant(patient(t), 3600)
+	check(t, err)
+	put(t, client, "after the grant", "")
+	run(t, c, "check", "default", "--dir", c.Dir) // so every replica has the grant
+
+	// What follows never reaches default-3, from whose log the shard is recovered.
+	c.Kill("default-3")
+	lost, err := client.Grant(patient(t), 3600)
+	check(t, err)
+	putLeased("kept", kept.ID)
+	putLeased("lost", lost.ID)
+	c.Kill("default-1", "default-2")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "default-2")))
+	c.Restart("default-2", "default-3")
+	run(t, c, "recover", "--shard", "default", "--accept-data-loss", "--dir", c.Dir)
+
+	awaitCount(t, client, leaseKey+"lost", 0)
+	awaitRecord(t, client, kept.ID)
+	expect(t, client, leaseKey+"kept", "v")
+}
+
+// awaitRecord waits for a lease to list its one key, which it does only once the key's copy is on record.
+func awaitRecord(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
+	t.Helper()
+	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {
+		left, err := client.TimeToLive(ctx, id, clientv3.WithAttachedKeys())
+		if check(t, err); len(left.Keys) == 1 {
+			return
+		}
+	}
 }
