@@ -26,10 +26,7 @@ import (
 	"keyspace/internal/rpc"
 )
 
-var (
-	unreadWatches = flag.Int("unread-watches", 1500, "TestUnreadWatchesHoldLittle: how many streams are never read")
-	watchedBuild  = flag.String("keyspace", "", "BenchmarkPodWatchers: the program to measure, in place of this tree's")
-)
+var unreadWatches = flag.Int("unread-watches", 1500, "TestUnreadWatchesHoldLittle: how many streams are never read")
 
 const watchedPods = "/registry/pods/"
 
@@ -86,11 +83,7 @@ func TestUnreadWatchesHoldLittle(t *testing.T) {
 // node's. Pods are updated through the other. Run it with -benchtime 50000x, which is ten seconds.
 func BenchmarkPodWatchers(b *testing.B) {
 	const nodes, wide, connections, perSecond = 30_000, 3, 8, 5000
-	cluster := harness.New(b, harness.Options{Config: "shards: [default]"})
-	if *watchedBuild != "" {
-		cluster.Executable = *watchedBuild
-	}
-	cluster.Up()
+	cluster := harness.Start(b, harness.Options{Config: "shards: [default]"})
 	check := func(err error) {
 		if err != nil {
 			b.Fatal(err)
