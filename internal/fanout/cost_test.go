@@ -119,17 +119,23 @@ func (c *testClient) readThrough(next, last int64) {
 	}
 }
 
-func TestHistoryGrowsOnlyWhileAWatcherIsBehind(t *testing.T) {
-	const valueBytes, writes = 1 << 20, 3 * spareHistoryBytes >> 20
-	withShard(t, Options{}, func(t *testing.T, s *testShard, slow *testClient) {
+func TestHistoryGrowsOnlyForAWatcherThatIsReading(t *testing.T) {
+	const valueBytes, writes = 1 << 20, 3 * usualHistoryBytes >> 20
+	withShard(t, Options{HistoryBytes: 1 << 30}, func(t *testing.T, s *testShard, slow *testClient) {
 		slow.watch(prefix("a", 0))
-		for range writes {
+		dial(t, s.resolve, false).watch(prefix("a", 0)) // and never read
+		next := int64(2)
+		for i := range writes {
 			s.put("a", strings.Repeat("v", valueBytes))
 			time.Sleep(100 * time.Millisecond)
+			if i%5 == 4 {
+				slow.readThrough(next, next)
+				next++
+			}
 		}
-		slow.readThrough(2, 1+writes)
+		slow.readThrough(next, 1+writes)
 		time.Sleep(2 * tickInterval)
-		if stats := s.hub.Stats(); stats.CatchUpReads > 0 || stats.HistoryBytes > spareHistoryBytes {
+		if stats := s.hub.Stats(); stats.CatchUpReads > 0 || stats.HistoryBytes > usualHistoryBytes {
 			t.Errorf("after a watcher has caught up: %+v", stats)
 		}
 	})
@@ -150,8 +156,7 @@ func TestLaggingWatchersOfOneRangeShareItsChanges(t *testing.T) {
 			c.readThrough(2, 1+writes)
 			time.Sleep(2 * tickInterval)
 		}
-		stats := s.hub.Stats()
-		if stats.CatchUpBytes > writes*valueBytes*5/4 || stats.HistoryBytes > 0 {
+		if stats := s.hub.Stats(); stats.CatchUpBytes > writes*valueBytes*5/4 {
 			t.Errorf("%d watchers of %d bytes, each far behind the last: %+v", watchers, writes*valueBytes, stats)
 		}
 	})

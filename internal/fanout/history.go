@@ -135,12 +135,12 @@ func (t *trail) read(from int64, maxBytes int, runs []run) (_ []run, rest int64)
 	return runs, 0
 }
 
-// wantedFrom returns the least cursor of the watchers that may yet read the trail. Those
+// wantedFrom returns the least cursor of the busy watchers that may yet read the trail. Those
 // behind a loan may reach it, but the feed's own trail would be gone before they did.
-func (t *trail) wantedFrom() int64 {
+func (t *trail) wantedFrom(tick int32) int64 {
 	in, least := t.of, int64(math.MaxInt64)
 	for _, w := range in.watchers[in.parked:] {
-		if w.next >= t.since || t != &in.trail {
+		if w.busyUntil > tick && (w.next >= t.since || t != &in.trail) {
 			least = min(least, w.next)
 		}
 	}
@@ -166,17 +166,17 @@ func (h *history) add(p *page) {
 	}
 }
 
-// trim drops the oldest pages, down to keepBytes, for as long as no watcher has yet to read them.
-func (h *history) trim(keepBytes int64) {
+// trim drops the oldest pages, down to usualHistoryBytes, for as long as no busy watcher has yet to read them.
+func (h *history) trim(tick int32) {
 	wantedFrom := map[*trail]int64{}
-	for ; h.bytes > keepBytes; h.dropOldest() {
+	for ; h.bytes > usualHistoryBytes; h.dropOldest() {
 		p := h.pages[0]
 		for _, t := range p.trails {
 			if len(t.of.watchers) == int(t.of.parked) {
 				continue
 			}
 			if _, known := wantedFrom[t]; !known {
-				wantedFrom[t] = t.wantedFrom()
+				wantedFrom[t] = t.wantedFrom(tick)
 			}
 			if wantedFrom[t] <= p.marks[len(p.marks)-1].revision {
 				return

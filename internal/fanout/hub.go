@@ -23,8 +23,8 @@ var defaultLimits = limits{watches: 4_000_000, rangeBytes: 1 << 30, streamWatche
 
 const (
 	defaultHistoryBytes = 64 << 20
-	// spareHistoryBytes are kept though no watcher needs them, for those that resume on a range that is still watched.
-	spareHistoryBytes       = 16 << 20
+	// usualHistoryBytes are kept whoever needs them.
+	usualHistoryBytes       = 48 << 20
 	defaultProgressInterval = 5 * time.Second
 
 	// leaderlessLimit is how long a stream that requires a leader outlasts its
@@ -50,7 +50,7 @@ type Options struct {
 	// ProgressInterval is the time between notices to an idle watch that asked for them. Default 5 s.
 	ProgressInterval time.Duration
 	// HistoryBytes bounds recent history, and separately what catch-up has read. They
-	// grow to that only while watchers are behind. Default 64 MiB.
+	// grow to that only while watchers that are reading are behind. Default 64 MiB.
 	HistoryBytes int64
 	Log          *slog.Logger
 }
@@ -92,6 +92,7 @@ type Hub struct {
 	head   int64 // every interest's trail is complete from its since through head
 	known  int64 // the newest revision that a barrier has read
 	due    int64 // a revision that the shard had a tick ago or more; the feed is late if head is before it
+	ticks  int32
 	recent history
 	feed   feedState
 
@@ -181,8 +182,9 @@ func (h *Hub) tick(ctx context.Context) {
 		var alarmed []*stream
 		h.mu.Lock()
 		h.narrowCoverLocked()
-		h.recent.trim(spareHistoryBytes)
-		h.lent.trim(0)
+		h.ticks++
+		h.recent.trim(h.ticks)
+		h.lent.trim(h.ticks)
 		if h.due = due; h.feedIsLateLocked() {
 			h.overtakeWork.send()
 		}

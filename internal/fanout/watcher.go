@@ -10,10 +10,12 @@ type watcher struct {
 	interest *interest
 
 	// Guarded by Hub.mu.
-	next  int64 // nothing before this revision is owed; while parked, nothing through Hub.head is either
-	lost  int64 // if next is before this revision, no replica can send what is owed
-	slot  int32 // in interest.watchers
-	place place
+	next int64 // nothing before this revision is owed; while parked, nothing through Hub.head is either
+	lost int64 // if next is before this revision, no replica can send what is owed
+	// busyUntil is the tick until which history is kept for it, since it lately read much and had more to read.
+	busyUntil int32
+	slot      int32 // in interest.watchers
+	place     place
 
 	// Fixed at creation.
 	noPut, noDelete, fragment, notify bool
@@ -34,6 +36,13 @@ const (
 	parked               // the feed, at the next event
 	lagging              // a catch-up read
 	closed               // nobody
+)
+
+const (
+	// History grows only for a watcher that has taken busyBytes at once within busyTicks. Another has
+	// stopped, or wants so little that fetching it again is cheaper than keeping everything.
+	busyBytes = 32 << 10
+	busyTicks = 8
 )
 
 // A step is a move of a watcher's cursor.
@@ -70,11 +79,16 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	}
 
 	runs, rest := t.read(w.next, maxBytes, runs)
+	size := 0
 	for _, r := range runs {
 		r.page.holds.Add(1)
+		size += r.size()
 	}
 	if rest != 0 {
 		through = rest - 1
+	}
+	if size >= busyBytes && through < h.head {
+		w.busyUntil = h.ticks + busyTicks
 	}
 	w.next = max(w.next, through+1)
 	if rest == 0 && w.next > h.head {
