@@ -130,10 +130,6 @@ func (a *applier) answerer(b *batch) (answer func(int, shardapi.Reply), finish f
 	}
 }
 
-func (a *applier) answerHeld(index uint64) (answer func(int, shardapi.Reply), finish func()) {
-	return a.answerer(a.stripe.takeUnanswered(index))
-}
-
 // restore replaces the state with the log's newest snapshot. The old one goes first: two might not fit.
 func (a *applier) restore() error {
 	began := a.now()

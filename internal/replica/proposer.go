@@ -124,7 +124,7 @@ func (c *core) proposalDueLocked() bool {
 		return false
 	case len(p.queue) > 0:
 		overdue := c.self.Shard.Class == topology.Critical && p.unapplied < maxEntries/4 && c.now()-p.proposedAt >= criticalBatchEvery
-		return p.unapplied < eagerEntries || overdue || (p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes)
+		return p.unapplied+c.stripe.awaitedLocked() < eagerEntries || overdue || (p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes)
 	default:
 		return p.unapplied == 0 && (!c.role.serving || c.now()-p.proposedAt >= probeEvery || c.store.Load().Behind())
 	}
@@ -237,10 +237,16 @@ func (p *proposer) committed(entries []*raftpb.Entry, now time.Duration) []*batc
 
 // appliedLocked makes room for another entry, and lets the credit learn from this one.
 func (c *core) appliedLocked(b *batch) {
-	if p, now := &c.proposer, c.now(); b.term == c.role.term && p.unapplied > 0 {
-		p.unapplied--
-		c.creditor.applied(b, now, c.routers)
-		c.metrics.commit.Observe((now - b.receivedAt).Seconds())
+	if p := &c.proposer; b.term == c.role.term && p.unapplied > 0 {
+		if p.unapplied--; c.stripe == nil {
+			c.deliveredLocked(b)
+		}
 	}
 	b.release()
+}
+
+func (c *core) deliveredLocked(b *batch) {
+	now := c.now()
+	c.creditor.applied(b, now, c.routers)
+	c.metrics.commit.Observe((now - b.receivedAt).Seconds())
 }

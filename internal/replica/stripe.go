@@ -39,6 +39,7 @@ type stripe struct {
 	fresh, quick puller        // linearizable, and not
 
 	unanswered map[uint64]*batch // by the index of their entries; the applier's
+	unrun      atomic.Int64      // the size of unanswered
 }
 
 // newStripe returns nil unless the replica is a stripe's.
@@ -97,19 +98,44 @@ func (s *stripe) wrap(entry []byte, b *batch) []byte {
 
 // hold takes the place of applying. The batch, if there is one, is answered when its entry runs.
 func (s *stripe) hold(entry *raftpb.Entry, b *batch, answerer state.Answerer) error {
-	if b != nil && entry.GetIndex() > s.progress().Held.Index {
-		s.unanswered[entry.GetIndex()] = &batch{writes: slices.Clone(b.writes), term: b.term}
-	} else if b != nil {
-		b.turnAway(shardapi.Reply{Code: shardapi.Unknown})
+	if b != nil && len(b.writes) > 0 && entry.GetIndex() > s.progress().Held.Index {
+		held := *b
+		held.commands, held.writes, held.reads = nil, slices.Clone(b.writes), nil
+		s.unanswered[entry.GetIndex()] = &held
+		s.unrun.Add(1)
 	}
 	defer signal(s.unreported)
 	return s.store.Load().Hold(entry.GetIndex(), entry.GetTerm(), entry.GetData(), answerer)
 }
 
-// takeUnanswered returns the batch that awaits an entry, or nil.
-func (s *stripe) takeUnanswered(index uint64) *batch {
-	defer delete(s.unanswered, index)
-	return s.unanswered[index]
+// answerHeld is the applier's state.Answerer. A write takes up its router's credit until it has run.
+func (a *applier) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
+	s := a.stripe
+	b := s.unanswered[index]
+	answer, finish := a.answerer(b)
+	if b == nil {
+		return answer, finish
+	}
+	return answer, func() {
+		delete(s.unanswered, index)
+		s.unrun.Add(-1)
+		s.mu.Lock()
+		if b.term == s.role.term && s.role.serving {
+			s.deliveredLocked(b)
+			s.wakeProposerLocked()
+		}
+		s.mu.Unlock()
+		finish()
+	}
+}
+
+// awaitedLocked returns the number of entries that count as unapplied though they are held, so that
+// a stripe's batches grow while the ordering group works. A leader must still commit something now and then.
+func (s *stripe) awaitedLocked() int {
+	if s == nil || s.now()-s.proposer.proposedAt >= probeEvery {
+		return 0
+	}
+	return int(s.unrun.Load())
 }
 
 // A lesson is an answer of the ordering group, on its way to the applier.
@@ -234,7 +260,14 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 // stripe's own log. It must also see those writes run, and all that the ordering group has decided for the shard.
 func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 	if !q.Linearizable {
-		if s.store.Load().Stats().Revision < q.MinRevision {
+		behind := func() bool { return s.store.Load().Stats().Revision < q.MinRevision }
+		if p := s.progress(); behind() && s.unrun.Load() > 0 { // the answer to a report is on its way
+			select {
+			case <-p.Outdated:
+			case <-time.After(reportRetry):
+			}
+		}
+		if behind() {
 			s.quick.next()
 		}
 		return true
@@ -277,6 +310,7 @@ func (c *core) checkStriping(store *state.Store) error {
 	}
 	if c.stripe != nil {
 		clear(c.stripe.unanswered)
+		c.stripe.unrun.Store(0)
 	}
 	return nil
 }
