@@ -156,3 +156,35 @@ func TestAStripeThatIsDownStopsOnlyItsKeys(t *testing.T) {
 	}
 	put(t, client, stranded, "v", clientv3.WithLease(later))
 }
+
+// BenchmarkIdleStripes reports the median times of one call after another, and of a put's way to a watcher.
+func BenchmarkIdleStripes(b *testing.B) {
+	for _, stripes := range []int{1, 3} {
+		b.Run(fmt.Sprint(stripes), func(b *testing.B) {
+			cluster := harness.Start(b, harness.Options{Config: fmt.Sprintf("shards: [{name: events, stripes: %d}, {name: default, replicas: 1}]", stripes)})
+			client, took := cluster.Client("events"), map[string][]time.Duration{}
+			watch := client.Watch(b.Context(), events, clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+			<-watch
+			for i := 0; b.Loop(); i++ {
+				key, began := fmt.Sprint(events, i), time.Now()
+				timed := func(what string, op clientv3.Op) {
+					began = time.Now()
+					if _, err := client.Do(b.Context(), op); err != nil {
+						b.Fatal(err)
+					}
+					took[what] = append(took[what], time.Since(began))
+				}
+				timed("put", clientv3.OpPut(key, "v"))
+				<-watch
+				took["watched"] = append(took["watched"], time.Since(began))
+				timed("get", clientv3.OpGet(key))
+				timed("list", clientv3.OpGet(events, clientv3.WithPrefix(), clientv3.WithLimit(10)))
+			}
+			b.ReportMetric(0, "ns/op")
+			for what, times := range took {
+				slices.Sort(times)
+				b.ReportMetric(times[len(times)/2].Seconds()*1e6, what+"-µs")
+			}
+		})
+	}
+}

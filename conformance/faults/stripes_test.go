@@ -1,14 +1,19 @@
 package faults
 
 import (
+	"context"
+	"fmt"
 	"slices"
 	"syscall"
 	"testing"
 	"time"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"keyspace/conformance/harness"
 	switches "keyspace/internal/faults"
 	"keyspace/internal/host"
+	"keyspace/internal/topology"
 )
 
 var striped = layout{stripes: 2}
@@ -92,4 +97,39 @@ func TestStripedDisksAreRebuilt(t *testing.T) {
 			})
 		}
 	})
+}
+
+// BenchmarkStripeIsLost kills a stripe's leader and one or both followers under load, and reports how often a watch of the
+// whole shard then gets another stripe's write. It cannot if a change has its revision and no live replica holds it.
+func BenchmarkStripeIsLost(b *testing.B) {
+	for _, dead := range []int{2, 3} {
+		b.Run(fmt.Sprint(dead, " of 3"), func(b *testing.B) {
+			s, wentOn := newStage(b, layout{stripes: 2, rate: 6000}), 0
+			client, key := s.Client(s.shard), "/registry/leases/other"
+			for topology.StripeOf([]byte(key), s.stripes) != 1 {
+				key += "+"
+			}
+			for b.Loop() {
+				ctx, cancel := context.WithTimeout(b.Context(), 3*time.Second)
+				watch := client.Watch(ctx, "/registry/leases/", clientv3.WithPrefix(), clientv3.WithCreatedNotify())
+				<-watch
+				victims := s.groups()[0][:dead]
+				s.kill(victims...)
+				_, err := client.Put(ctx, key, "")
+				s.must(err)
+				for response := range watch {
+					if slices.ContainsFunc(response.Events, func(e *clientv3.Event) bool { return string(e.Kv.Key) == key }) {
+						wentOn++
+						cancel()
+					}
+				}
+				cancel()
+				s.start(victims...)
+				s.WaitReady()
+				s.serves()
+			}
+			b.ReportMetric(0, "ns/op")
+			b.ReportMetric(100*float64(wentOn)/float64(b.N), "%-watch-went-on")
+		})
+	}
 }
