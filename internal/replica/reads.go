@@ -93,8 +93,6 @@ func (r *reader) start(q shardapi.ReadRequest, allowed bool) {
 	switch {
 	case !allowed:
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
-	case q.Op == shardapi.OpFrontier:
-		r.serveCounter(q)
 	case q.Op == shardapi.OpChanges:
 		r.startChanges(q)
 	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision:

@@ -93,7 +93,7 @@ func (s *stripe) wrap(entry []byte, b *batch) []byte {
 	s.mu.Lock()
 	epoch := s.node.Status().Epoch
 	s.mu.Unlock()
-	return s.number(s.progress().Wrap(entry, epoch, slots), slots)
+	return s.progress().Wrap(entry, epoch, slots)
 }
 
 // hold takes the place of applying. The batch, if there is one, is answered when its entry runs.
@@ -104,7 +104,8 @@ func (s *stripe) hold(entry *raftpb.Entry, b *batch, answerer state.Answerer) er
 		s.unanswered[entry.GetIndex()] = &held
 		s.unrun.Add(1)
 	}
-	return s.runNumbered(entry, answerer)
+	defer signal(s.unreported)
+	return s.store.Load().Hold(entry.GetIndex(), entry.GetTerm(), entry.GetData(), answerer)
 }
 
 // answerHeld is the applier's state.Answerer. A write takes up its router's credit until it has run.
@@ -232,9 +233,6 @@ func (s *stripe) pullLoop(p *puller) {
 }
 
 func (s *stripe) pull(linearizable bool) shardapi.Code {
-	if drawn.moved != nil {
-		return shardapi.OK
-	}
 	ctx, cancel := context.WithTimeout(s.ctx, settleWithin)
 	defer cancel()
 	for {

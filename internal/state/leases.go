@@ -82,7 +82,7 @@ func (ls *leases) anyDue(now time.Duration) bool {
 }
 
 func (s *Store) leaseExists(id int64) bool {
-	if s.stripe != nil || s.db.HasKeys(id) { // the usual case, and the quicker test
+	if s.db.HasKeys(id) { // the usual case, and the quicker test
 		return true
 	}
 	_, ok := s.leases.get(id)
