@@ -1,6 +1,7 @@
 package kubernetes
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -18,10 +19,12 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
 	"k8s.io/apimachinery/pkg/apis/meta/v1/unstructured"
+	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
 	"k8s.io/apimachinery/pkg/watch"
 	"k8s.io/client-go/dynamic"
 	"k8s.io/client-go/kubernetes"
+	"k8s.io/client-go/tools/cache"
 
 	"keyspace/conformance/harness"
 )
@@ -30,11 +33,17 @@ import (
 func TestControlPlane(t *testing.T) {
 	needKubernetes(t)
 	t.Parallel()
-	for name, args := range map[string][]string{"PortPerShard": nil, "UnifiedPort": {"--unified"}} {
+	for name, layout := range map[string]struct {
+		config string
+		args   []string
+	}{
+		"PortPerShard": {}, "UnifiedPort": {args: []string{"--unified"}},
+		"Striped": {config: "shards: [leases, {name: events, stripes: 3}, {name: pods, stripes: 2}, default]"},
+	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			store := harness.Start(t, harness.Options{})
-			flags := append(kubeFlags(t, store, args...), "--etcd-compaction-interval=10s")
+			store := harness.Start(t, harness.Options{Config: layout.config})
+			flags := append(kubeFlags(t, store, layout.args...), "--etcd-compaction-interval=10s")
 			w := workload{store: store, plane: startControlPlane(t, flags...)}
 			w.plane.start("kube-controller-manager", "--node-monitor-grace-period=10m")
 			w.plane.start("kube-scheduler")
@@ -45,6 +54,7 @@ func TestControlPlane(t *testing.T) {
 			_ = t.Run("Deployment", w.deployment) &&
 				t.Run("CustomResource", w.customResource) &&
 				t.Run("PagedListAndResumedWatch", w.pagedListAndResumedWatch) &&
+				t.Run("EventsOfAllNamespaces", w.eventsOfAllNamespaces) &&
 				t.Run("NoRelistOnLeaderChange", w.noRelistOnLeaderChange) &&
 				t.Run("Split", w.split) &&
 				t.Run("Compaction", w.compaction) &&
@@ -168,6 +178,28 @@ func expectAdded(t *testing.T, watcher watch.Interface, name string) (resourceVe
 	return ""
 }
 
+// eventsOfAllNamespaces does what an exporter's informer does: a list in pages, and then a watch.
+func (w *workload) eventsOfAllNamespaces(t *testing.T) {
+	everywhere := w.reader.CoreV1().Events("")
+	informer := cache.NewSharedInformer(&cache.ListWatch{
+		ListWithContextFunc: func(ctx context.Context, o metav1.ListOptions) (runtime.Object, error) {
+			o.Limit = 7
+			return everywhere.List(ctx, o)
+		},
+		WatchFuncWithContext: everywhere.Watch,
+	}, &core.Event{}, 0)
+	go informer.RunWithContext(t.Context())
+	eventually(t, patience, "the informer to sync", informer.HasSynced)
+	for _, namespace := range []string{shop, "paged"} {
+		_, err := w.writer.CoreV1().Events(namespace).Create(t.Context(), newEvent(namespace), metav1.CreateOptions{})
+		must(t, err)
+	}
+	eventually(t, patience, "the informer to have every event", func() bool {
+		all, err := everywhere.List(t.Context(), metav1.ListOptions{})
+		return err == nil && len(all.Items) > 50 && len(informer.GetStore().List()) == len(all.Items)
+	})
+}
+
 func (w *workload) noRelistOnLeaderChange(t *testing.T) {
 	const fills = "apiserver_watch_cache_initializations_total"
 	events := w.reader.CoreV1().Events("paged")
@@ -259,7 +291,7 @@ func (w *workload) noCallSpansShards(t *testing.T) {
 		text, err := os.ReadFile(name)
 		must(t, err)
 		for line := range strings.Lines(string(text)) {
-			if strings.Contains(line, "this port serves shard") || strings.Contains(line, "must stay within one shard") {
+			if strings.Contains(line, "this port serves shard") || strings.Contains(line, "must stay within one s") {
 				t.Error(line)
 			}
 		}

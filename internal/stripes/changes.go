@@ -97,14 +97,14 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 	if q.Bulk {
 		t := c.newTail(request, q)
 		defer t.stop()
-		return t.await(ctx, request.Wait, q.MinRevision)
+		return t.await(ctx, request, q.MinRevision)
 	}
 	t := c.resting.Swap(nil)
 	if t == nil || !t.expiry.Stop() || !t.continuedBy(request) {
 		t.close()
 		t = c.newTail(request, q)
 	}
-	reply := t.await(ctx, request.Wait, q.MinRevision)
+	reply := t.await(ctx, request, q.MinRevision)
 	if reply.Code != shardapi.OK {
 		t.close()
 		return reply
@@ -242,8 +242,10 @@ func parseChanges(body []byte) (changes shardapi.Changes, events []event, err er
 	return changes, events, err
 }
 
-// await answers once there are events, or when the wait is over. With no wait, it answers on reaching minRevision.
-func (t *tail) await(ctx context.Context, wait time.Duration, minRevision int64) shardapi.Reply {
+// await answers once there are events, or when the request's wait is over. One that does not follow is also told of
+// revisions that were passed with no event, and one that does not wait is answered on reaching minRevision.
+func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) shardapi.Reply {
+	wait := request.Wait
 	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
 	defer timeout.Stop()
 	for late := false; ; {
@@ -253,7 +255,7 @@ func (t *tail) await(ctx context.Context, wait time.Duration, minRevision int64)
 		f, moved := t.frontier, through >= t.request.From
 		stuck := slices.ContainsFunc(t.lanes, func(l *lane) bool { return l.failure.Code != shardapi.OK })
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
-		due := known && failure.Code == shardapi.OK && (size > 0 || caughtUp || late && wait > 0 || moved && (late || stuck))
+		due := known && failure.Code == shardapi.OK && (size > 0 || caughtUp || late && wait > 0 || moved && (late || stuck || wait > 0 && !request.Follow))
 		if due {
 			t.handOutLocked(through, lists)
 		}
