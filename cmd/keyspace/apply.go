@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/rolling"
 	"keyspace/internal/topology"
 )
@@ -47,7 +47,7 @@ func changeCommand(use, short string, arguments int, edits func(c *topology.Clus
 		Long:  short + ".\nIt updates the cluster file, and is safe to interrupt and repeat.",
 		Args:  exactArgs(arguments),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			client, err := host.OpenFile(config, cert, key)
+			client, err := adminapi.OpenFile(config, cert, key)
 			if err != nil {
 				return err
 			}

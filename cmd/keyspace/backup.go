@@ -3,13 +3,14 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/backup"
 	"keyspace/internal/host"
 )
 
 func backupCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "backup DIRECTORY", Short: "Copy a running cluster's data into a new directory", Args: onePath}
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		files, err := client.BulkFiles(args[0])
 		if err != nil {
 			return err

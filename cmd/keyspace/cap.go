@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/admission"
-	"keyspace/internal/host"
 	"keyspace/internal/throttle"
 )
 
@@ -33,7 +33,7 @@ func capCommand() *cobra.Command {
 	lift := cmd.Flags().Bool("lift", false, "end the cap now; without --shard, all the namespace's caps")
 	cmd.MarkFlagsMutuallyExclusive("rate", "lift")
 	cmd.MarkFlagsMutuallyExclusive("for", "lift")
-	return withFlowSchema(onCluster(cmd, func(client *host.Client, args []string) error {
+	return withFlowSchema(onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		limit.Namespace = strings.TrimSpace(args[0])
 		if *lift {
 			return liftCap(cmd, client, limit.Namespace, limit.Shard)
@@ -60,7 +60,7 @@ func capCommand() *cobra.Command {
 }
 
 // liftCap lifts a namespace's cap on one shard or, if shard is empty, all its caps.
-func liftCap(cmd *cobra.Command, client *host.Client, namespace, shard string) error {
+func liftCap(cmd *cobra.Command, client *adminapi.Client, namespace, shard string) error {
 	routers := throttle.Traffic(cmd.Context(), client)
 	capped := map[string]bool{} // by the shard that a cap names
 	for _, router := range routers {

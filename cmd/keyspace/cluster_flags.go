@@ -3,6 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
 )
 
@@ -24,9 +25,9 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 }
 
 // open returns a client that the caller must close.
-func (f *clusterFlags) open() (*host.Client, error) {
+func (f *clusterFlags) open() (*adminapi.Client, error) {
 	if f.config != "" {
-		return host.OpenFile(f.config, f.cert, f.key)
+		return adminapi.OpenFile(f.config, f.cert, f.key)
 	}
 	return host.OpenDir(f.dir)
 }

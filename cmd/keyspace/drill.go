@@ -18,7 +18,7 @@ import (
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/report"
 	"keyspace/internal/drill/scenario"
-	"keyspace/internal/host"
+	"keyspace/internal/share"
 )
 
 func drillCommand() *cobra.Command {
@@ -62,7 +62,7 @@ It exits with 0 only if every promise was kept.`,
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !flags.Changed("scale") {
-			memory, err := host.MachineMemory()
+			memory, err := share.MachineMemory()
 			if err != nil {
 				return err
 			}

@@ -39,23 +39,28 @@ var mayImport = map[string]string{
 	"router":      "fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
-	"build":     "link",
-	"host":      "build replica",
-	"kubeflags": "topology",
-	"leasecopy": "shardclient",
-	"livecopy":  "stripes",
-	"purge":     "shardapi",
-	"split":     "livecopy purge",
-	"rolling":   "host split",
-	"operate":   "host",
-	"backup":    "operate",
-	"migrate":   "livecopy",
-	"throttle":  "host purge",
-	"drill":     "host purge rpc",
+	"build":       "link",
+	"gctune":      "",
+	"share":       "replica",
+	"adminserver": "build",
+	"adminapi":    "build share",
+	"statustable": "adminapi",
+	"host":        "adminapi adminserver gctune",
+	"kubeflags":   "topology",
+	"leasecopy":   "shardclient",
+	"livecopy":    "stripes",
+	"purge":       "shardapi",
+	"split":       "livecopy purge",
+	"rolling":     "host split",
+	"operate":     "adminapi",
+	"backup":      "operate",
+	"migrate":     "livecopy",
+	"throttle":    "adminapi purge",
+	"drill":       "host purge rpc",
 
 	// For tests.
 	"randomreq":  "",
-	"simulation": "consensus state",
+	"simulation": "consensus state topology",
 }
 
 // replayable packages take time and I/O as inputs, so that a seed replays them.

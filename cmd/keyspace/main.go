@@ -10,9 +10,9 @@ import (
 	"os/signal"
 	"syscall"
 
-	"github.com/spf13/cobra"
+	"keyspace/internal/topology"
 
-	"keyspace/internal/host"
+	"github.com/spf13/cobra"
 )
 
 func main() {
@@ -49,8 +49,8 @@ func rootCommand() *cobra.Command {
 		recoverCommand(),
 		backupCommand(),
 		verifyCommand(),
-		processCommand(host.Replica, runReplica),
-		processCommand(host.Router, runRouter),
+		processCommand(topology.ReplicaKind, runReplica),
+		processCommand(topology.RouterKind, runRouter),
 		drillCommand(),
 		splitCommand(),
 		kubeFlagsCommand(),

@@ -8,7 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/migrate"
 )
 
@@ -41,7 +41,7 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	flags.StringVar(&files.KeyFile, "etcd-key", "", "that certificate's private key")
 	cmd.MarkFlagsOneRequired(direction)
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
-	return onCluster(cmd, func(client *host.Client, _ []string) (err error) {
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) (err error) {
 		o.Cluster, o.Trust, o.Progress = client.Cluster, client.Trust, cmd.ErrOrStderr()
 		o.Etcds.Overrides = map[string][]string{}
 		for _, override := range overrides {
@@ -69,7 +69,7 @@ func reopenCommand() *cobra.Command {
 		Short: "Lift the fence that an export has left; writes that etcd has taken since are not brought back",
 		Args:  cobra.NoArgs,
 	}
-	return onCluster(cmd, func(client *host.Client, _ []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		if err := client.CheckShards(cmd.Context()); err != nil {
 			return err
 		}

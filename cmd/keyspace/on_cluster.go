@@ -3,11 +3,11 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 // onCluster gives cmd the flags that find a running cluster, and has it call run with a client of that.
-func onCluster(cmd *cobra.Command, run func(client *host.Client, args []string) error) *cobra.Command {
+func onCluster(cmd *cobra.Command, run func(client *adminapi.Client, args []string) error) *cobra.Command {
 	cluster := addClusterFlags(cmd)
 	cmd.RunE = func(_ *cobra.Command, args []string) error {
 		client, err := cluster.open()

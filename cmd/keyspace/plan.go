@@ -11,7 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/share"
 	"keyspace/internal/topology"
 )
 
@@ -53,7 +53,7 @@ func planCommand() *cobra.Command {
 // planBudgets prints each shard's budget, and refuses budgets that do not fit. Where the file
 // does not give a machine's memory it must guess, so it then only warns, unless strict.
 func planBudgets(cmd *cobra.Command, c *topology.Cluster, strict bool) error {
-	sizes, err := host.LikeThisMachine()
+	sizes, err := share.LikeThisMachine()
 	if err != nil {
 		return err
 	}

@@ -10,10 +10,11 @@ import (
 
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/host"
+	"keyspace/internal/topology"
 )
 
 // processCommand returns the command with which a supervisor starts one kind of process.
-func processCommand(kind host.Kind, run func(context.Context, host.Process) error) *cobra.Command {
+func processCommand(kind topology.Kind, run func(context.Context, host.Process) error) *cobra.Command {
 	var dir, id string
 	cmd := &cobra.Command{
 		Use:    string(kind) + " --dir DIR --id ID",

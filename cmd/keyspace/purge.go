@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/throttle"
 )
 
@@ -16,7 +16,7 @@ func purgeCommand() *cobra.Command {
 		Short: "Delete all of a namespace's events, in small steps",
 		Args:  exactArgs(1),
 	}
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		namespace := strings.TrimSpace(args[0])
 		deleted, err := throttle.PurgeEvents(cmd.Context(), client, namespace, cmd.ErrOrStderr())
 		if err == nil || deleted > 0 {

@@ -5,14 +5,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/operate"
 	"keyspace/internal/topology"
 )
 
 func moveLeaderCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "move-leader REPLICA", Short: "Make a replica the leader of its shard", Args: exactArgs(1)}
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		to := client.Cluster.Replica(args[0])
 		if to == nil {
 			return fmt.Errorf("the cluster has no replica %q", args[0])
@@ -27,7 +27,7 @@ func vouchCommand() *cobra.Command {
 		Short: "Let a rebooted machine's replicas vote, on your word that its disk is not an older copy",
 		Args:  exactArgs(1),
 	}
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		machine := client.Cluster.Machine(args[0])
 		if machine == nil {
 			return fmt.Errorf("the cluster has no machine named %q", args[0])
@@ -46,7 +46,7 @@ func recoverCommand() *cobra.Command {
 	from := cmd.Flags().String("from", "", "the replica whose log to keep (default: the most current)")
 	acceptLoss := cmd.Flags().Bool("accept-data-loss", false, "go ahead; without this, only say what would be done")
 	cobra.CheckErr(cmd.MarkFlagRequired("shard"))
-	return onCluster(cmd, func(client *host.Client, _ []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		shards, err := namedShards(client.Cluster, []string{*name})
 		if err != nil {
 			return err
@@ -63,7 +63,7 @@ func recoverCommand() *cobra.Command {
 
 func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "check [SHARD...]", Short: "Compare the replicas' hashes, and name any that differs"}
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		shards, err := namedShards(client.Cluster, args)
 		if err != nil {
 			return err

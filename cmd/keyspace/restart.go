@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/rolling"
 )
 
@@ -16,7 +16,7 @@ func restartCommand() *cobra.Command {
 	var o rolling.RestartOptions
 	cmd.Flags().BoolVar(&o.All, "all", false, "restart those that are up to date too")
 	cmd.Flags().BoolVar(&o.Together, "together", false, "restart at once those that cannot talk to the new program; their shards pause")
-	return onCluster(cmd, func(client *host.Client, _ []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		return rolling.Restart(cmd.Context(), client, o, cmd.OutOrStdout())
 	})
 }

@@ -5,10 +5,11 @@ import (
 
 	"keyspace/internal/host"
 	"keyspace/internal/router"
+	"keyspace/internal/share"
 )
 
 func runRouter(ctx context.Context, p host.Process) error {
-	memory, err := host.MachineMemory()
+	memory, err := share.MachineMemory()
 	if err != nil {
 		return err
 	}

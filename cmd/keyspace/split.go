@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/kubeflags"
 	"keyspace/internal/rolling"
 	"keyspace/internal/topology"
@@ -22,7 +22,7 @@ func splitCommand() *cobra.Command {
 	cmd.Flags().StringVar((*string)(&shard.Class), "class", "", "critical, normal or bulk (default: that of the shard it leaves)")
 	cmd.Flags().IntVar(&shard.Replicas, "replicas", 0, "how many replicas it gets (default as in a cluster file)")
 	cmd.Flags().BoolVar(&noKubernetes, "no-kubernetes", false, "allow a part of a Kubernetes resource to move, since no kube-apiserver uses the cluster")
-	return onCluster(cmd, func(client *host.Client, args []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		shard.Prefix, shard.Name = args[0], args[1]
 		if err := kubeflags.CheckPrefix(client.Cluster, shard.Name, shard.Prefix); err != nil && !noKubernetes {
 			return fmt.Errorf("nothing has moved, since afterwards %w. If none uses this cluster, add --no-kubernetes", err)

@@ -3,9 +3,10 @@ package main
 import (
 	"encoding/json"
 
-	"github.com/spf13/cobra"
+	"keyspace/internal/adminapi"
+	"keyspace/internal/statustable"
 
-	"keyspace/internal/host"
+	"github.com/spf13/cobra"
 )
 
 func statusCommand() *cobra.Command {
@@ -16,10 +17,10 @@ func statusCommand() *cobra.Command {
 	}
 	asJSON := cmd.Flags().Bool("json", false, "print everything as JSON")
 	all := cmd.Flags().Bool("all", false, "leave nothing out of a large cluster's table")
-	return onCluster(cmd, func(client *host.Client, _ []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		status := client.Describe(cmd.Context())
 		if !*asJSON {
-			return status.WriteTable(cmd.OutOrStdout(), *all)
+			return statustable.Write(cmd.OutOrStdout(), status, *all)
 		}
 		encoder := json.NewEncoder(cmd.OutOrStdout())
 		encoder.SetIndent("", "  ")

@@ -12,7 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/throttle"
 	"keyspace/internal/traffic"
 )
@@ -25,7 +25,7 @@ func topCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	rows := cmd.Flags().Uint16("rows", 10, "the most shards, and tenants, to show")
-	return onCluster(cmd, func(client *host.Client, _ []string) error {
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		if !term.IsTerminal(int(os.Stdout.Fd())) {
 			return writeTop(cmd.Context(), cmd.OutOrStdout(), client, int(*rows))
 		}
@@ -46,7 +46,7 @@ func topCommand() *cobra.Command {
 	})
 }
 
-func writeTop(ctx context.Context, w io.Writer, client *host.Client, rows int) error {
+func writeTop(ctx context.Context, w io.Writer, client *adminapi.Client, rows int) error {
 	holders := make(chan []traffic.Holder, 1)
 	go func() { holders <- throttle.Holders(ctx, client, rows) }()
 	snapshots := throttle.Traffic(ctx, client)

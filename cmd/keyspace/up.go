@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"keyspace/internal/host"
+	"keyspace/internal/statustable"
 	"keyspace/internal/topology"
 )
 
@@ -32,7 +33,7 @@ func upCommand() *cobra.Command {
 			defer cancel()
 			// If the cluster is not ready by then, the table says what it waits for.
 			if status, _ := local.WaitReady(starting); cmd.Context().Err() == nil {
-				_ = status.WriteTable(cmd.OutOrStdout(), false) // the cluster runs on without a reader
+				_ = statustable.Write(cmd.OutOrStdout(), status, false) // the cluster runs on without a reader
 			}
 			<-cmd.Context().Done()
 			return nil

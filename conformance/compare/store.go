@@ -20,7 +20,7 @@ import (
 	"go.uber.org/zap"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -64,7 +64,7 @@ type store struct {
 	children []*exec.Cmd
 	pids     []int // of every process that belongs to the store
 	targets  []target
-	status   host.Status // of Keyspace, once it was ready
+	status   adminapi.Status // of Keyspace, once it was ready
 }
 
 type starter func(context.Context, *store) error
@@ -220,7 +220,7 @@ func startKeyspace(ctx context.Context, s *store) error {
 	if err := s.launch("keyspace", s.keyspace, "up", "--no-restart", "--dir", dir, "--port", strconv.Itoa(s.port), "--config", config); err != nil {
 		return err
 	}
-	var status host.Status
+	var status adminapi.Status
 	if err := s.await(ctx, func(context.Context) error {
 		out, err := exec.Command(s.keyspace, "status", "--dir", dir, "--json").Output()
 		if err == nil {

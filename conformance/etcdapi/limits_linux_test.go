@@ -14,7 +14,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/rpc"
 )
 
@@ -47,7 +47,7 @@ func TestConnectionsPastTheFileLimitAreRefused(t *testing.T) {
 	leader := cluster.Leader("default")
 	cluster.Kill(leader)
 	put(t, client, podKey, "after")
-	cluster.WaitFor("the router to answer its host", func(s host.Status) bool { return s.Routers[0].Up })
+	cluster.WaitFor("the router to answer its host", func(s adminapi.Status) bool { return s.Routers[0].Up })
 	open[0].Close()
 	eventually(t, "room for one more", func() bool {
 		conn, err := rpc.Dial(ctx, endpoint, nil)

@@ -24,7 +24,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 const (
@@ -178,8 +178,8 @@ func underLoad(t *testing.T, cluster *harness.Cluster, from string, change func(
 	if after.Header = before.Header; !proto.Equal((*pb.RangeResponse)(before), (*pb.RangeResponse)(after)) {
 		t.Errorf("the new shard has %d keys of %d, or has changed some", after.Count, before.Count)
 	}
-	cluster.WaitFor("the old shard to be left with one key", func(s host.Status) bool {
-		return !slices.ContainsFunc(harness.Shard(s, from).Replicas, func(r host.ReplicaStatus) bool { return r.Keys != 1 })
+	cluster.WaitFor("the old shard to be left with one key", func(s adminapi.Status) bool {
+		return !slices.ContainsFunc(harness.Shard(s, from).Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys != 1 })
 	})
 	all := *splitKeys + len(leases) + len(counters)
 	if slices.Contains(harness.Shard(cluster.Status(), from).Prefixes, wider+"salesmen/") {

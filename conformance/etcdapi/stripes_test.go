@@ -13,7 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 )
 
@@ -123,7 +123,7 @@ func TestAStripeThatIsDownStopsOnlyItsKeys(t *testing.T) {
 	nextEvents(t, watch, 2)
 
 	cluster.Kill(stripe...)
-	status := cluster.WaitFor("the shard to be down", func(s host.Status) bool { return !harness.Shard(s, "events").Healthy })
+	status := cluster.WaitFor("the shard to be down", func(s adminapi.Status) bool { return !harness.Shard(s, "events").Healthy })
 	expectWords(t, harness.Shard(status, "events").Problem, "events-s1")
 	for what, op := range map[string]clientv3.Op{
 		"put": clientv3.OpPut(stranded, "lost"), "list": clientv3.OpGet(events, clientv3.WithPrefix()),

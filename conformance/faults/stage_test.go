@@ -20,8 +20,8 @@ import (
 	"keyspace/conformance/faults/history"
 	"keyspace/conformance/faults/workload"
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	switches "keyspace/internal/faults"
-	"keyspace/internal/host"
 )
 
 var (
@@ -236,7 +236,7 @@ func without(ids []string, unwanted ...string) []string {
 	return slices.DeleteFunc(slices.Clone(ids), func(id string) bool { return slices.Contains(unwanted, id) })
 }
 
-func (s *stage) replica(id string) host.ReplicaStatus {
+func (s *stage) replica(id string) adminapi.ReplicaStatus {
 	return harness.Shard(s.Status(), s.shard).AllReplicas()[slices.Index(s.members, id)]
 }
 
@@ -271,7 +271,7 @@ func (s *stage) kill(ids ...string) {
 func (s *stage) end(sig syscall.Signal, ids ...string) {
 	s.t.Helper()
 	s.signal(sig, ids...)
-	s.WaitFor("processes to end", func(status host.Status) bool {
+	s.WaitFor("processes to end", func(status adminapi.Status) bool {
 		return !slices.ContainsFunc(ids, func(id string) bool { return harness.Find(status, id).PID != 0 })
 	})
 }
@@ -285,7 +285,7 @@ func (s *stage) start(ids ...string) {
 		argv[slices.Index(argv, s.Dir)] = s.home(id)
 		s.Spawn(argv...)
 	}
-	s.WaitFor("processes to start", func(status host.Status) bool {
+	s.WaitFor("processes to start", func(status adminapi.Status) bool {
 		for _, id := range ids {
 			s.pids[id] = harness.Find(status, id).PID
 		}

@@ -11,8 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	switches "keyspace/internal/faults"
-	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
 
@@ -33,7 +33,7 @@ func (s *stage) groups() (groups [][]string) {
 }
 
 func (s *stage) awaitSuccessor(old string) {
-	s.WaitFor("a successor to "+old, func(status host.Status) bool {
+	s.WaitFor("a successor to "+old, func(status adminapi.Status) bool {
 		shard := harness.Shard(status, s.shard)
 		return shard.Healthy && shard.AllReplicas()[slices.Index(s.members, old)].Role != "leader"
 	})

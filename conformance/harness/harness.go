@@ -21,7 +21,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
+	"keyspace/internal/statustable"
 )
 
 // Patience bounds every wait. It is long because tests share machines: it is no speed target.
@@ -122,7 +124,7 @@ func (c *Cluster) KillAll() {
 	}
 	for deadline := time.Now().Add(Patience); ; time.Sleep(20 * time.Millisecond) {
 		status, _ := c.TryStatus() // none if the cluster never started
-		running := slices.DeleteFunc(Processes(status), func(p host.ProcessStatus) bool { return p.PID == 0 })
+		running := slices.DeleteFunc(Processes(status), func(p adminapi.ProcessStatus) bool { return p.PID == 0 })
 		if len(running) == 0 {
 			return
 		}
@@ -142,8 +144,8 @@ func (c *Cluster) Run(args ...string) (string, error) {
 }
 
 // TryStatus runs `keyspace status --json`. It may be called from any goroutine.
-func (c *Cluster) TryStatus() (host.Status, error) {
-	var status host.Status
+func (c *Cluster) TryStatus() (adminapi.Status, error) {
+	var status adminapi.Status
 	out, err := exec.Command(c.Executable, "status", "--dir", c.Dir, "--json").Output()
 	if err == nil {
 		err = json.Unmarshal(out, &status)
@@ -152,7 +154,7 @@ func (c *Cluster) TryStatus() (host.Status, error) {
 }
 
 // Status runs `keyspace status --json`.
-func (c *Cluster) Status() host.Status {
+func (c *Cluster) Status() adminapi.Status {
 	c.t.Helper()
 	status, err := c.TryStatus()
 	c.must(err)
@@ -160,7 +162,7 @@ func (c *Cluster) Status() host.Status {
 }
 
 // WaitFor returns the first status that satisfies ok.
-func (c *Cluster) WaitFor(what string, ok func(host.Status) bool) host.Status {
+func (c *Cluster) WaitFor(what string, ok func(adminapi.Status) bool) adminapi.Status {
 	c.t.Helper()
 	for deadline := time.Now().Add(Patience); ; time.Sleep(50 * time.Millisecond) {
 		status, err := c.TryStatus()
@@ -169,28 +171,28 @@ func (c *Cluster) WaitFor(what string, ok func(host.Status) bool) host.Status {
 		}
 		if time.Now().After(deadline) || c.up != nil && c.up.failed() {
 			var table bytes.Buffer
-			_ = status.WriteTable(&table, true) // a buffer takes everything
+			_ = statustable.Write(&table, status, true) // a buffer takes everything
 			c.t.Fatalf("gave up waiting for %s (status error: %v)\n%s", what, err, &table)
 		}
 	}
 }
 
 // WaitReady waits until every shard commits and every process is up and has recovered.
-func (c *Cluster) WaitReady() host.Status {
+func (c *Cluster) WaitReady() adminapi.Status {
 	c.t.Helper()
-	return c.WaitFor("the cluster to be ready", host.Status.Ready)
+	return c.WaitFor("the cluster to be ready", adminapi.Status.Ready)
 }
 
 // Shard finds a shard in a status.
-func Shard(status host.Status, name string) host.ShardStatus {
-	return status.Shards[slices.IndexFunc(status.Shards, func(s host.ShardStatus) bool { return s.Name == name })]
+func Shard(status adminapi.Status, name string) adminapi.ShardStatus {
+	return status.Shards[slices.IndexFunc(status.Shards, func(s adminapi.ShardStatus) bool { return s.Name == name })]
 }
 
 // Leader waits for a shard to commit, and returns its leader's ID.
 func (c *Cluster) Leader(shard string) string {
 	c.t.Helper()
-	replicas := Shard(c.WaitFor(shard+" to commit", func(s host.Status) bool { return Shard(s, shard).Committing }), shard).Replicas
-	return replicas[slices.IndexFunc(replicas, func(r host.ReplicaStatus) bool { return r.Role == "leader" })].ID
+	replicas := Shard(c.WaitFor(shard+" to commit", func(s adminapi.Status) bool { return Shard(s, shard).Committing }), shard).Replicas
+	return replicas[slices.IndexFunc(replicas, func(r adminapi.ReplicaStatus) bool { return r.Role == "leader" })].ID
 }
 
 // Endpoints returns a shard's ports, or the unified ones for "".

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 // A Process is a program that the test started. It is killed when the test ends.
@@ -71,8 +71,8 @@ func (p *Process) failed() bool {
 }
 
 // Processes lists the replicas and routers of a status.
-func Processes(status host.Status) []host.ProcessStatus {
-	var all []host.ProcessStatus
+func Processes(status adminapi.Status) []adminapi.ProcessStatus {
+	var all []adminapi.ProcessStatus
 	for _, shard := range status.Shards {
 		for _, r := range shard.AllReplicas() {
 			all = append(all, r.ProcessStatus)
@@ -85,7 +85,7 @@ func Processes(status host.Status) []host.ProcessStatus {
 }
 
 // Find returns a replica or router of a status. It panics if there is none with that ID.
-func Find(status host.Status, id string) host.ProcessStatus {
+func Find(status adminapi.Status, id string) adminapi.ProcessStatus {
 	for _, p := range Processes(status) {
 		if p.ID == id {
 			return p
@@ -98,7 +98,7 @@ func Find(status host.Status, id string) host.ProcessStatus {
 func (c *Cluster) Kill(ids ...string) {
 	c.t.Helper()
 	before := c.Signal(syscall.SIGKILL, ids...)
-	c.WaitFor("killed processes to go", func(now host.Status) bool {
+	c.WaitFor("killed processes to go", func(now adminapi.Status) bool {
 		for _, id := range ids {
 			if Find(now, id).PID == Find(before, id).PID {
 				return false
@@ -138,7 +138,7 @@ func (c *Cluster) Resume(ids ...string) {
 }
 
 // Signal sends a signal to running replicas or routers, and returns the status from just before.
-func (c *Cluster) Signal(sig syscall.Signal, ids ...string) host.Status {
+func (c *Cluster) Signal(sig syscall.Signal, ids ...string) adminapi.Status {
 	c.t.Helper()
 	status := c.Status()
 	for _, id := range ids {
@@ -160,6 +160,6 @@ func (c *Cluster) Restart(ids ...string) {
 		c.Spawn(Find(status, id).Argv...)
 	}
 	for _, id := range ids {
-		c.WaitFor(id+" to start", func(now host.Status) bool { return Find(now, id).PID != 0 })
+		c.WaitFor(id+" to start", func(now adminapi.Status) bool { return Find(now, id).PID != 0 })
 	}
 }

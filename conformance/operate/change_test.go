@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
@@ -88,7 +89,7 @@ func (f *fleet) change(args ...string) string {
 }
 
 // signalMachine signals a machine's supervisor and all its processes.
-func (f *fleet) signalMachine(status host.Status, name string, sig syscall.Signal) {
+func (f *fleet) signalMachine(status adminapi.Status, name string, sig syscall.Signal) {
 	f.hosts[name].Signal(sig)
 	for _, p := range harness.Processes(status) {
 		if p.PID != 0 {
@@ -97,7 +98,7 @@ func (f *fleet) signalMachine(status host.Status, name string, sig syscall.Signa
 	}
 }
 
-func (f *fleet) statusOn(name string) host.Status {
+func (f *fleet) statusOn(name string) adminapi.Status {
 	status, err := host.Describe(f.t.Context(), filepath.Join(f.Dir, name))
 	check(f.t, err)
 	return status
@@ -246,7 +247,7 @@ func TestRecoverFromALogOlderThanTheGrowth(t *testing.T) {
 	}
 	findDirs("a")
 	f.waitUntil("a to have the write", func() bool {
-		return !slices.ContainsFunc(harness.Shard(f.waitReady(), "leases").Replicas, func(r host.ReplicaStatus) bool { return r.Keys == 0 })
+		return !slices.ContainsFunc(harness.Shard(f.waitReady(), "leases").Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys == 0 })
 	})
 	f.stop("a")
 	check(t, os.CopyFS(saved, os.DirFS(dirs["a"])))

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
@@ -65,10 +66,10 @@ func (f *fleet) stop(name string) {
 	check(f.t, f.hosts[name].Wait())
 }
 
-func (f *fleet) waitReady() (status host.Status) {
+func (f *fleet) waitReady() (status adminapi.Status) {
 	f.t.Helper()
 	for ctx := patient(f.t); ; time.Sleep(50 * time.Millisecond) {
-		status = host.Status{} // or a problem that has gone would stay
+		status = adminapi.Status{} // or a problem that has gone would stay
 		check(f.t, json.Unmarshal([]byte(run(f.t, f.Cluster, "status", "--config", f.ConfigFile, "--json")), &status))
 		if status.Ready() {
 			return status

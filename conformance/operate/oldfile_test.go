@@ -16,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
 )
 
@@ -39,7 +40,7 @@ func (f *fleet) wipe(names ...string) {
 	}
 }
 
-func (f *fleet) waitReadyOn(name string, shards int) (status host.Status) {
+func (f *fleet) waitReadyOn(name string, shards int) (status adminapi.Status) {
 	f.t.Helper()
 	f.waitUntil(name+" to see every shard ready", func() bool {
 		status = f.statusOn(name)
@@ -54,7 +55,7 @@ func splitFleet(t *testing.T) (f *fleet, machine, endpoint string) {
 	status := f.statusOn("a")
 	put(t, f.Dial(nil, status.Endpoints...), sales+"a", "before")
 	run(t, f.Cluster, "split", sales, "sales", "--dir", filepath.Join(f.Dir, "a"))
-	i := slices.IndexFunc(status.Routers, func(r host.RouterStatus) bool { return slices.Contains(r.Endpoints, status.Endpoints[0]) })
+	i := slices.IndexFunc(status.Routers, func(r adminapi.RouterStatus) bool { return slices.Contains(r.Endpoints, status.Endpoints[0]) })
 	return f, status.Routers[i].Machine, status.Endpoints[0]
 }
 
@@ -171,7 +172,7 @@ func TestASplitKilledAfterItsHandoverBlocksTheNext(t *testing.T) {
 	run(t, c, "split", "/app/orders/", "orders", "--dir", c.Dir)
 	run(t, c, "split", "/app/", "app", "--dir", c.Dir)
 	for _, shard := range c.WaitReady().Shards {
-		c.WaitFor(fmt.Sprint(shard.Name, " to hold no key"), func(s host.Status) bool { return harness.Shard(s, shard.Name).Replicas[0].Keys == 0 })
+		c.WaitFor(fmt.Sprint(shard.Name, " to hold no key"), func(s adminapi.Status) bool { return harness.Shard(s, shard.Name).Replicas[0].Keys == 0 })
 	}
 }
 

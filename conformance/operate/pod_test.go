@@ -12,6 +12,7 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
 )
 
@@ -73,7 +74,7 @@ func TestTheStaticPodSurvivesRestartsAndAnswersProbes(t *testing.T) {
 	check(t, host.Release(f.Dir))
 	check(t, os.RemoveAll(f.Dir))
 	stop = start()
-	f.WaitFor("a replica to wait", func(s host.Status) bool { return harness.Shard(s, "default").Replicas[0].Role == "recovering" })
+	f.WaitFor("a replica to wait", func(s adminapi.Status) bool { return harness.Shard(s, "default").Replicas[0].Role == "recovering" })
 	await(container.Readiness, http.StatusServiceUnavailable)
 	stop()
 }

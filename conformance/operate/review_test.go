@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 func expectWords(t *testing.T, text string, words ...string) {
@@ -73,7 +73,7 @@ func TestBudgetsAreCheckedAndNeedNoRestart(t *testing.T) {
 	}
 }
 
-func leaseRouters(s host.Status) (machines []string) {
+func leaseRouters(s adminapi.Status) (machines []string) {
 	return []string{harness.Find(s, "leases-a").Machine, harness.Find(s, "leases-b").Machine}
 }
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 func TestStripesSpreadDrainAndAreReplacedUnderLoad(t *testing.T) {
@@ -20,7 +20,7 @@ func TestStripesSpreadDrainAndAreReplacedUnderLoad(t *testing.T) {
 	}
 	finish := counters(t, f.Dial(nil, f.waitReady().Endpoints...))
 	holds := func(machine string) int {
-		return len(slices.DeleteFunc(harness.Shard(f.waitReady(), "default").Replicas, func(r host.ReplicaStatus) bool { return r.Machine != machine }))
+		return len(slices.DeleteFunc(harness.Shard(f.waitReady(), "default").Replicas, func(r adminapi.ReplicaStatus) bool { return r.Machine != machine }))
 	}
 
 	f.add("d")

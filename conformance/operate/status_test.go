@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/admission"
 	"keyspace/internal/host"
 	"keyspace/internal/shardapi"
@@ -21,13 +22,13 @@ func TestAShardThatTakesNoWritesIsNotHealthy(t *testing.T) {
 	shard := shardclient.ForCommand(client.Cluster, client.Cluster.Default(), nil)
 	defer shard.Close()
 	do := func(op shardapi.Op, body []byte) {
-		c.WaitFor("a step", func(host.Status) bool {
+		c.WaitFor("a step", func(adminapi.Status) bool {
 			return shard.Do(t.Context(), op, body, admission.Ticket{Level: admission.Normal, Cost: 1}).Code == shardapi.OK
 		})
 	}
 	shows := func(word, advice string) {
 		t.Helper()
-		c.WaitFor(word, func(s host.Status) bool {
+		c.WaitFor(word, func(s adminapi.Status) bool {
 			table := run(t, c, "status", "--dir", c.Dir)
 			return s.Shards[0].Committing && s.Shards[0].Healthy == (word == "healthy") && strings.Contains(table, word) && strings.Contains(table, advice)
 		})

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 const eventPrefix = "/registry/events/"
@@ -51,7 +51,7 @@ func TestRestoreDealsKeysToAnyNumberOfStripes(t *testing.T) {
 	}
 	_, err = c.Client("").Revoke(patient(t), lease.ID)
 	check(t, err)
-	c.WaitFor("the lease's keys to go", func(host.Status) bool { return list(t, c.Client("events"), eventPrefix).Count == 30 })
+	c.WaitFor("the lease's keys to go", func(adminapi.Status) bool { return list(t, c.Client("events"), eventPrefix).Count == 30 })
 }
 
 // One client writes its keys in turn, so a backup of one moment has no gap among them.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 )
 
@@ -146,7 +146,7 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 	if accepts(oldClient, endpoint) {
 		t.Error("the old authority is still trusted")
 	}
-	for _, p := range harness.Processes(c.WaitFor("the cluster to be ready", host.Status.Ready)) {
+	for _, p := range harness.Processes(c.WaitFor("the cluster to be ready", adminapi.Status.Ready)) {
 		if p.PID != harness.Find(before, p.ID).PID {
 			t.Errorf("%s restarted", p.ID)
 		}

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 const small = "shards: [leases]\n"
@@ -94,7 +94,7 @@ func TestHandRestartsAndStopping(t *testing.T) {
 	c.WaitReady()
 
 	c.Pause("leases-1", "leases-2", "leases-a")
-	paused := c.WaitFor("the paused shard to show", func(s host.Status) bool { return !harness.Shard(s, "leases").Healthy })
+	paused := c.WaitFor("the paused shard to show", func(s adminapi.Status) bool { return !harness.Shard(s, "leases").Healthy })
 	if r := harness.Shard(paused, "leases").Replicas[1]; r.Role != "down" || r.PID != harness.Find(before, r.ID).PID {
 		t.Errorf("a paused replica is %+v", r)
 	}
@@ -113,7 +113,7 @@ func TestUpAgainHasAllTheData(t *testing.T) {
 	orphan := harness.Find(c.Status(), "default-2").PID
 	up.Signal(syscall.SIGKILL)
 	c.Launch()
-	c.WaitFor("the orphans to be replaced", func(s host.Status) bool { return s.Ready() && harness.Find(s, "default-2").PID != orphan })
+	c.WaitFor("the orphans to be replaced", func(s adminapi.Status) bool { return s.Ready() && harness.Find(s, "default-2").PID != orphan })
 	expect(t, c.Client(""), key, "1")
 	put(t, c.Client(""), key, "2")
 
@@ -138,7 +138,7 @@ func TestAWipedShardIsNotFoundedAgain(t *testing.T) {
 	c.Launch()
 	c.Leader("default")
 	time.Sleep(2 * time.Second) // time for several elections
-	answers := func(s host.Status) bool { return harness.Shard(s, "leases").Replicas[0].Role != "down" }
+	answers := func(s adminapi.Status) bool { return harness.Shard(s, "leases").Replicas[0].Role != "down" }
 	shard := harness.Shard(c.WaitFor("the wiped shard to answer", answers), "leases")
 	if r := shard.Replicas[0]; shard.Healthy || r.Role != "recovering" || r.Problem == "" {
 		t.Errorf("the wiped shard is %+v", shard)

@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/disk"
-	"keyspace/internal/host"
 	"keyspace/internal/replica"
 	"keyspace/internal/state"
 	"keyspace/internal/topology"
@@ -19,7 +19,7 @@ import (
 // ordering group's revision. A restore reads them all at that revision, so they can be dealt out to any number of stripes.
 
 // takeStripes saves all at once, before any has let go of that history.
-func takeStripes(ctx context.Context, client *host.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) ([]Shard, error) {
+func takeStripes(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) ([]Shard, error) {
 	saved := make([]Shard, len(shard.Stripes))
 	taking, ctx := errgroup.WithContext(ctx)
 	for i, stripe := range shard.Stripes {

@@ -17,8 +17,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/disk"
-	"keyspace/internal/host"
 	"keyspace/internal/operate"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
@@ -29,7 +29,7 @@ const stepBytes = 256 << 10
 // Take writes a backup of the cluster into dir, through files, and reports each
 // step to progress. It holds every write that was acknowledged before it began.
 // An unfinished backup in dir is replaced; a finished one is an error.
-func Take(ctx context.Context, client *host.Client, files disk.FS, dir string, progress io.Writer) error {
+func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir string, progress io.Writer) error {
 	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
 		return fmt.Errorf("%s holds a backup already: name a new directory", dir)
 	}
@@ -93,7 +93,7 @@ func checkOnlyOurs(files disk.FS, dir string) error {
 }
 
 // takeShard copies from a follower if it can, to spare the leader. Unless revision is 0, the copy can be read at it.
-func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) (Shard, error) {
+func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) (Shard, error) {
 	leader, mark, err := operate.AcknowledgedIndex(ctx, client, shard)
 	if err != nil {
 		return Shard{}, err
@@ -112,7 +112,7 @@ func takeShard(ctx context.Context, client *host.Client, shard *topology.Shard, 
 	return saved, errors.Join(failures...)
 }
 
-func (s *Shard) download(ctx context.Context, client *host.Client, source *topology.Replica, since replica.Mark, w io.Writer) error {
+func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *topology.Replica, since replica.Mark, w io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	const patience = 15 * time.Second

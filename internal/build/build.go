@@ -19,6 +19,9 @@ var release string
 
 const askTimeout = 2 * time.Second
 
+// Header is in every reply of an admin server, with String.
+const Header = "Keyspace-Build"
+
 // An Info names a build. The zero Info is one that is too old to say.
 type Info struct {
 	Version string `json:"version"`

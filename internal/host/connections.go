@@ -8,12 +8,10 @@ import (
 	"net/netip"
 	"slices"
 
+	"keyspace/internal/adminapi"
+
 	"github.com/prometheus/procfs"
 )
-
-// Connections is what a supervisor's GET /connections answers: for each client
-// port of its routers, how many connections each client machine has to it.
-type Connections map[string]map[netip.Addr]int
 
 const tcpEstablished = 1
 
@@ -49,7 +47,7 @@ func (l *Local) showConnections(r *http.Request) (any, error) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // IPv6 may be off
 		return nil, err
 	}
-	open := Connections{}
+	open := adminapi.Connections{}
 	for _, socket := range slices.Concat(v4, v6) {
 		local, _ := netip.AddrFromSlice(socket.LocalAddr)
 		remote, _ := netip.AddrFromSlice(socket.RemAddr)

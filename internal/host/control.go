@@ -9,20 +9,15 @@ import (
 	"net/http"
 	"slices"
 
+	"keyspace/internal/adminapi"
+	"keyspace/internal/adminserver"
 	"keyspace/internal/build"
+	"keyspace/internal/share"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
 
 const maxClusterFileBytes = 16 << 20
-
-// ClusterFile is what a supervisor's GET /cluster answers, and its POST /cluster takes.
-type ClusterFile struct {
-	Text string `json:"text"`
-	// The rest is only in the answer.
-	Build build.Info `json:"build"` // the supervisor's
-	Size  Size       `json:"size"`
-}
 
 // serveControl starts the supervisor's admin server, through which a running cluster is changed:
 //
@@ -38,9 +33,9 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("GET /cluster", l.control(l.showCluster))
 	routes.Handle("POST /cluster", l.control(l.changeCluster))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
-	routes.Handle("POST /tidy", answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
-	routes.Handle("GET /connections", answer(l.showConnections))
-	routes.Handle("POST /backed-up", answer(func(*http.Request) (any, error) { return nil, l.dir.writeFile(l.dir.path(backupMark), nil) }))
+	routes.Handle("POST /tidy", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
+	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
+	routes.Handle("POST /backed-up", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.writeFile(l.dir.path(backupMark), nil) }))
 	routes.HandleFunc("POST /lock", l.holdLock)
 	for _, name := range l.Machines {
 		machine := l.cluster.Machine(name)
@@ -49,7 +44,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 			return err
 		}
 		l.tasks.Go(func() { store.Watch(ctx, l.log) })
-		server, err := serveAdmin(machine.AdminAddress, routes, store, l.log)
+		server, err := adminserver.Serve(machine.AdminAddress, routes, store, l.log)
 		if err != nil {
 			return err
 		}
@@ -60,7 +55,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 
 // control runs a request under the supervisor's lock.
 func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
-	return answer(func(r *http.Request) (any, error) {
+	return adminserver.Answer(func(r *http.Request) (any, error) {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		if l.cancel == nil {
@@ -72,12 +67,12 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 
 func (l *Local) showCluster(*http.Request) (any, error) {
 	text, err := l.cluster.Encode()
-	size, _ := measureMachine(l.dir) // none, if the machine does not say
-	return ClusterFile{Text: string(text), Build: build.This(), Size: Size{int64(size.memoryBytes), int64(size.diskBytes)}}, err
+	size, _ := share.Measure(l.dir.path("data")) // none, if the machine does not say
+	return adminapi.ClusterFile{Text: string(text), Build: build.This(), Size: size}, err
 }
 
 func (l *Local) changeCluster(r *http.Request) (any, error) {
-	var file ClusterFile
+	var file adminapi.ClusterFile
 	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&file); err != nil {
 		return nil, err
 	}
@@ -95,8 +90,8 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	}
 	next := l.site
 	next.cluster = cluster
-	leaving := slices.DeleteFunc(l.members(), func(m member) bool {
-		return slices.ContainsFunc(next.members(), func(staying member) bool { return staying.id == m.id })
+	leaving := slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
+		return slices.ContainsFunc(next.processes(), func(staying topology.Process) bool { return staying.ID == m.ID })
 	})
 	unfounded, err := next.unfoundedShard(r.Context(), l.cluster)
 	if err != nil {
@@ -106,7 +101,7 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 }
 
 // changeTo stops some processes, founds a shard unless that is nil, saves a file, and starts all that the file puts here.
-func (l *Local) changeTo(cluster *topology.Cluster, stop []member, unfounded *topology.Shard) error {
+func (l *Local) changeTo(cluster *topology.Cluster, stop []topology.Process, unfounded *topology.Shard) error {
 	name := l.Machines[0]
 	if machine := cluster.Machine(name); machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress {
 		return fmt.Errorf("the file moves the supervisor of %s: restart `keyspace host` there with it", name)
@@ -131,7 +126,7 @@ func (l *Local) changeTo(cluster *topology.Cluster, stop []member, unfounded *to
 
 func (l *Local) restartProcess(r *http.Request) (any, error) {
 	id := r.FormValue("id")
-	chosen := slices.DeleteFunc(l.members(), func(m member) bool { return m.id != id })
+	chosen := slices.DeleteFunc(l.processes(), func(m topology.Process) bool { return m.ID != id })
 	if len(chosen) == 0 {
 		return nil, fmt.Errorf("%q does not run here", id)
 	}

@@ -1,6 +1,5 @@
 // Package host runs a machine's part of a cluster: it founds replicas, starts
-// and restarts processes, gives each its share of the machine, and describes
-// what is running.
+// and restarts processes, and gives each its share of the machine.
 //
 // Everything that a machine keeps is in one directory:
 //
@@ -127,52 +126,11 @@ func (d dir) saveCluster(c *topology.Cluster) error {
 
 func (s *site) runs(m *topology.Machine) bool { return slices.Contains(s.Machines, m.Name) }
 
-// A Kind is a kind of process, and the name of the command that runs it.
-type Kind string
-
-// The kinds of process.
-const (
-	Replica Kind = "replica"
-	Router  Kind = "router"
-)
-
-// A member is what replicas and routers have in common.
-type member struct {
-	kind    Kind
-	id      string
-	class   topology.Class
-	machine *topology.Machine
-	admin   string
-	shard   *topology.Shard // nil for a router
+// processes lists the processes that run from the site.
+func (s *site) processes() []topology.Process {
+	return slices.DeleteFunc(s.cluster.Processes(), func(m topology.Process) bool { return !s.runs(m.Machine) })
 }
 
-func routerMember(r *topology.Router) member {
-	return member{Router, r.ID, r.Class, r.Machine, r.AdminAddress, nil}
-}
-
-func replicaMember(r *topology.Replica) member {
-	return member{Replica, r.ID, r.Shard.Class, r.Machine, r.AdminAddress, r.Shard}
-}
-
-// members lists every process of a cluster, routers first.
-func members(c *topology.Cluster) []member {
-	var all []member
-	for _, r := range c.Routers {
-		all = append(all, routerMember(r))
-	}
-	for _, shard := range c.Shards {
-		for _, r := range shard.Replicas {
-			all = append(all, replicaMember(r))
-		}
-	}
-	return all
-}
-
-// members lists the processes that run from the site.
-func (s *site) members() []member {
-	return slices.DeleteFunc(members(s.cluster), func(m member) bool { return !s.runs(m.machine) })
-}
-
-func (s *site) argv(m member) []string {
-	return []string{s.Executable, string(m.kind), "--dir", string(s.dir), "--id", m.id}
+func (s *site) argv(m topology.Process) []string {
+	return []string{s.Executable, string(m.Kind), "--dir", string(s.dir), "--id", m.ID}
 }

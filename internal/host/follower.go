@@ -9,33 +9,21 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/build"
 	"keyspace/internal/replica"
+	"keyspace/internal/share"
 	"keyspace/internal/topology"
 )
 
 const followPoll = time.Second
 
-// ProcessReport is what a replica's or router's GET /process answers.
-type ProcessReport struct {
-	ID string `json:"id"`
-	// Peers has the address at which a replica accepts each member of its shard, and at no other.
-	Peers map[string]string `json:"peers,omitempty"`
-	// OldSettings and OldProgram say that a restart would change something.
-	OldSettings bool `json:"old_settings"`
-	OldProgram  bool `json:"old_program"`
-	// Build is what it runs, and Installed what a restart would. BadProgram says why that would not start.
-	Build      build.Info `json:"-"`
-	Installed  build.Info `json:"installed"`
-	BadProgram string     `json:"bad_program,omitempty"`
-}
-
 // A follower keeps a process in step with cluster.yaml. Replicas' moves and shares
 // of memory take effect at once; for anything else it can only say that a restart is due.
 type follower struct {
 	site    *site // as the process started
-	self    member
-	machine capacity
+	self    topology.Process
+	machine share.Size
 	program os.FileInfo
 	log     *slog.Logger
 
@@ -46,10 +34,10 @@ type follower struct {
 	latest *topology.Cluster
 }
 
-func newFollower(s *site, self member, log *slog.Logger) (f *follower, err error) {
+func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
 	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster}
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
-	f.machine, err = measureMachine(s.dir)
+	f.machine, err = share.Measure(s.dir.path("data"))
 	f.takeShare(s.cluster)
 	return f, err
 }
@@ -87,26 +75,26 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	return latest, nil
 }
 
-func (f *follower) report() (ProcessReport, error) {
+func (f *follower) report() (adminapi.ProcessReport, error) {
 	latest, err := f.refresh()
 	if err != nil {
-		return ProcessReport{}, err
+		return adminapi.ProcessReport{}, err
 	}
 	program, _ := os.Stat(f.site.Executable) // nil if it has gone
 	started := f.site.cluster
-	report := ProcessReport{
-		ID:          f.self.id,
+	report := adminapi.ProcessReport{
+		ID:          f.self.ID,
 		OldProgram:  !sameFile(program, f.program),
-		OldSettings: NeedsRestart(started, latest, f.self.id),
+		OldSettings: NeedsRestart(started, latest, f.self.ID),
 	}
 	if report.Installed = build.This(); report.OldProgram {
 		if report.Installed, err = build.Of(f.site.Executable); err != nil {
 			report.BadProgram = err.Error()
 		}
 	}
-	if f.self.kind == Replica {
+	if f.self.Kind == topology.ReplicaKind {
 		report.Peers = map[string]string{}
-		for _, r := range f.self.shard.Replicas {
+		for _, r := range f.self.Shard.Replicas {
 			report.Peers[r.ID] = latest.Replica(r.ID).Address
 		}
 	}
@@ -114,12 +102,12 @@ func (f *follower) report() (ProcessReport, error) {
 }
 
 func (f *follower) takeShare(c *topology.Cluster) {
-	if f.self.kind != Replica || c.Shard(f.self.shard.Name) == nil {
+	if f.self.Kind != topology.ReplicaKind || c.Shard(f.self.Shard.Name) == nil {
 		return
 	}
-	share := shardShare(c, c.Shard(f.self.shard.Name), f.machine)
-	if before := f.share.Swap(&share); before == nil || *before != share {
-		f.log.Info("its share of memory is set", "budget_bytes", share.BudgetBytes, "history_bytes", share.HistoryBytes)
+	now := share.Of(c, c.Shard(f.self.Shard.Name), f.machine)
+	if before := f.share.Swap(&now); before == nil || *before != now {
+		f.log.Info("its share of memory is set", "budget_bytes", now.BudgetBytes, "history_bytes", now.HistoryBytes)
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/disk"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
@@ -40,12 +41,12 @@ func (s *site) found(founder Founder) error {
 	if err != nil {
 		return err
 	}
-	for _, m := range s.members() {
-		if m.kind != Replica {
+	for _, m := range s.processes() {
+		if m.Kind != topology.ReplicaKind {
 			continue
 		}
-		if err := founder(s.cluster, m.id, s.dir.dataDir(m.id)); err != nil {
-			return fmt.Errorf("found %s: %w", m.id, err)
+		if err := founder(s.cluster, m.ID, s.dir.dataDir(m.ID)); err != nil {
+			return fmt.Errorf("found %s: %w", m.ID, err)
 		}
 	}
 	return nil
@@ -60,7 +61,7 @@ func (s *site) unfoundedShard(ctx context.Context, before *topology.Cluster) (*t
 	if i < 0 {
 		return nil, nil
 	}
-	client, err := s.client()
+	client, err := s.asker()
 	if err != nil {
 		return nil, err
 	}
@@ -74,15 +75,15 @@ func (s *site) unfoundedShard(ctx context.Context, before *topology.Cluster) (*t
 // foundNewShard creates the replicas of a shard that a split adds. It comes before
 // the file is saved, so no process has run on what an earlier attempt left.
 func (s *site) foundNewShard(shard *topology.Shard) error {
-	for _, m := range s.members() {
-		if m.kind != Replica || m.shard != shard {
+	for _, m := range s.processes() {
+		if m.Kind != topology.ReplicaKind || m.Shard != shard {
 			continue
 		}
-		if err := os.RemoveAll(s.dir.dataDir(m.id)); err != nil {
+		if err := os.RemoveAll(s.dir.dataDir(m.ID)); err != nil {
 			return err
 		}
-		if err := replica.Found(s.cluster, m.id, s.dir.dataDir(m.id)); err != nil {
-			return fmt.Errorf("found %s: %w", m.id, err)
+		if err := replica.Found(s.cluster, m.ID, s.dir.dataDir(m.ID)); err != nil {
+			return fmt.Errorf("found %s: %w", m.ID, err)
 		}
 	}
 	return disk.OS().SyncDir(s.dir.path("data"))
@@ -97,23 +98,23 @@ func (d dir) endFounding() error {
 // leader: it would claim to hold all that it ever acknowledged, and hold nothing.
 // Only peers that answer can tell, so this catches a mistake and proves nothing.
 func (s *site) checkUnfounded(ctx context.Context) error {
-	client, err := s.client()
+	client, err := s.asker()
 	if err != nil {
 		return err
 	}
 	defer client.Close()
-	for _, m := range s.members() {
-		if m.kind != Replica {
+	for _, m := range s.processes() {
+		if m.Kind != topology.ReplicaKind {
 			continue
 		}
-		if err := client.checkNeverRan(ctx, m.shard); err != nil {
-			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, m.id)
+		if err := client.checkNeverRan(ctx, m.Shard); err != nil {
+			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, m.ID)
 		}
 	}
 	return client.checkSamePlaces(ctx)
 }
 
-func (c *Client) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
+func (c asker) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
 	for _, peer := range c.Patient().DescribeShard(ctx, shard).Replicas {
 		if peer.Applied > 1 {
 			return fmt.Errorf("the shard %s is already running on %s", shard.Name, peer.Machine)
@@ -123,11 +124,11 @@ func (c *Client) checkNeverRan(ctx context.Context, shard *topology.Shard) error
 }
 
 // checkSamePlaces refuses to found a cluster from a file that has a replica elsewhere than a running machine's does.
-func (c *Client) checkSamePlaces(ctx context.Context) error {
-	for name, theirs := range c.filesOn(ctx, stores(c.Cluster)) {
-		for _, m := range members(c.Cluster) {
-			if r := theirs.Replica(m.id); m.kind == Replica && (r == nil || r.Machine.Name != m.machine.Name) {
-				return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.id, m.machine.Name, name)
+func (c asker) checkSamePlaces(ctx context.Context) error {
+	for name, theirs := range c.filesOn(ctx, adminapi.Stores(c.Cluster)) {
+		for _, m := range c.Cluster.Processes() {
+			if r := theirs.Replica(m.ID); m.Kind == topology.ReplicaKind && (r == nil || r.Machine.Name != m.Machine.Name) {
+				return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.ID, m.Machine.Name, name)
 			}
 		}
 	}

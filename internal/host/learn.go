@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 )
 
@@ -17,26 +18,26 @@ import (
 // If too few answer it starts all the same, which is safe because shards refuse an old map and
 // a replica's old address, and goes on asking.
 const (
-	mostAsked  = 16
 	askTimeout = time.Second
 	askAgain   = 2 * time.Second
 )
 
-// stores returns the first machines that hold replicas. Only they vouch for a file.
-func stores(c *topology.Cluster) []*topology.Machine {
-	holds := map[*topology.Machine]bool{}
-	for _, m := range members(c) {
-		holds[m.machine] = holds[m.machine] || m.kind == Replica
-	}
-	found := slices.DeleteFunc(slices.Clone(c.Machines), func(m *topology.Machine) bool { return !holds[m] })
-	return found[:min(len(found), mostAsked)]
+// An asker is a client with which a site asks the other machines.
+type asker struct {
+	*adminapi.Client
+	site *site
+}
+
+func (s *site) asker() (asker, error) {
+	client, err := s.client()
+	return asker{client, s}, err
 }
 
 // filesOn returns the file that each other machine runs, if it answers as part of this cluster.
-func (c *Client) filesOn(ctx context.Context, machines []*topology.Machine) map[string]*topology.Cluster {
+func (c asker) filesOn(ctx context.Context, machines []*topology.Machine) map[string]*topology.Cluster {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	texts := make([]ClusterFile, len(machines))
+	texts := make([]adminapi.ClusterFile, len(machines))
 	var asking sync.WaitGroup
 	for i, m := range machines {
 		if !c.site.runs(m) {
@@ -59,14 +60,14 @@ func (c *Client) filesOn(ctx context.Context, machines []*topology.Machine) map[
 // learn returns a file that is later than the generation which the machine was last given, or nil.
 // settled says that there is no need to ask again.
 func (s *site) learn(ctx context.Context, generation int) (later *topology.Cluster, settled bool, err error) {
-	client, err := s.client()
+	client, err := s.asker()
 	if err != nil {
 		return nil, false, err
 	}
 	defer client.Close()
-	own := stores(s.cluster)
+	own := adminapi.Stores(s.cluster)
 	asked := slices.Concat(own, slices.DeleteFunc(slices.Clone(s.cluster.Machines), func(m *topology.Machine) bool { return slices.Contains(own, m) }))
-	files := client.filesOn(ctx, asked[:min(len(asked), 2*mostAsked)])
+	files := client.filesOn(ctx, asked[:min(len(asked), 2*adminapi.MostAsked)])
 	newer := slices.DeleteFunc(slices.Collect(maps.Values(files)), func(c *topology.Cluster) bool { return c.Generation <= generation })
 	if len(newer) == 0 {
 		silent := slices.DeleteFunc(slices.Clone(own), func(m *topology.Machine) bool { return s.runs(m) || files[m.Name] != nil })
@@ -84,48 +85,31 @@ func (s *site) learn(ctx context.Context, generation int) (later *topology.Clust
 }
 
 // checkAdoption passes if the client's machine may take a later file without being told to.
-func (c *Client) checkAdoption(ctx context.Context, later *topology.Cluster) error {
+func (c asker) checkAdoption(ctx context.Context, later *topology.Cluster) error {
 	name := c.site.Machines[0]
 	if m := later.Machine(name); m == nil || m.Host != c.Cluster.Machine(name).Host {
 		return fmt.Errorf("that has no machine %s at this address", name)
 	}
 	// One machine that comes back from before a restore must not be followed.
-	voters := stores(later)
+	voters := adminapi.Stores(later)
 	files := c.filesOn(ctx, voters)
 	maps.DeleteFunc(files, func(_ string, file *topology.Cluster) bool { return file.Generation != later.Generation })
 	if 2*len(files) < len(voters) {
 		return fmt.Errorf("only %d of its %d machines with replicas say so", len(files), len(voters))
 	}
-	for _, m := range members(later) {
-		if m.kind != Replica || m.machine.Name != name {
+	for _, m := range later.Processes() {
+		if m.Kind != topology.ReplicaKind || m.Machine.Name != name {
 			continue
 		}
-		switch known := c.Cluster.Replica(m.id); {
+		switch known := c.Cluster.Replica(m.ID); {
 		case known != nil && known.Machine.Name == name:
-		case c.Cluster.Shard(m.shard.Name) == nil && m.shard.Split == topology.Copying && c.checkNeverRan(ctx, m.shard) == nil:
-			return fmt.Errorf("its shard %s has yet to be founded: run `keyspace split` again", m.shard.Name)
-		case c.Cluster.Shard(m.shard.Name) == nil && m.shard.Split == topology.Copying:
+		case c.Cluster.Shard(m.Shard.Name) == nil && m.Shard.Split == topology.Copying && c.checkNeverRan(ctx, m.Shard) == nil:
+			return fmt.Errorf("its shard %s has yet to be founded: run `keyspace split` again", m.Shard.Name)
+		case c.Cluster.Shard(m.Shard.Name) == nil && m.Shard.Split == topology.Copying:
 		default:
-			if err := c.CheckArrival(ctx, later.Replica(m.id), nil); err != nil {
+			if err := c.CheckArrival(ctx, later.Replica(m.ID), nil); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// CheckArrival passes once no replica of r's shard would talk to r's old self, apart from those that are arriving too.
-func (c *Client) CheckArrival(ctx context.Context, r *topology.Replica, arriving map[*topology.Replica]bool) error {
-	for _, peer := range r.Shard.Replicas {
-		if peer == r || arriving[peer] {
-			continue
-		}
-		report, err := c.Report(ctx, peer.ID, peer.AdminAddress)
-		if err == nil && report.Peers[r.ID] != r.Address {
-			err = fmt.Errorf("%s still has it at %s", peer.ID, report.Peers[r.ID])
-		}
-		if err != nil {
-			return fmt.Errorf("%s cannot start on %s until its peers all know that it has moved: %w", r.ID, r.Machine.Name, err)
 		}
 	}
 	return nil
@@ -157,5 +141,5 @@ func (l *Local) adopt(over, later *topology.Cluster) error {
 	if l.cancel == nil || l.cluster.Generation != over.Generation {
 		return nil // it is stopping, or a command has been here meanwhile
 	}
-	return l.changeTo(later, l.members(), nil)
+	return l.changeTo(later, l.processes(), nil)
 }

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"keyspace/internal/disk"
+	"keyspace/internal/topology"
 	"keyspace/internal/wal"
 )
 
@@ -23,7 +24,7 @@ func (s *site) setAsideLeavers() error {
 			continue
 		}
 		aside := s.dir.path("moved", r.ID)
-		if err := errors.Join(s.forgetWitness(replicaMember(r)), os.RemoveAll(aside)); err != nil {
+		if err := errors.Join(s.forgetWitness(r.Process()), os.RemoveAll(aside)); err != nil {
 			return err
 		}
 		if err := os.Rename(s.dir.dataDir(r.ID), aside); err != nil {
@@ -59,9 +60,9 @@ func (d dir) deleteLeavers() error {
 	return nil
 }
 
-func (s *site) forgetWitness(m member) error {
-	id := wal.Identity{Cluster: s.cluster.ID, Shard: m.shard.Name, Replica: s.cluster.Replica(m.id).RaftID}
-	return wal.RemoveMachineWitness(id, s.dir.dataDir(m.id))
+func (s *site) forgetWitness(m topology.Process) error {
+	id := wal.Identity{Cluster: s.cluster.ID, Shard: m.Shard.Name, Replica: s.cluster.Replica(m.ID).RaftID}
+	return wal.RemoveMachineWitness(id, s.dir.dataDir(m.ID))
 }
 
 // Release frees the shared memory that a stopped cluster's directory has on
@@ -73,8 +74,8 @@ func Release(path string) error {
 		return err
 	}
 	err = disk.RemovePace(s.dir.path("run"), s.dir.path("data"))
-	for _, m := range s.members() {
-		if m.kind == Replica {
+	for _, m := range s.processes() {
+		if m.Kind == topology.ReplicaKind {
 			err = errors.Join(err, s.forgetWitness(m))
 		}
 	}

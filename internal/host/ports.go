@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+
+	"keyspace/internal/topology"
 )
 
 // localPorts is the size of the range that a cluster on loopback may use.
@@ -44,18 +46,18 @@ func checkFree(address string) error {
 }
 
 func (s *site) checkPortsFree() error {
-	for _, m := range s.members() {
-		addresses := []string{m.admin}
-		if m.kind == Replica {
-			addresses = append(addresses, s.cluster.Replica(m.id).Address)
+	for _, m := range s.processes() {
+		addresses := []string{m.AdminAddress}
+		if m.Kind == topology.ReplicaKind {
+			addresses = append(addresses, s.cluster.Replica(m.ID).Address)
 		} else {
-			for _, port := range s.cluster.Router(m.id).Ports {
+			for _, port := range s.cluster.Router(m.ID).Ports {
 				addresses = append(addresses, port.Address)
 			}
 		}
 		for _, address := range addresses {
 			if err := checkFree(address); err != nil {
-				return fmt.Errorf("%s cannot have its port: %w", m.id, err)
+				return fmt.Errorf("%s cannot have its port: %w", m.ID, err)
 			}
 		}
 	}

@@ -12,7 +12,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"keyspace/internal/adminserver"
+	"keyspace/internal/gctune"
 	"keyspace/internal/replica"
+	"keyspace/internal/share"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 )
@@ -32,8 +35,8 @@ type Process struct {
 
 // RunProcess turns the calling process into the one with that ID in a
 // machine's directory, takes its share of the machine, and calls run.
-func RunProcess(ctx context.Context, path string, kind Kind, id string, run func(context.Context, Process) error) error {
-	s, m, err := findMember(path, kind, id)
+func RunProcess(ctx context.Context, path string, kind topology.Kind, id string, run func(context.Context, Process) error) error {
+	s, m, err := findProcess(path, kind, id)
 	if err != nil {
 		return err
 	}
@@ -45,7 +48,7 @@ func RunProcess(ctx context.Context, path string, kind Kind, id string, run func
 	logFile := newLogFile(s.dir.path("logs", id+".log"))
 	defer logFile.Close()
 	log := slog.New(slog.NewTextHandler(logFile, nil))
-	if err = s.runMember(ctx, m, log, run); err != nil {
+	if err = s.runProcess(ctx, m, log, run); err != nil {
 		log.Error("stopped", "error", err)
 		return err
 	}
@@ -53,25 +56,25 @@ func RunProcess(ctx context.Context, path string, kind Kind, id string, run func
 	return nil
 }
 
-func findMember(path string, kind Kind, id string) (*site, member, error) {
+func findProcess(path string, kind topology.Kind, id string) (*site, topology.Process, error) {
 	s, err := openSite(path)
 	if err != nil {
-		return nil, member{}, err
+		return nil, topology.Process{}, err
 	}
-	here := s.members()
-	i := slices.IndexFunc(here, func(m member) bool { return m.kind == kind && m.id == id })
+	here := s.processes()
+	i := slices.IndexFunc(here, func(m topology.Process) bool { return m.Kind == kind && m.ID == id })
 	if i < 0 {
-		return nil, member{}, fmt.Errorf("no %s named %q runs from %s", kind, id, s.dir)
+		return nil, topology.Process{}, fmt.Errorf("no %s named %q runs from %s", kind, id, s.dir)
 	}
 	return s, here[i], nil
 }
 
-func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run func(context.Context, Process) error) (err error) {
-	p := Process{Cluster: s.cluster, ID: m.id, DataDir: s.dir.dataDir(m.id), RunDir: s.dir.path("run"), Log: log}
-	if err := takeCPUShare(m.class, s.members()); err != nil {
+func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Logger, run func(context.Context, Process) error) (err error) {
+	p := Process{Cluster: s.cluster, ID: m.ID, DataDir: s.dir.dataDir(m.ID), RunDir: s.dir.path("run"), Log: log}
+	if err := share.TakeCPU(m.Class, s.processes()); err != nil {
 		log.Warn("the CPU priority could not be set", "error", err)
 	}
-	tuneCollector(m)
+	gctune.Start(m.Kind == topology.ReplicaKind && m.Class != topology.Critical)
 	follower, err := newFollower(s, m, log)
 	if err != nil {
 		return err
@@ -80,18 +83,18 @@ func (s *site) runMember(ctx context.Context, m member, log *slog.Logger, run fu
 	_, _ = follower.refresh() // run reports a failure
 	debug.FreeOSMemory()      // reading a large cluster file leaves more garbage than an idle process makes in an hour
 	go follower.run(ctx)
-	if p.Trust, err = trust.Open(m.machine.TLS); err != nil {
+	if p.Trust, err = trust.Open(m.Machine.TLS); err != nil {
 		return err
 	}
 	go p.Trust.Watch(ctx, log)
-	p.addCommonRoutes(s.dir)
-	p.Admin.Handle("GET /process", answer(func(*http.Request) (any, error) { return follower.report() }))
-	server, err := serveAdmin(m.admin, p.Admin, p.Trust, log)
+	p.Admin, p.Metrics = adminserver.CommonRoutes(p.Trust, s.dir.lastBackup)
+	p.Admin.Handle("GET /process", adminserver.Answer(func(*http.Request) (any, error) { return follower.report() }))
+	server, err := adminserver.Serve(m.AdminAddress, p.Admin, p.Trust, log)
 	if err != nil {
 		return err
 	}
 	defer server.Close()
-	log.Info("starting", "id", m.id, "pid", os.Getpid(), "class", m.class)
+	log.Info("starting", "id", m.ID, "pid", os.Getpid(), "class", m.Class)
 	if err := run(ctx, p); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err
 	}

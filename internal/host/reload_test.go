@@ -5,10 +5,14 @@ import (
 	"testing"
 
 	"keyspace/internal/admission"
+	"keyspace/internal/topology"
 )
 
 func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
-	applied := parse(t, "admission: {rules: [{prefix: /secret/, deny: true}]}")
+	applied, err := topology.Parse([]byte("admission: {rules: [{prefix: /secret/, deny: true}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
 	l := &Local{log: slog.New(slog.DiscardHandler), cancel: func() {}, site: site{dir: dir(t.TempDir()), cluster: applied}}
 	var none admission.Config
 	if err := l.takeAdmissionRules(none, none); err == nil || l.cluster != applied {

@@ -243,7 +243,7 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder) (err e
 		return err
 	}
 	if before != nil {
-		l.stopInOrder(before.members()) // those that outlived their supervisor
+		l.stopInOrder(before.processes()) // those that outlived their supervisor
 	}
 	if err := l.checkPortsFree(); err != nil {
 		return err

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"keyspace/internal/topology"
 )
 
 const (
@@ -61,7 +63,7 @@ func (l *Local) Stop() {
 	defer l.mu.Unlock()
 	if l.cancel != nil {
 		l.cancel()
-		l.stopInOrder(l.members())
+		l.stopInOrder(l.processes())
 	}
 	for _, closer := range slices.Backward(l.held) {
 		_ = closer.Close() // a lock or a listener: nothing to lose
@@ -90,17 +92,17 @@ func (l *Local) supervise() error {
 
 // startMissing gives every process of the site a worker.
 func (l *Local) startMissing() {
-	for _, m := range l.members() {
-		if l.workers[m.id] == nil {
+	for _, m := range l.processes() {
+		if l.workers[m.ID] == nil {
 			ctx, cancel := context.WithCancel(context.Background())
 			w := &worker{cancel: cancel, done: make(chan struct{})}
-			l.workers[m.id] = w
+			l.workers[m.ID] = w
 			go l.keepRunning(ctx, w, m)
 		}
 	}
 }
 
-func (l *Local) keepRunning(ctx context.Context, w *worker, m member) {
+func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) {
 	defer close(w.done)
 	// Linux ties a child's parent-death signal to the thread that started it.
 	runtime.LockOSThread()
@@ -117,8 +119,8 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m member) {
 		} else {
 			delay = shortestRestart
 		}
-		l.log.Warn("process ended", "id", m.id, "cause", err, "said", l.dir.lastWords(m.id))
-		for waiting := true; waiting; waiting = l.dir.pid(m.id) != 0 { // a copy may have been started by hand
+		l.log.Warn("process ended", "id", m.ID, "cause", err, "said", l.dir.lastWords(m.ID))
+		for waiting := true; waiting; waiting = l.dir.pid(m.ID) != 0 { // a copy may have been started by hand
 			if !l.restart || !sleep(ctx, delay) {
 				return
 			}
@@ -126,8 +128,8 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m member) {
 	}
 }
 
-func (l *Local) runOnce(w *worker, m member) error {
-	stderr, err := l.dir.openStderr(m.id)
+func (l *Local) runOnce(w *worker, m topology.Process) error {
+	stderr, err := l.dir.openStderr(m.ID)
 	if err != nil {
 		return err
 	}
@@ -168,18 +170,18 @@ func (d dir) lastWords(id string) string {
 
 // stopInOrder ends processes and their workers: routers first, so that the
 // requests which they have accepted can finish.
-func (l *Local) stopInOrder(members []member) {
+func (l *Local) stopInOrder(members []topology.Process) {
 	for _, m := range members {
-		if w := l.workers[m.id]; w != nil {
+		if w := l.workers[m.ID]; w != nil {
 			w.cancel()
 		}
 	}
-	for _, kind := range []Kind{Router, Replica} {
+	for _, kind := range []topology.Kind{topology.RouterKind, topology.ReplicaKind} {
 		var stopping sync.WaitGroup
 		for _, m := range members {
-			if w := l.workers[m.id]; m.kind == kind {
-				delete(l.workers, m.id)
-				stopping.Go(func() { l.stopProcess(m.id, w) })
+			if w := l.workers[m.ID]; m.Kind == kind {
+				delete(l.workers, m.ID)
+				stopping.Go(func() { l.stopProcess(m.ID, w) })
 			}
 		}
 		stopping.Wait()

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"keyspace/internal/adminserver"
 	"keyspace/internal/disk"
 )
 
@@ -57,7 +58,7 @@ func (l *Local) ServeProbes(listener net.Listener) {
 		}
 		_, _ = io.WriteString(w, "ok\n")
 	})
-	server := &http.Server{Handler: refuseOtherNames(listener.Addr().String(), mux), ReadHeaderTimeout: probeTime, IdleTimeout: time.Minute}
+	server := &http.Server{Handler: adminserver.RefuseOtherNames(listener.Addr().String(), mux), ReadHeaderTimeout: probeTime, IdleTimeout: time.Minute}
 	_ = server.Serve(listener) // it has been closed
 }
 
@@ -73,13 +74,13 @@ func (d dir) checkReady(ctx context.Context) error {
 	defer client.Close()
 	ctx, cancel := context.WithTimeout(ctx, probeTime)
 	defer cancel()
-	members := s.members()
+	members := s.processes()
 	problems := make([]error, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			if err := client.Get(ctx, m.admin, "/readyz", nil); err != nil {
-				problems[i] = fmt.Errorf("%s: %w", m.id, err)
+			if err := client.Get(ctx, m.AdminAddress, "/readyz", nil); err != nil {
+				problems[i] = fmt.Errorf("%s: %w", m.ID, err)
 			}
 		})
 	}

@@ -7,14 +7,14 @@ import (
 	"io"
 	"strings"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
 // Check compares the hashes of each shard's replicas at one revision. It fails
 // if any replica differs, or could not be hashed.
-func Check(ctx context.Context, client *host.Client, shards []*topology.Shard, progress io.Writer) error {
+func Check(ctx context.Context, client *adminapi.Client, shards []*topology.Shard, progress io.Writer) error {
 	var problems []error
 	for _, shard := range shards {
 		if err := checkShard(ctx, client, shard, progress); err != nil {
@@ -24,7 +24,7 @@ func Check(ctx context.Context, client *host.Client, shards []*topology.Shard, p
 	return errors.Join(problems...)
 }
 
-func checkShard(ctx context.Context, client *host.Client, shard *topology.Shard, progress io.Writer) error {
+func checkShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, progress io.Writer) error {
 	leader, _, err := AwaitLeader(ctx, client, shard)
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
@@ -22,7 +22,7 @@ const (
 )
 
 // survey returns each replica's status, or nil for one that does not answer.
-func survey(ctx context.Context, client *host.Client, shard *topology.Shard) []*replica.Status {
+func survey(ctx context.Context, client *adminapi.Client, shard *topology.Shard) []*replica.Status {
 	ctx, cancel := context.WithTimeout(ctx, askWithin)
 	defer cancel()
 	statuses := make([]*replica.Status, len(shard.Replicas))
@@ -40,7 +40,7 @@ func survey(ctx context.Context, client *host.Client, shard *topology.Shard) []*
 }
 
 // AwaitLeader waits briefly for a shard to have a healthy leader, and returns it with its status.
-func AwaitLeader(ctx context.Context, client *host.Client, shard *topology.Shard) (*topology.Replica, *replica.Status, error) {
+func AwaitLeader(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (*topology.Replica, *replica.Status, error) {
 	for deadline := time.Now().Add(leaderWithin); time.Now().Before(deadline); time.Sleep(pollEvery) {
 		statuses, leader := survey(ctx, client, shard), -1
 		for i, s := range statuses {
@@ -59,7 +59,7 @@ func AwaitLeader(ctx context.Context, client *host.Client, shard *topology.Shard
 }
 
 // AcknowledgedIndex returns a shard's leader, and a place in its log that covers every write acknowledged so far.
-func AcknowledgedIndex(ctx context.Context, client *host.Client, shard *topology.Shard) (leader *topology.Replica, mark replica.Mark, err error) {
+func AcknowledgedIndex(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (leader *topology.Replica, mark replica.Mark, err error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*leaderWithin)
 	defer cancel()
 	for ; ; time.Sleep(pollEvery) {
@@ -75,7 +75,7 @@ func AcknowledgedIndex(ctx context.Context, client *host.Client, shard *topology
 }
 
 // MoveLeader makes a replica the leader of its shard.
-func MoveLeader(ctx context.Context, client *host.Client, to *topology.Replica, progress io.Writer) error {
+func MoveLeader(ctx context.Context, client *adminapi.Client, to *topology.Replica, progress io.Writer) error {
 	leader, _, err := AwaitLeader(ctx, client, to.Shard)
 	if err != nil {
 		return err

@@ -8,8 +8,8 @@ import (
 	"slices"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/consensus"
-	"keyspace/internal/host"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
@@ -20,7 +20,7 @@ const settleFor = 2 * time.Second
 // Recover restarts a shard that is down from the most current log among the
 // replicas that answer, or from the log of the one that from names. Writes that only the
 // others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
-func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
+func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	var statuses []*replica.Status
 	for began := time.Now(); time.Since(began) < settleFor; time.Sleep(pollEvery) {
@@ -89,7 +89,7 @@ func Recover(ctx context.Context, client *host.Client, shard *topology.Shard, fr
 }
 
 // regrow makes voters of the replicas that joined after the chosen log ends.
-func regrow(ctx context.Context, client *host.Client, shard *topology.Shard, say func(string, ...any)) error {
+func regrow(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {
 	for deadline := time.Now().Add(leaderWithin); ; time.Sleep(pollEvery) {
 		leader, _, err := AwaitLeader(ctx, client, shard)
 		if err != nil {

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 )
 
@@ -19,7 +19,7 @@ func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
 	if err := os.WriteFile(file, []byte("shards: [default]"), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	client, err := host.OpenFile(file, "", "")
+	client, err := adminapi.OpenFile(file, "", "")
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"time"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
@@ -17,7 +17,7 @@ import (
 //
 // An ordering group that loses part of its log may have given out revisions that it no longer knows of, and that only some
 // of a stripe's replicas have used. So it can go on only if every stripe also starts again from one replica's log.
-func RecoverStriped(ctx context.Context, client *host.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
+func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
 	if from != "" {
 		return fmt.Errorf("%s is striped: with --from, name one stripe, such as %s", shard.Name, shard.Stripes[0].Name)
 	}
@@ -52,7 +52,7 @@ func RecoverStriped(ctx context.Context, client *host.Client, shard *topology.Sh
 }
 
 // awaitsOrder reports whether a stripe has been recovered since it last heard from its ordering group.
-func awaitsOrder(ctx context.Context, client *host.Client, stripe *topology.Shard) bool {
+func awaitsOrder(ctx context.Context, client *adminapi.Client, stripe *topology.Shard) bool {
 	return slices.ContainsFunc(survey(ctx, client, stripe), func(s *replica.Status) bool {
 		return s != nil && s.Role == replica.RoleLeader && s.AwaitsOrder
 	})

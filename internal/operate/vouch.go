@@ -7,14 +7,14 @@ import (
 	"io"
 	"slices"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
 // Vouch tells a machine's replicas, on the operator's word, that their disks are as they left
 // them, so that they vote again without proof. It passes over those whose shard can prove them.
-func Vouch(ctx context.Context, client *host.Client, machine *topology.Machine, progress io.Writer) error {
+func Vouch(ctx context.Context, client *adminapi.Client, machine *topology.Machine, progress io.Writer) error {
 	var failures []error
 	vouched := 0
 	for _, shard := range client.Cluster.Shards {

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/host"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
@@ -25,7 +26,7 @@ type ApplyOptions struct {
 // Apply changes the running cluster until it is target. Before a machine gets a
 // new generation, and so before anything changes, it calls stamp to save target
 // with that generation: a file with an older one is refused.
-func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, o ApplyOptions, stamp func(generation int) error, out io.Writer) error {
+func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluster, o ApplyOptions, stamp func(generation int) error, out io.Writer) error {
 	s, err := begin(ctx, client, out)
 	if err != nil {
 		return err
@@ -54,7 +55,7 @@ func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, o
 	if err := s.spread(ctx, target, stamp); err != nil {
 		return err
 	}
-	if err := s.restartWhere(ctx, func(r host.ProcessReport) bool { return r.OldSettings }); err != nil {
+	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }); err != nil {
 		return err
 	}
 	for _, shard := range s.cluster.Shards {
@@ -71,15 +72,15 @@ func Apply(ctx context.Context, client *host.Client, target *topology.Cluster, o
 
 // review says what a change will do, and refuses one that would cause an outage.
 func (s *session) review(ctx context.Context, target *topology.Cluster, force bool) error {
-	for _, p := range processesOf(target) {
-		old := s.cluster.MachineOf(p.id)
+	for _, p := range target.Processes() {
+		old := s.cluster.MachineOf(p.ID)
 		switch {
 		case old == nil:
-			s.say("%s will start on %s", p.id, p.machine.Name)
-		case old.Name != p.machine.Name:
-			s.say("%s will go from %s to %s", p.id, old.Name, p.machine.Name)
-		case host.NeedsRestart(s.cluster, target, p.id):
-			s.say("%s will restart", p.id)
+			s.say("%s will start on %s", p.ID, p.Machine.Name)
+		case old.Name != p.Machine.Name:
+			s.say("%s will go from %s to %s", p.ID, old.Name, p.Machine.Name)
+		case host.NeedsRestart(s.cluster, target, p.ID):
+			s.say("%s will restart", p.ID)
 		}
 	}
 	for _, r := range s.cluster.Routers {
@@ -189,7 +190,7 @@ func (s *session) move(ctx context.Context, target *topology.Cluster, pending []
 
 // chooseMoves picks every pending replica that does not vote, since nothing is
 // lost with those, or else one that does. All the rest must vote, and be a majority.
-func chooseMoves(shard host.ShardStatus, pending []*topology.Replica) (moving []*topology.Replica, err error) {
+func chooseMoves(shard adminapi.ShardStatus, pending []*topology.Replica) (moving []*topology.Replica, err error) {
 	for _, status := range shard.Replicas {
 		i := slices.IndexFunc(pending, func(r *topology.Replica) bool { return r.ID == status.ID })
 		switch {
@@ -208,7 +209,7 @@ func chooseMoves(shard host.ShardStatus, pending []*topology.Replica) (moving []
 	}
 	// A replica can take only a machine that no other of its shard is still on.
 	for _, r := range pending {
-		if !slices.ContainsFunc(shard.Replicas, func(status host.ReplicaStatus) bool { return status.Machine == r.Machine.Name }) {
+		if !slices.ContainsFunc(shard.Replicas, func(status adminapi.ReplicaStatus) bool { return status.Machine == r.Machine.Name }) {
 			return []*topology.Replica{r}, nil
 		}
 	}
@@ -233,7 +234,7 @@ func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 	// A replica that was placed a moment ago may not be listening yet.
 	err := s.await(ctx, safePatience, func() error {
 		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
-			if r.Role == host.RoleDown && s.running[r.Machine] != nil {
+			if r.Role == adminapi.RoleDown && s.running[r.Machine] != nil {
 				return fmt.Errorf("%s is down: %s", r.ID, r.Problem)
 			}
 		}

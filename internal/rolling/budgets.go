@@ -9,15 +9,15 @@ import (
 
 	"github.com/dustin/go-humanize"
 
-	"keyspace/internal/host"
+	"keyspace/internal/share"
 	"keyspace/internal/topology"
 )
 
 // sizes takes a machine that has not said its size to be like the first that has, or else like this one.
-func (s *session) sizes() (host.Sizes, error) {
-	sizes, err := host.LikeThisMachine()
+func (s *session) sizes() (share.Sizes, error) {
+	sizes, err := share.LikeThisMachine()
 	for _, name := range slices.Backward(slices.Sorted(maps.Keys(s.running))) {
-		if size := s.supervisors[name].Size; size != (host.Size{}) {
+		if size := s.supervisors[name].Size; size != (share.Size{}) {
 			sizes[name], sizes[""] = size, size
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"strings"
 	"time"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 )
 
@@ -144,12 +144,12 @@ func (s *service) reachedByName(ctx context.Context, l listener) bool {
 }
 
 // connections has an entry for each listener whose machine has answered.
-func (s *session) connections(ctx context.Context, listeners []listener) host.Connections {
-	all, asked := host.Connections{}, map[string]host.Connections{}
+func (s *session) connections(ctx context.Context, listeners []listener) adminapi.Connections {
+	all, asked := adminapi.Connections{}, map[string]adminapi.Connections{}
 	for _, l := range listeners {
 		name := l.Machine.Name
 		if _, done := asked[name]; !done && s.running[name] != nil {
-			var open host.Connections
+			var open adminapi.Connections
 			_ = s.ask(ctx, s.supervisor(name), "/connections", &open) // nil if it does not say
 			asked[name] = open
 		}

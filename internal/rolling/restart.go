@@ -9,7 +9,7 @@ import (
 	"slices"
 	"time"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
@@ -26,7 +26,7 @@ type RestartOptions struct {
 
 // Restart restarts, one at a time, every process whose program file or settings
 // have changed since it started, or all of them. It stops at the first that does not come back.
-func Restart(ctx context.Context, client *host.Client, o RestartOptions, out io.Writer) error {
+func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out io.Writer) error {
 	s, err := begin(ctx, client, out)
 	if err != nil {
 		return err
@@ -39,7 +39,7 @@ func Restart(ctx context.Context, client *host.Client, o RestartOptions, out io.
 	if err := prepare(ctx); err != nil {
 		return err
 	}
-	if err := s.restartWhere(ctx, func(r host.ProcessReport) bool { return o.All || r.OldProgram || r.OldSettings }); err != nil {
+	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return o.All || r.OldProgram || r.OldSettings }); err != nil {
 		return err
 	}
 	for _, m := range s.cluster.Machines {
@@ -54,7 +54,7 @@ func Restart(ctx context.Context, client *host.Client, o RestartOptions, out io.
 }
 
 // restartWhere goes from bulk to critical, so that a bad build shows where it costs least.
-func (s *session) restartWhere(ctx context.Context, due func(host.ProcessReport) bool) error {
+func (s *session) restartWhere(ctx context.Context, due func(adminapi.ProcessReport) bool) error {
 	shards := slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(b.Class, a.Class) })
 	for _, shard := range shards {
 		if err := s.restartShard(ctx, shard, due); err != nil {
@@ -64,7 +64,7 @@ func (s *session) restartWhere(ctx context.Context, due func(host.ProcessReport)
 	return s.restartRoutersWhere(ctx, due)
 }
 
-func (s *session) restartRoutersWhere(ctx context.Context, due func(host.ProcessReport) bool) error {
+func (s *session) restartRoutersWhere(ctx context.Context, due func(adminapi.ProcessReport) bool) error {
 	routers := slices.SortedStableFunc(slices.Values(s.cluster.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
 	var previous *topology.Router
 	for _, r := range routers {
@@ -87,13 +87,13 @@ func (s *session) restartRoutersWhere(ctx context.Context, due func(host.Process
 }
 
 // restartShard leaves the leader to the end, so that leadership moves once.
-func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due func(host.ProcessReport) bool) error {
+func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due func(adminapi.ProcessReport) bool) error {
 	var order, leader []*topology.Replica
 	for i, status := range s.client.DescribeShard(ctx, shard).Replicas {
 		switch status.Role {
 		case replica.RoleLeader:
 			leader = append(leader, shard.Replicas[i])
-		case host.RoleDown:
+		case adminapi.RoleDown:
 			s.say("%s is down, and was left out", status.ID)
 		default:
 			order = append(order, shard.Replicas[i])
@@ -122,7 +122,7 @@ func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due f
 
 // checkSpare passes if a majority of members votes without the one with that ID.
 // The members are those that it knows, since the file may list some that have yet to join.
-func checkSpare(shard host.ShardStatus, id string, members map[string]string) error {
+func checkSpare(shard adminapi.ShardStatus, id string, members map[string]string) error {
 	voting, trouble := 0, errors.New("it has no peers")
 	for _, r := range shard.Replicas {
 		switch {

@@ -6,16 +6,16 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 )
 
 // shardOf makes a shard whose replicas are named 1, 2, ... on machines m1, m2, ...
-func shardOf(roles string) host.ShardStatus {
-	var shard host.ShardStatus
+func shardOf(roles string) adminapi.ShardStatus {
+	var shard adminapi.ShardStatus
 	voting := 0
 	for i, role := range strings.Fields(roles) {
-		r := host.ReplicaStatus{Role: role, ProcessStatus: host.ProcessStatus{ID: fmt.Sprint(i + 1), Machine: fmt.Sprint("m", i+1)}}
+		r := adminapi.ReplicaStatus{Role: role, ProcessStatus: adminapi.ProcessStatus{ID: fmt.Sprint(i + 1), Machine: fmt.Sprint("m", i+1)}}
 		shard.Replicas = append(shard.Replicas, r)
 		if r.Voting() {
 			voting++

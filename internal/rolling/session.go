@@ -19,8 +19,8 @@ import (
 	"slices"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/build"
-	"keyspace/internal/host"
 	"keyspace/internal/topology"
 )
 
@@ -42,20 +42,20 @@ const (
 
 // A session is one command's hold on the cluster.
 type session struct {
-	client *host.Client
+	client *adminapi.Client
 	out    io.Writer
 	lock   io.Closer
 	// cluster is the newest file, and running has the one that each supervisor that answered runs.
 	cluster *topology.Cluster
 	running map[string]*topology.Cluster
 	// supervisors has what else each of those said.
-	supervisors map[string]host.ClusterFile
+	supervisors map[string]adminapi.ClusterFile
 	installed   build.Info // as the last census found
 }
 
 // begin takes the cluster's lock and finds out what is running.
-func begin(ctx context.Context, client *host.Client, out io.Writer) (*session, error) {
-	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}, supervisors: map[string]host.ClusterFile{}}
+func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*session, error) {
+	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}, supervisors: map[string]adminapi.ClusterFile{}}
 	if err := s.survey(ctx, client.Cluster.Machines); err != nil {
 		return nil, err
 	}

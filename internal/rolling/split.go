@@ -9,7 +9,7 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/split"
 	"keyspace/internal/topology"
 )
@@ -18,7 +18,7 @@ import (
 // restarts the routers so that they know it, copies, and hands the keys over,
 // which routers follow at once. Then it restarts them again, which ends whatever
 // they had sent by the old map, and deletes the old copy.
-func Split(ctx context.Context, client *host.Client, n topology.NewShard, out io.Writer) error {
+func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, out io.Writer) error {
 	s, err := begin(ctx, client, out)
 	if err != nil {
 		return err
@@ -130,7 +130,7 @@ func (s *session) announceHandover(ctx context.Context) error {
 // restartRoutersOf returns once each router that serves the shard has started from the present file.
 func (s *session) restartRoutersOf(ctx context.Context, shard *topology.Shard) error {
 	shard = s.cluster.Shard(shard.Name)
-	return s.restartRoutersWhere(ctx, func(report host.ProcessReport) bool {
+	return s.restartRoutersWhere(ctx, func(report adminapi.ProcessReport) bool {
 		r := s.cluster.Router(report.ID)
 		return r != nil && report.OldSettings && slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Serves(shard) })
 	})

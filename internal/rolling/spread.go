@@ -9,14 +9,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/topology"
 )
 
 // survey asks each machine for its file, and takes the newest for the cluster's.
 // Among equals the commonest wins, since a new machine starts from the operator's file.
 func (s *session) survey(ctx context.Context, machines []*topology.Machine) error {
-	files, errs := make([]host.ClusterFile, len(machines)), make([]error, len(machines))
+	files, errs := make([]adminapi.ClusterFile, len(machines)), make([]error, len(machines))
 	var asking sync.WaitGroup
 	for i, m := range machines {
 		asking.Go(func() { errs[i] = s.ask(ctx, m.AdminAddress, "/cluster", &files[i]) })
@@ -127,7 +127,7 @@ func (s *session) push(ctx context.Context, machines []string) error {
 		return err
 	}
 	err = s.onEach(machines, func(address string) error {
-		return s.tell(ctx, address, "/cluster", host.ClusterFile{Text: string(text)})
+		return s.tell(ctx, address, "/cluster", adminapi.ClusterFile{Text: string(text)})
 	})
 	for _, name := range machines {
 		s.running[name] = s.cluster

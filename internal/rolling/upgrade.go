@@ -13,20 +13,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/build"
-	"keyspace/internal/host"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
 
 // A process is a replica or a router, and what it has said of itself.
 type process struct {
-	id      string
-	machine *topology.Machine
-	admin   string
-	shard   *topology.Shard // nil for a router
-	class   topology.Class  // for a router, that of the most important shard that it serves
-	report  host.ProcessReport
+	topology.Process // but a router has the Class of the most important shard that it serves
+	report           adminapi.ProcessReport
 }
 
 // A census is the processes that answer, on machines whose supervisors do.
@@ -39,19 +35,19 @@ type census struct {
 func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
-	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return s.running[p.machine.Name] == nil })
+	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return s.running[p.Machine.Name] == nil })
 	for _, p := range all {
 		asking.Go(func() error {
-			p.report, _ = s.client.Report(ctx, p.id, p.admin) // one that is down will start from what is installed
+			p.report, _ = s.client.Report(ctx, p.ID, p.AdminAddress) // one that is down will start from what is installed
 			return nil
 		})
 	}
 	_ = asking.Wait()
-	c.processes = slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.id })
+	c.processes = slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.ID })
 
 	installed := map[string]build.Info{}
 	for _, p := range c.processes {
-		switch name, r := p.machine.Name, p.report; {
+		switch name, r := p.Machine.Name, p.report; {
 		case r.BadProgram != "":
 			return c, fmt.Errorf("nothing was stopped, since on %s %s", name, r.BadProgram)
 		case r.Build.Protocol > 0:
@@ -74,19 +70,16 @@ func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 }
 
 func processesOf(c *topology.Cluster) (all []*process) {
-	for _, shard := range c.Shards {
-		for _, r := range shard.Replicas {
-			all = append(all, &process{id: r.ID, machine: r.Machine, admin: r.AdminAddress, shard: shard, class: shard.Class})
-		}
-	}
-	for _, r := range c.Routers {
-		class := topology.Bulk
-		for _, shard := range c.Shards {
-			if byImportance(shard.Class, class) < 0 && slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Serves(shard) }) {
-				class = shard.Class
+	for _, p := range c.Processes() {
+		if r := c.Router(p.ID); r != nil {
+			p.Class = topology.Bulk
+			for _, shard := range c.Shards {
+				if byImportance(shard.Class, p.Class) < 0 && slices.ContainsFunc(r.Ports, func(port topology.Port) bool { return port.Serves(shard) }) {
+					p.Class = shard.Class
+				}
 			}
 		}
-		all = append(all, &process{id: r.ID, machine: r.Machine, admin: r.AdminAddress, class: class})
+		all = append(all, &process{Process: p})
 	}
 	return all
 }
@@ -96,7 +89,7 @@ func (c census) behind() ([]*process, error) {
 	behind := slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.report.Build.Protocol == c.installed.Protocol })
 	if i := slices.IndexFunc(behind, func(p *process) bool { return p.report.Build.Protocol > c.installed.Protocol }); i >= 0 {
 		return nil, fmt.Errorf("nothing was stopped, since %s runs %s, and %s is installed, which may not read its data: put the newer program back",
-			behind[i].id, behind[i].report.Build.Name(), c.installed.Name())
+			behind[i].ID, behind[i].report.Build.Name(), c.installed.Name())
 	}
 	return behind, nil
 }
@@ -127,7 +120,7 @@ func (s *session) restartTogether(ctx context.Context) error {
 		return err
 	}
 	for _, shard := range s.cluster.Shards {
-		if up := len(slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.shard != shard })); up <= len(shard.Replicas)/2 {
+		if up := len(slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.Shard != shard })); up <= len(shard.Replicas)/2 {
 			return fmt.Errorf("nothing was stopped, since only %d of the %d replicas of %s can be restarted: start the others' machines", up, len(shard.Replicas), shard.Name)
 		}
 	}
@@ -143,7 +136,7 @@ func (s *session) restartTogether(ctx context.Context) error {
 		// Routers go first, while their shards can still answer the calls in progress.
 		for _, routers := range []bool{true, false} {
 			failures = errors.Join(failures, s.restartAtOnce(steady, slices.DeleteFunc(slices.Clone(behind), func(p *process) bool {
-				return p.class != class || (p.shard == nil) != routers
+				return p.Class != class || (p.Shard == nil) != routers
 			})))
 		}
 	}
@@ -155,27 +148,27 @@ func (s *session) restartTogether(ctx context.Context) error {
 
 // tryOnOne restarts a follower that its shard can spare, to see that the new program reads the data. It returns the other processes.
 func (s *session) tryOnOne(ctx context.Context, all []*process, want build.Info) ([]*process, error) {
-	for _, p := range slices.SortedStableFunc(slices.Values(all), func(a, b *process) int { return byImportance(b.class, a.class) }) {
-		if p.shard == nil || len(p.shard.Replicas) == 1 {
+	for _, p := range slices.SortedStableFunc(slices.Values(all), func(a, b *process) int { return byImportance(b.Class, a.Class) }) {
+		if p.Shard == nil || len(p.Shard.Replicas) == 1 {
 			continue
 		}
-		shard := s.client.DescribeShard(ctx, p.shard)
-		own := func(r host.ReplicaStatus) bool { return r.ID == p.id && r.Role == replica.RoleFollower }
-		if !slices.ContainsFunc(shard.Replicas, own) || checkSpare(shard, p.id, p.report.Peers) != nil {
+		shard := s.client.DescribeShard(ctx, p.Shard)
+		own := func(r adminapi.ReplicaStatus) bool { return r.ID == p.ID && r.Role == replica.RoleFollower }
+		if !slices.ContainsFunc(shard.Replicas, own) || checkSpare(shard, p.ID, p.report.Peers) != nil {
 			continue
 		}
-		if err := s.restart(ctx, p.id, p.machine, p.admin, "/status"); err != nil {
+		if err := s.restart(ctx, p.ID, p.Machine, p.AdminAddress, "/status"); err != nil {
 			return nil, err
 		}
 		err := s.await(ctx, logPatience, func() error {
 			var status replica.Status
-			if err := s.ask(ctx, p.admin, "/status", &status); err != nil || status.LogClosed {
+			if err := s.ask(ctx, p.AdminAddress, "/status", &status); err != nil || status.LogClosed {
 				return cmp.Or(err, errors.New(status.Waiting))
 			}
 			return s.checkRuns(ctx, p, want)
 		})
 		if err != nil {
-			return nil, fmt.Errorf("%s does not work with the new program, and nothing else was touched: %w", p.id, err)
+			return nil, fmt.Errorf("%s does not work with the new program, and nothing else was touched: %w", p.ID, err)
 		}
 		return slices.DeleteFunc(all, func(other *process) bool { return other == p }), nil
 	}
@@ -183,9 +176,9 @@ func (s *session) tryOnOne(ctx context.Context, all []*process, want build.Info)
 }
 
 func (s *session) checkRuns(ctx context.Context, p *process, want build.Info) error {
-	report, err := s.client.Report(ctx, p.id, p.admin)
+	report, err := s.client.Report(ctx, p.ID, p.AdminAddress)
 	if err == nil && report.Build.Protocol != want.Protocol {
-		return fmt.Errorf("%s has come back as %s: use the program that is installed on %s for this command", p.id, report.Build.Name(), p.machine.Name)
+		return fmt.Errorf("%s has come back as %s: use the program that is installed on %s for this command", p.ID, report.Build.Name(), p.Machine.Name)
 	}
 	return err
 }
@@ -195,11 +188,11 @@ func (s *session) restartAtOnce(ctx context.Context, processes []*process) error
 	errs := make([]error, len(processes))
 	var telling sync.WaitGroup
 	for i, p := range processes {
-		s.say("restarting %s on %s", p.id, p.machine.Name)
+		s.say("restarting %s on %s", p.ID, p.Machine.Name)
 		telling.Go(func() {
 			ctx, cancel := context.WithTimeout(ctx, queuedPatience)
 			defer cancel()
-			errs[i] = s.client.Post(ctx, s.supervisor(p.machine.Name), "/restart?id="+url.QueryEscape(p.id), nil, nil)
+			errs[i] = s.client.Post(ctx, s.supervisor(p.Machine.Name), "/restart?id="+url.QueryEscape(p.ID), nil, nil)
 		})
 	}
 	telling.Wait()
@@ -209,7 +202,7 @@ func (s *session) restartAtOnce(ctx context.Context, processes []*process) error
 func (s *session) awaitUpgraded(ctx context.Context, restarted []*process, want build.Info, began time.Time) error {
 	for _, p := range restarted {
 		if err := s.await(ctx, safePatience, func() error { return s.checkRuns(ctx, p, want) }); err != nil {
-			return fmt.Errorf("see logs/%s.stderr on %s: %w", p.id, p.machine.Name, err)
+			return fmt.Errorf("see logs/%s.stderr on %s: %w", p.ID, p.Machine.Name, err)
 		}
 	}
 	for _, shard := range slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) }) {
@@ -218,7 +211,7 @@ func (s *session) awaitUpgraded(ctx context.Context, restarted []*process, want 
 			if status.Committing {
 				return nil
 			}
-			if i := slices.IndexFunc(status.Replicas, func(r host.ReplicaStatus) bool { return !r.Voting() }); i >= 0 {
+			if i := slices.IndexFunc(status.Replicas, func(r adminapi.ReplicaStatus) bool { return !r.Voting() }); i >= 0 {
 				return fmt.Errorf("%s is %s: %s", status.Replicas[i].ID, status.Replicas[i].Role, status.Replicas[i].Problem)
 			}
 			return fmt.Errorf("%s has no leader", shard.Name)

@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"sync"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/replica"
 	"keyspace/internal/traffic"
 )
 
 // Holders returns who holds the bytes of each shard, up to so many tenants of each, according to its newest replica that answers within a second.
-func Holders(ctx context.Context, c *host.Client, tenants int) (holders []traffic.Holder) {
+func Holders(ctx context.Context, c *adminapi.Client, tenants int) (holders []traffic.Holder) {
 	ctx, cancel := context.WithTimeout(ctx, trafficTimeout)
 	defer cancel()
 	var mu sync.Mutex

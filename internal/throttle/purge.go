@@ -11,8 +11,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/admission"
-	"keyspace/internal/host"
 	"keyspace/internal/purge"
 	"keyspace/internal/shardapi"
 )
@@ -24,7 +24,7 @@ const (
 
 // PurgeEvents deletes a namespace's events, and returns how many it deleted. It
 // goes through the keys once, so an event that is written meanwhile may stay.
-func PurgeEvents(ctx context.Context, c *host.Client, namespace string, progress io.Writer) (int64, error) {
+func PurgeEvents(ctx context.Context, c *adminapi.Client, namespace string, progress io.Writer) (int64, error) {
 	if err := admission.CheckNamespace(namespace); err != nil {
 		return 0, err
 	}

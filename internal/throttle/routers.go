@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/admission"
-	"keyspace/internal/host"
 	"keyspace/internal/topology"
 	"keyspace/internal/traffic"
 )
@@ -23,7 +23,7 @@ const (
 )
 
 // Traffic returns the snapshots of the routers that answer within a second.
-func Traffic(ctx context.Context, c *host.Client) []traffic.Snapshot {
+func Traffic(ctx context.Context, c *adminapi.Client) []traffic.Snapshot {
 	ctx, cancel := context.WithTimeout(ctx, trafficTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -48,7 +48,7 @@ func Traffic(ctx context.Context, c *host.Client) []traffic.Snapshot {
 }
 
 // SetCap sets or lifts a cap on every router. If some fail, the others keep the change.
-func SetCap(ctx context.Context, c *host.Client, limit admission.Cap) error {
+func SetCap(ctx context.Context, c *adminapi.Client, limit admission.Cap) error {
 	if err := limit.Validate(); err != nil {
 		return err
 	}
@@ -66,7 +66,7 @@ func SetCap(ctx context.Context, c *host.Client, limit admission.Cap) error {
 }
 
 // askRouters calls ask for all routers at once, and returns the failures.
-func askRouters(c *host.Client, ask func(*topology.Router) error) []error {
+func askRouters(c *adminapi.Client, ask func(*topology.Router) error) []error {
 	failures := make([]error, len(c.Cluster.Routers))
 	var asking sync.WaitGroup
 	for i, r := range c.Cluster.Routers {

@@ -12,9 +12,9 @@ import (
 	"slices"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/client"
-	"keyspace/internal/host"
 )
 
 // inspect asks the store's processes for their profiles over the middle of the flood, and at its end for their status and metrics.
@@ -38,7 +38,7 @@ func (r *rig) inspect(ctx context.Context, start time.Time) error {
 
 // keepPages saves a page of each process's admin server. A process that does not give it is no reason to end the run.
 func (r *rig) keepPages(ctx context.Context, path, extension string) {
-	var processes []host.ProcessStatus
+	var processes []adminapi.ProcessStatus
 	for _, shard := range r.status.Shards {
 		for _, replica := range shard.AllReplicas() {
 			processes = append(processes, replica.ProcessStatus)

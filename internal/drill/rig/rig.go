@@ -17,10 +17,10 @@ import (
 	"slices"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/report"
-	"keyspace/internal/host"
 )
 
 // FullCores is the size of the full rig. One with fewer has as much less load, memory and link.
@@ -87,7 +87,7 @@ type rig struct {
 
 	stores, clients []*machine
 	agents          *machine
-	status          host.Status // of a Keyspace, as it was last described
+	status          adminapi.Status // of a Keyspace, as it was last described
 }
 
 func (r *rig) machines() []*machine { return slices.Concat(r.stores, r.clients, []*machine{r.agents}) }

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"keyspace/internal/host"
+	"keyspace/internal/adminapi"
 )
 
 func TestCoresAreDividedInTheRigsProportions(t *testing.T) {
@@ -52,7 +52,7 @@ func TestShardSettings(t *testing.T) {
 
 func TestAnOlderBuildsStatusCanBeReady(t *testing.T) {
 	for role, want := range map[string]bool{"follower": true, "recovering": false} {
-		var status host.Status
+		var status adminapi.Status
 		text := `{"routers": [{"up": true}], "shards": [{"healthy": true, "replicas": [{"role": "leader"}, {"role": "` + role + `"}]}]}`
 		if err := json.Unmarshal([]byte(text), &status); err != nil || ready(status) != want {
 			t.Errorf("%s: ready = %t, %v", text, ready(status), err)

@@ -14,10 +14,11 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/client"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/scenario"
-	"keyspace/internal/host"
+	"keyspace/internal/share"
 )
 
 const startLimit = 30 * time.Second
@@ -53,7 +54,7 @@ func (r *rig) hosts() []*machine {
 func (r *rig) clusterFile() string { return filepath.Join(r.dir, "cluster.yaml") }
 
 func (r *rig) writeClusterFile() error {
-	memory, err := host.MachineMemory()
+	memory, err := share.MachineMemory()
 	if err != nil {
 		return err
 	}
@@ -119,14 +120,14 @@ func (r *rig) startStore(ctx context.Context) error {
 }
 
 // ready reads only what every build's status has.
-func ready(status host.Status) bool {
-	return !slices.ContainsFunc(status.Routers, func(r host.RouterStatus) bool { return !r.Up }) &&
-		!slices.ContainsFunc(status.Shards, func(s host.ShardStatus) bool {
-			return !s.Healthy || slices.ContainsFunc(s.Replicas, func(r host.ReplicaStatus) bool { return !r.Voting() })
+func ready(status adminapi.Status) bool {
+	return !slices.ContainsFunc(status.Routers, func(r adminapi.RouterStatus) bool { return !r.Up }) &&
+		!slices.ContainsFunc(status.Shards, func(s adminapi.ShardStatus) bool {
+			return !s.Healthy || slices.ContainsFunc(s.Replicas, func(r adminapi.ReplicaStatus) bool { return !r.Voting() })
 		})
 }
 
-func (r *rig) describe(ctx context.Context) (status host.Status, err error) {
+func (r *rig) describe(ctx context.Context) (status adminapi.Status, err error) {
 	output, err := exec.CommandContext(ctx, r.Keyspace, "status", "--config", r.clusterFile(), "--json").Output()
 	if err == nil {
 		err = json.Unmarshal(output, &status)

@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
-	"keyspace/internal/host"
 )
 
 // summary is what was played, what came of it, and what each machine used during the flood.
@@ -48,7 +48,7 @@ func (r *rig) usage(m *machine, seconds record.Record) string {
 }
 
 // leaders counts a shard's leaders on a machine.
-func leaders(status host.Status, m *machine, name string) (n int) {
+func leaders(status adminapi.Status, m *machine, name string) (n int) {
 	for _, shard := range status.Shards {
 		for _, replica := range shard.Replicas {
 			if shard.Name == name && replica.Machine == m.name && replica.Role == "leader" {

@@ -11,11 +11,11 @@ import (
 	"syscall"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
-	"keyspace/internal/host"
 )
 
 // noticeWithin is how long routers may hold requests before they give a shard up for lost.
@@ -84,11 +84,11 @@ func eventHousekeeping() Scenario {
 			if err != nil {
 				return err
 			}
-			victim, ok := findReplica(status, func(r host.ReplicaStatus) bool { return strings.HasPrefix(r.ID, "events-") && r.Role == "follower" })
+			victim, ok := findReplica(status, func(r adminapi.ReplicaStatus) bool { return strings.HasPrefix(r.ID, "events-") && r.Role == "follower" })
 			if !ok || victim.DataDir == "" {
 				return errors.New("the event shard has no follower on this machine")
 			}
-			if _, ok := findReplica(status, func(r host.ReplicaStatus) bool { return strings.HasPrefix(r.ID, "events-") && !r.Voting() }); ok {
+			if _, ok := findReplica(status, func(r adminapi.ReplicaStatus) bool { return strings.HasPrefix(r.ID, "events-") && !r.Voting() }); ok {
 				return errUnsound
 			}
 			// It is frozen first, since its host starts it again at once.
@@ -102,7 +102,7 @@ func eventHousekeeping() Scenario {
 			}
 			for time.Since(s.Start) < s.Plan.FloodEnd() && err == nil {
 				status, err = s.DescribeAt(ctx, time.Since(s.Start)+time.Second)
-				if _, ok := findReplica(status, func(r host.ReplicaStatus) bool { return r.ID == victim.ID && r.Role == "follower" }); ok {
+				if _, ok := findReplica(status, func(r adminapi.ReplicaStatus) bool { return r.ID == victim.ID && r.Role == "follower" }); ok {
 					s.Recorder.Count(rebuilt, 1)
 					break
 				}
@@ -116,13 +116,13 @@ func eventHousekeeping() Scenario {
 	}
 }
 
-func findReplica(status host.Status, wanted func(host.ReplicaStatus) bool) (host.ReplicaStatus, bool) {
+func findReplica(status adminapi.Status, wanted func(adminapi.ReplicaStatus) bool) (adminapi.ReplicaStatus, bool) {
 	for _, shard := range status.Shards {
 		if i := slices.IndexFunc(shard.Replicas, wanted); i >= 0 {
 			return shard.Replicas[i], true
 		}
 	}
-	return host.ReplicaStatus{}, false
+	return adminapi.ReplicaStatus{}, false
 }
 
 // eventBudget uses Kubernetes' TTL if the flood outlasts it, and otherwise one short enough to see space free twice.
@@ -158,7 +158,7 @@ func eventBudget() Scenario {
 					pids[id] = pid
 				}
 				// Bytes includes history, which has a smaller budget of its own.
-				if _, over := findReplica(status, func(r host.ReplicaStatus) bool { return r.BudgetBytes > 0 && r.Bytes > 2*r.BudgetBytes }); over {
+				if _, over := findReplica(status, func(r adminapi.ReplicaStatus) bool { return r.BudgetBytes > 0 && r.Bytes > 2*r.BudgetBytes }); over {
 					s.Recorder.Count(overBudget, 1)
 				}
 			}
@@ -177,7 +177,7 @@ func eventBudget() Scenario {
 	}
 }
 
-func processIDs(status host.Status) map[string]int {
+func processIDs(status adminapi.Status) map[string]int {
 	pids := map[string]int{}
 	for _, shard := range status.Shards {
 		for _, r := range shard.Replicas {

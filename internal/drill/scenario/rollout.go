@@ -5,12 +5,12 @@ import (
 	"fmt"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/actor"
 	"keyspace/internal/drill/objects"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
-	"keyspace/internal/host"
 )
 
 func badRollout() Scenario {
@@ -38,7 +38,7 @@ func longRollout() Scenario {
 		About: "a bad rollout whose events live 10 s, so that they expire as fast as they arrive, and compactions and snapshots fall due",
 		Shape: func(p *plan.Plan) { p.Flood, p.FloodTTL = 90*time.Second, 10*time.Second },
 		Script: func(ctx context.Context, s *Stage) error {
-			last := map[string]host.ReplicaStatus{}
+			last := map[string]adminapi.ReplicaStatus{}
 			for at := s.Plan.Calm; at <= s.Plan.FloodEnd(); at += time.Second {
 				status, err := s.DescribeAt(ctx, at)
 				if err != nil {

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/client"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
@@ -39,9 +40,9 @@ type Process struct {
 }
 
 // DescribeAt waits for a time since the start, and describes the cluster.
-func (s *Stage) DescribeAt(ctx context.Context, at time.Duration) (host.Status, error) {
+func (s *Stage) DescribeAt(ctx context.Context, at time.Duration) (adminapi.Status, error) {
 	if !client.Sleep(ctx, time.Until(s.Start.Add(at))) {
-		return host.Status{}, ctx.Err()
+		return adminapi.Status{}, ctx.Err()
 	}
 	return host.Describe(ctx, s.Dir)
 }

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/client"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/record"
 	"keyspace/internal/drill/report"
-	"keyspace/internal/host"
 )
 
 const (
@@ -50,7 +50,7 @@ func podReplicaRebuilt() act {
 	return act{
 		name: "pod-replica-rebuilt", about: "a pod replica loses its disk", length: 50 * time.Second,
 		script: func(ctx context.Context, s *Stage, w window) error {
-			unsound := func(r host.ReplicaStatus) bool { return r.Role != "follower" && r.Role != "leader" }
+			unsound := func(r adminapi.ReplicaStatus) bool { return r.Role != "follower" && r.Role != "leader" }
 			before, err := podShardAt(ctx, s, w.from)
 			for at := w.from; err == nil && at < w.to && slices.ContainsFunc(before.Replicas, unsound); at += statusPeriod {
 				before, err = podShardAt(ctx, s, at)
@@ -58,7 +58,7 @@ func podReplicaRebuilt() act {
 			if err != nil {
 				return err
 			}
-			i := slices.IndexFunc(before.Replicas, func(r host.ReplicaStatus) bool { return r.Role == "follower" && r.PID > 0 })
+			i := slices.IndexFunc(before.Replicas, func(r adminapi.ReplicaStatus) bool { return r.Role == "follower" && r.PID > 0 })
 			if i < 0 || slices.ContainsFunc(before.Replicas, unsound) {
 				return errUnsound
 			}
@@ -107,14 +107,14 @@ func removeSlowly(ctx context.Context, dir string) error {
 	return os.RemoveAll(dir)
 }
 
-func podShardAt(ctx context.Context, s *Stage, at time.Duration) (host.ShardStatus, error) {
+func podShardAt(ctx context.Context, s *Stage, at time.Duration) (adminapi.ShardStatus, error) {
 	status, err := s.DescribeAt(ctx, at)
 	if err != nil {
-		return host.ShardStatus{}, err
+		return adminapi.ShardStatus{}, err
 	}
-	i := slices.IndexFunc(status.Shards, func(sh host.ShardStatus) bool { return sh.Name == podShard })
+	i := slices.IndexFunc(status.Shards, func(sh adminapi.ShardStatus) bool { return sh.Name == podShard })
 	if i < 0 {
-		return host.ShardStatus{}, errors.New("the cluster has no shard named " + podShard)
+		return adminapi.ShardStatus{}, errors.New("the cluster has no shard named " + podShard)
 	}
 	return status.Shards[i], nil
 }
@@ -131,7 +131,7 @@ func killAndAwait(ctx context.Context, s *Stage, victim Process, flow string) er
 		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(shard.Replicas, func(r host.ReplicaStatus) bool {
+		if slices.ContainsFunc(shard.Replicas, func(r adminapi.ReplicaStatus) bool {
 			return r.ID == victim.ID && r.PID != victim.PID && (r.Role == "follower" || r.Role == "leader") && r.Revision >= revision
 		}) {
 			s.Recorder.Flow(flow).Time(killed)
@@ -204,6 +204,6 @@ func routersAt(ctx context.Context, s *Stage, at time.Duration) (pods, others []
 	return pods, others, err
 }
 
-func servesPods(s *Stage, r host.RouterStatus) bool {
+func servesPods(s *Stage, r adminapi.RouterStatus) bool {
 	return slices.ContainsFunc(r.Endpoints, func(e string) bool { return slices.Contains(s.Plan.Endpoints[plan.Pods], e) })
 }

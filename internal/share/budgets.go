@@ -1,10 +1,11 @@
-package host
+package share
 
 import (
 	"cmp"
 	"fmt"
 	"math"
 	"slices"
+	"strings"
 
 	"github.com/dustin/go-humanize"
 
@@ -27,11 +28,6 @@ func LikeThisMachine() (Sizes, error) {
 	return Sizes{"": {memory, math.MaxInt64}}, err
 }
 
-func (sizes Sizes) of(m *topology.Machine) capacity {
-	size := cmp.Or(sizes[m.Name], sizes[""])
-	return capacity{float64(size.MemoryBytes), float64(size.DiskBytes)}
-}
-
 // Budget returns the least budget that a shard has under any of its leaders, or the sum of its stripes'.
 func (sizes Sizes) Budget(c *topology.Cluster, shard *topology.Shard) (budget int64) {
 	if len(shard.Stripes) > 0 {
@@ -40,10 +36,10 @@ func (sizes Sizes) Budget(c *topology.Cluster, shard *topology.Shard) (budget in
 		}
 		return budget
 	}
-	budget, seen := math.MaxInt64, map[capacity]bool{}
+	budget, seen := math.MaxInt64, map[Size]bool{}
 	for _, r := range shard.Replicas {
 		if size := sizes.of(r.Machine); !seen[size] {
-			seen[size], budget = true, min(budget, shardShare(c, shard, size).BudgetBytes)
+			seen[size], budget = true, min(budget, Of(c, shard, size).BudgetBytes)
 		}
 	}
 	return budget
@@ -52,24 +48,26 @@ func (sizes Sizes) Budget(c *topology.Cluster, shard *topology.Shard) (budget in
 // CheckFit refuses a file whose budgets leave a machine too little for its other shards.
 func (sizes Sizes) CheckFit(c *topology.Cluster, machine *topology.Machine) error {
 	size := sizes.of(machine)
-	size.memoryBytes = cmp.Or(float64(machine.MemoryBytes), size.memoryBytes)
+	size.MemoryBytes = cmp.Or(machine.MemoryBytes, size.MemoryBytes)
 	var set, floors float64
 	var names []string
 	processes := neighbours(c, machine)
 	for _, m := range processes {
 		switch {
-		case m.kind == Router:
-		case m.shard.BudgetBytes == 0:
-			floors += floor(m.shard, size) + leastHistory
+		case m.Kind == topology.RouterKind:
+		case m.Shard.BudgetBytes == 0:
+			floors += floor(m.Shard, size) + leastHistory
 		default:
-			share := shardShare(c, m.shard, size)
-			set, names = set+float64(share.BudgetBytes+share.HistoryBytes), append(names, m.shard.Resource)
+			own := Of(c, m.Shard, size)
+			set, names = set+float64(own.BudgetBytes+own.HistoryBytes), append(names, m.Shard.Resource)
 		}
 	}
 	storable := size.storable(len(processes))
 	if room := storable - min(floors, storable/2); set > room {
 		return fmt.Errorf("the budgets of %s need %s on %s with their history, and its %s of memory leaves them %s",
-			abridge(slices.Compact(names), false), humanize.IBytes(uint64(set)), machine.Name, humanize.IBytes(uint64(size.memoryBytes)), humanize.IBytes(uint64(room)))
+			strings.Join(slices.Compact(names), ", "), humanize.IBytes(uint64(set)), machine.Name, humanize.IBytes(uint64(size.MemoryBytes)), humanize.IBytes(uint64(room)))
 	}
 	return nil
 }
+
+func (sizes Sizes) of(m *topology.Machine) Size { return cmp.Or(sizes[m.Name], sizes[""]) }

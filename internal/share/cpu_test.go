@@ -1,4 +1,4 @@
-package host
+package share
 
 import (
 	"fmt"
@@ -11,7 +11,7 @@ func TestAMachineIsCrowdedByManyBulkShardsOnFewCores(t *testing.T) {
 		want              bool
 	}{{2, 1, false}, {4, 2, false}, {10, 2, true}, {10, 16, false}} {
 		cluster := parse(t, fmt.Sprintf("shards: [leases, pods, nodes, {name: events, partitions: %d}]", c.partitions))
-		if got := crowded(members(cluster), c.cores); got != c.want {
+		if got := crowded(cluster.Processes(), c.cores); got != c.want {
 			t.Errorf("%d partitions on %d cores: crowded is %v", c.partitions, c.cores, got)
 		}
 	}

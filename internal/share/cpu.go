@@ -1,4 +1,4 @@
-package host
+package share
 
 import (
 	"os"
@@ -30,12 +30,12 @@ func cpuShareOf(class topology.Class) cpuShare {
 const crowdedNice = 19
 
 // crowded reports whether processes hold replicas of more than a few bulk shards, and of more than there are cores.
-func crowded(processes []member, cores int) bool {
+func crowded(processes []topology.Process, cores int) bool {
 	const few = 4
 	shards := map[*topology.Shard]bool{}
 	for _, m := range processes {
-		if m.kind == Replica && m.class == topology.Bulk {
-			shards[m.shard] = true
+		if m.Kind == topology.ReplicaKind && m.Class == topology.Bulk {
+			shards[m.Shard] = true
 		}
 	}
 	return len(shards) > max(few, cores)
@@ -43,14 +43,14 @@ func crowded(processes []member, cores int) bool {
 
 // anythingToProtect reports whether a machine has replicas. On one that has only routers,
 // stepping back would put them behind their own clients, and make those wait in their sockets.
-func anythingToProtect(processes []member) bool {
-	return slices.ContainsFunc(processes, func(m member) bool { return m.kind == Replica })
+func anythingToProtect(processes []topology.Process) bool {
+	return slices.ContainsFunc(processes, func(m topology.Process) bool { return m.Kind == topology.ReplicaKind })
 }
 
-// takeCPUShare applies a class's share to the calling process. A machine runs
+// TakeCPU applies a class's share to the calling process. A machine runs
 // many processes, and each would otherwise spin and collect on every core. A
 // GOMAXPROCS in the environment wins.
-func takeCPUShare(class topology.Class, neighbours []member) error {
+func TakeCPU(class topology.Class, neighbours []topology.Process) error {
 	share := cpuShareOf(class)
 	if class == topology.Bulk && crowded(neighbours, runtime.NumCPU()) {
 		share.nice = crowdedNice

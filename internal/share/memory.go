@@ -1,4 +1,5 @@
-package host
+// Package share divides a machine's memory and cores among its processes, by their classes.
+package share
 
 import (
 	"cmp"
@@ -33,36 +34,33 @@ type weight struct{ live, history float64 }
 
 // weightOf follows the sizes in a Kubernetes cluster, where pods and a flood of events dwarf the rest.
 // The stripes of a shard that meet on a machine share its weight.
-func weightOf(m member) weight {
-	if m.kind == Router || m.shard.Whole == nil {
+func weightOf(m topology.Process) weight {
+	if m.Kind == topology.RouterKind || m.Shard.Whole == nil {
 		return wholeWeight(m)
 	}
-	w, crowd := wholeWeight(m), m.shard.Whole.StripesPerMachine()
+	w, crowd := wholeWeight(m), m.Shard.Whole.StripesPerMachine()
 	return weight{w.live / crowd, w.history / crowd}
 }
 
-func wholeWeight(m member) weight {
+func wholeWeight(m topology.Process) weight {
 	switch {
-	case m.kind == Router:
+	case m.Kind == topology.RouterKind:
 		return weight{history: 2}
-	case m.class == topology.Critical:
+	case m.Class == topology.Critical:
 		return weight{3, 1.5}
-	case m.class == topology.Bulk:
+	case m.Class == topology.Bulk:
 		return weight{34, 2}
-	case m.shard.HoldsStandard("pods"):
+	case m.Shard.HoldsStandard("pods"):
 		return weight{41, 4}
-	case m.shard.HoldsStandard("nodes"):
+	case m.Shard.HoldsStandard("nodes"):
 		return weight{3, 1.5}
 	}
 	return weight{9, 1.5}
 }
 
-// capacity is the size of a machine.
-type capacity struct{ memoryBytes, diskBytes float64 }
-
 // storable returns the bytes of keys, values and history that fit beside so many processes' fixed needs.
-func (size capacity) storable(processes int) float64 {
-	usable := size.memoryBytes * usableMemory
+func (size Size) storable(processes int) float64 {
+	usable := float64(size.MemoryBytes) * usableMemory
 	return (usable - min(float64(processes)*processBytes, usable/2)) / memoryPerByte
 }
 
@@ -75,33 +73,23 @@ func MachineMemory() (int64, error) {
 	return int64(memory), err
 }
 
-func measureMachine(d dir) (capacity, error) {
-	memory, err := MachineMemory()
-	if err != nil {
-		return capacity{}, err
-	}
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(d.path("data"), &disk); err != nil {
-		return capacity{}, err
-	}
-	return capacity{float64(memory), float64(disk.Blocks) * float64(disk.Bsize)}, nil
-}
-
-// shardShare returns what the most crowded of a shard's machines can give it,
+// Of returns what the most crowded of a shard's machines can give it,
 // since every replica must hold what the leader admits. A machine whose memory
 // is not in the cluster file is taken to be like this one.
-func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) replica.Share {
+func Of(c *topology.Cluster, shard *topology.Shard, here Size) replica.Share {
 	if len(shard.Stripes) > 0 {
 		return replica.Share{BudgetBytes: orderBudget, HistoryBytes: leastHistory}
 	}
-	w := weightOf(replicaMember(shard.Replicas[0]))
+	w := weightOf(shard.Replicas[0].Process())
 	budget := float64(shard.BudgetBytes)
 	if budget == 0 {
 		budget = math.Inf(1)
 		for _, r := range shard.Replicas {
-			size := capacity{cmp.Or(float64(r.Machine.MemoryBytes), here.memoryBytes), here.diskBytes}
+			size := Size{cmp.Or(r.Machine.MemoryBytes, here.MemoryBytes), here.DiskBytes}
 			// The keys of a split that is copying are still counted in their old shard.
-			beside := slices.DeleteFunc(neighbours(c, r.Machine), func(m member) bool { return m.shard != nil && m.shard != shard && m.shard.Split == topology.Copying })
+			beside := slices.DeleteFunc(neighbours(c, r.Machine), func(m topology.Process) bool {
+				return m.Shard != nil && m.Shard != shard && m.Shard.Split == topology.Copying
+			})
 			budget = min(budget, max(replicaBudget(beside, w, shard.Class, size), floor(shard, size)))
 		}
 	}
@@ -110,10 +98,10 @@ func shardShare(c *topology.Cluster, shard *topology.Shard, here capacity) repli
 
 // floor is the budget that a shard gets however crowded its machine. The small
 // shards grow with the number of nodes, and without them nothing else is of use.
-func floor(shard *topology.Shard, size capacity) float64 {
+func floor(shard *topology.Shard, size Size) float64 {
 	switch {
 	case shard.HoldsStandard("nodes"):
-		return max(leastBudget, min(leastNodesBudget, size.memoryBytes/60))
+		return max(leastBudget, min(leastNodesBudget, float64(size.MemoryBytes)/60))
 	case shard.Class == topology.Critical:
 		return leastCriticalBudget
 	}
@@ -122,34 +110,47 @@ func floor(shard *topology.Shard, size capacity) float64 {
 
 // neighbours lists the processes that draw on a machine's memory. Machines at
 // one address are one computer, unless the file gives each its own part.
-func neighbours(c *topology.Cluster, machine *topology.Machine) []member {
-	return slices.DeleteFunc(members(c), func(m member) bool {
-		return m.machine != machine && (machine.MemoryBytes > 0 || m.machine.Host != machine.Host)
+func neighbours(c *topology.Cluster, machine *topology.Machine) []topology.Process {
+	return slices.DeleteFunc(c.Processes(), func(m topology.Process) bool {
+		return m.Machine != machine && (machine.MemoryBytes > 0 || m.Machine.Host != machine.Host)
 	})
 }
 
 // replicaBudget divides what is left of a machine, after its processes' fixed
 // needs and the budgets set in the file, by weight.
-func replicaBudget(processes []member, own weight, class topology.Class, size capacity) float64 {
+func replicaBudget(processes []topology.Process, own weight, class topology.Class, size Size) float64 {
 	free := size.storable(len(processes))
 	var total, bulk float64
 	for _, m := range processes {
-		if m.kind == Replica && len(m.shard.Stripes) > 0 {
+		if m.Kind == topology.ReplicaKind && len(m.Shard.Stripes) > 0 {
 			continue // an ordering group needs little beyond processBytes
 		}
 		w := weightOf(m)
-		if m.kind == Replica && m.shard.BudgetBytes > 0 {
-			free -= float64(m.shard.BudgetBytes) * (w.live + w.history) / w.live
+		if m.Kind == topology.ReplicaKind && m.Shard.BudgetBytes > 0 {
+			free -= float64(m.Shard.BudgetBytes) * (w.live + w.history) / w.live
 		} else {
 			total += w.live + w.history
 		}
-		if m.kind == Replica && m.class == topology.Bulk {
+		if m.Kind == topology.ReplicaKind && m.Class == topology.Bulk {
 			bulk++
 		}
 	}
 	budget := free * own.live / total
 	if class == topology.Bulk {
-		return min(budget, size.diskBytes*bulkDisk/diskPerByte/bulk)
+		return min(budget, float64(size.DiskBytes)*bulkDisk/diskPerByte/bulk)
 	}
 	return budget
+}
+
+// Measure returns the size of this machine, with the disk that holds dir.
+func Measure(dir string) (Size, error) {
+	memory, err := MachineMemory()
+	if err != nil {
+		return Size{}, err
+	}
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(dir, &disk); err != nil {
+		return Size{}, err
+	}
+	return Size{memory, int64(disk.Blocks) * int64(disk.Bsize)}, nil //nolint:unconvert // the types differ between systems
 }

@@ -1,4 +1,6 @@
-package host
+// Package adminapi is the client of the admin ports: it asks a cluster's processes and supervisors
+// how they are, and judges from their answers how each shard is.
+package adminapi
 
 import (
 	"bytes"
@@ -23,23 +25,11 @@ type Client struct {
 	Cluster *topology.Cluster
 	Trust   *trust.Store // nil in a plaintext cluster; its ClientTLS suits the etcd ports too
 
-	site      *site // what runs on this machine; it has no machines if the client came from a cluster file
+	local     Local // nil if the client came from a cluster file
 	http      *http.Client
 	downAfter time.Duration // how long Describe waits for a process
 	asking    chan struct{} // a slot for each process that it is waiting for
 }
-
-// OpenDir returns a client for the cluster that runs from a machine's
-// directory. It uses that machine's certificate.
-func OpenDir(path string) (*Client, error) {
-	s, err := openSite(path)
-	if err != nil {
-		return nil, err
-	}
-	return s.client()
-}
-
-func (s *site) client() (*Client, error) { return newClient(s, s.cluster.Machine(s.Machines[0]).TLS) }
 
 // OpenFile returns a client for the cluster that a cluster file describes. If
 // the cluster has TLS, it presents cert and key, which must be an administrator's.
@@ -57,21 +47,30 @@ func OpenFile(name, cert, key string) (*Client, error) {
 		own.Cert, own.Key = cert, key
 		config = &own
 	}
-	c, err := newClient(&site{cluster: cluster}, config)
+	c, err := OpenLocal(cluster, config, nil)
 	if err == nil && c.Trust != nil && c.Trust.Role() < trust.Admin {
 		return nil, fmt.Errorf("%s has the role %s, and this needs an administrator's certificate", cert, c.Trust.Role())
 	}
 	return c, err
 }
 
-func newClient(s *site, config *trust.Config) (*Client, error) {
+// Local is the part of a cluster that runs on this machine.
+type Local interface {
+	// Locate returns a process's command, and its pid or 0. ok is false if it runs elsewhere.
+	Locate(ctx context.Context, p topology.Process) (argv []string, pid int, ok bool)
+	DataDir(id string) string
+	RunDir() string
+}
+
+// OpenLocal returns a client that also knows what runs on this machine, unless local is nil.
+func OpenLocal(cluster *topology.Cluster, config *trust.Config, local Local) (*Client, error) {
 	store, err := trust.Open(config)
 	if err != nil {
 		return nil, err
 	}
 	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
 	return &Client{
-		Cluster: s.cluster, Trust: store, site: s, http: &http.Client{Transport: transport},
+		Cluster: cluster, Trust: store, local: local, http: &http.Client{Transport: transport},
 		downAfter: statusTimeout, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
 	}, nil
 }
@@ -146,7 +145,7 @@ func (c *Client) call(ctx context.Context, method, address, path string, request
 	} else {
 		err = json.NewDecoder(response.Body).Decode(reply)
 	}
-	return build.Parse(response.Header.Get(buildHeader)), err
+	return build.Parse(response.Header.Get(build.Header)), err
 }
 
 // Report asks the process with that ID, at its admin address, what it runs with.

@@ -1,9 +1,10 @@
-package host
+package adminapi
 
 import (
 	"cmp"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keyspace/internal/topology"
 )
@@ -40,27 +41,21 @@ func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 			down = append(down, stripe.Name)
 		}
 		s.Committing, s.Healthy = s.Committing && stripe.Committing, s.Healthy && stripe.Healthy
-		s.obstacle, s.Problem = cmp.Or(s.obstacle, stripe.obstacle), cmp.Or(s.Problem, stripe.Problem)
+		s.Obstacle, s.Problem = cmp.Or(s.Obstacle, stripe.Obstacle), cmp.Or(s.Problem, stripe.Problem)
 	}
 	switch {
 	case !orders:
 		s.Problem = "its ordering group is down, which stops all its keys"
 	case len(down) > 0:
-		s.Problem = fmt.Sprintf("%d of its %d stripes cannot commit (%s), which stops their keys and all lists", len(down), len(stripes), abridge(down, false))
+		s.Problem = fmt.Sprintf("%d of its %d stripes cannot commit (%s), which stops their keys and all lists", len(down), len(stripes), Abridge(down, false))
 	}
 }
 
-// sizes returns the figures of the most advanced replica that answers, or their sums over a shard's stripes. ok is false if none answers.
-func (s ShardStatus) sizes() (sum ReplicaStatus, ok bool) {
-	newest := make([]ReplicaStatus, max(s.Stripes, 1))
-	for _, r := range s.Replicas {
-		if own := &newest[*cmp.Or(r.Stripe, new(0))]; r.Role != RoleDown && r.Applied >= own.Applied {
-			*own, ok = r, true
-		}
+// Abridge joins names or addresses, and cuts a long list short unless all is set.
+func Abridge(addresses []string, all bool) string {
+	const most = 3
+	if len(addresses) > most && !all {
+		addresses = append(slices.Clip(addresses[:most-1]), fmt.Sprintf("+%d more", len(addresses)-most+1))
 	}
-	for _, r := range newest {
-		sum.Revision, sum.Keys = max(sum.Revision, r.Revision), sum.Keys+r.Keys
-		sum.Bytes, sum.BudgetBytes = sum.Bytes+r.Bytes, sum.BudgetBytes+r.BudgetBytes
-	}
-	return sum, ok
+	return strings.Join(addresses, ",")
 }

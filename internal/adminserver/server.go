@@ -1,4 +1,5 @@
-package host
+// Package adminserver serves the admin port of a replica, a router or a supervisor, and decides who may use it.
+package adminserver
 
 import (
 	"crypto/tls"
@@ -23,8 +24,8 @@ import (
 	"keyspace/internal/trust"
 )
 
-// addCommonRoutes sets p.Admin and p.Metrics, with what every process serves.
-func (p *Process) addCommonRoutes(d dir) {
+// CommonRoutes returns the routes and metrics that every process serves. lastBackup returns a Unix time.
+func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux, prometheus.Registerer) {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
 	this := build.This()
@@ -34,26 +35,27 @@ func (p *Process) addCommonRoutes(d dir) {
 	}, func() float64 { return 1 }))
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyspace_backup_timestamp_seconds", Help: "When the last backup that this machine has heard of was finished, or 0.",
-	}, d.lastBackup))
+	}, lastBackup))
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyspace_certificate_expiry_timestamp_seconds",
 		Help: "When the certificate in use expires. Infinite without TLS.",
 	}, func() float64 {
-		if p.Trust == nil {
+		if store == nil {
 			return math.Inf(1)
 		}
-		return float64(p.Trust.Expiry().Unix())
+		return float64(store.Expiry().Unix())
 	}))
-	p.Admin, p.Metrics = http.NewServeMux(), registry
-	p.Admin.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
-	p.Admin.HandleFunc("/debug/pprof/", pprof.Index)
-	p.Admin.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	p.Admin.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	p.Admin.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return routes, registry
 }
 
-// serveAdmin starts an admin server.
-func serveAdmin(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
+// Serve starts an admin server.
+func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
 	listener, err := net.Listen("tcp", address)
 	if err != nil {
 		return nil, err
@@ -63,7 +65,7 @@ func serveAdmin(address string, routes http.Handler, store *trust.Store, log *sl
 	}
 	server := &http.Server{
 		// A plaintext port on loopback is within reach of any web page in a local browser.
-		Handler:           http.NewCrossOriginProtection().Handler(refuseOtherNames(address, guard(store, routes))),
+		Handler:           http.NewCrossOriginProtection().Handler(RefuseOtherNames(address, guard(store, routes))),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
@@ -76,8 +78,8 @@ func serveAdmin(address string, routes http.Handler, store *trust.Store, log *sl
 	return server, nil
 }
 
-// answer makes a handler that replies with JSON, or with 409 and the error.
-func answer(do func(*http.Request) (any, error)) http.HandlerFunc {
+// Answer makes a handler that replies with JSON, or with 409 and the error.
+func Answer(do func(*http.Request) (any, error)) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
 		reply, err := do(r)
 		if err != nil {
@@ -99,15 +101,15 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 		case strings.HasPrefix(path, "/debug/") && !fromThisMachine(r):
 			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
 		default:
-			w.Header().Set(buildHeader, this)
+			w.Header().Set(build.Header, this)
 			next.ServeHTTP(w, r)
 		}
 	})
 }
 
-// refuseOtherNames keeps out a web page whose own name has been made to resolve
+// RefuseOtherNames keeps out a web page whose own name has been made to resolve
 // to loopback. The browser takes that for one origin, and would let it read everything.
-func refuseOtherNames(address string, next http.Handler) http.Handler {
+func RefuseOtherNames(address string, next http.Handler) http.Handler {
 	hostOf := func(address string) string { return (&url.URL{Host: address}).Hostname() }
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)

@@ -1,16 +1,15 @@
-package host
+// Package gctune paces the garbage collector of a long-running process.
+package gctune
 
 import (
 	"os"
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
-
-	"keyspace/internal/topology"
 )
 
-// leastHeadroom is the garbage that any process may make between collections.
-const leastHeadroom = 128 << 20
+// LeastHeadroom is the garbage that any process may make between collections.
+const LeastHeadroom = 128 << 20
 
 // A heap is allowed to double only while that takes no more than ampleHeadroom. A larger
 // one, such as a router's with a million watches, gets that or largeHeapPercent of itself.
@@ -19,16 +18,17 @@ const (
 	largeHeapPercent = 50
 )
 
-// tuneCollector keeps the heap's room for garbage at a part of the live heap,
-// but never below leastHeadroom. A fixed GOGC would collect a small heap
+// Start keeps the heap's room for garbage at a part of the live heap,
+// but never below LeastHeadroom. A fixed GOGC would collect a small heap
 // hundreds of times a second, or double a large one. A GOGC in the environment wins.
-func tuneCollector(m member) {
+// large says that the process is among those that take most of the machine's memory.
+func Start(large bool) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	least := 100
-	if m.kind == Replica && m.class != topology.Critical {
-		least = 25 // these replicas are most of the machine's memory
+	if large {
+		least = 25
 	}
 	retune(least, 0)
 }
@@ -48,5 +48,5 @@ func retune(least, current int) {
 func gcPercent(least int, liveBytes uint64) int {
 	const smallestHeap = 4 << 20 // the runtime treats smaller ones as this size
 	percentOfLive := func(bytes uint64) int { return int(100 * bytes / max(liveBytes, smallestHeap)) }
-	return max(percentOfLive(leastHeadroom), min(least, max(largeHeapPercent, percentOfLive(ampleHeadroom))))
+	return max(percentOfLive(LeastHeadroom), min(least, max(largeHeapPercent, percentOfLive(ampleHeadroom))))
 }

@@ -1,4 +1,4 @@
-package host
+package adminapi
 
 import (
 	"context"
@@ -20,8 +20,6 @@ const (
 	statusTimeout = 600 * time.Millisecond
 	// asksPerCore keeps our own TLS handshakes, of over a millisecond each, from using up that time.
 	asksPerCore = 64
-	// startTime lets a process that was started just before the status take its lock.
-	startTime = 50 * time.Millisecond
 )
 
 // RoleDown is the role of a replica that is dead, paused or out of reach. The others are package replica's.
@@ -50,8 +48,8 @@ type ShardStatus struct {
 	// The Replicas of a shard with Stripes are theirs. Order has those of the group that orders their writes.
 	Stripes int             `json:"stripes,omitempty"`
 	Order   []ReplicaStatus `json:"order,omitempty"`
-
-	obstacle obstacle
+	// Obstacle is why a shard that commits takes no writes.
+	Obstacle Obstacle `json:"obstacle,omitempty"`
 }
 
 // ProcessStatus is what replicas and routers have in common. PID and Argv are
@@ -101,16 +99,6 @@ type RouterStatus struct {
 	ProcessStatus
 	Up        bool     `json:"up"`
 	Endpoints []string `json:"endpoints"`
-}
-
-// Describe returns the status of the cluster that runs from a machine's directory.
-func Describe(ctx context.Context, path string) (Status, error) {
-	client, err := OpenDir(path)
-	if err != nil {
-		return Status{}, err
-	}
-	defer client.Close()
-	return client.Describe(ctx), nil
 }
 
 // Describe asks many processes at once, and takes one that is slow to answer for down.
@@ -179,9 +167,9 @@ func (s *ShardStatus) judge() {
 func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
 	var own replica.Status
 	status := ReplicaStatus{Role: RoleDown}
-	status.ProcessStatus = c.ask(ctx, replicaMember(r), "/status", &own)
-	if c.site.runs(r.Machine) {
-		status.DataDir = c.site.dir.dataDir(r.ID)
+	status.ProcessStatus = c.ask(ctx, r.Process(), "/status", &own)
+	if len(status.Argv) > 0 {
+		status.DataDir = c.local.DataDir(r.ID)
 	}
 	if status.Problem == "" && own.ID != r.ID {
 		status.Problem = fmt.Sprintf("its address is answered by %q", own.ID)
@@ -198,7 +186,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 
 func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterStatus {
 	var view routerView
-	status := RouterStatus{ProcessStatus: c.ask(ctx, routerMember(r), "/status", &view)}
+	status := RouterStatus{ProcessStatus: c.ask(ctx, r.Process(), "/status", &view)}
 	if status.Up = status.Problem == ""; status.Up {
 		status.Problem = view.lacks(c.Cluster, r)
 	}
@@ -209,14 +197,14 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 }
 
 // ask gets a path from a process. The status has a Problem if that fails.
-func (c *Client) ask(ctx context.Context, m member, path string, reply any) ProcessStatus {
+func (c *Client) ask(ctx context.Context, m topology.Process, path string, reply any) ProcessStatus {
 	c.asking <- struct{}{}
 	defer func() { <-c.asking }()
 	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
 	defer cancel()
-	status := ProcessStatus{ID: m.id, Machine: m.machine.Name, Admin: m.admin, Argv: []string{}}
+	status := ProcessStatus{ID: m.ID, Machine: m.Machine.Name, Admin: m.AdminAddress, Argv: []string{}}
 	var err error
-	switch status.Info, err = c.call(ctx, http.MethodGet, m.admin, path, nil, reply); {
+	switch status.Info, err = c.call(ctx, http.MethodGet, m.AdminAddress, path, nil, reply); {
 	case errors.Is(err, context.DeadlineExceeded):
 		status.Problem = "does not answer"
 	case errors.Is(err, syscall.ECONNREFUSED):
@@ -224,12 +212,11 @@ func (c *Client) ask(ctx context.Context, m member, path string, reply any) Proc
 	case err != nil:
 		status.Problem = err.Error()
 	}
-	if c.site.runs(m.machine) {
-		status.Argv = c.site.argv(m)
-		if c.site.dir.pid(m.id) == 0 {
-			sleep(ctx, startTime)
-		}
-		if status.PID = c.site.dir.pid(m.id); status.PID == 0 {
+	if c.local == nil {
+		return status
+	}
+	if argv, pid, ok := c.local.Locate(ctx, m); ok {
+		if status.Argv, status.PID = argv, pid; pid == 0 {
 			status.Problem = "not running"
 		}
 	}
@@ -243,22 +230,4 @@ func (s Status) Ready() bool {
 		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool {
 			return !s.Committing || s.Problem == staleFile || slices.ContainsFunc(s.AllReplicas(), unready)
 		})
-}
-
-// WaitReady returns the first status that is Ready, or the last one and an error if ctx ends.
-func (l *Local) WaitReady(ctx context.Context) (Status, error) {
-	client, err := OpenDir(string(l.dir))
-	if err != nil {
-		return Status{}, err
-	}
-	defer client.Close()
-	for {
-		status := client.Describe(context.WithoutCancel(ctx))
-		if status.Ready() {
-			return status, nil
-		}
-		if !sleep(ctx, 50*time.Millisecond) {
-			return status, fmt.Errorf("the cluster is not ready, and its logs are in %s: %w", l.dir.path("logs"), ctx.Err())
-		}
-	}
 }

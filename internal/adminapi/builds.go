@@ -1,19 +1,13 @@
-package host
+package adminapi
 
 import (
 	"fmt"
-	"maps"
-	"slices"
-	"strings"
 
 	"keyspace/internal/build"
 )
 
-// buildHeader is in every reply of an admin server, with build.String.
-const buildHeader = "Keyspace-Build"
-
-// answering returns every process that has answered.
-func (s Status) answering() (all []*ProcessStatus) {
+// Answering returns every process that has answered.
+func (s Status) Answering() (all []*ProcessStatus) {
 	for _, shard := range s.Shards {
 		for _, group := range [][]ReplicaStatus{shard.Replicas, shard.Order} {
 			for i, r := range group {
@@ -33,7 +27,7 @@ func (s Status) answering() (all []*ProcessStatus) {
 
 // judgeProtocols marks the processes that an upgrade has left behind.
 func (s Status) judgeProtocols() {
-	all, newest := s.answering(), build.Info{}
+	all, newest := s.Answering(), build.Info{}
 	for _, p := range all {
 		if p.Protocol > newest.Protocol {
 			newest = p.Info
@@ -44,19 +38,4 @@ func (s Status) judgeProtocols() {
 			p.Problem = fmt.Sprintf("runs %s, which cannot talk to %s: run `keyspace restart --together`", p.Name(), newest.Name())
 		}
 	}
-}
-
-// builds names each build that runs, and counts its processes if there are several.
-func (s Status) builds() string {
-	counts := map[string]int{}
-	for _, p := range s.answering() {
-		counts[p.Name()]++
-	}
-	names := slices.Sorted(maps.Keys(counts))
-	for i, name := range names {
-		if len(names) > 1 {
-			names[i] = fmt.Sprintf("%s in %d processes", name, counts[name])
-		}
-	}
-	return printable(strings.Join(names, ", "))
 }

@@ -1,4 +1,4 @@
-package host
+package adminapi
 
 import (
 	"cmp"
@@ -10,13 +10,13 @@ import (
 	"keyspace/internal/topology"
 )
 
-// An obstacle is why a shard that commits needs an operator. It is a word of the status table.
-type obstacle string
+// An Obstacle is why a shard that commits takes no writes. It is a word of the status table.
+type Obstacle string
 
 const (
-	fenced  obstacle = "FENCED"
-	loading obstacle = "LOADING"
-	full    obstacle = "FULL"
+	fenced  Obstacle = "FENCED"
+	loading Obstacle = "LOADING"
+	full    Obstacle = "FULL"
 )
 
 const staleFile = "this cluster file is out of date, since the shard has given keys to another: use cluster.yaml from a machine that is current"
@@ -33,21 +33,21 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 	case access.Owned != nil && !access.Owned.Includes(keys):
 		s.Problem = staleFile
 	case access.Gate.Loading && shard.Split == topology.Copying:
-		s.obstacle, s.Problem = loading, unfinishedSplit(shard)
+		s.Obstacle, s.Problem = loading, unfinishedSplit(shard)
 	case access.Gate.Loading:
-		s.obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over"
+		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over"
 	case slices.ContainsFunc(fences, wholeShard):
-		s.obstacle, s.Problem = fenced, "`keyspace export` has fenced it, so it takes no write: `keyspace reopen` lifts that"
+		s.Obstacle, s.Problem = fenced, "`keyspace export` has fenced it, so it takes no write: `keyspace reopen` lifts that"
 	case len(fences) > 0:
 		if c.Owner(fences[0].Keys.Start) == shard { // nobody serves them
-			s.obstacle = fenced
+			s.Obstacle = fenced
 		}
 		s.Problem = fenceProblem(c, shard, fences[0])
 	}
-	if access.Full && s.obstacle == "" {
-		s.obstacle, s.Problem = full, cmp.Or(s.Problem, "it has no room, and refuses every write that adds to it: delete keys, free its disks, or raise its budget")
+	if access.Full && s.Obstacle == "" {
+		s.Obstacle, s.Problem = full, cmp.Or(s.Problem, "it has no room, and refuses every write that adds to it: delete keys, free its disks, or raise its budget")
 	}
-	s.Healthy = s.Committing && s.obstacle == ""
+	s.Healthy = s.Committing && s.Obstacle == ""
 }
 
 func wholeShard(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 }

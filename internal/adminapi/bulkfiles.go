@@ -1,12 +1,12 @@
-package host
+package adminapi
 
 import "keyspace/internal/disk"
 
 // BulkFiles returns files for writing a lot into path. On one of the cluster's own
 // machines they follow the same pace as its bulk shards, so that leases do not suffer.
 func (c *Client) BulkFiles(path string) (disk.FS, error) {
-	if len(c.site.Machines) == 0 {
+	if c.local == nil {
 		return disk.OS(), nil
 	}
-	return disk.ForReplica(disk.Options{Dir: path, RunDir: c.site.dir.path("run"), Bulk: true})
+	return disk.ForReplica(disk.Options{Dir: path, RunDir: c.local.RunDir(), Bulk: true})
 }
