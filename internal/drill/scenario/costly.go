@@ -80,7 +80,7 @@ func costlyLoads() (scenarios []Scenario) {
 		},
 		{
 			name: "unread-watches", about: "6,000 watches from a past revision are never read",
-			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists, routerMiB: 512,
+			resource: plan.ConfigMaps, callers: 6000, held: true, calls: unreadWatches, bystander: lists, routerMiB: 384,
 		},
 		{
 			name: "unread-lists", about: "one client sends 1,000 lists and reads nothing",
