@@ -21,6 +21,7 @@ import (
 	"keyspace/internal/drill"
 	"keyspace/internal/drill/plan"
 	"keyspace/internal/drill/report"
+	"keyspace/internal/drill/scenario"
 )
 
 // FullCores is the size of the full rig. One with fewer has as much less load, memory and link.
@@ -61,7 +62,12 @@ type Options struct {
 
 // Validate reports the first option that no rig can be built with.
 func (o *Options) Validate() error {
+	s, err := scenario.Named(o.Plan.Scenario)
 	switch {
+	case err != nil:
+		return err
+	case s.Script != nil || s.Cluster != "":
+		return fmt.Errorf("scenario %s needs a cluster of its own, so it cannot be played on the rig", s.Name)
 	case !slices.Contains([]Layout{Own, Both, Stores}, o.Layout):
 		return fmt.Errorf("the layout must be %s, %s or %s, not %q", Own, Both, Stores, o.Layout)
 	case !(o.LinkMbit >= 1 && o.LinkMbit <= 100_000) || o.Queue < time.Millisecond || o.Queue > time.Second:
@@ -75,7 +81,7 @@ func (o *Options) Validate() error {
 	case o.Profile && o.Keep == "":
 		return errors.New("profiles need a directory to be kept in")
 	}
-	_, err := shardSettings(o.ShardSettings)
+	_, err = shardSettings(o.ShardSettings)
 	return errors.Join(err, o.Plan.Validate())
 }
 

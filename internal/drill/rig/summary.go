@@ -38,13 +38,14 @@ func (r *rig) usage(m *machine, seconds record.Record) string {
 			busy += cpu.Seconds() / n
 		}
 	}
-	line := fmt.Sprintf("%s: %.0f/%.0f, %.1f, %.1f of %d:", m.name, sent/1e6, received/1e6, resident/1e9, busy, len(m.cores))
+	var line strings.Builder
+	fmt.Fprintf(&line, "%s: %.0f/%.0f, %.1f, %.1f of %d:", m.name, sent/1e6, received/1e6, resident/1e9, busy, len(m.cores))
 	for _, kind := range slices.Sorted(maps.Keys(kinds)) {
 		if kinds[kind] >= 0.05 {
-			line += fmt.Sprintf(" %s%s %.1f", kind, strings.Repeat("*", leaders(r.status, m, kind)), kinds[kind])
+			fmt.Fprintf(&line, " %s%s %.1f", kind, strings.Repeat("*", leaders(r.status, m, kind)), kinds[kind])
 		}
 	}
-	return line
+	return line.String()
 }
 
 // leaders counts a shard's leaders on a machine.
