@@ -224,6 +224,7 @@ func startKeyspace(ctx context.Context, s *store) error {
 	if err := s.await(ctx, func(context.Context) error {
 		out, err := exec.Command(s.keyspace, "status", "--dir", dir, "--json").Output()
 		if err == nil {
+			status = adminapi.Status{} // or a problem that has gone would stay
 			err = json.Unmarshal(out, &status)
 		}
 		if err == nil && !status.Ready() {

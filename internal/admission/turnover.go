@@ -86,7 +86,7 @@ type Ration struct {
 
 const (
 	// RationedWork is the least work, its own bytes included, for which a write must ask.
-	RationedWork = 256 << 10
+	RationedWork = 64 << 10
 
 	rationPerSecond = 8 << 20 // of work, which takes about a hundredth of that second
 	rationBurst     = 2 * time.Second

@@ -59,7 +59,7 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 		if err != nil {
 			return 0, err
 		}
-		r.unchecked.Store(min(checkEveryBytes, free-r.leave[Background]))
+		r.unchecked.Store(min(checkEveryBytes, free-int64(len(b))-r.leave[Background]))
 	}
 	return f.File.WriteAt(b, offset)
 }

@@ -77,7 +77,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	}
 	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body)+etcdwire.PlainSize(w.Command.Packed, true))
 	quote, stats := store.Quote(r), store.Stats()
-	critical := in.self.Shard.Class == topology.Critical
+	critical := in.self.Shard.Class.Policy().RationsWork
 	if critical && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
 		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 	}

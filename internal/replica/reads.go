@@ -127,7 +127,7 @@ func (r *reader) inTime(q shardapi.ReadRequest) bool {
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
-	r.read(state.Asker{MostWork: r.mostWork(q), Dictionaries: q.Dictionaries}, q.Op, q.Body, func(reply shardapi.Reply) {
+	r.read(state.Asker{MostWork: r.mostWork(q), PricesValues: r.self.Shard.Class.Policy().RationsWork, Dictionaries: q.Dictionaries}, q.Op, q.Body, func(reply shardapi.Reply) {
 		body := reply.Body
 		reply.Body = nil
 		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply

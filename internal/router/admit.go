@@ -56,10 +56,10 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcd
 
 // admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.
 func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.Span, size int) error {
-	renewal := admission.IsRenewal(c.ticket, request, size)
+	renewal := admission.IsRenewal(c.ticket, request, size) && c.shard.renewals.Due(c.start, c.key)
 	if renewal {
 		c.ticket = c.ticket.ForRenewal()
-	} else if c.ticket.Level == admission.Critical && size >= shardapi.CostlyWork {
+	} else if c.ticket.Level <= admission.Critical && size >= shardapi.CostlyWork {
 		c.ticket = c.ticket.Costly(0)
 	}
 	for i := range spans {

@@ -23,7 +23,7 @@ const listBytes = 512 << 20
 
 // maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
 // One flow may have only half, so that another's page does not wait behind all of its lists.
-const maxPageReads = 32
+const maxPageReads, rationedPageReads = 32, 4
 
 // maxScans bounds a shard's reads in flight that scan many keys.
 const maxScans = 2
@@ -42,6 +42,7 @@ type shard struct {
 	flowPages [256]chan struct{} // the same for each flow, by its hash
 	lists     *admission.Gate
 	readers   *readers
+	renewals  admission.Renewals
 	scans     *admission.Gate // counts reads, not bytes
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
@@ -49,9 +50,12 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans), pageReads: make(chan struct{}, maxPageReads)}
+	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans)}
+	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
+		s.pageReads = make(chan struct{}, rationedPageReads)
+	}
 	for i := range s.flowPages {
-		s.flowPages[i] = make(chan struct{}, maxPageReads/2)
+		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
 		return shardclient.New(shardclient.Options{

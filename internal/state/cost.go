@@ -12,8 +12,9 @@ import (
 
 // Work is counted as the number of bytes that cost as much to handle. No outcome depends on it.
 const (
-	visitWork  = 32  // of looking at a key
-	changeWork = 256 // of each change that a command makes after its first
+	visitWork  = 32   // of looking at a key
+	rangeWork  = 1024 // of finding where a range begins and ends
+	changeWork = 256  // of each change that a command makes after its first
 
 	// CheapReadWork takes about one step of a read.
 	CheapReadWork = 64 << 10
@@ -36,10 +37,17 @@ func (x *execution) stopIfOverpriced() {
 
 // declines ends a read before it begins, if its work is limited and it would scan many keys.
 func (x *execution) declines() bool {
-	if x.mostWork > 0 {
-		if work := x.scanWork(x.request); work > CheapReadWork {
-			x.work, x.gaveUp = work, true
+	if x.mostWork == 0 {
+		return false
+	}
+	work := x.scanWork(x.request)
+	for i := range x.request.Ops {
+		if op := &x.request.Ops[i]; x.pricesValues && op.Kind == etcdwire.Range && (len(x.request.Ops) > 1 || op.Limit == 1 || x.store.tenants.large.mayHave(op.Key)) && !op.CountOnly {
+			work += x.replyWork(op)
 		}
+	}
+	if work > CheapReadWork {
+		x.work, x.gaveUp = work, true
 	}
 	return x.gaveUp
 }
@@ -48,7 +56,7 @@ func (x *execution) declines() bool {
 func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 	scan := func(key, end []byte) {
 		if len(end) > 0 {
-			work += visitWork * x.count(key, end, mvcc.At(x.revision))
+			work += rangeWork + visitWork*x.count(key, end, mvcc.At(x.revision))
 		}
 	}
 	for i := range r.Compares {
@@ -57,6 +65,8 @@ func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 	for i := range r.Ops {
 		if op := &r.Ops[i]; op.Kind == etcdwire.Range && !op.CountOnly && (!op.InKeyOrder() || op.Filtered()) {
 			scan(op.Key, op.End)
+		} else if len(op.End) > 0 {
+			work += rangeWork
 		}
 	}
 	return work
@@ -84,6 +94,10 @@ func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 		op := &r.Ops[i]
 		if op.Kind == etcdwire.Range && !op.CountOnly || op.PrevKV {
 			q.Reply += x.replyWork(op)
+		}
+		if op.Revision > 0 && len(op.End) > 0 {
+			// What it would find is too costly to find out: any key that is held, and the history too.
+			q.Work += visitWork * (s.db.Keys + s.db.HistoryBytes/KeyOverheadBytes)
 		}
 		if op.Kind == etcdwire.Delete {
 			q.Work += changeWork * x.count(op.Key, op.End, mvcc.At(x.revision))

@@ -29,9 +29,10 @@ type execution struct {
 	changes   int64  // made so far, all in the revision after x.revision
 	replaying bool
 
-	work     int64 // apart from the keys visited and the reply: see takeWork
-	mostWork int64 // past which a read gives up, or 0
-	gaveUp   bool
+	work         int64 // apart from the keys visited and the reply: see takeWork
+	mostWork     int64 // past which a read gives up, or 0
+	pricesValues bool
+	gaveUp       bool
 
 	pinned bool // by a read that has paused
 }

@@ -19,6 +19,7 @@ const keyValueOverhead = 32
 // scan yields the versions of a key or range, named in etcd's convention.
 func (x *execution) scan(key, end []byte, view mvcc.View, yield func(*mvcc.Version) bool) {
 	if len(end) > 0 {
+		x.work += rangeWork
 		x.reader.Scan(etcdwire.KeyRange(key, end), view, yield)
 	} else if v := x.reader.Get(key, view); v != nil {
 		yield(v)

@@ -31,6 +31,8 @@ type Asker struct {
 	// Unless MostWork is 0, a read is answered Underpriced if it scans many keys for
 	// each that it returns, or once its scans have taken this much.
 	MostWork int64
+	// PricesValues makes a read of large values, by their keys, count as such a scan.
+	PricesValues bool
 	// Values stay packed if the asker holds their dictionaries.
 	Dictionaries []packing.ID
 	// Far says that bytes to the asker are dearer than time here. If it unpacks, it may then get a previous value as edits.
@@ -48,6 +50,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	}
 	defer x.endRead()
 	x.mostWork, x.askerHolds, x.askerIsFar = asker.MostWork, asker.Dictionaries, asker.Far
+	x.pricesValues = asker.PricesValues
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)

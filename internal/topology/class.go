@@ -9,6 +9,8 @@ type ClassPolicy struct {
 	// WaitsForFollower holds a leader to the speed of a slow follower that a failover would need.
 	// Other shards' writes matter more than a quick failover, so one bad disk must not slow them.
 	WaitsForFollower bool
+	// RationsWork keeps costly requests to a small part of the time, where other shards give them all that is idle.
+	RationsWork bool
 	// GivesWay paces its logs, feeds and replies on a busy network.
 	GivesWay bool
 	// HastyElections gives up on a silent leader sooner. Renewals must not wait, and a flood piles up fast.
@@ -21,7 +23,7 @@ type ClassPolicy struct {
 }
 
 var classPolicies = map[Class]*ClassPolicy{
-	Critical: {FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true},
+	Critical: {RationsWork: true, FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true},
 	Normal:   {FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true},
 	Bulk:     {WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, HastyElections: true, GivesWay: true},
 }

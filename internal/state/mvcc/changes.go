@@ -95,7 +95,7 @@ func (r *Reader) positionsByIndex(ranges []shardapi.KeyRange, since, start, end 
 	}
 	for _, keys := range ranges {
 		r.work += seekVersions * visitCost
-		if budget <= 0 || !r.entries(keys, since, collect) {
+		if budget <= 0 || !r.entries(keys, sieve{unchangedSince: since}, collect) {
 			return nil, false
 		}
 	}

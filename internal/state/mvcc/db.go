@@ -155,7 +155,7 @@ func (db *DB) chain(oldRef arena.Ref, old, v *Version) {
 
 // DeleteRange deletes the live keys of a range, in order, and returns their number.
 func (db *DB) DeleteRange(keys shardapi.KeyRange, revision int64) int64 {
-	db.index.root.each(&db.index, keys, 0, func(e entry) bool {
+	db.index.root.each(&db.index, keys, sieve{deletedBy: revision}, func(e entry) bool {
 		if e.live() {
 			db.doomed = append(db.doomed, e.ref())
 		}

@@ -133,7 +133,7 @@ func (l *Restorer) Finish() error {
 	for db.log.end < l.ranked {
 		db.log.grow()
 	}
-	consistent := db.index.root.each(&db.index, shardapi.KeyRange{}, l.compacted, func(e entry) bool {
+	consistent := db.index.root.each(&db.index, shardapi.KeyRange{}, sieve{unchangedSince: l.compacted}, func(e entry) bool {
 		for ref := e.ref(); ref != 0 && db.versions.at(ref).is(logged); ref = db.versions.at(ref).prev {
 			position := int64(db.versions.at(ref).position)
 			if position >= l.ranked || *db.log.slot(position) != 0 {

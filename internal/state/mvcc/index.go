@@ -318,19 +318,31 @@ func (x *index) entriesIn(ref arena.Ref, keys shardapi.KeyRange) []entry {
 	return l.entries[from:max(from, to)]
 }
 
-// each yields the entries of a range in order, until yield returns false. It may
-// pass over keys that have not changed since the given revision.
-func (n *node) each(x *index, keys shardapi.KeyRange, since int64, yield func(entry) bool) bool {
+// A sieve says which keys a walk may pass over. The zero sieve passes over none.
+type sieve struct {
+	unchangedSince int64 // those with no version from this revision on
+	deletedBy      int64 // those that have been deleted since this revision or before
+}
+
+// each yields the entries of a range in order, until yield returns false.
+func (n *node) each(x *index, keys shardapi.KeyRange, skip sieve, yield func(entry) bool) bool {
 	first, last := n.overlap(keys)
 	for i := first; i <= last; i++ {
-		switch ch := &n.children[i]; {
-		case ch.changed < since:
+		ch := &n.children[i]
+		onlyLive := skip.deletedBy > 0 && ch.resized <= skip.deletedBy
+		switch {
+		case ch.changed < skip.unchangedSince, onlyLive && ch.live == 0:
 		case ch.node != nil:
-			if !ch.node.each(x, n.within(keys, i, first, last), since, yield) {
+			if !ch.node.each(x, n.within(keys, i, first, last), skip, yield) {
 				return false
 			}
 		default:
-			if !x.eachEntry(x.entriesIn(ch.leaf, n.within(keys, i, first, last)), yield) {
+			entries := x.entriesIn(ch.leaf, n.within(keys, i, first, last))
+			var live [leafKeys]entry
+			if onlyLive && ch.live < int64(len(entries)) {
+				entries = slices.DeleteFunc(append(live[:0], entries...), func(e entry) bool { return !e.live() })
+			}
+			if !x.eachEntry(entries, yield) {
 				return false
 			}
 		}

@@ -147,11 +147,11 @@ func (r *Reader) Get(key []byte, view View) *Version {
 }
 
 // entries is node.each in steps. It reports whether it came to the end of the range.
-func (r *Reader) entries(keys shardapi.KeyRange, since int64, yield func(entry) bool) bool {
+func (r *Reader) entries(keys shardapi.KeyRange, skip sieve, yield func(entry) bool) bool {
 	x := &r.db.index
 	for r.proceed() {
 		interrupted := false
-		finished := x.root.each(x, keys, since, func(e entry) bool {
+		finished := x.root.each(x, keys, skip, func(e entry) bool {
 			if interrupted = r.tired(); interrupted {
 				r.resume = append(r.resume[:0], x.keyOf(e)...)
 				return false
@@ -168,7 +168,11 @@ func (r *Reader) entries(keys shardapi.KeyRange, since int64, yield func(entry) 
 
 // Scan yields the versions of a range's keys in the view, in order, until yield returns false.
 func (r *Reader) Scan(keys shardapi.KeyRange, view View, yield func(*Version) bool) {
-	r.entries(keys, 0, func(e entry) bool {
+	skip := sieve{deletedBy: view.revision}
+	if view.partial {
+		skip.deletedBy--
+	}
+	r.entries(keys, skip, func(e entry) bool {
 		v := r.visible(e, view)
 		return v == nil || yield(v)
 	})
