@@ -17,3 +17,6 @@ The first export from a striped shard was called off: "took a write in spite of 
 spend revisions on writes that they refuse. It now asks for the changes since the fence, and wants none.
 
 The three paged deletes are one too. It has the drill's check that a list stays inside the range that was asked for, which the two that delete real data lacked.
+
+An import of 150,000 keys of 700 bytes on 16 cores, three runs each in turn: 640632b copied them in 1.58 to 1.64 s and verified them in 0.59 to
+0.67 s. Today's build took 1.00 to 1.21 s and 0.63 to 0.70 s. Much else has changed in between, so this shows only that the merge cost little or nothing.
