@@ -29,7 +29,7 @@ one and tells the others to yield. A replica that has a leader refuses. If the c
 leader and the state from any follower past that index, in whatever history: the request now names the history. So does a follower's vouching for a read.
 Empty founders never overrule data, since `--init` on two replaced disks is a likely slip.
 
-**What is left.** With no old replica in reach and a clock that is behind, a restore can issue revisions that an abandoned history also issued. Nothing can know better.
+**What is left.** With no old replica in reach and a clock that is behind, a restore can issue revisions that an abandoned history also issued. Nothing can know better, and routers that outlive such a restore must be restarted, or their watches wait for the old revisions.
 A router that has just started, and so far hears only an old replica, can serve it a serializable read until a second replica answers.
 
 **A test that passed by its seeds.** The new round of reports moved every random draw, and `TestTheLongestLogDoesNotWaitForItsTurn` failed. It waited for a client's write that might not come

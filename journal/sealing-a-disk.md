@@ -50,3 +50,13 @@ which either had it already and refused, or dropped its token on getting it. Sta
 
 The simulation stops replicas cleanly, copies the sealed disk, and puts it back at random among all its other faults, with one, three and five replicas and during growth. Beside the checks on answers, it fails at once if a replica
 trusts a disk that ends before one that it had been proven with. Scripted runs cover a bare quorum of three and of five, with each way back in.
+
+To see whether those tests could fail, each rule was broken in turn. The runs of all faults caught one break of four, in 2 seeds of 600, and the scripts two more. So `TestOldSealsMeetChangingPeers` draws only the faults that matter.
+Of its first 300 seeds, none fails as the code stands, and these fail without a rule:
+
+| Break | Seeds that fail |
+|---|---|
+| A keeper tells its token to every start | 39 |
+| One keeper's token is enough | 27 |
+| A witness overrules the seal | 1 |
+| A new leader drops no tokens | 1 |

@@ -114,3 +114,51 @@ func TestAnUnplannedRebootWaitsUntilTheOperatorVouches(t *testing.T) {
 		}
 	})
 }
+
+// Random runs of every fault seldom line up all that misusing a seal takes. Here one replica is sealed, brought back and
+// put back to a sealed copy over and over, while its peers die, return and lose links at random.
+func TestOldSealsMeetChangingPeers(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		w := newWorld(seed, nil)
+		size := 3 + 2*int(seed%2)
+		w.start(size, size)
+		w.awaitRecovery()
+		m, mends := w.machines[0], []func(){}
+		stir := func(span time.Duration) {
+			for _, mend := range mends {
+				mend()
+			}
+			mends = nil
+			for _, a := range w.machines {
+				if a != m && w.chance(0.25) {
+					a.kill()
+				} else {
+					a.startAfter(0)
+				}
+				for _, b := range w.machines[:a.id-1] {
+					if w.chance(0.1) || (b == m && w.chance(0.3)) {
+						mends = append(mends, w.network.sever(route{a.id, b.id}, false), w.network.sever(route{b.id, a.id}, false))
+					}
+				}
+			}
+			w.runFor(span)
+		}
+		for range 3 {
+			stir(time.Second)
+			m.stopAndWait()
+			m.copies = append(m.copies, m.disk.Clone())
+			pick(w, m.cutPower, func() {}, func() { m.amnesiac = true; m.wipeDisk() })()
+			stir(1500 * time.Millisecond)
+			m.cutPower()
+			m.amnesiac = true
+			m.mount(m.copies[max(0, len(m.copies)-1-w.rand.IntN(4)/3)].Clone())
+			stir(500 * time.Millisecond)
+		}
+		for _, mend := range mends {
+			mend()
+		}
+		w.endFaults()
+		w.awaitRecovery()
+		w.stop()
+	}
+}
