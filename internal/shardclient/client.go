@@ -91,7 +91,7 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = writer{started: c.started, resume: c.resume, queue: o.Queue, floor: 1}
+	c.writer = writer{toStripe: o.Shard.Whole != nil, started: c.started, resume: c.resume, queue: o.Queue, floor: 1}
 	c.routes.Store(&routes{grace: quorumGrace, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})

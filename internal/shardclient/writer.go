@@ -15,7 +15,8 @@ const (
 
 	// New writes wait until they are one part in this many of those outstanding, or until
 	// an answer comes. That saves a busy router most system calls, and needs no timer.
-	flushParts = 16
+	// A stripe gets a part of the writes, and its answers take two commits, so its share is larger.
+	flushParts, stripeFlushParts = 16, 2
 
 	// More writes than this that come back from waiting for their callers queue again.
 	maxReady = 256
@@ -26,8 +27,9 @@ const (
 // A writer takes writes from the fair queue, numbers them in a session, and
 // sends them until each has an outcome. The Client's lock guards it.
 type writer struct {
-	started time.Time    // the zero of its clock
-	resume  func(*Write) // submits a parked write again, taking the lock
+	toStripe bool
+	started  time.Time    // the zero of its clock
+	resume   func(*Write) // submits a parked write again, taking the lock
 
 	queue *admission.Queue[*Write]
 	ended []ended // outcomes that the Client has yet to hand to callers
@@ -77,7 +79,11 @@ func (w *writer) submit(write *Write, now time.Duration) {
 		w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 		return
 	}
-	if w.fill(now); w.unflushed*flushParts >= w.outstanding {
+	parts := flushParts
+	if w.toStripe {
+		parts = stripeFlushParts
+	}
+	if w.fill(now); w.unflushed*parts >= w.outstanding {
 		w.flush(now)
 	}
 }

@@ -22,7 +22,9 @@ import (
 
 const (
 	leastLaneBytes = 128 << 10
-	maxDues        = 1024
+	// Each stripe that has changed costs a request. So a look at the frontier that finds several is followed by this pause for each but one.
+	gathering = 500 * time.Microsecond
+	maxDues   = 1024
 	// A tail that has answered goes on reading for this long, for a request that continues it.
 	tailRest = time.Second
 	// A request that does not ask to wait still waits this long for a stripe.
@@ -152,15 +154,20 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 			sleep(ctx, retryPause)
 			continue
 		}
+		changed := 0
 		t.mu.Lock()
 		if f.Revision >= t.frontier.Revision {
-			t.frontier, wanted = f, f.Revision+1
 			for _, l := range t.lanes {
-				l.expect(due{f.Last[l.number], f.Revision})
+				if l.expect(due{f.Last[l.number], f.Revision}); t.frontier.Revision > 0 && f.Last[l.number] > t.frontier.Revision {
+					changed++
+				}
 			}
+			t.frontier, wanted = f, f.Revision+1
 		}
 		t.mu.Unlock()
-		t.news.send()
+		if t.news.send(); changed > 1 {
+			sleep(ctx, time.Duration(changed-1)*gathering)
+		}
 	}
 }
 
