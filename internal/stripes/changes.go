@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
+	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -21,6 +23,8 @@ import (
 // not asked, and one that is down holds nothing up once its last changes have been read.
 
 const (
+	// A lane has one read under way, so a feed's lanes ask for this many of its pages together, or round trips would limit it.
+	pagesAhead     = 4
 	leastLaneBytes = 128 << 10
 	// Each stripe that has changed costs a request. So a look at the frontier that finds several is followed by this pause for each but one.
 	gathering = 500 * time.Microsecond
@@ -139,6 +143,9 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 		}
 	}
 	request.Wait, request.Follow = 0, false
+	if !q.Bulk {
+		request.MaxBytes = min(request.MaxBytes, math.MaxInt32) * pagesAhead
+	}
 	request.MaxBytes = max(request.MaxBytes/max(len(t.lanes), 1), min(request.MaxBytes, leastLaneBytes), 1)
 	for _, l := range t.lanes {
 		go t.fill(ctx, l, request)
@@ -258,21 +265,15 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 	for late := false; ; {
 		t.mu.Lock()
 		through, lists, size := t.readyLocked()
-		known, failure := t.frontier.Revision > 0, t.failureLocked()
-		f, moved := t.frontier, through >= t.request.From
+		f, failure := t.frontier, t.failureLocked()
 		stuck := slices.ContainsFunc(t.lanes, func(l *lane) bool { return l.failure.Code != shardapi.OK })
-		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
-		due := known && failure.Code == shardapi.OK && (size > 0 || caughtUp || late && wait > 0 || moved && (late || stuck || wait > 0 && !request.Follow))
-		if due {
-			t.handOutLocked(through, lists)
-		}
 		t.mu.Unlock()
+		moved := through >= t.request.From && (late || stuck || wait > 0 && !request.Follow)
+		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
 		switch {
-		case due:
-			body := shardapi.Changes{Through: through, Compacted: f.Compacted}.Append(make([]byte, 0, size+32))
-			for e := range merged(lists, compareEvents) {
-				body = append(body, e.raw...)
-			}
+		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
+			body, through := encodeChanges(lists, min(size, request.MaxBytes), shardapi.Changes{Through: through, Compacted: f.Compacted})
+			t.handOut(through)
 			return shardapi.Reply{Revision: f.Revision, Body: body}
 		case failure.Code != shardapi.OK:
 			return failure
@@ -304,7 +305,7 @@ func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
 		through = min(through, l.through)
 	}
 	for _, l := range t.lanes {
-		list := l.events[:sort.Search(len(l.events), func(i int) bool { return l.events[i].revision > through })]
+		list := l.upTo(through)
 		lists, size = append(lists, list), size+bytesOf(list)
 	}
 	return through, lists, size
@@ -317,16 +318,40 @@ func bytesOf(events []event) (size int) {
 	return size
 }
 
-func (t *tail) handOutLocked(through int64, lists [][]event) {
-	t.request.From = max(t.request.From, through+1)
-	for i, l := range t.lanes {
-		if l.events, l.bytes = l.events[len(lists[i]):], l.bytes-bytesOf(lists[i]); len(l.events) == 0 {
-			l.events = nil
+// encodeChanges merges the events, and ends early with the revision that reaches maxBytes. It returns the last revision that it has covered.
+func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, through int64) {
+	const headBytes, slack = 2 * binary.MaxVarintLen64, 4 << 10
+	body = make([]byte, headBytes, headBytes+maxBytes+min(maxBytes, slack))
+	var last int64
+	for e := range merged(lists, compareEvents) {
+		if len(body)-headBytes >= max(maxBytes, 1) && e.revision > last {
+			changes.Through = e.revision - 1
+			break
 		}
-		if len(lists[i]) > 0 {
+		body, last = append(body, e.raw...), e.revision
+	}
+	head := changes.Append(nil)
+	body = body[headBytes-len(head):]
+	copy(body, head)
+	return body, changes.Through
+}
+
+func (t *tail) handOut(through int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.request.From = max(t.request.From, through+1)
+	for _, l := range t.lanes {
+		if taken := l.upTo(through); len(taken) > 0 {
+			if l.events, l.bytes = l.events[len(taken):], l.bytes-bytesOf(taken); len(l.events) == 0 {
+				l.events = nil
+			}
 			l.work.send()
 		}
 	}
+}
+
+func (l *lane) upTo(revision int64) []event {
+	return l.events[:sort.Search(len(l.events), func(i int) bool { return l.events[i].revision > revision })]
 }
 
 // failureLocked returns why the next revision cannot be handed out, or OK.
