@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"os"
-	"os/exec"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -88,7 +87,7 @@ It exits with 0 if the drill could be played and no answer was wrong.`,
 		if series {
 			o.Progress = out
 		}
-		err = rig.Enclose(cmd.Context(), func(dir string) error {
+		failed, err := rig.Enclose(cmd.Context(), func(dir string) error {
 			r, summary, err := rig.Run(cmd.Context(), o, dir)
 			if err != nil {
 				return err
@@ -99,8 +98,8 @@ It exits with 0 if the drill could be played and no answer was wrong.`,
 			}
 			return err
 		})
-		if exit := new(exec.ExitError); errors.As(err, &exit) && exit.Exited() {
-			os.Exit(exit.ExitCode()) // it has said why
+		if failed && err == nil {
+			os.Exit(1) // the copy has said why
 		}
 		return err
 	}

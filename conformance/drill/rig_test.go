@@ -55,6 +55,15 @@ func TestTheRigPutsEachProcessOnItsMachine(t *testing.T) {
 	}
 }
 
+func TestTheRigSaysWhyItsStoreWouldNotStart(t *testing.T) {
+	t.Parallel()
+	needRig(t)
+	output, err := exec.CommandContext(t.Context(), harness.Binary(t, false), "drill", "rig", "--shard", "events:colour=red").CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "colour") {
+		t.Errorf("got %v: %s", err, output)
+	}
+}
+
 func TestAnInterruptedRigLeavesNothing(t *testing.T) {
 	t.Parallel()
 	needRig(t)

@@ -8,7 +8,9 @@ import (
 var errNotLinux = errors.New("the rig needs Linux")
 
 // Enclose fails: there are no namespaces here.
-func Enclose(context.Context, func(dir string) error) error { return errNotLinux }
+func Enclose(context.Context, func(dir string) error) (failed bool, err error) {
+	return false, errNotLinux
+}
 
 func mountProc() error                { return errNotLinux }
 func mountDisk(string, int) error     { return errNotLinux }

@@ -16,18 +16,18 @@ import (
 const dirVariable = "KEYSPACE_RIG_DIR"
 
 // Enclose calls run with a temporary directory, in a copy of this process that has namespaces of its own.
-// In the first process it returns once all that the copy started is gone, with an *exec.ExitError if that failed.
-func Enclose(ctx context.Context, run func(dir string) error) (err error) {
+// In the first process it returns once all that the copy started is gone, and says whether the copy exited with a failure.
+func Enclose(ctx context.Context, run func(dir string) error) (failed bool, err error) {
 	if dir := os.Getenv(dirVariable); dir != "" && os.Getpid() == 1 {
-		return run(dir)
+		return false, run(dir)
 	}
 	program, err := os.Executable()
 	if err != nil {
-		return err
+		return false, err
 	}
 	dir, err := os.MkdirTemp("", "keyspace-rig-")
 	if err != nil {
-		return err
+		return false, err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	cmd := exec.CommandContext(ctx, program, os.Args[1:]...)
@@ -36,12 +36,16 @@ func Enclose(ctx context.Context, run func(dir string) error) (err error) {
 	runtime.LockOSThread() // the signal comes when the thread that started it ends
 	defer runtime.UnlockOSThread()
 	if err := cmd.Start(); err != nil {
-		return fmt.Errorf("make the rig's namespaces, which takes root: %w", err)
+		return false, fmt.Errorf("make the rig's namespaces, which takes root: %w", err)
 	}
-	if err := cmd.Wait(); ctx.Err() == nil {
-		return err
+	switch err := cmd.Wait(); {
+	case ctx.Err() != nil:
+		return false, errors.New("interrupted")
+	case err != nil && cmd.ProcessState.Exited():
+		return true, nil
+	default:
+		return false, err
 	}
-	return errors.New("interrupted")
 }
 
 // mountProc makes /proc show the rig's processes, by the numbers that they have among themselves.
