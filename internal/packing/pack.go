@@ -70,18 +70,22 @@ func (x *textIndex) add(text []byte, from int) {
 	}
 }
 
-// find returns an offset at which the word is likely to be, or -1.
-func (x *textIndex) find(word uint64) int {
-	if slot, tag := x.slot(word); *slot^tag <= offsetMask {
-		return int(*slot&offsetMask) - 1
+// findAll appends, for each word that parse may look at, the offset at which it is likely to be, or -1.
+// The index is seldom in the processor's cache, and only a loop that does nothing else lets the reads overlap.
+func (x *textIndex) findAll(found []int32, value []byte) []int32 {
+	for i := 0; i+wordBytes <= len(value); i += inputStride {
+		slot, tag := x.slot(load64(value, i))
+		offset := int64(*slot ^ tag) // which has higher bits unless the tags agree
+		found = append(found, int32((offset-1)|(offsetMask-offset)>>63))
 	}
-	return -1
+	return found
 }
 
 // A packer is the working memory for one value.
 type packer struct {
 	input           []byte   // the key and the value
 	seen            []uint32 // where in input some words were last seen, by their hash
+	found           []int32  // see findAll
 	literals, steps []byte
 	coded           []byte
 }
@@ -96,8 +100,7 @@ var runCosts = [4]int{onDiagonal: 3, nearDiagonal: 4, inText: 7, inValue: 5}
 
 func (r run) saving() int { return r.end - r.start - runCosts[r.source] }
 
-// parse cuts a value into literals and steps. Its stride grows the longer it finds nothing.
-// Whatever it finds, it extends in both directions.
+// parse cuts a value into literals and steps. Whatever it finds, it extends in both directions.
 func (p *packer) parse(text []byte, index *textIndex, key, value []byte) {
 	input := append(append(p.input[:0], key...), value...)
 	seenBits := min(bits.Len(uint(len(input))), 14)
@@ -109,15 +112,17 @@ func (p *packer) parse(text []byte, index *textIndex, key, value []byte) {
 	}
 
 	done, diagonal := len(key), -len(key)
-	for i := done; i+wordBytes <= len(input); {
+	p.found = index.findAll(p.found[:0], value)
+	for n := 0; n < len(p.found); n++ {
+		i := len(key) + n*inputStride
 		word := load64(input, i)
-		slot := &seen[hash(word)>>seenShift]
-		earlier, indexed, along := int(*slot), index.find(word), i+diagonal
-		*slot = uint32(i)
+		earlier, indexed, along := int(seen[hash(word)>>seenShift]), int(p.found[n]), i+diagonal
+		// A word is remembered a little to the side, by turns, so that a repeat is found at any distance.
+		aside := max(i-n%inputStride, 0)
+		seen[hash(load64(input, aside))>>seenShift] = uint32(aside)
 		aligned := along+minRun <= len(text) && load32(text, along) == uint32(word)
 		repeated := load64(input, earlier) == word && earlier < i
 		if !aligned && !repeated && indexed < 0 {
-			i += inputStride + (i-done)>>6
 			continue
 		}
 
@@ -142,14 +147,13 @@ func (p *packer) parse(text []byte, index *textIndex, key, value []byte) {
 			consider(inValue, input, earlier)
 		}
 		if best.saving() <= 0 {
-			i += inputStride
 			continue
 		}
 		p.emit(done, best, diagonal)
 		if best.source != inValue {
 			diagonal = best.from - best.start
 		}
-		i, done = best.end, best.end
+		n, done = (best.end-len(key)-1)/inputStride, best.end
 	}
 	p.literals = append(p.literals, input[done:]...)
 }

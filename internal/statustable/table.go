@@ -59,6 +59,7 @@ func Write(out io.Writer, s adminapi.Status, all bool) error {
 	if names := builds(s); names != "" {
 		fmt.Fprintf(w, "Version: %s\n", names)
 	}
+	fmt.Fprintln(w, "USED is one replica's keys, packed values and history, and 100 B for each key and TTL lease.")
 	writeProblems(w, problems, all)
 	writeAdvice(w, s, all)
 	return w.Flush()

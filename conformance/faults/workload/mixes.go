@@ -23,14 +23,16 @@ const (
 	Sparse Mix = "sparse"
 	// Bulky is the busy load with values of up to 17 KB, and clients that list all of them.
 	Bulky Mix = "bulky"
+	// Packable is Bulky with values that are alike, in a way that keeps changing, so that the shard learns new dictionaries.
+	Packable Mix = "packable"
 )
 
 func (m *Mix) String() string { return string(*m) }
 
 // Set makes a Mix a flag.Value.
 func (m *Mix) Set(name string) error {
-	if *m = Mix(name); *m != Sparse && *m != Bulky {
-		return errors.New("the mixes are sparse and bulky")
+	if *m = Mix(name); *m != Sparse && *m != Bulky && *m != Packable {
+		return errors.New("the mixes are sparse, bulky and packable")
 	}
 	return nil
 }
@@ -46,8 +48,8 @@ func (r *Run) startMix() {
 			}
 		}
 		r.spawn(r.roam)
-	case Bulky:
-		r.lastID.Store(firstBulkyID)
+	case Bulky, Packable:
+		r.lastID.Store(map[Mix]int64{Bulky: firstBulkyID, Packable: firstPackableID}[r.Mix])
 		for _, client := range r.pinned {
 			r.spawn(func(dice *rand.Rand) { r.listAll(client, dice) })
 		}

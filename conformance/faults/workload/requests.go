@@ -24,6 +24,8 @@ const (
 	valueBytes = 544
 	// Values from firstBulkyID on are longer, by anything up to mostExtraBytes.
 	firstBulkyID, mostExtraBytes = 1 << 40, 16 << 10
+	// From firstPackableID on, most of a value is the same as in the others of its run of IDs.
+	firstPackableID, alikeIDs = 1 << 41, 4000
 )
 
 // value returns an ID, followed by noise that only that ID gives.
@@ -33,8 +35,12 @@ func value(id int64) []byte {
 		size += int(noise.Uint64() % mostExtraBytes)
 	}
 	b := binary.BigEndian.AppendUint64(make([]byte, 0, size+8), uint64(id))
-	for len(b) < size {
-		b = binary.BigEndian.AppendUint64(b, noise.Uint64())
+	for shared := rand.NewPCG(uint64(id/alikeIDs), 1); len(b) < size; {
+		word, alike := noise.Uint64(), shared.Uint64()
+		if id >= firstPackableID && word%8 != 0 {
+			word = alike
+		}
+		b = binary.BigEndian.AppendUint64(b, word)
 	}
 	return b
 }
