@@ -17,6 +17,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"math"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -38,6 +39,10 @@ const (
 	// keepBufferBytes is the largest buffer that an idle connection holds on to.
 	keepBufferBytes = 64 << 10
 
+	// A connection that is written more often than this, or with more, is busy enough to gain from gathering.
+	quietAfter       = 100 * time.Microsecond
+	mostHurriedBytes = minPackBytes
+
 	pingEvery    = time.Second
 	silenceLimit = 4 * time.Second
 )
@@ -49,17 +54,21 @@ var (
 
 // A Conn is one framed connection.
 type Conn struct {
-	socket   net.Conn // the TCP connection
-	stream   net.Conn // socket, or TLS on top of it
+	socket   net.Conn     // the TCP connection
+	quick    *quickSocket // the same, or nil if it is of another kind
+	stream   net.Conn     // socket, or TLS on top of it
 	remote   bool
 	frames   frameReader
-	packed   frameReader  // what is left of the last pack
-	packs    atomic.Bool  // set once the handshake is over
+	packed   frameReader // what is left of the last pack
+	open     atomic.Bool // set once the handshake is over
+	packs    atomic.Bool
 	received atomic.Int64 // bytes
 	wake     chan struct{}
 	closed   chan struct{}
 
-	writing sync.Mutex // held through each write to stream
+	writing sync.Mutex // held from taking pending until that is written, and guards the next two
+	taken   []byte
+	wroteAt time.Time
 	pacer   atomic.Pointer[netpace.Pacer]
 
 	mu struct {
@@ -70,9 +79,16 @@ type Conn struct {
 	}
 }
 
-func newConn(socket, stream net.Conn) *Conn {
-	c := &Conn{socket: socket, stream: stream, remote: netpace.Remote(socket), wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	c.frames = frameReader{source: impatientReader{stream, &c.received}, limit: maxHelloBytes}
+// newConn takes a function that puts TLS on a connection, or nil.
+func newConn(socket net.Conn, secure func(net.Conn) net.Conn) *Conn {
+	c := &Conn{socket: socket, stream: socket, remote: netpace.Remote(socket), wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	if c.quick = quicken(socket); c.quick != nil {
+		c.stream = c.quick
+	}
+	if secure != nil {
+		c.stream = secure(c.stream)
+	}
+	c.frames = frameReader{source: impatientReader{c.stream, &c.received}, limit: maxHelloBytes}
 	c.mu.written.L = &c.mu
 	go c.writeLoop()
 	return c
@@ -102,6 +118,36 @@ func (c *Conn) Queue(kind Kind, payload func([]byte) []byte) {
 
 // Flush has all queued frames written. It does not wait for that.
 func (c *Conn) Flush() {
+	if !c.flushHere() {
+		c.wakeWriter()
+	}
+}
+
+// flushHere writes a little, on a connection that has been quiet, without waiting. It reports whether nothing is left.
+func (c *Conn) flushHere() bool {
+	if c.quick == nil || !c.open.Load() || !c.writing.TryLock() {
+		return false
+	}
+	defer c.writing.Unlock()
+	if time.Since(c.wroteAt) < quietAfter || !c.quick.hurry() || !c.take(mostHurriedBytes) {
+		return false
+	}
+	return len(c.taken) == 0 || c.writeLocked(c.taken) == nil && c.quick.hurry()
+}
+
+// take moves pending to taken, unless it is larger than most.
+func (c *Conn) take(most int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.mu.pending) > most {
+		return false
+	}
+	c.taken, c.mu.pending = c.mu.pending, c.taken[:0]
+	c.mu.written.Broadcast()
+	return true
+}
+
+func (c *Conn) wakeWriter() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -114,7 +160,7 @@ func (c *Conn) QueuePaced(kind Kind, payload func([]byte) []byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for len(c.mu.pending) >= roomBytes && c.mu.err == nil {
-		c.Flush()
+		c.wakeWriter()
 		c.mu.written.Wait()
 	}
 	if c.mu.err == nil {
@@ -132,7 +178,9 @@ func (c *Conn) QueueLarge(kind Kind, head func([]byte) []byte, tail []byte) erro
 	frame := appendFrame(nil, kind, head)
 	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-headerBytes+len(tail)))
 	binary.LittleEndian.PutUint32(frame[4:], crc32.Update(binary.LittleEndian.Uint32(frame[4:]), castagnoli, tail))
-	return c.write(frame, tail)
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.drainAndWriteLocked(frame, tail)
 }
 
 // Receive waits for the next frame. Its payload is valid until a call for which More is false.
@@ -205,49 +253,66 @@ func (c *Conn) closeLocked(err error) {
 func (c *Conn) writeLoop() {
 	ping := time.NewTicker(pingEvery)
 	defer ping.Stop()
-	var out, packed []byte
+	var packed []byte
 	largest := 0 // write since the last ping
-	for {
+	for err := error(nil); err == nil; {
+		pinged := false
 		select {
 		case <-c.closed:
 			return
 		case <-c.wake:
 		case <-ping.C:
 			c.Queue(0, func(b []byte) []byte { return b })
-			if cap(out) > max(keepBufferBytes, 4*largest) {
-				out, packed = nil, nil
+			pinged = true
+		}
+		c.writing.Lock()
+		if pinged {
+			if cap(c.taken) > max(keepBufferBytes, 4*largest) {
+				c.taken, packed = nil, nil
 			}
 			largest = 0
 		}
-		c.mu.Lock()
-		out, c.mu.pending = c.mu.pending, out[:0]
-		c.mu.written.Broadcast()
-		c.mu.Unlock()
-		if len(out) == 0 {
-			continue
+		c.take(math.MaxInt)
+		wire := c.taken
+		if largest = max(largest, len(wire)); c.packs.Load() {
+			wire = pack(wire, &packed)
 		}
-		largest = max(largest, len(out))
-		wire := out
-		if c.packs.Load() {
-			wire = pack(out, &packed)
-		}
-		if c.write(wire) != nil {
-			return
-		}
+		err = c.drainAndWriteLocked(wire)
+		c.writing.Unlock()
 	}
 }
 
-func (c *Conn) write(parts ...[]byte) error {
-	c.writing.Lock()
-	defer c.writing.Unlock()
+// drainAndWriteLocked waits until the system has taken all that was written before, and these parts.
+func (c *Conn) drainAndWriteLocked(parts ...[]byte) error {
+	if c.quick != nil {
+		if err := c.quick.drain(); err != nil {
+			return c.failWrite(err)
+		}
+	}
+	if len(parts[0]) == 0 {
+		return nil
+	}
+	return c.writeLocked(parts...)
+}
+
+func (c *Conn) writeLocked(parts ...[]byte) (err error) {
 	for _, part := range parts {
 		c.pacer.Load().Count(len(part))
 	}
-	_, err := (*net.Buffers)(&parts).WriteTo(c.stream)
-	if err != nil {
-		err = fmt.Errorf("link: %w", err)
-		c.fail(err)
+	if len(parts) == 1 {
+		_, err = c.stream.Write(parts[0])
+	} else {
+		_, err = (*net.Buffers)(&parts).WriteTo(c.stream)
 	}
+	if c.wroteAt = time.Now(); err != nil {
+		return c.failWrite(err)
+	}
+	return nil
+}
+
+func (c *Conn) failWrite(err error) error {
+	err = fmt.Errorf("link: %w", err)
+	c.fail(err)
 	return err
 }
 

@@ -77,13 +77,13 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 	if err != nil {
 		return nil, err
 	}
-	stream := socket
+	var secure func(net.Conn) net.Conn
 	if config != nil {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // it parses, since it dialed
-		stream = tlsio.Client(socket, config)
+		secure = func(plain net.Conn) net.Conn { return tlsio.Client(plain, config) }
 	}
-	c := newConn(socket, stream)
+	c := newConn(socket, secure)
 	defer context.AfterFunc(ctx, c.Close)()
 	c.Send(0, hello.append)
 	verdict, err := c.handshakeFrame()
@@ -94,18 +94,18 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 		c.Close()
 		return nil, err
 	}
-	c.packs.Store(packs(c, hello.Purpose))
+	c.begin(hello.Purpose)
 	return c, nil
 }
 
 // Accept does the listener's half of the handshake on socket, over TLS if config
 // is not nil. An error from check is sent to the dialer and returned.
 func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn, Hello, error) {
-	stream := socket
+	var secure func(net.Conn) net.Conn
 	if config != nil {
-		stream = tlsio.Server(socket, config)
+		secure = func(plain net.Conn) net.Conn { return tlsio.Server(plain, config) }
 	}
-	c := newConn(socket, stream)
+	c := newConn(socket, secure)
 	defer time.AfterFunc(silenceLimit, c.Close).Stop()
 	payload, err := c.handshakeFrame()
 	if err != nil {
@@ -123,8 +123,14 @@ func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn
 		return nil, hello, err
 	}
 	c.Send(0, func(b []byte) []byte { return append(b, magic...) })
-	c.packs.Store(packs(c, hello.Purpose))
+	c.begin(hello.Purpose)
 	return c, hello, nil
+}
+
+// begin ends the handshake.
+func (c *Conn) begin(purpose Purpose) {
+	c.packs.Store(packs(c, purpose))
+	c.open.Store(true)
 }
 
 // handshakeFrame returns the first frame that is not a ping, and lifts the limit on later ones.

@@ -1,0 +1,19 @@
+//go:build !race
+
+package link
+
+import (
+	"syscall"
+	"unsafe"
+)
+
+func readNow(fd uintptr, p []byte) (int, error)  { return transfer(syscall.SYS_READ, fd, p) }
+func writeNow(fd uintptr, p []byte) (int, error) { return transfer(syscall.SYS_WRITE, fd, p) }
+
+func transfer(call, fd uintptr, p []byte) (int, error) {
+	n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(p))), uintptr(len(p)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(n), nil
+}
