@@ -46,8 +46,8 @@ type core struct {
 	readable       atomic.Bool
 	lastCheck      atomic.Pointer[Check]
 	tickedAt       atomic.Int64
-	compactTo      atomic.Int64                       // a revision for the next entry to compact to, or 0
-	learned        atomic.Pointer[packing.Dictionary] // for the next entry to add, or nil
+	compactTo      atomic.Int64 // a revision for the next entry to compact to, or 0
+	learner        learner
 
 	ctx     context.Context // ends when the core must close; its cause says why
 	fail    context.CancelCauseFunc
@@ -62,11 +62,12 @@ type core struct {
 	routers  map[*router]struct{}
 }
 
-// A role is the part of the Node's status that routers must hear of at once.
+// A role is what routers must hear of at once.
 type role struct {
 	term              uint64
 	serving, readable bool
 	healthy           bool
+	dictionary        packing.ID
 }
 
 func newCore(p *process, log *wal.Log) (*core, error) {
@@ -80,6 +81,8 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.store.Store(state.New())
 	c.tickedAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.now())
+	c.learner.wake = make(chan struct{}, 1)
+	c.proposer.gatherer = newGatherer()
 	c.proposer.wake = make(chan struct{}, 1)
 	c.creditor.reset(p.self.Shard.Class, nil)
 	for _, r := range p.self.Shard.Replicas {
@@ -155,7 +158,7 @@ func (c *core) drive(step func(*consensus.Node)) {
 	inEpoch := stats.Epoch >= status.Epoch
 	whole := inEpoch && !stats.Incomplete // a leader that serves has applied all that is committed, so it is complete
 	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && whole, healthy: status.Healthy && whole}
-	if now != c.role {
+	if now.dictionary = stats.Dictionary; now != c.role {
 		if now.serving != c.role.serving || now.term != c.role.term {
 			c.resetProposerLocked()
 		}

@@ -1,60 +1,88 @@
 package replica
 
 import (
+	"sync/atomic"
 	"time"
 
 	"keyspace/internal/packing"
 )
 
 const (
-	learnCheckEvery = 100 * time.Millisecond
-	leastSamples    = 128
-	mostSampleBytes = 4 << 20
+	leastSamples   = 128
+	learnLookEvery = 10 * time.Millisecond // at most
 
 	// Learning takes one part in this many of a core, but the pause after it is no longer than longestLearnPause.
 	learnDuty         = 200
 	longestLearnPause = time.Minute
+	mostSampleBytes   = 4 << 20
 
-	// A new dictionary must save an eighth of what the last one leaves, and more the
-	// more are held. Each costs memory in every replica and router, until its values have gone.
-	leastGain        = 1.0 / 8
-	mostDictionaries = 32
+	// Writes that come this many times faster than of late are a flood, which may be of values that no dictionary
+	// suits. It cannot wait for the pause to end, or for a long lesson.
+	floodFactor      = 4
+	quickSampleBytes = 256 << 10
+
+	// A new dictionary must save one part in mostDictionaries of what the last one leaves, and one more for each that is held
+	// beyond the first few. Each costs memory in every replica and router until its values have gone.
+	fewDictionaries, mostDictionaries = 4, 32
 )
 
-// learnLoop has the leader add a dictionary whenever a new one would pack the shard's writes much better.
+// A learner finds dictionaries for a leader to add.
+type learner struct {
+	writes  atomic.Int64 // proposed since it last looked
+	wake    chan struct{}
+	learned atomic.Pointer[packing.Dictionary] // for the next entry, or nil
+}
+
+func (l *learner) count(writes int) {
+	if l.writes.Add(int64(writes)) >= leastSamples {
+		signal(l.wake)
+	}
+}
+
+// learnLoop has the leader add a dictionary whenever a new one would pack the shard's writes better.
 func (c *core) learnLoop() {
-	var seen int64 // the store's count of writes at the last lesson
-	for pause := learnCheckEvery; c.await(time.After(pause)); {
-		pause = learnCheckEvery
-		c.mu.Lock()
-		leads, idle := c.role.serving, c.idleLocked()
-		c.mu.Unlock()
-		if !leads || idle {
-			pause = 5 * learnCheckEvery
-			continue
+	var lookedAt, dueAt time.Duration
+	var highestRate float64 // of writes, halved at each long lesson
+	for l := &c.learner; c.await(time.After(learnLookEvery)); {
+		select {
+		case <-l.wake:
+		case <-c.ctx.Done():
+			return
 		}
-		store, began := c.store.Load(), c.now()
-		written := store.Written()
-		if seen <= written && written < seen+leastSamples {
-			continue
+		now := c.now()
+		rate := float64(l.writes.Swap(0)) / (now - lookedAt).Seconds()
+		flood := rate > floodFactor*highestRate
+		lookedAt, highestRate = now, max(highestRate, rate)
+		switch {
+		case flood:
+			c.learn(quickSampleBytes)
+			dueAt = min(dueAt, c.now()+time.Second)
+		case now >= dueAt:
+			c.learn(mostSampleBytes)
+			dueAt, highestRate = c.now()+min(learnDuty*(c.now()-now), longestLearnPause), max(rate, highestRate/2)
 		}
-		seen = written
-		held := store.Dictionaries()
-		if d := betterDictionary(store.Sample(mostSampleBytes), held.Find(store.Stats().Dictionary), len(held)); d != nil {
-			c.Log.Info("learned a dictionary", "bytes", len(d.Bytes()))
-			c.learned.Store(d)
-		}
-		pause = min(max(pause, learnDuty*(c.now()-began)), longestLearnPause)
+	}
+}
+
+func (c *core) learn(sampleBytes int) {
+	store := c.store.Load()
+	held := store.Dictionaries()
+	if d := betterDictionary(store.Sample(sampleBytes), held.Find(store.Stats().Dictionary), len(held)); d != nil {
+		c.Log.Info("learned a dictionary", "bytes", len(d.Bytes()))
+		c.learner.learned.Store(d)
 	}
 }
 
 // betterDictionary learns from the older samples and judges by the newer, which come first. It may return nil.
 func betterDictionary(samples []packing.Sample, current *packing.Dictionary, held int) *packing.Dictionary {
-	if len(samples) < leastSamples || held >= mostDictionaries {
+	if len(samples) < leastSamples/4 || held >= mostDictionaries {
 		return nil
 	}
 	newer, older := samples[:len(samples)/4], samples[len(samples)/4:]
-	d, needed := packing.Learn(older), max(leastGain, float64(held)/mostDictionaries)
+	d, needed := packing.Learn(older), float64(1+max(0, held-fewDictionaries))/mostDictionaries
+	if current == nil {
+		needed = 1.0 / 8 // or routers would try every value for little
+	}
 	if float64(d.PackedSize(newer)) > (1-needed)*float64(current.PackedSize(newer)) {
 		return nil
 	}

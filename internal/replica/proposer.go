@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// A batch is proposed at once while fewer than eagerEntries are unapplied. Past
-	// that it grows until it is full, so batches follow the load and need no timer.
+	// A batch is proposed, once it has gathered, while fewer than eagerEntries are unapplied. Past
+	// that it grows until it is full, so batches follow the load.
 	eagerEntries   = 2
 	maxEntries     = 64
 	fullBatchBytes = 256 << 10
@@ -34,8 +34,9 @@ const (
 
 // The proposer is a leader's queue of writes. The core's lock guards it.
 type proposer struct {
-	wake  chan struct{}
-	clock consensus.ShardClock
+	wake     chan struct{}
+	clock    consensus.ShardClock
+	gatherer gatherer
 
 	queue     []*batch // received, oldest first
 	encoding  *batch   // taken from queue, and not yet proposed
@@ -83,6 +84,7 @@ func (c *core) enqueue(from *router, received *batch) {
 		p.queue = append(p.queue, b)
 	}
 	p.queue[len(p.queue)-1].absorb(received)
+	p.countWrites()
 	c.wakeProposerLocked()
 }
 
@@ -124,7 +126,8 @@ func (c *core) proposalDueLocked() bool {
 		return false
 	case len(p.queue) > 0:
 		overdue := c.self.Shard.Class == topology.Critical && p.unapplied < maxEntries/4 && c.now()-p.proposedAt >= criticalBatchEvery
-		return p.unapplied+c.stripe.awaitedLocked() < eagerEntries || overdue || (p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes)
+		full := p.unapplied < maxEntries && len(p.queue[0].commands) >= fullBatchBytes
+		return full || (p.unapplied+c.stripe.awaitedLocked() < eagerEntries || overdue) && !p.gathering(c.self.Shard.Class.Policy(), c.now())
 	default:
 		return p.unapplied == 0 && (!c.role.serving || c.now()-p.proposedAt >= probeEvery || c.store.Load().Behind())
 	}
@@ -136,6 +139,8 @@ func (c *core) proposeLoop() {
 		case <-c.ctx.Done():
 			return
 		case <-c.proposer.wake:
+			c.proposeNext()
+		case <-c.proposer.gatherer.timer.C:
 			c.proposeNext()
 		}
 	}
@@ -151,6 +156,7 @@ func (c *core) proposeNext() {
 	if own.Op != 0 {
 		b.add(nil, shardapi.WriteRequest{Term: b.term, Command: own})
 	}
+	c.learner.count(len(b.writes))
 	entry := state.EncodeEntry(stamp, b.commands)
 	if c.stripe != nil {
 		entry = c.stripe.wrap(entry, b)
@@ -195,6 +201,7 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 		b.term, b.receivedAt = c.node.Term(), now
 	}
 	p.encoding, p.proposedAt = b, now
+	p.gatherer.tookBatch()
 
 	if !c.role.serving {
 		// The time puts the new revisions past those of an earlier restore from the same backup.
@@ -203,7 +210,7 @@ func (c *core) takeBatch() (b *batch, stamp time.Duration, own shardapi.Command)
 		own = c.firstOwnership()
 	} else if revision := c.compactTo.Swap(0); revision != 0 {
 		own = shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
-	} else if d := c.learned.Swap(nil); d != nil {
+	} else if d := c.learner.learned.Swap(nil); d != nil {
 		own = shardapi.Command{Op: shardapi.OpAddDictionary, Body: d.Bytes()}
 	}
 	return b, p.clock.Stamp(now), own

@@ -16,7 +16,7 @@ import (
 // Values are packed here on their way in, and unpacked here on their way out. Neither ever waits for
 // a dictionary: until the Client has the shard's, values travel plain.
 
-const fetchAgainAfter = 50 * time.Millisecond
+const fetchAgainAfter = 20 * time.Millisecond
 
 // dictionaries is the Client's copy of its shard's.
 type dictionaries struct {

@@ -141,13 +141,6 @@ func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
 	return x.edits
 }
 
-// Written returns a number that rises by one with each version.
-func (s *Store) Written() int64 {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.db.Written()
-}
-
 // Sample returns some of the values that were written lately and are still live, newest first, to learn a dictionary from.
 func (s *Store) Sample(mostBytes int) (samples []packing.Sample) {
 	const (

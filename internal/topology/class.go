@@ -20,12 +20,25 @@ type ClassPolicy struct {
 	// FeedGathering is the least time between a feed's pages while writes overlap. Each page wakes every connection
 	// that has a watcher of it, which costs more than its bytes. Leases cannot spare the time, and a flood's pages are large already.
 	FeedGathering time.Duration
+	// A leader lets writes gather for up to GatherFor after its last entry, unless it has GatherWrites.
+	// A commit costs much the same however few it has, so this trades delay for CPU.
+	GatherFor    time.Duration
+	GatherWrites int
 }
 
 var classPolicies = map[Class]*ClassPolicy{
-	Critical: {RationsWork: true, FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true},
-	Normal:   {FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true},
-	Bulk:     {WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, HastyElections: true, GivesWay: true},
+	Critical: {
+		RationsWork: true, FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true,
+		GatherFor: 1250 * time.Microsecond, GatherWrites: 16,
+	},
+	Normal: {
+		FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true,
+		GatherFor: 2 * time.Millisecond, GatherWrites: 16,
+	},
+	Bulk: {
+		WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, HastyElections: true, GivesWay: true,
+		GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
+	},
 }
 
 // Policy returns what the class means. It must not be changed.

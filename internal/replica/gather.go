@@ -1,0 +1,59 @@
+package replica
+
+import (
+	"time"
+
+	"keyspace/internal/topology"
+)
+
+// A commit costs each replica a sync and several wake-ups, however few writes it has. On a quick
+// disk, writes that arrive on their own schedules would get one commit for every two or three.
+//
+// So a batch waits for as many writes as were under way at once during the last one, up to the limits of
+// its class. Callers that wait for their answers then go in step and lose nothing, and a lone one never waits.
+// Any other load raises that number with each batch, until the limits hold it.
+type gatherer struct {
+	expected, peak int
+	timer          *time.Timer // wakes the proposer when the wait is over
+	timing         bool
+}
+
+func newGatherer() gatherer {
+	g := gatherer{timer: time.NewTimer(time.Hour)}
+	g.timer.Stop()
+	return g
+}
+
+// countWrites notes how many are under way. One counts until it commits, which is before its caller can send the next.
+func (p *proposer) countWrites() {
+	n := 0
+	for _, batches := range [...][]*batch{p.queue, p.proposed} {
+		for _, b := range batches {
+			n += len(b.writes)
+		}
+	}
+	p.gatherer.peak = max(p.gatherer.peak, n)
+}
+
+// tookBatch begins the next batch's wait.
+func (g *gatherer) tookBatch() {
+	g.expected, g.peak = g.peak, 0
+	if g.timing {
+		g.timing = false
+		g.timer.Stop()
+	}
+}
+
+// gathering reports whether the first batch in the queue should wait for more writes. No read waits for that.
+func (p *proposer) gathering(policy *topology.ClassPolicy, now time.Duration) bool {
+	b, g := p.queue[0], &p.gatherer
+	left := p.proposedAt + policy.GatherFor - now
+	if left <= 0 || len(b.writes) >= min(g.expected, policy.GatherWrites) || len(b.reads) > 0 {
+		return false
+	}
+	if !g.timing {
+		g.timing = true
+		g.timer.Reset(left)
+	}
+	return true
+}
