@@ -89,3 +89,6 @@ The loads are rows of one table, played through gRPC's stock client, since what 
 
 CI plays each for 3 s at a twentieth of the size, and checks outcomes only. In that form 640632b fails `lease-creates`, `lease-namespaces`, `lease-rewrites`, `history`, `empty-leases`, `pods` and
 `unread-watches`. The other seven harm only latency at that size, or need a small disk. For them CI shows that nothing is lost or refused wrongly, and the full size has to show the rest.
+
+The rig's `--disk` and `--cut` show the two that CI cannot. With `costly-updates` at a tenth of the size on disks of 128 MiB, 640632b stored 57% of renewals; with the disk reserve,
+all of them, and 28% of the offender's writes were refused. With `--cut`, 640632b renewed nothing for the whole of the cut; the fixed build failed no renewal, with a gap of 415 ms. Each is one run.
