@@ -55,7 +55,9 @@ diagonal: objects of a kind differ in fields of nearly fixed size, so most steps
 ## Who has which dictionary
 
 - **The leader learns**, from live values near the end of its log, and judges on the newest quarter, which it did not learn from. Routers see plain values for free, but sixty of them would add sixty dictionaries.
-  It uses at most one part in 200 of a core. A new dictionary must save an eighth more than the last, and more as more are held, so there are never over 32.
+  It uses one part in 200 of a core. A new dictionary must save a 32nd more than the last, and more as more are held, so there are never over 32.
+- **A flood gets a quick lesson.** The leader first looked every 100 to 500 ms, and kept to its pause. A flood's first second then went plain, overflowed the leader's link, and had a p99 of 115 ms.
+  Now a fourfold rise in the rate of writes brings a lesson from 256 KiB at once, and a full one a second later, and a new dictionary sends a beacon.
 - **It goes through the log**, so it is as durable as any value that follows it. A snapshot has each dictionary that its versions need.
 - **Its name is its hash.** A number would be reused after a restore or a forced recovery, and a router's old copy would then unpack a value to other bytes without any error.
 - **Writes may use the newest four.** Older ones go when their last version is freed, which is at different times on different replicas, so no outcome may depend on them.

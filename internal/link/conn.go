@@ -6,9 +6,10 @@
 // 0 is a ping if it is empty, and otherwise a pack: whole frames, compressed (see pack.go).
 //
 // Any goroutine may send, and sending never blocks: frames gather in a buffer
-// that one goroutine writes out, so a busy connection makes few system calls
-// and an idle one waits for no timer. One goroutine at a time may receive. Both
-// ends ping while idle, and a connection that stays silent is closed.
+// that one goroutine writes out, so a busy connection makes few system calls. On a
+// quiet one, a sender writes what the socket takes at once (see socket.go).
+// One goroutine at a time may receive. Both ends ping while idle, and a connection
+// that stays silent is closed.
 package link
 
 import (
