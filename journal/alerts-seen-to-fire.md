@@ -12,3 +12,9 @@ them, so we did that once with Prometheus 2.42, set up from the text of `docs/mo
 
 All 20 dashboard queries returned series. The dashboard has not been opened in Grafana, which we did not have. The budget's metric was
 renamed afterwards, when it began to count each key's overhead.
+
+## Renewals that stop
+
+When apiservers lose their endpoints nothing fails at the store, so no alert fired for 3.5 minutes. The new one compares the rate with the last hour's median, and counts a
+missing series as zero, since moved routers start with none. With Prometheus and 500 nodes renewing for three minutes, it fired between 16 and 21 s after the clients were paused.
+BackupOld was pending until a backup, and then cleared. ReplicasDiffer and CertificateExpiring evaluated without error, and were not made to fire.

@@ -34,3 +34,6 @@ Nor may a machine found a shard that it hears of late. It did, when a file was p
 Asking stops once a majority has answered. Asking for ever would restart processes in the middle of a rolling change.
 
 A restore has no peers to ask, so it takes the backup's own layout if that is a later generation of the same cluster, and keeps that generation so that a machine wiped afterwards can learn it.
+
+Commands took the newest file that any machine had. A machine that returns from before a restore can have one with a shard that the restored cluster lacks, and a `split` would
+have spread it. They now refuse when most stores are two generations or more behind it and all their shards commit. Having a restore jump the generation was the tidier cure, but every operator's own file would then be refused afterwards.

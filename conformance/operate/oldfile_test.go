@@ -137,6 +137,27 @@ func TestOldFilesServeForAWipedMachineAndForARestore(t *testing.T) {
 	f.waitReadyOn("b", 2)
 }
 
+func TestAMachineFromBeforeARestoreDoesNotSpreadItsFile(t *testing.T) {
+	t.Parallel()
+	f := foundFleet(t)
+	put(t, f.Dial(nil, f.waitReady().Endpoints...), sales+"a", "saved")
+	saved, onA := filepath.Join(t.TempDir(), "backup"), filepath.Join(f.Dir, "a")
+	run(t, f.Cluster, "backup", saved, "--dir", onA)
+	run(t, f.Cluster, "split", sales, "sales", "--dir", onA)
+	f.stop("c")
+	f.wipe("a", "b")
+	f.start("a", "--restore", saved)
+	f.start("b", "--restore", saved)
+	f.start("c")
+	f.stop("b") // at its start it hears of the later file
+	f.start("b")
+	f.waitReadyOn("b", 2)
+	refused(t, f.Cluster, "from before a restore", "split", "/other/", "other", "--dir", onA)
+	f.wipe("c")
+	f.start("c")
+	expect(t, f.Dial(nil, f.waitReadyOn("c", 2).Endpoints...), sales+"a", "saved")
+}
+
 func TestFoundingNeedsOnePlacement(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)

@@ -70,7 +70,10 @@ func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*sessio
 			machines = append(machines, m)
 		}
 	}
-	if err := s.survey(ctx, machines); err != nil {
+	if err = s.survey(ctx, machines); err == nil {
+		err = s.checkNewestIsReal(ctx)
+	}
+	if err != nil {
 		return nil, errors.Join(err, s.lock.Close())
 	}
 	return s, nil

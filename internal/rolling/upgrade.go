@@ -133,10 +133,9 @@ func (s *session) restartTogether(ctx context.Context) error {
 	began, steady := time.Now(), context.WithoutCancel(ctx)
 	var failures error
 	for _, class := range []topology.Class{topology.Critical, topology.Normal, topology.Bulk} {
-		// Routers go first, while their shards can still answer the calls in progress.
-		for _, routers := range []bool{true, false} {
+		for turn := range turns {
 			failures = errors.Join(failures, s.restartAtOnce(steady, slices.DeleteFunc(slices.Clone(behind), func(p *process) bool {
-				return p.Class != class || (p.Shard == nil) != routers
+				return p.Class != class || s.turnOf(p) != turn
 			})))
 		}
 	}
@@ -144,6 +143,20 @@ func (s *session) restartTogether(ctx context.Context) error {
 		return fmt.Errorf("run the command again for the rest: %w", failures)
 	}
 	return s.awaitUpgraded(ctx, behind, c.installed, began)
+}
+
+const turns = 3
+
+// turnOf orders the processes of one class. Routers go before replicas, which can then still answer the calls in
+// progress. A busy router takes over a second to stop, so those that are mainly for other classes go before the class's own.
+func (s *session) turnOf(p *process) int {
+	switch r := s.cluster.Router(p.ID); {
+	case r == nil:
+		return 2
+	case r.Class == p.Class:
+		return 1
+	}
+	return 0
 }
 
 // tryOnOne restarts a follower that its shard can spare, to see that the new program reads the data. It returns the other processes.
