@@ -36,4 +36,6 @@ Asking stops once a majority has answered. Asking for ever would restart process
 A restore has no peers to ask, so it takes the backup's own layout if that is a later generation of the same cluster, and keeps that generation so that a machine wiped afterwards can learn it.
 
 Commands took the newest file that any machine had. A machine that returns from before a restore can have one with a shard that the restored cluster lacks, and a `split` would
-have spread it. They now refuse when most stores are two generations or more behind it and all their shards commit. Having a restore jump the generation was the tidier cure, but every operator's own file would then be refused afterwards.
+have spread it. They now refuse when most stores work by an older file, and the newest would move a voting replica or hand keys to a shard that they lack.
+The first version went by the gap in generations alone, and failed the test of interrupted changes: each attempt raises the generation of the first machine that it tells.
+ Having a restore jump the generation was the tidier cure, but every operator's own file would then be refused afterwards.

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -160,6 +161,16 @@ func TestUpgradeAcrossAProtocolChange(t *testing.T) {
 	if now := fmt.Sprint(pids()); now != running {
 		t.Fatalf("a command that was refused has changed the pids from %s to %s", running, now)
 	}
+	interrupted := exec.Command(current, "restart", "--together", "--config", f.ConfigFile)
+	out, err := interrupted.StdoutPipe()
+	check(t, err)
+	check(t, interrupted.Start())
+	for lines := bufio.NewScanner(out); lines.Scan() && !strings.HasPrefix(lines.Text(), "restarting leases-3"); {
+	}
+	_, _ = interrupted.Process.Kill(), interrupted.Wait()
+	f.waitUntil("status to say how to go on, unless the command outran the kill", func() bool {
+		return interrupted.ProcessState.Success() || strings.Contains(run(t, f.Cluster, "status", "--config", f.ConfigFile), "keyspace restart --together")
+	})
 	f.change("restart", "--together")
 	progress(5)
 	for _, p := range harness.Processes(f.waitReady()) {

@@ -39,11 +39,11 @@ func (l *Local) showConnections(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	v4, err := proc.NetTCP()
+	v4, err := proc.NetTCP() //nolint:staticcheck // netlink is faster, and this runs once for each change
 	if err != nil {
 		return nil, err
 	}
-	v6, err := proc.NetTCP6()
+	v6, err := proc.NetTCP6()                          //nolint:staticcheck // likewise
 	if err != nil && !errors.Is(err, fs.ErrNotExist) { // IPv6 may be off
 		return nil, err
 	}

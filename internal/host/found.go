@@ -67,7 +67,7 @@ func (s *site) unfoundedShard(ctx context.Context, before *topology.Cluster) (*t
 	}
 	defer client.Close()
 	if client.checkNeverRan(ctx, s.cluster.Shards[i]) != nil {
-		return nil, nil //nolint:nilerr // it has run, so there is nothing to found
+		return nil, nil // it has run, so there is nothing to found
 	}
 	return s.cluster.Shards[i], nil
 }

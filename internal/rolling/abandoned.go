@@ -12,11 +12,10 @@ import (
 
 // checkNewestIsReal refuses to take the newest file for the cluster's when a machine has brought it back
 // from before a restore. Spreading it would move many replicas at once, or name shards that have no data.
-// An interrupted change leaves machines one generation behind at most, and wiped ones have no shard that commits.
 func (s *session) checkNewestIsReal(ctx context.Context) error {
 	seen := map[int]bool{}
 	for _, old := range s.running {
-		if seen[old.Generation] || old.Generation >= s.cluster.Generation-1 || len(moves(old, s.cluster)) == 0 && !s.cluster.AdvancesSplit(old) {
+		if seen[old.Generation] || old.Generation >= s.cluster.Generation-1 {
 			continue
 		}
 		seen[old.Generation] = true
@@ -24,7 +23,7 @@ func (s *session) checkNewestIsReal(ctx context.Context) error {
 		agreeing := slices.DeleteFunc(slices.Clone(stores), func(m *topology.Machine) bool {
 			return s.running[m.Name] == nil || s.running[m.Name].Generation != old.Generation
 		})
-		if 2*len(agreeing) <= len(stores) || slices.ContainsFunc(old.Shards, func(shard *topology.Shard) bool { return !s.client.DescribeShard(ctx, shard).Committing }) {
+		if 2*len(agreeing) <= len(stores) || !s.overturns(ctx, old) {
 			continue
 		}
 		ahead := slices.DeleteFunc(slices.Sorted(maps.Keys(s.running)), func(name string) bool { return s.running[name].Generation <= old.Generation+1 })
@@ -32,4 +31,23 @@ func (s *session) checkNewestIsReal(ctx context.Context) error {
 			old.Generation, adminapi.Abridge(ahead, false), s.cluster.Generation)
 	}
 	return nil
+}
+
+// overturns reports whether the cluster works by an old file, and the newest goes further from that than an
+// interrupted step does. Such a step stops a replica before anybody hears of its move, and adds a shard before it gets keys.
+func (s *session) overturns(ctx context.Context, old *topology.Cluster) bool {
+	overturned := slices.ContainsFunc(s.cluster.Shards, func(shard *topology.Shard) bool {
+		return shard.Split == topology.SplitOff && old.Shard(shard.Name) == nil
+	})
+	for _, shard := range old.Shards {
+		status := s.client.DescribeShard(ctx, shard)
+		if !status.Committing {
+			return false // these machines have been wiped, and their file is only old
+		}
+		overturned = overturned || slices.ContainsFunc(status.Replicas, func(r adminapi.ReplicaStatus) bool {
+			now := s.cluster.MachineOf(r.ID)
+			return r.Voting() && (now == nil || now.Name != r.Machine)
+		})
+	}
+	return overturned
 }

@@ -94,6 +94,19 @@ func (c census) behind() ([]*process, error) {
 	return behind, nil
 }
 
+func (c census) checkMajorities(cluster *topology.Cluster) error {
+	up := map[*topology.Shard]int{}
+	for _, p := range c.processes {
+		up[p.Shard]++
+	}
+	for _, shard := range cluster.Shards {
+		if up[shard] <= len(shard.Replicas)/2 {
+			return fmt.Errorf("nothing was stopped, since only %d of the %d replicas of %s can be restarted: start the others' machines", up[shard], len(shard.Replicas), shard.Name)
+		}
+	}
+	return nil
+}
+
 // checkOneProtocol passes if processes can be started and restarted one at a time.
 func (s *session) checkOneProtocol(ctx context.Context) error {
 	c, err := s.takeCensus(ctx)
@@ -111,18 +124,21 @@ func (s *session) checkOneProtocol(ctx context.Context) error {
 
 // restartTogether takes every process to the installed program's protocol.
 func (s *session) restartTogether(ctx context.Context) error {
-	c, err := s.takeCensus(ctx)
-	if err != nil {
-		return err
-	}
-	behind, err := c.behind()
-	if err != nil || len(behind) == 0 {
-		return err
-	}
-	for _, shard := range s.cluster.Shards {
-		if up := len(slices.DeleteFunc(slices.Clone(c.processes), func(p *process) bool { return p.Shard != shard })); up <= len(shard.Replicas)/2 {
-			return fmt.Errorf("nothing was stopped, since only %d of the %d replicas of %s can be restarted: start the others' machines", up, len(shard.Replicas), shard.Name)
+	var c census
+	var behind []*process
+	var refusal error
+	// An interrupted run may have left processes that are just starting.
+	err := s.await(ctx, safePatience, func() error {
+		if c, refusal = s.takeCensus(ctx); refusal == nil {
+			behind, refusal = c.behind()
 		}
+		if len(behind) == 0 || refusal != nil {
+			return nil
+		}
+		return c.checkMajorities(s.cluster)
+	})
+	if err = cmp.Or(refusal, err); err != nil || len(behind) == 0 {
+		return err
 	}
 	if len(behind) == len(c.processes) {
 		if behind, err = s.tryOnOne(ctx, behind, c.installed); err != nil {

@@ -8,17 +8,18 @@ import (
 	"testing"
 )
 
-func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
-	machines := func(from, to int, zones bool) (text string) {
-		for i := from; i < to; i++ {
-			zone := ""
-			if zones {
-				zone = fmt.Sprint(", zone: z", i%3)
-			}
-			text += fmt.Sprintf("  - {name: m%d%s}\n", i, zone)
+func machineLines(from, to int, zones bool) (text string) {
+	for i := from; i < to; i++ {
+		zone := ""
+		if zones {
+			zone = fmt.Sprint(", zone: z", i%3)
 		}
-		return text
+		text += fmt.Sprintf("  - {name: m%d%s}\n", i, zone)
 	}
+	return text
+}
+
+func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
 	for _, test := range []struct {
 		stripes, before, after int
 		zones                  bool
@@ -28,11 +29,11 @@ func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
 		// These start uneven, and nothing moves between two old machines or from zone to zone.
 		{24, 6, 24, true, 2}, {5, 4, 5, false, 2},
 	} {
-		text, err := Plan(fmt.Appendf(nil, "shards: [leases, {name: events, stripes: %d}]\nmachines:\n%s", test.stripes, machines(0, test.before, test.zones)))
+		text, err := Plan(fmt.Appendf(nil, "shards: [leases, {name: events, stripes: %d}]\nmachines:\n%s", test.stripes, machineLines(0, test.before, test.zones)))
 		if err != nil {
 			t.Fatal(err)
 		}
-		text = []byte(strings.Replace(string(text), "\nmachines:\n", "\nmachines:\n"+machines(test.before, test.after, test.zones), 1))
+		text = []byte(strings.Replace(string(text), "\nmachines:\n", "\nmachines:\n"+machineLines(test.before, test.after, test.zones), 1))
 		before, err := Parse(text)
 		if err != nil {
 			t.Fatal(err)
