@@ -32,8 +32,10 @@ var mayImport = map[string]string{
 	"wal":         "codec disk",
 	"consensus":   "shardapi wal",
 	"state":       "etcdwire",
-	"replica":     "consensus shardclient state topology traffic",
-	"shardclient": "link topology",
+	"replica":     "proposer shardclient state topology traffic",
+	"proposer":    "consensus link topology",
+	"session":     "link topology",
+	"shardclient": "session",
 	"stripes":     "shardclient",
 	"fanout":      "shardclient",
 	"router":      "fanout stripes rpc traffic",
@@ -60,11 +62,11 @@ var mayImport = map[string]string{
 
 	// For tests.
 	"randomreq":  "",
-	"simulation": "consensus state topology",
+	"simulation": "proposer session state",
 }
 
 // replayable packages take time and I/O as inputs, so that a seed replays them.
-var replayable = []string{"admission", "consensus", "state"}
+var replayable = []string{"admission", "consensus", "proposer", "session", "state"}
 
 func allowed(from, to string) bool {
 	return from == to || slices.ContainsFunc(strings.Fields(mayImport[from]), func(next string) bool { return allowed(next, to) })

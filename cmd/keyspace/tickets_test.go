@@ -12,7 +12,7 @@ import (
 
 // The zero level is System, which passes every queue, so nothing may get it by omission.
 func TestEveryTicketNamesItsLevel(t *testing.T) {
-	required := map[string]string{"admission.Ticket": "Level", "shardclient.Write": "Ticket"}
+	required := map[string]string{"admission.Ticket": "Level", "session.Write": "Ticket"}
 	files := token.NewFileSet()
 	for name := range strings.Lines(goList(t, "-f", `{{range .GoFiles}}{{$.Dir}}/{{.}}{{"\n"}}{{end}}`, "../../...")) {
 		file, err := parser.ParseFile(files, strings.TrimSpace(name), nil, parser.SkipObjectResolution)

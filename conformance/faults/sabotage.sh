@@ -26,9 +26,9 @@ without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
 without "the log's sync" 'FailingDisk' 'a write was acknowledged' \
 	internal/wal/append.go 's/t\.file\.Sync()/error(nil)/'
 without "a write's deadline" 'MajorityIsLost' 'a read settles' \
-	internal/shardclient/submit.go 's/sendBy: now + wait - /sendBy: now + wait + time.Minute - /'
+	internal/session/writer.go 's/sendBy: now + wait - /sendBy: now + wait + time.Minute - /'
 without "the doubt after an attempt" 'MajorityIsLost' 'a refused write' \
-	internal/shardclient/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
+	internal/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 without "a lease's last tenth of a second" 'Constantly' 'never ends early' \
 	internal/state/leases.go 's/l\.deadline = now + /l.deadline = now - time.Second\/10 + /'
 without "a lease's timely end" 'Constantly' 'a TTL lease ends' \
@@ -39,6 +39,6 @@ without "a quiet watcher's place past a late feed" 'PassALateFeed' 'BROKEN' \
 	internal/fanout/overtake.go 's/w\.next = l\.through + 1/w.next = l.through + 9/'
 without "a lean snapshot's word that it lacks history" 'AskedForThePast' 'BROKEN' \
 	internal/state/restore.go 's/rs\.versions = mvcc\.NewRestorer(.*/&; s.heldFrom = s.kept/'
-without "the brake" 'SlowFollower' 'to serve again' \
-	internal/replica/ticks.go 's/c\.watchFollowersLocked()//'
+without "the limit for a slow follower" 'SlowFollower' 'to serve again' \
+	internal/replica/ticks.go 's/c\.proposer\.WatchFollowers(.*//'
 exit $missed

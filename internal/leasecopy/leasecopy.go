@@ -143,7 +143,7 @@ type client struct{ *shardclient.Client }
 func connect(o Options, s *topology.Shard) client {
 	return client{shardclient.New(shardclient.Options{
 		Cluster: o.Cluster, Shard: s, Trust: o.Trust, Log: o.Log.With("shard", s.Name),
-		Queue: admission.NewQueue[*shardclient.Write](), RestAfter: restAfter, Keyless: true,
+		RestAfter: restAfter, Keyless: true,
 	})}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/faults"
+	"keyspace/internal/proposer"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state"
 )
@@ -25,7 +26,7 @@ const (
 // An applyJob is committed entries, each with the batch that awaits it on the leader that proposed it.
 type applyJob struct {
 	consensus.ApplyJob
-	batches []*batch
+	batches []*proposer.Batch
 	lesson  *lesson // in place of those, in a stripe
 }
 
@@ -79,9 +80,13 @@ func (a *applier) run(job applyJob) error {
 			a.proposer.clock.Follow(a.store.Load().Stats().Clock, a.now())
 		}
 		for _, b := range job.batches {
-			if b != nil {
-				a.appliedLocked(b)
+			if b == nil {
+				continue
 			}
+			if a.stripe == nil {
+				a.deliveredLocked(b)
+			}
+			a.proposer.Applied(b)
 		}
 		n.Applied(job.ApplyJob, a.at)
 		a.conf = n.Conf()
@@ -89,7 +94,7 @@ func (a *applier) run(job applyJob) error {
 	return nil
 }
 
-func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
+func (a *applier) apply(entry *raftpb.Entry, b *proposer.Batch) error {
 	var decoded *state.DecodedEntry
 	if a.stripe == nil {
 		decoded = a.ahead.take()
@@ -113,19 +118,19 @@ func (a *applier) apply(entry *raftpb.Entry, b *batch) error {
 }
 
 // answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.
-func (a *applier) answerer(b *batch) (answer func(int, shardapi.Reply), finish func()) {
+func (a *applier) answerer(b *proposer.Batch) (answer func(int, shardapi.Reply), finish func()) {
 	if b == nil {
 		return nil, func() {}
 	}
 	answer = func(i int, reply shardapi.Reply) {
 		if len(reply.Body) >= largeReplyBytes {
 			a.answeringAt.Store(int64(a.now()))
-			defer b.flushTo(i) // an entry's worth of them would overflow the link
+			defer b.FlushTo(i) // an entry's worth of them would overflow the link
 		}
-		b.answer(i, reply)
+		b.Answer(i, reply)
 	}
 	return answer, func() {
-		b.flush()
+		b.Flush()
 		a.answeringAt.Store(0)
 	}
 }

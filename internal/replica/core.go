@@ -14,6 +14,7 @@ import (
 	"keyspace/internal/consensus"
 	"keyspace/internal/link"
 	"keyspace/internal/packing"
+	"keyspace/internal/proposer"
 	"keyspace/internal/state"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
@@ -57,8 +58,7 @@ type core struct {
 	node     *consensus.Node
 	ticks    *metronome
 	role     role
-	proposer proposer
-	creditor creditor
+	proposer proposals
 	routers  map[*router]struct{}
 }
 
@@ -82,9 +82,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.tickedAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.now())
 	c.learner.wake = make(chan struct{}, 1)
-	c.proposer.gatherer = newGatherer()
-	c.proposer.wake = make(chan struct{}, 1)
-	c.creditor.reset(p.self.Shard.Class, nil)
+	c.proposer = newProposals(proposer.New(p.self.Shard.Class.Policy()))
 	for _, r := range p.self.Shard.Replicas {
 		if r != p.self {
 			c.peers[r.RaftID] = &peer{Replica: r}
@@ -159,9 +157,7 @@ func (c *core) drive(step func(*consensus.Node)) {
 	whole := inEpoch && !stats.Incomplete // a leader that serves has applied all that is committed, so it is complete
 	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && whole, healthy: status.Healthy && whole}
 	if now.dictionary = stats.Dictionary; now != c.role {
-		if now.serving != c.role.serving || now.term != c.role.term {
-			c.resetProposerLocked()
-		}
+		c.proposer.SetRole(now.term, now.serving, c.now())
 		c.role = now
 		c.readable.Store(now.readable)
 		c.sendBeaconsLocked(true)
@@ -207,12 +203,14 @@ func (c *core) diskLoop() {
 			err := consensus.Write(c.log, group)
 			took := time.Since(began)
 			c.metrics.sync.Observe(took.Seconds())
-			c.creditor.lastSync.Store(int64(took))
 			if err != nil {
 				c.fail(err)
 				return
 			}
-			c.drive(func(n *consensus.Node) { n.Persisted(group...) })
+			c.drive(func(n *consensus.Node) {
+				c.proposer.Synced(took)
+				n.Persisted(group...)
+			})
 		}
 	}
 }
@@ -268,11 +266,11 @@ type outputs struct{ *core }
 func (o outputs) Persist(job consensus.DiskJob) { o.diskJobs.put(job) }
 
 func (o outputs) Apply(job consensus.ApplyJob) {
-	o.applyJobs.put(applyJob{ApplyJob: job, batches: o.proposer.committed(job.Entries, o.now())})
+	o.applyJobs.put(applyJob{ApplyJob: job, batches: o.proposer.Committed(job.Entries, o.now())})
 }
 
 func (o outputs) Send(to uint64, m consensus.Message) {
-	if p := o.peers[to]; p != nil && p.conn != nil && !o.proposer.supersedes(p, m.Raft) {
+	if p := o.peers[to]; p != nil && p.conn != nil && !o.proposer.Supersedes(to, m.Raft) {
 		p.conn.Send(frameMessage, m.Append)
 	}
 }

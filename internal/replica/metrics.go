@@ -4,6 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"keyspace/internal/proposer"
 	"keyspace/internal/state"
 )
 
@@ -42,13 +43,13 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	gauge("budget_bytes", "The most bytes that the shard may use.", func() int64 { return p.Share().BudgetBytes })
 	gauge("disk_rate_bytes_per_second", "The rate to which writes to this disk are held for a critical log, or 0 if it has none.", diskRate)
 	gauge("disk_bytes", "The size of the log and snapshots.", func() int64 { return p.status().DiskBytes })
-	leading := func(name, help string, value func(*creditor) float64) {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " 0 on a follower."}, func() float64 { return p.ofCreditor(value) })
+	leading := func(name, help string, value func(proposer.Gauges) float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help + " 0 on a follower."}, func() float64 { return value(p.flowGauges()) })
 	}
-	leading("credit_bytes", "The cost that routers may have outstanding at this leader.", func(k *creditor) float64 { return float64(k.credit.Total()) })
-	leading("credit_target_seconds", "How long this leader lets writes take under overload.", func(k *creditor) float64 { return k.credit.Target().Seconds() })
-	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(k *creditor) float64 { return k.credit.Rate() })
-	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(k *creditor) float64 { return k.follower.costRate() })
+	leading("credit_bytes", "The cost that routers may have outstanding at this leader.", func(g proposer.Gauges) float64 { return g.Credit })
+	leading("credit_target_seconds", "How long this leader lets writes take under overload.", func(g proposer.Gauges) float64 { return g.Target.Seconds() })
+	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(g proposer.Gauges) float64 { return g.DeliveryRate })
+	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(g proposer.Gauges) float64 { return g.FollowerLimit })
 
 	p.registerSickness(factory)
 
@@ -70,17 +71,14 @@ func (p *process) storeStats() state.Stats {
 	return state.Stats{}
 }
 
-func (p *process) ofCreditor(value func(*creditor) float64) float64 {
+func (p *process) flowGauges() proposer.Gauges {
 	c := p.core.Load()
 	if c == nil {
-		return 0
+		return proposer.Gauges{}
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if !c.role.serving {
-		return 0
-	}
-	return value(&c.creditor)
+	return c.proposer.Gauges()
 }
 
 func (p *process) electionTimeout() float64 {

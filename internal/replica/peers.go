@@ -31,9 +31,8 @@ type peer struct {
 	*topology.Replica
 
 	// The core's lock guards these.
-	conn        *link.Conn // nil while there is none
-	listening   int        // connections that it has dialed
-	namedCommit uint64     // the highest commit index in an append for it
+	conn      *link.Conn // nil while there is none
+	listening int        // connections that it has dialed
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {

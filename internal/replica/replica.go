@@ -1,6 +1,6 @@
 // Package replica assembles one replica of one shard, and serves its peers and routers.
 //
-// A write passes through routers.go, which reads it; proposer.go, which makes one
+// A write passes through routers.go, which reads it; propose.go, which makes one
 // entry of many; the consensus.Node, which has core.go sync it and peers.go
 // replicate it; and apply.go, which runs and answers it. Reads are in reads.go.
 //

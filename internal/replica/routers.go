@@ -3,9 +3,9 @@ package replica
 import (
 	"time"
 
-	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
+	"keyspace/internal/proposer"
 	"keyspace/internal/shardapi"
 )
 
@@ -13,22 +13,15 @@ const beaconEvery = 250 * time.Millisecond
 
 // A router is one router's write connection.
 type router struct {
-	conn  *link.Conn
-	claim *claim
-
-	// The core's lock guards these.
-	account  admission.Account
-	granted  shardapi.Grant
-	beaconAt time.Duration
-}
-
-func (r *router) answer(seq, term uint64, reply shardapi.Reply) {
-	r.conn.Queue(shardapi.FrameWriteAnswer, shardapi.WriteAnswer{Seq: seq, Term: term, Reply: reply}.Append)
+	proposer.Router
+	conn     *link.Conn
+	claim    *claim
+	beaconAt time.Duration // guarded by the core's lock
 }
 
 // serveRouter takes a router's writes until the connection ends.
 func (c *core) serveRouter(conn *link.Conn, cl *claim) {
-	r := &router{conn: conn, claim: cl}
+	r := &router{Router: proposer.Router{Conn: conn}, conn: conn, claim: cl}
 	c.mu.Lock()
 	c.routers[r] = struct{}{}
 	c.sendBeaconsLocked(false)
@@ -36,6 +29,7 @@ func (c *core) serveRouter(conn *link.Conn, cl *claim) {
 	defer func() {
 		c.mu.Lock()
 		delete(c.routers, r)
+		c.proposer.Forget(&r.Router)
 		c.mu.Unlock()
 	}()
 
@@ -48,7 +42,7 @@ func (c *core) serveRouter(conn *link.Conn, cl *claim) {
 		if err != nil {
 			return
 		}
-		if !conn.More() || len(in.received.commands) >= fullBatchBytes {
+		if !conn.More() || in.received.Full() {
 			in.pass()
 		}
 	}
@@ -59,8 +53,7 @@ type intake struct {
 	*core
 	from     *router
 	request  etcdwire.Request
-	received batch
-	demand   shardapi.Demand
+	received proposer.Batch
 	refused  bool
 	ttls     map[int64]time.Duration // of the TTL leases lately seen
 }
@@ -70,9 +63,8 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		return in.hearUnreached(payload)
 	}
 	if kind == shardapi.FrameDemand {
-		var err error
-		in.demand, err = shardapi.ParseDemand(payload)
-		in.received.demand = &in.demand
+		demand, err := shardapi.ParseDemand(payload)
+		in.received.AddDemand(demand)
 		return err
 	}
 	w, err := shardapi.ParseWriteRequest(payload)
@@ -80,21 +72,20 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		return err
 	}
 	if refusal := in.check(w); refusal.Code != shardapi.OK {
-		in.from.answer(w.Command.Seq, w.Term, refusal)
+		in.from.Answer(w.Command.Seq, w.Term, refusal)
 		in.refused = true
 		return nil
 	}
-	if w.Term != in.received.term {
+	if !in.received.Takes(&w) {
 		in.pass()
 	}
-	in.received.add(in.from, w)
+	in.received.Add(&in.from.Router, &w)
 	return nil
 }
 
 func (in *intake) pass() {
-	if len(in.received.writes) > 0 {
+	if in.received.Len() > 0 {
 		in.enqueue(in.from, &in.received)
-		in.received.reset()
 	}
 	if in.refused {
 		in.from.conn.Flush()
@@ -122,7 +113,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 		return shardapi.Reply{} // it may be in the log already, and only the log can tell its router
 	}
 	if in.stripe != nil && in.stripe.crowded() {
-		return shardapi.Reply{Code: shardapi.Refused, RetryAfter: queueFullRetry}
+		return proposer.Crowded
 	}
 	return in.afford(w)
 }

@@ -70,7 +70,7 @@ func startShard(t *testing.T, budget int64) *testShard {
 
 func (s *testShard) connect() {
 	s.client = shardclient.New(shardclient.Options{
-		Cluster: s.cluster, Shard: s.cluster.Default(), Log: s.logger("client"), Queue: admission.NewQueue[*shardclient.Write](),
+		Cluster: s.cluster, Shard: s.cluster.Default(), Log: s.logger("client"),
 		RestAfter: s.restAfter,
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keyspace/internal/admission"
+	"keyspace/internal/proposer"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 	"keyspace/internal/state"
@@ -22,7 +22,7 @@ const (
 	// With two reports on their way, an entry seldom waits for the one before it to be ordered.
 	reportsAtOnce = 2
 	reportRetry   = 10 * time.Millisecond
-	// A stripe takes no more writes while so many wait for their revisions. Routers' windows keep it far below that.
+	// A stripe takes no more writes while so many wait for their revisions. Routers' credit keeps it far below that.
 	maxUnorderedWrites = 1 << 17
 	// A linearizable read waits this long for the writes before it to be ordered, and is then sent again.
 	settleWithin = time.Second
@@ -38,8 +38,8 @@ type stripe struct {
 	compactTo    atomic.Int64  // for the next report, or 0
 	fresh, quick puller        // linearizable, and not
 
-	unanswered map[uint64]*batch // by the index of their entries; the applier's
-	unrun      atomic.Int64      // the size of unanswered
+	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
+	unrun      atomic.Int64               // the size of unanswered
 }
 
 // newStripe returns nil unless the replica is a stripe's.
@@ -49,10 +49,10 @@ func (c *core) newStripe() *stripe {
 		return nil
 	}
 	return &stripe{
-		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*batch{},
+		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
 		fresh: puller{linearizable: true, wake: make(chan struct{}, 1)}, quick: puller{wake: make(chan struct{}, 1)},
 		order: shardclient.New(shardclient.Options{
-			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log, Queue: admission.NewQueue[*shardclient.Write](),
+			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log,
 		}),
 	}
 }
@@ -83,25 +83,17 @@ func (s *stripe) crowded() bool {
 }
 
 // wrap makes the stripe's entry for a batch.
-func (s *stripe) wrap(entry []byte, b *batch) []byte {
-	slots := 0
-	for _, w := range b.writes {
-		if w.from != nil && w.op != shardapi.OpOpenSession {
-			slots++
-		}
-	}
+func (s *stripe) wrap(entry []byte, b *proposer.Batch) []byte {
 	s.mu.Lock()
 	epoch := s.node.Status().Epoch
 	s.mu.Unlock()
-	return s.progress().Wrap(entry, epoch, slots)
+	return s.progress().Wrap(entry, epoch, b.Slots())
 }
 
 // hold takes the place of applying. The batch, if there is one, is answered when its entry runs.
-func (s *stripe) hold(entry *raftpb.Entry, b *batch, answerer state.Answerer) error {
-	if b != nil && len(b.writes) > 0 && entry.GetIndex() > s.progress().Held.Index {
-		held := *b
-		held.commands, held.writes, held.reads = nil, slices.Clone(b.writes), nil
-		s.unanswered[entry.GetIndex()] = &held
+func (s *stripe) hold(entry *raftpb.Entry, b *proposer.Batch, answerer state.Answerer) error {
+	if b != nil && b.Len() > 0 && entry.GetIndex() > s.progress().Held.Index {
+		s.unanswered[entry.GetIndex()] = b.Keep()
 		s.unrun.Add(1)
 	}
 	defer signal(s.unreported)
@@ -120,22 +112,11 @@ func (a *applier) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
 		delete(s.unanswered, index)
 		s.unrun.Add(-1)
 		s.mu.Lock()
-		if b.term == s.role.term && s.role.serving {
-			s.deliveredLocked(b)
-			s.wakeProposerLocked()
-		}
+		s.deliveredLocked(b)
+		s.wakeProposerLocked()
 		s.mu.Unlock()
 		finish()
 	}
-}
-
-// awaitedLocked returns the number of entries that count as unapplied though they are held, so that
-// a stripe's batches grow while the ordering group works. A leader must still commit something now and then.
-func (s *stripe) awaitedLocked() int {
-	if s == nil || s.now()-s.proposer.proposedAt >= probeEvery {
-		return 0
-	}
-	return int(s.unrun.Load())
 }
 
 // A lesson is an answer of the ordering group, on its way to the applier.

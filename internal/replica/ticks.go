@@ -9,8 +9,6 @@ import (
 const (
 	// With consensus's timers, this means a heartbeat each 50 ms, and an election after 300 ms, or 200 ms if hasty.
 	tickEvery = 25 * time.Millisecond
-
-	idleAfter = time.Second // with no write
 )
 
 // A metronome ticks a Node, and sleeps through its quiet ticks. Ticks that a paused
@@ -54,8 +52,6 @@ func (m *metronome) sleep(n *consensus.Node, now time.Duration) {
 	m.timer.Reset(m.next + time.Duration(m.quiet)*tickEvery - now)
 }
 
-func (c *core) idleLocked() bool { return c.now()-c.proposer.busyAt > idleAfter }
-
 func (c *core) tickLoop() {
 	for c.await(c.ticks.timer.C) {
 		if err := c.log.Err(); err != nil {
@@ -63,10 +59,10 @@ func (c *core) tickLoop() {
 		}
 		c.tickedAt.Store(int64(c.now()))
 		c.drive(func(n *consensus.Node) {
-			n.SetIdle(c.idleLocked())
+			n.SetIdle(c.proposer.Idle(c.now()))
 			n.SetAnswering(c.answering())
 			c.ticks.ring(n, c.now())
-			c.watchFollowersLocked()
+			c.proposer.WatchFollowers(n, c.log.BytesThrough, c.now())
 			c.sendBeaconsLocked(false)
 		})
 	}

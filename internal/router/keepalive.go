@@ -7,8 +7,8 @@ import (
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
 )
 
 // maxRenewals is how many keep-alives of one stream may be on their way through the log.
@@ -16,7 +16,7 @@ const maxRenewals = 256
 
 // A renewal is one keep-alive.
 type renewal struct {
-	shardclient.Write
+	session.Write
 	claim  claim
 	stream *rpc.Stream
 
@@ -86,7 +86,7 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	if r.claim, err = p.admit(stream.Peer(), p.home, admission.Lease, nil, len(body)); err != nil {
 		return nil, err
 	}
-	r.Write = shardclient.Write{
+	r.Write = session.Write{
 		Op: shardapi.OpLeaseKeepAlive, Body: encodeInts(id), Deadline: stream.Deadline(), Ticket: r.claim.ticket, Caller: r,
 	}
 	p.home.client.Submit(&r.Write)

@@ -59,7 +59,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	}
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
 		return shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: group, Trust: store, Log: r.log.With("shard", group.Name), Queue: admission.NewQueue[*shardclient.Write](),
+			Cluster: r.cluster, Shard: group, Trust: store, Log: r.log.With("shard", group.Name),
 			RestAfter: r.restAfter(of),
 		})
 	})

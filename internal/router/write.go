@@ -7,15 +7,15 @@ import (
 
 	"keyspace/internal/admission"
 	"keyspace/internal/rpc"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
 )
 
 // A write is a client's call on its way through a shard's log. It has no
 // goroutine and is recycled, so that a write allocates nothing here.
 type write struct {
-	shardclient.Write
+	session.Write
 	claim  claim
 	call   *rpc.Call
 	lender *shard // may own a TTL lease that the write names, or is nil
@@ -34,7 +34,7 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
-	w.Write = shardclient.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
+	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
 	w.claim.shard.client.Submit(&w.Write)
 }
 

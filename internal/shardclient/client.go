@@ -1,11 +1,5 @@
-// Package shardclient is a router's way into one shard. It follows the leader,
-// holds writes in a fair queue until the leader has room, and re-sends what a
-// leader change left unanswered, so that callers see a pause and no error.
-//
-// A write ends in one of three ways. With an outcome from the state, it ran
-// exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt was
-// appended to any log. With Unknown, it may have run, but cannot run after a
-// linearizable read that starts later.
+// Package shardclient is a router's way into one Raft group. It follows the leader by the replicas' beacons,
+// drives a session.Writer for writes, and sends reads again, so that a leader change is a pause and no error.
 //
 // A Client is safe for concurrent use.
 package shardclient
@@ -13,12 +7,14 @@ package shardclient
 import (
 	"context"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"keyspace/internal/admission"
 	"keyspace/internal/link"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 	"keyspace/internal/trust"
@@ -48,7 +44,6 @@ type Options struct {
 	Shard   *topology.Shard
 	Trust   *trust.Store
 	Log     *slog.Logger
-	Queue   *admission.Queue[*Write] // the Client locks around it
 	// RestAfter, unless it is 0, makes the Client connect only when it is used, and hang up once unused for this long.
 	RestAfter time.Duration
 	// Keyless says that no call will name a key. The Client then claims none, and stays good after a split that Cluster does not show.
@@ -83,7 +78,8 @@ type Client struct {
 	linearizable atomic.Int64 // reads under way
 
 	mu         sync.Mutex // guards these, and each replica's contact
-	writer     writer
+	writer     *session.Writer
+	ticking    bool // the housekeeper is on its busy tick
 	complaints complaints
 }
 
@@ -91,7 +87,7 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = writer{toStripe: o.Shard.Whole != nil, started: c.started, resume: c.resume, queue: o.Queue, floor: 1}
+	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Resume: c.resume}, 0)
 	c.routes.Store(&routes{grace: quorumGrace, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
@@ -104,7 +100,7 @@ func New(o Options) *Client {
 
 // ForCommand is New for an operator's command, which has no log.
 func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) *Client {
-	return New(Options{Cluster: cluster, Shard: shard, Trust: store, Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*Write]()})
+	return New(Options{Cluster: cluster, Shard: shard, Trust: store, Log: slog.New(slog.DiscardHandler)})
 }
 
 // Close ends all connections and answers every write that is still waiting, once none of them can be appended.
@@ -112,7 +108,7 @@ func (c *Client) Close() {
 	c.stop()
 	c.running.Wait()
 	for closed := false; !closed; {
-		if c.update(func(now time.Duration) { closed = c.writer.close(now) }); !closed {
+		if c.update(func(now time.Duration) { closed = c.writer.Close(now) }); !closed {
 			time.Sleep(busyTick)
 		}
 	}
@@ -142,13 +138,7 @@ func (c *Client) View() View {
 func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	stats := c.writer.queue.Stats(c.now())
-	for i := range stats {
-		if stats[i].LimitedBy = c.writer.credit.slowest.String(); c.writer.leader == nil {
-			stats[i].LimitedBy = "no leader"
-		}
-	}
-	return stats
+	return c.writer.Stats(c.now())
 }
 
 func (c *Client) now() time.Duration { return time.Since(c.started) }
@@ -164,15 +154,13 @@ func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
 
 // update runs change under the lock, then tells callers of the writes that it ended.
 func (c *Client) update(change func(now time.Duration)) {
-	var few [4]ended
+	var few [4]session.Ended
 	c.mu.Lock()
 	change(c.now())
-	done := append(few[:0], c.writer.ended...)
-	clear(c.writer.ended)
-	c.writer.ended = c.writer.ended[:0]
+	done := c.writer.TakeEnded(few[:0])
 	c.mu.Unlock()
 	for _, e := range done {
-		e.caller.Done(e.reply)
+		e.Caller.Done(e.Reply)
 	}
 }
 
@@ -196,10 +184,10 @@ func (c *Client) keepHouse() {
 			}
 			last = now
 			c.chooseRoutesLocked(now)
-			c.writer.tick(now)
+			c.writer.Tick(now)
 			c.complainLocked(now)
 			rests = c.restIfUnusedLocked(now)
-			if c.writer.ticking = c.writer.hasWork(); c.writer.ticking {
+			if c.ticking = c.writer.HasWork(); c.ticking {
 				timer.Reset(busyTick)
 			} else {
 				timer.Reset(idleTick)
@@ -232,7 +220,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			c.update(func(now time.Duration) {
 				r.contact.hear(conn, beacon, now)
 				c.chooseRoutesLocked(now)
-				c.writer.pump(now)
+				c.writer.Pump(now)
 			})
 		case shardapi.FrameGrant:
 			grant, err := shardapi.ParseGrant(payload)
@@ -241,8 +229,8 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			}
 			answers = c.takeAnswers(r, conn, answers)
 			c.update(func(now time.Duration) {
-				c.writer.granted(conn, grant)
-				c.writer.pump(now)
+				c.writer.Granted(conn, grant)
+				c.writer.Pump(now)
 			})
 		case shardapi.FrameWriteAnswer:
 			answer, err := shardapi.ParseWriteAnswer(payload)
@@ -262,9 +250,9 @@ func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.Wri
 		c.update(func(now time.Duration) {
 			r.contact.heardAt = now
 			for _, answer := range answers {
-				c.writer.answered(conn, answer, now)
+				c.writer.Answered(conn, answer, now)
 			}
-			c.writer.pump(now)
+			c.writer.Pump(now)
 		})
 	}
 	return answers[:0]

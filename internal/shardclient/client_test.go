@@ -10,6 +10,7 @@ import (
 
 	"keyspace/internal/admission"
 	"keyspace/internal/link"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 )
@@ -24,6 +25,9 @@ type scriptedLeader struct {
 	conn *link.Conn
 	term uint64
 }
+
+// longLife is how long package session lets an attempt live.
+const longLife = 500 * time.Millisecond
 
 // leaderAhead is how far the leader's clock is ahead of the client's.
 const leaderAhead = 1000 * time.Hour
@@ -41,7 +45,7 @@ func startLeader(t *testing.T) *scriptedLeader {
 	}
 	cluster.Default().Replicas[0].Address = listener.Addr().String()
 	l := &scriptedLeader{t: t, term: 1, attempts: make(chan shardapi.WriteRequest, 100)}
-	l.client = New(Options{Cluster: cluster, Shard: cluster.Default(), Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*Write]()})
+	l.client = New(Options{Cluster: cluster, Shard: cluster.Default(), Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(l.client.Close)
 	socket, err := listener.Accept()
 	if err == nil {
@@ -89,7 +93,7 @@ func (l *scriptedLeader) answer(w shardapi.WriteRequest, code shardapi.Code) {
 // write submits a write, and returns its first attempt and a function that checks its outcome.
 func (l *scriptedLeader) write(ctx context.Context) (shardapi.WriteRequest, func(shardapi.Code)) {
 	caller := waitingCaller{gone: ctx.Done(), reply: make(chan shardapi.Reply, 1)}
-	l.client.Submit(&Write{Op: shardapi.OpPut, Ticket: admission.Ticket{Cost: 1}, Caller: caller})
+	l.client.Submit(&session.Write{Op: shardapi.OpPut, Ticket: admission.Ticket{Cost: 1}, Caller: caller})
 	return <-l.attempts, func(want shardapi.Code) {
 		l.t.Helper()
 		if got := (<-caller.reply).Code; got != want || len(l.attempts) > 0 {

@@ -10,6 +10,7 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
 	"keyspace/internal/packing"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 )
 
@@ -42,7 +43,7 @@ func (c *Client) currentDictionaries() (held heldDictionaries, newest *packing.D
 }
 
 func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
-	ctx, cancel := context.WithTimeout(c.ctx, maxWait)
+	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
 	reply := c.Read(ctx, Read{Op: shardapi.OpDictionaries, Bulk: true, MinRevision: revision})
 	var set packing.Set
@@ -59,18 +60,10 @@ func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
 	time.AfterFunc(fetchAgainAfter, func() { c.dictionaries.fetching.Store(false) })
 }
 
-// A packedWrite is a write's body without its value, and that value packed.
-type packedWrite struct {
-	body, value []byte
-}
-
-var (
-	packedWrites = sync.Pool{New: func() any { return new(packedWrite) }}
-	parsers      = sync.Pool{New: func() any { return new(etcdwire.Request) }}
-)
+var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 
 // pack returns nil for a write that goes as it is.
-func (c *Client) pack(w *Write) *packedWrite {
+func (c *Client) pack(w *session.Write) *session.Packed {
 	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn || len(w.Body) < packing.MinValueBytes {
 		return nil
 	}
@@ -83,32 +76,15 @@ func (c *Client) pack(w *Write) *packedWrite {
 	if request.Parse(w.Op, w.Body) != nil || request.FirstPut() == nil {
 		return nil
 	}
-	put, p, ok := request.FirstPut(), packedWrites.Get().(*packedWrite), false
-	if p.value, ok = d.Pack(p.value[:0], put.Key, put.Value); ok {
-		p.body, ok = etcdwire.AppendWithout(p.body[:0], w.Body, put.Value)
+	put, p, ok := request.FirstPut(), session.NewPacked(), false
+	if p.Value, ok = d.Pack(p.Value[:0], put.Key, put.Value); ok {
+		p.Body, ok = etcdwire.AppendWithout(p.Body[:0], w.Body, put.Value)
 	}
 	if !ok {
-		p.recycle()
+		p.Recycle()
 		return nil
 	}
 	return p
-}
-
-// command returns a numbered write as it is sent.
-func (w *Write) command(floor uint64) shardapi.Command {
-	p := &w.progress
-	c := shardapi.Command{Session: p.session, Seq: p.seq, Floor: floor, Op: w.Op, Body: w.Body}
-	if p.packed != nil {
-		c.Body, c.Packed = p.packed.body, p.packed.value
-	}
-	return c
-}
-
-func (p *packedWrite) recycle() {
-	const keptBytes = 16 << 10
-	if p != nil && cap(p.body)+cap(p.value) <= keptBytes {
-		packedWrites.Put(p)
-	}
 }
 
 // dictionariesFor returns those with which the replies to a read may be packed. A small read's are not: the replica unpacks as quickly.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyspace/internal/link"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 )
 
@@ -85,7 +86,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 				return reply
 			}
 		}
-		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > maxWait {
+		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > session.MaxWait {
 			return failure(shardapi.NoLeader)
 		}
 		select {

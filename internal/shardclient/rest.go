@@ -50,7 +50,7 @@ func (c *Client) useLocked(now time.Duration) {
 	if !c.rest.resting.Load() || c.ctx.Err() != nil {
 		return
 	}
-	c.writer.leaderLost = now
+	c.writer.Forgive(now)
 	c.chooseRoutesLocked(now)
 	c.rest.resting.Store(false)
 	select {
@@ -60,7 +60,7 @@ func (c *Client) useLocked(now time.Duration) {
 }
 
 func (c *Client) restIfUnusedLocked(now time.Duration) (rests bool) {
-	if c.rest.reads.Load() > 0 || c.writer.hasWork() {
+	if c.rest.reads.Load() > 0 || c.writer.HasWork() {
 		c.rest.usedAt = now
 	}
 	rests = c.options.RestAfter > 0 && now-c.rest.usedAt > c.options.RestAfter

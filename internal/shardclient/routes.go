@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyspace/internal/link"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
 )
@@ -26,28 +27,13 @@ type contact struct {
 	heardAt time.Duration
 
 	earlierRevision int64 // in the beacon before
-
-	// ahead is a lower bound on the replica's clock less ours, as of aheadAt.
-	ahead, aheadAt time.Duration
+	clock           session.PeerClock
 }
-
-// maxDrift is one part in how many that two clocks' rates are taken to differ by.
-const maxDrift = 1000
 
 func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {
-	// A beacon that was slow to arrive gives a looser bound than the one we have, which
-	// is kept for a while only: a suspended machine's clock stands still.
-	ahead, known := beacon.Clock-now, c.clockAt(now)-now
-	if c.conn == nil || ahead > known || now-c.aheadAt > silentAfter {
-		c.ahead, c.aheadAt = ahead, now
-	}
+	c.clock.Hear(beacon.Clock, now)
 	c.earlierRevision = c.beacon.Revision
 	c.conn, c.beacon, c.heardAt = conn, beacon, now
-}
-
-// clockAt returns a reading that the replica's clock has reached when ours shows t.
-func (c *contact) clockAt(t time.Duration) time.Duration {
-	return t + c.ahead - (t-c.aheadAt)/maxDrift
 }
 
 // routes says where requests go. It is never changed once published.
@@ -68,7 +54,7 @@ func (c *Client) forgiveSilenceLocked(now time.Duration) {
 	for _, r := range c.replicas {
 		r.contact.heardAt = now
 	}
-	c.writer.leaderLost = now
+	c.writer.Forgive(now)
 }
 
 // A history is the line of the shard's life that the Client takes for the present one.
@@ -118,15 +104,16 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 
 	next.grace = graceFor(c.options.Shard.Class, usable > len(c.replicas)/2)
 
-	var leader *contact
+	var leader session.Leader
 	if next.leader != nil {
-		leader, next.fallback = &next.leader.contact, next.leader
+		k := &next.leader.contact
+		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock}, next.leader
 	}
 	if next.fallback != nil {
 		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision
 	}
-	c.writer.follow(leader, now, next.grace)
-	next.leaderLost = c.writer.leaderLost
+	c.writer.Follow(leader, now, next.grace)
+	next.leaderLost = c.writer.LeaderLost()
 
 	moved := next.leader != old.leader || next.fallback != old.fallback ||
 		next.news.Term != old.news.Term || !slices.Equal(next.followers, old.followers)

@@ -26,7 +26,7 @@ type complaints struct {
 func (c *Client) complainLocked(now time.Duration) {
 	k := &c.complaints
 	awake := now-k.tickedAt < leaderSilentAfter/2 && k.tickedAt != 0 // otherwise news may be waiting, unread
-	if k.tickedAt = now; !awake || !c.writer.hasWork() {
+	if k.tickedAt = now; !awake || !c.writer.HasWork() {
 		k.unusedAt = now
 	}
 	var unreached shardapi.Unreached

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/internal/admission"
 	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/topology"
@@ -58,7 +57,7 @@ func startScripted(t *testing.T, verdicts [4]shardapi.Code) *Client {
 			}
 		}()
 	}
-	c := New(Options{Cluster: cluster, Shard: cluster.Default(), Log: slog.New(slog.DiscardHandler), Queue: admission.NewQueue[*Write]()})
+	c := New(Options{Cluster: cluster, Shard: cluster.Default(), Log: slog.New(slog.DiscardHandler)})
 	t.Cleanup(c.Close)
 	for r := c.routes.Load(); r.leader == nil || len(r.followers) < len(verdicts); r = c.routes.Load() {
 		time.Sleep(time.Millisecond)

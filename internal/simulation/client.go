@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,49 +16,37 @@ const (
 	mostCalls  = 4 // under way for one client
 )
 
-// A client does what a router does for its callers: it numbers writes in a
-// session, and sends each to one replica after another until it has an answer.
+// A client is a router and its callers.
 type client struct {
 	*world
 	id      uint64
 	pause   time.Duration // between calls, at most
-	leader  *machine      // a guess
 	leasing bool          // it may take new leases
+	open    bool          // it may make new calls
 
-	session uint64
-	open    bool
+	router  *router
 	lastSeq uint64
-	calls   []*call // under way, oldest first
-}
-
-// A call is one write, over all its attempts.
-type call struct {
-	shardapi.Command
-	giveUpAt time.Duration
-	attempts int
-	done     func(shardapi.Reply) // gets Unknown if the client gives up
+	calls   int // under way
 }
 
 func newClient(w *world, id uint64) *client {
-	c := &client{world: w, id: id, leader: pick(w, w.machines...), leasing: true}
+	c := &client{world: w, id: id, leasing: true, open: true}
 	c.pause = pick(w, 60*time.Millisecond, 200*time.Millisecond, 600*time.Millisecond)
 	c.restart()
 	return c
 }
 
-// restart forgets the calls under way, and opens a new session.
+// restart forgets the calls under way, and starts a new router.
 func (c *client) restart() {
-	c.session, c.open, c.calls = c.rand.Uint64()|1, false, nil
-	c.call(shardapi.OpOpenSession, nil, func(r shardapi.Reply) {
-		if c.open = r.Code == shardapi.OK; !c.open {
-			c.restart()
-		}
-	})
+	if c.router != nil {
+		c.router.stopped = true
+	}
+	c.router, c.calls = startRouter(c.world), 0
 }
 
 func (c *client) work() {
 	c.after(c.between(0, c.pause), c.work)
-	if !c.open || len(c.calls) >= mostCalls {
+	if !c.open || c.calls >= mostCalls {
 		return
 	}
 	key := fmt.Sprint("key-", c.rand.IntN(sharedKeys))
@@ -100,7 +87,7 @@ func (c *client) readWitnessed(r request) {
 		c.network.send(clientSide, m.id, func() {
 			m.receive(func(p *process) {
 				switch {
-				case !p.inEpoch() || !p.node.Vouches(reign):
+				case !p.inEpoch() || !p.proposer.Vouches(p.node, reign):
 					return
 				case p.id == reign.Leader:
 					answer = new(p.store.Read(r.Op, r.Body, nil))
@@ -144,9 +131,9 @@ func (c *client) holdLease() {
 	}
 	var renewLater func()
 	renewLater = func() {
-		session := c.session
+		router := c.router
 		c.after(c.between(0, leaseTTL), func() {
-			if c.leasing && c.session == session && c.chance(0.7) {
+			if c.leasing && c.router == router && c.chance(0.7) {
 				extend(shardapi.OpLeaseKeepAlive, &etcdserverpb.LeaseKeepAliveRequest{ID: id}, renewLater)
 			}
 		})
@@ -156,55 +143,12 @@ func (c *client) holdLease() {
 	})
 }
 
+// call makes one write. done gets Unknown if that times out.
 func (c *client) call(op shardapi.Op, body proto.Message, done func(shardapi.Reply)) {
-	encoded, err := proto.Marshal(body)
-	must(err)
 	c.lastSeq++
-	k := &call{
-		Command:  shardapi.Command{Session: c.session, Seq: c.lastSeq, Op: op, Body: encoded},
-		giveUpAt: c.now + c.between(300*time.Millisecond, 3*time.Second), done: done,
-	}
-	c.calls = append(c.calls, k)
-	c.attempt(k)
-}
-
-func (c *client) attempt(k *call) {
-	if c.now >= k.giveUpAt {
-		c.finish(k, shardapi.Reply{Code: shardapi.Unknown})
-		return
-	}
-	k.attempts++
-	k.Floor = c.calls[0].Seq
-	target, attempt := c.leader, k.attempts
-	if c.chance(0.1) {
-		target = pick(c.world, c.machines...) // perhaps a leader that has been replaced
-	}
-	retry := func() {
-		if k.attempts == attempt && slices.Contains(c.calls, k) {
-			if c.leader == target {
-				c.leader = pick(c.world, c.machines...)
-			}
-			c.attempt(k)
-		}
-	}
-	r := request{Command: k.Command, reply: func(reply shardapi.Reply) {
-		c.network.send(target.id, clientSide, func() {
-			if reply.Code == shardapi.Resend {
-				c.after(c.between(0, 60*time.Millisecond), retry)
-			} else if slices.Contains(c.calls, k) {
-				c.leader = target
-				c.finish(k, reply)
-			}
-		})
-	}}
-	c.send(target, r)
-	c.after(c.between(50*time.Millisecond, 500*time.Millisecond), retry)
-}
-
-func (c *client) finish(k *call, reply shardapi.Reply) {
-	if reply.Code == shardapi.NoSession {
-		violated("acknowledged write lost: the session of client %d is gone", c.id)
-	}
-	c.calls = slices.DeleteFunc(c.calls, func(other *call) bool { return other == k })
-	k.done(reply)
+	c.calls++
+	c.router.submit(op, parsed(proto.Marshal(body)), c.between(300*time.Millisecond, 3*time.Second), func(r shardapi.Reply) {
+		c.calls--
+		done(r)
+	})
 }

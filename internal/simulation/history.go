@@ -28,7 +28,8 @@ type history struct {
 
 	versions   map[string][]version // by key, oldest first
 	revisionOf map[string]int64     // by value
-	refused    map[string]bool      // values whose put was answered with an error
+	refused    map[string]bool      // values whose put was answered with an error, or timed out and was then missed by a read
+	doubted    map[string][]string  // by key, the values whose put timed out
 	leases     map[string]*lease    // by key
 	liveLeases int
 
@@ -59,7 +60,7 @@ type lease struct{ promisedUntil, endedAt time.Duration }
 func newHistory(w *world) history {
 	return history{
 		world: w, lastIndex: 1, revision: 1, outcomes: map[uint64]outcome{}, leaders: map[[2]uint64]uint64{},
-		versions: map[string][]version{}, revisionOf: map[string]int64{}, refused: map[string]bool{}, leases: map[string]*lease{},
+		versions: map[string][]version{}, revisionOf: map[string]int64{}, refused: map[string]bool{}, doubted: map[string][]string{}, leases: map[string]*lease{},
 	}
 }
 
@@ -162,7 +163,7 @@ func (h *history) add(key string, v version) {
 		violated("write applied twice: %.12q at revisions %d and %d", v.value, earlier, v.revision)
 	}
 	if h.refused[v.value] {
-		violated("refused write applied: %.12q at revision %d", v.value, v.revision)
+		violated("refused or settled write applied: %.12q at revision %d", v.value, v.revision)
 	}
 	h.revisionOf[v.value] = v.revision
 	if strings.HasPrefix(key, leasedPrefix) {
@@ -194,6 +195,7 @@ func (h *history) beginPut(key, value string) func(shardapi.Reply) {
 			h.newestAckedBegan = max(h.newestAckedBegan, began)
 			h.note("write acknowledged", "revision", r.Revision)
 		case shardapi.Unknown:
+			h.doubted[key] = append(h.doubted[key], value)
 			h.note("write in doubt")
 		default:
 			if h.refused[value] = true; h.revisionOf[value] != 0 {
@@ -206,7 +208,7 @@ func (h *history) beginPut(key, value string) func(shardapi.Reply) {
 // beginRead returns the check of a linearizable read's answer. It must show all that any
 // replica had applied when it began, since a watcher may have seen that.
 func (h *history) beginRead(key string) func(shardapi.Reply) {
-	floor := h.revision
+	floor, doubted := h.revision, h.doubted[key]
 	return func(r shardapi.Reply) {
 		if r.Code == shardapi.Resend {
 			return
@@ -217,6 +219,14 @@ func (h *history) beginRead(key string) func(shardapi.Reply) {
 		}
 		if r.Revision < floor || got != h.valueAt(key, r.Revision) {
 			violated("stale read: %s is %.12q at revision %d, though the read began after revision %d", key, got.value, r.Revision, floor)
+		}
+		for _, value := range doubted {
+			if at := h.revisionOf[value]; at > r.Revision {
+				violated("a read at revision %d did not settle %.12q, which is at revision %d", r.Revision, value, at)
+			} else if at == 0 && !h.refused[value] {
+				h.refused[value] = true
+				h.note("write settled as absent")
+			}
 		}
 		h.note("read answered", "revision", r.Revision)
 	}

@@ -42,11 +42,15 @@ func (n *network) send(from, to uint64, deliver func()) {
 	if n.chance(n.duplication) {
 		n.after(n.upTo(time.Second), deliver)
 	}
+	n.after(n.delay(), deliver)
+}
+
+func (n *network) delay() time.Duration {
 	delay := n.between(n.latency/2, n.latency)
 	if n.chance(n.straying) {
 		delay += n.upTo(4 * time.Second)
 	}
-	n.after(delay, deliver)
+	return delay
 }
 
 // sever cuts a route, and returns the function that mends it.

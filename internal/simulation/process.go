@@ -11,8 +11,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"keyspace/internal/consensus"
-	"keyspace/internal/shardapi"
+	"keyspace/internal/proposer"
 	"keyspace/internal/state"
+	"keyspace/internal/topology"
 	"keyspace/internal/wal"
 )
 
@@ -31,13 +32,19 @@ type process struct {
 	stopped   func()   // runs when a clean stop is over
 	deferred  []func() // steps that came due during a pause
 	diskJobs  []consensus.DiskJob
-	applyJobs []consensus.ApplyJob
-	proposer
+	applyJobs []applyJob
+	server
+}
+
+// An applyJob has, for each entry, the batch that awaits it, or nil.
+type applyJob struct {
+	consensus.ApplyJob
+	batches []*proposer.Batch
 }
 
 func startProcess(m *machine, log *wal.Log) {
 	p := &process{machine: m, members: firstIDs(m.listed), log: log, opened: endOf(log), store: state.New()}
-	p.waiting, p.unanswered = map[consensus.Position][]request{}, map[uint64][]request{}
+	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
 	m.process = p
 	var placement consensus.Placement
 	if m.bestPlaced != 0 && m.bestPlaced != m.id {
@@ -47,12 +54,20 @@ func startProcess(m *machine, log *wal.Log) {
 	p.node, err = consensus.New(consensus.Config{
 		ID: m.id, Members: p.members, Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("replica ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id), InflightBytes: 1 << 20,
-		Hasty:     len(m.machines) > 3, // as a critical shard is
+		Hasty:     m.class().Policy().HastyElections,
 		Placement: placement,
 	})
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)
 	p.planSnapshot()
+}
+
+// class is critical for the larger shards, as in a cluster.
+func (w *world) class() topology.Class {
+	if len(w.machines) > 3 {
+		return topology.Critical
+	}
+	return topology.Bulk
 }
 
 func (p *process) end() {
@@ -71,6 +86,7 @@ func (p *process) run(step func()) {
 		p.attempt(step)
 		if p.process == p {
 			p.history.checkStatus(p.id, p.node.Status())
+			p.announce()
 			p.planProposal()
 		}
 	}
@@ -106,6 +122,7 @@ func (p *process) tick() {
 	}
 	p.later(p.tickEvery, p.tick)
 	p.node.Tick()
+	p.proposer.WatchFollowers(p.node, p.log.BytesThrough, p.monotonic())
 }
 
 // overWire returns m as a peer would decode it.
@@ -119,7 +136,7 @@ func overWire(m consensus.Message) func() consensus.Message {
 }
 
 func (p *process) Send(to uint64, m consensus.Message) {
-	if !slices.Contains(p.members, to) || (p.loses != nil && p.loses(m)) {
+	if !slices.Contains(p.members, to) || p.proposer.Supersedes(to, m.Raft) || (p.loses != nil && p.loses(m)) {
 		return
 	}
 	decode := overWire(m)
@@ -191,7 +208,7 @@ func (p *process) checkTrust() {
 }
 
 func (p *process) Apply(job consensus.ApplyJob) {
-	if p.applyJobs = append(p.applyJobs, job); len(p.applyJobs) == 1 {
+	if p.applyJobs = append(p.applyJobs, applyJob{job, p.proposer.Committed(job.Entries, p.monotonic())}); len(p.applyJobs) == 1 {
 		p.planApply()
 	}
 }
@@ -205,8 +222,8 @@ func (p *process) planApply() {
 		if job.Restore {
 			p.restore()
 		}
-		for _, e := range job.Entries {
-			p.applyEntry(e)
+		for i, e := range job.Entries {
+			p.applyEntry(e, job.batches[i])
 			stamped = stamped || len(e.Data) > 0
 		}
 		p.later(p.upTo(time.Millisecond), func() {
@@ -216,13 +233,18 @@ func (p *process) planApply() {
 			if p.applyJobs = p.applyJobs[1:]; len(p.applyJobs) > 0 {
 				p.planApply()
 			}
-			p.node.Applied(job, p.applied)
+			for _, b := range job.batches {
+				if b != nil {
+					p.proposer.Applied(b)
+				}
+			}
+			p.node.Applied(job.ApplyJob, p.applied)
 			p.conf = p.node.Conf()
 		})
 	})
 }
 
-func (p *process) applyEntry(e *raftpb.Entry) {
+func (p *process) applyEntry(e *raftpb.Entry, b *proposer.Batch) {
 	if e.GetIndex() <= p.applied.Index {
 		return // a snapshot has covered it
 	}
@@ -231,25 +253,22 @@ func (p *process) applyEntry(e *raftpb.Entry) {
 	}
 	p.applied = consensus.Position{Term: e.GetTerm(), Index: e.GetIndex()}
 	if len(e.Data) > 0 && p.store.Progress() != nil {
-		p.hold(e.Data)
+		p.hold(e.Data, b)
 	} else if len(e.Data) > 0 {
-		requests := p.waiting[p.applied]
-		delete(p.waiting, p.applied)
 		var decoded state.DecodedEntry
 		must(decoded.Decode(e.Data))
 		if (p.id+e.GetIndex())%2 == 0 {
 			decoded.ParseAll() // as a replica does when entries are waiting
 		}
-		must(p.store.ApplyDecoded(&decoded, func(i int, r shardapi.Reply) {
-			if i < len(requests) {
-				requests[i].answer(r)
-			}
-		}))
+		answer, finish := p.answerer(b)
+		must(p.store.ApplyDecoded(&decoded, answer))
+		finish()
 	}
 	p.history.checkApplied(p)
 }
 
 func (p *process) restore() {
+	clear(p.unanswered)
 	p.abandonSnapshot()
 	meta, err := p.log.ReadSnapshot(func(r io.Reader) error {
 		store, err := state.Restore(r)

@@ -2,10 +2,9 @@
 // breaks it at random, and checks what it promises. A seed decides everything,
 // so a failure can be replayed.
 //
-// Packages consensus, wal and state run as they do in the product. What drives
-// them there, the goroutines of package replica and the router's sessions, is
-// played here by process and client, which keep to the same rules with any
-// delay between two steps.
+// Packages consensus, wal, state, proposer, session and admission run as they do in the product.
+// What drives them there, the goroutines of packages replica and shardclient, is played
+// here by process and router, with any delay between two steps.
 //
 // A run has three acts:
 //

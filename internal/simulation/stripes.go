@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/proposer"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state"
 	"keyspace/internal/topology"
@@ -88,7 +89,7 @@ func (s *stripedShard) work() {
 		for _, m := range stripe.machines {
 			stripe.send(m, r)
 		}
-	case !c.open || len(c.calls) >= mostCalls:
+	case !c.open || c.calls >= mostCalls:
 	case n == 35:
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(s.through)}, func(shardapi.Reply) {})
 	case n == 36:
@@ -112,7 +113,7 @@ func (s *stripedShard) work() {
 
 func (s *stripedShard) put(key string, lease int64) {
 	c := s.clientFor(key)
-	if !c.open || len(c.calls) >= mostCalls {
+	if !c.open || c.calls >= mostCalls {
 		return
 	}
 	value, began := fmt.Sprint(s.number(c.world), "-", c.lastSeq+1), c.now
@@ -153,11 +154,10 @@ func (p *process) askOrder(op shardapi.Op, then func(shardapi.Directives)) {
 }
 
 // hold is applyEntry for a stripe. A follower, too, may ask for directives, as it does when a read needs them.
-func (p *process) hold(data []byte) {
-	if requests := p.waiting[p.applied]; requests != nil {
-		p.unanswered[p.applied.Index] = requests
+func (p *process) hold(data []byte, b *proposer.Batch) {
+	if b != nil && b.Len() > 0 {
+		p.unanswered[p.applied.Index] = b.Keep()
 	}
-	delete(p.waiting, p.applied)
 	must(p.store.Hold(p.applied.Index, p.applied.Term, data, p.answerHeld))
 	if p.node.Serving() {
 		p.askOrder(shardapi.OpReport, func(shardapi.Directives) {})
@@ -167,12 +167,8 @@ func (p *process) hold(data []byte) {
 }
 
 func (p *process) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
-	requests := p.unanswered[index]
-	delete(p.unanswered, index)
-	if requests == nil {
-		return nil, func() {}
-	}
-	return func(i int, r shardapi.Reply) { requests[i].answer(r) }, func() {}
+	defer delete(p.unanswered, index)
+	return p.answerer(p.unanswered[index])
 }
 
 // readStripe answers a linearizable read that has waited for the stripe's own log.

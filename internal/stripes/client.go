@@ -15,6 +15,7 @@ import (
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/link"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 	"keyspace/internal/topology"
@@ -30,7 +31,7 @@ const (
 
 // A Shard is a client of one shard, striped or not. The methods are those of shardclient.Client.
 type Shard interface {
-	Submit(*shardclient.Write)
+	Submit(*session.Write)
 	Do(context.Context, shardapi.Op, []byte, admission.Ticket) shardapi.Reply
 	Read(context.Context, shardclient.Read) shardapi.Reply
 	Borrow(context.Context, shardclient.Read) (shardapi.Reply, *link.Buffer)
@@ -150,7 +151,7 @@ func isOneKey(start, end []byte) bool {
 }
 
 // Submit starts a write. It never blocks, and may call Done before it returns.
-func (c *Client) Submit(w *shardclient.Write) {
+func (c *Client) Submit(w *session.Write) {
 	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpDeleteRange {
 		c.order.Submit(w)
 		return

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyspace/internal/etcdwire"
+	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/shardclient"
 )
@@ -12,13 +13,13 @@ import (
 // A deletion is a range delete. The ordering group gives it one revision in all stripes.
 // What it deleted is then read at the revision before.
 type deletion struct {
-	shardclient.Caller
+	session.Caller
 	client   *Client
-	asked    shardclient.Write // as it was submitted
+	asked    session.Write // as it was submitted
 	giveUpAt time.Time
 }
 
-func (c *Client) deleteAcross(w *shardclient.Write) {
+func (c *Client) deleteAcross(w *session.Write) {
 	d := &deletion{Caller: w.Caller, client: c, asked: *w, giveUpAt: time.Now().Add(patience)}
 	d.submit()
 }

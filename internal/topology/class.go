@@ -24,12 +24,14 @@ type ClassPolicy struct {
 	// A commit costs much the same however few it has, so this trades delay for CPU.
 	GatherFor    time.Duration
 	GatherWrites int
+	// Where a commit takes long, a batch does not wait for one, but goes BatchEvery after the last. With 0 it waits.
+	BatchEvery time.Duration
 }
 
 var classPolicies = map[Class]*ClassPolicy{
 	Critical: {
 		RationsWork: true, FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true,
-		GatherFor: 1250 * time.Microsecond, GatherWrites: 16,
+		GatherFor: 1250 * time.Microsecond, GatherWrites: 16, BatchEvery: 2 * time.Millisecond,
 	},
 	Normal: {
 		FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true,

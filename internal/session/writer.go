@@ -1,11 +1,18 @@
-package shardclient
+// Package session is a router's side of a write. A Writer holds writes in a fair queue until the leader
+// has credit for them, numbers them in a session so that each runs once, and sends them until each has an outcome.
+//
+// A write ends in one of three ways. With an outcome from the state, it ran
+// exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt was
+// appended to any log. With Unknown, it may have run, but cannot run after a
+// linearizable read that starts later.
+//
+// A Writer takes the time as an input, has no goroutines, and needs its caller's lock.
+package session
 
 import (
-	"math/rand/v2"
 	"time"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 )
 
@@ -24,24 +31,29 @@ const (
 	sweepEvery = 25 * time.Millisecond
 )
 
-// A writer takes writes from the fair queue, numbers them in a session, and
-// sends them until each has an outcome. The Client's lock guards it.
-type writer struct {
-	toStripe bool
-	started  time.Time    // the zero of its clock
-	resume   func(*Write) // submits a parked write again, taking the lock
+// Options configure a Writer.
+type Options struct {
+	NewID    func() uint64 // returns a random number
+	Epoch    time.Time     // the zero of the Writer's clock
+	ToStripe bool
+	// Resume is called on another goroutine once a write that waited to hear from its caller may go on. It must call the Writer's Resume.
+	Resume func(*Write)
+}
 
-	queue *admission.Queue[*Write]
-	ended []ended // outcomes that the Client has yet to hand to callers
+// A Writer sends one router's writes to one Raft group.
+type Writer struct {
+	options Options
+	queue   *admission.Queue[*Write]
+	ended   []Ended // outcomes that callers have yet to be told of
 
-	// The leader, and the connection and term in which writes were last sent to it.
-	leader       *contact
-	conn         *link.Conn
+	// The leader's clock, or nil if there is no leader, and the connection and term in which writes were last sent.
+	leader       *PeerClock
+	conn         Conn
 	term         uint64
 	leaderLost   time.Duration
 	leaderlessAt time.Duration // when there was last none
 	trips        roundTrips
-	failFast     bool // the grace without a leader is over, or the Client is closed
+	failFast     bool // the grace without a leader is over, or the Writer is closed
 
 	session uint64 // 0 until one is open
 	opening *Write
@@ -56,19 +68,67 @@ type writer struct {
 	credit  credit
 	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers
 	sweptAt time.Duration
-	ticking bool // the housekeeper is on its busy tick
 }
 
-type ended struct {
-	caller Caller
-	reply  shardapi.Reply
+// Ended is a write's outcome.
+type Ended struct {
+	Caller Caller
+	Reply  shardapi.Reply
 }
 
-func (w *writer) hasWork() bool { return w.needsPromptTick() || len(w.numbered) > 0 }
+// NewWriter returns a Writer that begins to wait for a leader.
+func NewWriter(o Options, now time.Duration) *Writer {
+	return &Writer{options: o, queue: admission.NewQueue[*Write](), floor: 1, leaderLost: now}
+}
 
-func (w *writer) needsPromptTick() bool { return w.queue.Len()+len(w.ready) > 0 }
+// TakeEnded appends the outcomes since its last call to list. Their callers must be told, outside the lock.
+func (w *Writer) TakeEnded(list []Ended) []Ended {
+	list = append(list, w.ended...)
+	clear(w.ended)
+	w.ended = w.ended[:0]
+	return list
+}
 
-func (w *writer) submit(write *Write, now time.Duration) {
+// HasWork reports whether any write is waiting or under way.
+func (w *Writer) HasWork() bool { return w.Waiting() || len(w.numbered) > 0 }
+
+// Waiting reports whether any write has yet to be sent. Tick should then be called every few milliseconds.
+func (w *Writer) Waiting() bool { return w.queue.Len()+len(w.ready) > 0 }
+
+// LeaderLost returns when there was last a leader.
+func (w *Writer) LeaderLost() time.Duration { return w.leaderLost }
+
+// Forgive begins the wait for a leader anew, as after a time in which this process was not listening.
+func (w *Writer) Forgive(now time.Duration) { w.leaderLost = now }
+
+// Stats describes the writes that are waiting.
+func (w *Writer) Stats(now time.Duration) [admission.Levels]admission.LevelStats {
+	stats := w.queue.Stats(now)
+	for i := range stats {
+		if stats[i].LimitedBy = w.credit.slowest.String(); w.leader == nil {
+			stats[i].LimitedBy = "no leader"
+		}
+	}
+	return stats
+}
+
+// Submit starts a write. packed is nil for one that goes as it is.
+func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
+	wait := MaxWait
+	if !write.Deadline.IsZero() {
+		wait = min(wait, write.Deadline.Sub(w.options.Epoch)-now)
+	}
+	margin := min(wait/10, maxDeadlineMargin)
+	p := progress{answerBy: now + wait, sendBy: now + wait - margin, packed: packed}
+	if p.surelyWantedUntil = p.sendBy; write.Presence != nil && !write.Deadline.IsZero() {
+		p.surelyWantedUntil = min(p.sendBy, max(write.Presence.EarliestDeadline().Sub(w.options.Epoch), 0)-margin)
+	}
+	write.progress = p
+	w.Resume(write, now)
+}
+
+// Resume queues a write again that was set aside to hear from its caller.
+func (w *Writer) Resume(write *Write, now time.Duration) {
 	if w.failFast {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 		return
@@ -80,7 +140,7 @@ func (w *writer) submit(write *Write, now time.Duration) {
 		return
 	}
 	parts := flushParts
-	if w.toStripe {
+	if w.options.ToStripe {
 		parts = stripeFlushParts
 	}
 	if w.fill(now); w.unflushed*parts >= w.outstanding {
@@ -88,22 +148,22 @@ func (w *writer) submit(write *Write, now time.Duration) {
 	}
 }
 
-// follow notes the current leader, or nil, and moves unanswered writes to a new one.
-func (w *writer) follow(leader *contact, now, grace time.Duration) {
+// Follow notes the current leader, or that there is none, and moves unanswered writes to a new one.
+func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 	if w.leader != nil {
 		w.leaderLost = now
 	}
-	w.leader = leader
-	w.failFast = leader == nil && now-w.leaderLost > grace
-	if leader == nil {
+	w.leader = leader.Clock
+	w.failFast = w.leader == nil && now-w.leaderLost > grace
+	if w.leader == nil {
 		w.queue.Grace, w.leaderlessAt = grace, now
 	} else if now-w.leaderlessAt > backlogGrace {
 		w.queue.Grace = 0
 	}
-	if leader == nil || (leader.conn == w.conn && leader.beacon.Term == w.term) {
+	if w.leader == nil || (leader.Conn == w.conn && leader.Term == w.term) {
 		return
 	}
-	w.conn, w.term, w.credit = leader.conn, leader.beacon.Term, newCredit()
+	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit()
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
 			write.progress.conn, write.progress.inDoubt = nil, true
@@ -112,13 +172,13 @@ func (w *writer) follow(leader *contact, now, grace time.Duration) {
 	w.sweep(now)
 }
 
-// pump sends as many queued writes as the credit allows.
-func (w *writer) pump(now time.Duration) {
+// Pump sends as many queued writes as the credit allows.
+func (w *Writer) Pump(now time.Duration) {
 	w.fill(now)
 	w.flush(now)
 }
 
-func (w *writer) flush(now time.Duration) {
+func (w *Writer) flush(now time.Duration) {
 	if w.unflushed > 0 {
 		w.credit.demand(w.conn, w.queue.Flows(), now)
 		w.unflushed = 0
@@ -126,9 +186,9 @@ func (w *writer) flush(now time.Duration) {
 	}
 }
 
-// fill is pump without the flush.
-func (w *writer) fill(now time.Duration) {
-	if w.leader == nil || !w.needsPromptTick() {
+// fill is Pump without the flush.
+func (w *Writer) fill(now time.Duration) {
+	if w.leader == nil || !w.Waiting() {
 		return
 	}
 	if w.session == 0 {
@@ -141,7 +201,7 @@ func (w *writer) fill(now time.Duration) {
 	}
 }
 
-func (w *writer) next(now time.Duration) (write *Write, ok bool) {
+func (w *Writer) next(now time.Duration) (write *Write, ok bool) {
 	switch ordinary, reserved := w.credit.room(w.outstanding, now); {
 	case ordinary && len(w.ready) > 0:
 		write, w.ready = w.ready[0], w.ready[1:]
@@ -155,31 +215,31 @@ func (w *writer) next(now time.Duration) (write *Write, ok bool) {
 	}
 }
 
-// granted takes a leader's grant.
-func (w *writer) granted(conn *link.Conn, g shardapi.Grant) {
+// Granted takes a leader's grant.
+func (w *Writer) Granted(conn Conn, g shardapi.Grant) {
 	if conn == w.conn {
 		w.credit.grant, w.credit.slowest = admission.Grant{Credit: g.Credit, Rate: g.Rate}, g.Slowest
 	}
 }
 
-func (w *writer) openSession(now time.Duration) {
+func (w *Writer) openSession(now time.Duration) {
 	if w.opening != nil {
 		return
 	}
 	w.opening = &Write{Op: shardapi.OpOpenSession}
-	w.opening.progress = progress{session: rand.Uint64() | 1, sendBy: now + maxWait, answerBy: now + maxWait}
+	w.opening.progress = progress{session: w.options.NewID() | 1, sendBy: now + MaxWait, answerBy: now + MaxWait}
 	w.number(w.opening)
 	w.attempt(w.opening, now)
 }
 
-func (w *writer) number(write *Write) {
+func (w *Writer) number(write *Write) {
 	write.progress.seq = w.floor + uint64(len(w.numbered))
 	w.numbered = append(w.numbered, write)
 	w.outstanding += write.Ticket.Cost
 }
 
 // attempt queues write on the leader's connection, or ends it if it is too late.
-func (w *writer) attempt(write *Write, now time.Duration) {
+func (w *Writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
 	until, present := w.lifeOf(write, now) // before Canceled, which it relies on
 	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
@@ -206,15 +266,15 @@ func (w *writer) attempt(write *Write, now time.Duration) {
 	w.credit.spend(write.Ticket.Cost, now)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
-		AppendBy: w.leader.clockAt(until),
+		AppendBy: w.leader.at(until),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Command:  write.command(w.floor),
 	}.Append)
 }
 
-// answered takes a replica's answer to an attempt.
-func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Duration) {
+// Answered takes a replica's answer to an attempt.
+func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) {
 	write := w.find(a.Seq)
 	if write == nil {
 		return
@@ -242,7 +302,7 @@ func (w *writer) answered(conn *link.Conn, a shardapi.WriteAnswer, now time.Dura
 	w.finish(write, a.Reply, now)
 }
 
-func (w *writer) find(seq uint64) *Write {
+func (w *Writer) find(seq uint64) *Write {
 	if i := seq - w.floor; i < uint64(len(w.numbered)) {
 		return w.numbered[i]
 	}
@@ -251,7 +311,7 @@ func (w *writer) find(seq uint64) *Write {
 
 // finish ends a numbered write. It turns a claim that the write did not run
 // into Unknown while any attempt is unaccounted for, and holds that back until none can be appended.
-func (w *writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
+func (w *Writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
 	p := &write.progress
 	if reply.Code.DidNotRun() && (p.inDoubt || p.conn != nil) {
 		if now < p.appendableUntil {
@@ -269,7 +329,7 @@ func (w *writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
 }
 
 // forget takes a write out of numbered.
-func (w *writer) forget(write *Write) {
+func (w *Writer) forget(write *Write) {
 	w.outstanding -= write.Ticket.Cost
 	w.numbered[write.progress.seq-w.floor] = nil
 	for len(w.numbered) > 0 && w.numbered[0] == nil {
@@ -278,17 +338,17 @@ func (w *writer) forget(write *Write) {
 	}
 }
 
-func (w *writer) end(write *Write, reply shardapi.Reply) {
+func (w *Writer) end(write *Write, reply shardapi.Reply) {
 	if reply.Code == shardapi.NoDictionary {
 		reply.Code = shardapi.Refused // it changed nothing, and would now be packed otherwise
 	}
-	write.progress.packed.recycle()
+	write.progress.packed.Recycle()
 	write.progress.packed = nil
-	w.ended = append(w.ended, ended{write.Caller, reply})
+	w.ended = append(w.ended, Ended{write.Caller, reply})
 }
 
 // shed ends a write that the queue has given up on. With no leader, that was not for overload.
-func (w *writer) shed(write *Write, retryAfter time.Duration) {
+func (w *Writer) shed(write *Write, retryAfter time.Duration) {
 	code := shardapi.Refused
 	if w.leader == nil {
 		code = shardapi.NoLeader
@@ -297,7 +357,7 @@ func (w *writer) shed(write *Write, retryAfter time.Duration) {
 }
 
 // sweep times out numbered writes, and sends those that have no attempt under way.
-func (w *writer) sweep(now time.Duration) {
+func (w *Writer) sweep(now time.Duration) {
 	w.sweptAt, w.unsent = now, false
 	for seq, end := w.floor, w.floor+uint64(len(w.numbered)); seq < end; seq++ {
 		write := w.find(seq)
@@ -312,19 +372,20 @@ func (w *writer) sweep(now time.Duration) {
 	w.flush(now)
 }
 
-func (w *writer) tick(now time.Duration) {
+// Tick does what is due by time alone: it sheds, times writes out and sends them again.
+func (w *Writer) Tick(now time.Duration) {
 	if w.unsent || now-w.sweptAt >= sweepEvery {
 		w.sweep(now)
 	}
 	if w.failFast {
 		w.failQueued(now)
 	}
-	w.pump(now)
+	w.Pump(now)
 	w.queue.RoundTrip = w.trips.usual()
 	w.queue.Shed(now, w.shed)
 }
 
-func (w *writer) failQueued(now time.Duration) {
+func (w *Writer) failQueued(now time.Duration) {
 	for _, write := range w.ready {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 	}
@@ -334,8 +395,8 @@ func (w *writer) failQueued(now time.Duration) {
 	}
 }
 
-// close ends every write that it can, and reports whether that was all.
-func (w *writer) close(now time.Duration) bool {
+// Close ends every write that it can, and reports whether that was all.
+func (w *Writer) Close(now time.Duration) bool {
 	w.leader, w.failFast = nil, true
 	w.failQueued(now)
 	w.sweep(now)

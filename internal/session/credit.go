@@ -1,17 +1,16 @@
-package shardclient
+package session
 
 import (
 	"time"
 
 	"keyspace/internal/admission"
-	"keyspace/internal/link"
 	"keyspace/internal/shardapi"
 )
 
 const (
 	demandEvery = 2 * time.Millisecond
 	// A router that is held to a rate may save this much of it up.
-	rateBurst = 4 * busyTick
+	rateBurst = 20 * time.Millisecond
 )
 
 // credit is a router's side of flow control with one leader: what it may send, and what it has to report.
@@ -43,7 +42,7 @@ func (c *credit) spend(cost int, now time.Duration) {
 func (c *credit) answered(trip time.Duration) { c.trips, c.answers = c.trips+trip, c.answers+1 }
 
 // demand adds a Demand to the writes that are about to be flushed, if one is due.
-func (c *credit) demand(conn *link.Conn, flows int, now time.Duration) {
+func (c *credit) demand(conn Conn, flows int, now time.Duration) {
 	if now-c.demandAt >= demandEvery {
 		conn.Queue(shardapi.FrameDemand, shardapi.Demand{Flows: flows, RoundTrip: c.trips / time.Duration(max(c.answers, 1))}.Append)
 		c.trips, c.answers, c.demandAt = 0, 0, now

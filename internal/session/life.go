@@ -1,4 +1,4 @@
-package shardclient
+package session
 
 import "time"
 
@@ -34,7 +34,7 @@ func (r *roundTrips) usual() time.Duration { return min(r.last, r.before) }
 
 // lifeOf returns until when an attempt that is made now may be appended.
 // It reports false if the caller must be heard from first.
-func (w *writer) lifeOf(write *Write, now time.Duration) (until time.Duration, ok bool) {
+func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, ok bool) {
 	p := &write.progress
 	trip := max(w.trips.usual(), p.roundTrip)
 	life := max(longLife, 2*trip)
@@ -45,14 +45,14 @@ func (w *writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 	if surely < min(needed+shortLife, p.sendBy) {
 		life, surely = shortLife+2*trip, p.sendBy
 	}
-	at := w.started.Add(now)
+	at := w.options.Epoch.Add(now)
 	age := min(at.Sub(write.Presence.Seen(at, life/4)), life)
 	until = now - age + life
 	return min(until, surely), until > needed
 }
 
 // park sets a write aside until its caller has been heard from. It holds nothing of the shard's meanwhile.
-func (w *writer) park(write *Write) {
+func (w *Writer) park(write *Write) {
 	write.progress.parked = true
-	write.Presence.AwaitSeen(func() { w.resume(write) })
+	write.Presence.AwaitSeen(func() { w.options.Resume(write) })
 }

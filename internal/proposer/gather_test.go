@@ -1,4 +1,4 @@
-package replica
+package proposer
 
 import (
 	"testing"
@@ -10,7 +10,7 @@ import (
 // entriesFor plays writes against a critical shard whose commits take 400 µs, a step of 10 µs at a time.
 // It returns the entries made, and the longest that a write was held back after the first few.
 func entriesFor(arrivals func(now time.Duration, answered int) int) (entries int, longestWait time.Duration) {
-	p := &proposer{gatherer: newGatherer(), proposedAt: -time.Hour}
+	p := &Proposer{policy: topology.Critical.Policy(), proposedAt: -time.Hour}
 	for now := time.Duration(0); now < time.Second; now += 10 * time.Microsecond {
 		answered := 0
 		if len(p.proposed) > 0 && now-p.proposed[0].proposedAt >= 400*time.Microsecond {
@@ -18,12 +18,12 @@ func entriesFor(arrivals func(now time.Duration, answered int) int) (entries int
 		}
 		if n := arrivals(now, answered); n > 0 {
 			if len(p.queue) == 0 {
-				p.queue = []*batch{{receivedAt: now}}
+				p.queue = []*Batch{{receivedAt: now}}
 			}
 			p.queue[0].writes = append(p.queue[0].writes, make([]pendingWrite, n)...)
 			p.countWrites()
 		}
-		if len(p.queue) > 0 && !p.gathering(topology.Critical.Policy(), now) {
+		if len(p.queue) > 0 && p.gathering(now) == 0 {
 			b := p.queue[0]
 			if entries++; entries > 10 {
 				longestWait = max(longestWait, now-b.receivedAt)

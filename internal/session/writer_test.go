@@ -1,4 +1,4 @@
-package shardclient
+package session
 
 import (
 	"testing"
@@ -9,17 +9,29 @@ import (
 	"keyspace/internal/shardapi"
 )
 
+const busyTick, silentAfter, quorumGrace, electionGrace = 5 * time.Millisecond, time.Second, 3 * time.Second, 6 * time.Second
+
+type deafConn struct{}
+
+func (deafConn) Queue(link.Kind, func([]byte) []byte) {}
+func (deafConn) Flush()                               {}
+
+type patientCaller struct{}
+
+func (patientCaller) Canceled() bool      { return false }
+func (patientCaller) Done(shardapi.Reply) {}
+
 func TestAQueuedWriteWaitsOutTheGraceAndHearsOfNoLeader(t *testing.T) {
 	for _, grace := range []time.Duration{quorumGrace, electionGrace} {
 		// The write comes while the leader is silent, but not yet given up.
-		w := writer{queue: admission.NewQueue[*Write](), floor: 1, leaderLost: silentAfter}
-		w.submit(&Write{Ticket: admission.Ticket{Level: admission.Normal, Cost: 1}}, 0)
+		w := Writer{queue: admission.NewQueue[*Write](), floor: 1, leaderLost: silentAfter}
+		w.Resume(&Write{Ticket: admission.Ticket{Level: admission.Normal, Cost: 1}}, 0)
 		now := silentAfter
 		for ; len(w.ended) == 0; now += busyTick {
-			w.follow(nil, now, grace)
-			w.tick(now)
+			w.Follow(Leader{}, now, grace)
+			w.Tick(now)
 		}
-		if code := w.ended[0].reply.Code; code != shardapi.NoLeader || now < grace || now > maxWait {
+		if code := w.ended[0].Reply.Code; code != shardapi.NoLeader || now < grace || now > MaxWait {
 			t.Errorf("with a grace of %v, it ended after %v with code %d", grace, now, code)
 		}
 	}
@@ -27,46 +39,46 @@ func TestAQueuedWriteWaitsOutTheGraceAndHearsOfNoLeader(t *testing.T) {
 
 func TestWritesThatWaitedForALateLeaderAreNotRefusedWhenItComes(t *testing.T) {
 	const writes, electedAt, roundTrip = 100, electionGrace - 2*time.Second, busyTick
-	w := writer{queue: admission.NewQueue[*Write](), floor: 1, session: 1}
+	w := Writer{queue: admission.NewQueue[*Write](), floor: 1, session: 1}
 	for range writes {
 		ticket := admission.Ticket{Level: admission.Normal, Cost: 1}
-		w.submit(&Write{Ticket: ticket, Caller: waitingCaller{}, progress: progress{sendBy: maxWait, answerBy: maxWait}}, 0)
+		w.Resume(&Write{Ticket: ticket, Caller: patientCaller{}, progress: progress{sendBy: MaxWait, answerBy: MaxWait}}, 0)
 	}
 	// It grants credit for one write at a time.
-	leader := &contact{conn: new(link.Conn), beacon: shardapi.Beacon{Term: 1}}
+	leader := Leader{Conn: deafConn{}, Term: 1, Clock: new(PeerClock)}
 	for now := time.Duration(0); len(w.ended) < writes; now += roundTrip {
 		if now < electedAt {
-			w.follow(nil, now, electionGrace)
+			w.Follow(Leader{}, now, electionGrace)
 		} else {
-			w.follow(leader, now, electionGrace)
-			w.granted(leader.conn, shardapi.Grant{Credit: 1})
-			w.answered(leader.conn, shardapi.WriteAnswer{Seq: w.floor, Term: 1}, now)
+			w.Follow(leader, now, electionGrace)
+			w.Granted(leader.Conn, shardapi.Grant{Credit: 1})
+			w.Answered(leader.Conn, shardapi.WriteAnswer{Seq: w.floor, Term: 1}, now)
 		}
-		w.tick(now)
+		w.Tick(now)
 	}
 	for i, e := range w.ended {
-		if e.reply.Code != shardapi.OK {
-			t.Fatalf("outcome %d has code %d", i, e.reply.Code)
+		if e.Reply.Code != shardapi.OK {
+			t.Fatalf("outcome %d has code %d", i, e.Reply.Code)
 		}
 	}
 }
 
 // leaderOnPaper is a leader that takes attempts and answers none by itself.
-func leaderOnPaper() *contact {
-	return &contact{conn: new(link.Conn), beacon: shardapi.Beacon{Term: 1}}
+func leaderOnPaper() Leader {
+	return Leader{Conn: deafConn{}, Term: 1, Clock: new(PeerClock)}
 }
 
 func TestNoTimeoutIsReportedWhileAnAttemptCanBeAppended(t *testing.T) {
-	w := writer{queue: admission.NewQueue[*Write](), floor: 1, session: 1, trips: roundTrips{last: 2 * time.Second, before: 2 * time.Second}}
-	w.follow(leaderOnPaper(), 0, 0)
-	write := &Write{Caller: waitingCaller{}, progress: progress{sendBy: maxWait, answerBy: maxWait}}
-	w.submit(write, 0)
+	w := Writer{queue: admission.NewQueue[*Write](), floor: 1, session: 1, trips: roundTrips{last: 2 * time.Second, before: 2 * time.Second}}
+	w.Follow(leaderOnPaper(), 0, 0)
+	write := &Write{Caller: patientCaller{}, progress: progress{sendBy: MaxWait, answerBy: MaxWait}}
+	w.Resume(write, 0)
 	now := time.Duration(0)
 	for ; len(w.ended) == 0; now += busyTick {
-		w.follow(nil, now, bulkQuorumGrace)
-		w.tick(now)
+		w.Follow(Leader{}, now, time.Second)
+		w.Tick(now)
 	}
-	if code := w.ended[0].reply.Code; code != shardapi.Unknown || now < 4*time.Second {
+	if code := w.ended[0].Reply.Code; code != shardapi.Unknown || now < 4*time.Second {
 		t.Errorf("an attempt that lives 4 s ended after %v with code %d", now, code)
 	}
 }
@@ -90,17 +102,17 @@ func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 		"and it was not seen just now":   {now - 100*ms, now - time.Second, 0},
 		"it may have canceled, long ago": {now - time.Second, now + time.Second, 0},
 	} {
-		w := writer{started: time.Now(), queue: admission.NewQueue[*Write](), floor: 1, session: 1}
-		w.follow(leaderOnPaper(), now, 0)
+		w := Writer{options: Options{Epoch: time.Now()}, queue: admission.NewQueue[*Write](), floor: 1, session: 1}
+		w.Follow(leaderOnPaper(), now, 0)
 		// A pause of this process must not lengthen what follows it.
 		for range 100 {
 			w.trips.add(0, now)
 		}
-		caller := &farCaller{seen: w.started.Add(c.seen)}
-		write := &Write{Ticket: admission.Ticket{Cost: 1}, Caller: waitingCaller{}, Presence: caller}
-		write.progress = progress{sendBy: now + maxWait, answerBy: now + maxWait, surelyWantedUntil: c.surely}
-		w.submit(write, now)
-		if got, parked := write.progress.appendableUntil, caller.awaited == 1 && !w.hasWork(); got != c.want || parked != (c.want == 0) {
+		caller := &farCaller{seen: w.options.Epoch.Add(c.seen)}
+		write := &Write{Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{}, Presence: caller}
+		write.progress = progress{sendBy: now + MaxWait, answerBy: now + MaxWait, surelyWantedUntil: c.surely}
+		w.Resume(write, now)
+		if got, parked := write.progress.appendableUntil, caller.awaited == 1 && !w.HasWork(); got != c.want || parked != (c.want == 0) {
 			t.Errorf("%s: it may be appended until %v, want %v; parked: %v", name, got, c.want, parked)
 		}
 	}

@@ -1,0 +1,33 @@
+package proposer
+
+import "time"
+
+// A commit costs each replica a sync and several wake-ups, however few writes it has. On a quick
+// disk, writes that arrive on their own schedules would get one commit for every two or three.
+//
+// So a batch waits for as many writes as were under way at once during the last one, up to the limits of
+// its class. Callers that wait for their answers then go in step and lose nothing, and a lone one never waits.
+// Any other load raises that number with each batch, until the limits hold it.
+type gatherer struct{ expected, peak int }
+
+// countWrites notes how many are under way. One counts until it commits, which is before its caller can send the next.
+func (p *Proposer) countWrites() {
+	n := 0
+	for _, batches := range [...][]*Batch{p.queue, p.proposed} {
+		for _, b := range batches {
+			n += len(b.writes)
+		}
+	}
+	p.gatherer.peak = max(p.gatherer.peak, n)
+}
+
+// tookBatch begins the next batch's wait.
+func (g *gatherer) tookBatch() { g.expected, g.peak = g.peak, 0 }
+
+// gathering returns how long the first batch in the queue should wait for more writes. No read waits for that.
+func (p *Proposer) gathering(now time.Duration) time.Duration {
+	if b := p.queue[0]; len(b.writes) >= min(p.gatherer.expected, p.policy.GatherWrites) || len(b.reads) > 0 {
+		return 0
+	}
+	return max(p.proposedAt+p.policy.GatherFor-now, 0)
+}

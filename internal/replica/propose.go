@@ -1,0 +1,130 @@
+package replica
+
+import (
+	"time"
+
+	"keyspace/internal/codec"
+	"keyspace/internal/consensus"
+	"keyspace/internal/etcdwire"
+	"keyspace/internal/proposer"
+	"keyspace/internal/shardapi"
+	"keyspace/internal/state"
+)
+
+// proposals drives a replica's Proposer. The core's lock guards all but wake.
+type proposals struct {
+	*proposer.Proposer
+	clock   consensus.ShardClock
+	wake    chan struct{}
+	alarm   *time.Timer // for a batch that is gathering
+	alarmAt time.Duration
+}
+
+func newProposals(p *proposer.Proposer) proposals {
+	return proposals{Proposer: p, wake: make(chan struct{}, 1), alarm: time.NewTimer(0)}
+}
+
+// enqueue passes on the writes that a router has just sent, and empties received.
+func (c *core) enqueue(from *router, received *proposer.Batch) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if !c.honours(from.claim) {
+		from.conn.Close() // with no answer, since an earlier attempt may have run
+		received.Reset()
+		return
+	}
+	c.proposer.Enqueue(&from.Router, received, c.now())
+	c.wakeProposerLocked()
+}
+
+// readAfterWrites calls done(true) once the state shows the outcome of every
+// write received so far. Done runs under the core's lock.
+func (c *core) readAfterWrites(done func(ok bool)) {
+	c.drive(func(n *consensus.Node) {
+		if c.role.healthy {
+			c.proposer.ReadAfterWrites(n, done)
+		} else {
+			done(false)
+		}
+	})
+}
+
+func (c *core) vouches(r shardapi.Reign) (ok bool) {
+	c.drive(func(n *consensus.Node) { ok = c.role.healthy && c.proposer.Vouches(n, r) })
+	return ok
+}
+
+func (c *core) wakeProposerLocked() {
+	if c.proposalDueLocked() {
+		signal(c.proposer.wake)
+	}
+}
+
+func (c *core) proposalDueLocked() bool {
+	p, now := &c.proposer, c.now()
+	pressure := proposer.Pressure{Behind: c.store.Load().Behind}
+	if c.stripe != nil {
+		pressure.Unrun = int(c.stripe.unrun.Load())
+	}
+	due, wait := p.Due(c.node, pressure, now)
+	if wait > 0 && p.alarmAt != now+wait {
+		p.alarmAt = now + wait
+		p.alarm.Reset(wait)
+	} else if due && p.alarmAt > now {
+		p.alarmAt = 0
+		p.alarm.Stop()
+	}
+	return due
+}
+
+func (c *core) proposeLoop() {
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.proposer.wake:
+		case <-c.proposer.alarm.C:
+		}
+		c.proposeNext()
+	}
+}
+
+// proposeNext proposes one batch, if one is due. It encodes outside the lock.
+func (c *core) proposeNext() {
+	c.mu.Lock()
+	if !c.proposalDueLocked() {
+		c.mu.Unlock()
+		return
+	}
+	b, stamp, own := c.proposer.Take(c.node, c.now()), c.proposer.clock.Stamp(c.now()), c.ownCommandLocked()
+	c.mu.Unlock()
+
+	entry := state.EncodeEntry(stamp, b.Commands(own, c.now()))
+	c.learner.count(b.Len())
+	if c.stripe != nil {
+		entry = c.stripe.wrap(entry, b)
+	}
+	c.drive(func(n *consensus.Node) { c.proposer.Propose(n, entry, c.now()) })
+}
+
+// ownCommandLocked returns what the leader adds to its next entry, if anything.
+func (c *core) ownCommandLocked() shardapi.Command {
+	if !c.role.serving {
+		// The time puts the new revisions past those of an earlier restore from the same backup.
+		return shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, max(c.node.Status().Epoch, uint64(time.Now().Unix())))}
+	}
+	if c.store.Load().Stats().Owned == nil {
+		return c.firstOwnership()
+	}
+	if revision := c.compactTo.Swap(0); revision != 0 {
+		return shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
+	}
+	if d := c.learner.learned.Swap(nil); d != nil {
+		return shardapi.Command{Op: shardapi.OpAddDictionary, Body: d.Bytes()}
+	}
+	return shardapi.Command{}
+}
+
+func (c *core) deliveredLocked(b *proposer.Batch) {
+	c.metrics.commit.Observe(c.proposer.Delivered(b, c.now()).Seconds())
+}
