@@ -72,7 +72,7 @@ func (r *room) leave() {
 // serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
 func (c claim) serveRead(call *rpc.Call, gate *admission.Gate, expected int, read func(context.Context, *room) (response, error)) {
 	if expected == 0 {
-		c.serve(call, func(context.Context) (response, error) { return c.readInRoom(call, gate, nil, 0, read) })
+		c.serveInTurn(call, func(context.Context) (response, error) { return c.readInRoom(call, gate, nil, 0, read) })
 	} else if who := (reader{conn: call.Peer().ID}); c.startServing(call) {
 		c.shard.readers.begin(who)
 		gate.Ask(c.ticket, expected, func(pass *admission.Pass, err error) {
@@ -81,6 +81,23 @@ func (c claim) serveRead(call *rpc.Call, gate *admission.Gate, expected int, rea
 				r, err = c.readInRoom(call, gate, pass, expected, read)
 			}
 			c.shard.readers.end(who)
+			c.answer(call, r, err)
+		})
+	}
+}
+
+// serveInTurn is serve for a small read. On a shard that rations work only so many run at once,
+// since renewals would wait behind all of their goroutines.
+func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response, error)) {
+	if c.shard.gets == nil {
+		c.serve(call, work)
+	} else if c.startServing(call) {
+		c.shard.gets.Ask(c.ticket, 1, func(turn *admission.Pass, err error) {
+			var r response
+			if err == nil {
+				r, err = work(call.Context())
+				turn.Leave()
+			}
 			c.answer(call, r, err)
 		})
 	}

@@ -25,6 +25,9 @@ const listBytes = 512 << 20
 // One flow may have only half, so that another's page does not wait behind all of its lists.
 const maxPageReads, rationedPageReads = 32, 4
 
+// rationedGets small reads in flight are 10,000 a second across zones.
+const rationedGets = 128
+
 // maxScans bounds a shard's reads in flight that scan many keys.
 const maxScans = 2
 
@@ -44,6 +47,7 @@ type shard struct {
 	readers   *readers
 	renewals  admission.Renewals
 	scans     *admission.Gate // counts reads, not bytes
+	gets      *admission.Gate // likewise; nil unless the shard rations work
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
@@ -52,7 +56,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
 	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans)}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
-		s.pageReads = make(chan struct{}, rationedPageReads)
+		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), admission.NewGate(rationedGets)
 	}
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
