@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -101,18 +102,20 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 			return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
 		}
 	}
-	if firstPut == nil && size <= admission.RenewalBytes {
-		return shardapi.Reply{} // deletes and compaction's own key are how space is freed
-	}
 	return in.affordTurnover(stats, firstPut, int64(len(w.Command.Body)+len(w.Command.Packed))+quote.Copied)
 }
 
+// affordTurnover charges for history and log. key is that of the first put, or nil.
 func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) shardapi.Reply {
-	room := in.room(stats)
+	room, verb := in.room(stats), admission.Put
 	if room.Ample() {
 		return shardapi.Reply{}
 	}
-	payer, _ := in.account.rules.Classify("", 0, admission.Put, key, 0)
+	if key == nil {
+		// Deletes and compaction's own key are how space is freed, so they never lose a quiet writer's rate.
+		room.Quiet, verb, key = math.MaxInt64, admission.Delete, in.request.Ops[len(in.request.Ops)-1].Key
+	}
+	payer, _ := in.account.rules.Classify("", 0, verb, key, 0)
 	if admission.IsRenewal(payer, &in.request, int(bytes)) {
 		return shardapi.Reply{}
 	}
