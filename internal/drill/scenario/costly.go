@@ -65,6 +65,10 @@ func costlyLoads() (scenarios []Scenario) {
 		{name: "txn-lists", about: "10 callers put a key and list every lease in one Txn", resource: plan.Leases, callers: 10, calls: putsWithLists},
 		{name: "range-compares", about: "100 callers compare every lease in a Txn", resource: plan.Leases, callers: 100, calls: rangeCompares},
 		{name: "stale-swaps", about: "200 callers lose a swap of a 1.5 MB lease, and read it back", resource: plan.Leases, callers: 200, calls: staleSwaps},
+		{name: "hot-lease", about: "100,000 stale swaps/s of one small lease beside the nodes'", resource: plan.Leases, rate: 100_000, calls: hotSwaps},
+		{name: "deleted-keys", about: "20 callers send Txns that each compare 200,000 deleted leases 100 times", resource: plan.Leases, callers: 20, calls: comparesOfDeleted},
+		{name: "large-gets", about: "200 callers read a 1.5 MB lease", resource: plan.Leases, callers: 200, calls: largeGets},
+		{name: "large-puts", about: "100 callers put a 200 KB lease", resource: plan.Leases, callers: 100, calls: largePuts},
 		{
 			name: "lease-rewrites", about: "50 callers put a 1.5 MB lease with --ignore-value",
 			resource: plan.Leases, callers: 50, calls: rewrites(plan.Leases, largestValue), budget: fixed(128 << 20),

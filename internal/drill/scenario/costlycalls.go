@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -125,6 +126,44 @@ func rangeCompares(p *plan.Plan) (setup, call) {
 func staleSwaps(p *plan.Plan) (setup, call) {
 	key := offenderKey(p, plan.Leases)
 	return storeValues(p, 1, largestValue, func(int) []byte { return key }, nil), repeatTxn(swap(key, 1, putOp(key, nil)))
+}
+
+func hotSwaps(p *plan.Plan) (setup, call) {
+	key := []byte(p.BesideNodeLeases())
+	return storeValues(p, 1, 400, func(int) []byte { return key }, nil), repeatTxn(swap(key, 1, putOp(key, nil)))
+}
+
+func largeGets(p *plan.Plan) (setup, call) {
+	key := []byte(p.BesideNodeLeases())
+	return storeValues(p, 1, largestValue, func(int) []byte { return key }, nil), repeatRange(&pb.RangeRequest{Key: key})
+}
+
+func largePuts(p *plan.Plan) (setup, call) {
+	value := make([]byte, 200_000)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // never fails
+	return nil, repeatTxn(&pb.TxnRequest{Success: []*pb.RequestOp{putOp([]byte(p.BesideNodeLeases()), value)}})
+}
+
+// comparesOfDeleted names a range that has no keys, but much history.
+func comparesOfDeleted(p *plan.Plan) (setup, call) {
+	const keys, perTxn = 200_000, 100
+	all := everyKey(string(offenderKey(p, plan.Leases)))
+	request := swap(all.Key, 0, putOp(all.RangeEnd, nil))
+	request.Compare[0].RangeEnd = all.RangeEnd
+	request.Compare = slices.Repeat(request.Compare, perTxn)
+	return func(ctx context.Context, s actor.Store) error {
+		err := actor.Each(int(keys*size(p))/perTxn, 8, func(txn int) error {
+			var puts pb.TxnRequest
+			for i := range perTxn {
+				puts.Success = append(puts.Success, putOp(fmt.Append(slices.Clone(all.Key), txn*perTxn+i), nil))
+			}
+			return repeatTxn(&puts)(ctx, s, 0)
+		})
+		if err == nil {
+			_, err = s.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: all.Key, RangeEnd: all.RangeEnd})
+		}
+		return err
+	}, repeatTxn(request)
 }
 
 func rewrites(r plan.Resource, bytes int) func(*plan.Plan) (setup, call) {
