@@ -68,3 +68,19 @@ writes, watches, and leases shared between shards.
 
 Reading the code beside the simulation found one more: a rebooted replica with a full disk asked for a new term at every
 reopening, and so caused elections without end. It now makes one write before it asks.
+
+## The real proposer and sessions
+
+The simulation had copies of both, and the copies were kinder than the code. The wedge that `supersedes` caused was in no copy, and the copied
+session had no deadline on its attempts, so "a read settles a timeout" could not be checked at all.
+
+What kept the real ones out was that they were methods of `replica.core` and `shardclient.Client`, with their locks, timers and sockets. They are now packages
+`proposer` and `session`, which take the time as an input and write frames to an interface of two or three methods. The drivers that are left are about 120 lines each.
+
+| Question | Choice |
+|---|---|
+| The simulated network duplicates and reorders, and the real session counts on TCP: a `Resend` followed by a duplicate that runs would be a false refusal | Routers get ordered streams. Loss, cuts and straying delay all behind them. Duplicates now arise as they do in life: a connection is dropped, and its writes arrive both late and again |
+| Its clocks jump both ways | Only the one that stamps entries. An attempt's limit is on a monotonic clock, as in the product |
+| Credit never runs out at a dozen writes a second | One write in four is priced at 100 KiB |
+
+Left out: the intake's budget checks, packing, the pings to clients, and the router's choice of leader, of which the simulation still has a six-line copy.

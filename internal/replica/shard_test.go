@@ -83,7 +83,7 @@ func (s *testShard) relist(count int) {
 	}
 	s.client.Close()
 	var err error
-	s.cluster, err = topology.Parse(fmt.Appendf(nil, "id: %q\nshards: [{name: default, replicas: %d}]", s.cluster.ID, count))
+	s.cluster, err = topology.Parse(fmt.Appendf(nil, "id: %q\nshards: [leases, events, pods, nodes, {name: default, replicas: %d}]", s.cluster.ID, count))
 	s.must(err)
 	for i, r := range s.replicas() {
 		if r.Address = freeAddress(s.t); i < len(old) {
