@@ -20,7 +20,7 @@ installed, and the first follower checks that.
 
 From 640632b, three machines on loopback, the longest gap in one client's lease writes was 1.0 s with 10 clients and 1.1 s with 200 (1.5 s through the unified port), on a machine with a load of 70.
 Under the full-size drill, with 30,000 events/s, the first order missed the 5 s: under `keyspace up` leases were out for 5.2 s. The small test had hidden that a router
-with 60,000 watchers takes 1.2 to 1.8 s to stop, where a replica takes 0.1 s, and the one supervisor stopped four in a row, the leases' own first. Those now go last. On three TLS machines
+with 60,000 watchers takes 1.2 to 1.8 s to stop, where a replica takes 0.1 s, and the one supervisor stopped four in a row, the leases' own first. Those now go last, and the same run paused leases for about 2.2 s, with 257 renewals failed. On three TLS machines
 renewals then waited 1.6 s at the 99th percentile, 1,071 of 192,000 failed, and no node died.
 
 No acknowledged write was lost or doubled, and no watch had a gap. The suite's own test builds today's source with the protocol number lowered, so it needs no old program.

@@ -129,10 +129,11 @@ func (s *session) restartTogether(ctx context.Context) error {
 	var refusal error
 	// An interrupted run may have left processes that are just starting.
 	err := s.await(ctx, safePatience, func() error {
+		behind = nil
 		if c, refusal = s.takeCensus(ctx); refusal == nil {
 			behind, refusal = c.behind()
 		}
-		if len(behind) == 0 || refusal != nil {
+		if len(behind) == 0 { // also after a refusal, which no wait would change
 			return nil
 		}
 		return c.checkMajorities(s.cluster)
