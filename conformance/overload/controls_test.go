@@ -43,7 +43,7 @@ func eventually(t *testing.T, what string, ok func() bool) {
 }
 
 func put(t *testing.T, kv clientv3.KV, key string, bytes int) error {
-	_, err := kv.Put(t.Context(), key, strings.Repeat("x", bytes))
+	_, err := kv.Put(t.Context(), key, noise(bytes))
 	return err
 }
 

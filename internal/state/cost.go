@@ -14,7 +14,9 @@ import (
 const (
 	visitWork  = 32   // of looking at a key
 	rangeWork  = 1024 // of finding where a range begins and ends
-	changeWork = 256  // of each change that a command makes after its first
+	changeWork = 512  // of each change that a command makes after its first
+
+	fewOps = 4 // as many as kube-apiserver puts in a Txn, and the Txn itself
 
 	// CheapReadWork takes about one step of a read.
 	CheapReadWork = 64 << 10
@@ -81,6 +83,11 @@ type Quote struct {
 
 // Quote prices a write. For the usual ones it returns nothing, and does not wait for the writer.
 func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
+	for i := range r.Ops {
+		if r.Ops[i].Kind == etcdwire.Put && len(r.Ops) > fewOps {
+			q.Work += changeWork
+		}
+	}
 	if !s.mayBeCostly(r) {
 		return q
 	}
@@ -89,7 +96,7 @@ func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 	if s.closed {
 		return q
 	}
-	q.Work = x.scanWork(r)
+	q.Work += x.scanWork(r)
 	for i := range r.Ops {
 		op := &r.Ops[i]
 		if op.Kind == etcdwire.Range && !op.CountOnly || op.PrevKV {
@@ -111,7 +118,6 @@ func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 }
 
 func (s *Store) mayBeCostly(r *etcdwire.Request) bool {
-	const fewOps = 4
 	for i := range r.Compares {
 		if len(r.Compares[i].End) > 0 {
 			return true

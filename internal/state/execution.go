@@ -32,6 +32,7 @@ type execution struct {
 	work         int64 // apart from the keys visited and the reply: see takeWork
 	mostWork     int64 // past which a read gives up, or 0
 	pricesValues bool
+	expected     int64 // the size of the reply, if tooLarge has measured it
 	gaveUp       bool
 
 	pinned bool // by a read that has paused
@@ -185,6 +186,7 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 // replica that builds none decides the same.
 func (x *execution) tooLarge() bool {
 	var size, put int64
+	defer func() { x.expected = size }()
 	return !x.eachOnPath(0, func(i int) bool {
 		op := &x.request.Ops[i]
 		if op.Kind == etcdwire.Range && !op.CountOnly || op.PrevKV {

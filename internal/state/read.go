@@ -50,7 +50,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	}
 	defer x.endRead()
 	x.mostWork, x.askerHolds, x.askerIsFar = asker.MostWork, asker.Dictionaries, asker.Far
-	x.pricesValues = asker.PricesValues
+	x.pricesValues, x.expected = asker.PricesValues, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)
@@ -127,6 +127,13 @@ func (x *execution) pause() {
 			x.out = slices.Grow(x.out, mvcc.StepBytes+mvcc.StepBytes/4)
 		}
 	})
+}
+
+// makeRoom spares a large reply its growth in steps. The runtime cannot interrupt such a copy, and a collection would stop all else for it.
+func (x *execution) makeRoom() {
+	if x.expected > max(mvcc.StepBytes, int64(cap(x.out))) {
+		x.unlocked(func() { x.out = append(make([]byte, 0, x.expected+x.expected/16+2*mvcc.StepBytes), x.out...) })
+	}
 }
 
 func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
@@ -210,6 +217,7 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	if !request.InKeyOrder() && x.tooLarge() {
 		return shardapi.ResponseTooLarge
 	}
+	x.makeRoom()
 	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange || request.CountOnly)
 	if op == shardapi.OpRange || op == shardapi.OpRangeAhead {
 		page.Ahead = x.cutsAfter(request, page)
@@ -227,6 +235,7 @@ func (x *execution) readTxn(body []byte) shardapi.Code {
 	}
 	code := x.prepare()
 	if code == shardapi.OK {
+		x.makeRoom()
 		x.perform(0)
 	}
 	return code
