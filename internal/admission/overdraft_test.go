@@ -132,16 +132,3 @@ func TestTurnoverHoldsBackTheHeaviest(t *testing.T) {
 		}
 	}
 }
-
-func TestRationSpacesOutCostlyWrites(t *testing.T) {
-	var r Ration
-	allowed := 0
-	for now := time.Minute; now < 2*time.Minute; now += time.Millisecond {
-		if _, ok := r.Allow(now, 4*rationPerSecond); ok {
-			allowed++
-		}
-	}
-	if allowed != 16 {
-		t.Errorf("%d writes of four seconds' work were allowed in a minute", allowed)
-	}
-}

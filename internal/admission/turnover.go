@@ -76,29 +76,3 @@ func (t *tally) addWithin(now time.Duration, payer Flow, amount, most float64) b
 	s.sum += amount
 	return true
 }
-
-// A Ration spaces out the costly writes of a critical shard. A fair queue would let them have all the time
-// that renewals leave, and each renewal would then wait for one. It is safe for concurrent use.
-type Ration struct {
-	mu        sync.Mutex
-	busyUntil time.Duration
-}
-
-const (
-	// RationedWork is the least work, its own bytes included, for which a write must ask.
-	RationedWork = 64 << 10
-
-	rationPerSecond = 8 << 20 // of work, which takes about a hundredth of that second
-	rationBurst     = 2 * time.Second
-)
-
-// Allow says whether a write may take so much work. The next then waits in proportion.
-func (r *Ration) Allow(now time.Duration, work int64) (retryAfter time.Duration, ok bool) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if wait := r.busyUntil - now; wait > 0 {
-		return wait + jitter(time.Second), false
-	}
-	r.busyUntil = max(r.busyUntil, now-rationBurst) + time.Duration(float64(work)/rationPerSecond*float64(time.Second))
-	return 0, true
-}

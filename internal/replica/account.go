@@ -28,7 +28,6 @@ type account struct {
 	rules    *admission.Rules // tell renewals, and a tenant's flows, apart
 	budget   atomic.Pointer[sizedBudget]
 	turnover *admission.Turnover
-	ration   admission.Ration
 	disks    disks
 }
 
@@ -76,10 +75,9 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	default:
 		return shardapi.Reply{}
 	}
-	store, r, size := in.store.Load(), &in.request, int64(len(w.Command.Body)+etcdwire.PlainSize(w.Command.Packed, true))
+	store, r := in.store.Load(), &in.request
 	quote, stats := store.Quote(r), store.Stats()
-	critical := in.self.Shard.Class.Policy().RationsWork
-	if critical && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
+	if in.self.Shard.Class.Policy().RationsWork && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
 		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 	}
 	if quote.Work >= shardapi.CostlyWork && quote.Work > 2*int64(w.Cost) {
@@ -94,12 +92,6 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 			if firstPut == nil {
 				firstPut = put.Key
 			}
-		}
-	}
-	clearsUp := r.Ops[0].Kind == etcdwire.Delete && !r.Ops[0].PrevKV && size <= admission.RenewalBytes
-	if work := size + quote.Work; work >= admission.RationedWork && critical && !clearsUp {
-		if retryAfter, ok := in.account.ration.Allow(in.now(), work); !ok {
-			return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
 		}
 	}
 	return in.affordTurnover(stats, firstPut, int64(len(w.Command.Body)+len(w.Command.Packed))+quote.Copied)

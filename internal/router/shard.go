@@ -46,8 +46,9 @@ type shard struct {
 	lists     *admission.Gate
 	readers   *readers
 	renewals  admission.Renewals
-	scans     *admission.Gate // counts reads, not bytes
-	gets      *admission.Gate // likewise; nil unless the shard rations work
+	scans     *admission.Gate   // counts reads, not bytes
+	gets      *admission.Gate   // likewise; nil unless the shard rations work
+	ration    *admission.Ration // nil too
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
@@ -57,6 +58,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans)}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
 		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), admission.NewGate(rationedGets)
+		s.ration = admission.NewRation(r.laneSize())
 	}
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)

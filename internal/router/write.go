@@ -1,7 +1,7 @@
 package router
 
 import (
-	"math/rand/v2"
+	"math"
 	"sync"
 	"time"
 
@@ -35,15 +35,22 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 
 func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
-	w.claim.shard.client.Submit(&w.Write)
+	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // its keys were paid for
+	if s := w.claim.shard; s.ration == nil || w.Ticket.Cost < admission.RationedWork || clearsUp {
+		s.client.Submit(&w.Write)
+	} else if wait, ok := s.ration.Turn(time.Now(), w.Ticket.Cost, w.spareTime()); ok {
+		time.AfterFunc(wait, func() { s.client.Submit(&w.Write) })
+	} else {
+		w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: wait})
+	}
 }
 
-// patience returns how long to wait before the second attempt.
-func (w *write) patience(retryAfter time.Duration) time.Duration {
+// spareTime returns how long the write may wait here.
+func (w *write) spareTime() time.Duration {
 	if deadline := w.call.Deadline(); !deadline.IsZero() {
-		retryAfter = min(retryAfter, time.Until(deadline)/2)
+		return time.Until(deadline) / 2
 	}
-	return min(retryAfter, time.Second/2+rand.N(time.Second))
+	return math.MaxInt64
 }
 
 // Canceled reports whether the client has given up.
@@ -62,7 +69,7 @@ func (w *write) Done(reply shardapi.Reply) {
 		return
 	case reply.Code == shardapi.Refused && w.patient:
 		w.patient = false
-		time.AfterFunc(w.patience(reply.RetryAfter), func() { w.send(w.Op, w.Body) })
+		time.AfterFunc(min(reply.RetryAfter, w.spareTime()), func() { w.send(w.Op, w.Body) })
 		return
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
 		go w.adoptAndResend()
