@@ -36,9 +36,13 @@ func (d *Dictionary) Pack(b, key, value []byte) ([]byte, bool) {
 
 // A textIndex finds a place where a word of eight bytes is in a text, for some of its words.
 // A slot holds that offset, plus one, below some more bits of the word's hash, which spare most misses a look at the text.
+//
+// In a router the slots seldom stay in the processor's cache, since every random word would fetch one.
+// So a filter of an eighth their size comes first.
 type textIndex struct {
-	slots []uint32
-	shift uint
+	slots  []uint32
+	filter []uint64 // four bits for each slot
+	shift  uint     // makes a hash a bit of the filter
 }
 
 const (
@@ -53,39 +57,36 @@ func hash(word uint64) uint64 { return word * 0x9e3779b97f4a7c15 }
 
 func newTextIndex(textBytes int) *textIndex {
 	size := max(bits.Len(uint(max(textBytes-1, 0)/textStride)), 10)
-	return &textIndex{make([]uint32, 1<<size), uint(64 - size)}
+	return &textIndex{make([]uint32, 1<<size), make([]uint64, 1<<size/16), uint(64 - size - 2)}
 }
 
-func (x *textIndex) slot(word uint64) (slot *uint32, tag uint32) {
-	h := hash(word)
-	return &x.slots[h>>(x.shift&63)], uint32(h>>12) &^ offsetMask
-}
+func tagOf(hash uint64) uint32 { return uint32(hash>>12) &^ offsetMask }
 
 // add takes the words of text from an offset on.
 func (x *textIndex) add(text []byte, from int) {
 	for i := from; i+wordBytes <= len(text); i += textStride {
-		if slot, tag := x.slot(load64(text, i)); *slot == 0 {
-			*slot = tag | uint32(i+1)
+		h := hash(load64(text, i))
+		if bit := h >> x.shift; x.slots[bit/4] == 0 {
+			x.slots[bit/4] = tagOf(h) | uint32(i+1)
+			x.filter[bit/64] |= 1 << (bit % 64)
 		}
 	}
 }
 
-// findAll appends, for each word that parse may look at, the offset at which it is likely to be, or -1.
-// The index is seldom in the processor's cache, and only a loop that does nothing else lets the reads overlap.
-func (x *textIndex) findAll(found []int32, value []byte) []int32 {
-	for i := 0; i+wordBytes <= len(value); i += inputStride {
-		slot, tag := x.slot(load64(value, i))
-		offset := int64(*slot ^ tag) // which has higher bits unless the tags agree
-		found = append(found, int32((offset-1)|(offsetMask-offset)>>63))
+// find returns an offset at which a word with this hash is likely to be, or -1.
+func (x *textIndex) find(h uint64) int {
+	if bit := h >> (x.shift & 63); x.filter[bit/64]>>(bit%64)&1 != 0 {
+		if offset := x.slots[bit/4] ^ tagOf(h); offset <= offsetMask {
+			return int(offset) - 1
+		}
 	}
-	return found
+	return -1
 }
 
 // A packer is the working memory for one value.
 type packer struct {
 	input           []byte   // the key and the value
 	seen            []uint32 // where in input some words were last seen, by their hash
-	found           []int32  // see findAll
 	literals, steps []byte
 	coded           []byte
 }
@@ -112,13 +113,11 @@ func (p *packer) parse(text []byte, index *textIndex, key, value []byte) {
 	}
 
 	done, diagonal := len(key), -len(key)
-	p.found = index.findAll(p.found[:0], value)
-	for n := 0; n < len(p.found); n++ {
-		i := len(key) + n*inputStride
+	for i, turn := done, 0; i+wordBytes <= len(input); i, turn = i+inputStride, turn+1 {
 		word := load64(input, i)
-		earlier, indexed, along := int(seen[hash(word)>>seenShift]), int(p.found[n]), i+diagonal
+		earlier, indexed, along := int(seen[hash(word)>>seenShift]), index.find(hash(word)), i+diagonal
 		// A word is remembered a little to the side, by turns, so that a repeat is found at any distance.
-		aside := max(i-n%inputStride, 0)
+		aside := max(i-turn%inputStride, 0)
 		seen[hash(load64(input, aside))>>seenShift] = uint32(aside)
 		aligned := along+minRun <= len(text) && load32(text, along) == uint32(word)
 		repeated := load64(input, earlier) == word && earlier < i
@@ -153,7 +152,7 @@ func (p *packer) parse(text []byte, index *textIndex, key, value []byte) {
 		if best.source != inValue {
 			diagonal = best.from - best.start
 		}
-		n, done = (best.end-len(key)-1)/inputStride, best.end
+		i, done = best.end+1-inputStride, best.end
 	}
 	p.literals = append(p.literals, input[done:]...)
 }
