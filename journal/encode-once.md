@@ -52,6 +52,18 @@ diagonal: objects of a kind differ in fields of nearly fixed size, so most steps
 | 512 KiB, every third word indexed, every second sought | 157 | 423 | 236 |
 | The same, every fourth sought (kept: a quarter to a third quicker on events) | 163 | 448 | 248 |
 
+**In a router, packing takes two to three times what it does in a benchmark**: 8 µs an event at first, half of it waiting for the index. A router streams so much between two values that the index has left the cache.
+One short run each on the half-size rig, on busy cores:
+
+| | µs in `Pack` | |
+|---|--:|---|
+| Look up every word in a loop of its own, so that the reads overlap | 8.1 | It looked up three times as many |
+| The same behind a filter of an eighth the size | 5.9 | |
+| The filter, and only the words that the parse reaches | 5.9 | Kept. Real pods also came out smaller |
+| And no lookups in a gap after which the diagonal goes on | 4.7 | Real pods were 587 bytes, not 422 |
+
+So the events routers take about half as much CPU again as they did, and the stores less. That is a poor trade where routers share the stores' cores.
+
 ## Who has which dictionary
 
 - **The leader learns**, from live values near the end of its log, and judges on the newest quarter, which it did not learn from. Routers see plain values for free, but sixty of them would add sixty dictionaries.

@@ -28,6 +28,7 @@ type options struct {
 	port           int
 	storeCores     int
 	routers        int
+	stripes        int
 	pods           int
 	tls            bool
 	duration       time.Duration
@@ -44,6 +45,7 @@ func main() {
 	flag.IntVar(&o.port, "port", 24000, "the first of 200 free ports")
 	flag.IntVar(&o.storeCores, "cores", max(1, runtime.NumCPU()/2), "cores for a store; the clients get the rest")
 	flag.IntVar(&o.routers, "routers", 2, "how many routers serve the measured shard")
+	flag.IntVar(&o.stripes, "stripes", 0, "how many stripes the events shard has, if not the default")
 	flag.IntVar(&o.pods, "pods", 120_000, "how many pods a full list has")
 	flag.BoolVar(&o.tls, "tls", false, "use mutual TLS for clients and between replicas")
 	flag.DurationVar(&o.duration, "time", 2*time.Second, "the longest that one call is timed; peaks take three times this")

@@ -211,6 +211,9 @@ const lanes = `lanes:
 func startKeyspace(ctx context.Context, s *store) error {
 	dir := filepath.Join(s.dir, "keyspace")
 	layout, config := fmt.Sprintf(lanes, s.routers), filepath.Join(s.dir, "cluster.yaml")
+	if s.stripes > 0 {
+		layout += fmt.Sprintf("shards: [leases, {name: events, stripes: %d}, pods, nodes, default]\n", s.stripes)
+	}
 	if s.certs != nil {
 		layout += fmt.Sprintf("tls: {dir: %q}\n", s.certs.dir)
 	}
