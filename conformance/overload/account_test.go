@@ -140,7 +140,7 @@ func TestUnreadListsGiveWayToOthers(t *testing.T) {
 	var unread errgroup.Group
 	for range lists {
 		unread.Go(func() error {
-			_, err := deaf.KV.Get(t.Context(), "/registry/secrets/deaf/", clientv3.WithPrefix())
+			_, err := deaf.Get(t.Context(), "/registry/secrets/deaf/", clientv3.WithPrefix())
 			return err
 		})
 	}

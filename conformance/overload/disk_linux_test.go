@@ -40,11 +40,12 @@ func TestUpdatesCannotFillTheDisk(t *testing.T) {
 		flood.Go(func() error {
 			for stored.Load() < int64(*diskMiB)<<20*2/3 {
 				_, err := events.Put(t.Context(), fmt.Sprint("/registry/events/shop/", writer), noise(valueBytes))
-				if err == nil {
+				switch {
+				case err == nil:
 					stored.Add(valueBytes)
-				} else if errors.Is(err, rpctypes.ErrTooManyRequests) {
+				case errors.Is(err, rpctypes.ErrTooManyRequests):
 					time.Sleep(10 * time.Millisecond)
-				} else {
+				default:
 					return err
 				}
 			}
