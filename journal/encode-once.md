@@ -78,4 +78,5 @@ So the events routers take about half as much CPU again as they did, and the sto
 - **HashKV hashes plain values**, so it is the same as before for the same writes, and it checks the dictionaries too.
 - **Limits on replies count plain bytes.** Otherwise a page of 1 MiB could unpack to gigabytes in a router.
 
-Only a request's first put is packed, which for Kubernetes is its only one. Values that `migrate` and `split` load, and those of older builds, stay plain until they are next written.
+Only a request's first put is packed, which for Kubernetes is its only one. Values of older builds stay plain until they are next written.
+Loads were left plain at first. But a split of a packed shard could then need ten times the memory that `status` showed, so they are packed too.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyspace/internal/packing"
+	"keyspace/internal/state"
 )
 
 const (
@@ -33,8 +34,10 @@ type learner struct {
 	learned atomic.Pointer[packing.Dictionary] // for the next entry, or nil
 }
 
-func (l *learner) count(writes int) {
-	if l.writes.Add(int64(writes)) >= leastSamples {
+// count takes an entry. A large one may be a load, which is many values in one write.
+func (l *learner) count(writes, bytes int) {
+	const usualValueBytes = 2 << 10
+	if l.writes.Add(int64(max(writes, bytes/usualValueBytes))) >= leastSamples {
 		signal(l.wake)
 	}
 }
@@ -75,7 +78,7 @@ func (c *core) learn(sampleBytes int) {
 
 // betterDictionary learns from the older samples and judges by the newer, which come first. It may return nil.
 func betterDictionary(samples []packing.Sample, current *packing.Dictionary, held int) *packing.Dictionary {
-	if len(samples) < leastSamples/4 || held >= mostDictionaries {
+	if len(samples) < leastSamples/4 || held >= mostDictionaries && current != nil {
 		return nil
 	}
 	newer, older := samples[:len(samples)/4], samples[len(samples)/4:]
@@ -83,7 +86,10 @@ func betterDictionary(samples []packing.Sample, current *packing.Dictionary, hel
 	if current == nil {
 		needed = 1.0 / 8 // or routers would try every value for little
 	}
-	if float64(d.PackedSize(newer)) > (1-needed)*float64(current.PackedSize(newer)) {
+	used := func(d *packing.Dictionary) float64 {
+		return float64(d.PackedSize(newer) + state.KeyOverheadBytes*len(newer))
+	}
+	if used(d) > (1-needed)*used(current) {
 		return nil
 	}
 	return d

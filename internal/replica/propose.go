@@ -100,7 +100,7 @@ func (c *core) proposeNext() {
 	c.mu.Unlock()
 
 	entry := state.EncodeEntry(stamp, b.Commands(own, c.now()))
-	c.learner.count(b.Len())
+	c.learner.count(b.Len(), len(entry))
 	if c.stripe != nil {
 		entry = c.stripe.wrap(entry, b)
 	}

@@ -64,12 +64,15 @@ var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 
 // pack returns nil for a write that goes as it is.
 func (c *Client) pack(w *session.Write) *session.Packed {
-	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn || len(w.Body) < packing.MinValueBytes {
+	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpLoad || len(w.Body) < packing.MinValueBytes {
 		return nil
 	}
 	_, d := c.currentDictionaries()
 	if d == nil {
 		return nil
+	}
+	if w.Op == shardapi.OpLoad {
+		return packLoad(d, w.Body)
 	}
 	request := parsers.Get().(*etcdwire.Request)
 	defer parsers.Put(request)
@@ -83,6 +86,24 @@ func (c *Client) pack(w *session.Write) *session.Packed {
 	if !ok {
 		p.Recycle()
 		return nil
+	}
+	return p
+}
+
+// packLoad leaves each value in its place in the body.
+func packLoad(d *packing.Dictionary, body []byte) *session.Packed {
+	load, err := shardapi.ParseLoad(body)
+	kvs, kvsErr := etcdwire.ParseKeyValues(load.KVs)
+	if err != nil || kvsErr != nil {
+		return nil
+	}
+	p := &session.Packed{Body: shardapi.Load{Leases: load.Leases}.Append(nil)}
+	var value []byte
+	for _, kv := range kvs {
+		if value, kv.Packed = d.Pack(value[:0], kv.Key, kv.Value); kv.Packed {
+			kv.Value = value
+		}
+		p.Body = kv.Append(p.Body, 2)
 	}
 	return p
 }

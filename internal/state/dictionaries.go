@@ -57,12 +57,12 @@ func (s *Store) dropUnusedDictionaries() {
 	})))
 }
 
-// mayStore reports whether a put's value is plain, or has an open dictionary.
-func (s *Store) mayStore(put *etcdwire.Op) bool {
-	if !put.Packed {
+// mayStore reports whether a value is plain, or has an open dictionary.
+func (s *Store) mayStore(value []byte, packed bool) bool {
+	if !packed {
 		return true
 	}
-	id, _ := packing.Header(put.Value)
+	id, _ := packing.Header(value)
 	return s.open.Find(id) != nil
 }
 

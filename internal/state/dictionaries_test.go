@@ -134,6 +134,23 @@ func TestADictionaryLastsAsLongAsItsValues(t *testing.T) {
 	same(t, "dictionaries afterwards", len(s.Dictionaries()), openDictionaries)
 }
 
+func TestLoadedValuesMayBePacked(t *testing.T) {
+	s := newShard(t)
+	s.do(shardapi.OpBeginLoad, []byte("load"), shardapi.OK)
+	load := func(d *packing.Dictionary, want shardapi.Code) {
+		kv := etcdwire.KeyValue{Key: []byte("k"), Create: 70, Mod: 90, Version: 3}
+		kv.Value, kv.Packed = d.Pack(nil, kv.Key, storedValue(0))
+		s.do(shardapi.OpLoad, shardapi.Load{KVs: kv.Append(nil, 2)}.Append(nil), want)
+	}
+	load(newShard(t).addDictionary(1), shardapi.NoDictionary)
+	load(s.addDictionary(0), shardapi.OK)
+	s.do(shardapi.OpEndLoad, []byte{0}, shardapi.OK)
+	s.restore(s.save(s.Snapshot()))
+	s.expectStoredValues(1)
+	_, kvs := s.page(shardapi.OpRange, &pb.RangeRequest{Key: []byte("k")})
+	same(t, "revision", kvs[0].ModRevision, int64(90))
+}
+
 func TestRepliesAreBoundedByTheirPlainSize(t *testing.T) {
 	s, value := newShard(t), make([]byte, 300<<10)
 	set := packing.Set{s.addDictionary(0)}

@@ -172,7 +172,7 @@ func (x *execution) checkRevision(revision, oldest int64) shardapi.Code {
 
 func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 	switch {
-	case !x.store.mayStore(op):
+	case !x.store.mayStore(op.Value, op.Packed):
 		return shardapi.NoDictionary
 	case op.Lease != 0 && !x.store.leaseExists(op.Lease):
 		return shardapi.LeaseNotFound

@@ -131,9 +131,12 @@ func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue
 		exists[l.ID] = true
 	}
 	for _, kv := range kvs {
-		if len(kv.Key) == 0 || kv.Packed || len(kv.Key)+len(kv.Value) > MaxLoadedBytes || kv.Version < 0 ||
+		if len(kv.Key) == 0 || len(kv.Key)+etcdwire.PlainSize(kv.Value, kv.Packed) > MaxLoadedBytes || kv.Version < 0 ||
 			kv.Version > 0 && (kv.Create < 1 || kv.Create > kv.Mod || kv.Mod > maxStartRevision) {
 			return shardapi.Malformed
+		}
+		if !s.mayStore(kv.Value, kv.Packed) {
+			return shardapi.NoDictionary
 		}
 		if !exists[kv.Lease] && !s.leaseExists(kv.Lease) {
 			return shardapi.LeaseNotFound

@@ -130,7 +130,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		return s.addDictionary(r.Bytes()) == shardapi.OK
 	case dictionaryRecord:
 		return s.holdDictionary(r.Bytes()) != nil
-	case versionRecord, loadedVersionRecord, packedVersionRecord:
+	case versionRecord, loadedVersionRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return rs.readVersion(r)
 	case endRecord:
 		return rs.finish() && s.finishStriping()
@@ -155,13 +155,13 @@ func (rs *restoration) readGate(r *codec.Reader) bool {
 
 func (rs *restoration) readVersion(r *codec.Reader) bool {
 	var shown int64
-	if rs.kind == loadedVersionRecord {
+	if rs.kind == loadedVersionRecord || rs.kind == packedLoadedVersionRecord {
 		shown = r.Int()
 	}
 	rank, mod := r.Int(), r.Int()
 	shown = cmp.Or(shown, mod)
 	kv := etcdwire.KeyValue{Mod: shown, Create: shown - r.Int(), Version: r.Int(), Lease: r.Int(), Key: r.Bytes(), Value: r.Bytes()}
-	if kv.Packed = rs.kind == packedVersionRecord; kv.Packed {
+	if kv.Packed = rs.kind == packedVersionRecord || rs.kind == packedLoadedVersionRecord; kv.Packed {
 		if id, _ := packing.Header(kv.Value); rs.store.Dictionaries().Find(id) == nil {
 			return false
 		}

@@ -51,6 +51,7 @@ const (
 	openDictionaryRecord
 	dictionaryRecord // of any other, before the first version that needs it
 	packedVersionRecord
+	packedLoadedVersionRecord
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -63,7 +64,7 @@ func sectionOf(kind byte) byte {
 		return sessionRecord
 	case gateRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
-	case loadedVersionRecord, dictionaryRecord, packedVersionRecord:
+	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
 	}
 	return kind
@@ -198,7 +199,9 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 
 func appendVersion(b []byte, v *mvcc.Version, rank int64, value []byte, packed bool) []byte {
 	switch {
-	case v.Loaded(): // and so not packed
+	case v.Loaded() && packed:
+		b = codec.AppendInt(append(b, packedLoadedVersionRecord), v.ModRevision())
+	case v.Loaded():
 		b = codec.AppendInt(append(b, loadedVersionRecord), v.ModRevision())
 	case packed:
 		b = append(b, packedVersionRecord)

@@ -1,0 +1,58 @@
+package operate
+
+import (
+	"fmt"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"keyspace/conformance/harness"
+)
+
+// Packed values are whole after a split, and in a backup that is restored with stripes.
+func TestPackedValuesSurviveASplitAndARestore(t *testing.T) {
+	t.Parallel()
+	const prefix, writers, each = "/registry/configmaps/", 32, 150
+	value := func(key string) string {
+		return strings.Repeat("the same line of settings as in every other, ", 150) + key
+	}
+	c := harness.Start(t, harness.Options{Config: "shards: [events, default]"})
+	var writing sync.WaitGroup
+	for _, prefix := range []string{prefix, "/registry/events/"} {
+		client := c.Client("")
+		for w := range writers {
+			writing.Go(func() {
+				for i := range each {
+					key := fmt.Sprint(prefix, w, "/", i)
+					if _, err := client.Put(patient(t), key, value(key)); err != nil {
+						t.Error(err)
+					}
+				}
+			})
+		}
+	}
+	writing.Wait()
+	expectAll := func(c *harness.Cluster) {
+		t.Helper()
+		for _, prefix := range []string{prefix, "/registry/events/"} {
+			all, err := c.Client("").Get(patient(t), prefix, clientv3.WithPrefix())
+			if check(t, err); len(all.Kvs) != writers*each {
+				t.Fatalf("%s has %d keys", prefix, len(all.Kvs))
+			}
+			for _, kv := range all.Kvs {
+				if string(kv.Value) != value(string(kv.Key)) {
+					t.Fatalf("%s holds %q", kv.Key, kv.Value)
+				}
+			}
+		}
+	}
+	backup := filepath.Join(t.TempDir(), "backup")
+	run(t, c, "backup", backup, "--dir", c.Dir)
+	run(t, c, "split", "--dir", c.Dir, prefix, "configmaps")
+	expectAll(c)
+	t.Log(run(t, c, "status", "--dir", c.Dir))
+	expectAll(harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2}, default]", Args: []string{"--restore", backup}}))
+}
