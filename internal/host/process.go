@@ -74,7 +74,7 @@ func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Log
 	if err := share.TakeCPU(m.Class, s.processes()); err != nil {
 		log.Warn("the CPU priority could not be set", "error", err)
 	}
-	gctune.Start(m.Kind == topology.ReplicaKind && m.Class != topology.Critical)
+	gctune.Start(m.Kind == topology.ReplicaKind && !m.Class.Policy().Protected)
 	follower, err := newFollower(s, m, log)
 	if err != nil {
 		return err

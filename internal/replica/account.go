@@ -9,7 +9,6 @@ import (
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state"
-	"keyspace/internal/topology"
 )
 
 const (
@@ -45,7 +44,7 @@ type sizedBudget struct {
 func (c *core) budget() *admission.Budget {
 	b := c.account.budget.Load()
 	if bytes := c.Share().BudgetBytes; b == nil || b.bytes != bytes {
-		b = &sizedBudget{admission.NewBudget(bytes, c.self.Shard.Class == topology.Bulk), bytes}
+		b = &sizedBudget{admission.NewBudget(bytes, c.self.Shard.Class.Policy().Floods), bytes}
 		c.account.budget.Store(b)
 	}
 	return b.Budget
@@ -164,8 +163,7 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 	)
 	stats := store.Stats()
 	age, bytes = c.self.Shard.HistoryAge, c.Share().HistoryBytes
-	if c.self.Shard.Class == topology.Normal {
-		// A long list, and the watch that follows it, need all the history that memory allows.
+	if c.self.Shard.Class.Policy().HistoryTakesSpare {
 		bytes += max(0, c.Share().BudgetBytes-stats.Used())
 	}
 	ceiling := c.historyCeiling(stats)

@@ -16,7 +16,6 @@ import (
 	"keyspace/internal/packing"
 	"keyspace/internal/proposer"
 	"keyspace/internal/state"
-	"keyspace/internal/topology"
 	"keyspace/internal/trust"
 	"keyspace/internal/wal"
 )
@@ -95,7 +94,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 	c.node, err = consensus.New(consensus.Config{
 		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
-		InflightBytes: c.inflightBytes(), Hasty: p.self.Shard.Class.Policy().HastyElections, Placement: p.placement(),
+		InflightBytes: p.self.Shard.Class.Policy().InflightBytes, Hasty: p.self.Shard.Class.Policy().HastyElections, Placement: p.placement(),
 	})
 	if err == nil {
 		c.stripe = c.newStripe()
@@ -176,14 +175,6 @@ func (c *core) handOver(to uint64, why string) bool {
 		}
 	}
 	return false
-}
-
-// inflightBytes is small for a critical shard, whose leader must not fall silent while a follower catches up.
-func (c *core) inflightBytes() uint64 {
-	if c.self.Shard.Class == topology.Critical {
-		return 1 << 20
-	}
-	return 16 << 20
 }
 
 // await waits for a timer, and returns false if the core closes first.

@@ -42,14 +42,10 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 			}
 		}
 	}
-	switch r.quiet = reserved / 4 / r.mates; self.Shard.Class {
-	case topology.Critical:
-		r.floor = reserved / 2
+	policy := self.Shard.Class.Policy()
+	r.quiet, r.floor = reserved/4/r.mates, int64(float64(reserved)*policy.DiskLeft)
+	if policy.Protected {
 		return r, files, err
-	case topology.Bulk:
-		r.floor = 2 * reserved
-	default:
-		r.floor = reserved
 	}
 	return r, disk.Leaving(files, dir, reserved/4, reserved/2), err
 }

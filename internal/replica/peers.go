@@ -55,7 +55,7 @@ func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
 	switch {
 	case purpose == link.Snapshots || purpose == link.Bulk:
 		conn.Pace(netpace.Spare)
-	case purpose != link.Writes && c.self.Shard.Class.Policy().GivesWay:
+	case purpose != link.Writes && !c.self.Shard.Class.Policy().Protected:
 		conn.Pace(netpace.Steady)
 	}
 }
@@ -116,7 +116,7 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 			lo, hi = n.Unsent(from)
 		})
 		if wasBehind || lo < hi {
-			c.ahead.readAhead(from, lo, hi, c.inflightBytes())
+			c.ahead.readAhead(from, lo, hi, c.self.Shard.Class.Policy().InflightBytes)
 		}
 		wasBehind = lo < hi
 	}

@@ -113,7 +113,7 @@ func newProcess(o Options) (*process, error) {
 	p := &process{Options: o, self: self, started: time.Now()}
 	p.trouble.Store(new("reading the log"))
 	class := self.Shard.Class
-	paced := disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class == topology.Critical, Bulk: class == topology.Bulk, Provisioned: self.Machine.DiskRate}
+	paced := disk.Options{Dir: o.DataDir, RunDir: o.RunDir, Critical: class.Policy().Protected, Bulk: class.Policy().Floods, Provisioned: self.Machine.DiskRate}
 	if p.files, err = disk.ForReplica(paced); err != nil {
 		return nil, err
 	}

@@ -10,7 +10,6 @@ import (
 
 	"keyspace/internal/consensus"
 	"keyspace/internal/state"
-	"keyspace/internal/topology"
 )
 
 const (
@@ -81,7 +80,7 @@ func (c *core) stagger(bytes int64) int64 { return bytes + bytes/8*int64(c.self.
 // A log of keys that are all still there is as small as their snapshot would be.
 func (c *core) snapshotDue() bool {
 	sizes, allowance := c.log.Sizes(), c.diskAllowance()
-	if c.self.Shard.Class != topology.Bulk && sizes.SinceSnapshot > max(c.stagger(longLogBytes), sizes.Snapshot) {
+	if !c.self.Shard.Class.Policy().Floods && sizes.SinceSnapshot > max(c.stagger(longLogBytes), sizes.Snapshot) {
 		return true // for the sake of a quick restart, which a bulk shard trades for its write rate
 	}
 	if room, keyBytes := c.measureDisk(); room.tight() && sizes.Snapshot+sizes.SinceSnapshot > spareLogBytes+keyBytes+keyBytes/4 &&

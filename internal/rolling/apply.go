@@ -278,6 +278,5 @@ func (s *session) conclude(before *topology.Cluster) {
 }
 
 func byImportance(a, b topology.Class) int {
-	order := []topology.Class{topology.Critical, topology.Normal, topology.Bulk}
-	return cmp.Compare(slices.Index(order, a), slices.Index(order, b))
+	return cmp.Compare(a.Policy().Rank, b.Policy().Rank)
 }

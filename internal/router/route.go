@@ -61,7 +61,7 @@ func (p *port) soleOwner(span *etcdwire.Span) *topology.Shard {
 // answersItself reports whether the router says that key is absent without asking the shard.
 // An outage of a bulk shard must not fail the probes of every kube-apiserver.
 func (p *port) answersItself(key []byte) bool {
-	return !p.unified && p.home.Class == topology.Bulk && p.cluster.IsAPIServerHealthKey(key)
+	return !p.unified && p.home.Class.Policy().Floods && p.cluster.IsAPIServerHealthKey(key)
 }
 
 // appendOwners appends the pieces' shards that are not there yet.

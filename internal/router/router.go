@@ -106,7 +106,7 @@ func Run(ctx context.Context, o Options) error {
 	for i, p := range r.self.Ports {
 		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
 		servers = append(servers, server)
-		if r.self.Class.Policy().GivesWay {
+		if !r.self.Class.Policy().Protected {
 			listeners[i] = netpace.Listen(listeners[i], netpace.Spare)
 		}
 		group.Go(func() error { return server.Serve(listeners[i]) })

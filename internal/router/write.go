@@ -9,7 +9,6 @@ import (
 	"keyspace/internal/rpc"
 	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
 )
 
 // A write is a client's call on its way through a shard's log. It has no
@@ -74,7 +73,7 @@ func (w *write) Done(reply shardapi.Reply) {
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
 		go w.adoptAndResend()
 		return
-	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class == topology.Bulk:
+	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class.Policy().Floods:
 		// On "no leader" clientv3 would repeat the grant for 3 s, while
 		// kube-apiserver held a lock that all its Event writes wait for.
 		w.claim.count(reply.Code)

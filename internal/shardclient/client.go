@@ -24,14 +24,6 @@ const (
 	// A replica that has sent nothing for this long is not used.
 	silentAfter = time.Second
 
-	// Requests wait for a leader, and after that fail at once until there is one. They wait
-	// longer while enough replicas answer to elect one, which on starved machines takes seconds.
-	// A flood gets less, since all that waits holds memory and callers' slots.
-	electionGrace     = 6 * time.Second
-	quorumGrace       = 3 * time.Second
-	bulkElectionGrace = 3 * time.Second
-	bulkQuorumGrace   = time.Second
-
 	maxAnswersAtOnce = 512
 
 	busyTick = 5 * time.Millisecond
@@ -88,7 +80,7 @@ func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Resume: c.resume}, 0)
-	c.routes.Store(&routes{grace: quorumGrace, replaced: make(chan struct{})})
+	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
 	}

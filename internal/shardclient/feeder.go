@@ -90,14 +90,14 @@ func (c *Client) offers(r *routes) (offers []offer) {
 		}
 		offers = append(offers, offer{
 			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(),
-			leadsFlood: o == r.leader && c.options.Shard.Class == topology.Bulk, sentPerSecond: sent,
+			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, sentPerSecond: sent,
 		})
 	}
 	return offers
 }
 
 func meantToLeadFlood(c *topology.Cluster, m *topology.Machine) bool {
-	return slices.ContainsFunc(c.Shards, func(s *topology.Shard) bool { return s.Class == topology.Bulk && s.Replicas[0].Machine == m })
+	return slices.ContainsFunc(c.Shards, func(s *topology.Shard) bool { return s.Class.Policy().Floods && s.Replicas[0].Machine == m })
 }
 
 // pick takes the bytes that feeds have brought so far, and whether this is a chance to even out load.

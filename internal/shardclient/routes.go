@@ -7,7 +7,6 @@ import (
 	"keyspace/internal/link"
 	"keyspace/internal/session"
 	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
 )
 
 // A replica is one replica of the shard, as the Client knows it.
@@ -102,7 +101,10 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 		}
 	}
 
-	next.grace = graceFor(c.options.Shard.Class, usable > len(c.replicas)/2)
+	policy := c.options.Shard.Class.Policy()
+	if next.grace = policy.QuorumWait; usable > len(c.replicas)/2 {
+		next.grace = policy.ElectionWait
+	}
 
 	var leader session.Leader
 	if next.leader != nil {
@@ -123,18 +125,5 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	c.routes.Store(next)
 	if moved {
 		close(old.replaced)
-	}
-}
-
-func graceFor(class topology.Class, canElect bool) time.Duration {
-	switch {
-	case class == topology.Bulk && canElect:
-		return bulkElectionGrace
-	case class == topology.Bulk:
-		return bulkQuorumGrace
-	case canElect:
-		return electionGrace
-	default:
-		return quorumGrace
 	}
 }

@@ -8,24 +8,6 @@ import (
 	"keyspace/internal/topology"
 )
 
-// A cpuShare is how a class competes for cores. Only root may raise a
-// priority, so critical processes keep theirs and the others step back.
-type cpuShare struct {
-	nice     int // added to the niceness that the process started with
-	maxProcs int
-}
-
-func cpuShareOf(class topology.Class) cpuShare {
-	switch class {
-	case topology.Critical:
-		return cpuShare{nice: 0, maxProcs: 4}
-	case topology.Bulk:
-		return cpuShare{nice: 10, maxProcs: 8}
-	default:
-		return cpuShare{nice: 5, maxProcs: 8}
-	}
-}
-
 // crowdedNice is a bulk process's on a crowded machine. Ten at the usual niceness outweigh a critical one.
 const crowdedNice = 19
 
@@ -34,7 +16,7 @@ func crowded(processes []topology.Process, cores int) bool {
 	const few = 4
 	shards := map[*topology.Shard]bool{}
 	for _, m := range processes {
-		if m.Kind == topology.ReplicaKind && m.Class == topology.Bulk {
+		if m.Kind == topology.ReplicaKind && m.Class.Policy().Floods {
 			shards[m.Shard] = true
 		}
 	}
@@ -51,15 +33,16 @@ func anythingToProtect(processes []topology.Process) bool {
 // many processes, and each would otherwise spin and collect on every core. A
 // GOMAXPROCS in the environment wins.
 func TakeCPU(class topology.Class, neighbours []topology.Process) error {
-	share := cpuShareOf(class)
-	if class == topology.Bulk && crowded(neighbours, runtime.NumCPU()) {
-		share.nice = crowdedNice
+	policy := class.Policy()
+	nice := policy.Nice
+	if policy.Floods && crowded(neighbours, runtime.NumCPU()) {
+		nice = crowdedNice
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), share.maxProcs)))
+		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), policy.MaxProcs)))
 	}
-	if share.nice == 0 || !anythingToProtect(neighbours) {
+	if nice == 0 || !anythingToProtect(neighbours) {
 		return nil
 	}
-	return lowerPriority(share.nice)
+	return lowerPriority(nice)
 }

@@ -46,16 +46,13 @@ func wholeWeight(m topology.Process) weight {
 	switch {
 	case m.Kind == topology.RouterKind:
 		return weight{history: 2}
-	case m.Class == topology.Critical:
-		return weight{3, 1.5}
-	case m.Class == topology.Bulk:
-		return weight{34, 2}
+	case m.Class != topology.Normal:
 	case m.Shard.HoldsStandard("pods"):
 		return weight{41, 4}
 	case m.Shard.HoldsStandard("nodes"):
 		return weight{3, 1.5}
 	}
-	return weight{9, 1.5}
+	return weight{m.Class.Policy().KeysWeight, m.Class.Policy().HistoryWeight}
 }
 
 // storable returns the bytes of keys, values and history that fit beside so many processes' fixed needs.
@@ -102,7 +99,7 @@ func floor(shard *topology.Shard, size Size) float64 {
 	switch {
 	case shard.HoldsStandard("nodes"):
 		return max(leastBudget, min(leastNodesBudget, float64(size.MemoryBytes)/60))
-	case shard.Class == topology.Critical:
+	case shard.Class.Policy().Protected:
 		return leastCriticalBudget
 	}
 	return leastBudget
@@ -131,12 +128,12 @@ func replicaBudget(processes []topology.Process, own weight, class topology.Clas
 		} else {
 			total += w.live + w.history
 		}
-		if m.Kind == topology.ReplicaKind && m.Class == topology.Bulk {
+		if m.Kind == topology.ReplicaKind && m.Class.Policy().Floods {
 			bulk++
 		}
 	}
 	budget := free * own.live / total
-	if class == topology.Bulk {
+	if class.Policy().Floods {
 		return min(budget, float64(size.DiskBytes)*bulkDisk/diskPerByte/bulk)
 	}
 	return budget

@@ -2,44 +2,79 @@ package topology
 
 import "time"
 
-// A ClassPolicy is what a class means.
+// A ClassPolicy is what a class means, apart from where its processes are placed.
 type ClassPolicy struct {
+	// Rank orders the classes, the most important first.
+	Rank int
+	// Protected is set for the class that the others give way to, on the disk and on the network.
+	Protected bool
+	// Floods is set for the class whose writes may come without limit, and can be done without.
+	// It keeps more of its budget for quiet tenants, and its outages do not fail or hold up an apiserver.
+	Floods bool
+
+	// Nice is added to a process's niceness. Only root may raise a priority, so the others step back.
+	Nice int
+	// MaxProcs is the most cores that a process uses.
+	MaxProcs int
+	// The weights of a replica's keys and history in its machine's memory. The shards of pods and nodes have their own.
+	KeysWeight, HistoryWeight float64
+	// HistoryTakesSpare lets history use what the keys leave of the budget. A long list, and the watch that follows it, need that.
+	HistoryTakesSpare bool
+	// DiskLeft is how many times a disk's reserve its log leaves free.
+	DiskLeft float64
+
 	// WriteDelay is how long a leader lets writes take under overload. What would take longer waits in the routers.
 	WriteDelay time.Duration
-	// WaitsForFollower holds a leader to the speed of a slow follower that a failover would need.
-	// Other shards' writes matter more than a quick failover, so one bad disk must not slow them.
-	WaitsForFollower bool
-	// RationsWork keeps costly requests to a small part of the time, where other shards give them all that is idle.
-	RationsWork bool
-	// GivesWay paces its logs, feeds and replies on a busy network.
-	GivesWay bool
-	// HastyElections gives up on a silent leader sooner. Renewals must not wait, and a flood piles up fast.
-	HastyElections bool
-	// FedByLeader takes watches' changes from the leader, which has them first, however busy its link is.
-	FedByLeader bool
-	// FeedGathering is the least time between a feed's pages while writes overlap. Each page wakes every connection
-	// that has a watcher of it, which costs more than its bytes. Leases cannot spare the time, and a flood's pages are large already.
-	FeedGathering time.Duration
 	// A leader lets writes gather for up to GatherFor after its last entry, unless it has GatherWrites.
 	// A commit costs much the same however few it has, so this trades delay for CPU.
 	GatherFor    time.Duration
 	GatherWrites int
 	// Where a commit takes long, a batch does not wait for one, but goes BatchEvery after the last. With 0 it waits.
 	BatchEvery time.Duration
+	// RationsWork keeps costly requests to a small part of the time, where other shards give them all that is idle.
+	RationsWork bool
+	// WaitsForFollower holds a leader to the speed of a slow follower that a failover would need.
+	// Other shards' writes matter more than a quick failover, so one bad disk must not slow them.
+	WaitsForFollower bool
+	// InflightBytes bounds the log on its way to a follower. With much, a leader can fall silent while one catches up.
+	InflightBytes uint64
+
+	// HastyElections gives up on a silent leader sooner. Renewals must not wait, and a flood piles up fast.
+	HastyElections bool
+	// Requests wait for a leader for ElectionWait while enough replicas answer to elect one, which on starved machines
+	// takes seconds, and otherwise for QuorumWait. A flood gets less, since all that waits holds memory and callers' slots.
+	ElectionWait, QuorumWait time.Duration
+
+	// FedByLeader takes watches' changes from the leader, which has them first, however busy its link is.
+	FedByLeader bool
+	// FeedGathering is the least time between a feed's pages while writes overlap. Each page wakes every connection
+	// that has a watcher of it, which costs more than its bytes. Leases cannot spare the time, and a flood's pages are large already.
+	FeedGathering time.Duration
 }
 
 var classPolicies = map[Class]*ClassPolicy{
 	Critical: {
-		RationsWork: true, FedByLeader: true, WriteDelay: 3 * time.Millisecond, HastyElections: true,
-		GatherFor: 1250 * time.Microsecond, GatherWrites: 16, BatchEvery: 2 * time.Millisecond,
+		Rank: 0, Protected: true,
+		Nice: 0, MaxProcs: 4, KeysWeight: 3, HistoryWeight: 1.5, DiskLeft: 0.5,
+		WriteDelay: 3 * time.Millisecond, GatherFor: 1250 * time.Microsecond, GatherWrites: 16, BatchEvery: 2 * time.Millisecond,
+		RationsWork: true, InflightBytes: 1 << 20,
+		HastyElections: true, ElectionWait: 6 * time.Second, QuorumWait: 3 * time.Second,
+		FedByLeader: true,
 	},
 	Normal: {
-		FeedGathering: 4 * time.Millisecond, WriteDelay: 15 * time.Millisecond, GivesWay: true,
-		GatherFor: 2 * time.Millisecond, GatherWrites: 16,
+		Rank: 1,
+		Nice: 5, MaxProcs: 8, KeysWeight: 9, HistoryWeight: 1.5, HistoryTakesSpare: true, DiskLeft: 1,
+		WriteDelay: 15 * time.Millisecond, GatherFor: 2 * time.Millisecond, GatherWrites: 16,
+		InflightBytes: 16 << 20,
+		ElectionWait:  6 * time.Second, QuorumWait: 3 * time.Second,
+		FeedGathering: 4 * time.Millisecond,
 	},
 	Bulk: {
-		WriteDelay: 22 * time.Millisecond, WaitsForFollower: true, HastyElections: true, GivesWay: true,
-		GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
+		Rank: 2, Floods: true,
+		Nice: 10, MaxProcs: 8, KeysWeight: 34, HistoryWeight: 2, DiskLeft: 2,
+		WriteDelay: 22 * time.Millisecond, GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
+		WaitsForFollower: true, InflightBytes: 16 << 20,
+		HastyElections: true, ElectionWait: 3 * time.Second, QuorumWait: time.Second,
 	},
 }
 
