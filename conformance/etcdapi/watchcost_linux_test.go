@@ -83,13 +83,17 @@ func TestUnreadWatchesHoldLittle(t *testing.T) {
 // node's. Pods are updated through the other. Run it with -benchtime 50000x, which is ten seconds.
 func BenchmarkPodWatchers(b *testing.B) {
 	const nodes, wide, connections, perSecond = 30_000, 3, 8, 5000
-	cluster := harness.Start(b, harness.Options{Config: "shards: [default]"})
+	cluster := harness.New(b, harness.Options{Config: "shards: [default]"})
+	cluster.Launch()
+	cluster.Leader("default") // an earlier build, named by KEYSPACE_BINARY, may not report all that WaitReady asks
 	check := func(err error) {
 		if err != nil {
 			b.Fatal(err)
 		}
 	}
 	dial := func(endpoint string) *rpc.Conn {
+		_, err := cluster.Dial(nil, endpoint).Get(b.Context(), podKey) // which waits for the router
+		check(err)
 		conn, err := rpc.Dial(context.Background(), endpoint, nil)
 		check(err)
 		b.Cleanup(conn.Close)
