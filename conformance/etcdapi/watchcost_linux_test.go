@@ -21,6 +21,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"keyspace/conformance/harness"
+	"keyspace/internal/adminapi"
 	"keyspace/internal/drill/objects"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/rpc"
@@ -85,7 +86,8 @@ func BenchmarkPodWatchers(b *testing.B) {
 	const nodes, wide, connections, perSecond = 30_000, 3, 8, 5000
 	cluster := harness.New(b, harness.Options{Config: "shards: [default]"})
 	cluster.Launch()
-	cluster.Leader("default") // an earlier build, named by KEYSPACE_BINARY, may not report all that WaitReady asks
+	// An earlier build, named by KEYSPACE_BINARY, does not report all that WaitReady asks.
+	cluster.WaitFor("a leader", func(s adminapi.Status) bool { return len(s.Shards) > 0 && s.Shards[0].Healthy })
 	check := func(err error) {
 		if err != nil {
 			b.Fatal(err)
