@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"slices"
 	"strings"
 	"sync"
@@ -77,6 +78,71 @@ func TestUnreadWatchesHoldLittle(t *testing.T) {
 	peak := peakBytes(t, harness.Find(cluster.Status(), "main-a").PID)
 	if t.Logf("the router's peak was %d MiB", peak>>20); peak > 256<<20+*unreadWatches*40<<10 {
 		t.Error("the router holds what its watchers have not read")
+	}
+}
+
+// A valve is a connection from which only as much is read as the test lets through.
+type valve struct {
+	net.Conn
+	allowed *atomic.Int64
+}
+
+func (v valve) Read(b []byte) (int, error) {
+	for v.allowed.Load() <= 0 {
+		time.Sleep(time.Millisecond)
+	}
+	n, err := v.Conn.Read(b[:min(int64(len(b)), max(v.allowed.Load(), 1))])
+	v.allowed.Add(int64(-n))
+	return n, err
+}
+
+// The watchers' windows would let them have everything, and the link carries next to nothing.
+func TestAReplyPassesWatchersThatFillItsConnection(t *testing.T) {
+	const watchers, writes, valueBytes, aheadBytes = 20, 30, 50_000, 768 << 10
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
+	endpoint := cluster.Endpoints("")[0]
+	var allowed atomic.Int64
+	allowed.Store(1 << 40)
+	defer allowed.Store(1 << 40)
+	conn, err := grpc.NewClient(endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()),
+		grpc.WithStaticStreamWindowSize(1<<30), grpc.WithStaticConnWindowSize(1<<30),
+		grpc.WithContextDialer(func(ctx context.Context, address string) (net.Conn, error) {
+			socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+			if err != nil {
+				return nil, err
+			}
+			return valve{socket, &allowed}, socket.(*net.TCPConn).SetReadBuffer(64 << 10)
+		}))
+	must(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
+	for range watchers {
+		stream, err := pb.NewWatchClient(conn).Watch(t.Context())
+		must(t, err)
+		must(t, stream.Send(podWatch(watchedPods, 0)))
+		_, err = stream.Recv()
+		must(t, err)
+	}
+
+	allowed.Store(0)
+	other := cluster.Dial(nil, endpoint)
+	for range writes {
+		put(t, other, podKey, strings.Repeat("x", valueBytes))
+	}
+	answered := make(chan error, 1)
+	go func() {
+		_, err := pb.NewKVClient(conn).Put(t.Context(), &pb.PutRequest{Key: []byte(leaseKey)})
+		answered <- err
+	}()
+	// The router may need to hear from the client before it sends the write on.
+	allowed.Store(aheadBytes)
+	eventually(t, "the write", func() bool { return get(t, other, leaseKey).Count == 1 })
+	put(t, other, defaultKey, "") // answered after it
+	allowed.Add(aheadBytes)
+	select {
+	case err := <-answered:
+		must(t, err)
+	case <-within(t).Done():
+		t.Errorf("the reply is behind more than %d bytes of events", aheadBytes)
 	}
 }
 
