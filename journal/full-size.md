@@ -108,3 +108,52 @@ For the pods that is every four or five minutes instead of six to eight.
 That did not make 20 s safe. Five runs of `full-size` gave 14, 12, 23, 21 and 9.6 s. The kill falls within the minute in which the three replicas save their first snapshots, and in the last
 run the killed one had finished 18 s before. We kept no logs of the others, and suppose that the slow ones replayed the whole log. A lower limit would help, at the price of
 saving 5.6 GB for less log than that. It was not tried.
+
+## The figures at 6dc4999, before streams took turns and values were packed
+
+The load is 4 million objects: 1.2 million pods of 7 KB, 60,000 nodes with their leases, and 2.68 million of 540 bytes.
+60,000 agents and two controllers watch 5,000 pod writes/s, with `prev_kv`, beside 6,000 lease renewals/s. Every stream is
+checked for gaps, duplicates and order, and no run found a wrong answer.
+
+```sh
+keyspace drill --scenario full-size --scale 1               # about 6 minutes, 60 GB of memory and 40 GB of disk; each case is also a scenario of its own
+keyspace drill --scenario separate-connections --scale 1
+```
+
+The whole cluster and the drill shared a 32-core AMD EPYC virtual machine that ran nothing else, with default settings and commit 6dc4999.
+Its memory was touched once beforehand, since its host supplies pages slowly on first use. Figures joined by "and" are two runs of `full-size`;
+`separate-connections` ran once. The last column is the worse of the lease write's and delivery's p99; the lease gate asks for 10 ms.
+
+| Scenario | Measure | Target | Measured | Lease p99, ms |
+|---|---|---|---|---|
+| `steady` | Write to delivery, p99 | 20 ms | 9.4 and 8.4 ms | 4.9 and 5.1 |
+| | A pod replica's resident size over its keys, values and history | 1.4 | 1.07 twice | |
+| `pod-leader-killed` | Broken watches and relists; slowest delivery | None; 1 s | None; 131 and 146 ms | 7.2 and 6.5 |
+| | The killed replica serves again | 20 s | 14 and 12 s | |
+| `router-killed` | 30,000 watches resume, with no relist; slowest delivery | 5 s | 1.1 and 1.0 s; 1.2 and 1.1 s | 6.1 and 7.5 |
+| `routers-restarted` | 60,005 watches resume, with no relist; slowest delivery | 5 s | 1.6 and 1.4 s; 2.6 s twice | 8.0 and 7.3 |
+| `relist-storm` | Agents; ten controllers; 93 GB in all | 60 s; 180 s | 8.2 and 8.3 s; 36 and 37 s | 8.6 and 8.4 |
+| | Pod write p99 | 50 ms | 25.6 and 27.3 ms | |
+| | A router's resident size, against 0.7 GB before | | 1.6 and 1.5 GB | |
+| `stalled-watchers` | Routers' growth while the lag grows by 4.9 GB | None | None | 8.3 and 8.2 |
+| | Other watchers' delivery p99 | 20 ms | 10.4 and 10.6 ms | |
+| `million-watches` | Creating them, 17 to a stream, each after the last | 18 s | 8.9 and 8.0 s | 6.2 and 6.0 |
+| | Routers' growth for an idle watch: resident; live heap | 1 KB | 664 and 622; 414 and 426 bytes | |
+| | One change reaches the last of 60,000 streams, worst of five | 250 ms | 136 and 127 ms | |
+| `pod-replica-rebuilt` | An empty replica serves again | | 40 and 28 s | 6.1 and 6.2 |
+| | New terms; pod write p99; failed writes | 1; 50 ms; none | 1; 10.7 and 11.3 ms; none | |
+| `pod-lists` | Slowest page of 500 with its count: now; a second or more ago | 100 ms | 41 and 98 ms; 80 and 92 ms | 5.6 and 5.2 |
+| | Every pod, 8.4 GB: RangeStream; pages of 10,000 | 20 s | 9.8 and 9.6 s; 18 and 17 s | |
+| `separate-connections` | 60,000 connections to four routers list and watch; delivery p99 | 20 s; 20 ms | 7.1 s; 9.0 ms | 9.9 |
+
+- **Not every run meets every target.** In two on such a machine at 953553b, **the killed replica took 23 and 21 s**, and one had a lease p99 of 10.3 ms beside the stalled
+  watchers. On 24 cores of a busy machine, at ee4051a, a replica that had just saved a snapshot took 9.6 s. That run missed three others: a lease p99 of 11.9 ms
+  and a page of 124 ms in `pod-lists`, and a delivery p99 of 24 ms beside the stalled watchers.
+- The relist storm and its clients keep 20 cores busy, and lists do not slow down for writes. On 24 cores of a busy machine, pod write p99 was 141 and 196 ms.
+- When the stalled watchers read again, they fetch some 8 GB in 6 s. The p99 of others in the same client is then 80 to 900 ms, mostly the client's own lateness.
+- While 60,000 new connections list at once, pod write p99 reaches 270 ms in single seconds.
+- The shared change is timed as the drill's connection reads it, which leaves out a client's wake-up.
+- The drill frees a lost replica's files slowly, since they are on the disk that the others use.
+- A restart takes about 1.4 s for each gigabyte of log, and 7 s for a snapshot of these pods. A shard that is not bulk saves a snapshot
+  by the time its log has passed both its last snapshot's size and 5 to 7 GiB.
+
