@@ -221,13 +221,7 @@ func BenchmarkPodWatchers(b *testing.B) {
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, e := range r.Events {
-				stamp, whole := objects.Verify(e.Kv.Key, e.Kv.Value)
-				if _, prevWhole := objects.Verify(e.Kv.Key, e.PrevKv.GetValue()); !whole || !prevWhole {
-					b.Errorf("%s is damaged", e.Kv.Key)
-				}
-				delays = append(delays, time.Since(time.Unix(0, stamp.Due)))
-			}
+			delays = appendDelays(b, delays, &r)
 		})
 		body, err := proto.Marshal(request)
 		check(err)
@@ -261,4 +255,16 @@ func BenchmarkPodWatchers(b *testing.B) {
 	b.ReportMetric(float64(delivered.Load())/1e6/time.Since(began).Seconds(), "MB/s")
 	b.ReportMetric(delays[len(delays)/2].Seconds()*1000, "p50-ms")
 	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "p99-ms")
+}
+
+// appendDelays checks a response's events, and appends the time that each has taken.
+func appendDelays(b *testing.B, delays []time.Duration, r *pb.WatchResponse) []time.Duration {
+	for _, e := range r.Events {
+		stamp, whole := objects.Verify(e.Kv.Key, e.Kv.Value)
+		if _, prevWhole := objects.Verify(e.Kv.Key, e.PrevKv.GetValue()); !whole || !prevWhole {
+			b.Errorf("%s is damaged", e.Kv.Key)
+		}
+		delays = append(delays, time.Since(time.Unix(0, stamp.Due)))
+	}
+	return delays
 }

@@ -144,7 +144,7 @@ func TestUnreadOverflowIsBounded(t *testing.T) {
 	for id := uint32(1); id < 2*streams; id += 2 {
 		c.open(id, methodSpring)
 	}
-	for ended := 0; ended < streams-int(l.overflowBytes/messageBytes)-1; ended++ {
+	for range streams - int(l.overflowBytes/messageBytes) - 1 {
 		f := readUntil(c, (*http2.MetaHeadersFrame).StreamEnded)
 		if code := f.Fields[0].Value; code != "14" {
 			t.Fatalf("a stream ended with code %s, on which its client would not resume", code)
