@@ -22,7 +22,7 @@ without "a lone read's second witness" 'LoneCalls/five' 'BROKEN' \
 without "a witness's look at the term" 'LoneCalls/three' 'BROKEN' \
 	internal/consensus/reads.go 's/r\.Leader != n\.leader || r\.Term != n\.term || //'
 without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
-	internal/consensus/recovery.go 's/if s\.Proven {/if true {/'
+	internal/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'
 without "the log's sync" 'FailingDisk' 'a write was acknowledged' \
 	internal/wal/append.go 's/t\.file\.Sync()/error(nil)/'
 without "a write's deadline" 'MajorityIsLost' 'a read settles' \

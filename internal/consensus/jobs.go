@@ -77,6 +77,9 @@ func (n *Node) persist(job DiskJob) {
 	n.out.Persist(job)
 }
 
+// CommittedWithout reports whether a quorum has committed an entry that this replica has yet to sync. Call it before Persisted.
+func (n *Node) CommittedWithout() bool { return n.commit > n.syncedIndex() }
+
 // Persisted tells the Node that Write has carried out jobs.
 func (n *Node) Persisted(jobs ...DiskJob) {
 	if n.retired {
@@ -91,6 +94,7 @@ func (n *Node) Persisted(jobs ...DiskJob) {
 			n.unsynced.synced(entries[len(entries)-1])
 		}
 		if !raft.IsEmptySnap(job.append.GetSnapshot()) {
+			n.unsynced.released = job.append.GetSnapshot().GetMetadata().GetIndex()
 			n.apply(ApplyJob{Restore: true})
 		}
 		for _, m := range job.append.GetResponses() {

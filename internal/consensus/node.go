@@ -127,7 +127,8 @@ func New(c Config) (*Node, error) {
 		n.leastPatience = hastyTicks
 	}
 	n.patience, n.policy.Placement = n.leastPatience, c.Placement
-	n.unsynced.restartAt(snapshot.GetMetadata().GetIndex())
+	n.unsynced.handedOut = snapshot.GetMetadata().GetIndex()
+	n.unsynced.released = n.unsynced.handedOut
 	n.storage = &storage{Log: c.Log}
 	n.configured = slices.Sorted(slices.Values(c.Members))
 	n.setConf(conf, snapshot.GetMetadata().GetIndex())
@@ -322,7 +323,7 @@ func (n *Node) dispatch(m *raftpb.Message) {
 			n.setConf(meta.GetConfState(), meta.GetIndex())
 			n.logReplaced(0)
 			n.membersMayChange(meta.GetIndex())
-			n.unsynced.restartAt(meta.GetIndex())
+			n.unsynced = unsynced{handedOut: meta.GetIndex(), released: n.unsynced.released}
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])

@@ -222,7 +222,7 @@ func (n *Node) weighReports() {
 		}
 	case t.forced != nil:
 		n.joinElection(t.forced.Last, t.term)
-	case t.proven >= t.quorum:
+	case t.proven >= t.quorum && provenCanElect(reports):
 		n.waitFor("waiting for the proven replicas to elect a leader")
 	case t.lost >= t.quorum:
 		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
@@ -233,6 +233,20 @@ func (n *Node) weighReports() {
 	default:
 		n.joinElection(t.best, t.term)
 	}
+}
+
+// provenCanElect reports whether the proven replicas are a quorum of the voters that the best
+// of them knows. While a shard grows, those may be fewer than an unproven replica's log names.
+func provenCanElect(reports map[uint64]Report) bool {
+	var best Report
+	for _, id := range slices.Sorted(maps.Keys(reports)) {
+		if r := reports[id]; r.Proven && best.Last.Before(r.Last) {
+			best = r
+		}
+	}
+	t := tally{voters: best.Members}
+	t.count(reports)
+	return t.proven >= t.quorum
 }
 
 // A tally sums up the reports. Every replica that any of them names must answer,

@@ -21,10 +21,6 @@ type unsynced struct {
 	released  uint64 // the last that the library has handed out
 }
 
-func (u *unsynced) restartAt(snapshotIndex uint64) {
-	*u = unsynced{handedOut: snapshotIndex, released: snapshotIndex}
-}
-
 // before returns how many of the entries come before an index.
 func (u *unsynced) before(index uint64) int {
 	if len(u.entries) == 0 || index < u.entries[0].GetIndex() {

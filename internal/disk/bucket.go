@@ -18,11 +18,12 @@ type bucket struct {
 	lateUntil  atomic.Int64
 
 	windowStart, late, bytes atomic.Int64
+	sparedAt, awaitedAt      atomic.Int64 // when a late sync last ended that no commit had waited for, and that one had
 }
 
 const (
 	// bucketLayout is in the name of the shared file, which outlives a build. Raise it when a field changes.
-	bucketLayout = 3
+	bucketLayout = 4
 
 	windowLength = 100 * time.Millisecond
 	// The bucket holds the tokens of so long a time.
@@ -53,16 +54,22 @@ func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
 		b.usual.Add(int64(took-usual) / 8)
 	}
 	b.reportedAt.Store(at)
-	if took > 2*usual+syncSlack { // one stall is late for every replica on the disk, and counts once
+	if b.isLate(took) { // one stall is late for every replica on the disk, and counts once
 		b.late.Add(min(int64(took), max(at-b.lateUntil.Swap(at), 0)))
 	}
 
 	start := b.windowStart.Load()
 	if length := time.Duration(at - start); length.Abs() >= windowLength && b.windowStart.CompareAndSwap(start, at) {
-		if w := (window{b.bytes.Swap(0), length, time.Duration(b.late.Swap(0))}); length > 0 && start != 0 && b.step(w) {
+		since := start - int64(windowLength)
+		spared := b.sparedAt.Load() > since && b.awaitedAt.Load() <= since
+		if w := (window{b.bytes.Swap(0), length, time.Duration(b.late.Swap(0)), spared}); length > 0 && start != 0 && b.step(w) {
 			b.usual.Add(int64(syncSlack / 4)) // the disk has become slower
 		}
 	}
+}
+
+func (b *bucket) isLate(took time.Duration) bool {
+	return took > 2*time.Duration(b.usual.Load())+syncSlack
 }
 
 // allowed returns the bytes a second that bulk writers may have, or 0 if no critical replica uses the disk.

@@ -13,7 +13,8 @@ import (
 // and one stall, however long, is one window. What the disk delivers over a few full windows
 // in a row is its capacity. The rate drops below that, and climbs back and past it. Each time
 // that the climb fills the disk again, the next takes longer. So a passing fault is soon
-// forgotten, and a lasting cap is tried about once a minute.
+// forgotten, and a lasting cap is tried about once a minute. But trying costs nothing while the
+// critical shards commit without this disk, so a lone sick one is used in full as soon as it is well.
 type estimator struct {
 	capacity atomic.Int64 // bytes a second; 0 unless the disk has lately been full
 	limit    atomic.Int64 // bytes a second; 0 for topRate
@@ -33,9 +34,9 @@ const (
 	backOff     = 0.85
 
 	quickestClimb = 500 * time.Millisecond
-	slowestClimb  = 32 * time.Second
-	climbGrowth   = 16
-	// Past the capacity by as much as it began below, the rate leaps in each window, to headroom times what writers use.
+	slowestClimb  = 48 * time.Second
+	climbGrowth   = 5
+	// Back at the capacity, the rate leaps in each window, to headroom times what writers use.
 	leap, headroom = 1.5, 3
 	forgetAfter    = 3 * time.Second // of that
 	// Time in which writers leave the rate unused teaches little, and counts for one part in so many.
@@ -47,6 +48,7 @@ type window struct {
 	bytes  int64
 	length time.Duration
 	late   time.Duration // in which some critical sync was late
+	spared bool          // late syncs ended, and no commit had waited for any
 }
 
 func scale(n int64, by float64) int64 { return int64(float64(n) * by) }
@@ -68,13 +70,10 @@ func (e *estimator) step(w window) (blameless bool) {
 	if e.run.Add(1) == 1 {
 		e.runBytes.Store(0)
 		e.runFor.Store(0)
-		if rate > capacity && rate < 2*capacity { // the climb has found it where it was
-			e.fall(capacity)
-		}
 		return false
 	}
 	delivered := perSecond(e.runBytes.Add(w.bytes), time.Duration(e.runFor.Add(int64(w.length))))
-	if e.run.Load() < fullWindows {
+	if expected := capacity > 0 && rate > capacity; e.run.Load() < fullWindows && !expected {
 		return false
 	}
 	if e.run.Store(0); delivered < leastRate || delivered > scale(rate, 0.95) {
@@ -84,13 +83,13 @@ func (e *estimator) step(w window) (blameless bool) {
 		e.limit.Store(min(2*rate, topRate))
 		return true
 	}
-	e.fall(delivered)
+	e.fall(delivered, w.spared)
 	return false
 }
 
-func (e *estimator) fall(capacity int64) {
+func (e *estimator) fall(capacity int64, spared bool) {
 	climb := int64(quickestClimb)
-	if known := e.capacity.Swap(capacity); capacity > known/2 && capacity < 2*known {
+	if known := e.capacity.Swap(capacity); capacity > known/2 && capacity < 2*known && !spared {
 		climb = min(climbGrowth*e.climb.Load(), int64(slowestClimb))
 	}
 	e.climb.Store(climb)
@@ -100,17 +99,17 @@ func (e *estimator) fall(capacity int64) {
 
 func (e *estimator) rise(w window) {
 	rate, used, climb, spent := e.rate(), perSecond(w.bytes, w.length), e.climb.Load(), int64(w.length)
-	if e.climbed.Load() < 2*climb && climb > int64(quickestClimb) && used < rate/2 {
+	if e.climbed.Load() < climb && climb > int64(quickestClimb) && used < rate/2 {
 		spent /= slackParts
 	}
 	climbed := e.climbed.Add(spent)
 	switch {
-	case climbed < 2*climb:
+	case climbed < climb:
 		e.limit.Store(scale(e.capacity.Load(), backOff+(1-backOff)*float64(climbed)/float64(climb)))
 	case rate < headroom*used:
 		e.limit.Store(min(scale(rate, leap), topRate))
 	}
-	if climbed > 2*climb+int64(forgetAfter) {
+	if climbed > climb+int64(forgetAfter) {
 		e.capacity.Store(0)
 	}
 }

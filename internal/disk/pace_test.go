@@ -245,6 +245,29 @@ func TestAProvisionedRateIsNeverTried(t *testing.T) {
 	})
 }
 
+// A cap of 10 MiB/s lasts a minute, and is lifted. Writers would use 100 MiB/s.
+func TestADiskThatNoCommitWaitedForIsSoonUsedInFull(t *testing.T) {
+	for _, spared := range []bool{true, false} {
+		var e estimator
+		step := func(most int64) {
+			w := window{bytes: min(e.rate(), most) / 10, length: windowLength, spared: spared}
+			if e.rate() > most && most < 100<<20 {
+				w.late = w.length
+			}
+			e.step(w)
+		}
+		for range 600 {
+			step(10 << 20)
+		}
+		for range 15 {
+			step(100 << 20)
+		}
+		if full := e.rate() >= 100<<20; full != spared {
+			t.Errorf("spared %v: 1.5 s later the rate is %d", spared, e.rate())
+		}
+	}
+}
+
 func TestPaceSurvivesClockJumps(t *testing.T) {
 	p, now := &bucket{}, time.Unix(1e9, 0)
 	p.provisioned.Store(10 << 20)

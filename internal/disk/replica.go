@@ -46,10 +46,30 @@ func ForReplica(o Options) (FS, error) {
 	return files, nil
 }
 
-// Gauge returns a function that reads the bytes a second to which a replica's disk is paced, or 0 while it is not.
-func Gauge(o Options) (func() int64, error) {
+// A Pace is a replica's view of the bucket that ForReplica shares.
+type Pace struct {
+	bucket   *bucket
+	critical bool
+}
+
+// OpenPace must follow ForReplica.
+func OpenPace(o Options) (Pace, error) {
 	shared, err := mapPace(o.RunDir, o.Dir)
-	return func() int64 { return shared.allowed(time.Now()) }, err
+	return Pace{shared, o.Critical}, err
+}
+
+// Rate returns the bytes a second to which the disk is paced, or 0 while it is not.
+func (p Pace) Rate() int64 { return p.bucket.allowed(time.Now()) }
+
+// Synced says of a log's write whether its entries had been committed without it.
+func (p Pace) Synced(took time.Duration, spared bool) {
+	switch {
+	case !p.critical || !p.bucket.isLate(took):
+	case spared:
+		p.bucket.sparedAt.Store(time.Now().UnixNano())
+	default:
+		p.bucket.awaitedAt.Store(time.Now().UnixNano())
+	}
 }
 
 // pacePath names the pace of the file system that holds dir.

@@ -200,6 +200,7 @@ func (c *core) diskLoop() {
 			}
 			c.drive(func(n *consensus.Node) {
 				c.proposer.Synced(took)
+				c.diskPace.Synced(took, n.CommittedWithout())
 				n.Persisted(group...)
 			})
 		}

@@ -58,12 +58,13 @@ type Options struct {
 // A process is what outlasts any one opening of the log.
 type process struct {
 	Options
-	self    *topology.Replica
-	files   disk.FS
-	witness wal.Witness
-	started time.Time
-	metrics metrics
-	link    linkLoad
+	self     *topology.Replica
+	files    disk.FS
+	diskPace disk.Pace
+	witness  wal.Witness
+	started  time.Time
+	metrics  metrics
+	link     linkLoad
 
 	diskReserve diskReserve
 
@@ -117,11 +118,10 @@ func newProcess(o Options) (*process, error) {
 	if p.files, err = disk.ForReplica(paced); err != nil {
 		return nil, err
 	}
-	diskRate, err := disk.Gauge(paced)
-	if err != nil {
+	if p.diskPace, err = disk.OpenPace(paced); err != nil {
 		return nil, err
 	}
-	p.metrics = p.registerMetrics(diskRate)
+	p.metrics = p.registerMetrics(p.diskPace.Rate)
 	if p.diskReserve, p.files, err = reserveDisk(p.files, o.DataDir, self, o.Cluster); err != nil {
 		return nil, err
 	}

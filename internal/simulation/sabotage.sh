@@ -17,7 +17,7 @@ without() {
 }
 
 without "the log's sync" internal/wal/append.go 's/t\.file\.Sync()/error(nil)/'
-without "the recovery rule" internal/consensus/recovery.go 's/if s\.Proven {/if true {/'
+without "the recovery rule" internal/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'
 without "the read barrier" internal/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
 without "the duplicate check" internal/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "an attempt's time limit" internal/proposer/batch.go 's/now > w\.appendBy ||//'
@@ -34,7 +34,8 @@ without "the new term in a proof" internal/consensus/recovery.go 's/n\.last\.Ter
 without "the wait for absent replicas" internal/consensus/recovery.go 's/case len(t\.absent) > 0:/case len(t.absent) >= t.quorum:/'
 without "the refusal when most are lost" internal/consensus/recovery.go 's/case t\.lost >= t\.quorum:/case false:/'
 without "the floor of an election" internal/consensus/recovery.go 's/r\.floor = floor//'
-without "the stalled leader's handover" internal/consensus/election.go 's/n\.watchOwnProgress()//'
+without "the stalled leader's handover" internal/consensus/election.go 's/n\.tickPolicy()//'
+without "all of a seal's keepers" internal/consensus/seal.go 's/if confirmed == r\.seal {/if confirmed.Keepers != 0 {/'
 without "the lease clock's restart" internal/consensus/clock.go 's/c\.value, c\.at = stamp, now/c.value = stamp/'
 without "the wait before a lean snapshot is kept" internal/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
 exit $missed

@@ -173,7 +173,7 @@ func (w *world) awaitRecovery() {
 	w.require(recoveryLimit, "the shard does not grow", w.grown)
 	w.require(recoveryLimit, "a replica does not come back", func() bool {
 		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
-			return m.process == nil || m.amnesiac || m.newcomer || !m.process.node.Status().Healthy
+			return m.process == nil || m.process.stopped != nil || m.amnesiac || m.newcomer || !m.process.node.Status().Healthy
 		})
 	})
 	w.require(recoveryLimit, "a lease does not expire", w.history.leasesEnded)
