@@ -49,17 +49,17 @@ func AppendWithout(b, message, content []byte) ([]byte, bool) {
 		if f.tag&7 != bytesField || f.tag >= 0x80 || offset < 0 || offset >= len(f.data) || &f.data[offset] != &content[0] {
 			continue
 		}
-		out := append(b, message[:start]...)
-		inner := len(out)
+		b = append(b, message[:start]...)
+		inner := len(b)
 		if len(f.data) != len(content) {
 			var ok bool
-			if out, ok = AppendWithout(out, f.data, content); !ok {
-				return b, false
+			if b, ok = AppendWithout(b, f.data, content); !ok {
+				return b[:inner-start], false
 			}
 		}
 		var room [8]byte
-		out = slices.Insert(out, inner, AppendLength(room[:0], byte(f.tag>>3), len(out)-inner)...)
-		return append(out, f.rest...), true
+		b = slices.Insert(b, inner, AppendLength(room[:0], byte(f.tag>>3), len(b)-inner)...)
+		return append(b, f.rest...), true
 	}
 }
 

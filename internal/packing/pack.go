@@ -195,7 +195,8 @@ func commonPrefix(a, b []byte) int {
 func (p *packer) emit(done int, r run, diagonal int) {
 	count := r.start - done
 	p.literals = append(p.literals, p.input[done:r.start]...)
-	steps := append(p.steps, byte(r.source<<6|min(count, manyLiterals)))
+	steps := p.steps
+	steps = append(steps, byte(r.source<<6|min(count, manyLiterals)))
 	if count >= manyLiterals {
 		steps = binary.AppendUvarint(steps, uint64(count-manyLiterals))
 	}

@@ -79,7 +79,8 @@ func (c *Client) pack(w *session.Write) *session.Packed {
 	if request.Parse(w.Op, w.Body) != nil || request.FirstPut() == nil {
 		return nil
 	}
-	put, p, ok := request.FirstPut(), session.NewPacked(), false
+	put, p := request.FirstPut(), session.NewPacked()
+	var ok bool
 	if p.Value, ok = d.Pack(p.Value[:0], put.Key, put.Value); ok {
 		p.Body, ok = etcdwire.AppendWithout(p.Body[:0], w.Body, put.Value)
 	}
@@ -121,7 +122,8 @@ func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool
 	if len(set) == 0 || reply.Code != shardapi.OK {
 		return result{}, false
 	}
-	r, err := result{Reply: reply}, error(nil)
+	r := result{Reply: reply}
+	var err error
 	switch {
 	case op == shardapi.OpChanges:
 		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
