@@ -62,6 +62,9 @@ One short run each on the half-size rig, on busy cores:
 | The filter, and only the words that the parse reaches | 5.9 | Kept. Real pods also came out smaller |
 | And no lookups in a gap after which the diagonal goes on | 4.7 | Real pods were 587 bytes, not 422 |
 
+Values are packed before the queue, outside its lock, so at five times the flood the routers spent 45% of their CPU on packing, mostly writes that they then refused. A flow that has been refused
+is now not packed until the queue moves, which brought that to 19%. At first one stored value in twenty was then plain: its write had waited for the lock behind the answers that made room for it.
+
 So the events routers take about half as much CPU again as they did, and the stores less. That is a poor trade where routers share the stores' cores.
 
 ## Who has which dictionary

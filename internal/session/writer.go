@@ -42,6 +42,8 @@ type Options struct {
 
 // A Writer sends one router's writes to one Raft group.
 type Writer struct {
+	refusals refusals
+
 	options Options
 	queue   *admission.Queue[*Write]
 	ended   []Ended // outcomes that callers have yet to be told of
@@ -136,6 +138,7 @@ func (w *Writer) Resume(write *Write, now time.Duration) {
 	if write.progress.parked && len(w.ready) < maxReady {
 		w.ready = append(w.ready, write)
 	} else if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
+		w.refusals.add(write.Ticket.Flow)
 		w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 		return
 	}
@@ -174,6 +177,7 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 
 // Pump sends as many queued writes as the credit allows.
 func (w *Writer) Pump(now time.Duration) {
+	w.refusals.forget()
 	w.fill(now)
 	w.flush(now)
 }

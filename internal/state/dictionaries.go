@@ -128,13 +128,14 @@ func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
 		len(prev.Value) < minEditedBytes || len(prev.Value) > packing.MaxValueBytes {
 		return nil
 	}
-	from, to, ok := kv.Value, prev.Value, false
+	from, to := kv.Value, prev.Value
 	if kv.Packed {
 		from = x.unpack(&x.plain[0], kv.Key, from)
 	}
 	if prev.Packed {
 		to = x.unpack(&x.plain[1], prev.Key, to)
 	}
+	var ok bool
 	if x.edits, ok = packing.AppendEdits(x.edits[:0], from, to, len(prev.Value)*3/4); !ok {
 		return nil
 	}
