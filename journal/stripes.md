@@ -1,0 +1,66 @@
+# Stripes
+
+A bad rollout floods one namespace, and Kubernetes needs one order of revisions for each resource. Partitions gave neither. Stripes spread
+one shard's keys over many Raft groups and keep the one order. docs/stripes.md says how they work. This has why, and what they cost.
+
+## Two ways to one order
+
+| | Order after committing (kept) | Number before committing (c766336, removed by 1bd7776) |
+|---|---|---|
+| How | A stripe commits an entry and holds it. The ordering group then commits its revisions | A stripe's leader draws a block of revisions from the ordering group's leader, with no sync, and commits it with the entry |
+| Idle put, against 1.45 ms without stripes | 2.6 ms | Not recorded: the benchmark gave no result on that commit |
+| 150,000 events/s at 700 Mbit/s: write p99 | 74 and 65 ms, and a starved run (below) | 446, 81 and 24 ms. The first refused 2% |
+| Cores for events on each store | 1.7 to 2.1 | 1.8 to 2.5 |
+| Of 8 watches under 6,000 writes/s, those that went on when two of a stripe's three replicas died | **8** | **0** |
+| When all three died | 0 | 0 |
+
+Under load the two cannot be told apart with three runs each. The difference is a stripe that loses its quorum. A block that was drawn may yet
+be committed, so no watch can pass it until the stripe returns. A committed entry that has no revision is simply left out, and one that has a
+revision can be read from any survivor. The prototype was also not safe across a change of the ordering group's leader, which needs a fence and a sync
+for each range of blocks. The rig's columns are from commits half an hour apart.
+
+## What stripes buy, and cost
+
+Three stripes against one group, on [the rig](the-rig.md): three stores of 4 cores, on an otherwise idle 32-core machine, three runs each (5340cd0, 70bebe6).
+
+| Load | One group: stored per second, write p99 | Three stripes | Cores on each store |
+|---|---|---|---|
+| Events and leases, 700 Mbit/s | 139,400 and 138,600; 234 and 224 ms | All 150,000; 74 and 65 ms | 1.5 against 2.1 |
+| The same, in the run whose host withheld half of the CPU | 70,200; 322 ms | 33,200; 2 s | |
+| Twice the flood, 1 Gbit/s | 190,000 to 192,500; about 190 ms | 249,000 to 260,000; 408 to 483 ms | 1.3 against 2.0 |
+| The whole rollout, 1 Gbit/s, seeds 1 to 3 | 138,700, all, all; 606, 132 and 67 ms | All, all, all; 96, 123 and 91 ms | 2.2 against 2.7 |
+
+| Idle, in ms | Put | Until watched | Get | List |
+|---|---|---|---|---|
+| One group | 1.45 | 1.5 | 0.6 | 0.66 |
+| Three stripes | 2.6 | 2.9 | 0.9 | 1.95 |
+
+The lease gate held in every run but the starved ones. Stripes even out the links: one group's leader sent 82 MB/s and a follower 6, where each store now sends about 47.
+They cost CPU, because every replica syncs and sends batches a third of the size, and the ordering group takes about half a core in all.
+
+**So stripes are not the default.** On three machines with 1 Gbit/s they tie, for a fifth more CPU, and lose when CPU is short. On more machines they
+win, but there `keyspace recover` cannot yet replace an ordering group whose stripes are still running. Partitions stay until that is mended.
+
+## Choices
+
+| Question | Chosen | Instead of |
+|---|---|---|
+| Where do local revisions become the shard's? | Nowhere. A stripe holds an entry until it has its revisions, and only then runs it | Running first and translating, in every comparison, page, event and compaction |
+| How many revisions does an entry get? | One for each command, so a failed comparison leaves a gap | Counting real changes, which needs the entry run first. Kubernetes already sees gaps, from other resources |
+| How does a follower learn its revisions? | Directives are copied into the stripe's later entries, so its log replays alone. One that is asked for more pulls them | Every replica following the ordering group: three streams for each stripe, even when idle |
+| How do leases end, and ranges get deleted? | As directives, at one revision in all stripes | Copying each lease into each group, as partitions do |
+| What of a stripe that is down meanwhile? | It is marked as away, and owes the ends of leases, which get later revisions when it returns | Giving it revisions that nobody can read, which would stop every watch |
+| How does a router know that it has missed nothing? | The ordering group says which stripes changed, and through what revision | A heartbeat from every stripe to every router |
+| A stripe recovered from an old disk? | It rejoins under a new epoch. Its old directives are void, and every client lists afresh | Reusing its revisions for other writes |
+
+## What went wrong
+
+- **The merged feed read one page at a time.** At twice the flood 283,000/s were stored and 162,000/s delivered. It now reads four pages ahead, and delivery keeps up.
+- **Batches and credit followed the first commit**, though a write is answered after the second. Both now follow the answer.
+- **Pacing a stripe's reports** to the ordering group, to save its syncs, changed nothing that we could measure, and was dropped.
+- **Once, all three stripes' leaders ended on one store**, and the whole rollout stored 141,000/s. That did not recur in nine runs. In the starved one, two ended together because a leader left a disk that seemed slow, which may be the cause.
+- **The differential test cannot compare revisions as they are.** It renumbers both sides by their changes.
+
+## What the simulation covered
+
+1,500 seeds passed, with 94,249 writes, 3,363 emptied disks and 3,116 disks put back from old copies, among the stripes and the ordering group.
