@@ -127,7 +127,8 @@ func (r *reader) inTime(q shardapi.ReadRequest) bool {
 }
 
 func (r *reader) answer(q shardapi.ReadRequest) {
-	r.read(state.Asker{MostWork: r.mostWork(q), PricesValues: r.self.Shard.Class.Policy().RationsWork, Dictionaries: q.Dictionaries}, q.Op, q.Body, func(reply shardapi.Reply) {
+	paged := r.bulk && q.Op.AnswersWithPage() // whose size is bounded, and which must not be refused halfway through a list
+	r.read(state.Asker{MostWork: r.mostWork(q), PricesValues: r.self.Shard.Class.Policy().RationsWork && !paged, Dictionaries: q.Dictionaries}, q.Op, q.Body, func(reply shardapi.Reply) {
 		body := reply.Body
 		reply.Body = nil
 		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
