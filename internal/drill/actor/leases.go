@@ -35,9 +35,13 @@ func (a *NodeLeases) Prepare(ctx context.Context, env *Env) (err error) {
 	if a.pods, err = env.Pool(ctx, plan.Pods); err != nil {
 		return err
 	}
+	var among string
+	if p.WatchAllLeases {
+		among = p.Root + "/leases/"
+	}
 	a.leases, err = NewSet(ctx, env, SetOptions{
 		Flow: record.Leases, Resource: plan.Leases, Kind: objects.Lease(),
-		Size: p.Nodes, Key: p.LeaseKey, Prefix: p.NodeLeasePrefix(),
+		Size: p.Nodes, Key: p.LeaseKey, Prefix: p.NodeLeasePrefix(), Among: among,
 		Heard: func(node int) { a.heard[node].Store(time.Now().UnixNano()) },
 	})
 	if err == nil {

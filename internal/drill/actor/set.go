@@ -33,6 +33,8 @@ type SetOptions struct {
 	Evictable bool
 	// KeysOnly leaves the values out of its watches' lists, which shortens the start.
 	KeysOnly bool
+	// Among, if set, is a shorter prefix for its watches to follow. They pass over the keys that are not the set's.
+	Among string
 	// Heard, if set, is told of each object that a watch or a list finds changed.
 	Heard func(i int)
 }

@@ -1,6 +1,8 @@
 package actor
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 
@@ -16,8 +18,12 @@ const listPageKeys = 10_000
 // Watch lists and then follows the n objects from first on, which must be all that have the prefix.
 func (s *Set) Watch(ctx context.Context, prefix string, first, n int) (*client.Watch, error) {
 	watched := s.objects[first : first+n]
-	w := &client.Watch{Pool: s.pool, Prefix: prefix, Recorder: s.recorder}
-	w.Handle = func(c *client.Change) { s.changed(c, first, watched) }
+	w := &client.Watch{Pool: s.pool, Prefix: cmp.Or(s.Among, prefix), Recorder: s.recorder}
+	w.Handle = func(c *client.Change) {
+		if s.Among == "" || bytes.HasPrefix(c.KV.Key, []byte(prefix)) {
+			s.changed(c, first, watched)
+		}
+	}
 	w.List = func(ctx context.Context) (int64, error) {
 		revision, listed, err := s.List(ctx, client.Listing{Prefix: prefix, PageKeys: listPageKeys, KeysOnly: s.KeysOnly}, first, n)
 		for i, at := range listed {

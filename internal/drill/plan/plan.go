@@ -88,6 +88,8 @@ type Plan struct {
 	Recovery time.Duration `json:"recovery_ns"`
 
 	GateP99 time.Duration `json:"gate_p99_ns"`
+	// WatchAllLeases has the node controller watch every Lease, as kube-apiserver does, and not only the drill's nodes'.
+	WatchAllLeases bool `json:"watch_all_leases,omitempty"`
 }
 
 // A Partition is one of the shards that events are spread over by namespace.
