@@ -75,11 +75,11 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 		return shardapi.Reply{}
 	}
 	store, r := in.store.Load(), &in.request
-	quote, stats := store.Quote(r), store.Stats()
-	if in.self.Shard.Class.Policy().RationsWork && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
+	quote, stats, rations := store.Quote(r), store.Stats(), in.self.Shard.Class.Policy().RationsWork
+	if rations && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
 		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 	}
-	if quote.Work >= shardapi.CostlyWork && quote.Work > 2*int64(w.Cost) {
+	if quote.Work > 2*int64(w.Cost) && (quote.Work >= shardapi.CostlyWork || rations && quote.Work > admission.UsualCost) {
 		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}
 	}
 	var firstPut []byte

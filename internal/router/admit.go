@@ -21,6 +21,8 @@ type claim struct {
 	ticket admission.Ticket
 	start  time.Time
 	detour detour
+	// keepsAlive marks a renewal, or what would be one if its Lease were not so large. No node may die of a ration.
+	keepsAlive bool
 }
 
 // admit classifies a routed request of the given size. Every request that
@@ -56,7 +58,8 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcd
 
 // admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.
 func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.Span, size int) error {
-	renewal := admission.IsRenewal(c.ticket, request, size) && c.shard.renewals.Due(c.start, c.key)
+	c.keepsAlive = c.ticket.Level == admission.Critical && size < shardapi.CostlyWork && request.Swaps() && c.shard.renewals.Due(c.start, c.key)
+	renewal := c.keepsAlive && admission.IsRenewal(c.ticket, request, size)
 	if renewal {
 		c.ticket = c.ticket.ForRenewal()
 	} else if c.ticket.Level <= admission.Critical && size >= shardapi.CostlyWork {

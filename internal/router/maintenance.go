@@ -56,32 +56,39 @@ func (p *port) memberList(call *rpc.Call) {
 // status succeeds whatever the shard's state. If it failed as a kube-apiserver
 // started, that apiserver would stop serving consistent lists from its cache.
 func (p *port) status(call *rpc.Call) {
+	if !p.home.client.View().Healthy || !p.home.statusReads.TryAcquire(1) {
+		p.replyStatus(call, 0)
+		return
+	}
 	go func() {
-		view, revision := p.home.client.View(), p.home.lastRevision()
-		if view.Healthy {
-			ctx, cancel := context.WithTimeout(call.Context(), statusReadTime)
-			defer cancel()
-			revision = max(revision, p.home.readLatest(ctx, shardapi.OpRevision, nil).Revision)
-		}
-		s := &pb.StatusResponse{
-			Version: version.Version, StorageVersion: clusterVersion(), DowngradeInfo: &pb.DowngradeInfo{},
-			RaftTerm: view.Term, RaftIndex: view.Index, RaftAppliedIndex: view.Index,
-		}
-		if view.Healthy {
-			s.Leader = p.members()[0].ID // routers are equal, but tools expect one member to lead
-		} else {
-			s.Errors = []string{rpctypes.ErrNoLeader.Error()}
-		}
-		for _, shard := range p.shards {
-			if view := shard.client.View(); p.unified || shard == p.home {
-				s.DbSize += view.Bytes
-				s.DbSizeQuota += view.BudgetBytes
-			}
-		}
-		s.DbSize = max(s.DbSize, 1) // etcdctl divides by it
-		s.DbSizeInUse = s.DbSize
-		p.replyMessage(call, revision, s)
+		defer p.home.statusReads.Release(1)
+		ctx, cancel := context.WithTimeout(call.Context(), statusReadTime)
+		defer cancel()
+		p.replyStatus(call, p.home.readLatest(ctx, shardapi.OpRevision, nil).Revision)
 	}()
+}
+
+// replyStatus answers with the given revision, or with the router's last if that is later.
+func (p *port) replyStatus(call *rpc.Call, revision int64) {
+	view := p.home.client.View()
+	s := &pb.StatusResponse{
+		Version: version.Version, StorageVersion: clusterVersion(), DowngradeInfo: &pb.DowngradeInfo{},
+		RaftTerm: view.Term, RaftIndex: view.Index, RaftAppliedIndex: view.Index,
+	}
+	if view.Healthy {
+		s.Leader = p.members()[0].ID // routers are equal, but tools expect one member to lead
+	} else {
+		s.Errors = []string{rpctypes.ErrNoLeader.Error()}
+	}
+	for _, shard := range p.shards {
+		if view := shard.client.View(); p.unified || shard == p.home {
+			s.DbSize += view.Bytes
+			s.DbSizeQuota += view.BudgetBytes
+		}
+	}
+	s.DbSize = max(s.DbSize, 1) // etcdctl divides by it
+	s.DbSizeInUse = s.DbSize
+	p.replyMessage(call, max(revision, p.home.lastRevision()), s)
 }
 
 // alarm lists none: a full shard refuses writes for only as long as it is full.

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"keyspace/internal/admission"
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/fanout"
@@ -31,6 +33,9 @@ const rationedGets = 128
 // maxScans bounds a shard's reads in flight that scan many keys.
 const maxScans = 2
 
+// maxStatusReads bounds a shard's Status calls that wait for its revision. Others give the last that the router has heard of.
+const maxStatusReads = 64
+
 // headerBytes is room for any response header.
 const headerBytes = 48
 
@@ -50,6 +55,8 @@ type shard struct {
 	gets      *admission.Gate   // likewise; nil unless the shard rations work
 	ration    *admission.Ration // nil too
 
+	statusReads *semaphore.Weighted
+
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
 
@@ -60,6 +67,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), admission.NewGate(rationedGets)
 		s.ration = admission.NewRation(r.laneSize())
 	}
+	s.statusReads = semaphore.NewWeighted(maxStatusReads)
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}

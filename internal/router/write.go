@@ -24,24 +24,32 @@ type write struct {
 	parts   [2][]byte
 }
 
+// patientCost is the least for which a write is patient on any shard.
+const patientCost = 64 << 10
+
 var writes = sync.Pool{New: func() any { return new(write) }}
 
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
-	w.claim, w.call, w.lender, w.patient = c, call, lender, c.ticket.Cost >= admission.RationedWork
+	w.claim, w.call, w.lender, w.patient = c, call, lender, c.ticket.Cost >= patientCost || c.rationed()
 	w.send(op, body)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
 	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // its keys were paid for
-	if s := w.claim.shard; s.ration == nil || w.Ticket.Cost < admission.RationedWork || clearsUp {
+	if s := w.claim.shard; !w.claim.rationed() || clearsUp {
 		s.client.Submit(&w.Write)
-	} else if wait, ok := s.ration.Turn(time.Now(), w.Ticket.Cost, w.spareTime()); ok {
+	} else if wait, ok := s.ration.Turn(time.Now(), w.Ticket, w.spareTime()); ok {
 		time.AfterFunc(wait, func() { s.client.Submit(&w.Write) })
 	} else {
 		w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: wait})
 	}
+}
+
+// rationed reports whether a write must take its turn at its shard's ration.
+func (c *claim) rationed() bool {
+	return c.shard.ration != nil && c.ticket.Cost > admission.UsualCost && !c.keepsAlive
 }
 
 // spareTime returns how long the write may wait here.
@@ -63,7 +71,7 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
 	case reply.Code == shardapi.Underpriced:
-		w.claim.ticket, w.patient = w.claim.ticket.Costly(reply.Work), true
+		w.claim.ticket, w.claim.keepsAlive, w.patient = w.claim.ticket.Costly(reply.Work), false, true
 		w.send(w.Op, w.Body)
 		return
 	case reply.Code == shardapi.Refused && w.patient:

@@ -5,6 +5,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"keyspace/internal/etcdwire"
 	"keyspace/internal/shardapi"
 	"keyspace/internal/state/mvcc"
@@ -54,7 +56,7 @@ func (x *execution) declines() bool {
 	return x.gaveUp
 }
 
-// scanWork returns the work of the ranges that are gone through whole, whatever their limits.
+// scanWork returns the work of the ranges that are gone through whole, whatever their limits, and of the values that are compared.
 func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 	scan := func(key, end []byte) {
 		if len(end) > 0 {
@@ -62,11 +64,16 @@ func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 		}
 	}
 	for i := range r.Compares {
-		scan(r.Compares[i].Key, r.Compares[i].End)
+		c := &r.Compares[i]
+		if scan(c.Key, c.End); c.Target == pb.Compare_VALUE { // which may have to be unpacked
+			work += x.replyWork(&etcdwire.Op{Key: c.Key, End: c.End})
+		}
 	}
 	for i := range r.Ops {
 		if op := &r.Ops[i]; op.Kind == etcdwire.Range && !op.CountOnly && (!op.InKeyOrder() || op.Filtered()) {
-			scan(op.Key, op.End)
+			if scan(op.Key, op.End); op.SortTarget == pb.RangeRequest_VALUE {
+				work += x.replyWork(&etcdwire.Op{Key: op.Key, End: op.End})
+			}
 		} else if len(op.End) > 0 {
 			work += rangeWork
 		}
@@ -78,7 +85,7 @@ func (x *execution) scanWork(r *etcdwire.Request) (work int64) {
 type Quote struct {
 	Work   int64
 	Reply  int64 // of that, the key-values that it would return
-	Copied int64 // of that, the bytes that it would store again
+	Copied int64 // the bytes that it would store again
 }
 
 // Quote prices a write. For the usual ones it returns nothing, and does not wait for the writer.
@@ -110,16 +117,19 @@ func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 			q.Work += changeWork * x.count(op.Key, op.End, mvcc.At(x.revision))
 		}
 		if op.IgnoreValue {
-			q.Copied += heldBytes(x.reader.Get(op.Key, mvcc.At(x.revision)))
+			if v := x.reader.Get(op.Key, mvcc.At(x.revision)); v != nil {
+				q.Copied += heldBytes(v)
+				q.Work += v.PlainSize() // however well it is packed, its watchers get all of it
+			}
 		}
 	}
-	q.Work += q.Reply + q.Copied
+	q.Work += q.Reply
 	return q
 }
 
 func (s *Store) mayBeCostly(r *etcdwire.Request) bool {
 	for i := range r.Compares {
-		if len(r.Compares[i].End) > 0 {
+		if c := &r.Compares[i]; len(c.End) > 0 || c.Target == pb.Compare_VALUE && (len(r.Compares) > fewOps || s.tenants.large.mayHave(c.Key)) {
 			return true
 		}
 	}

@@ -63,6 +63,33 @@ func TestAQuoteIsNearTheWorkOfItsWrite(t *testing.T) {
 	}
 }
 
+func TestAPackedValueIsQuotedAtItsPlainSize(t *testing.T) {
+	s, key := newShard(t), []byte("/registry/leases/b/packed")
+	command := packed(shardapi.Command{Op: shardapi.OpPut, Body: encode(&pb.PutRequest{Key: key, Value: make([]byte, largeBytes)})}, s.addDictionary(1))
+	if err := s.Apply(entryOf(s.now, command), nil); err != nil || s.Stats().Keys != 1 || s.Stats().Used() > largeBytes/10 {
+		t.Fatalf("%d bytes are stored: %v", s.Stats().Used(), err)
+	}
+	put := func(r *pb.PutRequest) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: r}}}
+	}
+	compare := []*pb.Compare{{Key: key, Target: pb.Compare_VALUE}}
+	for name, txn := range map[string]*pb.TxnRequest{
+		"a copy":    {Success: put(&pb.PutRequest{Key: key, IgnoreValue: true})},
+		"a compare": {Compare: compare, Success: put(&pb.PutRequest{Key: []byte("k")})},
+	} {
+		var request etcdwire.Request
+		if err := request.Parse(shardapi.OpTxn, encode(txn)); err != nil {
+			t.Fatal(err)
+		}
+		if q := s.Quote(&request); q.Work < largeBytes || q.Copied > largeBytes/10 {
+			t.Errorf("%s was quoted %+v", name, q)
+		}
+	}
+	if reply := s.ReadFor(Asker{MostWork: CheapReadWork}, shardapi.OpReadTxn, encode(&pb.TxnRequest{Compare: compare}), nil); reply.Code != shardapi.Underpriced {
+		t.Errorf("a cheap read that compares it got code %d", reply.Code)
+	}
+}
+
 func TestACheapReadGivesUpRatherThanScan(t *testing.T) {
 	s := costlyShard(t)
 	first, newest, none, past := tenantRange("a"), tenantRange("a"), tenantRange("gone"), tenantRange("gone")

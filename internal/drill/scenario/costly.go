@@ -68,7 +68,9 @@ func costlyLoads() (scenarios []Scenario) {
 		{name: "hot-lease", about: "100,000 stale swaps/s of one small lease beside the nodes'", resource: plan.Leases, rate: 100_000, calls: hotSwaps},
 		{name: "deleted-keys", about: "20 callers send Txns that each compare 200,000 deleted leases 100 times", resource: plan.Leases, callers: 20, calls: comparesOfDeleted},
 		{name: "large-gets", about: "200 callers read a 1.5 MB lease", resource: plan.Leases, callers: 200, calls: largeGets},
-		{name: "large-puts", about: "100 callers put a 200 KB lease", resource: plan.Leases, callers: 100, calls: largePuts},
+		{name: "large-puts", about: "100 callers put a 200 KB lease", resource: plan.Leases, callers: 100, calls: puts(200_000)},
+		{name: "middling-puts", about: "500 callers put a 15 KB lease", resource: plan.Leases, callers: 500, calls: puts(15_000)},
+		{name: "packed-rewrites", about: "50 callers put a 1.5 MB lease that packs to almost nothing with --ignore-value", resource: plan.Leases, callers: 50, calls: packedRewrites},
 		{
 			name: "lease-rewrites", about: "50 callers put a 1.5 MB lease with --ignore-value",
 			resource: plan.Leases, callers: 50, calls: rewrites(plan.Leases, largestValue), budget: fixed(128 << 20),

@@ -1,12 +1,14 @@
 package scenario
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -138,10 +140,23 @@ func largeGets(p *plan.Plan) (setup, call) {
 	return storeValues(p, 1, largestValue, func(int) []byte { return key }, nil), repeatRange(&pb.RangeRequest{Key: key})
 }
 
-func largePuts(p *plan.Plan) (setup, call) {
-	value := make([]byte, 200_000)
-	_, _ = rand.NewChaCha8([32]byte{}).Read(value) // never fails
-	return nil, repeatTxn(&pb.TxnRequest{Success: []*pb.RequestOp{putOp([]byte(p.BesideNodeLeases()), value)}})
+func puts(bytes int) func(*plan.Plan) (setup, call) {
+	return func(p *plan.Plan) (setup, call) {
+		return nil, repeatTxn(&pb.TxnRequest{Success: []*pb.RequestOp{putOp([]byte(p.BesideNodeLeases()), noise(p, 0, bytes))}})
+	}
+}
+
+// packedRewrites stores its value during the run, when the shard has learnt a dictionary.
+func packedRewrites(p *plan.Plan) (setup, call) {
+	key := offenderKey(p, plan.Leases)
+	_, rewrite := rewrites(plan.Leases, 0)(p)
+	var store sync.Once
+	return nil, func(ctx context.Context, s actor.Store, n int) (err error) {
+		store.Do(func() {
+			_, err = s.Put(ctx, &pb.PutRequest{Key: key, Value: slices.Repeat(noise(p, 0, 50), largestValue/50)})
+		})
+		return cmp.Or(err, rewrite(ctx, s, n))
+	}
 }
 
 // comparesOfDeleted names a range that has no keys, but much history.
@@ -153,11 +168,11 @@ func comparesOfDeleted(p *plan.Plan) (setup, call) {
 	request.Compare = slices.Repeat(request.Compare, perTxn)
 	return func(ctx context.Context, s actor.Store) error {
 		err := actor.Each(int(keys*size(p))/perTxn, 8, func(txn int) error {
-			var puts pb.TxnRequest
+			var batch pb.TxnRequest
 			for i := range perTxn {
-				puts.Success = append(puts.Success, putOp(fmt.Append(slices.Clone(all.Key), txn*perTxn+i), nil))
+				batch.Success = append(batch.Success, putOp(fmt.Append(slices.Clone(all.Key), txn*perTxn+i), nil))
 			}
-			return repeatTxn(&puts)(ctx, s, 0)
+			return repeatTxn(&batch)(ctx, s, 0)
 		})
 		if err == nil {
 			_, err = s.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: all.Key, RangeEnd: all.RangeEnd})
