@@ -38,6 +38,7 @@ type tenants struct {
 	pending   []resize
 	total     int64
 	untilName int64 // the growth after which a name is next noted
+	dice      rand.PCG
 
 	mu    sync.Mutex
 	bytes map[uint64]int64 // never 0
@@ -81,7 +82,7 @@ func (t *tenants) note(old, now *mvcc.Version) {
 	}
 	t.total += delta
 	if t.untilName -= max(delta, 0); t.untilName < 0 {
-		t.untilName = rand.Int64N(1 + 2*t.total/nameParts)
+		t.untilName = rand.New(&t.dice).Int64N(1 + 2*t.total/nameParts)
 		t.name(tenant, key)
 	}
 }
