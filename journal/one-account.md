@@ -27,11 +27,12 @@ A bill after the fact fails when the offender shares the renewals' flow, and a s
 
 Reads do the same: a cheap read that finds itself scanning gives up, and comes again through a queue of two.
 
-A fair queue gives an offender all the time that renewals leave, so each renewal waits for one costly write. A critical shard therefore rations them. That was not enough twice:
+A fair queue gives an offender all the time that renewals leave, so each renewal waits for one costly write. A critical shard therefore rations them. That took three more steps:
 
 - **Refused callers asked again at once**, 30,000 times a second, each time first through the renewals' flow. The renewals' p99 was 27 ms and their median 9. The router now waits out one refusal of a costly write: 9 ms and 2.3.
 - **One Txn that returned all 60,000 leases stalled renewals for 180 to 570 ms**, however seldom it ran. We had guessed 30. Building the reply off the apply loop would not help, since on a 1 Gbit/s link the reply alone takes 250 ms.
   Splitting the Txn in the router works only for ranges at its ends. A critical shard now refuses such a write, which kube-apiserver never sends.
+- **The ration began at the leader, which can only refuse.** A loader of 100 leases in each Txn would have been refused for no fault of its own. It is now a turn in the router, with a wait of up to 3 s.
 
 ## Bytes kept: what exists carries on
 
@@ -74,9 +75,30 @@ We wrote down what else a small request could make the shard do, and ran each be
 | 200 callers get a 1.5 MB lease | 3,047, and 23 refused | Quick reads took every core of the leader | 11 |
 | 1,000 callers put 100 KB at `compact_rev_key` | 41 | It had the system level at any size | not run again |
 | 100 callers list every lease | 29 | 32 pages at once took the routers' cores | 8 |
-| 100 callers put 200 KB | 22, median 12 | Just under the ration, which now starts at 64 KiB | see the manual |
-| Txns of 100 compares over deleted keys | 20, median 12 | A range had no price of its own | 8 |
+| 100 callers put 200 KB | 22, median 12 | Just under the ration, which now starts at 64 KiB | 13 to 15 |
+| Txns of 100 compares over 200,000 deleted keys | Over 5,000, and 28% stored | Each compare walked all of them, and was quoted at nothing | 20, once scans passed over them by the index's counts; 8, once a range had a price |
+| 3,000 callers get a small lease | 59 | Renewals waited behind 3,000 goroutines | 14, with 128 in flight; the gets fell from 88,000 a second to 68,000 |
+| 200 callers put 128 keys in each Txn | 52 | Billed afterwards, but let in at the price of its bytes | 11 |
+| 200 callers read 64 MB in one Txn | 249 | Probably the copies as the reply grew, which a collection must wait for | 20, with its buffer sized once |
+| 2,000 callers of Compact | 12 | | |
 
-That last figure is from after scans had learnt to pass over deleted keys by the index's counts. Before, each compare walked all of them, and was quoted at nothing.
 An agent that swaps its own lease in a tight loop shared the renewals' flow, so a key now has one renewal a second. That gained nothing that we could measure: at up to 94,000 stale swaps a second
 the generator gave out before the leader, and the p99 was 11 ms before and 13 after. It stays because it lets `cap` stop such an agent.
+
+Pricing large gets broke lists: a page that began at a large value was taken for a large get, and refused halfway through its list. The long fault suite found that.
+
+On a disk of 1 GiB for each store, 150,000 updates a second for 40 s no longer filled it: 60% were stored, the rest refused, and every renewal stored at a p99 of 20 ms (one run, on the rig).
+
+Four of the 28 runs in [the manual](../docs/drill.md#costly-clients) missed the gate, each scenario in one run of its two. We suspect the shared disk, and did not prove it.
+
+## Many readers of pod pages: a lead, not taken
+
+128 readers of pages of 500 pods get 0.8 to 0.9 of etcd's rate (one run). The store used under half of its cores, so the client is the limit. A connection sends its 16 replies a frame each in turn, so the client holds them all half read.
+Sending them one after another, as an experiment, gave these calls a second through a shard's port, in alternating runs:
+
+| | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| A frame each | 226 | 168 | 109 |
+| One reply at a time | 267 | 281 | 220 |
+
+It was not kept as it was: a small reply would wait behind every large one, and a reply that waits for its turn looks like one that nobody reads. Giving the oldest large reply three quarters of each write would bound both, and is untried.
