@@ -32,7 +32,7 @@ const (
 // Every shard of the tests' layout gets some of these.
 var prefixes = []string{events, "/registry/leases/", "/registry/secrets/", "/elsewhere/"}
 
-const layout = "shards: [default, leases, {name: events, stripes: 2}]\n"
+const layout = "shards: [default, leases, {name: events, partitions: 2}, {name: secrets, prefixes: [/registry/secrets/], stripes: 2}]\n"
 
 func must[T any](value T, err error) func(testing.TB) T {
 	return func(t testing.TB) T {
@@ -201,8 +201,8 @@ func refuse(t *testing.T, cluster *harness.Cluster, reason string, args ...strin
 // writable reports whether any of a store's parts takes a write. It changes nothing.
 func (s store) writable(t *testing.T) bool {
 	t.Helper()
-	keys := []string{"/absent", "/registry/leases/absent"}
-	for i := range 8 { // enough to reach every stripe
+	keys := []string{"/absent", "/registry/leases/absent", "/registry/secrets/absent"}
+	for i := range 8 { // enough to reach every partition
 		keys = append(keys, fmt.Sprintf("%sns-%d/absent", events, i))
 	}
 	return slices.ContainsFunc(keys, func(key string) bool {

@@ -3,6 +3,7 @@ package operate
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 	"testing"
@@ -50,7 +51,8 @@ func TestCopiedLeasesEndWithNoUnifiedRouter(t *testing.T) {
 // The default shard is restored from an earlier moment than the lease shard, as a recovery also leaves it.
 func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	t.Parallel()
-	const kept, lost, grantedAgain = 1, 2, 3
+	const kept, grantedAgain = 1, 3
+	lost := []clientv3.LeaseID{math.MinInt64, 2, math.MaxInt64} // the audit goes through IDs in order
 	c := harness.Start(t, harness.Options{Config: twoShards})
 	client, earlier, later := c.Client(""), filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
 	grant := func(id int64) {
@@ -62,9 +64,11 @@ func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	run(t, c, "backup", earlier, "--dir", c.Dir)
 	_, err := client.Revoke(patient(t), grantedAgain)
 	check(t, err)
-	grant(lost)
+	for _, id := range lost {
+		grant(int64(id))
+	}
 	grant(grantedAgain)
-	for _, id := range []clientv3.LeaseID{kept, lost, grantedAgain} {
+	for _, id := range append(lost, kept, grantedAgain) {
 		_, err := client.Put(patient(t), fmt.Sprint(leaseKey, id), "v", clientv3.WithLease(id))
 		check(t, err)
 	}
@@ -84,7 +88,9 @@ func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	check(t, os.Rename(filepath.Join(earlier, "default.state"), filepath.Join(later, "default.state")))
 
 	client = harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--restore", later}}).Client("")
-	awaitCount(t, client, fmt.Sprint(leaseKey, lost), 0)
+	for _, id := range lost {
+		awaitCount(t, client, fmt.Sprint(leaseKey, id), 0)
+	}
 	for _, id := range []clientv3.LeaseID{kept, grantedAgain} {
 		awaitRecord(t, client, id)
 		expect(t, client, fmt.Sprint(leaseKey, id), "v")

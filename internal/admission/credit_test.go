@@ -128,24 +128,24 @@ func (p *pipeline) expect(t *testing.T, when string, d time.Duration, leastUsed 
 func TestCreditFillsTheShardAndNoMore(t *testing.T) {
 	for _, c := range []struct {
 		aim, network, sync time.Duration
-		rate               float64
+		rate, leastUsed    float64
 		mostLatency        time.Duration
 	}{
-		{15 * ms, 0, ms / 5, 400_000, 18 * ms},
-		{15 * ms, 0, ms / 5, 10_000, 25 * ms},
-		{15 * ms, 0, 2 * ms, 400_000, 18 * ms},
-		{15 * ms, 2 * ms, 2 * ms, 150_000, 25 * ms},
-		{15 * ms, 20 * ms, ms, 100_000, 140 * ms},
-		{15 * ms, 0, 10 * ms, 100_000, 65 * ms},
-		{15 * ms, 0, 50 * ms, 100_000, 400 * ms},
-		{3 * ms, 0, ms / 5, 100_000, 4 * ms},
-		{3 * ms, 0, 2 * ms, 100_000, 14 * ms},
+		{15 * ms, 0, ms / 5, 400_000, 0.85, 18 * ms},
+		{15 * ms, 0, ms / 5, 10_000, 0.85, 23 * ms},
+		{15 * ms, 0, 2 * ms, 400_000, 0.85, 18 * ms},
+		{15 * ms, 2 * ms, 2 * ms, 150_000, 0.85, 22 * ms},
+		{15 * ms, 20 * ms, ms, 100_000, 0.85, 130 * ms},
+		{15 * ms, 0, 10 * ms, 100_000, 0.8, 60 * ms},
+		{15 * ms, 0, 50 * ms, 100_000, 0.8, 370 * ms},
+		{3 * ms, 0, ms / 5, 100_000, 0.85, 4 * ms},
+		{3 * ms, 0, 2 * ms, 100_000, 0.85, 12 * ms},
 	} {
 		t.Run(fmt.Sprintf("%+v", c), func(t *testing.T) {
 			eachSeed(t, c.aim, c.sync, c.rate, func(t *testing.T, p *pipeline) {
 				p.network = c.network
 				p.run(time.Second + 100*c.sync + 100*c.network)
-				p.expect(t, "steadily", 5*time.Second+1000*c.sync, 0.8, c.mostLatency)
+				p.expect(t, "steadily", 5*time.Second+1000*c.sync, c.leastUsed, c.mostLatency)
 			})
 		})
 	}
@@ -167,10 +167,10 @@ func TestWaitsForACoreDoNotTakeTheCredit(t *testing.T) {
 	eachSeed(t, 15*ms, 2*ms, 20_000, func(t *testing.T, p *pipeline) {
 		p.starved = 100 * ms
 		p.run(3 * time.Second)
-		p.expect(t, "starved", 60*time.Second, 0.4, time.Second)
+		p.expect(t, "starved", 60*time.Second, 0.4, 500*ms)
 		p.starved = 0
 		p.run(60 * time.Second)
-		p.expect(t, "afterwards", 5*time.Second, 0.85, 25*ms)
+		p.expect(t, "afterwards", 5*time.Second, 0.85, 20*ms)
 	})
 }
 

@@ -83,8 +83,9 @@ func TestCrowdSettlesToAShortQueue(t *testing.T) {
 	s.run(8 * time.Second)
 	s.resetCounts()
 	s.run(4 * time.Second)
-	if p99(crowd.waits) > 250*ms || p99(crowd.refusals) > 100*ms || crowd.totalCost() < 0.99*4*s.capacity {
-		t.Errorf("p99 %v, refusals' p99 %v, %d served", p99(crowd.waits), p99(crowd.refusals), len(crowd.waits))
+	late := len(slices.DeleteFunc(crowd.refusals, func(wait time.Duration) bool { return wait <= 100*ms }))
+	if p99(crowd.waits) > 250*ms || late > crowd.refused/1000 || crowd.totalCost() < 0.99*4*s.capacity {
+		t.Errorf("p99 %v, %d of %d refused after over 100 ms, %d served", p99(crowd.waits), late, crowd.refused, len(crowd.waits))
 	}
 }
 
