@@ -88,7 +88,7 @@ func TestBackupOfStripesIsOfOneMoment(t *testing.T) {
 
 func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, class: bulk, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
 	client := c.Client("leases")
 	loseTwo := func(groups ...string) {
 		for _, group := range groups {
@@ -119,7 +119,10 @@ func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
 
 	seen = list(t, client, leaseKey).Header.Revision
 	loseTwo("leases")
-	refused(t, c, "only together with all its stripes", "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
-	loseTwo("leases-s0", "leases-s1")
+	refused(t, c, "each would also restart", "recover", "--shard", "leases", "--dir", c.Dir)
+	recovers(seen, 10)
+
+	seen = list(t, client, leaseKey).Header.Revision
+	loseTwo("leases", "leases-s0", "leases-s1")
 	recovers(seen, 10)
 }

@@ -23,6 +23,7 @@ type lineage struct {
 	changing bool // a new one is on its way to the disk
 	retired  bool // the log is being sealed or set aside, and the Node waits to be closed
 
+	deafUntil  int // see StandDown
 	strangerAt int // when one was last heard
 	changedAt  int // when the history or the leader last changed; answers to earlier questions may be out of date
 }
@@ -127,10 +128,17 @@ func (n *Node) Force(epoch uint64) error {
 	}
 	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
 	n.enter(wal.History{Epoch: epoch, ID: n.rand.Uint64() | 1}, func() {
-		n.recovery.forced = true
+		n.recovery.forced, n.deafUntil = true, 0
 		n.joinElection(n.last, n.term+forcedTermJump)
 	})
 	return nil
+}
+
+// StandDown makes this replica ignore Raft's messages for some ticks, or until it is forced.
+// Once most replicas have been told, a shard that was well has no leader, and an operator can Force it.
+func (n *Node) StandDown(ticks int) {
+	n.log.Warn("an operator told this replica to stand down")
+	n.deafUntil = n.now + ticks
 }
 
 var errLed = errors.New("the shard has a leader")

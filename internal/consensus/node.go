@@ -180,7 +180,7 @@ func (n *Node) Tick() {
 // Step takes a message from a peer.
 func (n *Node) Step(m Message) {
 	from := n.peers[m.From]
-	if from == nil || n.retired {
+	if from == nil || n.retired || m.Raft != nil && n.now < n.deafUntil {
 		return
 	}
 	if m.History != n.History {

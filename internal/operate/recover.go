@@ -17,6 +17,9 @@ import (
 // A shard that is only between leaders has one again within this time.
 const settleFor = 2 * time.Second
 
+// errUnconfirmed says that a recovery lacks only the operator's consent.
+var errUnconfirmed = errors.New("nothing was changed")
+
 // Recover restarts a shard that is down from the most current log among the
 // replicas that answer, or from the log of the one that from names. Writes that only the
 // others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
@@ -61,7 +64,7 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	case from == "" && slices.ContainsFunc(statuses, func(s *replica.Status) bool { return rivals(s, statuses[best]) }):
 		return errors.New("the replicas hold data from different foundings, restores or recoveries: name the one to keep with --from")
 	case !acceptLoss:
-		return fmt.Errorf("nothing was changed: to restart %s from the log of %s, repeat with --accept-data-loss", shard.Name, statuses[best].ID)
+		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
 
 	if err := client.Post(ctx, shard.Replicas[best].AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil); err != nil {

@@ -1,11 +1,13 @@
 package operate
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 	"time"
 
 	"keyspace/internal/adminapi"
@@ -18,42 +20,87 @@ import (
 // An ordering group that loses part of its log may have given out revisions that it no longer knows of, and that only some
 // of a stripe's replicas have used. So it can go on only if every stripe also starts again from one replica's log.
 func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
-	if from != "" {
-		return fmt.Errorf("%s is striped: with --from, name one stripe, such as %s", shard.Name, shard.Stripes[0].Name)
+	if from != "" && !slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool { return r.ID == from }) {
+		return fmt.Errorf("%s is striped: to keep a stripe's replica with --from, name that stripe, such as --shard %s", shard.Name, shard.Stripes[0].Name)
 	}
-	time.Sleep(settleFor) // so that a leader which has just lost its majority knows it
-	leads := func(group *topology.Shard) bool {
-		return slices.ContainsFunc(survey(ctx, client, group), func(s *replica.Status) bool {
-			return s != nil && s.Role == replica.RoleLeader && s.Healthy
+	ifDown := func(stripe *topology.Shard, progress io.Writer) error {
+		if leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Healthy }) {
+			return nil
+		}
+		return Recover(ctx, client, stripe, "", acceptLoss, progress)
+	}
+	switch err := Recover(ctx, client, shard, from, false, progress); {
+	case err == nil: // the ordering group is well
+		return eachStripe(shard, progress, ifDown)
+	case !errors.Is(err, errUnconfirmed):
+		return err
+	case !acceptLoss:
+		_, _ = fmt.Fprintf(progress, "%s orders the writes of %d stripes, and each would also restart from its most current log\n", shard.Name, len(shard.Stripes))
+		return errors.Join(err, eachStripe(shard, progress, ifDown))
+	}
+	if err := eachStripe(shard, progress, func(stripe *topology.Shard, progress io.Writer) error {
+		return restartStripe(ctx, client, stripe, progress)
+	}); err != nil {
+		return err
+	}
+	return Recover(ctx, client, shard, from, true, progress)
+}
+
+// restartStripe gives a stripe a new epoch, even if it is well, unless it has had no directive since its last.
+func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, progress io.Writer) error {
+	awaitsOrder := func() bool {
+		return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder })
+	}
+	if awaitsOrder() {
+		return nil
+	}
+	for _, r := range stripe.Replicas {
+		_ = client.Post(ctx, r.AdminAddress, "/stand-down", nil, nil) // Recover names those that do not answer
+	}
+	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, func(*replica.Status) bool { return true }) }) {
+		return errors.New("its leader does not stand down")
+	}
+	if err := Recover(ctx, client, stripe, "", true, progress); err != nil {
+		return err
+	}
+	if !soon(ctx, awaitsOrder) {
+		return errors.New("it has not begun a new epoch: try again")
+	}
+	return nil
+}
+
+// eachStripe does a job for all stripes at once, and reports each one's progress when it is done.
+func eachStripe(shard *topology.Shard, progress io.Writer, job func(*topology.Shard, io.Writer) error) error {
+	var jobs sync.WaitGroup
+	var mu sync.Mutex
+	failures := make([]error, len(shard.Stripes))
+	for i, stripe := range shard.Stripes {
+		jobs.Go(func() {
+			var said bytes.Buffer
+			if err := job(stripe, &said); err != nil {
+				failures[i] = fmt.Errorf("%s: %w", stripe.Name, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			_, _ = said.WriteTo(progress)
 		})
 	}
-	down, orderLeads := slices.DeleteFunc(slices.Clone(shard.Stripes), leads), leads(shard)
-	if !orderLeads {
-		for _, stripe := range shard.Stripes {
-			if !slices.Contains(down, stripe) && !awaitsOrder(ctx, client, stripe) {
-				return fmt.Errorf("the ordering group of %s can be recovered only together with all its stripes, and %s is running: "+
-					"start the ordering group's replicas, or restore a backup", shard.Name, stripe.Name)
-			}
-		}
-		down = append(down, shard)
-	}
-	if len(down) == 0 {
-		_, _ = fmt.Fprintf(progress, "every group of %s has a leader: there is nothing to recover\n", shard.Name)
-	}
-	var failures []error
-	for _, group := range down {
-		if err := Recover(ctx, client, group, "", acceptLoss, progress); err != nil && acceptLoss {
-			return fmt.Errorf("%s: %w", group.Name, err)
-		} else if err != nil {
-			failures = append(failures, err)
-		}
-	}
+	jobs.Wait()
 	return errors.Join(failures...)
 }
 
-// awaitsOrder reports whether a stripe has been recovered since it last heard from its ordering group.
-func awaitsOrder(ctx context.Context, client *adminapi.Client, stripe *topology.Shard) bool {
-	return slices.ContainsFunc(survey(ctx, client, stripe), func(s *replica.Status) bool {
-		return s != nil && s.Role == replica.RoleLeader && s.AwaitsOrder
+// leads reports whether a group has a leader of which something is true.
+func leads(ctx context.Context, client *adminapi.Client, group *topology.Shard, is func(*replica.Status) bool) bool {
+	return slices.ContainsFunc(survey(ctx, client, group), func(s *replica.Status) bool {
+		return s != nil && s.Role == replica.RoleLeader && is(s)
 	})
+}
+
+func soon(ctx context.Context, done func() bool) bool {
+	for deadline := time.Now().Add(leaderWithin); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(pollEvery) {
+		if done() {
+			return true
+		}
+	}
+	return false
 }
