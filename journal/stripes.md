@@ -38,8 +38,8 @@ Three stripes against one group, on [the rig](the-rig.md): three stores of 4 cor
 The lease gate held in every run but the starved ones. Stripes even out the links: one group's leader sent 82 MB/s and a follower 6, where each store now sends about 47.
 They cost CPU, because every replica syncs and sends batches a third of the size, and the ordering group takes about half a core in all.
 
-**So stripes are not the default.** On three machines with 1 Gbit/s they tie, for a fifth more CPU, and lose when CPU is short. On more machines they
-win, but there `keyspace recover` cannot yet replace an ordering group whose stripes are still running. Partitions stay until that is mended.
+**So stripes are the default only from five machines on.** On three machines with 1 Gbit/s they tie, for a fifth more CPU, and lose when CPU is short.
+On more, one group would leave the other machines idle.
 
 ## Choices
 
@@ -51,6 +51,7 @@ win, but there `keyspace recover` cannot yet replace an ordering group whose str
 | How do leases end, and ranges get deleted? | As directives, at one revision in all stripes | Copying each lease into each group, as partitions do |
 | What of a stripe that is down meanwhile? | It is marked as away, and owes the ends of leases, which get later revisions when it returns | Giving it revisions that nobody can read, which would stop every watch |
 | How does a router know that it has missed nothing? | The ordering group says which stripes changed, and through what revision | A heartbeat from every stripe to every router |
+| The ordering group recovered from an old disk? | Every stripe is told to stand down, and restarts from its most current log | Letting them run on: one replica may have used revisions that the ordering group has forgotten, and another not |
 | A stripe recovered from an old disk? | It rejoins under a new epoch. Its old directives are void, and every client lists afresh | Reusing its revisions for other writes |
 
 ## What went wrong

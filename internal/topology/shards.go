@@ -157,7 +157,7 @@ func (b *builder) addResource(at path, e shardEntry) error {
 		}
 		b.addShard(shard, count, machines)
 		shards = append(shards, shard)
-		if err := b.addStripes(at, shard, e.Stripes, machines); err != nil {
+		if err := b.addStripes(at, shard, cmp.Or(e.Stripes, b.defaultStripes(shard, len(machines))), machines); err != nil {
 			return err
 		}
 	}

@@ -72,3 +72,28 @@ func TestStripesSpreadEvenlyOntoAddedMachines(t *testing.T) {
 		}
 	}
 }
+
+func TestEventsGetStripesOnlyInANewClusterOfFiveMachines(t *testing.T) {
+	stripes := func(text string) (int, string) {
+		t.Helper()
+		planned, err := Plan([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		c, err := Parse(planned)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return len(c.Shard("events").Stripes), string(planned)
+	}
+	for machines, want := range map[int]int{3: 0, 4: 0, 5: 5, 9: 9, 200: mostDefaultStripes} {
+		got, planned := stripes("machines:\n" + machineLines(0, machines, false))
+		grown, _ := stripes(strings.Replace(planned, "machines:\n", "machines:\n"+machineLines(machines, machines+3, false), 1))
+		if got != want || grown != want {
+			t.Errorf("%d machines have %d stripes, and %d with three more: want %d", machines, got, grown, want)
+		}
+	}
+	if got, _ := stripes("shards: [{name: events, stripes: 1}]\nmachines:\n" + machineLines(0, 9, false)); got != 0 {
+		t.Errorf("stripes: 1 gives %d", got)
+	}
+}

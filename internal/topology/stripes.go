@@ -6,7 +6,11 @@ import (
 	"github.com/cespare/xxhash/v2"
 )
 
-const maxStripes = 1024
+const (
+	maxStripes = 1024
+	// On fewer machines one group stores as much for less CPU, and no more stripes have been measured.
+	stripesFromMachines, mostDefaultStripes = 5, 60
+)
 
 // StripeOf returns the stripe that holds a key. Stored keys depend on it, so the hash can never change.
 func StripeOf(key []byte, stripes int) int { return int(xxhash.Sum64(key) % uint64(stripes)) }
@@ -32,11 +36,30 @@ func (c *Cluster) Served() (shards []*Shard) {
 	return shards
 }
 
+// defaultStripes gives the event shard a stripe for each machine, unless it has been planned: a new machine must not strand keys.
+func (b *builder) defaultStripes(shard *Shard, machines int) (stripes int) {
+	switch {
+	case shard.Name != "events" || shard.Split != "":
+		return 1
+	case b.Placement[replicaID(shard, 1)] != "":
+		for b.Placement[stripeName(shard, stripes)+"-1"] != "" {
+			stripes++
+		}
+		return stripes
+	case machines < stripesFromMachines:
+		return 1
+	default:
+		return min(machines, mostDefaultStripes)
+	}
+}
+
+func stripeName(whole *Shard, i int) string { return fmt.Sprintf("%s-s%d", whole.Name, i) }
+
 // addStripes makes whole the ordering group of so many stripes, unless that is one.
 func (b *builder) addStripes(at path, whole *Shard, stripes int, machines []*Machine) error {
 	for i := 0; stripes > 1 && i < stripes; i++ {
 		stripe := &Shard{
-			Name: fmt.Sprintf("%s-s%d", whole.Name, i), Class: whole.Class, Prefixes: whole.Prefixes, HistoryAge: whole.HistoryAge,
+			Name: stripeName(whole, i), Class: whole.Class, Prefixes: whole.Prefixes, HistoryAge: whole.HistoryAge,
 			BudgetBytes: (whole.BudgetBytes + int64(stripes) - 1) / int64(stripes), Resource: whole.Resource, Partitions: 1,
 			Whole: whole, Stripe: i,
 		}
