@@ -124,6 +124,9 @@ func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
 	p := progress{answerBy: now + wait, sendBy: now + wait - margin, packed: packed}
 	if p.surelyWantedUntil = p.sendBy; write.Presence != nil && !write.Deadline.IsZero() {
 		p.surelyWantedUntil = min(p.sendBy, max(write.Presence.EarliestDeadline().Sub(w.options.Epoch), 0)-margin)
+		if p.sendBy-p.surelyWantedUntil <= min(wait/2, longLife) { // giving up that much early costs less than any doubt
+			p.sendBy = p.surelyWantedUntil
+		}
 	}
 	write.progress = p
 	w.Resume(write, now)
