@@ -14,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+
 	"keyspace/conformance/faults/history"
 	"keyspace/conformance/faults/workload"
 )
@@ -30,9 +32,14 @@ func run() error {
 	endpoints := flag.String("endpoints", "", "the shard's ports, separated by commas")
 	flag.StringVar(&o.Prefix, "prefix", "/registry/leases/", "a prefix that the shard owns")
 	flag.IntVar(&o.Renewals, "rate", 6000, "compare-and-swaps a second, beside the other requests")
-	flag.Var(&o.Mix, "mix", "sparse for few calls at a time, or bulky for large values and lists (default: a busy load of small values)")
+	flag.Var(&o.Mix, "mix", "sparse for few calls at a time, bulky for large values and lists, packable for like ones, or varied for all kinds (default: a busy load of small values)")
 	flag.Uint64Var(&o.Seed, "seed", 1, "decides the requests")
 	flag.BoolVar(&o.KeepHistory, "keep-history", false, "never compact, as beside a drill whose watchers need the history")
+	flag.IntVar(&o.Stripes, "stripes", 1, "how many the shard has")
+	var files transport.TLSInfo
+	flag.StringVar(&files.TrustedCAFile, "cacert", "", "the authority, if the cluster has TLS")
+	flag.StringVar(&files.CertFile, "cert", "", "a client's certificate")
+	flag.StringVar(&files.KeyFile, "key", "", "its key")
 	duration := flag.Duration("duration", time.Minute, "how long the load lasts")
 	evidence := flag.String("evidence", "history.json", "where the record goes if it breaks a promise")
 	flag.Parse()
@@ -40,6 +47,12 @@ func run() error {
 		return errors.New("give -endpoints, a -rate of at least 1, and no arguments")
 	}
 	o.Endpoints = strings.Split(*endpoints, ",")
+	if !files.Empty() {
+		var err error
+		if o.TLS, err = files.ClientConfig(); err != nil {
+			return err
+		}
+	}
 
 	load, err := workload.Start(o)
 	if err != nil {
@@ -53,6 +66,7 @@ func run() error {
 	}
 	report(h, began, *duration)
 	violations := h.Check()
+	fmt.Println("timeouts of writes that a read overtook:", h.Overtaken)
 	for _, v := range violations {
 		fmt.Println(v)
 	}

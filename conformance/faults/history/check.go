@@ -3,6 +3,7 @@ package history
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"sort"
 	"strings"
@@ -49,7 +50,8 @@ type checker struct {
 	log     []Event            // the changes that the first whole watch delivered
 	byKey   map[string][]Event // the same, for each key
 	byID    map[int64]Event    // the same, for each write
-	reads   map[string][]Op    // each key's answered, linearizable gets
+	reads   map[string][]Op    // each key's answered, linearizable gets, and the lists that have it as their prefix
+	keys    []string           // of byKey, in order
 	seen    []sighting
 	leased  map[string]bool
 	counts  map[Promise]int
@@ -62,6 +64,7 @@ func (h *History) Check() []Violation {
 		History: h, byKey: map[string][]Event{}, byID: map[int64]Event{},
 		reads: map[string][]Op{}, leased: map[string]bool{}, counts: map[Promise]int{},
 	}
+	h.Overtaken = nil
 	first := slices.IndexFunc(h.Watches, func(w Watch) bool { return w.Whole })
 	if first < 0 {
 		return []Violation{{Judgeable, "no watch covers the run"}}
@@ -74,11 +77,12 @@ func (h *History) Check() []Violation {
 		c.leased[l.Key] = true
 	}
 	for _, op := range h.Ops {
-		if op.Kind == Get && op.Outcome == Answered && !op.Stale {
+		if !op.IsWrite() && op.Outcome == Answered && !op.Stale {
 			c.reads[op.Key] = append(c.reads[op.Key], op)
 		}
 	}
 	c.readLog(h.Watches[first])
+	c.keys = slices.Sorted(maps.Keys(c.byKey))
 	c.checkWrites()
 	c.checkReplies()
 	c.checkOrder()
@@ -106,7 +110,7 @@ func (c *checker) readLog(w Watch) {
 			c.broken(Watched, "%+v follows %+v", e, last)
 			continue
 		}
-		if before := c.at(e.Key, e.Revision); before.Revision != e.Previous {
+		if before := c.at(e.Key, e.Revision); before != e.Previous && (before.ID != 0 || e.Previous != Version{}) {
 			c.broken(Watched, "%+v does not follow the key's last change, %+v", e, before)
 		}
 		if e.ID != 0 {
@@ -130,6 +134,41 @@ func (c *checker) at(key string, revision int64) Version {
 	return changes[i-1].Version
 }
 
+func (c *checker) under(prefix string) []string {
+	keys := c.keys[sort.SearchStrings(c.keys, prefix):]
+	return keys[:sort.Search(len(keys), func(i int) bool { return !strings.HasPrefix(keys[i], prefix) })]
+}
+
+func (c *checker) checkSettled(op Op, e Event) {
+	for _, read := range c.reads[op.Key] {
+		switch {
+		case read.Sent <= op.Returned || read.Revision >= e.Revision:
+		case op.Outcome == TimedOut && op.Prompt || read.Sent > op.Returned+LongestDoubt:
+			c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, read, e)
+		case op.Outcome == TimedOut:
+			c.Overtaken = append(c.Overtaken, (op.Returned - op.Sent).Round(time.Millisecond))
+		}
+	}
+}
+
+// checkClear finds the first deletion under a Clear's prefix, and requires that its revision leaves no key there.
+func (c *checker) checkClear(op Op, explained map[Version]bool) (first Event, logged bool) {
+	for _, key := range c.under(op.Key) {
+		for _, e := range c.byKey[key] {
+			if e.ID == 0 && (!logged || e.Revision < first.Revision) {
+				first, logged = e, true
+			}
+		}
+	}
+	for _, key := range c.under(op.Key) {
+		explained[Version{Key: key, Revision: first.Revision}] = true
+		if left := c.at(key, first.Revision); left.ID != 0 {
+			c.broken(Ordered, "the range delete at revision %d leaves %+v", first.Revision, left)
+		}
+	}
+	return first, logged
+}
+
 // checkWrites matches the writes with the log's changes, both ways.
 func (c *checker) checkWrites() {
 	explained := map[Version]bool{}
@@ -138,6 +177,9 @@ func (c *checker) checkWrites() {
 			continue
 		}
 		e, logged := c.byID[op.ID]
+		if op.Kind == Clear {
+			e, logged = c.checkClear(op, explained)
+		}
 		switch {
 		case op.Wrote && (!logged || e.Revision != op.Revision):
 			c.broken(Saved, "%+v, but the log has %+v", op, e)
@@ -145,14 +187,10 @@ func (c *checker) checkWrites() {
 			c.broken(NotApplied, "%+v, but the log has %+v", op, e)
 		case logged && op.Outcome == Answered && !op.Wrote:
 			c.broken(Once, "%+v lost its comparison, but the log has %+v", op, e)
-		case logged && op.Outcome == TimedOut && op.Prompt:
-			for _, read := range c.reads[op.Key] {
-				if read.Sent > op.Returned && read.Revision < e.Revision {
-					c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, read, e)
-				}
-			}
+		case logged && op.InDoubt():
+			c.checkSettled(op, e)
 		}
-		if !logged {
+		if !logged || op.Kind == Clear {
 			continue
 		}
 		explained[e.Version] = op.Kind == Delete || e.Key == op.Key
@@ -169,11 +207,6 @@ func (c *checker) checkWrites() {
 
 // checkReplies compares what each reply showed with the log, up to the log's end.
 func (c *checker) checkReplies() {
-	keys := make([]string, 0, len(c.byKey))
-	for key := range c.byKey {
-		keys = append(keys, key)
-	}
-	slices.Sort(keys)
 	for _, op := range c.Ops {
 		if op.Outcome != Answered {
 			continue
@@ -182,9 +215,8 @@ func (c *checker) checkReplies() {
 		if op.Wrote {
 			revision--
 		}
-		if op.Kind == List {
-			covered = keys[sort.SearchStrings(keys, op.Key):]
-			covered = covered[:sort.Search(len(covered), func(i int) bool { return !strings.HasPrefix(covered[i], op.Key) })]
+		if op.Kind == List || op.Kind == Clear {
+			covered = c.under(op.Key)
 		}
 		var want []Version
 		for _, key := range covered {

@@ -46,9 +46,10 @@ func sound() *History {
 		Leases: []Lease{{Key: "ttl", TTL: time.Second, Renewals: []Call{at(85, Answered)}}},
 		End:    15,
 	}
+	var none Version
 	events := []Event{
-		{a1, 0, 1, 15 * ms}, {a2, 11, 2, 25 * ms}, {Version{Revision: 12}, 0, 3, 30 * ms}, {leased, 0, 4, 95 * ms},
-		{Version{"ttl", 0, 14}, 13, 5, 2900 * ms}, {Version{"a", 0, 15}, 12, 6, 3005 * ms}, {Version{"deleter", 7, 15}, 0, 6, 3005 * ms},
+		{a1, none, 1, 15 * ms}, {a2, a1, 2, 25 * ms}, {Version{Revision: 12}, none, 3, 30 * ms}, {leased, none, 4, 95 * ms},
+		{Version{"ttl", 0, 14}, leased, 5, 2900 * ms}, {Version{"a", 0, 15}, a2, 6, 3005 * ms}, {Version{"deleter", 7, 15}, none, 6, 3005 * ms},
 	}
 	h.Watches = []Watch{{From: 11, Whole: true, Events: events}, {From: 11, Opened: 100 * ms, Events: slices.Clone(events)}}
 	return h
@@ -102,6 +103,10 @@ func TestBrokenPromisesAreFound(t *testing.T) {
 		{"a write to the wrong key", Once, applyLast("c", 5)},
 		{"a refused write appears", NotApplied, applyLast("b", 4)},
 		{"a settled write appears", Settled, applyLast("b", 5)},
+		{"a lost write appears after its doubt", Settled, func(h *History) {
+			h.Ops[timedOut].Outcome, h.Ops[settlingGet].Sent, h.Ops[settlingGet].Returned = Lost, 2000*ms, 2005*ms
+			applyLast("b", 5)(h)
+		}},
 		{"a stale read", Linearizable, staleGet},
 		{"a stale read", Ordered, staleGet},
 		{"a swap wins on an old revision", Linearizable, func(h *History) { h.Ops[swap].Expect = 7 }},
@@ -114,6 +119,12 @@ func TestBrokenPromisesAreFound(t *testing.T) {
 		{"progress over a gap", Watched, func(h *History) { skip(1, 1)(h); h.Watches[1].Events = h.Watches[1].Events[:2] }},
 		{"a duplicate in the log", Watched, func(h *History) { h.Watches[0].Events[2] = h.Watches[0].Events[1] }},
 		{"a duplicate in a watch", Watched, func(h *History) { h.Watches[1].Events[2] = h.Watches[1].Events[1] }},
+		{"a wrong previous value in the log", Watched, func(h *History) { h.Watches[0].Events[1].Previous.ID = -1 }},
+		{"a wrong previous value in a watch", Watched, func(h *History) { h.Watches[1].Events[1].Previous.ID = 2 }},
+		{"a narrow watch gets another key", Watched, func(h *History) { h.Watches[1].Key = "a" }},
+		{"a refused range delete runs", NotApplied, func(h *History) { h.Ops[refused].Kind, h.Ops[refused].Key = Clear, "a" }},
+		{"a range delete leaves a key", Ordered, func(h *History) { h.Ops[timedOut].Kind, h.Ops[timedOut].Key = Clear, "" }},
+		{"a revoked lease's key stays", Expires, func(h *History) { h.Leases[0].Revoke = Call{Sent: 200 * ms, Returned: 205 * ms, Outcome: Answered} }},
 		{"disorder", Watched, func(h *History) { slices.Reverse(h.Watches[1].Events[:2]) }},
 		{"a split revision", Watched, func(h *History) { h.Watches[1].Events[6].Response++ }},
 		{"a watch goes quiet", Watched, func(h *History) { h.Watches[1].Whole, h.Watches[1].Events = true, nil }},
@@ -142,6 +153,22 @@ func TestBrokenPromisesAreFound(t *testing.T) {
 		c.change(h)
 		if found := h.Check(); !slices.ContainsFunc(found, func(v Violation) bool { return v.Promise == c.want }) {
 			t.Errorf("%s does not break %q, only %v", c.name, c.want, found)
+		}
+	}
+}
+
+func TestACopyIsOfOneRevision(t *testing.T) {
+	a1, a2, deleter := Version{"a", 1, 11}, Version{"a", 2, 12}, Version{"deleter", 7, 15}
+	for _, c := range []struct {
+		copied []Version
+		began  time.Duration
+		sound  bool
+	}{
+		{[]Version{a1}, 20 * ms, true}, {[]Version{a2}, 30 * ms, true}, {[]Version{deleter}, 30 * ms, true},
+		{[]Version{a1}, 30 * ms, false}, {[]Version{a2, deleter}, 30 * ms, false}, {nil, 30 * ms, false},
+	} {
+		if err := sound().CheckCopy(c.copied, c.began); (err == nil) != c.sound {
+			t.Errorf("%+v: %v", c, err)
 		}
 	}
 }

@@ -19,6 +19,7 @@ const (
 	Put    Kind = "put"
 	Swap   Kind = "swap"   // a put if the key's revision is Expect, or else a get
 	Delete Kind = "delete" // one transaction that also puts its ID under another key
+	Clear  Kind = "clear"  // a range delete of the prefix Key, which no other request clears
 )
 
 // An Outcome is what a client can tell from a reply.
@@ -56,13 +57,16 @@ type Op struct {
 	Stale  bool  `json:",omitempty"` // a serializable read
 	Hasty  bool  `json:",omitempty"` // its deadline was meant to be too short for a failover
 	// Prompt means that the router is known to have read the request soon
-	// enough for a later read to settle it.
+	// enough for any later read to settle it.
 	Prompt bool `json:",omitempty"`
 
 	Revision int64     // in the reply's header
 	Wrote    bool      `json:",omitempty"`
 	Saw      []Version `json:",omitempty"` // what was read, or replaced
 }
+
+// LongestDoubt is how long after it has failed a write that is not Prompt may still be appended: half a second, and as much again for round trips.
+const LongestDoubt = time.Second
 
 // IsWrite reports whether the request could change a key.
 func (o Op) IsWrite() bool { return o.Kind != Get && o.Kind != List }
@@ -72,14 +76,15 @@ func (c Call) InDoubt() bool { return c.Outcome == TimedOut || c.Outcome == Lost
 
 // An Event is a change, or with no Key, a promise that all changes up to Revision have been delivered.
 type Event struct {
-	Version        // ID is 0 for a deletion
-	Previous int64 // the revision of the version that it replaced
-	Response int   // counts the watch's responses
+	Version          // ID is 0 for a deletion
+	Previous Version // what it replaced, or the zero value
+	Response int     // counts the watch's responses
 	Received time.Duration
 }
 
 // A Watch is all that one watch delivered.
 type Watch struct {
+	Key       string // if set, it covers only this key, or with a final slash this prefix, and asks for no previous values
 	From      int64
 	Opened    time.Duration
 	Created   time.Duration // set if it named no revision, so that the store chose From
@@ -95,6 +100,7 @@ type Lease struct {
 	Key      string
 	TTL      time.Duration
 	Renewals []Call        // the grant, then each keep-alive
+	Revoke   Call          // if it was revoked
 	NotFound time.Duration // when the store said that it does not exist, if it did
 }
 
@@ -112,4 +118,6 @@ type History struct {
 	Compactions []Compaction
 	// End is the revision of a write that was made after all other requests had returned.
 	End int64
+	// Overtaken is set by Check. It has the timeouts of the writes that ran after a read had missed them, within the doubt that the manual allows.
+	Overtaken []time.Duration
 }

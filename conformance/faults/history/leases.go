@@ -35,9 +35,12 @@ func (c *checker) checkLeases() {
 			}
 		}
 		for _, r := range l.Renewals {
-			if r.Outcome == Answered && gone != 0 && gone < r.Sent+l.TTL {
+			if r.Outcome == Answered && gone != 0 && gone < r.Sent+l.TTL && (l.Revoke.Sent == 0 || l.Revoke.Outcome == Refused || gone < l.Revoke.Sent) {
 				c.broken(NeverEarly, "%s was renewed for %v at %v, and was gone at %v", l.Key, l.TTL, r.Sent, gone)
 			}
+		}
+		if l.Revoke.Outcome == Answered && lastSeen > l.Revoke.Returned {
+			c.broken(Expires, "%s was revoked by %v, and was there at %v", l.Key, l.Revoke.Returned, lastSeen)
 		}
 		renewed := l.Renewals[len(l.Renewals)-1].Returned
 		if served := servingTime(acks, renewed, lastSeen); served > l.TTL+lateness {

@@ -32,17 +32,25 @@ var register = porcupine.Model{
 	},
 }
 
-// checkLinearizable leaves out the keys that expire. A write in doubt counts
+// checkLinearizable leaves out the keys that expire or are cleared. A write in doubt counts
 // if the log has it, at any time from its sending until the watch showed it.
 func (c *checker) checkLinearizable() {
 	byKey := map[string][]porcupine.Operation{}
+	cleared := map[string]bool{}
+	for _, op := range c.Ops {
+		if op.Kind == Clear {
+			for _, key := range append([]string{op.Key}, c.under(op.Key)...) {
+				cleared[key] = true
+			}
+		}
+	}
 	for _, op := range c.Ops {
 		if e, logged := c.byID[op.ID]; logged && op.InDoubt() {
 			op.Wrote, op.Revision, op.Returned = true, e.Revision, e.Received
 		} else if op.Outcome != Answered {
 			continue
 		}
-		if op.Kind != List && !op.Stale && !c.leased[op.Key] {
+		if op.Kind != List && !op.Stale && !c.leased[op.Key] && !cleared[op.Key] {
 			byKey[op.Key] = append(byKey[op.Key], porcupine.Operation{Input: &op, Call: int64(op.Sent), Return: int64(op.Returned)})
 		}
 	}

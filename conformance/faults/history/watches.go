@@ -1,17 +1,23 @@
 package history
 
-import "sort"
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"strings"
+)
 
 // checkWatch requires a watch to be an unbroken stretch of the log from its
 // first revision, in which no revision is split between responses.
 func (c *checker) checkWatch(n int, w Watch) {
-	next := sort.Search(len(c.log), func(i int) bool { return c.log[i].Revision >= w.From })
+	log := c.coveredBy(w)
+	next := sort.Search(len(log), func(i int) bool { return log[i].Revision >= w.From })
 	through := w.From - 1 // all changes up to here have been delivered, or said to be
 	var last Event
 	for _, e := range w.Events {
 		switch {
-		case e.Key == "" && next < len(c.log) && c.log[next].Revision <= e.Revision:
-			c.broken(Watched, "watch %d reports progress to %d before %+v", n, e.Revision, c.log[next])
+		case e.Key == "" && next < len(log) && log[next].Revision <= e.Revision:
+			c.broken(Watched, "watch %d reports progress to %d before %+v", n, e.Revision, log[next])
 			return
 		case e.Key == "" && w.Asked != 0 && e.Revision < c.seenBefore(w.Asked):
 			c.broken(Watched, "watch %d is told of progress to %d, though %d had been seen when it asked", n, e.Revision, c.seenBefore(w.Asked))
@@ -21,9 +27,11 @@ func (c *checker) checkWatch(n int, w Watch) {
 			continue
 		case e.Revision > c.End:
 			continue // the log may end before it
-		case next == len(c.log) || e.Version != c.log[next].Version:
-			c.broken(Watched, "watch %d from %d delivers %+v where the log has %+v", n, w.From, e, c.log[next:min(next+1, len(c.log))])
+		case next == len(log) || e.Version != log[next].Version:
+			c.broken(Watched, "watch %d from %d delivers %+v where the log has %+v", n, w.From, e, log[next:min(next+1, len(log))])
 			return
+		case w.Key == "" && e.Previous != log[next].Previous && (e.Revision != w.From || e.Previous != Version{}): // as in etcd, a compaction at From drops it
+			c.broken(Watched, "watch %d from %d delivers %+v after %+v", n, w.From, e, log[next].Previous)
 		case e.Revision == last.Revision && e.Response != last.Response:
 			c.broken(Watched, "watch %d splits revision %d", n, e.Revision)
 		}
@@ -46,6 +54,21 @@ func (c *checker) checkWatch(n int, w Watch) {
 			return
 		}
 	}
+}
+
+func (c *checker) coveredBy(w Watch) []Event {
+	if w.Key == "" {
+		return c.log
+	}
+	if !strings.HasSuffix(w.Key, "/") {
+		return c.byKey[w.Key]
+	}
+	var log []Event
+	for _, key := range c.under(w.Key) {
+		log = append(log, c.byKey[key]...)
+	}
+	slices.SortStableFunc(log, func(a, b Event) int { return cmp.Compare(a.Revision, b.Revision) })
+	return log
 }
 
 // checkStart requires a watch that named no revision to begin at a moment between its request and its creation.

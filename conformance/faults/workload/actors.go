@@ -107,8 +107,8 @@ func (r *Run) renew(node int, revision *atomic.Int64) {
 // writeInHaste writes a new key with a deadline that a failover outlasts, and
 // if it times out, reads it through each router in turn.
 //
-// The read settles the write only if the router read that within a tenth of its
-// deadline. A call that the router answers itself, queued behind the write on
+// The first read is sure to settle the write only if the router read that within a tenth of its
+// deadline, so another follows later. A call that the router answers itself, queued behind the write on
 // the same connection, shows whether it did.
 func (r *Run) writeInHaste(n int) {
 	client, limit := r.pinned[n%len(r.pinned)], time.Duration(100+n%5*100)*time.Millisecond
@@ -130,7 +130,11 @@ func (r *Run) writeInHaste(n int) {
 	op.Prompt = read != 0 && read-op.Sent <= limit/10
 	r.note(op)
 	if op.InDoubt() {
-		r.insist(r.pinned[n/len(r.pinned)%len(r.pinned)], history.Op{Kind: history.Get, Key: op.Key})
+		read := history.Op{Kind: []history.Kind{history.Get, history.Get, history.List}[n%3], Key: op.Key}
+		r.insist(r.pinned[n/len(r.pinned)%len(r.pinned)], read)
+		if sleep(r.ended, op.Returned+history.LongestDoubt-r.Now()) {
+			r.insist(r.any, read)
+		}
 	}
 }
 
@@ -161,6 +165,16 @@ func (r *Run) holdLease(n int) {
 			break
 		}
 		lease.Renewals = append(lease.Renewals, renewal)
+	}
+	if r.Mix == Varied && n%3 == 0 {
+		lease.Revoke, _ = r.call(r.ended, timeout, func(ctx context.Context) error { // the Call has the error
+			_, err := r.any.Revoke(ctx, id)
+			if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+				return errors.New("the lease is gone") // perhaps by this call, which clientv3 repeats
+			}
+			return err
+		})
+		r.do(r.any, history.Op{Kind: history.Get, Key: lease.Key})
 	}
 	for looks := patience / (50 * time.Millisecond); looks > 0 && sleep(r.ended, 50*time.Millisecond); looks-- {
 		if read, ok := r.insist(r.any, history.Op{Kind: history.Get, Key: lease.Key}); !ok || len(read.Saw) == 0 {

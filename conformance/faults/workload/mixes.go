@@ -25,14 +25,16 @@ const (
 	Bulky Mix = "bulky"
 	// Packable is Bulky with values that are alike, in a way that keeps changing, so that the shard learns new dictionaries.
 	Packable Mix = "packable"
+	// Varied is Packable with values of every kind, from none to 1.4 MiB, and with range deletes, revocations and narrow watches.
+	Varied Mix = "varied"
 )
 
 func (m *Mix) String() string { return string(*m) }
 
 // Set makes a Mix a flag.Value.
 func (m *Mix) Set(name string) error {
-	if *m = Mix(name); *m != Sparse && *m != Bulky && *m != Packable {
-		return errors.New("the mixes are sparse, bulky and packable")
+	if *m = Mix(name); *m != Sparse && *m != Bulky && *m != Packable && *m != Varied {
+		return errors.New("the mixes are sparse, bulky, packable and varied")
 	}
 	return nil
 }
@@ -48,15 +50,41 @@ func (r *Run) startMix() {
 			}
 		}
 		r.spawn(r.roam)
-	case Bulky, Packable:
-		r.lastID.Store(map[Mix]int64{Bulky: firstBulkyID, Packable: firstPackableID}[r.Mix])
+	case Bulky, Packable, Varied:
+		r.lastID.Store(map[Mix]int64{Bulky: firstBulkyID, Packable: firstPackableID, Varied: firstVariedID}[r.Mix])
 		for _, client := range r.pinned {
 			r.spawn(func(dice *rand.Rand) { r.listAll(client, dice) })
 		}
 		r.startActors()
+		if r.Mix == Varied {
+			r.every(250*time.Millisecond, r.fillAndClear)
+			r.every(200*time.Millisecond, r.watchNarrowly)
+			r.every(100*time.Millisecond, func(int) { r.do(r.any, history.Op{Kind: history.Put, Key: r.Prefix + tinyKeys[1:]}) })
+		}
 	default:
 		r.startActors()
 	}
+}
+
+// fillAndClear deletes a range while its keys are still being written, and lists it afterwards. Every other delete is in haste.
+func (r *Run) fillAndClear(n int) {
+	prefix := fmt.Sprint(r.Prefix, "cleared/", n, "/")
+	for i := range 12 {
+		r.actors.Go(func() {
+			time.Sleep(time.Duration(i) * 10 * time.Millisecond)
+			r.do(r.any, history.Op{Kind: history.Put, Key: fmt.Sprint(prefix, i%8)})
+		})
+	}
+	time.Sleep(80 * time.Millisecond)
+	r.note(r.send(r.ended, []time.Duration{timeout, 300 * time.Millisecond}[n%2], r.any, history.Op{Kind: history.Clear, Key: prefix, Hasty: true}))
+	r.insist(r.any, history.Op{Kind: history.List, Key: prefix})
+}
+
+// Copy lists the run's keys in another cluster, for History.CheckCopy.
+func (r *Run) Copy(ctx context.Context, client *clientv3.Client) ([]history.Version, error) {
+	l := &listing{Op: history.Op{Key: r.Prefix}, run: r, client: client}
+	err := l.inPages(ctx, 500)
+	return l.Saw, err
 }
 
 func (r *Run) writeInBursts(client *clientv3.Client, dice *rand.Rand) {
@@ -81,6 +109,7 @@ func (r *Run) readAlone(client *clientv3.Client, longestPause time.Duration, dic
 // A listing is one list of the whole prefix, which may take several replies.
 type listing struct {
 	history.Op
+	run    *Run
 	client *clientv3.Client
 	dawdle time.Duration // after each reply
 	total  int64         // the count that the store gave
@@ -90,7 +119,7 @@ type listing struct {
 // past, and some are read so slowly that a compaction overtakes them.
 func (r *Run) listAll(client *clientv3.Client, dice *rand.Rand) {
 	for sleep(r.stopping, 200*time.Millisecond) {
-		l := &listing{Op: history.Op{Kind: history.List, Key: r.Prefix}, client: client}
+		l := &listing{Op: history.Op{Kind: history.List, Key: r.Prefix}, run: r, client: client}
 		if dice.IntN(3) == 0 {
 			l.Stale, l.Revision = true, max(r.first, r.slowestWatch()-dice.Int64N(int64(2*r.Renewals)))
 		}
@@ -119,7 +148,7 @@ func (l *listing) miscounted(count int64) {
 
 func (l *listing) add(kvs []*mvccpb.KeyValue) {
 	for _, kv := range kvs {
-		l.Saw = append(l.Saw, version(kv))
+		l.Saw = append(l.Saw, l.run.version(kv))
 	}
 	time.Sleep(l.dawdle)
 }

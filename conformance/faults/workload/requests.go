@@ -1,11 +1,10 @@
 package workload
 
 import (
-	"bytes"
 	"context"
-	"encoding/binary"
 	"errors"
-	"math/rand/v2"
+	"strconv"
+	"strings"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -18,42 +17,6 @@ import (
 	"keyspace/conformance/faults/history"
 	"keyspace/internal/topology"
 )
-
-const (
-	// valueBytes is about the size of a node's lease.
-	valueBytes = 544
-	// Values from firstBulkyID on are longer, by anything up to mostExtraBytes.
-	firstBulkyID, mostExtraBytes = 1 << 40, 16 << 10
-	// From firstPackableID on, most of a value is the same as in the others of its run of IDs.
-	firstPackableID, alikeIDs = 1 << 41, 4000
-)
-
-// value returns an ID, followed by noise that only that ID gives.
-func value(id int64) []byte {
-	size, noise := valueBytes, rand.NewPCG(uint64(id), 0)
-	if id >= firstBulkyID {
-		size += int(noise.Uint64() % mostExtraBytes)
-	}
-	b := binary.BigEndian.AppendUint64(make([]byte, 0, size+8), uint64(id))
-	for shared := rand.NewPCG(uint64(id/alikeIDs), 1); len(b) < size; {
-		word, alike := noise.Uint64(), shared.Uint64()
-		if id >= firstPackableID && word%8 != 0 {
-			word = alike
-		}
-		b = binary.BigEndian.AppendUint64(b, word)
-	}
-	return b
-}
-
-func version(kv *mvccpb.KeyValue) history.Version {
-	v := history.Version{Key: string(kv.Key), ID: -1, Revision: kv.ModRevision}
-	if len(kv.Value) >= valueBytes {
-		if id := int64(binary.BigEndian.Uint64(kv.Value)); bytes.Equal(kv.Value, value(id)) {
-			v.ID = id
-		}
-	}
-	return v
-}
 
 // call times a request, and judges its error as docs/etcd-api.md says to.
 func (r *Run) call(ctx context.Context, limit time.Duration, request func(context.Context) error) (history.Call, error) {
@@ -81,7 +44,13 @@ func (r *Run) send(ctx context.Context, limit time.Duration, client *clientv3.Cl
 	var data string
 	if op.IsWrite() {
 		op.ID = r.lastID.Add(1)
-		data = string(value(op.ID))
+		if strings.HasSuffix(op.Key, tinyKeys) {
+			op.Key += strconv.FormatInt(op.ID, 10)
+		}
+		data = string(valueOf(op.Key, op.ID))
+		if op.Kind == history.Delete {
+			data = string(valueOf(r.deleterOf(op.Key), op.ID))
+		}
 	}
 	var saw []*mvccpb.KeyValue
 	op.Call, _ = r.call(ctx, limit, func(ctx context.Context) error { // the Call has the error
@@ -93,7 +62,7 @@ func (r *Run) send(ctx context.Context, limit time.Duration, client *clientv3.Cl
 	})
 	for _, kv := range saw {
 		if kv != nil {
-			op.Saw = append(op.Saw, version(kv))
+			op.Saw = append(op.Saw, r.version(kv))
 		}
 	}
 	return op
@@ -109,6 +78,8 @@ func (r *Run) request(op history.Op, data string, options []clientv3.OpOption) c
 		return clientv3.OpTxn([]clientv3.Cmp{unchanged}, []clientv3.Op{put}, []clientv3.Op{clientv3.OpGet(op.Key)})
 	case history.Delete:
 		return clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete(op.Key, clientv3.WithPrevKV()), clientv3.OpPut(r.deleterOf(op.Key), data)}, nil)
+	case history.Clear:
+		return clientv3.OpDelete(op.Key, clientv3.WithPrefix(), clientv3.WithPrevKV())
 	case history.List:
 		options = append(options, clientv3.WithPrefix())
 	}
@@ -133,6 +104,9 @@ func unpack(reply clientv3.OpResponse) (revision int64, wrote bool, saw []*mvccp
 	}
 	if put := reply.Put(); put != nil {
 		return put.Header.Revision, true, []*mvccpb.KeyValue{put.PrevKv}
+	}
+	if del := reply.Del(); del != nil {
+		return del.Header.Revision, del.Deleted > 0, del.PrevKvs
 	}
 	txn := reply.Txn()
 	first := txn.Responses[0]

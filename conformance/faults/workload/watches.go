@@ -2,8 +2,10 @@ package workload
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -13,12 +15,18 @@ import (
 	"keyspace/conformance/faults/history"
 )
 
-// watch records a watch of the whole prefix until it or ctx ends, and tells reached of its progress.
-func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, reached func(int64), options ...clientv3.OpOption) history.Watch {
-	w := history.Watch{From: from, Opened: r.Now()}
+// watch records a watch of a key or prefix, by default the whole one, until it or ctx ends, and tells reached of its progress.
+func (r *Run) watch(ctx context.Context, client *clientv3.Client, key string, from int64, reached func(int64), options ...clientv3.OpOption) history.Watch {
+	w := history.Watch{Key: key, From: from, Opened: r.Now()}
 	responses := 0
-	options = append(options, clientv3.WithPrefix(), clientv3.WithRev(from), clientv3.WithPrevKV(), clientv3.WithCreatedNotify())
-	for response := range client.Watch(ctx, r.Prefix, options...) {
+	options = append(options, clientv3.WithRev(from), clientv3.WithCreatedNotify())
+	if key == "" {
+		key, options = r.Prefix, append(options, clientv3.WithPrevKV())
+	}
+	if strings.HasSuffix(key, "/") {
+		options = append(options, clientv3.WithPrefix())
+	}
+	for response := range client.Watch(ctx, key, options...) {
 		responses++
 		received := r.Now()
 		if w.Compacted = response.CompactRevision; w.Compacted == 0 && response.Err() != nil && ctx.Err() == nil {
@@ -31,7 +39,10 @@ func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, re
 			w.Events = append(w.Events, history.Event{Version: history.Version{Revision: response.Header.Revision}, Received: received})
 		}
 		for _, change := range response.Events {
-			e := history.Event{Version: version(change.Kv), Previous: change.PrevKv.GetModRevision(), Response: responses, Received: received}
+			e := history.Event{Version: r.version(change.Kv), Response: responses, Received: received}
+			if change.PrevKv != nil {
+				e.Previous = r.version(change.PrevKv)
+			}
 			if change.Type == clientv3.EventTypeDelete {
 				e.ID = 0
 			}
@@ -44,7 +55,7 @@ func (r *Run) watch(ctx context.Context, client *clientv3.Client, from int64, re
 
 // watchWhole watches through one router for the whole run.
 func (r *Run) watchWhole(router int) {
-	w := r.watch(r.ended, r.pinned[router], r.first, r.reached[router].Store, clientv3.WithProgressNotify())
+	w := r.watch(r.ended, r.pinned[router], "", r.first, r.reached[router].Store, clientv3.WithProgressNotify())
 	w.Whole = true
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -73,7 +84,7 @@ func (r *Run) roam(dice *rand.Rand) {
 		}
 		asked := r.Now() + life/2
 		asking := time.AfterFunc(life/2, func() { _ = client.RequestProgress(ctx) }) // the router may be down
-		w := r.watch(ctx, client, from, func(revision int64) { next = revision + 1 })
+		w := r.watch(ctx, client, "", from, func(revision int64) { next = revision + 1 })
 		asking.Stop()
 		cancel()
 		w.Asked, next = asked, max(next, w.Compacted)
@@ -81,6 +92,21 @@ func (r *Run) roam(dice *rand.Rand) {
 		r.record.Watches = append(r.record.Watches, w)
 		r.mu.Unlock()
 	}
+}
+
+// watchNarrowly watches one key or a small prefix for a while, from the recent past. Its progress shows that it has missed nothing.
+func (r *Run) watchNarrowly(n int) {
+	key := []string{r.contended(), fmt.Sprint(r.contended(), n%contendedKeys), fmt.Sprint(r.Prefix, "cleared/", int(r.Now()/(250*time.Millisecond))+1, "/"), fmt.Sprint(r.Prefix, "nodes/", n)}[n%4]
+	client := r.narrow[n/4%len(r.narrow)]
+	ctx, cancel := context.WithTimeout(metadata.AppendToOutgoingContext(r.ended, "narrow", strconv.Itoa(n)), 2*time.Second)
+	defer cancel()
+	asked := r.Now() + time.Second
+	defer time.AfterFunc(time.Second, func() { _ = client.RequestProgress(ctx) }).Stop() // the router may be down
+	w := r.watch(ctx, client, key, max(r.first, r.slowestWatch()-int64(n%7*100)), func(int64) {})
+	w.Asked = asked
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.record.Watches = append(r.record.Watches, w)
 }
 
 // compact stays behind the whole watches, which therefore must never be told that they are compacted.

@@ -6,6 +6,7 @@ package workload
 import (
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -31,11 +32,14 @@ const (
 // Options describe a load.
 type Options struct {
 	Endpoints []string // one shard's ports
-	Prefix    string   // one that the shard owns
-	Renewals  int      // compare-and-swaps a second on keys that nobody contends for
-	Mix       Mix
-	Seed      uint64
-	Stripes   int // the shard's, if it has several
+	// Narrow may name ports of other routers that serve the shard. They get only narrow watches, so their feeds are narrow.
+	Narrow   []string
+	TLS      *tls.Config
+	Prefix   string // one that the shard owns
+	Renewals int    // compare-and-swaps a second on keys that nobody contends for
+	Mix      Mix
+	Seed     uint64
+	Stripes  int // the shard's, if it has several
 	// KeepHistory leaves compaction to the store, so that other clients' watches may lag as far as it allows.
 	KeepHistory bool
 }
@@ -47,13 +51,15 @@ type Run struct {
 	first   int64              // the first revision that the run can have written
 	any     *clientv3.Client   // balances over the routers
 	pinned  []*clientv3.Client // one for each router
-	reached []atomic.Int64     // by the whole watch on each router
+	narrow  []*clientv3.Client
+	reached []atomic.Int64 // by the whole watch on each router
 
 	stopping, ended context.Context // no new requests; no requests at all
 	stop, end       context.CancelFunc
 	actors, watches sync.WaitGroup
 	spawned         uint64
 
+	facts     sync.Map // by ID
 	lastID    atomic.Int64
 	lastWrite atomic.Int64 // when the latest write that has been acknowledged was sent
 
@@ -90,7 +96,7 @@ func (r *Run) connect() (err error) {
 		// gRPC's own delay between dials grows to two minutes, which would hide a router that is back.
 		redial := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: timeout}
 		client, failure := clientv3.New(clientv3.Config{
-			Endpoints: endpoints, Logger: zap.NewNop(),
+			Endpoints: endpoints, TLS: r.TLS, Logger: zap.NewNop(),
 			DialOptions: []grpc.DialOption{grpc.WithConnectParams(redial), grpc.WithStatsHandler(sendNotifier{})},
 		})
 		if err = errors.Join(err, failure); failure == nil {
@@ -101,6 +107,10 @@ func (r *Run) connect() (err error) {
 	r.any = dial(r.Endpoints...)
 	for _, endpoint := range r.Endpoints {
 		r.pinned = append(r.pinned, dial(endpoint))
+	}
+	r.narrow = slices.Clone(r.pinned)
+	for _, endpoint := range r.Narrow {
+		r.narrow = append(r.narrow, dial(endpoint))
 	}
 	return err
 }
