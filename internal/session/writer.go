@@ -301,7 +301,7 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	}
 	w.credit.answered(p.roundTrip)
 	if a.Reply.Work > 0 && !code.DidNotRun() {
-		w.queue.Charge(admission.Ticket{Level: write.Ticket.Level, Flow: write.Ticket.Flow, Cost: int(a.Reply.Work)})
+		w.queue.Charge(admission.Ticket{Level: write.Ticket.Level, Flow: write.Ticket.Flow, Cost: a.Reply.Work})
 	}
 	if write == w.opening && code == shardapi.OK {
 		w.session = p.session
