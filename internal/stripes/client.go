@@ -242,7 +242,12 @@ func (c *Client) readAll(ctx context.Context, q shardclient.Read) (replies []sha
 
 // present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
 func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
-	_, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	if !q.Linearizable && c.order.View().LeaderlessFor > 0 { // the stripes that are behind may have nobody to ask
+		for _, reply := range replies {
+			outcome.Revision = min(outcome.Revision, reply.Revision)
+		}
+	}
 	return outcome
 }
 

@@ -48,6 +48,7 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 			reply.Revision = op.Revision
 			return reply
 		}
+		sleep(ctx, retryPause) // if ctx has ended, the next read says so
 	}
 }
 
