@@ -87,13 +87,26 @@ func (kv *KeyValue) AppendPlain(b []byte, field byte, dictionaries packing.Set) 
 	return AppendInt(b, 6, kv.Lease), err
 }
 
-// UnpackedKeyValuesSize returns the size of a RangeResponse's kvs once unpacked, and whether any is packed.
-func UnpackedKeyValuesSize(kvs []byte) (size int, packed bool) {
+// A Stretch is some of a RangeResponse's kvs.
+type Stretch struct {
+	KVs       []byte
+	PlainSize int
+}
+
+// CutKeyValues cuts a RangeResponse's kvs into at most so many stretches of about equal size. It returns none unless a value is packed.
+func CutKeyValues(kvs []byte, most int) (stretches []Stretch) {
 	var kv KeyValue
+	packed, each, rest, size := false, len(kvs)/most+1, kvs, 0
 	for f := (fields{rest: kvs}); f.next() && kv.Parse(f.data) == nil; {
 		size, packed = size+kv.PlainFieldSize(), packed || kv.Packed
+		if length := len(rest) - len(f.rest); length >= each {
+			stretches, rest, size = append(stretches, Stretch{rest[:length], size}), f.rest, 0
+		}
 	}
-	return size, packed
+	if !packed {
+		return nil
+	}
+	return append(stretches, Stretch{rest, size})
 }
 
 // UnpackKeyValues appends a RangeResponse's kvs, with every value plain.

@@ -60,11 +60,20 @@ func TestUnpackedRepliesAreAsIfNeverPacked(t *testing.T) {
 			lastPlain, lastMixed = nil, nil
 		}
 	}
-	size, packed := UnpackedKeyValuesSize(mixedKVs)
-	if got, err := UnpackKeyValues(nil, mixedKVs, set); err != nil || !packed || size != len(got) || !bytes.Equal(got, plainKVs) {
-		t.Errorf("key-values: %d bytes, foretold as %d, for %d: %v", len(got), size, len(plainKVs), err)
+	for most := 1; most < 50; most++ {
+		var got []byte
+		stretches := CutKeyValues(mixedKVs, most)
+		for _, s := range stretches {
+			plain, err := UnpackKeyValues(nil, s.KVs, set)
+			if got = append(got, plain...); err != nil || len(plain) != s.PlainSize {
+				t.Errorf("a stretch has %d bytes, foretold as %d: %v", len(plain), s.PlainSize, err)
+			}
+		}
+		if len(stretches) > most || !bytes.Equal(got, plainKVs) {
+			t.Errorf("%d stretches of at most %d have %d bytes, for %d", len(stretches), most, len(got), len(plainKVs))
+		}
 	}
-	size, packed = UnpackedEventsSize(mixedEvents)
+	size, packed := UnpackedEventsSize(mixedEvents)
 	if got, err := UnpackEvents(nil, mixedEvents, set); err != nil || !packed || size < len(got) || !bytes.Equal(got, plainEvents) {
 		t.Errorf("events: %d bytes, foretold as %d, for %d: %v", len(got), size, len(plainEvents), err)
 	}

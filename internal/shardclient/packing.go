@@ -2,9 +2,12 @@ package shardclient
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyspace/internal/codec"
 	"keyspace/internal/etcdwire"
@@ -117,6 +120,31 @@ func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
 	return held
 }
 
+// A client that lists page by page waits for each to be unpacked, so a large one is shared among a few cores.
+const leastStretchBytes, mostStretches = 24 << 10, 4
+
+// unpackPage returns the stretches unpacked, and then tail.
+func unpackPage(stretches []etcdwire.Stretch, tail []byte, set packing.Set) ([]byte, *link.Buffer, error) {
+	size := 0
+	for _, s := range stretches {
+		size += s.PlainSize
+	}
+	body, buffer := link.Room(size + len(tail))
+	var others errgroup.Group
+	start := stretches[0].PlainSize
+	for _, s := range stretches[1:] {
+		room := body[start : start : start+s.PlainSize]
+		others.Go(func() error {
+			_, err := etcdwire.UnpackKeyValues(room, s.KVs, set)
+			return err
+		})
+		start += s.PlainSize
+	}
+	_, err := etcdwire.UnpackKeyValues(body[:0:stretches[0].PlainSize], stretches[0].KVs, set)
+	err = errors.Join(err, others.Wait())
+	return append(body[:size], tail...), buffer, err
+}
+
 // unpack returns a copy of a reply with its values plain, or false if there is nothing to unpack.
 func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool) {
 	if len(set) == 0 || reply.Code != shardapi.OK {
@@ -136,14 +164,11 @@ func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool
 		r.Body, err = etcdwire.UnpackEvents(append(r.Body, head...), changes.Events, set)
 	case op.AnswersWithPage():
 		page, _ := shardapi.ParsePage(reply.Body)
-		size, packed := etcdwire.UnpackedKeyValuesSize(page.KVs)
-		if !packed {
+		stretches := etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastStretchBytes, mostStretches))
+		if stretches == nil {
 			return result{}, false
 		}
-		tail := reply.Body[len(page.KVs):]
-		r.Body, r.buffer = link.Room(size + len(tail))
-		r.Body, err = etcdwire.UnpackKeyValues(r.Body, page.KVs, set)
-		r.Body = append(r.Body, tail...)
+		r.Body, r.buffer, err = unpackPage(stretches, reply.Body[len(page.KVs):], set)
 	default:
 		return result{}, false
 	}
