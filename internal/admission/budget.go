@@ -91,10 +91,13 @@ func (b *Budget) Tight(usedBytes int64) bool {
 	return b.bytes-float64(usedBytes) <= b.reserve+followWithin*b.bytes
 }
 
+// LeaseParts divides a budget into the part that TTL leases with no key may take.
+const LeaseParts = 4
+
 // AllowLease says whether a TTL lease may be granted, given the bytes of the leases that have no key.
 // Those belong to no tenant, so they have a part of the budget of their own, and only half of it if the asker is busy.
 func (b *Budget) AllowLease(usedBytes, emptyBytes int64, busy bool) (retryAfter time.Duration, ok bool) {
-	free, most := b.bytes-float64(usedBytes), b.bytes/4
+	free, most := b.bytes-float64(usedBytes), b.bytes/LeaseParts
 	if free <= b.reserve {
 		most = b.reserve / 2
 	}

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,7 @@ type sizedBudget struct {
 // budget returns the Budget for the replica's present share. After a change it judges tenants afresh, as a new leader does.
 func (c *core) budget() *admission.Budget {
 	b := c.account.budget.Load()
-	if bytes := c.Share().BudgetBytes; b == nil || b.bytes != bytes {
+	if bytes := cmp.Or(c.Share().LeaseBudgetBytes, c.Share().BudgetBytes); b == nil || b.bytes != bytes {
 		b = &sizedBudget{admission.NewBudget(bytes, c.self.Shard.Class.Policy().Floods), bytes}
 		c.account.budget.Store(b)
 	}

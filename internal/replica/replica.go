@@ -38,6 +38,8 @@ const (
 type Share struct {
 	BudgetBytes  int64 // current keys and values
 	HistoryBytes int64 // superseded versions
+	// LeaseBudgetBytes is, for an ordering group, the budget of which TTL leases may take their part. Each stripe holds them all.
+	LeaseBudgetBytes int64
 }
 
 // Options describe a replica's process.

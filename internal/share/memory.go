@@ -9,6 +9,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"keyspace/internal/admission"
 	"keyspace/internal/replica"
 	"keyspace/internal/topology"
 )
@@ -75,7 +76,11 @@ func MachineMemory() (int64, error) {
 // is not in the cluster file is taken to be like this one.
 func Of(c *topology.Cluster, shard *topology.Shard, here Size) replica.Share {
 	if len(shard.Stripes) > 0 {
-		return replica.Share{BudgetBytes: orderBudget, HistoryBytes: leastHistory}
+		leases := int64(orderBudget * admission.LeaseParts)
+		for _, stripe := range shard.Stripes {
+			leases = min(leases, Of(c, stripe, here).BudgetBytes)
+		}
+		return replica.Share{BudgetBytes: orderBudget, HistoryBytes: leastHistory, LeaseBudgetBytes: leases}
 	}
 	w := weightOf(shard.Replicas[0].Process())
 	budget := float64(shard.BudgetBytes)
