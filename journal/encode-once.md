@@ -83,3 +83,35 @@ So the events routers take about half as much CPU again as they did, and the sto
 
 Only a request's first put is packed, which for Kubernetes is its only one. Values of older builds stay plain until they are next written.
 Loads were left plain at first. But a split of a packed shard could then need ten times the memory that `status` showed, so they are packed too.
+
+## Against 640632b
+
+Three alternating runs on a quiet 32-core machine, with [gathered commits](fewer-commits.md) and the other changes of the same days. The rig ran `events-and-leases` at 150,000 events/s for 12 s, with seeds 1 to 3.
+The other rows are one shard of the drill's objects and one client.
+
+| | 640632b | Now | Target |
+|---|--:|--:|---|
+| Store cores on the rig | 6.7 to 6.9 | 4.7 to 5.3 | Half: missed |
+| of which events | 4.6 to 4.7 | 3.0 to 3.5 | |
+| Events routers' cores | 2.9 to 3.0 | 3.9 to 4.3 | |
+| Lease p99 on the rig, ms | 6.7 to 11.5 | 6.6 to 8.0 | |
+| Lease replicas' cores, with no flood | 2.54 to 2.56 | 1.40 to 1.54 | Half: missed |
+| Their p99, ms | 2.5 to 3.5 | 3.0 to 3.3 | No worse: missed in the median |
+| A replica's resident bytes for each of 600,000 events | 1,254 to 1,257 | 750 to 754 | Half |
+| For each of 100,000 pods | 9,749 to 9,766 | 3,865 to 3,947 | Half: met |
+| A lone get of an event, µs | 563 to 707 | 514 to 569 | |
+| A lone put | 1,122 to 1,432 | 1,198 to 1,366 | |
+| A failed swap of a pod | 1,464 to 1,660 | 1,344 to 1,549 | |
+| A keep-alive | 1,130 to 1,496 | 1,150 to 1,248 | |
+| 32 callers' 300 puts each, ms | 658 to 813 | 731 to 803 | |
+| The events listed in pages of 500, ms | 2,532 to 3,041 | 3,117 to 3,422 | |
+| The pods likewise | 1,866 to 2,014 | 2,034 to 2,140 | |
+| A follower's restart, with the events, ms | 1,700 to 1,975 | 1,614 to 1,704 | |
+| Its rebuild | 1,689 to 1,992 | 1,524 to 1,674 | |
+| The p99 of the flood's first second, ms | 57 to 71 | 106 to 121 | |
+
+Resident sizes include buffers and room for garbage, which by subtraction are 320 to 380 bytes for each of so few events. The budget counts 431 bytes for an event on the rig, against 879.
+
+The links carry what they did, about 305 bytes for an event: blocks with a Huffman stage had packed as well. So one leader's roofline at 1 Gbit/s, which is two copies, stays at 195,000 events/s.
+
+Lists of events were a sixth slower, since the client waited for each page to be unpacked. A large page is now shared among four cores.
