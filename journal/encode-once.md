@@ -115,3 +115,7 @@ Resident sizes include buffers and room for garbage, which by subtraction are 32
 The links carry what they did, about 305 bytes for an event: blocks with a Huffman stage had packed as well. So one leader's roofline at 1 Gbit/s, which is two copies, stays at 195,000 events/s.
 
 Lists of events were a sixth slower, since the client waited for each page to be unpacked. A large page is now shared among four cores.
+
+**The flood's first second is still slow**, and the quick lesson did not cure it. On the half-size rig, on busy cores, its p99 was 94 and 200 ms with links of 500 and 5,000 Mbit/s, and 81 ms on the fast links with
+learning patched out (one run each). So it is neither the bytes nor the learning alone. The credit's first rounds and the disk's first pace were not ruled out.
+That build also stored only 57,000 to 66,000 of 75,000 events/s on the slow links: a flood that is never packed, such as one of Txns with many puts, has lost the links' Huffman stage.
