@@ -78,12 +78,12 @@ func TestPlanWritesThroughALink(t *testing.T) {
 	}
 }
 
-func TestPartitionedShardsNameMeansAllItsPartitions(t *testing.T) {
-	cluster, err := topology.Parse([]byte("shards: [{name: events, partitions: 4}]"))
+func TestStripedShardsNameMeansAllItsGroups(t *testing.T) {
+	cluster, err := topology.Parse([]byte("shards: [{name: events, stripes: 4}]"))
 	if err != nil {
 		t.Fatal(err)
 	}
-	for name, want := range map[string]int{"events": 4, "events-p3": 1, "default": 1, "event": 0} {
+	for name, want := range map[string]int{"events": 5, "events-s3": 1, "default": 1, "event": 0} {
 		if shards, err := namedShards(cluster, []string{name}); len(shards) != want || (err != nil) != (want == 0) {
 			t.Errorf("%s: got %d shards (%v), want %d", name, len(shards), err, want)
 		}

@@ -46,7 +46,7 @@ func capCommand() *cobra.Command {
 			if events == client.Cluster.Default() {
 				return errors.New("no shard is set apart for Events: name one with --shard, or add --all-shards")
 			}
-			limit.Shard = events.Resource
+			limit.Shard = events.Name
 		}
 		if err := throttle.SetCap(cmd.Context(), client, limit); err != nil {
 			return err

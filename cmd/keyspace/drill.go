@@ -23,12 +23,12 @@ import (
 
 func drillCommand() *cobra.Command {
 	var (
-		options                            drill.Options
-		files                              reportFiles
-		name, cluster                      string
-		scale                              float64
-		endpoints, perResource, partitions []string
-		probes                             []string
+		options                drill.Options
+		files                  reportFiles
+		name, cluster          string
+		scale                  float64
+		endpoints, perResource []string
+		probes                 []string
 	)
 	cmd := &cobra.Command{
 		Use:   "drill",
@@ -49,7 +49,6 @@ It exits with 0 only if every promise was kept.`,
 	flags.StringSliceVar(&endpoints, "endpoints", nil, "drill the store at these addresses")
 	flags.StringArrayVar(&perResource, "shard-endpoints", nil, "where one resource is, as leases|events|pods|nodes=ADDRESS,...; may be repeated")
 	flags.StringVar(&cluster, "cluster", "", "drill the running cluster that this cluster file describes")
-	flags.StringSliceVar(&partitions, "partition", nil, "with --cluster, share the events equally among these partitions' own ports, such as events-p3,events-p4")
 	flags.IntSliceVar(&options.StorePIDs, "store-pids", nil, "with --endpoints, the store's processes, to record their CPU and memory")
 	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
 	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
@@ -78,12 +77,9 @@ It exits with 0 only if every promise was kept.`,
 			return err
 		}
 		if cluster != "" {
-			err = drill.AimAtFile(options.Plan, cluster, partitions...)
-		} else if len(partitions) > 0 {
-			err = errors.New("--partition needs --cluster")
-		}
-		if err != nil {
-			return err
+			if err := drill.AimAtFile(options.Plan, cluster); err != nil {
+				return err
+			}
 		}
 		if options.Executable, err = os.Executable(); err != nil {
 			return err
@@ -129,7 +125,6 @@ func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 
 // storeFlags adds the flags that each set one field of a plan, for a store that the drill did not start.
 func storeFlags(flags *pflag.FlagSet, p *plan.Plan) {
-	flags.BoolVar(&p.Partitioned, "partitioned", p.Partitioned, "watch events namespace by namespace, as a store that partitions them needs")
 	flags.BoolVar(&p.Keep, "keep", p.Keep, "leave the drill's keys in the store")
 	flags.StringVar(&p.TLS.CA, "cacert", "", "trust the store by this CA file")
 	flags.StringVar(&p.TLS.Cert, "cert", "", "client certificate file")

@@ -60,12 +60,11 @@ func planBudgets(cmd *cobra.Command, c *topology.Cluster, strict bool) error {
 	w := tabwriter.NewWriter(cmd.OutOrStdout(), 0, 0, 2, ' ', 0)
 	fmt.Fprintln(w, "\nSHARD\tBUDGET\tFROM")
 	for _, shard := range c.Served() {
-		if from := "its share of the machines"; shard.Partition == 0 {
-			if shard.BudgetBytes > 0 {
-				from = "the file"
-			}
-			fmt.Fprintf(w, "%s\t%s\t%s\n", shard.Name, humanize.IBytes(uint64(sizes.Budget(c, shard))), from)
+		from := "its share of the machines"
+		if shard.BudgetBytes > 0 {
+			from = "the file"
 		}
+		fmt.Fprintf(w, "%s\t%s\t%s\n", shard.Name, humanize.IBytes(uint64(sizes.Budget(c, shard))), from)
 	}
 	if slices.ContainsFunc(c.Machines, func(m *topology.Machine) bool { return m.MemoryBytes == 0 }) {
 		fmt.Fprintf(w, "A machine without `memory` is taken to have %s, like this one.\n", humanize.IBytes(uint64(sizes[""].MemoryBytes)))

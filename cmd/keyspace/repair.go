@@ -54,9 +54,6 @@ func recoverCommand() *cobra.Command {
 		if len(shards[0].Stripes) > 0 {
 			return operate.RecoverStriped(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
 		}
-		if len(shards) > 1 {
-			return fmt.Errorf("%s is partitioned: name one partition, such as %s", *name, shards[0].Name)
-		}
 		return operate.Recover(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
 	})
 }
@@ -73,7 +70,7 @@ func checkCommand() *cobra.Command {
 }
 
 // namedShards returns the shards with those names, or all of them for none.
-// A partitioned shard's name means all its partitions.
+// A striped shard's name means all its groups.
 func namedShards(cluster *topology.Cluster, names []string) (shards []*topology.Shard, err error) {
 	if len(names) == 0 {
 		return cluster.Shards, nil
@@ -81,7 +78,7 @@ func namedShards(cluster *topology.Cluster, names []string) (shards []*topology.
 	for _, name := range names {
 		before := len(shards)
 		for _, shard := range cluster.Shards {
-			if shard.Name == name || shard.Resource == name {
+			if shard.Name == name || shard.Served().Name == name {
 				shards = append(shards, shard)
 			}
 		}

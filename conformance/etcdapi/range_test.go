@@ -23,20 +23,20 @@ import (
 	"keyspace/conformance/harness"
 )
 
-const partitioned = `
+const mixedShards = `
 shards:
-  - {name: events, partitions: 3, replicas: 1}
-  - {name: pods, partitions: 2, partition_by: key, replicas: 1}
+  - {name: events, stripes: 3, replicas: 1}
+  - {name: pods, stripes: 2, replicas: 1}
   - {name: nodes, replicas: 1}
   - {name: default, replicas: 1}
 `
 
 var largeReplies = grpc.MaxCallRecvMsgSize(1 << 30)
 
-// TestMergedRanges compares random ranges over shards and partitions with a sorted slice.
+// TestMergedRanges compares random ranges over shards and stripes with a sorted slice.
 func TestMergedRanges(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: partitioned})
+	cluster := harness.Start(t, harness.Options{Config: mixedShards})
 	unified, random := cluster.Client(""), rand.New(rand.NewPCG(1, 2))
 	bounds := []string{"\x00", "/registry/events", "/registry/events/", "/registry/events0", "/registry/events/ns1/", "/registry/events/ns10", "/registry/pods/", "/registry/pods0"}
 	var keys []string
@@ -90,14 +90,7 @@ func TestMergedRanges(t *testing.T) {
 		}
 	}
 
-	t.Run("a partitioned resource has no one revision to start a watch from", func(t *testing.T) {
-		for _, key := range []string{"/registry/events", "/registry/events/"} {
-			_, err := unified.Get(within(t), key)
-			expectStatus(t, err, codes.InvalidArgument, "no one revision")
-		}
-	})
-
-	t.Run("a namespace of a partitioned resource is one shard", func(t *testing.T) {
+	t.Run("a striped resource is one shard", func(t *testing.T) {
 		const prefix = "/registry/events/ns1/"
 		before := get(t, unified, prefix, clientv3.WithPrefix())
 		deleted, err := unified.Delete(within(t), prefix, clientv3.WithPrefix())
@@ -107,8 +100,8 @@ func TestMergedRanges(t *testing.T) {
 		if n := before.Count; n == 0 || deleted.Deleted != n || int64(len(changes.Events)) != n || past.Count != n {
 			t.Errorf("of %d keys, %d were deleted, %d watched and %d in the past", n, deleted.Deleted, len(changes.Events), past.Count)
 		}
-		_, err = unified.Delete(within(t), "/registry/events/", clientv3.WithPrefix())
-		expectStatus(t, err, codes.InvalidArgument, "events-p0", "events-p2")
+		_, err = unified.Delete(within(t), "/registry/events/", clientv3.WithRange("/registry/pods0"))
+		expectStatus(t, err, codes.InvalidArgument, "events", "pods")
 	})
 }
 

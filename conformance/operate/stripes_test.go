@@ -23,13 +23,14 @@ func list(t *testing.T, client *clientv3.Client, prefix string) *clientv3.GetRes
 	return got
 }
 
+func eventLayout(setting string) string {
+	return fmt.Sprintf("shards: [{name: events, replicas: 1, %s}, {name: default, replicas: 1}]", setting)
+}
+
 // Each cluster is restored from a backup of the one before.
 func TestRestoreDealsKeysToAnyNumberOfStripes(t *testing.T) {
 	t.Parallel()
-	config := func(layout string) string {
-		return fmt.Sprintf("shards: [{name: events, replicas: 1, %s}, {name: default, replicas: 1}]", layout)
-	}
-	c := harness.Start(t, harness.Options{Config: config("partitions: 2")})
+	c := harness.Start(t, harness.Options{Config: eventLayout("stripes: 2")})
 	lease, err := c.Client("").Grant(patient(t), 3600)
 	check(t, err)
 	for i, client := 0, c.Client(""); i < 60; i++ {
@@ -42,7 +43,7 @@ func TestRestoreDealsKeysToAnyNumberOfStripes(t *testing.T) {
 		run(t, c, "backup", dir, "--dir", c.Dir)
 		run(t, c, "verify", dir)
 		c.Stop()
-		c = harness.Start(t, harness.Options{Config: config(layout), Args: []string{"--restore", dir}})
+		c = harness.Start(t, harness.Options{Config: eventLayout(layout), Args: []string{"--restore", dir}})
 		got := list(t, c.Client("events"), eventPrefix)
 		if fmt.Sprint(got.Kvs) != fmt.Sprint(want.Kvs) || got.Header.Revision < want.Header.Revision+1_000_000_000 {
 			t.Fatalf("with %s, got at revision %d\n%v\nwant\n%v", layout, got.Header.Revision, got.Kvs, want.Kvs)

@@ -83,11 +83,12 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 		if err := checkProtection(dir, cluster); err != nil {
 			return err
 		}
+		merged := manifest.mergePartitions(cluster)
 		if err := manifest.fits(cluster); err != nil {
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}
 		began, group := time.Now(), cluster.Replica(id).Shard
-		parts, merged := manifest.parts(group.Served()), manifest.merged(cluster)
+		parts := manifest.parts(group.Served())
 		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 		}
@@ -106,7 +107,7 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), began.Unix(), 0)))
 		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
 		if err == nil && len(parts) > 1 {
-			_, _ = fmt.Fprintf(progress, "restored %s from the %d files of %s, in %s\n", id, len(parts), group.Resource, time.Since(began).Round(time.Millisecond))
+			_, _ = fmt.Fprintf(progress, "restored %s from the %d files of %s, in %s\n", id, len(parts), group.Served().Name, time.Since(began).Round(time.Millisecond))
 		} else if err == nil {
 			shard.report(progress, "restored "+id+" from", began)
 		}

@@ -39,23 +39,10 @@ func (m Manifest) parts(shard *topology.Shard) (parts []Shard) {
 			parts, divided = append(parts, saved), divided || isPart
 		}
 	}
-	if !divided || shard.Partitions > 1 {
+	if !divided {
 		return nil
 	}
 	return parts
-}
-
-// merged returns, by the name of each saved partition that the cluster no longer has, the shard that takes its keys.
-func (m Manifest) merged(cluster *topology.Cluster) map[string]string {
-	names := map[string]string{}
-	for _, shard := range cluster.Served() {
-		for _, part := range m.parts(shard) {
-			if !part.isStripe() && part.Name != shard.Name {
-				names[part.Name] = shard.Name
-			}
-		}
-	}
-	return names
 }
 
 func (s Shard) isOrder() bool  { return strings.HasPrefix(s.Owns, orderOwns) }
@@ -83,7 +70,10 @@ func rebuild(dir string, parts []Shard, merged map[string]string, group *topolog
 			if part.isStripe() {
 				return result.AddKeys(source, ordered, wanted)
 			}
-			if result.AddLeases(source, merged); part.isOrder() || len(group.Stripes) > 0 {
+			if err := result.AddLeases(source, merged); err != nil {
+				return err
+			}
+			if part.isOrder() || len(group.Stripes) > 0 {
 				ordered = part.Revision
 				return nil
 			}
@@ -99,11 +89,14 @@ func rebuild(dir string, parts []Shard, merged map[string]string, group *topolog
 	return err
 }
 
-// checkParts refuses a manifest from which some stripe has been taken out.
+// checkParts refuses a manifest from which some stripe or partition has been taken out.
 func checkParts(parts []Shard) error {
 	var stripes int
 	if _, err := fmt.Sscanf(parts[0].Owns, orderOwns+"%d", &stripes); err == nil && len(parts) != 1+stripes || parts[0].isStripe() {
 		return fmt.Errorf("the backup does not have all the stripes of %s", parts[0].Name)
+	}
+	if of := parts[0].partitions(); of > 0 && len(parts) != of {
+		return fmt.Errorf("the backup has %d of the %d partitions that %s is one of", len(parts), of, parts[0].Name)
 	}
 	return nil
 }

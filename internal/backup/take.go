@@ -170,17 +170,17 @@ func owns(shard *topology.Shard) string {
 		return fmt.Sprintf("%s%d of %d of %s", stripeOwns, shard.Stripe, len(shard.Whole.Stripes), keys)
 	case len(shard.Stripes) > 0:
 		return fmt.Sprintf("%s%d stripes of %s", orderOwns, len(shard.Stripes), keys)
-	case shard.Partitions > 1:
-		return fmt.Sprintf("part %d of %d, by %s, of %s", shard.Partition+1, shard.Partitions, shard.PartitionBy, keys)
 	default:
 		return keys
 	}
 }
 
+const splitFrom = " from "
+
 func ownedKeys(shard *topology.Shard) string {
 	prefixes := fmt.Sprintf("%q", slices.Sorted(slices.Values(shard.Prefixes)))
 	if from := shard.From; from != nil && len(from.Prefixes) > 0 {
-		return prefixes + " from " + from.Name // which, unlike the default shard, lends it leases only if the file says so
+		return prefixes + splitFrom + from.Name // which, unlike the default shard, lends it leases only if the file says so
 	}
 	return prefixes
 }

@@ -93,10 +93,8 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	run, err := conduct(ctx, o, s)
 	if !o.Plan.Keep {
 		fmt.Fprintf(o.Progress, "Deleting the drill's keys, all of which have %s in their names.\n", o.Plan.Run)
-		for _, p := range o.Plan.ByPartition() {
-			if err := purge(context.WithoutCancel(ctx), p); err != nil {
-				fmt.Fprintf(o.Progress, "Some of them are left: %q\n", err)
-			}
+		if err := purge(context.WithoutCancel(ctx), o.Plan); err != nil {
+			fmt.Fprintf(o.Progress, "Some of them are left: %q\n", err)
 		}
 	}
 	if err != nil {

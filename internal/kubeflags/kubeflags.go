@@ -11,12 +11,10 @@ import (
 	"keyspace/internal/topology"
 )
 
-const events = "events/"
-
 // overridable names, as "group/resource", the built-in resources that are worth a shard, by their keys under the etcd prefix.
 // Any other, and every custom resource, reaches its shard through the unified port.
 var overridable = map[string]string{
-	events:                "/events",
+	"events/":             "/events",
 	"leases/":             "coordination.k8s.io/leases",
 	"pods/":               "/pods",
 	"minions/":            "/nodes",
@@ -55,21 +53,18 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 	var overrides []string
 	for _, s := range c.Served() {
 		for _, prefix := range s.Prefixes {
-			if err := checkWhole(c, s, prefix); err != nil {
+			if err := CheckPrefix(c, s.Name, prefix); err != nil {
 				return nil, nil, err
 			}
 			keys, ofKubernetes := strings.CutPrefix(prefix, c.EtcdPrefix)
 			switch resource := overridable[keys]; {
 			case !ofKubernetes || s.Split == topology.Copying:
-			case unifiedOnly || resource == "" || s.Partitions > 1 || len(c.Endpoints(s)) == 0:
+			case unifiedOnly || resource == "" || len(c.Endpoints(s)) == 0:
 				rest = nil
 			default:
 				overrides = append(overrides, resource+"#"+urls(s, ";"))
 			}
 		}
-	}
-	if len(c.Split([]byte(c.EtcdPrefix+events), []byte(c.EtcdPrefix+"events0"))[0].Shards) > 1 {
-		notes = append(notes, "Events are partitioned: watches and paged lists of them work only within one namespace.")
 	}
 	flags = []string{"--etcd-servers=" + urls(rest, ",")}
 	if len(overrides) > 0 {
@@ -84,24 +79,12 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil
 }
 
-const whyWhole = "kube-apiserver needs each resource in one shard, except for Events partitioned by namespace"
-
-// checkWhole refuses a layout that spreads a resource over shards, since
-// kube-apiserver lists and watches each resource at one revision. Events have no
-// watch cache, so they can be partitioned by namespace.
-func checkWhole(c *topology.Cluster, s *topology.Shard, prefix string) error {
-	if s.Partitions > 1 && strings.HasPrefix(prefix, c.EtcdPrefix) && (prefix != c.EtcdPrefix+events || s.PartitionBy != topology.ByNamespace) {
-		return fmt.Errorf("%s is partitioned by %s: %s", prefix, s.PartitionBy, whyWhole)
-	}
-	return CheckPrefix(c, s.Name, prefix)
-}
-
 // CheckPrefix refuses to give a shard only a part of a built-in resource.
 func CheckPrefix(c *topology.Cluster, shard, prefix string) error {
 	prefix = strings.TrimSuffix(prefix, "/") + "/"
 	for resource := range overridable {
 		if whole := c.EtcdPrefix + resource; prefix != whole && strings.HasPrefix(prefix, whole) {
-			return fmt.Errorf("shard %s holds only a part of %s: %s", shard, whole, whyWhole)
+			return fmt.Errorf("shard %s holds only a part of %s: kube-apiserver needs each resource in one shard", shard, whole)
 		}
 	}
 	return nil

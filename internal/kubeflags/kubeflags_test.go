@@ -14,7 +14,7 @@ func TestFor(t *testing.T) {
 		name, shards string
 		unifiedOnly  bool
 		want         string // with each port's name in place of its URLs
-		note, err    string
+		err          string
 		prefix       string
 	}{
 		{
@@ -29,10 +29,8 @@ func TestFor(t *testing.T) {
 			name: "a custom resource", shards: "[pods, {name: sales, prefixes: [/registry/example.com/sales/]}]",
 			want: "--etcd-servers=unified --etcd-servers-overrides=/pods#pods",
 		},
-		{name: "a shard for other clients", shards: "[{name: locks, prefixes: [/locks/], partitions: 2}]", want: "--etcd-servers=default"},
-		{name: "events by namespace", shards: "[{name: events, partitions: 2}]", want: "--etcd-servers=unified", note: "one namespace"},
-		{name: "events by key", shards: "[{name: events, partitions: 2, partition_by: key}]", err: "partitioned by key"},
-		{name: "partitioned pods", shards: "[{name: pods, partitions: 2}]", err: "/registry/pods/ is partitioned"},
+		{name: "a shard for other clients", shards: "[{name: locks, prefixes: [/locks/]}]", want: "--etcd-servers=default"},
+		{name: "striped resources", shards: "[{name: events, stripes: 2}, {name: pods, stripes: 2}]", want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/pods#pods"},
 		{name: "part of a resource", shards: "[{name: live, prefixes: [/registry/leases/kube-node-lease/]}]", err: "only a part of /registry/leases/"},
 	} {
 		t.Run(c.name, func(t *testing.T) {
@@ -51,14 +49,14 @@ func TestFor(t *testing.T) {
 				}
 			}
 			name(nil, "unified")
-			for _, s := range cluster.Shards {
+			for _, s := range cluster.Served() {
 				name(s, s.Name)
 			}
 			if want := c.want + " --etcd-prefix=" + cmp.Or(c.prefix, "/registry"); err == nil && got != want {
 				t.Errorf("got  %s\nwant %s", got, want)
 			}
-			if (len(notes) > 0) != (c.note != "") || !strings.Contains(strings.Join(notes, " "), c.note) {
-				t.Errorf("got notes %q, want %q", notes, c.note)
+			if len(notes) > 0 {
+				t.Errorf("got notes %q", notes)
 			}
 		})
 	}

@@ -146,8 +146,6 @@ func (s *etcdSide) bounds() (bounds [][]byte) {
 	return bounds
 }
 
-func (s *etcdSide) holders(keys shardapi.KeyRange) []part { return []part{s.owner(keys.Start)} }
-
 func (e *etcd) String() string { return "etcd " + strings.Join(e.Endpoints(), ",") }
 
 func (e *etcd) named(err error) error {

@@ -35,7 +35,6 @@ func newMemory(keys ...string) *memory {
 
 func (m *memory) owner([]byte) part                       { return m }
 func (m *memory) bounds() [][]byte                        { return nil }
-func (m *memory) holders(shardapi.KeyRange) []part        { return []part{m} }
 func (m *memory) Revision(context.Context) (int64, error) { return m.now, nil }
 func (m *memory) String() string                          { return "memory" }
 

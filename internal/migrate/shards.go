@@ -52,13 +52,6 @@ func (s *shardSide) bounds() (bounds [][]byte) {
 	return bounds
 }
 
-func (s *shardSide) holders(keys shardapi.KeyRange) (parts []part) {
-	for _, each := range s.cluster.Split(keys.Start, livecopy.RangeEnd(keys))[0].Shards {
-		parts = append(parts, s.of[each])
-	}
-	return parts
-}
-
 // ask makes one of etcd's reads.
 func (s *shard) ask(ctx context.Context, op shardapi.Op, request, response proto.Message) error {
 	body, err := proto.Marshal(request)

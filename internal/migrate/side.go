@@ -28,10 +28,8 @@ type part interface {
 // A side is a set of parts that share out the keys.
 type side interface {
 	owner(key []byte) part
-	// bounds returns the keys at which holders changes.
+	// bounds returns the keys at which the owner changes.
 	bounds() [][]byte
-	// holders returns the parts that share a range which no bound cuts.
-	holders(keys shardapi.KeyRange) []part
 }
 
 // exportMark is the key that marks an etcd as the target of an unfinished export.

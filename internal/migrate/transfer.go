@@ -52,11 +52,7 @@ func newTransfer(cluster *topology.Cluster, from, to side, same func(a, b *keyVa
 		return from.owner(key), to.owner(key)
 	}
 	for _, keys := range t.stretches() {
-		for _, source := range from.holders(keys) {
-			for _, target := range to.holders(keys) {
-				t.Routes = append(t.Routes, livecopy.Route{From: source, To: target, Keys: keys})
-			}
-		}
+		t.Routes = append(t.Routes, livecopy.Route{From: from.owner(keys.Start), To: to.owner(keys.Start), Keys: keys})
 	}
 	return t
 }
@@ -67,12 +63,9 @@ func (t *transfer) verifyFrozen(ctx context.Context) (int64, error) {
 	err := each(ctx, t.stretches(), func(ctx context.Context, keys shardapi.KeyRange) error {
 		var counts [2]int64
 		for i, s := range []side{t.from, t.to} {
-			for _, p := range s.holders(keys) {
-				n, err := p.count(ctx, keys)
-				if err != nil {
-					return err
-				}
-				counts[i] += n
+			n, err := s.owner(keys.Start).count(ctx, keys)
+			if counts[i] = n; err != nil {
+				return err
 			}
 		}
 		if total.Add(counts[0]); counts[0] != counts[1] {

@@ -18,8 +18,6 @@ type Purge struct {
 	// List returns the first keys of a range, in order.
 	List   func(context.Context, shardapi.KeyRange) ([][]byte, error)
 	Delete func(context.Context, shardapi.KeyRange) error
-	// Apart, unless it is nil, reports whether no one delete may span two neighbouring keys.
-	Apart func(a, b []byte) bool
 }
 
 // Run goes through a bounded range once, so a key that is written meanwhile may stay.
@@ -29,19 +27,14 @@ func (p Purge) Run(ctx context.Context, rest shardapi.KeyRange) error {
 		if err != nil || len(keys) == 0 {
 			return err
 		}
-		first := 0
-		for i, key := range keys {
+		for _, key := range keys {
 			if bytes.Compare(key, rest.Start) < 0 || bytes.Compare(key, rest.End) >= 0 {
 				return fmt.Errorf("a list from %q to %q has the key %q, so no more is deleted", rest.Start, rest.End, key)
 			}
 			rest.Start = append(bytes.Clone(key), 0)
-			if i+1 < len(keys) && (p.Apart == nil || !p.Apart(key, keys[i+1])) {
-				continue
-			}
-			if err := p.Delete(ctx, shardapi.KeyRange{Start: keys[first], End: rest.Start}); err != nil {
-				return err
-			}
-			first = i + 1
+		}
+		if err := p.Delete(ctx, shardapi.KeyRange{Start: keys[0], End: rest.Start}); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -15,10 +15,10 @@ func TestSteps(t *testing.T) {
 		pages, want string // pages and deletes, with spaces between
 		fails       bool
 	}{
-		"one delete for each page and group": {pages: "b1,b2,c1 c2", want: "b1-b2 c1-c1 c2-c2"},
-		"a key past the range":               {pages: "b1 b2,z", want: "b1-b1", fails: true},
-		"a key before the range":             {pages: "a,b1", fails: true},
-		"a key that was deleted already":     {pages: "b1 b1", want: "b1-b1", fails: true},
+		"one delete for each page":       {pages: "b1,b2,c1 c2", want: "b1-c1 c2-c2"},
+		"a key past the range":           {pages: "b1 b2,z", want: "b1-b1", fails: true},
+		"a key before the range":         {pages: "a,b1", fails: true},
+		"a key that was deleted already": {pages: "b1 b1", want: "b1-b1", fails: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			pages, deletes := strings.Fields(c.pages), []string{}
@@ -33,7 +33,6 @@ func TestSteps(t *testing.T) {
 					deletes = append(deletes, fmt.Sprintf("%s-%s", step.Start, bytes.TrimSuffix(step.End, []byte{0})))
 					return nil
 				},
-				Apart: func(a, b []byte) bool { return b[0] == 'c' && a[0] != 'c' },
 			}.Run(t.Context(), shardapi.KeyRange{Start: []byte("b"), End: []byte("d")})
 			if got := strings.Join(deletes, " "); got != c.want || (err != nil) != c.fails {
 				t.Errorf("deleted %q and returned %v", got, err)

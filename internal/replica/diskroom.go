@@ -37,7 +37,7 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 	var r diskReserve
 	for _, shard := range cluster.Shards {
 		for _, other := range shard.Replicas {
-			if shard.Resource == self.Shard.Resource && other.Machine.Host == self.Machine.Host {
+			if shard.Served() == self.Shard.Served() && other.Machine.Host == self.Machine.Host {
 				r.mates++
 			}
 		}

@@ -40,11 +40,9 @@ func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster, s
 	}
 	var before, after int64
 	for _, shard := range s.cluster.Shards {
-		if shard.Partition == 0 { // the other partitions' are about the same
-			before, after = sizes.Budget(s.cluster, shard), sizes.Budget(target, target.Shard(shard.Name))
-			if now, then := humanize.IBytes(uint64(before)), humanize.IBytes(uint64(after)); now != then && shard.Whole == nil {
-				s.say("the budget of %s goes from %s to %s", shard.Name, now, then)
-			}
+		before, after = sizes.Budget(s.cluster, shard), sizes.Budget(target, target.Shard(shard.Name))
+		if now, then := humanize.IBytes(uint64(before)), humanize.IBytes(uint64(after)); now != then && shard.Whole == nil {
+			s.say("the budget of %s goes from %s to %s", shard.Name, now, then)
 		}
 		if after >= before || shard == shedding || len(shard.Stripes) > 0 {
 			continue

@@ -17,8 +17,7 @@ type Status struct {
 // ShardStatus is a router's view of a shard that it serves.
 type ShardStatus struct {
 	Name     string `json:"name"`
-	Healthy  bool   `json:"healthy"`           // it is committing
-	Resting  bool   `json:"resting,omitempty"` // the router has no use for it now, and is not connected
+	Healthy  bool   `json:"healthy"` // it is committing
 	Term     uint64 `json:"term"`
 	Revision int64  `json:"revision"`
 }
@@ -28,7 +27,7 @@ func (r *router) handleAdmin(mux *http.ServeMux) {
 		status := Status{ID: r.self.ID}
 		for _, s := range r.servedShards() {
 			view := r.shards[s].client.View()
-			status.Shards = append(status.Shards, ShardStatus{s.Name, view.Healthy, view.Resting, view.Term, view.Revision})
+			status.Shards = append(status.Shards, ShardStatus{s.Name, view.Healthy, view.Term, view.Revision})
 		}
 		writeJSON(w, http.StatusOK, status)
 	})

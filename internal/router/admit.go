@@ -37,11 +37,6 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcd
 		if verb == admission.Watch {
 			spanVerb = verb
 		}
-		if verb == admission.Get {
-			if err := s.checkRevisionProbe(span.Key); err != nil {
-				return claim{}, err
-			}
-		}
 		permitted = permitted && p.rules.Permits(identity, spanVerb, span.Key, span.End)
 		if key == nil && spanVerb == verb {
 			key = span.Key
@@ -69,7 +64,7 @@ func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.
 		if !spans[i].Put {
 			continue
 		}
-		if retryAfter, ok := p.caps.Allow(c.shard.Resource, renewal || c.ticket.Level == admission.System, spans[i].Key); !ok {
+		if retryAfter, ok := p.caps.Allow(c.shard.Name, renewal || c.ticket.Level == admission.System, spans[i].Key); !ok {
 			c.record(traffic.Capped)
 			return outcome{shardapi.Refused, retryAfter}
 		}

@@ -44,7 +44,7 @@ func (p *port) compactOthers(ctx context.Context, revision int64) {
 	}
 	var compacting sync.WaitGroup
 	for _, s := range p.shards {
-		if view := s.client.View(); s != p.home && (view.Healthy || view.Resting) {
+		if s != p.home && s.client.View().Healthy {
 			compacting.Go(func() { s.client.Do(ctx, shardapi.OpCompactByAge, age.Body, housekeeping()) })
 		}
 	}

@@ -46,9 +46,7 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 	o.Admin.HandleFunc("GET /traffic", func(w http.ResponseWriter, _ *http.Request) {
 		snapshot := traffic.Snapshot{Caps: r.caps.List(time.Now())}
 		for _, s := range r.servedShards() {
-			if !r.shards[s].client.View().Resting {
-				snapshot.Shards = append(snapshot.Shards, r.shards[s].meter.Report())
-			}
+			snapshot.Shards = append(snapshot.Shards, r.shards[s].meter.Report())
 		}
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(snapshot)

@@ -20,8 +20,8 @@ import (
 //
 // A shard is asked only for the pieces that it owns, which leaves out its own
 // copies of the keys that every shard keeps. In key order the pieces are read
-// one after another, and only the partitions of one piece are interleaved. In
-// any other order each shard sorts its pieces, and all are interleaved at once.
+// one after another. In any other order each shard sorts its pieces,
+// and all are interleaved at once.
 type merge struct {
 	*query
 	room      *room
@@ -85,16 +85,14 @@ func (m *merge) open(ctx context.Context, piece topology.Piece) error {
 		op.Limit = max(op.Limit-m.taken, 1) // one past the limit shows that there are more
 	}
 	op.KeysOnly = op.KeysOnly && op.SortTarget != pb.RangeRequest_VALUE
-	for _, owner := range piece.Shards {
-		s := m.shard.router.shards[owner]
-		op.Revision = m.revisions[s]
-		h := &head{cursor: cursor{ticket: m.ticket, shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
-		if err := m.advance(ctx, h); err != nil {
-			return err
-		}
-		m.revisions[s] = h.op.Revision
-		m.sum.count += h.sum.count
+	s := m.shard.router.shards[piece.Shard]
+	op.Revision = m.revisions[s]
+	h := &head{cursor: cursor{ticket: m.ticket, shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
+	if err := m.advance(ctx, h); err != nil {
+		return err
 	}
+	m.revisions[s] = h.op.Revision
+	m.sum.count += h.sum.count
 	return nil
 }
 

@@ -38,7 +38,7 @@ func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*q
 	s, err := p.route("read at a given revision", spans)
 	if err != nil && q.op.Revision <= 0 {
 		pieces := p.cluster.Split(q.op.Key, q.op.End)
-		if owners := appendOwners(nil, pieces); len(owners) > 1 && p.servesAll(owners) {
+		if owners := ownersOf(pieces); len(owners) > 1 && p.servesAll(owners) {
 			q.pieces, err = pieces, nil
 			s = p.shards[firstAmong(owners, p.home.Shard)]
 		}

@@ -46,7 +46,7 @@ func (p *port) servesAll(shards []*topology.Shard) bool {
 // soleOwner returns nil if the span has keys of several shards. It does not allocate for a single key.
 func (p *port) soleOwner(span *etcdwire.Span) *topology.Shard {
 	if len(span.End) > 0 {
-		if owners := appendOwners(nil, p.cluster.Split(span.Key, span.End)); len(owners) == 1 {
+		if owners := ownersOf(p.cluster.Split(span.Key, span.End)); len(owners) == 1 {
 			return owners[0]
 		}
 		return nil
@@ -64,13 +64,11 @@ func (p *port) answersItself(key []byte) bool {
 	return !p.unified && p.home.Class.Policy().Floods && p.cluster.IsAPIServerHealthKey(key)
 }
 
-// appendOwners appends the pieces' shards that are not there yet.
-func appendOwners(owners []*topology.Shard, pieces []topology.Piece) []*topology.Shard {
+// ownersOf returns the pieces' shards, each once.
+func ownersOf(pieces []topology.Piece) (owners []*topology.Shard) {
 	for _, piece := range pieces {
-		for _, s := range piece.Shards {
-			if !slices.Contains(owners, s) {
-				owners = append(owners, s)
-			}
+		if !slices.Contains(owners, piece.Shard) {
+			owners = append(owners, piece.Shard)
 		}
 	}
 	return owners
@@ -83,7 +81,7 @@ func (p *port) routeError(what string, spans []etcdwire.Span) error {
 		span := &spans[i]
 		owners := []*topology.Shard{p.soleOwner(span)}
 		if owners[0] == nil {
-			owners = appendOwners(nil, p.cluster.Split(span.Key, span.End))
+			owners = ownersOf(p.cluster.Split(span.Key, span.End))
 		}
 		if !p.servesAll(owners) && len(spans) == 1 && isProxyProbe(span) {
 			return cmp.Or(p.linearizableRead(context.Background()), rpctypes.ErrGRPCPermissionDenied)
@@ -91,7 +89,11 @@ func (p *port) routeError(what string, spans []etcdwire.Span) error {
 		if !p.servesAll(owners) {
 			return p.wrongPortError(span.Key, owners)
 		}
-		all = appendOwners(all, []topology.Piece{{Shards: owners}})
+		for _, owner := range owners {
+			if !slices.Contains(all, owner) {
+				all = append(all, owner)
+			}
+		}
 	}
 	return status.Errorf(codes.InvalidArgument, "keyspace: a %s must stay within one shard, and this one spans %s", what, nameShards(all))
 }

@@ -40,12 +40,9 @@ func (q *query) scan(room *room) scan {
 
 // stepBytes is about the most memory that one step of the scan needs.
 func (q *query) stepBytes() int {
-	widest, all := 0, 0
-	for _, piece := range q.pieces {
-		widest, all = max(widest, len(piece.Shards)), all+len(piece.Shards)
-	}
-	if !q.op.InKeyOrder() {
-		widest = all
+	widest := len(q.pieces)
+	if q.op.InKeyOrder() {
+		widest = min(widest, 1)
 	}
 	return (1 + widest) * shardapi.PageBytes
 }

@@ -2,9 +2,7 @@ package router
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -74,7 +72,6 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
 		return shardclient.New(shardclient.Options{
 			Cluster: r.cluster, Shard: group, Trust: store, Log: r.log.With("shard", group.Name),
-			RestAfter: r.restAfter(of),
 		})
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
@@ -82,15 +79,6 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
 	})
 	return s
-}
-
-// restAfter keeps a router from holding connections to a partition that it neither has a port
-// for nor is asked about. Otherwise every unified router would hear from every replica.
-func (r *router) restAfter(s *topology.Shard) time.Duration {
-	if s.Partitions == 1 || slices.ContainsFunc(r.self.Ports, func(p topology.Port) bool { return p.Shard == s }) {
-		return 0
-	}
-	return time.Minute
 }
 
 func (s *shard) close() {

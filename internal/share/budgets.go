@@ -59,7 +59,7 @@ func (sizes Sizes) CheckFit(c *topology.Cluster, machine *topology.Machine) erro
 			floors += floor(m.Shard, size) + leastHistory
 		default:
 			own := Of(c, m.Shard, size)
-			set, names = set+float64(own.BudgetBytes+own.HistoryBytes), append(names, m.Shard.Resource)
+			set, names = set+float64(own.BudgetBytes+own.HistoryBytes), append(names, m.Shard.Served().Name)
 		}
 	}
 	storable := size.storable(len(processes))

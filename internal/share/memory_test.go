@@ -30,7 +30,7 @@ func TestOneLargeMachineHoldsTheFullSize(t *testing.T) {
 func TestFullShardsFitTheMachine(t *testing.T) {
 	for _, text := range []string{
 		"name: standard",
-		"shards: [leases, pods, {name: events, partitions: 8}]",
+		"shards: [leases, pods, {name: events, stripes: 8}]",
 		"shards: [leases, events, {name: pods, budget: 1GB}]",
 		"machines: [{name: a, address: localhost}, {name: b, address: localhost}, {name: c, address: localhost}]",
 	} {

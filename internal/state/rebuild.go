@@ -24,7 +24,8 @@ func NewRebuild(empty *Store) *Rebuild {
 
 // AddLeases takes all of a source but its keys: its leases, what keeps clients out, and a lower bound on revisions.
 // merged gives the new name of any shard that held copies of its leases and has become part of another.
-func (b *Rebuild) AddLeases(source *Store, merged map[string]string) {
+// Leases of several sources that have one ID become one, which ends no sooner than any of them.
+func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	s := b.store
 	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
 	s.gate.Gate, s.leases.lastSerial = source.gate.Gate, max(s.leases.lastSerial, source.leases.lastSerial)
@@ -35,12 +36,19 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) {
 		case !l.isCopy():
 			l.deadline = max(l.deadline-source.clock, 1)
 		}
+		if held, ok := s.leases.get(l.id); ok {
+			if held.isCopy() != l.isCopy() {
+				return fmt.Errorf("the TTL lease %x is one partition's own, and in another it is the unified port's: revoke one of the two, and take another backup", l.id)
+			}
+			l.ttl, l.deadline = max(l.ttl, held.ttl), max(l.deadline, held.deadline)
+		}
 		s.leases.set(l)
 	}
 	for c := range source.leases.shared.Scan {
 		c.Shard = cmp.Or(merged[c.Shard], c.Shard)
 		s.leases.shared.Set(c)
 	}
+	return nil
 }
 
 // AddKeys takes the wanted keys as a source had them at a revision, but for those whose leases have ended. Call AddLeases first.

@@ -31,9 +31,8 @@ func PurgeEvents(ctx context.Context, c *adminapi.Client, namespace string, prog
 	prefix := c.Cluster.EtcdPrefix + "events/" + namespace + "/"
 	p := eventPurge{progress: progress, reportedAt: time.Now()}
 	for _, piece := range c.Cluster.Split([]byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix))) {
-		partitioned := len(piece.Shards) > 1 // by key, so no one delete may take two
-		endpoints := c.Cluster.Endpoints(piece.Shards[0])
-		if partitioned || len(endpoints) == 0 {
+		endpoints := c.Cluster.Endpoints(piece.Shard)
+		if len(endpoints) == 0 {
 			endpoints = c.Cluster.Endpoints(nil)
 		}
 		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.Trust.ClientTLS(), Logger: zap.NewNop()})
@@ -41,9 +40,9 @@ func PurgeEvents(ctx context.Context, c *adminapi.Client, namespace string, prog
 			return p.deleted, err
 		}
 		p.kv = client
-		steps := purge.Purge{List: p.list, Delete: p.delete, Apart: func(_, _ []byte) bool { return partitioned }}
+		steps := purge.Purge{List: p.list, Delete: p.delete}
 		if err := errors.Join(steps.Run(ctx, shardapi.KeyRange{Start: piece.Start, End: piece.End}), client.Close()); err != nil {
-			return p.deleted, fmt.Errorf("purging %s in the shard %s: %w", prefix, piece.Shards[0].Resource, err)
+			return p.deleted, fmt.Errorf("purging %s in the shard %s: %w", prefix, piece.Shard.Name, err)
 		}
 	}
 	return p.deleted, nil

@@ -52,7 +52,7 @@ func SetCap(ctx context.Context, c *adminapi.Client, limit admission.Cap) error 
 	if err := limit.Validate(); err != nil {
 		return err
 	}
-	if limit.Shard != "" && !slices.ContainsFunc(c.Cluster.Shards, func(s *topology.Shard) bool { return s.Resource == limit.Shard }) {
+	if limit.Shard != "" && !slices.ContainsFunc(c.Cluster.Shards, func(s *topology.Shard) bool { return s.Served().Name == limit.Shard }) {
 		return fmt.Errorf("the cluster file has no shard named %q", limit.Shard)
 	}
 	ctx, cancel := context.WithTimeout(ctx, capTimeout)

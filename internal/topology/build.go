@@ -32,9 +32,8 @@ var (
 // A builder turns a source into a Cluster, and stops at the first mistake.
 type builder struct {
 	*source
-	cluster   *Cluster
-	resources map[string][]*Shard // by name in the file
-	groups    []*group            // what is to be placed
+	cluster *Cluster
+	groups  []*group // what is to be placed
 }
 
 // build checks s and places its processes. Relative paths in it start at dir.
@@ -49,7 +48,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 	} else if s.has(path{"tls"}) {
 		return nil, s.errorf(path{"tls"}, "tls is empty: give it `dir`, or `ca`, `cert` and `key`")
 	}
-	b := builder{source: s, resources: map[string][]*Shard{}, cluster: &Cluster{
+	b := builder{source: s, cluster: &Cluster{
 		Name:                  cmp.Or(s.Name, "keyspace"),
 		ID:                    s.ID,
 		Generation:            s.Generation,

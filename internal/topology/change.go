@@ -15,7 +15,7 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 	for _, old := range before.Shards {
 		shard := c.Shard(old.Name)
 		if shard == nil {
-			return fmt.Errorf("the shard %s is gone or partitioned differently, which would strand its keys", old.Name)
+			return fmt.Errorf("the shard %s is gone, which would strand its keys", old.Name)
 		}
 		prefixes := old.Prefixes
 		if to := before.copying(); to != nil && to.From == old && c.splitOff(to.Name) {
@@ -26,7 +26,7 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 		}
 		// Only `keyspace apply` can add members, and it raises the generation.
 		if n, was := len(shard.Replicas), len(old.Replicas); n < was || n > was && c.Generation <= before.Generation {
-			return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d` (`keyspace apply` can add replicas, and nothing removes them)", old.Resource, was, n)
+			return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d` (`keyspace apply` can add replicas, and nothing removes them)", old.Served().Name, was, n)
 		}
 	}
 	for _, shard := range c.Shards {
@@ -41,11 +41,9 @@ func (s *Shard) checkKeys(old *Shard, prefixes []string) error {
 	sorted := func(prefixes []string) []string { return slices.Sorted(slices.Values(prefixes)) }
 	switch {
 	case !slices.Equal(sorted(s.Prefixes), sorted(prefixes)):
-		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Resource, old.Prefixes, s.Prefixes)
+		return fmt.Errorf("the prefixes of %s were %v, and changing them to %v would strand stored keys", s.Served().Name, old.Prefixes, s.Prefixes)
 	case len(s.Stripes) != len(old.Stripes):
-		return fmt.Errorf("%s must keep `stripes: %d`, or its keys would be stranded: to change that, restore a backup into a new cluster", s.Resource, max(len(old.Stripes), 1))
-	case s.Partitions != old.Partitions || s.Partitions > 1 && s.PartitionBy != old.PartitionBy:
-		return fmt.Errorf("%s has %d partitions by %s, and changing that would strand stored keys", s.Resource, old.Partitions, old.PartitionBy)
+		return fmt.Errorf("%s must keep `stripes: %d`, or its keys would be stranded: to change that, restore a backup into a new cluster", s.Served().Name, max(len(old.Stripes), 1))
 	}
 	return nil
 }

@@ -91,12 +91,6 @@ type Shard struct {
 	// BudgetBytes caps keys and values; 0 means a share of the machine.
 	BudgetBytes int64
 
-	// Resource is the shard's name in the cluster file, which partitions share.
-	Resource string
-	// Partition is this shard's index among the resource's Partitions, which is 1 if it is whole.
-	Partition, Partitions int
-	PartitionBy           PartitionBy
-
 	// A shard with Stripes keeps its keys in them, and its own replicas only put their writes in order.
 	// Each stripe is also in Cluster.Shards, with the shard that it is part of as Whole, and its place in Stripes.
 	Stripes []*Shard
@@ -112,15 +106,6 @@ type Shard struct {
 
 	candidates []*Machine // that its replicas may use
 }
-
-// PartitionBy names the part of a key whose hash chooses its partition.
-type PartitionBy string
-
-// The ways to partition a resource.
-const (
-	ByNamespace PartitionBy = "namespace" // the path segment after the prefix
-	ByKey       PartitionBy = "key"
-)
 
 // A Replica is one process that holds a copy of a shard.
 type Replica struct {

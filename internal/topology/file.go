@@ -47,18 +47,20 @@ type machineEntry struct {
 }
 
 type shardEntry struct {
-	Name        string        `yaml:"name"`
-	Class       Class         `yaml:"class,omitempty"`
-	Prefixes    []string      `yaml:"prefixes,omitempty,flow"`
-	Replicas    int           `yaml:"replicas,omitempty"`
-	Budget      size          `yaml:"budget,omitempty"`
-	History     time.Duration `yaml:"history,omitempty"`
-	Stripes     int           `yaml:"stripes,omitempty"`
-	Partitions  int           `yaml:"partitions,omitempty"`
-	PartitionBy PartitionBy   `yaml:"partition_by,omitempty"`
-	Machines    []string      `yaml:"machines,omitempty,flow"`
-	Split       SplitState    `yaml:"split,omitempty"`
-	From        string        `yaml:"from,omitempty"`
+	Name     string        `yaml:"name"`
+	Class    Class         `yaml:"class,omitempty"`
+	Prefixes []string      `yaml:"prefixes,omitempty,flow"`
+	Replicas int           `yaml:"replicas,omitempty"`
+	Budget   size          `yaml:"budget,omitempty"`
+	History  time.Duration `yaml:"history,omitempty"`
+	Stripes  int           `yaml:"stripes,omitempty"`
+	Machines []string      `yaml:"machines,omitempty,flow"`
+	Split    SplitState    `yaml:"split,omitempty"`
+	From     string        `yaml:"from,omitempty"`
+
+	// Earlier builds wrote these. A shard that they divide is refused, with the step to take.
+	Partitions  int    `yaml:"partitions,omitempty"`
+	PartitionBy string `yaml:"partition_by,omitempty"`
 }
 
 type laneEntry struct {

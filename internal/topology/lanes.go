@@ -12,18 +12,17 @@ const (
 	mainLane       = "main"
 )
 
-// defaultLanes gives each critical or bulk resource routers of its own, and
+// defaultLanes gives each critical or bulk shard routers of its own, and
 // puts the rest beside the unified port.
 func (b *builder) defaultLanes() []laneEntry {
 	var lanes []laneEntry
 	rest := laneEntry{Name: mainLane, Unified: true}
 	for _, shard := range b.cluster.Served() {
 		switch {
-		case shard.Partition > 0:
-		case shard.Class == Normal || shard.Resource == mainLane:
-			rest.Shards = append(rest.Shards, shard.Resource)
+		case shard.Class == Normal || shard.Name == mainLane:
+			rest.Shards = append(rest.Shards, shard.Name)
 		default:
-			lanes = append(lanes, laneEntry{Name: shard.Resource, Shards: []string{shard.Resource}})
+			lanes = append(lanes, laneEntry{Name: shard.Name, Shards: []string{shard.Name}})
 		}
 	}
 	return append(lanes, rest)
@@ -89,19 +88,14 @@ func (b *builder) lanePorts(at path, e laneEntry) ([]Port, error) {
 		ports = append(ports, Port{})
 	}
 	for i, name := range e.Shards {
-		shards := b.resources[name]
-		if shard := b.cluster.shards[name]; shard != nil && shard.Whole == nil {
-			shards = []*Shard{shard}
-		}
-		if shards == nil {
+		shard := b.cluster.shards[name]
+		if shard == nil || shard.Whole != nil {
 			return nil, b.errorf(at.to("shards", i), "there is no shard named %q", name)
 		}
-		for _, shard := range shards {
-			if slices.Contains(ports, Port{Shard: shard}) {
-				return nil, b.errorf(at.to("shards", i), "the lane already serves %s", shard.Name)
-			}
-			ports = append(ports, Port{Shard: shard})
+		if slices.Contains(ports, Port{Shard: shard}) {
+			return nil, b.errorf(at.to("shards", i), "the lane already serves %s", shard.Name)
 		}
+		ports = append(ports, Port{Shard: shard})
 	}
 	if len(ports) == 0 {
 		return nil, b.errorf(at, "the lane %q serves nothing: give it `shards` or `unified: true`", e.Name)

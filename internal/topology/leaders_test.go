@@ -6,22 +6,22 @@ import (
 )
 
 func TestBulkLeadersKeepAwayFromCriticalReplicasWhereThereIsRoom(t *testing.T) {
-	const layout = `shards: [{name: leases, replicas: 3}, {name: events, partitions: %d}]
+	const layout = `shards: [{name: leases, replicas: 3}, {name: events, stripes: %d}]
 placement: {leases-1: m0, leases-2: m1, leases-3: m2, default-1: m0,
-  events-p0-1: m0, events-p0-2: m4, events-p0-3: m5, events-p1-1: m0, events-p1-2: m1, events-p1-3: m2}`
+  events-s0-1: m0, events-s0-2: m4, events-s0-3: m5, events-s1-1: m0, events-s1-2: m1, events-s1-3: m2}`
 	for _, test := range []struct {
 		machines      int
 		replica, want string
 	}{
-		{12, "events-p0-1", "[events-p0-2 events-p0-3] true"},
-		{12, "events-p0-2", "[] false"},
-		{12, "events-p0-3", "[events-p0-2] false"},
-		{12, "events-p1-1", "[] false"}, // all three are beside one
-		{12, "events-p1-3", "[events-p1-1] false"},
+		{12, "events-s0-1", "[events-s0-2 events-s0-3] true"},
+		{12, "events-s0-2", "[] false"},
+		{12, "events-s0-3", "[events-s0-2] false"},
+		{12, "events-s1-1", "[] false"}, // all three are beside one
+		{12, "events-s1-3", "[events-s1-1] false"},
 		{12, "default-1", "[] false"},
 		{12, "leases-2", "[leases-1] false"},
-		{6, "events-p0-1", "[] false"},
-		{6, "events-p0-2", "[events-p0-1] false"},
+		{6, "events-s0-1", "[] false"},
+		{6, "events-s0-2", "[events-s0-1] false"},
 	} {
 		c := mustParse(t, machines(test.machines, 3)+fmt.Sprintf(layout, test.machines))
 		better, inTheWay := c.BetterLeaders(c.Replica(test.replica))

@@ -103,6 +103,15 @@ func ParseAdmission(text []byte) (admission.Config, error) {
 	return s.Admission, s.checkAdmission()
 }
 
+// ParseProtection returns how a cluster file, of this build or an earlier one, keeps clients out.
+func ParseProtection(text []byte) (tls bool, rules admission.Config, err error) {
+	s, err := decode(text)
+	if err != nil {
+		return false, rules, err
+	}
+	return s.TLS != nil, s.Admission, nil
+}
+
 // WithAdmission returns a copy of c with other admission rules.
 func (c *Cluster) WithAdmission(rules admission.Config) *Cluster {
 	changed := *c

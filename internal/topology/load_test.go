@@ -86,7 +86,7 @@ machines:
   - c
 shards:
   - leases
-  - {name: events, budget: 1.5 GB, history: 2m, partitions: 2}
+  - {name: events, budget: 1.5 GB, history: 2m, stripes: 2}
 tls:
   dir: /certs
 admission:
@@ -99,8 +99,8 @@ func TestWindowsTextReadsTheSame(t *testing.T) {
 	if got := mustParse(t, "\ufeff"+strings.ReplaceAll(sample, "\n", "\r\n")); !reflect.DeepEqual(got, want) {
 		t.Error("a byte order mark and CRLF changed the cluster")
 	}
-	if events := want.Shard("events-p1"); events.BudgetBytes != 1.5e9 || events.HistoryAge != 2*time.Minute || events.Class != Bulk {
-		t.Errorf("events-p1 is %+v", events)
+	if events := want.Shard("events"); events.BudgetBytes != 1.5e9 || events.HistoryAge != 2*time.Minute || events.Class != Bulk {
+		t.Errorf("events is %+v", events)
 	}
 	if got := want.Machine("b").TLS.Cert; got != "/certs/peer-b.crt" {
 		t.Errorf("b's certificate is %s", got)

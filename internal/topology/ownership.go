@@ -14,10 +14,10 @@ func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
 		spans = c.handover.spans
 	}
 	for i, span := range spans {
-		if span.shards[0].Resource != s.Resource {
+		if span.shard != s.Served() {
 			continue
 		}
-		if i == 0 || spans[i-1].shards[0].Resource != s.Resource {
+		if i == 0 || spans[i-1].shard != s.Served() {
 			o.Ranges = append(o.Ranges, shardapi.KeyRange{Start: []byte(span.start)})
 		}
 		var end []byte
@@ -28,9 +28,6 @@ func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
 	}
 	if s.Whole != nil {
 		o.Part = fmt.Sprintf("stripe %d of %d", s.Stripe, len(s.Whole.Stripes))
-	}
-	if s.Partitions > 1 {
-		o.Part = fmt.Sprintf("%d of %d by %s", s.Partition+1, s.Partitions, s.PartitionBy)
 	}
 	return o
 }

@@ -27,11 +27,11 @@ func spread(c *Cluster, counts map[*Machine]int) int {
 }
 
 func TestPlacementIsEven(t *testing.T) {
-	for _, size := range []struct{ machines, zones, partitions int }{
+	for _, size := range []struct{ machines, zones, stripes int }{
 		{3, 3, 1}, {4, 1, 1}, {5, 1, 1}, {6, 3, 4}, {9, 3, 1}, {10, 1, 30}, {30, 3, 90}, {300, 3, 990},
 	} {
 		c := mustParse(t, machines(size.machines, size.zones)+
-			fmt.Sprintf("shards: [leases, pods, nodes, {name: events, partitions: %d}]", size.partitions))
+			fmt.Sprintf("shards: [leases, pods, nodes, {name: events, stripes: %d}]", size.stripes))
 		replicas, firsts := map[*Machine]int{}, map[*Machine]int{}
 		for _, shard := range c.Shards {
 			firsts[shard.Replicas[0].Machine]++
@@ -55,7 +55,7 @@ func TestPlacementIsEven(t *testing.T) {
 		if most, share := slices.Max(slices.Collect(maps.Values(firsts))), (len(c.Shards)-1)/size.machines+1; most > share+1 {
 			t.Errorf("%v: a machine has %d first replicas, and an even share is %d", size, most, share)
 		}
-		if got := spread(c, replicas); size.partitions == 1 && got > 1 {
+		if got := spread(c, replicas); size.stripes == 1 && got > 1 {
 			t.Errorf("%v: machines differ by %d replicas", size, got)
 		}
 		if got := len(c.Shard("leases").Replicas); (got == 5) != (size.machines >= 5) {
@@ -65,8 +65,8 @@ func TestPlacementIsEven(t *testing.T) {
 }
 
 func TestCriticalKeepsAwayFromBulk(t *testing.T) {
-	for count, partitions := range map[int]int{12: 4, 50: 160} {
-		checkApart(t, mustParse(t, machines(count, 3)+fmt.Sprintf("shards: [leases, pods, nodes, {name: events, partitions: %d}]", partitions)))
+	for count, stripes := range map[int]int{12: 4, 50: 160} {
+		checkApart(t, mustParse(t, machines(count, 3)+fmt.Sprintf("shards: [leases, pods, nodes, {name: events, stripes: %d}]", stripes)))
 	}
 }
 
@@ -119,19 +119,18 @@ func TestAPlannedClusterNeverMovesByItself(t *testing.T) {
 }
 
 func TestUnsafeChangesAreRefused(t *testing.T) {
-	const shards = "shards: [leases, {name: events, partitions: 2}]\n"
+	const shards = "shards: [leases, {name: events, stripes: 2}]\n"
 	before := mustParse(t, "machines: [a, b, c]\n"+shards)
 	for text, want := range map[string]string{
-		"machines: [{name: a, address: elsewhere}, b, c]\n" + shards:                                   "",
-		"machines: [a, b, c]\nshards: [leases, {name: events, partitions: 2, budget: 1GB}]":            "",
-		"machines: [a, b, c]\nid: other\n" + shards:                                                    "the data belongs to",
-		"machines: [z, a, b, c]\n" + shards:                                                            "would move from",
-		"machines: [a, b, c, d, e]\n" + shards:                                                         "set `replicas: 3`",
-		"machines: [a, b, c]\nshards: [leases]":                                                        "strand",
-		"machines: [a, b, c]\nshards: [leases, {name: events, partitions: 3}]":                         "strand",
-		"machines: [a, b, c]\nshards: [leases, {name: events, partitions: 2, partition_by: key}]":      "strand",
-		"machines: [a, b, c]\nshards: [leases, pods, {name: events, partitions: 2}]":                   "strand the keys under /registry/pods/",
-		"machines: [a, b, c]\nshards: [{name: leases, prefixes: [/l]}, {name: events, partitions: 2}]": "strand",
+		"machines: [{name: a, address: elsewhere}, b, c]\n" + shards:                                "",
+		"machines: [a, b, c]\nshards: [leases, {name: events, stripes: 2, budget: 1GB}]":            "",
+		"machines: [a, b, c]\nid: other\n" + shards:                                                 "the data belongs to",
+		"machines: [z, a, b, c]\n" + shards:                                                         "would move from",
+		"machines: [a, b, c, d, e]\n" + shards:                                                      "set `replicas: 3`",
+		"machines: [a, b, c]\nshards: [leases]":                                                     "strand",
+		"machines: [a, b, c]\nshards: [leases, {name: events, stripes: 3}]":                         "strand",
+		"machines: [a, b, c]\nshards: [leases, pods, {name: events, stripes: 2}]":                   "strand the keys under /registry/pods/",
+		"machines: [a, b, c]\nshards: [{name: leases, prefixes: [/l]}, {name: events, stripes: 2}]": "strand",
 	} {
 		after := mustParse(t, text)
 		err := after.CheckChange(before)

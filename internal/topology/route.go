@@ -5,31 +5,27 @@ import (
 	"maps"
 	"slices"
 	"strings"
-
-	"github.com/cespare/xxhash/v2"
 )
 
 // A span is the keys from start up to the next span's start. The spans of a
 // cluster ascend from the empty key, so they cover every key once.
 type span struct {
 	start  string
-	prefix string   // the longest prefix that owns these keys; empty for the default shard
-	shards []*Shard // the owner, or all its partitions
+	prefix string // the longest prefix that owns these keys; empty for the default shard
+	shard  *Shard
 }
 
-// A Piece is the part of a key range that one resource owns.
+// A Piece is the part of a key range that one shard owns.
 type Piece struct {
 	Start, End []byte // End is exclusive, and empty if there is no bound
-	// Shards has several members only if the keys are spread over partitions. Don't modify it.
-	Shards []*Shard
+	Shard      *Shard
 }
 
 // Owner returns the shard that stores key. It does not allocate.
 func (c *Cluster) Owner(key []byte) *Shard { return ownerIn(c.currentSpans(), key) }
 
 func ownerIn(spans []span, key []byte) *Shard {
-	s := &spans[spanIndex(spans, key)]
-	return s.shards[s.partition(key)]
+	return spans[spanIndex(spans, key)].shard
 }
 
 // Split cuts a range, given in etcd's convention, into ascending pieces by
@@ -41,19 +37,19 @@ func cut(spans []span, key, end []byte) []Piece {
 	i := spanIndex(spans, key)
 	switch {
 	case len(end) == 0:
-		return []Piece{{key, append(slices.Clip(key), 0), spans[i].only(key)}}
+		return []Piece{{key, append(slices.Clip(key), 0), spans[i].shard}}
 	case string(end) == "\x00":
 		end = nil
 	case bytes.Compare(end, key) <= 0:
-		return []Piece{{key, key, spans[i].only(key)}}
+		return []Piece{{key, key, spans[i].shard}}
 	}
 	var pieces []Piece
 	for ; i+1 < len(spans) && (end == nil || spans[i+1].start < string(end)); i++ {
 		next := []byte(spans[i+1].start)
-		pieces = append(pieces, spans[i].piece(key, next))
+		pieces = append(pieces, Piece{key, next, spans[i].shard})
 		key = next
 	}
-	return append(pieces, spans[i].piece(key, end))
+	return append(pieces, Piece{key, end, spans[i].shard})
 }
 
 func spanIndex(spans []span, key []byte) int {
@@ -68,51 +64,10 @@ func spanIndex(spans []span, key []byte) int {
 	return low
 }
 
-// PartitionOf returns the partition that a namespace, or a whole key, belongs to.
-// Stored keys depend on it, so the hash can never change.
-func PartitionOf(name []byte, partitions int) int {
-	return int(xxhash.Sum64(name) % uint64(partitions))
-}
-
-// partition returns the index in s.shards of key's owner.
-func (s *span) partition(key []byte) int {
-	if len(s.shards) == 1 {
-		return 0
-	}
-	if s.shards[0].PartitionBy == ByNamespace {
-		key, _ = s.namespace(key)
-	}
-	return PartitionOf(key, len(s.shards))
-}
-
-// namespace returns the path segment after the prefix, and whether a slash ends it.
-func (s *span) namespace(key []byte) (name []byte, closed bool) {
-	name, _, closed = bytes.Cut(key[min(len(key), len(s.prefix)):], []byte("/"))
-	return name, closed
-}
-
-func (s *span) only(key []byte) []*Shard {
-	i := s.partition(key)
-	return s.shards[i : i+1 : i+1]
-}
-
-// piece describes a range inside s, leaving out partitions that cannot hold any of it.
-func (s *span) piece(start, end []byte) Piece {
-	if len(s.shards) > 1 && (string(end) == string(start)+"\x00" || s.withinNamespace(start, end)) {
-		return Piece{start, end, s.only(start)}
-	}
-	return Piece{start, end, s.shards}
-}
-
-func (s *span) withinNamespace(start, end []byte) bool {
-	name, closed := s.namespace(start)
-	return s.shards[0].PartitionBy == ByNamespace && closed && string(end) <= s.prefix+string(name)+"0"
-}
-
-// buildSpans lays out the keyspace. owners maps each prefix to its shards, and
+// buildSpans lays out the keyspace. owners maps each prefix to its shard, and
 // the empty prefix to the default shard. A prefix owns the keys that start with
 // it and the key that is the prefix without its slash; the longest one wins.
-func buildSpans(owners map[string][]*Shard) []span {
+func buildSpans(owners map[string]*Shard) []span {
 	starts := []string{""}
 	for prefix := range maps.Keys(owners) {
 		if bare, ok := strings.CutSuffix(prefix, "/"); ok {

@@ -44,7 +44,7 @@ func TestKeysAreRoutedOnWholeSegments(t *testing.T) {
 }
 
 func TestOwnerDoesNotAllocate(t *testing.T) {
-	c := mustParse(t, "shards: [{name: events, partitions: 8}]")
+	c := mustParse(t, "shards: [{name: events, stripes: 8}]")
 	key := []byte("/registry/events/a-namespace-with-a-long-name/a-pod.17f3a9c2d1e4b5a6")
 	if n := testing.AllocsPerRun(100, func() { c.Owner(key) }); n != 0 {
 		t.Errorf("%v allocations", n)
@@ -52,53 +52,35 @@ func TestOwnerDoesNotAllocate(t *testing.T) {
 }
 
 // Stored keys depend on these answers.
-func TestPartitionHashNeverChanges(t *testing.T) {
-	c := mustParse(t, "shards: [{name: events, partitions: 100}, {name: pods, partitions: 100, partition_by: key}]")
-	var got []string
-	for _, key := range []string{"/registry/events/default/a", "/registry/events/default/b", "/registry/events/kube-system/a", "/registry/pods/default/a", "/registry/pods/default/b"} {
-		got = append(got, c.Owner([]byte(key)).Name)
+func TestStripeHashNeverChanges(t *testing.T) {
+	var got []int
+	for _, key := range []string{"/registry/pods/default/a", "/registry/pods/default/b"} {
+		got = append(got, StripeOf([]byte(key), 100))
 	}
-	if want := "events-p26 events-p26 events-p51 pods-p97 pods-p91"; strings.Join(got, " ") != want {
-		t.Errorf("got %v, want %s", got, want)
-	}
-}
-
-func TestOneNamespaceIsOnePartition(t *testing.T) {
-	c := mustParse(t, "shards: [{name: events, partitions: 8}]")
-	for _, test := range []struct {
-		key, end string
-		shards   int
-	}{
-		{"/registry/events/ns/", "/registry/events/ns0", 1},
-		{"/registry/events/ns/continue\x00", "/registry/events/ns0", 1},
-		{"/registry/events/ns", "/registry/events/nt", 8},
-		{"/registry/events/", "/registry/events0", 8},
-	} {
-		if pieces := c.Split([]byte(test.key), []byte(test.end)); len(pieces) != 1 || len(pieces[0].Shards) != test.shards {
-			t.Errorf("[%q, %q) gives %v, want one piece on %d shards", test.key, test.end, pieces, test.shards)
-		}
+	if want := []int{97, 91}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
 	}
 }
 
 func TestRoutingAgreesWithTheDefinition(t *testing.T) {
 	c := mustParse(t, `shards:
-- {name: outer, prefixes: [a/, b/b], partitions: 3}
-- {name: inner, prefixes: [a/a/, a0/], partitions: 2, partition_by: key}
+- {name: outer, prefixes: [a/, b/b], stripes: 3}
+- {name: inner, prefixes: [a/a/, a0/]}
 - {name: plain, prefixes: [/a/, a./]}`)
 	keys := rapid.SliceOfN(rapid.SampledFrom([]byte("aaab///.0\x00")), 0, 7)
 	rapid.Check(t, func(t *rapid.T) {
 		probe, start, end := keys.Draw(t, "probe"), keys.Draw(t, "start"), keys.Draw(t, "end")
 		want, longest := "default", 0
-		for _, shard := range c.Shards {
+		for _, shard := range c.Served() {
 			for _, prefix := range shard.Prefixes {
 				if strings.HasPrefix(string(probe)+"/", prefix) && len(prefix) > longest {
-					want, longest = shard.Resource, len(prefix)
+					want, longest = shard.Name, len(prefix)
 				}
 			}
 		}
 		owner := c.Owner(probe)
-		if owner.Resource != want {
-			t.Fatalf("%q belongs to %s, want %s", probe, owner.Resource, want)
+		if owner.Name != want {
+			t.Fatalf("%q belongs to %s, want %s", probe, owner.Name, want)
 		}
 		wanted := bytes.Compare(probe, start) >= 0 && (string(end) == "\x00" || bytes.Compare(probe, end) < 0)
 		if len(end) == 0 {
@@ -112,7 +94,7 @@ func TestRoutingAgreesWithTheDefinition(t *testing.T) {
 			from = piece.End
 			if bytes.Compare(probe, piece.Start) >= 0 && (len(piece.End) == 0 || bytes.Compare(probe, piece.End) < 0) {
 				found = true
-				if !slices.Contains(piece.Shards, owner) {
+				if piece.Shard != owner {
 					t.Fatalf("the piece that holds %q leaves out %s", probe, owner.Name)
 				}
 			}

@@ -13,7 +13,6 @@ const (
 	defaultShard   = "default"
 	defaultHistory = 10 * time.Minute // twice kube-apiserver's compaction interval
 	maxReplicas    = 7
-	maxPartitions  = 4096
 )
 
 // standardShards is the default layout. A shard with one of these names takes
@@ -42,7 +41,6 @@ func (e shardEntry) withDefaults(etcdPrefix string) shardEntry {
 	}
 	e.Class = cmp.Or(e.Class, Normal)
 	e.History = cmp.Or(e.History, defaultHistory)
-	e.PartitionBy = cmp.Or(e.PartitionBy, ByNamespace)
 	e.Prefixes = slices.Clone(e.Prefixes)
 	for i, prefix := range e.Prefixes {
 		e.Prefixes[i] = strings.TrimSuffix(prefix, "/") + "/"
@@ -57,11 +55,11 @@ func (b *builder) addShards() error {
 	} else if !slices.ContainsFunc(entries, shardNamed(defaultShard)) {
 		entries = append(slices.Clip(entries), shardEntry{Name: defaultShard})
 	}
-	owners := map[string][]*Shard{}
+	owners := map[string]*Shard{}
 	var copyingAt path
 	for i, e := range entries {
 		at, e := path{"shards", i}, e.withDefaults(b.cluster.EtcdPrefix)
-		if err := b.addResource(at, e); err != nil {
+		if err := b.addEntry(at, e); err != nil {
 			return err
 		}
 		if e.Split == Copying { // its prefix still belongs to another shard
@@ -72,10 +70,10 @@ func (b *builder) addShards() error {
 			if err := b.checkPrefix(at.to("prefixes", j), prefix, owners[prefix]); err != nil {
 				return err
 			}
-			owners[prefix] = b.resources[e.Name]
+			owners[prefix] = b.cluster.shards[e.Name]
 		}
 	}
-	owners[""] = b.resources[defaultShard]
+	owners[""] = b.cluster.Default()
 	b.cluster.spans = buildSpans(owners)
 	b.linkSplits(entries)
 	if copyingAt == nil {
@@ -84,10 +82,10 @@ func (b *builder) addShards() error {
 	return b.prepareHandover(copyingAt, owners)
 }
 
-func (b *builder) checkPrefix(at path, prefix string, owner []*Shard) error {
+func (b *builder) checkPrefix(at path, prefix string, owner *Shard) error {
 	switch {
 	case owner != nil:
-		return b.errorf(at, "the prefix %q already belongs to the shard %s", prefix, owner[0].Resource)
+		return b.errorf(at, "the prefix %q already belongs to the shard %s", prefix, owner.Name)
 	case prefix == "/" || !wholeSegments(prefix):
 		return b.errorf(at, "%q is not a prefix of whole path segments, such as /registry/secrets/", prefix)
 	case b.cluster.EveryShardKey([]byte(strings.TrimSuffix(prefix, "/"))):
@@ -103,16 +101,17 @@ func wholeSegments(prefix string) bool {
 
 func (b *builder) checkShard(at path, e shardEntry) error {
 	switch {
+	case e.Partitions > 1:
+		return b.errorf(at.to("partitions"), "stripes have replaced partitions. To keep stored keys, take a backup with the build that wrote them, "+
+			"and restore it with this build into a new cluster whose file has `stripes`: see CHANGELOG.md")
 	case e.Name == "unified":
 		return b.errorf(at.to("name"), "the name unified is reserved for the port that serves every shard")
-	case e.Name == defaultShard && (len(e.Prefixes) > 0 || e.Partitions > 1):
-		return b.errorf(at, "the default shard holds every other key, so it has neither prefixes nor partitions")
+	case e.Name == defaultShard && len(e.Prefixes) > 0:
+		return b.errorf(at, "the default shard holds every other key, so it has no prefixes")
 	case e.Name != defaultShard && len(e.Prefixes) == 0:
 		return b.errorf(at, "the shard %q needs prefixes (only leases, events, pods, nodes and default have their own)", e.Name)
-	case e.PartitionBy != ByNamespace && e.PartitionBy != ByKey:
-		return b.errorf(at.to("partition_by"), "partition_by is %q, and must be namespace or key", e.PartitionBy)
-	case e.Stripes > 1 && (e.Partitions > 1 || e.Split != ""):
-		return b.errorf(at.to("stripes"), "a shard that has partitions, or was split off another, cannot have stripes")
+	case e.Stripes > 1 && e.Split != "":
+		return b.errorf(at.to("stripes"), "a shard that was split off another cannot have stripes")
 	case e.History < time.Second:
 		return b.errorf(at.to("history"), "the history %v is below 1s", e.History)
 	case e.Replicas > 0 && e.Replicas%2 == 0:
@@ -124,12 +123,11 @@ func (b *builder) checkShard(at path, e shardEntry) error {
 		b.checkClass(at.to("class"), e.Class),
 		b.checkCount(at.to("replicas"), e.Replicas, maxReplicas),
 		b.checkCount(at.to("stripes"), e.Stripes, maxStripes),
-		b.checkCount(at.to("partitions"), e.Partitions, maxPartitions),
 	)
 }
 
-// addResource adds the shard that e describes, or each of its partitions.
-func (b *builder) addResource(at path, e shardEntry) error {
+// addEntry adds the shard that e describes, and its stripes.
+func (b *builder) addEntry(at path, e shardEntry) error {
 	if err := b.checkShard(at, e); err != nil {
 		return err
 	}
@@ -137,32 +135,19 @@ func (b *builder) addResource(at path, e shardEntry) error {
 	if err != nil {
 		return err
 	}
-	partitions := max(e.Partitions, 1)
-	var shards []*Shard
-	for i := range partitions {
-		shard := &Shard{
-			Name: e.Name, Class: e.Class, Prefixes: e.Prefixes, HistoryAge: e.History, BudgetBytes: int64(e.Budget),
-			Resource: e.Name, Partition: i, Partitions: partitions, PartitionBy: e.PartitionBy, Split: e.Split,
-			etcdPrefix: b.cluster.EtcdPrefix,
-		}
-		if partitions > 1 {
-			shard.Name = fmt.Sprintf("%s-p%d", e.Name, i)
-		}
-		if b.resources[e.Name] != nil || b.resources[shard.Name] != nil || b.cluster.shards[e.Name] != nil {
-			return b.errorf(at.to("name"), "there are two shards named %s", shard.Name)
-		}
-		count := cmp.Or(e.Replicas, b.defaultReplicas(shard, len(machines)))
-		if count > len(machines) && len(b.cluster.Machines) > 1 {
-			return b.errorf(b.blame(at), "the shard %s needs a machine for each of its %d replicas, and has %d", e.Name, count, len(machines))
-		}
-		b.addShard(shard, count, machines)
-		shards = append(shards, shard)
-		if err := b.addStripes(at, shard, cmp.Or(e.Stripes, b.defaultStripes(shard, len(machines))), machines); err != nil {
-			return err
-		}
+	shard := &Shard{
+		Name: e.Name, Class: e.Class, Prefixes: e.Prefixes, HistoryAge: e.History, BudgetBytes: int64(e.Budget),
+		Split: e.Split, etcdPrefix: b.cluster.EtcdPrefix,
 	}
-	b.resources[e.Name] = shards
-	return nil
+	if b.cluster.shards[e.Name] != nil {
+		return b.errorf(at.to("name"), "there are two shards named %s", shard.Name)
+	}
+	count := cmp.Or(e.Replicas, b.defaultReplicas(shard, len(machines)))
+	if count > len(machines) && len(b.cluster.Machines) > 1 {
+		return b.errorf(b.blame(at), "the shard %s needs a machine for each of its %d replicas, and has %d", e.Name, count, len(machines))
+	}
+	b.addShard(shard, count, machines)
+	return b.addStripes(at, shard, cmp.Or(e.Stripes, b.defaultStripes(shard, len(machines))), machines)
 }
 
 // blame returns the path of a shard's replica count, or of the machines if the shard is implied.

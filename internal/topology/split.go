@@ -53,7 +53,7 @@ func (c *Cluster) Moving(key, end []byte) []Piece {
 	if c.handover == nil {
 		return nil
 	}
-	return slices.DeleteFunc(cut(c.handover.spans, key, end), func(p Piece) bool { return p.Shards[0] != c.handover.to })
+	return slices.DeleteFunc(cut(c.handover.spans, key, end), func(p Piece) bool { return p.Shard != c.handover.to })
 }
 
 func (c *Cluster) followHandover(newer *Cluster) {
@@ -86,29 +86,27 @@ func (c *Cluster) copying() *Shard {
 	return nil
 }
 
-// prepareHandover lays the keyspace out as it will be, given each prefix's shards as they are.
-func (b *builder) prepareHandover(at path, owners map[string][]*Shard) error {
+// prepareHandover lays the keyspace out as it will be, given each prefix's shard as it is.
+func (b *builder) prepareHandover(at path, owners map[string]*Shard) error {
 	c, to := b.cluster, b.cluster.copying()
 	prefix := to.Prefixes[0]
 	if err := b.checkPrefix(at.to("prefixes", 0), prefix, nil); err != nil {
 		return err
 	}
-	switch holders := c.Split([]byte(prefix), []byte(strings.TrimSuffix(prefix, "/")+"0"))[0].Shards; {
-	case len(holders) > 1:
-		return b.errorf(at, "the keys under %s are spread over the partitions of %s, and a split takes keys from one shard", prefix, holders[0].Resource)
-	case len(holders[0].Stripes) > 0:
-		return b.errorf(at, "the keys under %s are spread over the stripes of %s, and a split takes keys from one Raft group", prefix, holders[0].Name)
-	case slices.Equal(holders[0].Prefixes, to.Prefixes):
-		return b.errorf(at, "%s has the shard %s to itself already", prefix, holders[0].Name)
-	case holders[0] != to.From:
-		return b.errorf(at.to("from"), "%s is in the shard %s, not in %s", prefix, holders[0].Name, to.From.Name)
+	switch holder := c.Owner([]byte(prefix)); {
+	case len(holder.Stripes) > 0:
+		return b.errorf(at, "the keys under %s are spread over the stripes of %s, and a split takes keys from one Raft group", prefix, holder.Name)
+	case slices.Equal(holder.Prefixes, to.Prefixes):
+		return b.errorf(at, "%s has the shard %s to itself already", prefix, holder.Name)
+	case holder != to.From:
+		return b.errorf(at.to("from"), "%s is in the shard %s, not in %s", prefix, holder.Name, to.From.Name)
 	}
 	for _, kept := range to.From.prefixesBut(to) {
 		if strings.HasPrefix(kept, prefix) { // a move takes, and then deletes, all that the shard has under the prefix
 			return b.errorf(at, "the shard %s also lists %s, which is inside %s: split that off first", to.From.Name, kept, prefix)
 		}
 	}
-	owners[prefix] = []*Shard{to}
+	owners[prefix] = to
 	c.handover = &handover{to: to, spans: buildSpans(owners), done: make(chan struct{})}
 	return nil
 }
@@ -116,8 +114,8 @@ func (b *builder) prepareHandover(at path, owners map[string][]*Shard) error {
 func (b *builder) checkSplit(at path, e shardEntry) error {
 	switch {
 	case e.Split == "" && e.From == "":
-	case e.Split != Copying && e.Split != SplitOff || e.Name == defaultShard || e.Partitions > 1 || len(e.Prefixes) != 1:
-		return b.errorf(at.to("split"), "split and from are written by `keyspace split`, and only on a whole shard that it has added")
+	case e.Split != Copying && e.Split != SplitOff || e.Name == defaultShard || len(e.Prefixes) != 1:
+		return b.errorf(at.to("split"), "split and from are written by `keyspace split`, and only on a shard that it has added")
 	case e.From != "" && e.From != defaultShard && b.cluster.shards[e.From] == nil:
 		return b.errorf(at.to("from"), "%s was split off %q, so that shard must be listed before it", e.Name, e.From)
 	case e.Split == Copying && b.cluster.copying() != nil:
@@ -132,7 +130,7 @@ func (c *Cluster) checkSplitStep(before *Cluster, shard, old *Shard) error {
 	switch {
 	case old == nil && (shard.Split != Copying || !pushed):
 		return fmt.Errorf("the new shard %s would strand the keys under %s, which the shard %s holds (`keyspace split` can move them)",
-			shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Resource)
+			shard.Name, shard.Prefixes[0], before.Owner([]byte(shard.Prefixes[0])).Name)
 	case old != nil && old.Split != shard.Split && (old.Split != Copying || shard.Split != SplitOff || !pushed):
 		return fmt.Errorf("the shard %s must keep `split: %s`", shard.Name, cmp.Or(old.Split, `""`))
 	case old != nil && old.From != nil && old.From.Name != shard.From.Name:

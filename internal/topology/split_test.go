@@ -7,7 +7,7 @@ import (
 
 const splittable = `{id: test, shards: [
   {name: pair, prefixes: [/a/, /b/]}, {name: nested, prefixes: [/n/, /n/inner/]}, {name: sole, class: bulk, prefixes: [/s/]},
-  {name: spaces, prefixes: [/ns/], partitions: 3}, {name: keys, prefixes: [/k/], partitions: 3, partition_by: key}]}`
+  {name: spaces, prefixes: [/ns/], stripes: 3}, {name: keys, prefixes: [/k/], stripes: 3}]}`
 
 // succeed returns next as a machine that runs c would take it.
 func succeed(t *testing.T, c, next *Cluster) *Cluster {
@@ -24,7 +24,7 @@ func succeed(t *testing.T, c, next *Cluster) *Cluster {
 }
 
 func TestASplitHandsOverItsPrefixAlone(t *testing.T) {
-	for _, prefix := range []string{"/other/", "/a/", "/a/x/", "/n/inner/", "/s/x/", "/ns/shop/", "/ns/shop/x/"} {
+	for _, prefix := range []string{"/other/", "/a/", "/a/x/", "/n/inner/", "/s/x/"} {
 		before := mustParse(t, splittable)
 		from := before.Owner([]byte(prefix))
 		copying, err := before.BeginSplit(NewShard{Name: "moved", Prefix: prefix})
@@ -60,8 +60,8 @@ func TestASplitHandsOverItsPrefixAlone(t *testing.T) {
 func TestASplitThatCannotBeMadeIsRefused(t *testing.T) {
 	for prefix, want := range map[string]string{
 		"/s/":      "to itself already",
-		"/ns/":     "spread over the partitions of spaces",
-		"/k/shop/": "spread over the partitions of keys",
+		"/ns/":     "spread over the stripes of spaces",
+		"/k/shop/": "spread over the stripes of keys",
 		"/n/":      "also lists /n/inner/",
 	} {
 		if _, err := mustParse(t, splittable).BeginSplit(NewShard{Name: "moved", Prefix: prefix}); err == nil || !strings.Contains(err.Error(), want) {

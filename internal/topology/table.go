@@ -12,11 +12,11 @@ import (
 func (c *Cluster) WritePlan(out io.Writer) error {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	processes := map[*Machine][]string{}
-	fmt.Fprintln(w, "SHARD\tCLASS\tREPLICAS\tSTRIPES\tPARTITIONS\tKEYS")
+	fmt.Fprintln(w, "SHARD\tCLASS\tREPLICAS\tSTRIPES\tKEYS")
 	for _, shard := range c.Shards {
-		if shard.Partition == 0 && shard.Whole == nil {
+		if shard.Whole == nil {
 			keys := cmp.Or(strings.Join(shard.Prefixes, " "), "all others")
-			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%s\n", shard.Resource, shard.Class, len(shard.Replicas), max(len(shard.Stripes), 1), shard.Partitions, keys)
+			fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%s\n", shard.Name, shard.Class, len(shard.Replicas), max(len(shard.Stripes), 1), keys)
 		}
 		for _, r := range shard.Replicas {
 			processes[r.Machine] = append(processes[r.Machine], r.ID)

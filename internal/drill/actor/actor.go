@@ -43,10 +43,7 @@ type Env struct {
 // Pool returns the process's connections to a resource. Resources with the same
 // endpoints share them. Call it from Prepare only.
 func (e *Env) Pool(ctx context.Context, r plan.Resource) (*client.Pool, error) {
-	return e.poolAt(ctx, e.Plan.Endpoints[r])
-}
-
-func (e *Env) poolAt(ctx context.Context, endpoints []string) (*client.Pool, error) {
+	endpoints := e.Plan.Endpoints[r]
 	name := strings.Join(endpoints, ",")
 	if pool := e.pools[name]; pool != nil {
 		return pool, nil

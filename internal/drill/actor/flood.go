@@ -1,7 +1,6 @@
 package actor
 
 import (
-	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -33,7 +32,6 @@ type Flood struct {
 	Flow     string
 	Resource plan.Resource
 	Kind     objects.Kind
-	Aim      *plan.Plan // chooses its partition and ports; nil for the Env's
 	// Tenant begins the names of its namespaces. It must not begin another Flood's, nor be "app" or "node".
 	Tenant     string
 	Namespaces int
@@ -58,7 +56,7 @@ type Flood struct {
 	leases   *ttlLeases
 	prefixes []string  // by namespace
 	shares   []float64 // by namespace, cumulative up to 1
-	watches  []*client.Watch
+	watcher  *client.Watch
 	unwatch  context.CancelFunc
 	recent   recentKeys
 	seen     seenKeys
@@ -70,17 +68,16 @@ type Flood struct {
 // Prepare implements Actor.
 func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
 	f.env, f.audit, f.values = env, newAudit(env, f.Flow), objects.NewMaker(env.kind(f.Kind), env.Plan.Seed)
-	aim := cmp.Or(f.Aim, env.Plan)
 	var total float64
 	for i := range f.Namespaces {
 		total += math.Pow(float64(i+1), -f.Skew)
 		f.shares = append(f.shares, total)
-		f.prefixes = append(f.prefixes, aim.NamespacePrefix(f.Resource, fmt.Sprintf("%s%05d", f.Tenant, i)))
+		f.prefixes = append(f.prefixes, env.Plan.NamespacePrefix(f.Resource, fmt.Sprintf("%s%05d", f.Tenant, i)))
 	}
 	for i := range f.shares {
 		f.shares[i] /= total
 	}
-	if f.pool, err = env.poolAt(ctx, aim.Endpoints[f.Resource]); err != nil {
+	if f.pool, err = env.Pool(ctx, f.Resource); err != nil {
 		return err
 	}
 	if f.TTL > 0 {

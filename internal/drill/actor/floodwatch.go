@@ -13,28 +13,21 @@ import (
 	"keyspace/internal/drill/record"
 )
 
-// watch opens one watch of the whole flood, or one for each namespace if those may be in different shards.
+// watch opens one watch of the whole flood.
 func (f *Flood) watch(ctx context.Context) error {
-	prefixes := []string{f.env.Plan.Prefix(f.Resource) + f.Tenant}
-	if f.env.Plan.Partitioned {
-		prefixes = f.prefixes
-	}
 	ctx, f.unwatch = context.WithCancel(ctx)
-	f.watches = make([]*client.Watch, len(prefixes))
-	return Each(len(prefixes), watchesAtOnce, func(i int) error {
-		// A watcher of events that has fallen behind carries on from the present.
-		present := func(ctx context.Context) (int64, error) {
-			f.seen.skip()
-			response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(f.prefixes[i]), Limit: 1})
-			return response.GetHeader().GetRevision(), err
+	// A watcher of events that has fallen behind carries on from the present.
+	present := func(ctx context.Context) (int64, error) {
+		f.seen.skip()
+		response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(f.prefixes[0]), Limit: 1})
+		return response.GetHeader().GetRevision(), err
+	}
+	f.watcher = &client.Watch{Pool: f.pool, Prefix: f.env.Plan.Prefix(f.Resource) + f.Tenant, Recorder: f.recorder, Busy: true, List: present, Handle: func(c *client.Change) {
+		if ctx.Err() == nil { // afterwards, Settle is deleting the keys
+			f.changed(ctx, c)
 		}
-		f.watches[i] = &client.Watch{Pool: f.pool, Prefix: prefixes[i], Recorder: f.recorder, Busy: true, List: present, Handle: func(c *client.Change) {
-			if ctx.Err() == nil { // afterwards, Settle is deleting the keys
-				f.changed(ctx, c)
-			}
-		}}
-		return f.watches[i].Start(ctx)
-	})
+	}}
+	return f.watcher.Start(ctx)
 }
 
 func (f *Flood) changed(ctx context.Context, c *client.Change) {
@@ -80,8 +73,8 @@ func (f *Flood) Settle(ctx context.Context) {
 	if f.Writer > 0 {
 		f.drain(ctx)
 	} else {
-		f.settle(ctx, func(namespace uint32) *client.Watch { return f.watches[int(namespace)%len(f.watches)] })
-		if f.Writers > 1 && len(f.watches) == 1 {
+		f.settle(ctx, func(uint32) *client.Watch { return f.watcher })
+		if f.Writers > 1 {
 			f.settleOthers(ctx)
 		}
 		f.unwatch()
@@ -119,7 +112,7 @@ func (f *Flood) countOwn(ctx context.Context) (total int64, err error) {
 // settleOthers checks the delivery of writes whose ledgers are in other processes. It waits for the
 // watch to reach the present, and compares the keys that it has seen with the store's at the same revision.
 func (f *Flood) settleOthers(ctx context.Context) {
-	w := f.watches[0]
+	w := f.watcher
 	count := func(revision int64) (*pb.RangeResponse, error) {
 		return f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(w.Prefix), RangeEnd: client.PrefixEnd(w.Prefix), CountOnly: true, Revision: revision})
 	}

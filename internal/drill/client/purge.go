@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 
@@ -14,10 +13,8 @@ import (
 // purgeStepKeys is more than an operator's purge takes, since the drill's keys have no other users by then.
 const purgeStepKeys = 5000
 
-// Purge deletes every key with a prefix, a few thousand at a time. No step
-// spans two namespaces, which may be in different partitions.
+// Purge deletes every key with a prefix, a few thousand at a time.
 func (p *Pool) Purge(ctx context.Context, prefix string) error {
-	namespace := func(key []byte) []byte { return key[:bytes.LastIndexByte(key, '/')+1] }
 	return purge.Purge{
 		List: func(ctx context.Context, rest shardapi.KeyRange) (keys [][]byte, err error) {
 			page, err := p.Range(ctx, &pb.RangeRequest{Key: rest.Start, RangeEnd: rest.End, Limit: purgeStepKeys, KeysOnly: true})
@@ -33,6 +30,5 @@ func (p *Pool) Purge(ctx context.Context, prefix string) error {
 			}
 			return nil
 		},
-		Apart: func(a, b []byte) bool { return !bytes.Equal(namespace(a), namespace(b)) },
 	}.Run(ctx, shardapi.KeyRange{Start: []byte(prefix), End: PrefixEnd(prefix)})
 }

@@ -2,8 +2,6 @@ package plan
 
 import (
 	"fmt"
-
-	"keyspace/internal/topology"
 )
 
 // podNamespaces is the number of namespaces that hold pods. A node's pods are all in one.
@@ -12,16 +10,9 @@ const podNamespaces = 100
 // Prefix selects the drill's own objects of a resource, node leases excepted.
 func (p *Plan) Prefix(r Resource) string { return p.Root + "/" + string(r) + "/" + p.Run + "-" }
 
-// NamespacePrefix selects the objects in one of the drill's namespaces. If the plan
-// has partitions, the namespace gets a suffix that puts it in the first.
+// NamespacePrefix selects the objects in one of the drill's namespaces.
 func (p *Plan) NamespacePrefix(r Resource, namespace string) string {
-	name := namespace
-	if r == Events && len(p.Partitions) > 0 {
-		for i := 0; topology.PartitionOf([]byte(p.Run+"-"+name), p.Partitions[0].Of) != p.Partitions[0].Index; i++ {
-			name = fmt.Sprintf("%s-%d", namespace, i)
-		}
-	}
-	return p.Prefix(r) + name + "/"
+	return p.Prefix(r) + namespace + "/"
 }
 
 // BesideNodeLeases selects the drill's keys in the namespace of node leases.

@@ -7,7 +7,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"maps"
 	"strings"
 	"time"
 )
@@ -61,12 +60,8 @@ type Plan struct {
 
 	Endpoints   map[Resource][]string `json:"endpoints"`
 	TLS         TLSFiles              `json:"tls,omitzero"`
-	Connections int                   `json:"connections"` // from each process to each set of endpoints
-	// Partitioned says that events are spread over shards by namespace, so no one watch sees them all.
-	Partitioned bool `json:"partitioned,omitempty"`
-	// Partitions, if there are any, share the flood equally, each on its own ports. Other events go to the first.
-	Partitions []Partition `json:"partitions,omitempty"`
-	Keep       bool        `json:"keep,omitempty"` // leave the drill's keys in the store
+	Connections int                   `json:"connections"`    // from each process to each set of endpoints
+	Keep        bool                  `json:"keep,omitempty"` // leave the drill's keys in the store
 
 	// Probes are the addresses of `keyspace drill probe` on the store's machines.
 	Probes []string `json:"probes,omitempty"`
@@ -90,27 +85,6 @@ type Plan struct {
 	GateP99 time.Duration `json:"gate_p99_ns"`
 	// WatchAllLeases has the node controller watch every Lease, as kube-apiserver does, and not only the drill's nodes'.
 	WatchAllLeases bool `json:"watch_all_leases,omitempty"`
-}
-
-// A Partition is one of the shards that events are spread over by namespace.
-type Partition struct {
-	Index     int      `json:"index"`
-	Of        int      `json:"of"`
-	Endpoints []string `json:"endpoints"`
-}
-
-// ByPartition returns a plan for each of p's partitions, with its share of the events, or else p alone.
-func (p *Plan) ByPartition() (plans []*Plan) {
-	for _, partition := range p.Partitions {
-		one := *p
-		one.Partitions, one.Endpoints = []Partition{partition}, maps.Clone(p.Endpoints)
-		one.Endpoints[Events], one.EventRate = partition.Endpoints, p.EventRate/float64(len(p.Partitions))
-		plans = append(plans, &one)
-	}
-	if plans == nil {
-		return []*Plan{p}
-	}
-	return plans
 }
 
 // ForClient returns one client's share of the nodes and pods. Its keys lie within p's prefixes.

@@ -75,13 +75,7 @@ func rolloutParts(p *plan.Plan) []Part {
 	if p.OtherObjects > 0 {
 		workloads.Actors = append(workloads.Actors, &actor.Ballast{Count: p.OtherObjects})
 	}
-	var floods []actor.Actor
-	for _, one := range p.ByPartition() {
-		flood := eventFlood(one)
-		flood.Aim = one
-		floods = append(floods, flood)
-	}
-	return []Part{leasePart(), workloads, {"events", append(floods, quietTenant(p))}}
+	return []Part{leasePart(), workloads, {"events", []actor.Actor{eventFlood(p), quietTenant(p)}}}
 }
 
 // leasePart has a process to itself, so that no other load's garbage or goroutines are in its latency.
