@@ -32,7 +32,7 @@ const (
 // Every shard of the tests' layout gets some of these.
 var prefixes = []string{events, "/registry/leases/", "/registry/secrets/", "/elsewhere/"}
 
-const layout = "shards: [default, leases, {name: events, partitions: 2}, {name: secrets, prefixes: [/registry/secrets/], stripes: 2}]\n"
+const layout = "shards: [default, leases, events, {name: tenants, prefixes: [/registry/events/ns-1/, /registry/events/ns-7/]}, {name: secrets, prefixes: [/registry/secrets/], stripes: 2}]\n"
 
 func must[T any](value T, err error) func(testing.TB) T {
 	return func(t testing.TB) T {
@@ -202,7 +202,7 @@ func refuse(t *testing.T, cluster *harness.Cluster, reason string, args ...strin
 func (s store) writable(t *testing.T) bool {
 	t.Helper()
 	keys := []string{"/absent", "/registry/leases/absent", "/registry/secrets/absent"}
-	for i := range 8 { // enough to reach every partition
+	for i := range 8 { // enough to reach both shards of events
 		keys = append(keys, fmt.Sprintf("%sns-%d/absent", events, i))
 	}
 	return slices.ContainsFunc(keys, func(key string) bool {

@@ -18,7 +18,7 @@ const (
 	reportEvery = 2 * time.Second
 )
 
-// A Route is the keys of one range that go from one store to one other.
+// A Route is a range whose keys all go from one store to one other.
 type Route struct {
 	From, To Store
 	Keys     shardapi.KeyRange
@@ -90,7 +90,6 @@ func (c *Copier) compare(ctx context.Context, verb string, mend func(context.Con
 	began := time.Now()
 	err := Each(ctx, parallelLists, c.Routes, func(ctx context.Context, r Route) error {
 		return r.From.Pages(ctx, r.Keys, c.Copied(r.From), func(covered shardapi.KeyRange, page []KeyValue) error {
-			page = slices.DeleteFunc(page, func(kv KeyValue) bool { return !c.takes(r, kv.Key) })
 			if err := c.admit(ctx, r, page); err != nil { // a key that an earlier run has copied needs this too
 				return err
 			}
@@ -110,11 +109,6 @@ func (c *Copier) compare(ctx context.Context, verb string, mend func(context.Con
 	return err
 }
 
-func (c *Copier) takes(r Route, key []byte) bool {
-	from, to := c.Owners(key)
-	return from == r.From && to == r.To
-}
-
 // differences returns the changes that would make the target's keys in a range those of page.
 func (c *Copier) differences(ctx context.Context, r Route, keys shardapi.KeyRange, page []KeyValue) (changes []KeyValue, err error) {
 	err = r.To.Pages(ctx, keys, 0, func(_ shardapi.KeyRange, copies []KeyValue) error {
@@ -128,7 +122,7 @@ func (c *Copier) differences(ctx context.Context, r Route, keys shardapi.KeyRang
 					changes = append(changes, page[0])
 				}
 				page = page[1:]
-			} else if from, _ := c.Owners(copied.Key); from == r.From {
+			} else {
 				changes = append(changes, KeyValue{Key: slices.Clone(copied.Key)})
 			}
 		}
