@@ -89,7 +89,7 @@ func TestBackupOfStripesIsOfOneMoment(t *testing.T) {
 
 func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
 	t.Parallel()
-	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, class: bulk, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
 	client := c.Client("leases")
 	loseTwo := func(groups ...string) {
 		for _, group := range groups {

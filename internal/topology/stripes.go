@@ -46,7 +46,7 @@ func (b *builder) defaultStripes(shard *Shard, machines int) (stripes int) {
 			stripes++
 		}
 		return stripes
-	case machines < stripesFromMachines:
+	case machines < stripesFromMachines || b.ID != "": // a cluster with an ID may have keys
 		return 1
 	default:
 		return min(machines, mostDefaultStripes)
