@@ -79,11 +79,24 @@ A progress request used to restart the feed's poll, which threw away every page 
 | **And pages gathered for 4 ms** | 2.7, 2.6 | 7.7, 14 ms; 7.5, 16 ms |
 | For 8 ms | 2.5 | 11, 20 ms |
 
+Three alternating runs of 10 s, later and on a busier machine, gave 4.9, 4.9 and 4.7 against 3.2, 3.1 and 3.2. **That is 0.64 of the old cost, and the target was half.**
+The median delivery doubled, from about 4 to 9 ms, and the p99 was 29, 17 and 29 ms against 16, 15 and 16. On a quiet machine the new build's p99 was 11 to 12 ms; the old was not run there.
+
 A timer for each stream's notices had cost about as much as delivering its events. The collector took a fifth to a third, since every 128 MB of pages made it visit every stream.
 What is left: the kernel 26%, unpacking 20%, copying 10%, the index 10%, the scheduler 9%, and misses of the cache on cold streams.
 
 - **Tried, no gain:** one comparison fewer at each node of the index, and skipping two cold loads in a turn. The misses only moved.
 - **Not tried:** writing pages to the socket without the copy. It would save a tenth, and nothing under TLS.
+
+## Routers on the stores
+
+This misses its target, for want of cores. At full size with routers beside the clients, the replicas take 7.9 cores and the routers 7.0, of which the event routers' packing and
+calls are over 3. The stores have 12. One run at half size stored 22,000 of 75,000 events/s with every store's cores full, and pod writes had a p99 of a second. It was not run at full size.
+
+## An unexplained stall
+
+In one run of `router-killed` at half size, on a disk that other work shared, leases, nodes and pods all stopped for 0.6 s, and the lease p99 of 553 ms broke the promise. That was 5 s after
+the kill, when all 15,018 watches had long resumed. We suppose the disk, but the drill had removed its logs.
 
 ## Creating a watch
 
