@@ -150,6 +150,11 @@ func (c *Cluster) TryStatus() (adminapi.Status, error) {
 	if err == nil {
 		err = json.Unmarshal(out, &status)
 	}
+	if !bytes.Contains(out, []byte(`"committing"`)) { // an earlier build, whose Healthy meant that
+		for i := range status.Shards {
+			status.Shards[i].Committing = status.Shards[i].Healthy
+		}
+	}
 	return status, err
 }
 
