@@ -35,3 +35,7 @@ some hundreds of milliseconds whatever the client does. With the brake off, the 
 
 Spotting the same request twice would tell a retry from a stall at once, but a client that sends a new event for each refusal makes the same queue, as the drill's does. So pings must now be
 late for 700 ms before anything is held. The crowd's refusal p99 was then 36 and 21 ms. A real storm is relieved that much later: the quiet tenant's p99 over 24 s of it went from 169 to 303 ms, all from the first second.
+
+## The brake is gone
+
+Its pings now [settle timed-out writes](exactly-once-and-settled-writes.md), and no refusal is held. [A review](a-review-of-the-seams.md#the-brake) has one comparison with and without it.
