@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 The checks in `conformance/faults` were written from the requirements and `docs/`, by someone who wrote none of the store.
-There have been four checks. The [last](#the-fourth-check) has the current list of promises and results.
+Four checks are told here, and [a fifth](checking-five-machines.md) covers stripes, packing and seals.
 
 ## Method
 
