@@ -11,22 +11,23 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 )
 
-// An entry is a revision shifted left by stateBits, and one of these states.
+// An entry is one of these, or the stamp of the revision at which a write was acknowledged and is not delivered yet, or minus
+// the stamp of that at which it was delivered and is not answered yet. A restored store's revisions leave no bits to spare.
 const (
-	sent      = iota // no answer and no delivery yet
-	stored           // acknowledged at the revision; not delivered
-	delivered        // delivered at the revision; not answered
-	inDoubt          // answered, but it may or may not have been applied
-	rejected         // settled: the store said that it was not applied
-	matched          // settled: applied and delivered
-
-	stateBits = 3
-	stateMask = 1<<stateBits - 1
+	sent     = 0                 // no answer and no delivery yet
+	inDoubt  = math.MinInt64     // answered, but it may or may not have been applied
+	rejected = math.MinInt64 + 1 // settled: the store said that it was not applied
+	matched  = math.MinInt64 + 2 // settled: applied and delivered
 )
+
+// A stamp is never 0, so that it has a sign.
+func stamp(revision int64) int64   { return revision + 1 }
+func revisionOf(stamp int64) int64 { return stamp - 1 }
 
 const (
 	pageEntries = 1 << 16
@@ -67,7 +68,11 @@ func (l *Ledger) Open(tag uint32) (sequence uint64) {
 
 // Stored notes that the store acknowledged a write. An error is a wrong answer.
 func (l *Ledger) Stored(sequence uint64, revision int64) error {
-	if at, ok := l.answer(sequence, revision<<stateBits|stored); ok && at != revision {
+	if revision < 0 {
+		l.InDoubt(sequence)
+		return fmt.Errorf("acknowledged at revision %d", revision)
+	}
+	if at, ok := l.answer(sequence, stamp(revision)); ok && at != revision {
 		return revisionsDiffer(revision, at)
 	}
 	return nil
@@ -92,7 +97,7 @@ func (l *Ledger) answer(sequence uint64, entry int64) (deliveredAt int64, wasDel
 	if e.CompareAndSwap(sent, entry) {
 		return 0, false
 	}
-	deliveredAt = e.Swap(matched) >> stateBits
+	deliveredAt = revisionOf(-e.Swap(matched))
 	l.settle(sequence)
 	return deliveredAt, true
 }
@@ -102,25 +107,27 @@ func (l *Ledger) Delivered(sequence uint64, revision int64) error {
 	if sequence >= l.opened.Load() {
 		return errors.New("delivered, but never sent")
 	}
+	if revision < 0 {
+		return fmt.Errorf("delivered at revision %d", revision)
+	}
 	p := l.pages[sequence/pageEntries].Load()
 	if p == nil {
 		return fmt.Errorf("delivered at revision %d, after it was refused or delivered", revision)
 	}
 	e := &p.entries[sequence%pageEntries]
-	if e.CompareAndSwap(sent, revision<<stateBits|delivered) {
+	if e.CompareAndSwap(sent, -stamp(revision)) {
 		return nil
 	}
 	entry := e.Load()
-	state := entry & stateMask
-	if state == rejected {
+	if entry == rejected {
 		return rejectedYetDelivered(revision)
 	}
-	if state == delivered || state == matched || !e.CompareAndSwap(entry, matched) {
+	if entry < 0 && entry != inDoubt || !e.CompareAndSwap(entry, matched) {
 		return fmt.Errorf("delivered a second time, at revision %d", revision)
 	}
 	l.settle(sequence)
-	if at := entry >> stateBits; state == stored && at != revision {
-		return revisionsDiffer(at, revision)
+	if entry > 0 && entry != stamp(revision) {
+		return revisionsDiffer(revisionOf(entry), revision)
 	}
 	return nil
 }
@@ -158,14 +165,14 @@ func (l *Ledger) Audit(coverage func(tag uint32, revision int64) Coverage) (wait
 		p := l.pages[n].Load()
 		for i := 0; p != nil && i < pageEntries; i++ {
 			entry := p.entries[i].Load()
-			if entry&stateMask != stored {
+			if entry <= 0 {
 				continue
 			}
-			where := coverage(p.tags[i].Load(), entry>>stateBits)
+			where := coverage(p.tags[i].Load(), revisionOf(entry))
 			if where == Ahead {
 				waiting++
 			} else if where == Passed && p.entries[i].Load() == entry { // not delivered meanwhile
-				gaps = append(gaps, entry>>stateBits)
+				gaps = append(gaps, revisionOf(entry))
 			}
 		}
 	}

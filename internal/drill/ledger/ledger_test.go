@@ -71,3 +71,18 @@ func TestSettledPagesAreFreedAndStillCatchRepeats(t *testing.T) {
 		t.Error("a repeat in a freed page was accepted")
 	}
 }
+
+func TestARestoredStoresRevisionsAreKeptWhole(t *testing.T) {
+	for _, revision := range []int64{1 << 60, 1931912992383829570, 1<<62 + 5} {
+		l := New()
+		answeredFirst, deliveredFirst, missed, moved := l.Open(0), l.Open(0), l.Open(0), l.Open(0)
+		err := errors.Join(l.Stored(answeredFirst, revision), l.Delivered(answeredFirst, revision),
+			l.Delivered(deliveredFirst, revision+1), l.Stored(deliveredFirst, revision+1), l.Stored(missed, revision+2), l.Stored(moved, revision+3))
+		if err != nil || l.Delivered(moved, revision+4) == nil {
+			t.Errorf("at revision %d: got %v for right answers, or nothing for a wrong one", revision, err)
+		}
+		if _, gaps := l.Audit(func(uint32, int64) Coverage { return Passed }); len(gaps) != 1 || gaps[0] != revision+2 {
+			t.Errorf("at revision %d the gaps are %v", revision, gaps)
+		}
+	}
+}
