@@ -8,8 +8,8 @@ below 32 MiB/s, so with every disk at 20 MiB/s the lease p99 was 188 ms. It bega
 **The signal.** A window is *full* when critical syncs spend 60% of it being late. A cap that is exceeded does that, since the bucket's depth lets a backlog hit the disk again as soon as it resumes.
 Stalls of 20 ms every 50 do not. One stall of any length is one window, as windows end with a critical sync. So no trial is needed to tell noise from a ceiling, and the floor can be 2 MiB/s.
 
-**The estimator.** Three full windows give the capacity: what was delivered in the last two. The rate drops to 85% and climbs back in 0.5 s, then as far again, and then leaps. If it fills the disk at about the same capacity the climb takes
-16 times as long, up to 32 s. If the disk stays full although the writers get all that the rate allows, holding back has not helped: the rate doubles, and slower syncs count as usual.
+**The estimator.** Three full windows give the capacity: what was delivered in the last two. Two will do when the rate has just passed a known one. The rate drops to 85%, climbs back in 0.5 s, and then leaps. If it fills the disk at about the
+same capacity, and commits waited for that, the climb takes five times as long, up to 48 s. If the disk stays full although the writers get all that the rate allows, holding back has not helped: the rate doubles, and slower syncs count as usual.
 
 | Considered | Verdict |
 |---|---|
@@ -34,4 +34,5 @@ Its own pages, 4 KiB a millisecond, were a fifth of the disk and nobody counted 
 | 20 MiB/s, first come first served | not run | 28 ms, 17 |
 | 20 MiB/s cap, 50 ms stops | not run | 28 ms, 14 |
 
+Those figures are from a climb that grew 16-fold; the shorter one that [real caps called for](sick-machines.md#on-separate-machines) keeps within the same test limits, at 33 to 38 ms on the last two.
 The constants were tuned on these models, so they flatter the rule. [Sick machines](sick-machines.md) has the runs on real caps.

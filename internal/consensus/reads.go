@@ -32,7 +32,7 @@ func (n *Node) Read(done func(ok bool)) {
 // enough of its voters for a majority each vouch after a read began, no later leader had been elected by
 // then, and the leader's state holds all that Read would have waited for. It takes no clock.
 func (n *Node) Vouches(r shardapi.Reign) bool {
-	if r.Leader == 0 || r.Leader != n.leader || r.Term != n.term || r.History != n.History.Name() || n.recovery.stage != proven || n.retired {
+	if r.Leader == 0 || r.Leader != n.leader || r.Term != n.term || r.History != n.Name() || n.recovery.stage != proven || n.retired {
 		return false
 	}
 	if r.Leader != n.id {

@@ -70,13 +70,7 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	if err := client.Post(ctx, shard.Replicas[best].AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil); err != nil {
 		return err
 	}
-	for i, s := range statuses {
-		if s != nil && i != best {
-			if err := client.Post(ctx, shard.Replicas[i].AdminAddress, fmt.Sprint("/yield?epoch=", epoch), nil, nil); err != nil {
-				say("%s keeps its data for now: %v", s.ID, err)
-			}
-		}
-	}
+	yieldTo(ctx, client, shard, statuses, best, epoch, say)
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
 	for {
 		leader, status, err := AwaitLeader(ctx, client, shard)
@@ -88,6 +82,18 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 			return err
 		}
 		say("still waiting for a majority to have the data; it is safe to interrupt")
+	}
+}
+
+// yieldTo has the other replicas that answered set their logs aside. One that does not gives way to the majority later.
+func yieldTo(ctx context.Context, client *adminapi.Client, shard *topology.Shard, statuses []*replica.Status, chosen int, epoch uint64, say func(string, ...any)) {
+	for i, s := range statuses {
+		if s == nil || i == chosen {
+			continue
+		}
+		if err := client.Post(ctx, shard.Replicas[i].AdminAddress, fmt.Sprint("/yield?epoch=", epoch), nil, nil); err != nil {
+			say("%s keeps its data for now: %v", s.ID, err)
+		}
 	}
 }
 

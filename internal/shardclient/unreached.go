@@ -30,11 +30,18 @@ func (c *Client) complainLocked(now time.Duration) {
 		k.unusedAt = now
 	}
 	var unreached shardapi.Unreached
+	var latest time.Duration
+	for _, r := range c.replicas {
+		latest = max(latest, r.contact.heardAt)
+	}
 	for _, r := range c.replicas[:min(len(c.replicas), len(k.connectedAt)-1)] {
 		if r.contact.conn != nil || !awake {
 			k.connectedAt[r.id] = now
 		}
 		silence := now - r.contact.heardAt
+		if latest-r.contact.heardAt < complainEvery {
+			silence = 0 // nobody has been heard much later, so this process may be too starved to read
+		}
 		if now-k.connectedAt[r.id] > leaderSilentAfter || (r.contact.conn != nil && silence > silentAfter) ||
 			(r.contact.beacon.Serving && min(silence, now-k.unusedAt) > leaderSilentAfter) {
 			unreached |= 1 << r.id

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -24,6 +25,16 @@ func eachBareQuorum(t *testing.T, test func(w *world, live, dead []*machine, see
 func (m *machine) stopAndWait() {
 	m.stopCleanly(func() {})
 	m.require(5*time.Second, "it does not stop", func() bool { return m.process == nil })
+}
+
+// separate cuts the routes between two sides, and returns what mends them.
+func (w *world) separate(these, those []*machine) (mends []func()) {
+	for _, a := range these {
+		for _, b := range those {
+			mends = append(mends, w.network.sever(route{a.id, b.id}, false), w.network.sever(route{b.id, a.id}, false))
+		}
+	}
+	return mends
 }
 
 func (w *world) serves() bool { return w.runUntil(5*time.Second, w.writesSince(w.now)) }
@@ -57,17 +68,12 @@ func TestASealOpensOnlyOnce(t *testing.T) {
 				sealed := m.disk.Clone()
 				comeBack(m)
 				var mends []func()
-				cutOffKeepers := func() {
-					for _, keeper := range live[1:] {
-						for _, other := range append(dead[:len(dead):len(dead)], m) {
-							mends = append(mends, w.network.sever(route{keeper.id, other.id}, false), w.network.sever(route{other.id, keeper.id}, false))
-						}
-					}
-				}
+				returning := append(slices.Clip(dead), m)
+				cutOffKeepers := func() { mends = append(mends, w.separate(live[1:], returning)...) }
 				if !keepersHearIt {
 					cutOffKeepers()
 				}
-				for _, other := range append(dead[:len(dead):len(dead)], m) {
+				for _, other := range returning {
 					other.startAfter(0)
 				}
 				w.runFor(2 * time.Second)
@@ -119,6 +125,7 @@ func TestAnUnplannedRebootWaitsUntilTheOperatorVouches(t *testing.T) {
 // put back to a sealed copy over and over, while its peers die, return and lose links at random.
 func TestOldSealsMeetChangingPeers(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds/2; seed++ {
+		t.Log("seed", seed) // a broken promise panics
 		w := newWorld(seed, nil)
 		size := 3 + 2*int(seed%2)
 		w.start(size, size)
@@ -137,7 +144,7 @@ func TestOldSealsMeetChangingPeers(t *testing.T) {
 				}
 				for _, b := range w.machines[:a.id-1] {
 					if w.chance(0.1) || (b == m && w.chance(0.3)) {
-						mends = append(mends, w.network.sever(route{a.id, b.id}, false), w.network.sever(route{b.id, a.id}, false))
+						mends = append(mends, w.separate([]*machine{a}, []*machine{b})...)
 					}
 				}
 			}
