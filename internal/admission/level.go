@@ -27,6 +27,9 @@ const (
 	leastFloodQueue = 30 * time.Millisecond
 	floodSlack      = 40 * time.Millisecond
 
+	// Below this many waiting flows, each may have an item waiting.
+	fewFlows = 64
+
 	// A flow within its share may send this cost ahead of all the others.
 	headStart = 8 << 10
 	// A flow may be so many requests over its share by chance.
@@ -91,7 +94,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
 	switch {
-	case flooding && (full || float64(f.cost) > f.served*float64(floodQueue)/float64(l.memory(now))),
+	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))),
 		full && f.cost*int64(len(l.waiting)) >= l.cost, // it holds an equal part already
 		l.items >= 2*maxItems || l.cost >= 2*maxCost:
 		l.overload(now)
@@ -103,6 +106,21 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	l.items++
 	l.cost += cost
 	return true
+}
+
+// wouldWait reports whether a further item of a flooding flow would wait for more than the given part of memory.
+// In a crowd, one item from each flow is too many, so those that have had their turn in this round go without first.
+func (l *level[T]) wouldWait(f *flow[T], part float64) bool {
+	switch {
+	case f.len() > 0:
+		return float64(f.cost) > f.served*part
+	case len(l.waiting) < fewFlows:
+		return false
+	case f.start > l.clock:
+		return float64(l.cost) > l.served*part/2
+	default:
+		return float64(l.cost) > l.served*part
+	}
 }
 
 func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overloadMemory }

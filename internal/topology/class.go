@@ -72,7 +72,7 @@ var classPolicies = map[Class]*ClassPolicy{
 	Bulk: {
 		Rank: 2, Floods: true,
 		Nice: 10, MaxProcs: 8, KeysWeight: 34, HistoryWeight: 2, DiskLeft: 2,
-		WriteDelay: 22 * time.Millisecond, GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
+		WriteDelay: 20 * time.Millisecond, GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
 		WaitsForFollower: true, InflightBytes: 16 << 20,
 		HastyElections: true, ElectionWait: 3 * time.Second, QuorumWait: time.Second,
 	},
