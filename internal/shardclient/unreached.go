@@ -39,8 +39,8 @@ func (c *Client) complainLocked(now time.Duration) {
 			k.connectedAt[r.id] = now
 		}
 		silence := now - r.contact.heardAt
-		if latest-r.contact.heardAt < complainEvery {
-			silence = 0 // nobody has been heard much later, so this process may be too starved to read
+		if latest-r.contact.heardAt < complainEvery || now-latest > leaderSilentAfter {
+			silence = 0 // nobody has been heard lately and well after it, so this process may be too starved to read
 		}
 		if now-k.connectedAt[r.id] > leaderSilentAfter || (r.contact.conn != nil && silence > silentAfter) ||
 			(r.contact.beacon.Serving && min(silence, now-k.unusedAt) > leaderSilentAfter) {
