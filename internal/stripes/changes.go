@@ -23,14 +23,16 @@ import (
 // not asked, and one that is down holds nothing up once its last changes have been read.
 
 const (
-	// A lane has one read under way, so a feed's lanes ask for this many of its pages together, or round trips would limit it.
+	// A lane has one read under way, so round trips would limit it if it did not ask for several pages, or its share of bytesAhead.
 	pagesAhead     = 4
+	bytesAhead     = 4 << 20
 	leastLaneBytes = 128 << 10
 	// Each stripe that has changed costs a request. So a look at the frontier that finds several is followed by this pause for each but one.
 	gathering = 500 * time.Microsecond
 	maxDues   = 1024
 	// A tail that has answered goes on reading for this long, for a request that continues it.
-	tailRest = time.Second
+	tailRest    = time.Second
+	mostResting = 3 // of catch-ups
 	// A request that does not ask to wait still waits this long for a stripe.
 	longestCatchUp = 5 * time.Second
 )
@@ -100,30 +102,58 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 			return shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: f.Revision, Compacted: f.Compacted}.Append(nil)}
 		}
 	}
-	if q.Bulk {
-		t := c.newTail(request, q)
-		defer t.stop()
-		return t.await(ctx, request, q.MinRevision)
-	}
-	t := c.resting.Swap(nil)
-	if t == nil || !t.expiry.Stop() || !t.continuedBy(request) {
-		t.close()
+	t := c.resting.take(request, q.Bulk)
+	if t == nil {
 		t = c.newTail(request, q)
 	}
 	reply := t.await(ctx, request, q.MinRevision)
-	if reply.Code != shardapi.OK {
-		t.close()
-		return reply
+	if reply.Code != shardapi.OK || q.Bulk && t.request.From > q.MinRevision { // a catch-up that is over
+		t.stop()
+	} else {
+		c.resting.put(t)
 	}
-	t.expiry = time.AfterFunc(tailRest, t.stop)
-	c.resting.Swap(t).close()
 	return reply
 }
 
-func (t *tail) close() {
-	if t != nil {
-		t.stop()
+// restingTails are those that have answered lately, oldest first.
+type restingTails struct {
+	mu    sync.Mutex
+	tails []*tail
+}
+
+// take returns the tail that a request continues, or nil.
+func (r *restingTails) take(request shardapi.ChangesRequest, bulk bool) *tail {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.tails, func(t *tail) bool { return t.bulk == bulk && t.continuedBy(request) })
+	if i < 0 {
+		return nil
 	}
+	t := r.tails[i]
+	if r.tails = slices.Delete(r.tails, i, i+1); !t.expiry.Stop() {
+		return nil
+	}
+	return t
+}
+
+func (r *restingTails) put(t *tail) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.expiry = time.AfterFunc(tailRest, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.dropLocked(t)
+	})
+	alike := slices.DeleteFunc(slices.Clone(r.tails), func(other *tail) bool { return other.bulk != t.bulk })
+	if len(alike) >= mostResting || len(alike) > 0 && !t.bulk { // there is one feed
+		r.dropLocked(alike[0])
+	}
+	r.tails = append(r.tails, t)
+}
+
+func (r *restingTails) dropLocked(t *tail) {
+	r.tails = slices.DeleteFunc(r.tails, func(other *tail) bool { return other == t })
+	t.stop()
 }
 
 func (t *tail) continuedBy(r shardapi.ChangesRequest) bool {
@@ -143,10 +173,7 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 		}
 	}
 	request.Wait, request.Follow = 0, false
-	if !q.Bulk {
-		request.MaxBytes = min(request.MaxBytes, math.MaxInt32) * pagesAhead
-	}
-	request.MaxBytes = max(request.MaxBytes/max(len(t.lanes), 1), min(request.MaxBytes, leastLaneBytes), 1)
+	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.lanes), 1), leastLaneBytes)), 1)
 	for _, l := range t.lanes {
 		go t.fill(ctx, l, request)
 	}

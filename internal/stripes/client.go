@@ -68,7 +68,7 @@ type Client struct {
 
 	bytes, budgetBytes atomic.Int64 // of all stripes
 	itemBytes          atomic.Int64 // about the size of a listed key-value
-	resting            atomic.Pointer[tail]
+	resting            restingTails
 }
 
 // New returns a Client, which takes over the clients of the groups.
