@@ -130,7 +130,10 @@ func (s *Store) HoldOrdered(d shardapi.Directives, read func(lo, hi, maxBytes ui
 			continue
 		}
 		entries, err := read(held.Index+1, through.Index+1, mostBytes)
-		if n := len(entries); err != nil || n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
+		if err != nil {
+			return nil //nolint:nilerr // the log lacks them, and Raft will bring them
+		}
+		if n := len(entries); n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
 			break
 		}
 		for _, e := range entries {
