@@ -25,18 +25,12 @@ var errUnconfirmed = errors.New("nothing was changed")
 // others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
 func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
-	var statuses []*replica.Status
-	for began := time.Now(); time.Since(began) < settleFor; time.Sleep(pollEvery) {
-		statuses = survey(ctx, client, shard)
-		for _, s := range statuses {
-			if s != nil && s.Role == replica.RoleLeader && s.Healthy && time.Since(began) > settleFor/2 {
-				say("%s leads %s: there is nothing to recover", s.ID, shard.Name)
-				return nil
-			}
-		}
-		if err := ctx.Err(); err != nil {
-			return err
-		}
+	statuses, leader := settle(ctx, client, shard)
+	if leader != "" {
+		say("%s leads %s: there is nothing to recover", leader, shard.Name)
+		return nil
+	} else if err := ctx.Err(); err != nil {
+		return err
 	}
 
 	best, answering, epoch := -1, 0, uint64(time.Now().Unix())
@@ -95,6 +89,19 @@ func yieldTo(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 			say("%s keeps its data for now: %v", s.ID, err)
 		}
 	}
+}
+
+// settle returns the replicas' statuses once the shard has had time to elect a leader, and the ID of any that is healthy.
+func settle(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (statuses []*replica.Status, leader string) {
+	for began := time.Now(); time.Since(began) < settleFor && ctx.Err() == nil; time.Sleep(pollEvery) {
+		statuses = survey(ctx, client, shard)
+		for _, s := range statuses {
+			if s != nil && s.Role == replica.RoleLeader && s.Healthy && time.Since(began) > settleFor/2 {
+				return statuses, s.ID
+			}
+		}
+	}
+	return statuses, ""
 }
 
 // regrow makes voters of the replicas that joined after the chosen log ends.
