@@ -115,6 +115,17 @@ Resident sizes include buffers and room for garbage, which by subtraction are 32
 The links carry what they did, about 305 bytes for an event: blocks with a Huffman stage had packed as well. So one leader's roofline at 1 Gbit/s, which is two copies, stays at 195,000 events/s.
 
 Lists of events were a sixth slower, since the client waited for each page to be unpacked. A large page is now shared among four cores.
+Three more alternating runs, of 250,000 events, then gave these medians: pages of 500 took 1,370 ms against 1,283, and pages of 10,000 took 681 against 680. A lone put took 1,350 µs against 1,247,
+a failed swap 1,327 against 1,364, and 32 callers' puts 811 ms against 718.
+
+| Flat out, on the same machine | A second | |
+|---|--:|---|
+| The rig, one Raft group, stored and delivered (two seeds, 8 s) | 177,000 and 193,000 | The leader sent 116 to 117 MB/s of the link's 119 |
+| The rig, three stripes (three seeds, 8 s) | 189,000 to 230,000 | No link was over 83 MB/s, and no store over three of its four cores. The limit was not found |
+| Creates that expire, for a minute, one group (one run) | 238,000 | Random values, so nothing is packed. 640632b was not run beside it; its published figure is 266,000 |
+| The same with four stripes (one run) | 404,000 | The lease p99 was 35 ms |
+
+So neither 300,000 on the rig nor 600,000 creates was reached. The index's three visits for each event, and keys stored whole, were left as they were.
 
 **The flood's first second is still slow**, and the quick lesson did not cure it. On the half-size rig, on busy cores, its p99 was 94 and 200 ms with links of 500 and 5,000 Mbit/s, and 81 ms on the fast links with
 learning patched out (one run each). So it is neither the bytes nor the learning alone. The credit's first rounds and the disk's first pace were not ruled out.
