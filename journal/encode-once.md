@@ -116,7 +116,7 @@ The links carry what they did, about 305 bytes for an event: blocks with a Huffm
 
 Lists of events were a sixth slower, since the client waited for each page to be unpacked. A large page is now shared among four cores.
 Three more alternating runs, of 250,000 events, then gave these medians: pages of 500 took 1,370 ms against 1,283, and pages of 10,000 took 681 against 680. A lone put took 1,350 µs against 1,247,
-a failed swap 1,327 against 1,364, and 32 callers' puts 811 ms against 718.
+a failed swap 1,327 against 1,364, and 32 callers' puts 811 ms against 718. On busy cores, pages of 500 still took a fifth longer (1,082 to 1,343 ms against 870 to 1,116, for 150,000 events).
 
 | Flat out, on the same machine | A second | |
 |---|--:|---|
