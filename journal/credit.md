@@ -49,7 +49,25 @@ Events and leases only, 300,000/s offered, on the rig at 1 Gbit/s, before values
 |---|---|---|---|
 | 8 ms | 155,000 | 25 ms | 7.1 ms |
 | 15 ms | 175,000 | 33 ms | 8.8 ms |
-| 22 ms. **Kept** for bulk shards | 182,000, which fills the leader's link | 48 ms | 9.2 ms |
+| 22 ms | 182,000, which fills the leader's link | 48 ms | 9.2 ms |
 
-The quiet tenant's p99 is a little over twice the target. Under the whole rollout 30 ms gave it 62 ms, and 40 ms gave it 99.
+The quiet tenant's p99 is a little over twice the target. At 22 ms it was 52 to 56 ms in three other overloads, so bulk shards **aim for 20**. Under the whole rollout 30 ms gave it 62 ms, and 40 ms gave it 99.
 The old window's "patience", which tripled the target while little was refused, is gone: it was why the quiet p99 was 0.2 to 0.5 s under a mild overload.
+
+## A flood's first second
+
+The steady p99 on the rig was about 20 ms, but that of the first second was 106 to 121 ms, against 57 to 71 with the old window. We suspected the missing dictionary, and then the
+disk's starting pace. A log of every round showed the credit: it *fell* from 512 to 208 KiB in the flood's first round, since that round had begun idle and so had a low rate, and
+a router holding writes back had ended the resting floor. It then took 250 ms to reach 1.8 MiB, because fresh memory and learning kept round trips near the target.
+
+The credit is now never cut by more than the round trips exceed the target, and rests at 100 MiB/s times the target.
+
+## The mechanisms that went
+
+| Removed | Its A/B |
+|---|---|
+| The window, its patience and beacons | Above, and the quiet tenant's p99 in `overload`: 199 ms before, 72 after (one run each) |
+| The brake's sleeps | `TestSlowFollowerDoesNotDelayAFailover` passes with the rate in the grant. Not timed apart |
+| Narrowed client windows, and pacing by class | [The network's queue](keeping-the-network-queue-short.md#priority-by-what-a-socket-carries) |
+| Held refusals | **A loss.** With clients that retry at once, the quiet p99 went from 197 to 512 ms, with refusals at 420 and 465 ms (one run each; both miss their targets). It was a control loop on pings, and no Kubernetes client retries that way. It is in 640632b, as `rpc/server_brake.go` |
+| Routers' low priority beside clients | Not timed apart |

@@ -91,6 +91,9 @@ for more than an equal share. Such a flow may queue 30 ms of what it is being se
 | A flow's second waiting request is already a flood's | 2 to 7 quiet requests refused as a crowd arrived, and twice the late refusals: they were stuck behind patient ones |
 | 30 ms of queue on any shard | With room made every 100 ms, shares were 27 to 1, since whoever asks most gets what arrives in between. It is now at least 1.5 round trips |
 
-What it costs. In a crowd of 10,000 flows a sixth to a half of the refusals now come after up to 90 ms, where they came at once; the test's bound on those became the promised 100 ms.
+At first every flow could have one item waiting. In the model that only made a sixth to a half of a crowd's refusals take up to 90 ms, and we let it stand. Real routers had to pack and hold
+each of those, fell behind, and the queue moved into the sockets: `overload-crowd` had a refusal p99 of 1,655 ms. Among 64 flows or more, the 30 ms now bound the whole level.
+
+What it costs. In a crowd of 10,000 flows 1% of the refusals come after up to 90 ms, where they came at once; the test's bound on those became the promised 100 ms.
 A request under tenfold overload takes 22 ns with one flow and 150 ns with 10,000, against 20 and 62 (both on a busy machine). In one seed of 16 the quiet p99 over a
 crowd's onset was 70 ms, against the test's 50. The one special case left is the crowd trigger: without it 1.5% of a crowd's refusals took over 100 ms.

@@ -6,10 +6,10 @@ import (
 )
 
 const (
-	// The credit of a shard whose routers hold nothing back is at least restingCredit. It is never outside the other two.
-	leastCredit   = 64 << 10
-	restingCredit = 512 << 10
-	mostCredit    = 64 << 20
+	leastCredit = 64 << 10
+	mostCredit  = 64 << 20
+	// While its routers hold nothing back, a shard is taken to deliver at least this cost a second, so that a flood finds room.
+	restingRate = 100 << 20
 	// leastGrant lets a router with little to send do so without asking.
 	leastGrant = 16 << 10
 
@@ -38,7 +38,7 @@ type Grant struct {
 }
 
 // FirstGrant holds until a leader has made one.
-var FirstGrant = Grant{Credit: restingCredit / 2}
+var FirstGrant = Grant{Credit: 256 << 10}
 
 // Reserve is the further cost that a router may have outstanding, for the items of Queue.PopReserved alone.
 func (g Grant) Reserve() int { return max(g.Credit/2, 128<<10) }
@@ -81,7 +81,7 @@ type Credit struct {
 
 // NewCredit returns the credit of a new leader, which aims for writes to take the given time under overload.
 func NewCredit(aim time.Duration) *Credit {
-	return &Credit{aim: aim, total: restingCredit, freeFor: rateRounds}
+	return &Credit{aim: aim, total: restingRate * aim.Seconds(), freeFor: rateRounds}
 }
 
 // Received records cost that a router has sent.
@@ -156,11 +156,12 @@ func (c *Credit) sampleEmptyTrip() {
 }
 
 func (c *Credit) resize(floor float64) {
+	target := c.Target()
+	least := c.total * float64(target) / float64(max(c.trip(), target)) // a round that began idle shows too low a rate
 	if c.freeFor >= rateRounds {
-		floor = max(floor, restingCredit)
+		least = restingRate * c.aim.Seconds()
 	}
-	c.total = min(max(c.Rate()*c.Target().Seconds(), floor), mostCredit)
-	if c.drainFor > 0 {
+	if c.total = min(max(c.Rate()*target.Seconds(), least, floor), mostCredit); c.drainFor > 0 {
 		c.total = floor
 	}
 }

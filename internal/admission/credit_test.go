@@ -196,3 +196,19 @@ func TestRoutersShareByTheirWaitingFlows(t *testing.T) {
 		}
 	})
 }
+
+func TestAFloodFindsTheCreditOfARestingShard(t *testing.T) {
+	c, router := NewCredit(20*ms), new(Account)
+	write := func(now time.Duration, requests, heldFlows int) {
+		c.Received(router, requests*modelCost)
+		c.Report(router, heldFlows, 10*ms)
+		c.Delivered(now, requests*modelCost, requests)
+	}
+	for now := 50 * ms; now <= time.Second; now += 50 * ms {
+		write(now, 1, 0)
+	}
+	resting := c.Total()
+	if write(time.Second+50*ms, 200, 1); c.Total() < resting || resting < 1<<20 {
+		t.Errorf("with writes well within the target, the credit went from %d to %d", resting, c.Total())
+	}
+}
