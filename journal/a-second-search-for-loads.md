@@ -68,3 +68,9 @@ No renewal failed in any of these.
 
 On other shards we looked only at the bystander and at memory. Creates and lists of well packed 1.4 MB values, keys of 500 KB put and deleted, and `--ignore-value` on a striped shard
 refused no bystander. Copies of a packed value with eight watchers took a router to 1.3 GB, on a machine where it may keep 512 MiB of changes. Clients that never answer pings were not tried.
+
+## All twenty scenarios, twice
+
+Each ran for 6 s at full size on 450a509 and again on a9c61e9, with a load average of 120 to 340 on the machine. No renewal or bystander's request failed. Fourteen held 25 ms both times.
+Four missed once: `large-gets` (143, 18), `middling-puts` (16, 76), `neighbour` (64, 13) and `updates` (26, 11). Some of those stalls fell in the second after the flood, and we did not find their cause.
+`lease-rewrites` (153, 35) missed twice; each of its writes is 3 MB to the watcher. So did `deleted-keys` (114, 198), whose 200,000 deletions now reach the watcher as the run begins.
