@@ -23,16 +23,16 @@ import (
 // not asked, and one that is down holds nothing up once its last changes have been read.
 
 const (
-	// A lane has one read under way, so round trips would limit it if it did not ask for several pages, or its share of bytesAhead.
-	pagesAhead     = 4
-	bytesAhead     = 4 << 20
+	// A lane has one read under way, and the slowest lane holds up all. So each asks for pagesAhead, within its share of bytesAhead.
+	pagesAhead     = 2
+	bytesAhead     = 32 << 20
 	leastLaneBytes = 128 << 10
 	// Each stripe that has changed costs a request. So a look at the frontier that finds several is followed by this pause for each but one.
 	gathering = 500 * time.Microsecond
 	maxDues   = 1024
 	// A tail that has answered goes on reading for this long, for a request that continues it.
 	tailRest    = time.Second
-	mostResting = 3 // of catch-ups
+	mostResting = 2 // of catch-ups
 	// A request that does not ask to wait still waits this long for a stripe.
 	longestCatchUp = 5 * time.Second
 )
