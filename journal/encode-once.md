@@ -130,3 +130,9 @@ So neither 300,000 on the rig nor 600,000 creates was reached. The index's three
 **The flood's first second is still slow**, and the quick lesson did not cure it. On the half-size rig, on busy cores, its p99 was 94 and 200 ms with links of 500 and 5,000 Mbit/s, and 81 ms on the fast links with
 learning patched out (one run each). So it is neither the bytes nor the learning alone. The credit's first rounds and the disk's first pace were not ruled out.
 That build also stored only 57,000 to 66,000 of 75,000 events/s on the slow links: a flood that is never packed, such as one of Txns with many puts, has lost the links' Huffman stage.
+
+## Dictionaries kept deleted Secrets
+
+The manual said that a dictionary holds only text that several values share. But the learner also takes up to 256 bytes between two shared stretches, which is just where a Secret has its
+password, and a quiet shard never drops its open dictionaries. So a deleted Secret stayed in memory, snapshots and every later backup. `TestNoDictionaryLearnsASecret` showed it.
+Leaving the gaps out would cost every shard's packing, and would still keep a password that is copied into many namespaces. So Secrets are not sampled. Their packing was not measured.

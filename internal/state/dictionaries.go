@@ -142,7 +142,11 @@ func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
 	return x.edits
 }
 
+// secretsSegment is in the key of every Kubernetes Secret, whatever the apiserver's prefix.
+var secretsSegment = []byte("/secrets/")
+
 // Sample returns some of the values that were written lately and are still live, newest first, to learn a dictionary from.
+// It leaves Secrets out, since a dictionary keeps parts of its samples after they are deleted.
 func (s *Store) Sample(mostBytes int) (samples []packing.Sample) {
 	const (
 		mostVersions, stepVersions = 64 << 10, 256
@@ -157,7 +161,7 @@ func (s *Store) Sample(mostBytes int) (samples []packing.Sample) {
 		if !logged {
 			break
 		}
-		if v != nil && v.PlainSize()-int64(len(v.Key())) >= packing.MinValueBytes {
+		if v != nil && v.PlainSize()-int64(len(v.Key())) >= packing.MinValueBytes && !bytes.Contains(v.Key(), secretsSegment) {
 			value := x.value(v)
 			value = value[:min(len(value), mostValueBytes)]
 			samples, mostBytes = append(samples, packing.Sample{Key: bytes.Clone(v.Key()), Value: bytes.Clone(value)}), mostBytes-len(value)

@@ -193,6 +193,18 @@ func TestSamplesAreRecentLiveValues(t *testing.T) {
 	same(t, "samples within a limit", len(s.Sample(1000)), 10)
 }
 
+func TestNoDictionaryLearnsASecret(t *testing.T) {
+	s := newShard(t)
+	const before, after = "the text with which every object begins; ", "; and the text with which each one ends"
+	for i := range 200 {
+		s.apply(putCommand(fmt.Sprint("/cluster-a/configmaps/shop/", i), fmt.Append(nil, before, "colour=", i, after), 0))
+		s.apply(putCommand(fmt.Sprint("/cluster-a/secrets/shop/", i), fmt.Append(nil, before, "password=", i, after), 0))
+	}
+	learned := packing.Learn(s.Sample(1 << 20)).Bytes()
+	same(t, "the dictionary has a ConfigMap's text", bytes.Contains(learned, []byte("colour")), true)
+	same(t, "the dictionary has a Secret's text", bytes.Contains(learned, []byte("password")), false)
+}
+
 func TestAFarAskerGetsLittleOfAPreviousValue(t *testing.T) {
 	const updates, valueBytes = 50, 6000
 	s, random := newShard(t), rand.New(rand.NewPCG(1, 2))
