@@ -22,7 +22,7 @@ func importCommand() *cobra.Command {
 func exportCommand() *cobra.Command {
 	return migrateCommand("to", migrate.Export, &cobra.Command{
 		Use:   "export --to URLS",
-		Short: "Copy the running cluster into an empty etcd, and hand over to it",
+		Short: "Copy the running cluster into an empty etcd, and cut over to it",
 	})
 }
 

@@ -42,7 +42,7 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 		if s.LogClosed {
 			return fmt.Errorf("%s has not opened its log, which may be the most current (%s): wait for it, or stop its machine to go on without it", s.ID, s.Waiting)
 		}
-		say("%s: log ends at entry %d of term %d, in history %016x", s.ID, s.LastIndex, s.LastTerm, s.History)
+		say("%s: log ends at entry %d of term %d, in lineage %016x", s.ID, s.LastIndex, s.LastTerm, s.History)
 		answering, epoch = answering+1, max(epoch, s.Epoch+1)
 		if s.LastIndex > 0 && (from == "" || from == s.ID) && (best < 0 || lessCurrent(statuses[best], s)) {
 			best = i
