@@ -2,7 +2,7 @@
 
 Partitions, placement and leader balancing had never run beyond one machine. The aims: nothing grows with the square of the cluster, an idle
 replica costs under 1% of a core and 30 MB, writes grow linearly to 2,000,000/s, and the lease promise holds through faults.
-docs/sizing.md has the figures that stand. This has how we got them, and [two-failovers-a-minute.md](two-failovers-a-minute.md) how the faults came to pass at full size.
+[The figures](#the-runs-with-partitions) are at the end. This has how we got them, and [two-failovers-a-minute.md](two-failovers-a-minute.md) how the faults came to pass at full size.
 
 ## Routers times replicas
 
@@ -176,3 +176,48 @@ own at these sizes, so we pinned a full share of event replicas beside them. Not
 
 - When the zone returned to the one-core stores, events fell from 1,400,000/s to 375,000 in one run and 979,000 in the other. A third of all replicas were catching up, and we did not look further.
 - `split` still restarts routers. Reloading their tables in place would have to end calls that were routed by the old one, which is what the restart proves.
+
+## The runs with partitions
+
+Partitions have since given way to [stripes](stripes.md). These were one run each, on virtual machines as in docs/sizing.md. The largest had 355 machines, and 300 were stores.
+
+Each partition gets an equal share of the flood on its own port, for 15 or 20 s. Five store machines also hold one of the lease replicas, on the same disk.
+Those have 2 cores in every row. 60,000 agents renew, or 600 for each store machine in the rows marked †.
+
+| Build | Store machines | Cores | Replicas on each | Events stored and delivered per second | For each machine | Lease write p99 |
+|---|---|---|---|---|---|---|
+| b6f9536 | 6 † | 2 | 3 | 138,891 | 23,100 | 35 ms |
+| | 17 † | 2 | 3 | 395,409 | 23,300 | 47 ms |
+| 7810f7e | 126 | 2 | 3 | **2,565,491** | 20,400 | 51 ms |
+| 13891a3 | 17 | 2 | 10 | 284,600 | 16,700 | 58 ms |
+| 7810f7e | 30 | 1 | 10 | 189,812 | 6,300 | **102 ms** |
+| 890649d | 300 | 1 | 10 | 1,817,991 | 6,100 | 72 ms |
+| About 0c81935 | 78 † | 2 | 3 | 1,452,680 | 18,600 | 46 ms |
+| | 78, through 62 unified ports † | 2 | 3 | 586,416 | 7,500 | 67 ms |
+
+- Growth is 88% of linear from 6 machines to 126, and 96% from 30 to 300. The 126 stored 97% of the 2,650,000 offered, so they may hold more. The others were saturated.
+- The limit is the store machines' CPU, over half of which goes to the kernel, for syncs and packets. Fewer, larger partitions store more, since each
+  replica syncs and sends its own small batches. On the saturated one-core machines, events reached their watchers with a p99 of 8 to 11 s.
+- Every renewal was stored. The run on 30 missed the promise's 100 ms through two stalls of the lease shard, and no run held the stricter gate of 25 ms.
+- Clients that send a namespace to its partition's port get over twice as much as through unified ports. A unified router sends to every
+  partition, so its batches are small, and it copies each TTL lease into every partition that uses it.
+
+### Faults under a flood
+
+60,000 agents renew and watch their pods, three 8-core machines hold 4 million objects, and 1,500,000 events/s are offered for 60 s. Meanwhile 5% of all machines
+lose power for 15 s, the lease leader's among them. Later one of the three zones is cut off for 15 s, with the new lease leader. The stores are as above.
+
+| Build | Store machines | Lose power | Partitions without a quorum | Events stored per second | Longest gaps in renewals | Lease write p99 | The drill |
+|---|---|---|---|---|---|---|---|
+| 7810f7e | 126 | 9 | 6 of 126 | 1,454,673 | 220 and 298 ms | 58 ms | Passed |
+| 890649d | 300, first run | 18 | 46 of 1,000 | 1,283,471 | 993 and 264 ms | **381 ms** | **Failed** |
+| | 300, second run | 18 | 46 of 1,000 | 1,411,899 | 229 and 267 ms | 76 ms | **Failed**: one final read |
+
+Every renewal was stored, and no node was declared dead.
+
+- **Two silent losses of the lease leader in a minute leave little room.** Each puts about 0.3% of that minute's renewals over 100 ms.
+- **In the first run on 300**, the cut took most of a second to reach every machine. A router that cannot reach a leader which still has its quorum
+  [can only wait](../docs/guarantees.md#failures). Half of the agents had also missed the start, and sent nothing.
+- **The second** used the same cluster and its objects, and its agents watched 120,000 new pods. The event budgets had been set higher than the machines' memory,
+  which was full after the run, and two event replicas were killed for it. One of the drill's final reads then got no answer. The others all matched.
+- When the zone returned, the one-core machines stored from a quarter to four fifths of the flood for the 6 s that were left of it.
