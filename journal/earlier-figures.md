@@ -111,3 +111,12 @@ at the 99th percentile, and pod writes had a p99 of 307 ms.
 
 Each is the worst of two or three runs, or † one, on three 8-core virtual machines under 55,000 events/s and 6,000 renewals/s. With no fault their lease
 p99 was 17 to 68 ms. After a loss of all power, a shard is down until its quickest replica has loaded its snapshot and replayed the log since, so that time grows with both.
+
+## Limits of overload and of shared machines, at 640632b or before
+
+- Beside 200 flooding tenants, one of 100 events a second lost up to 40% when the shard stored 20,000.
+- Clients that retry at once got about a million refusals a second from two routers. With more than some 50,000 writes in flight, refusals took over 100 ms.
+- Pacing cost events from nothing to a third of what a full link carried without it ([the runs](keeping-the-network-queue-short.md)).
+- In five of nine runs across machines, a wiped replica was not back within the 17 s of flood that were left.
+- With one disk capped at 12 MiB/s under 150,000 events/s, the leader's 7.8 GiB disk held 5.5 GiB at most, and the lease p99 was 20 ms ([the run](independent-check.md#the-repeat)).
+- The drill's generator was 2 to 3 ms late at the 99th percentile, with cores to itself. `full-size` took about 6 minutes ([its figures](full-size.md)).
