@@ -8,7 +8,7 @@ one shard's keys over many Raft groups and keep the one order. docs/stripes.md s
 | | Order after committing (kept) | Number before committing (c766336, removed by 1bd7776) |
 |---|---|---|
 | How | A stripe commits an entry and holds it. The ordering group then commits its revisions | A stripe's leader draws a block of revisions from the ordering group's leader, with no sync, and commits it with the entry |
-| Idle put, against 1.45 ms without stripes | 2.6 ms | Not recorded: the benchmark gave no result on that commit |
+| Idle put, against 1.45 ms without stripes | 2.6 ms | Not measured on a quiet machine. On a busy one, an idle list took 390 ms |
 | 150,000 events/s at 700 Mbit/s: write p99 | 74 and 65 ms, and a starved run (below) | 446, 81 and 24 ms. The first refused 2% |
 | Cores for events on each store | 1.7 to 2.1 | 1.8 to 2.5 |
 | Of 8 watches under 6,000 writes/s, those that went on when two of a stripe's three replicas died | **8** | **0** |
@@ -41,6 +41,9 @@ They cost CPU, because every replica syncs and sends batches a third of the size
 **So stripes are the default only from five machines on.** On three machines with 1 Gbit/s they tie, for a fifth more CPU, and lose when CPU is short.
 On more, one group would leave the other machines idle.
 
+Partitions stored more: 23,000 events/s for each two-core machine, against 14,600, and [2.5 million in all](scale-out.md#the-runs-with-partitions). But that took clients
+which sent each namespace to its own port, and namespaces chosen to spread evenly. Through unified ports they stored 7,500 for each machine.
+
 ## Choices
 
 | Question | Chosen | Instead of |
@@ -56,7 +59,12 @@ On more, one group would leave the other machines idle.
 
 ## What went wrong
 
-- **The merged feed read one page at a time.** At twice the flood 283,000/s were stored and 162,000/s delivered. It now reads four pages ahead, and delivery keeps up.
+- **The merged feed read one page at a time.** At twice the flood 283,000/s were stored and 162,000/s delivered. Reading 4 MiB ahead cured that on three stripes.
+- **On virtual machines it fell behind again, twice.** A watcher that had to catch up got 22,000 events/s: each page began afresh, with two round trips, and threw away what
+  it had read ahead. Catch-ups now keep their place, as the feed does. Then, on 18 stripes, one watcher got half of 300,000 changes a second, since the slowest stripe's
+  round trip limits all. With 32 MiB ahead it got them all. The runs on 9 and 60 machines in docs/sizing.md came before that.
+- **Two runs on nine machines broke the lease promise**, with p99s of 537 and 1,319 ms. In both, one machine made the whole load and sent it to routers on two others. With three
+  generators, each beside its router, the same stores gave 55 ms. We suspect that machine's tunnel, but did not prove it.
 - **Batches and credit followed the first commit**, though a write is answered after the second. Both now follow the answer.
 - **Pacing a stripe's reports** to the ordering group, to save its syncs, changed nothing that we could measure, and was dropped.
 - **Once, all three stripes' leaders ended on one store**, and the whole rollout stored 141,000/s. That did not recur in nine runs. In the starved one, two ended together because a leader left a disk that seemed slow, which may be the cause.
