@@ -67,7 +67,7 @@ formatters:
   enable: [gofmt, goimports]
   settings:
     goimports:
-      local-prefixes: [keyspace]
+      local-prefixes: [example.com/keyspace.git]
 
 issues:
   max-issues-per-linter: 0

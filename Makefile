@@ -29,7 +29,7 @@ peak: build
 # it makes too much for two cores, so it checks them in one test.
 TEST := go test -count=1 -timeout 30m
 test:
-	@$(call each,$(TEST) -race $$(go list ./... | grep -vx keyspace/conformance/faults))
+	@$(call each,$(TEST) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults))
 	cd conformance && $(TEST) ./faults && $(TEST) -race ./faults -run EverythingIsKilled
 
 vet:
@@ -51,7 +51,7 @@ dist/%: NAME = keyspace-$(VERSION)-$*
 dist/%:
 	mkdir -p dist/$(NAME)
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
-		go build -trimpath -ldflags '-X keyspace/internal/build.release=$(VERSION)' -o dist/$(NAME)/keyspace ./cmd/keyspace
+		go build -trimpath -ldflags '-X example.com/keyspace.git/internal/host/build.release=$(VERSION)' -o dist/$(NAME)/keyspace ./cmd/keyspace
 	cp -R LICENSE $(wildcard README.md docs) deploy dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)

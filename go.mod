@@ -1,4 +1,4 @@
-module keyspace
+module example.com/keyspace.git
 
 go 1.26.0
 

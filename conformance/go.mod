@@ -1,8 +1,9 @@
-module keyspace/conformance
+module example.com/keyspace.git/conformance
 
 go 1.26.0
 
 require (
+	example.com/keyspace.git v0.0.0
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/prometheus/procfs v0.22.0
 	go.etcd.io/etcd/api/v3 v3.7.4
@@ -14,7 +15,6 @@ require (
 	golang.org/x/sync v0.25.0
 	google.golang.org/grpc v1.85.0
 	google.golang.org/protobuf v1.36.12
-	keyspace v0.0.0
 )
 
 require (
@@ -89,7 +89,7 @@ require (
 	sigs.k8s.io/yaml v1.6.0 // indirect
 )
 
-replace keyspace => ../
+replace example.com/keyspace.git => ../
 
 tool (
 	go.etcd.io/etcd/etcdutl/v3

@@ -45,7 +45,7 @@ One store, without Raft or a network, on one core of a busy 32-core AMD EPYC vir
 run each; times on this machine vary by a factor of two.
 
 ```sh
-go test ./internal/state -run '^$' -bench Scale -benchtime 1x -timeout 30m -keys 1200000 -value 7000
+go test ./internal/replica/state -run '^$' -bench Scale -benchtime 1x -timeout 30m -keys 1200000 -value 7000
 ```
 
 | Objects × value | 1.2M × 7,000 B | 4M × 700 B | 4M × 256 B | 40M × 256 B |

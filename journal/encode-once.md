@@ -25,7 +25,7 @@ So two things decide the cost: the bytes kept, and [the number of commits](fewer
 
 The real objects are what kube-apiserver 1.34 stored for 150 varied Deployments in 25 namespaces on 300 nodes, with the real controllers and scheduler, while every pod crashed
 three times (`TestRecordCorpus`). Each dictionary was learned from the 4 MiB before the last third of the writes, and everything was measured on that third, in the order of writing.
-The trial is `TestRivals` in `internal/packing`, at commit 6d4a889. Cells are bytes, and then µs to pack and to unpack one value, on busy cores where S2 ran at half its usual speed.
+The trial is `TestRivals` in `internal/wire/packing`, at commit 6d4a889. Cells are bytes, and then µs to pack and to unpack one value, on busy cores where S2 ran at half its usual speed.
 
 | | Real events, 773 B | Real pods, 5,448 B | Drill's events, 692 B | Drill's pods, 7,009 B | Random, 700 B |
 |---|---|---|---|---|---|

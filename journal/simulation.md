@@ -43,7 +43,7 @@ An earlier run of 20 s had tried only four inputs. With `-fuzzminimizetime 0` th
 
 ## Can the checks fail?
 
-`internal/simulation/sabotage.sh` removes fourteen safeguards in turn. Thirteen were caught at once, all but one within 70 seeds.
+`internal/testkit/simulation/sabotage.sh` removes fourteen safeguards in turn. Thirteen were caught at once, all but one within 70 seeds.
 **A read without its quorum round passed 5,000 seeds.** A paused leader answers late, and its client had
 by then been served elsewhere and dropped the reply. Clients now send each read to every replica and check every answer, and a pause can
 come with a partition. That sabotage has since been caught within a few hundred seeds. Without the script we would have

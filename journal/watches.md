@@ -17,7 +17,7 @@ everything has one run a page, and is sent the replica's bytes without a copy.
 It gave a second thing for free. Dropping an old page raises "complete since" only for the ranges that had events
 in it, so an idle watch never falls behind, however small the router's history is.
 
-`go test ./internal/fanout -run '^$' -bench .`, on a busy 32-core machine, without sockets:
+`go test ./internal/router/fanout -run '^$' -bench .`, on a busy 32-core machine, without sockets:
 
 | | |
 |---|---|

@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/rolling"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/change"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func applyCommand() *cobra.Command {
@@ -40,7 +40,7 @@ func replaceMachineCommand() *cobra.Command {
 // changeCommand returns a command that edits the cluster file and applies it.
 func changeCommand(use, short string, arguments int, edits func(c *topology.Cluster, args []string) []topology.Edit) *cobra.Command {
 	var config, cert, key string
-	var o rolling.ApplyOptions
+	var o change.ApplyOptions
 	cmd := &cobra.Command{
 		Use:   use + " --config FILE",
 		Short: short,
@@ -73,7 +73,7 @@ func changeCommand(use, short string, arguments int, edits func(c *topology.Clus
 				}
 				return replaceFile(config, stamped)
 			}
-			return rolling.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
+			return change.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
 		},
 	}
 	cmd.Flags().StringVar(&config, "config", "", "the cluster file")

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 func execute(t *testing.T, args ...string) (string, error) {

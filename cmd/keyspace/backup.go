@@ -3,9 +3,9 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/backup"
-	"keyspace/internal/host"
+	"example.com/keyspace.git/internal/commands/backup"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func backupCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/admission"
-	"keyspace/internal/throttle"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/commands/tenants"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func capCommand() *cobra.Command {
@@ -24,7 +24,7 @@ func capCommand() *cobra.Command {
 		Example: "  keyspace cap shop --rate 100 --for 30m\n  keyspace cap shop --lift\n  keyspace cap shop --flowschema | kubectl apply -f -",
 		Args:    exactArgs(1),
 	}
-	var limit admission.Cap
+	var limit quota.Cap
 	cmd.Flags().IntVar(&limit.PerSecond, "rate", 0, "puts a second through each lane of routers; 0 blocks")
 	cmd.Flags().DurationVar(&limit.For, "for", 15*time.Minute, "how long the cap lasts")
 	cmd.Flags().StringVar(&limit.Shard, "shard", "", "the shard to cap (default: the one with the Events)")
@@ -48,7 +48,7 @@ func capCommand() *cobra.Command {
 			}
 			limit.Shard = events.Name
 		}
-		if err := throttle.SetCap(cmd.Context(), client, limit); err != nil {
+		if err := tenants.SetCap(cmd.Context(), client, limit); err != nil {
 			return err
 		}
 		fmt.Fprintf(cmd.OutOrStdout(), "%q may put %d keys a second into %s for the next %v.\n", limit.Namespace, limit.PerSecond, cmp.Or(limit.Shard, "any shard"), limit.For)
@@ -61,7 +61,7 @@ func capCommand() *cobra.Command {
 
 // liftCap lifts a namespace's cap on one shard or, if shard is empty, all its caps.
 func liftCap(cmd *cobra.Command, client *adminapi.Client, namespace, shard string) error {
-	routers := throttle.Traffic(cmd.Context(), client)
+	routers := tenants.Traffic(cmd.Context(), client)
 	capped := map[string]bool{} // by the shard that a cap names
 	for _, router := range routers {
 		for _, c := range router.Caps {
@@ -75,7 +75,7 @@ func liftCap(cmd *cobra.Command, client *adminapi.Client, namespace, shard strin
 		maps.Copy(lifted, capped)
 	}
 	for name := range lifted {
-		if err := throttle.SetCap(cmd.Context(), client, admission.Cap{Namespace: namespace, Shard: name}); err != nil {
+		if err := tenants.SetCap(cmd.Context(), client, quota.Cap{Namespace: namespace, Shard: name}); err != nil {
 			return err
 		}
 	}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 type certsOptions struct {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 func TestRenewalKeepsAddedClientsAndHosts(t *testing.T) {

@@ -3,8 +3,8 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 const defaultDir = "keyspace-data"

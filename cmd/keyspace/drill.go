@@ -14,11 +14,11 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"keyspace/internal/drill"
-	"keyspace/internal/drill/plan"
-	"keyspace/internal/drill/report"
-	"keyspace/internal/drill/scenario"
-	"keyspace/internal/share"
+	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/testkit/drill"
+	"example.com/keyspace.git/internal/testkit/drill/plan"
+	"example.com/keyspace.git/internal/testkit/drill/report"
+	"example.com/keyspace.git/internal/testkit/drill/scenario"
 )
 
 func drillCommand() *cobra.Command {

@@ -11,10 +11,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/drill/actor"
-	"keyspace/internal/drill/plan"
-	"keyspace/internal/drill/rig"
-	"keyspace/internal/drill/scenario"
+	"example.com/keyspace.git/internal/testkit/drill/actor"
+	"example.com/keyspace.git/internal/testkit/drill/plan"
+	"example.com/keyspace.git/internal/testkit/drill/rig"
+	"example.com/keyspace.git/internal/testkit/drill/scenario"
 )
 
 func drillRigCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/kubeflags"
+	"example.com/keyspace.git/internal/commands/kubeflags"
 )
 
 // withFlowSchema gives the cap command its --flowschema form, which needs no cluster.

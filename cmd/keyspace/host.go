@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
+	"example.com/keyspace.git/internal/host"
 )
 
 func hostCommand() *cobra.Command {

@@ -1,14 +1,17 @@
 package main
 
 import (
+	"os"
 	"os/exec"
+	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
 )
 
-// mayImport says which package under internal may import which. A package may
-// also import what those may, and a directory's subpackages count as it.
+// mayImport says which package may import which, whatever their rooms. A package may
+// also import what those may, and its subpackages count as it.
 var mayImport = map[string]string{
 	// Parts that know nothing of the store.
 	"codec":   "",
@@ -23,8 +26,11 @@ var mayImport = map[string]string{
 	"shardapi":  "packing",
 	"etcdwire":  "shardapi",
 	"admission": "etcdwire",
-	"traffic":   "admission",
-	"topology":  "admission trust",
+	"access":    "admission",
+	"quota":     "admission",
+	"readroom":  "admission",
+	"traffic":   "access quota",
+	"topology":  "access trust",
 	"netpace":   "topology",
 	"link":      "netpace tlsio",
 
@@ -38,7 +44,7 @@ var mayImport = map[string]string{
 	"shardclient": "session",
 	"stripes":     "shardclient",
 	"fanout":      "shardclient",
-	"router":      "fanout stripes rpc traffic",
+	"router":      "readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",
@@ -53,11 +59,11 @@ var mayImport = map[string]string{
 	"livecopy":    "stripes",
 	"purge":       "shardapi",
 	"split":       "livecopy purge",
-	"rolling":     "host split",
-	"operate":     "adminapi",
-	"backup":      "operate",
+	"change":      "host split",
+	"repair":      "adminapi",
+	"backup":      "repair",
 	"migrate":     "livecopy",
-	"throttle":    "adminapi purge",
+	"tenants":     "adminapi purge",
 	"drill":       "host purge rpc",
 
 	// For tests.
@@ -72,10 +78,11 @@ func allowed(from, to string) bool {
 	return from == to || slices.ContainsFunc(strings.Fields(mayImport[from]), func(next string) bool { return allowed(next, to) })
 }
 
+// internalName returns the name of a room's own package, or of a package in a room.
 func internalName(path string) (name string, ok bool) {
-	rest, ok := strings.CutPrefix(path, "keyspace/internal/")
-	name, _, _ = strings.Cut(rest, "/")
-	return name, ok
+	_, rest, ok := strings.Cut(path, "keyspace.git/internal/")
+	parts := strings.Split(rest, "/")
+	return parts[min(len(parts), 2)-1], ok
 }
 
 func goList(t *testing.T, args ...string) string {
@@ -100,6 +107,23 @@ func TestImportsFollowTheLayers(t *testing.T) {
 			if internal && !allowed(from, to) || slices.Contains(replayable, from) && (path == "os" || path == "net") {
 				t.Errorf("%s must not import %s", paths[0], path)
 			}
+		}
+	}
+}
+
+func TestReplayablePackagesReadNoClockAndDrawNoDice(t *testing.T) {
+	impure := regexp.MustCompile(`[^.]\btime\.(Now|Since|Until|After|AfterFunc|Sleep|NewTimer|NewTicker|Tick)\(|[^.]\brand\.(N|(Int|Uint|Float)\w*|Perm|Shuffle)\(`)
+	for line := range strings.Lines(goList(t, "-f", `{{range .GoFiles}}{{$.ImportPath}} {{$.Dir}}/{{.}}{{"\n"}}{{end}}`, "../../internal/...")) {
+		path, file, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if !slices.Contains(replayable, filepath.Base(path)) {
+			continue
+		}
+		source, err := os.ReadFile(file)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if call := impure.Find(source); call != nil {
+			t.Errorf("%s calls %s)", file, call)
 		}
 	}
 }

@@ -10,7 +10,7 @@ import (
 	"os/signal"
 	"syscall"
 
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
 
 	"github.com/spf13/cobra"
 )

@@ -8,8 +8,8 @@ import (
 	"github.com/spf13/cobra"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/migrate"
+	"example.com/keyspace.git/internal/commands/migrate"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func importCommand() *cobra.Command {

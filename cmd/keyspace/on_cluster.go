@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // onCluster gives cmd the flags that find a running cluster, and has it call run with a client of that.

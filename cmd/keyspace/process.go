@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/host"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 )
 
 // processCommand returns the command with which a supervisor starts one kind of process.

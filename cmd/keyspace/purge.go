@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/throttle"
+	"example.com/keyspace.git/internal/commands/tenants"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func purgeCommand() *cobra.Command {
@@ -18,7 +18,7 @@ func purgeCommand() *cobra.Command {
 	}
 	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		namespace := strings.TrimSpace(args[0])
-		deleted, err := throttle.PurgeEvents(cmd.Context(), client, namespace, cmd.ErrOrStderr())
+		deleted, err := tenants.PurgeEvents(cmd.Context(), client, namespace, cmd.ErrOrStderr())
 		if err == nil || deleted > 0 {
 			fmt.Fprintf(cmd.OutOrStdout(), "Deleted %d events of %q.\n", deleted, namespace)
 		}

@@ -5,9 +5,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/operate"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/repair"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func moveLeaderCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func moveLeaderCommand() *cobra.Command {
 		if to == nil {
 			return fmt.Errorf("the cluster has no replica %q", args[0])
 		}
-		return operate.MoveLeader(cmd.Context(), client, to, cmd.OutOrStdout())
+		return repair.MoveLeader(cmd.Context(), client, to, cmd.OutOrStdout())
 	})
 }
 
@@ -32,7 +32,7 @@ func vouchCommand() *cobra.Command {
 		if machine == nil {
 			return fmt.Errorf("the cluster has no machine named %q", args[0])
 		}
-		return operate.Vouch(cmd.Context(), client, machine, cmd.OutOrStdout())
+		return repair.Vouch(cmd.Context(), client, machine, cmd.OutOrStdout())
 	})
 }
 
@@ -52,9 +52,9 @@ func recoverCommand() *cobra.Command {
 			return err
 		}
 		if len(shards[0].Stripes) > 0 {
-			return operate.RecoverStriped(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
+			return repair.RecoverStriped(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
 		}
-		return operate.Recover(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
+		return repair.Recover(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
 	})
 }
 
@@ -65,7 +65,7 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return operate.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
+		return repair.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
 	})
 }
 

@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 
-	"keyspace/internal/host"
-	"keyspace/internal/leasecopy"
-	"keyspace/internal/replica"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/leasecopy"
 )
 
 func runReplica(ctx context.Context, p host.Process) error {

@@ -3,9 +3,9 @@ package main
 import (
 	"context"
 
-	"keyspace/internal/host"
-	"keyspace/internal/router"
-	"keyspace/internal/share"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/router"
 )
 
 func runRouter(ctx context.Context, p host.Process) error {

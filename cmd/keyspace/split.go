@@ -5,10 +5,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/kubeflags"
-	"keyspace/internal/rolling"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/change"
+	"example.com/keyspace.git/internal/commands/kubeflags"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func splitCommand() *cobra.Command {
@@ -27,6 +27,6 @@ func splitCommand() *cobra.Command {
 		if err := kubeflags.CheckPrefix(client.Cluster, shard.Name, shard.Prefix); err != nil && !noKubernetes {
 			return fmt.Errorf("nothing has moved, since afterwards %w. If none uses this cluster, add --no-kubernetes", err)
 		}
-		return rolling.Split(cmd.Context(), client, shard, cmd.OutOrStdout())
+		return change.Split(cmd.Context(), client, shard, cmd.OutOrStdout())
 	})
 }

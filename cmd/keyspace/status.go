@@ -3,8 +3,8 @@ package main
 import (
 	"encoding/json"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/statustable"
+	"example.com/keyspace.git/internal/commands/statustable"
+	"example.com/keyspace.git/internal/host/adminapi"
 
 	"github.com/spf13/cobra"
 )

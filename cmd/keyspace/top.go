@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/throttle"
-	"keyspace/internal/traffic"
+	"example.com/keyspace.git/internal/commands/tenants"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/router/traffic"
 )
 
 func topCommand() *cobra.Command {
@@ -48,8 +48,8 @@ func topCommand() *cobra.Command {
 
 func writeTop(ctx context.Context, w io.Writer, client *adminapi.Client, rows int) error {
 	holders := make(chan []traffic.Holder, 1)
-	go func() { holders <- throttle.Holders(ctx, client, rows) }()
-	snapshots := throttle.Traffic(ctx, client)
+	go func() { holders <- tenants.Holders(ctx, client, rows) }()
+	snapshots := tenants.Traffic(ctx, client)
 	if len(snapshots) == 0 {
 		return errors.New("no router answers: see `keyspace status`")
 	}

@@ -7,9 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/host"
-	"keyspace/internal/statustable"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/statustable"
+	"example.com/keyspace.git/internal/host"
 )
 
 func upCommand() *cobra.Command {

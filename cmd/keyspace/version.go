@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"keyspace/internal/build"
+	"example.com/keyspace.git/internal/host/build"
 )
 
 func versionCommand() *cobra.Command {

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/build"
+	"example.com/keyspace.git/internal/host/build"
 )
 
 // The linker ignores a variable that does not exist, and the program then has no version.

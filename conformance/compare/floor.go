@@ -16,9 +16,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // chunkKeys pods make one message of a stream.

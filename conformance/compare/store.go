@@ -19,10 +19,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // certificates are what both stores and their clients use for TLS.

@@ -17,8 +17,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/rpc"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/wire/rpc"
 )
 
 const (

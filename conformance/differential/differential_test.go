@@ -21,10 +21,10 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/randomreq"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/randomreq"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 var (

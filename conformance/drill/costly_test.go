@@ -6,9 +6,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyspace/internal/drill/record"
-	"keyspace/internal/drill/report"
-	"keyspace/internal/drill/scenario"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/testkit/drill/report"
+	"example.com/keyspace.git/internal/testkit/drill/scenario"
 )
 
 // The targets of these scenarios are outcomes: renewals stored, the offender refused, the bystander served, memory bounded.

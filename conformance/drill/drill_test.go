@@ -13,9 +13,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/drill/record"
-	"keyspace/internal/drill/report"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/testkit/drill/report"
 )
 
 // play runs `keyspace drill`, and checks that its exit code is its verdict,

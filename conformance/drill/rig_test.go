@@ -8,9 +8,9 @@ import (
 	"syscall"
 	"testing"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/drill/record"
-	"keyspace/internal/drill/report"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/testkit/drill/report"
 )
 
 func needRig(t *testing.T) {

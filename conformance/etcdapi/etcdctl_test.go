@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 func TestEtcdctl(t *testing.T) {

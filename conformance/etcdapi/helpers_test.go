@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 // One key of each default shard.

@@ -13,9 +13,9 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/rpc"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/rpc"
 )
 
 var statedLimits = flag.Bool("stated-limits", false, "take a router to the stated limits on watches and streams, which needs 4 GB")

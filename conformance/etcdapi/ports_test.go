@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 var homes = map[string]string{"leases": leaseKey, "events": eventKey, "pods": podKey, "nodes": nodeKey, "default": defaultKey}

@@ -20,7 +20,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 const mixedShards = `

@@ -24,8 +24,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/emptypb"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/host"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host"
 )
 
 // A transcript is what one server answered, with nothing in it that differs between two etcds.

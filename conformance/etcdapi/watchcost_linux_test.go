@@ -21,11 +21,11 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/drill/objects"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/drill/objects"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
 )
 
 var unreadWatches = flag.Int("unread-watches", 1500, "TestUnreadWatchesHoldLittle: how many streams are never read")

@@ -17,8 +17,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/faults/workload"
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 var earlier = flag.String("earlier", "", "an earlier build of keyspace, whose files this one must open")

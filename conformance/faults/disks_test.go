@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
-	"keyspace/conformance/harness"
-	switches "keyspace/internal/faults"
-	"keyspace/internal/topology"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	switches "example.com/keyspace.git/internal/replica/faults"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 func (s *stage) dataDir(id string) string { return filepath.Join(s.home(id), "data", id) }

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	switches "keyspace/internal/faults"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 // A mishap befalls a replica, and returns what mends it.

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	switches "keyspace/internal/faults"
+	"example.com/keyspace.git/conformance/harness"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 func answersOK(address, path string) bool {

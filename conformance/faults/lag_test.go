@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	switches "keyspace/internal/faults"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 // pour offers the shard so many bytes a second for a while, and does not mind what becomes of them.

@@ -23,11 +23,11 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/faults/history"
-	"keyspace/conformance/faults/workload"
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
+	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 var oldProgram = flag.String("old-program", "", "TestMachinesAreUpgraded: a released build to start from")

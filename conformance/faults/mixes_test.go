@@ -13,9 +13,9 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/faults/history"
-	"keyspace/conformance/faults/workload"
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 // Few calls at a time, on a shard that is often idle.

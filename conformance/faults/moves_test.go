@@ -16,8 +16,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/faults/history"
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 // A backup is taken while replicas fail. It must hold the shard as it was at one

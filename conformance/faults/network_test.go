@@ -11,7 +11,7 @@ import (
 	"slices"
 	"time"
 
-	"keyspace/internal/host"
+	"example.com/keyspace.git/internal/host"
 )
 
 // A network puts a proxy between each of a shard's processes and each of its

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/faults/workload"
 )
 
 // Dictionaries are learned and fetched while replicas and routers fail and disks are lost. Every value that is read or watched is checked.

@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	switches "keyspace/internal/faults"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 // A replica that is back from a reboot can take long to apply its log. The shard must

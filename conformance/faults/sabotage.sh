@@ -14,31 +14,31 @@ without() {
 }
 
 without "the duplicate check" 'NoWriteDoes/three' 'a write runs at most once' \
-	internal/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
+	internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "the read barrier" 'SplitBrain|NoWriteDoes/three' 'BROKEN' \
-	internal/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
+	internal/replica/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
 without "a lone read's second witness" 'LoneCalls/five' 'BROKEN' \
-	internal/shardapi/frames.go 's/return r\.Voters \/ 2/return 1/'
+	internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 1/'
 without "a witness's look at the term" 'LoneCalls/three' 'BROKEN' \
-	internal/consensus/reads.go 's/r\.Leader != n\.leader || r\.Term != n\.term || //'
+	internal/replica/consensus/reads.go 's/r\.Leader != n\.leader || r\.Term != n\.term || //'
 without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
-	internal/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'
+	internal/replica/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'
 without "the log's sync" 'FailingDisk' 'a write was acknowledged' \
-	internal/wal/append.go 's/t\.file\.Sync()/error(nil)/'
+	internal/replica/wal/append.go 's/t\.file\.Sync()/error(nil)/'
 without "a write's deadline" 'MajorityIsLost' 'a read settles' \
-	internal/session/writer.go 's/sendBy: now + wait - /sendBy: now + wait + time.Minute - /'
+	internal/router/session/writer.go 's/sendBy: now + wait - /sendBy: now + wait + time.Minute - /'
 without "the doubt after an attempt" 'MajorityIsLost' 'a refused write' \
-	internal/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
+	internal/router/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 without "a lease's last tenth of a second" 'Constantly' 'never ends early' \
-	internal/state/leases.go 's/l\.deadline = now + /l.deadline = now - time.Second\/10 + /'
+	internal/replica/state/leases.go 's/l\.deadline = now + /l.deadline = now - time.Second\/10 + /'
 without "a lease's timely end" 'Constantly' 'a TTL lease ends' \
-	internal/state/leases.go 's/l\.deadline = now + /l.deadline = now + time.Second + /'
+	internal/replica/state/leases.go 's/l\.deadline = now + /l.deadline = now + time.Second + /'
 without "one revision of a watch feed" 'NoWriteDoes/three' 'a watch has no gap' \
-	internal/fanout/feed.go 's/if !in\.unpolled {/if !in.unpolled \&\& c.page.marks[i].revision%512 != 511 {/'
+	internal/router/fanout/feed.go 's/if !in\.unpolled {/if !in.unpolled \&\& c.page.marks[i].revision%512 != 511 {/'
 without "a quiet watcher's place past a late feed" 'PassALateFeed' 'BROKEN' \
-	internal/fanout/overtake.go 's/w\.next = l\.through + 1/w.next = l.through + 9/'
+	internal/router/fanout/overtake.go 's/w\.next = l\.through + 1/w.next = l.through + 9/'
 without "a lean snapshot's word that it lacks history" 'AskedForThePast' 'BROKEN' \
-	internal/state/restore.go 's/rs\.versions = mvcc\.NewRestorer(.*/&; s.heldFrom = s.kept/'
+	internal/replica/state/restore.go 's/rs\.versions = mvcc\.NewRestorer(.*/&; s.heldFrom = s.kept/'
 without "the limit for a slow follower" 'SlowFollower' 'to serve again' \
 	internal/replica/ticks.go 's/c\.proposer\.WatchFollowers(.*//'
 exit $missed

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/conformance/harness"
-	switches "keyspace/internal/faults"
+	"example.com/keyspace.git/conformance/harness"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 func TestStatusNamesASickReplicaAndOneThatIsCutOff(t *testing.T) {

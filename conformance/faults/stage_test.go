@@ -17,11 +17,11 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/faults/history"
-	"keyspace/conformance/faults/workload"
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	switches "keyspace/internal/faults"
+	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 var (

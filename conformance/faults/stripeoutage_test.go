@@ -8,8 +8,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 // What docs/stripes.md says goes on while a group has no quorum.

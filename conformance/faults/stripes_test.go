@@ -10,10 +10,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	switches "keyspace/internal/faults"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	switches "example.com/keyspace.git/internal/replica/faults"
 )
 
 var striped = layout{stripes: 2}

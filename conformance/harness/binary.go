@@ -37,7 +37,7 @@ func Binary(t testing.TB, faults bool) string {
 // build keeps the program in the checkout's bin, where the go command leaves
 // it alone while it is current. The lock is for test packages that run at once.
 func build(tags string) (string, error) {
-	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "keyspace").Output()
+	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "example.com/keyspace.git").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the keyspace module: %w", err)
 	}

@@ -10,13 +10,13 @@ import (
 	"slices"
 	"strings"
 
-	"keyspace/internal/host"
+	"example.com/keyspace.git/internal/host"
 )
 
 // tool returns a program that the conformance module names as a tool, built if need be.
 func (c *Cluster) tool(name string) string {
 	c.t.Helper()
-	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "keyspace/conformance").Output()
+	dir, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "example.com/keyspace.git/conformance").Output()
 	c.must(err)
 	path, err := exec.Command("go", "-C", strings.TrimSpace(string(dir)), "tool", "-n", name).Output()
 	c.must(err)

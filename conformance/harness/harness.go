@@ -21,9 +21,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
-	"keyspace/internal/statustable"
+	"example.com/keyspace.git/internal/commands/statustable"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // Patience bounds every wait. It is long because tests share machines: it is no speed target.

@@ -12,7 +12,7 @@ import (
 	"syscall"
 	"time"
 
-	"keyspace/internal/adminapi"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // A Process is a program that the test started. It is killed when the test ends.

@@ -22,13 +22,13 @@ import (
 	"k8s.io/apimachinery/pkg/util/intstr"
 	"k8s.io/client-go/kubernetes"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/codec"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/wire/codec"
 )
 
 var corpusDir = flag.String("corpus", "", "TestRecordCorpus: the directory to record in")
 
-// TestRecordCorpus records what real apiservers store for a varied cluster, for the benchmarks of internal/packing.
+// TestRecordCorpus records what real apiservers store for a varied cluster, for the benchmarks of internal/wire/packing.
 // The controllers and the scheduler are real, and the test stands in for the kubelets.
 // Each shard's file is its puts in order: a key and a value, each after its length.
 func TestRecordCorpus(t *testing.T) {

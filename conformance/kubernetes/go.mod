@@ -1,8 +1,10 @@
-module keyspace/conformance/kubernetes
+module example.com/keyspace.git/conformance/kubernetes
 
 go 1.26.0
 
 require (
+	example.com/keyspace.git v0.0.0
+	example.com/keyspace.git/conformance v0.0.0
 	go.etcd.io/etcd/api/v3 v3.7.4
 	go.etcd.io/etcd/client/v3 v3.7.4
 	go.uber.org/zap v1.27.1
@@ -13,8 +15,6 @@ require (
 	k8s.io/client-go v0.37.2
 	k8s.io/component-base v0.37.2
 	k8s.io/utils v0.0.0-20260626114624-be93311217bd
-	keyspace v0.0.0
-	keyspace/conformance v0.0.0
 )
 
 require (
@@ -104,6 +104,6 @@ require (
 )
 
 replace (
-	keyspace => ../..
-	keyspace/conformance => ..
+	example.com/keyspace.git => ../..
+	example.com/keyspace.git/conformance => ..
 )

@@ -11,7 +11,7 @@ import (
 	"k8s.io/apiserver/pkg/util/feature"
 	gatetesting "k8s.io/component-base/featuregate/testing"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 // TestStorageSuite runs the 59 tests of k8s.io/apiserver/pkg/storage/testing that apply to a store.

@@ -8,7 +8,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 func TestClientsLeftOnEtcdAreNamedAndKeepTheirLeases(t *testing.T) {

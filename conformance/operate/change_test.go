@@ -15,10 +15,10 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // counters raises counters in two shards by compare-and-swap, and returns a

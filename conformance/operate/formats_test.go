@@ -7,7 +7,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 // testdata has a data directory and a backup of every format version. They are never

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // A fleet is several `keyspace host` on loopback. Its Cluster only lends ports and runs commands.

@@ -13,8 +13,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/backup"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/commands/backup"
 )
 
 func awaitCount(t *testing.T, client *clientv3.Client, prefix string, want int64) {

@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 func TestTheLockServiceActsWithItsCallersCertificate(t *testing.T) {

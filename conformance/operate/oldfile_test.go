@@ -15,9 +15,9 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 const sales = "/registry/example.com/sales/"

@@ -11,9 +11,9 @@ import (
 
 	"go.yaml.in/yaml/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/host"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 type probe struct {

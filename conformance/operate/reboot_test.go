@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/host"
+	"example.com/keyspace.git/internal/host"
 )
 
 // reboot starts a stopped machine with nothing left in its memory.

@@ -6,8 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func expectWords(t *testing.T, text string, words ...string) {

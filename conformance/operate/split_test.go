@@ -4,7 +4,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 func TestSplitAcrossMachines(t *testing.T) {

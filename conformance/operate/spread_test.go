@@ -5,8 +5,8 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func TestStripesSpreadDrainAndAreReplacedUnderLoad(t *testing.T) {

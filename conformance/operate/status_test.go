@@ -6,12 +6,12 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/admission"
-	"keyspace/internal/host"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestAShardThatTakesNoWritesIsNotHealthy(t *testing.T) {

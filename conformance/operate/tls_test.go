@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // credentials is what any TLS client would make of the files: it checks the server's name too.

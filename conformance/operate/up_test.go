@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/adminapi"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 const small = "shards: [leases]\n"

@@ -17,8 +17,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/harness"
-	"keyspace/internal/link"
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/wire/link"
 )
 
 var (
@@ -28,7 +28,7 @@ var (
 
 // buildOlderProtocol builds this checkout as if it spoke the protocol before its own.
 func buildOlderProtocol(t *testing.T, program string) {
-	dir, err := exec.Command("go", "list", "-f", "{{.Dir}}", "keyspace/internal/link").Output()
+	dir, err := exec.Command("go", "list", "-f", "{{.Dir}}", "example.com/keyspace.git/internal/wire/link").Output()
 	check(t, err)
 	source, scratch := filepath.Join(strings.TrimSpace(string(dir)), "hello.go"), t.TempDir()
 	changed, overlay := filepath.Join(scratch, "hello.go"), filepath.Join(scratch, "overlay.json")

@@ -12,7 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 const layout = "shards: [leases, {name: events, budget: 8MiB}, default]\nlanes: [{name: main, unified: true, shards: [events], routers: 1}]\n"

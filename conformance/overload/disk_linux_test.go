@@ -15,7 +15,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"golang.org/x/sync/errgroup"
 
-	"keyspace/conformance/harness"
+	"example.com/keyspace.git/conformance/harness"
 )
 
 var diskMiB = flag.Int("disk-mib", 600, "TestUpdatesCannotFillTheDisk: the size of the disk, which is in memory")

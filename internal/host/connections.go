@@ -8,7 +8,7 @@ import (
 	"net/netip"
 	"slices"
 
-	"keyspace/internal/adminapi"
+	"example.com/keyspace.git/internal/host/adminapi"
 
 	"github.com/prometheus/procfs"
 )

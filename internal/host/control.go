@@ -9,12 +9,12 @@ import (
 	"net/http"
 	"slices"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/adminserver"
-	"keyspace/internal/build"
-	"keyspace/internal/share"
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const maxClusterFileBytes = 16 << 20

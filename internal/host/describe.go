@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"time"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // startTime lets a process that was started just before a status take its lock.

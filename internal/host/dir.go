@@ -26,8 +26,8 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"keyspace/internal/disk"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/disk"
 )
 
 const (

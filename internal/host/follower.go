@@ -9,11 +9,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/build"
-	"keyspace/internal/replica"
-	"keyspace/internal/share"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/replica"
 )
 
 const followPoll = time.Second

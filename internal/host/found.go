@@ -8,10 +8,10 @@ import (
 	"os"
 	"slices"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/disk"
-	"keyspace/internal/replica"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
 )
 
 // foundingMark is present from before the first replica is founded until

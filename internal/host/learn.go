@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/adminapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // A machine can miss changes: it was down, or lost its directory and starts from the file that

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"keyspace/internal/disk"
-	"keyspace/internal/topology"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // setAsideLeavers takes the files of replicas that the site no longer runs out

@@ -8,7 +8,7 @@ import (
 	"net"
 	"strconv"
 
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 // localPorts is the size of the range that a cluster on loopback may use.

@@ -12,12 +12,12 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keyspace/internal/adminserver"
-	"keyspace/internal/gctune"
-	"keyspace/internal/replica"
-	"keyspace/internal/share"
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/host/gctune"
+	"example.com/keyspace.git/internal/host/share"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // A Process is what a replica or a router is given to run with.

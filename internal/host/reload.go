@@ -8,8 +8,8 @@ import (
 	"reflect"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 const configPoll = 500 * time.Millisecond
@@ -41,7 +41,7 @@ func (l *Local) followAdmissionRules(ctx context.Context, handled []byte) {
 }
 
 // takeAdmissionRules takes an edit of the file's rules. It can lift only the denials that the file had.
-func (l *Local) takeAdmissionRules(before, rules admission.Config) error {
+func (l *Local) takeAdmissionRules(before, rules access.Config) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.cancel == nil || reflect.DeepEqual(rules, l.cluster.Admission) {

@@ -4,8 +4,8 @@ import (
 	"log/slog"
 	"testing"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
@@ -14,7 +14,7 @@ func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
 		t.Fatal(err)
 	}
 	l := &Local{log: slog.New(slog.DiscardHandler), cancel: func() {}, site: site{dir: dir(t.TempDir()), cluster: applied}}
-	var none admission.Config
+	var none access.Config
 	if err := l.takeAdmissionRules(none, none); err == nil || l.cluster != applied {
 		t.Errorf("a file that never had the rule left %v, and the error %v", l.cluster.Admission, err)
 	}

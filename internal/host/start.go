@@ -11,9 +11,9 @@ import (
 	"os"
 	"time"
 
-	"keyspace/internal/replica"
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // LocalOptions describe a whole cluster on loopback.

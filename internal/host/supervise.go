@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/adminserver"
-	"keyspace/internal/disk"
+	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/replica/disk"
 )
 
 // These serve a machine that is started by something, such as a kubelet, which has one fixed command line and no certificate.

@@ -1,8 +1,8 @@
 package replica
 
 import (
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // Access is what can keep clients from a shard that commits.

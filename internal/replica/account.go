@@ -6,10 +6,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -25,27 +27,27 @@ const (
 // An account decides, before the log, whether the shard can afford a write. It
 // charges for the work, for the bytes that stay, and for the history and log that go again.
 type account struct {
-	rules    *admission.Rules // tell renewals, and a tenant's flows, apart
+	rules    *access.Rules // tell renewals, and a tenant's flows, apart
 	budget   atomic.Pointer[sizedBudget]
-	turnover *admission.Turnover
+	turnover *quota.Turnover
 	disks    disks
 }
 
 func newAccount(p *process) (*account, error) {
-	rules, err := admission.NewRules(p.Cluster.Admission, p.Cluster.EtcdPrefix)
-	return &account{rules: rules, turnover: admission.NewTurnover()}, err
+	rules, err := access.NewRules(p.Cluster.Admission, p.Cluster.EtcdPrefix)
+	return &account{rules: rules, turnover: quota.NewTurnover()}, err
 }
 
 type sizedBudget struct {
-	*admission.Budget
+	*quota.Budget
 	bytes int64
 }
 
 // budget returns the Budget for the replica's present share. After a change it judges tenants afresh, as a new leader does.
-func (c *core) budget() *admission.Budget {
+func (c *core) budget() *quota.Budget {
 	b := c.account.budget.Load()
 	if bytes := cmp.Or(c.Share().LeaseBudgetBytes, c.Share().BudgetBytes); b == nil || b.bytes != bytes {
-		b = &sizedBudget{admission.NewBudget(bytes, c.self.Shard.Class.Policy().Floods), bytes}
+		b = &sizedBudget{quota.NewBudget(bytes, c.self.Shard.Class.Policy().Floods), bytes}
 		c.account.budget.Store(b)
 	}
 	return b.Budget
@@ -57,9 +59,9 @@ func (c *core) historyCeiling(stats state.Stats) int64 {
 }
 
 // room returns what is left of memory or of disk, whichever is less.
-func (c *core) room(stats state.Stats) admission.Room {
+func (c *core) room(stats state.Stats) quota.Room {
 	left, disk := c.historyCeiling(stats)-stats.HistoryBytes, c.account.disks.shard().forWriters(c.diskReserve)
-	return admission.Room{Open: min(left-quietGraceBytes, disk.Open), Quiet: min(left, disk.Quiet)}
+	return quota.Room{Open: min(left-quietGraceBytes, disk.Open), Quiet: min(left, disk.Quiet)}
 }
 
 // afford returns the refusal, if any, of a write that is not in doubt. A Put or Txn has been parsed.
@@ -80,7 +82,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	if rations && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
 		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 	}
-	if quote.Work > 2*int64(w.Cost) && (quote.Work >= shardapi.CostlyWork || rations && quote.Work > admission.UsualCost) {
+	if quote.Work > 2*int64(w.Cost) && (quote.Work >= shardapi.CostlyWork || rations && quote.Work > quota.UsualCost) {
 		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}
 	}
 	var firstPut []byte
@@ -99,13 +101,13 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 
 // affordTurnover charges for history and log. key is that of the first put, or nil.
 func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) shardapi.Reply {
-	room, verb := in.room(stats), admission.Put
+	room, verb := in.room(stats), access.Put
 	if room.Ample() {
 		return shardapi.Reply{}
 	}
 	if key == nil {
 		// Deletes and compaction's own key are how space is freed, so they never lose a quiet writer's rate.
-		room.Quiet, verb, key = math.MaxInt64, admission.Delete, in.request.Ops[len(in.request.Ops)-1].Key
+		room.Quiet, verb, key = math.MaxInt64, access.Delete, in.request.Ops[len(in.request.Ops)-1].Key
 	}
 	payer, _ := in.account.rules.Classify("", 0, verb, key, 0)
 	if admission.IsRenewal(payer, &in.request, int(bytes)) {
@@ -119,7 +121,7 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 	case ok:
 		return shardapi.Reply{}
 	case in.account.disks.shard().full():
-		return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: admission.NoSpaceHint()}
+		return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: quota.NoSpaceHint()}
 	}
 	return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
 }
@@ -140,7 +142,7 @@ func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates bool
 	if !in.budget().Tight(stats.Used()) || put.IgnoreValue {
 		return 0, true
 	}
-	store, g := in.store.Load(), admission.Growth{Key: put.Key}
+	store, g := in.store.Load(), quota.Growth{Key: put.Key}
 	g.Tenant, g.Held = store.Tenant(put.Key)
 	var known bool
 	if g.TTL, known = in.ttls[put.Lease]; !creates || !known {

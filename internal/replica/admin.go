@@ -8,7 +8,7 @@ import (
 	"strings"
 	"time"
 
-	"keyspace/internal/consensus"
+	"example.com/keyspace.git/internal/replica/consensus"
 )
 
 // A replica whose ticks or applying have stood still for this long needs a restart.

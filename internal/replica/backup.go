@@ -12,7 +12,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 // stateWithin bounds the wait for a backup to begin.

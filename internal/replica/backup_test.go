@@ -14,11 +14,11 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/replica"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // copyState returns a replica's state as a backup would take it.

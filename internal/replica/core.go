@@ -11,13 +11,13 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/link"
-	"keyspace/internal/packing"
-	"keyspace/internal/proposer"
-	"keyspace/internal/state"
-	"keyspace/internal/trust"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const (

@@ -3,7 +3,7 @@ package replica
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestEntriesDecodedAheadHaveTheSameEffect(t *testing.T) {

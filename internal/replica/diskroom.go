@@ -9,10 +9,10 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/codec"
-	"keyspace/internal/disk"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/wire/codec"
 )
 
 const (
@@ -59,8 +59,8 @@ type diskRoom struct {
 
 // forWriters returns the room in which writes are admitted. Busy writers leave the snapshot's size a second
 // time, since one that is being saved counts twice. They see a quarter, since news of a disk comes late.
-func (r diskRoom) forWriters(reserve diskReserve) admission.Room {
-	return admission.Room{Open: (r.open - r.snapshot) / 4, Quiet: r.open + reserve.quiet}
+func (r diskRoom) forWriters(reserve diskReserve) quota.Room {
+	return quota.Room{Open: (r.open - r.snapshot) / 4, Quiet: r.open + reserve.quiet}
 }
 
 var ampleDisk = diskRoom{open: math.MaxInt64 / 2}

@@ -4,8 +4,8 @@ import (
 	"bytes"
 	"time"
 
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // startChanges gives a request for changes a goroutine.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestFollowingSendsEveryPageUntilTheNextRequest(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"hash/crc64"
 	"io"
 
-	"keyspace/internal/disk"
-	"keyspace/internal/topology"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"testing"
 
-	"keyspace/internal/replica"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // refound stops the shard, moves to new directories and founds it there.

@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 // Holdings is what GET /holdings answers: who holds the bytes that count against the budget.

@@ -4,9 +4,9 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // placement tells the leadership policy what the cluster file implies.

@@ -4,8 +4,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyspace/internal/packing"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/packing"
 )
 
 const (

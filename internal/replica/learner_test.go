@@ -4,7 +4,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"keyspace/internal/packing"
+	"example.com/keyspace.git/internal/wire/packing"
 )
 
 // samplesOf returns values that begin with the same bytes for the same shape, and end in random ones.

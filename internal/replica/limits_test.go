@@ -8,9 +8,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/link"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestLargeAnswersWaitForASlowRouter(t *testing.T) {

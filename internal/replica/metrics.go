@@ -4,8 +4,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"keyspace/internal/proposer"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 // metrics are those that the replica updates as it works. The rest are read when scraped.

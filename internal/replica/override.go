@@ -6,7 +6,7 @@ import (
 	"strconv"
 	"time"
 
-	"keyspace/internal/consensus"
+	"example.com/keyspace.git/internal/replica/consensus"
 )
 
 // standDownFor is long enough for a recovery to begin, and undoes one that was interrupted before that.

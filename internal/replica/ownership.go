@@ -4,7 +4,7 @@ import (
 	"errors"
 	"sync/atomic"
 
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 var errStaleMap = errors.New("the caller's cluster file gives this shard keys that it does not own: use cluster.yaml from a machine's directory")

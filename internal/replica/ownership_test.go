@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // The client stands for a router that knows nothing of a split, first on the connections that it had before, and then on new ones.

@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/replica"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func alikeValue(i int) []byte {

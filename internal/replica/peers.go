@@ -9,10 +9,10 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/link"
-	"keyspace/internal/netpace"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/netpace"
 )
 
 // The kinds of frame between replicas. A snapshot's connection carries chunks,

@@ -3,12 +3,12 @@ package replica
 import (
 	"time"
 
-	"keyspace/internal/codec"
-	"keyspace/internal/consensus"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/proposer"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // proposals drives a replica's Proposer. The core's lock guards all but wake.

@@ -6,8 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // A readAheadLog holds the next entries for each follower that is catching up. Raft

@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // A countingLog has entries of 1,000 bytes at every index.

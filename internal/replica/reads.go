@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyspace/internal/link"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.

@@ -22,10 +22,10 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"keyspace/internal/disk"
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const (

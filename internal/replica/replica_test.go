@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"keyspace/internal/replica"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const roomy = 1 << 30

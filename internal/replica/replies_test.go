@@ -8,8 +8,8 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // Only the leader builds replies, so its followers run ahead. Any of them would do no better.

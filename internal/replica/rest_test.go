@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestARestingClientWakesForEachRequest(t *testing.T) {

@@ -3,10 +3,10 @@ package replica
 import (
 	"time"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/link"
-	"keyspace/internal/proposer"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const beaconEvery = 250 * time.Millisecond

@@ -18,12 +18,12 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/replica"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
-	"keyspace/internal/topology"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A testShard runs the default shard's replicas in this process, on real sockets and files.

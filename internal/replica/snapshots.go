@@ -8,8 +8,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/consensus"
-	"keyspace/internal/state"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 const (

@@ -14,9 +14,9 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/replica"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // The values are rewritten, and compacted within seconds, until the leader has saved a snapshot without their history.

@@ -1,6 +1,6 @@
 package replica
 
-import "keyspace/internal/consensus"
+import "example.com/keyspace.git/internal/replica/consensus"
 
 // stop hands over leadership and seals the log, so that a reboot does not need every other replica.
 // It returns once the core has begun to close.

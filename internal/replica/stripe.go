@@ -10,12 +10,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/proposer"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
-	"keyspace/internal/state"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (

@@ -3,7 +3,7 @@ package replica
 import (
 	"time"
 
-	"keyspace/internal/consensus"
+	"example.com/keyspace.git/internal/replica/consensus"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"keyspace/internal/consensus"
+	"example.com/keyspace.git/internal/replica/consensus"
 )
 
 // Log that the snapshot covers is kept only so that peers need no snapshot. That is

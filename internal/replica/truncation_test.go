@@ -8,9 +8,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"keyspace/internal/disk"
-	"keyspace/internal/state"
-	"keyspace/internal/wal"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 type diskWithRoom struct {

@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"slices"
 
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 // Status is what a router's /status says.

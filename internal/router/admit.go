@@ -5,18 +5,19 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/traffic"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/traffic"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // A claim is an admitted request. It must be counted exactly once.
 type claim struct {
 	shard  *shard
-	verb   admission.Verb
+	verb   access.Verb
 	key    []byte // the one that it was classified by; part of the request, so valid until that is answered
 	ticket admission.Ticket
 	start  time.Time
@@ -27,14 +28,14 @@ type claim struct {
 
 // admit classifies a routed request of the given size. Every request that
 // reaches a shard comes through here. spans is empty for a call with no key.
-func (p *port) admit(peer *rpc.Peer, s *shard, verb admission.Verb, spans []etcdwire.Span, size int) (claim, error) {
+func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwire.Span, size int) (claim, error) {
 	identity := trust.Identity(peer.TLS)
 	var key []byte
 	permitted := true
 	for i := range spans {
 		span := &spans[i]
 		spanVerb := verbOf(span)
-		if verb == admission.Watch {
+		if verb == access.Watch {
 			spanVerb = verb
 		}
 		permitted = permitted && p.rules.Permits(identity, spanVerb, span.Key, span.End)
@@ -100,25 +101,25 @@ func (c *claim) record(o traffic.Outcome) {
 	c.shard.meter.Record(r)
 }
 
-func verbOf(span *etcdwire.Span) admission.Verb {
+func verbOf(span *etcdwire.Span) access.Verb {
 	switch {
 	case span.Put:
-		return admission.Put
+		return access.Put
 	case span.Delete:
-		return admission.Delete
+		return access.Delete
 	case len(span.End) > 0:
-		return admission.List
+		return access.List
 	default:
-		return admission.Get
+		return access.Get
 	}
 }
 
 // heaviestVerb names a request by the most that any of its spans does.
-func heaviestVerb(spans []etcdwire.Span) admission.Verb {
-	heaviest := admission.Get
+func heaviestVerb(spans []etcdwire.Span) access.Verb {
+	heaviest := access.Get
 	for i := range spans {
 		verb := verbOf(&spans[i])
-		if verb == admission.Put {
+		if verb == access.Put {
 			return verb
 		}
 		heaviest = max(heaviest, verb)

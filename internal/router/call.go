@@ -7,10 +7,11 @@ import (
 
 	"google.golang.org/grpc/status"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -47,7 +48,7 @@ func (c *claim) startWaiting() bool {
 func (c *claim) stopWaiting() { c.waiting().Add(-1) }
 
 func (c *claim) waiting() *atomic.Int64 {
-	if c.verb == admission.List {
+	if c.verb == access.List {
 		return &c.shard.waitingLists
 	}
 	return &c.shard.waitingOthers
@@ -93,7 +94,7 @@ func (c *claim) answer(call *rpc.Call, r response, err error) {
 
 // admitKeyless admits a call for the port's home shard, and returns the first
 // two integer fields of its request. If not ok, the call has been answered.
-func (p *port) admitKeyless(call *rpc.Call, verb admission.Verb) (c claim, fields [2]int64, ok bool) {
+func (p *port) admitKeyless(call *rpc.Call, verb access.Verb) (c claim, fields [2]int64, ok bool) {
 	fields[0], ok = etcdwire.Int(call.Body(), 1)
 	fields[1], _ = etcdwire.Int(call.Body(), 2)
 	if !ok {

@@ -5,10 +5,10 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/codec"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // compactOthersTime is how long a Compact on the unified port waits for the
@@ -16,7 +16,7 @@ import (
 const compactOthersTime = time.Second
 
 func (p *port) compact(call *rpc.Call) {
-	c, fields, ok := p.admitKeyless(call, admission.Compact)
+	c, fields, ok := p.admitKeyless(call, access.Compact)
 	if !ok {
 		return
 	}

@@ -16,9 +16,9 @@ import (
 
 	"github.com/google/renameio/v2"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/topology"
-	"keyspace/internal/traffic"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/traffic"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 
 // startControls gives an operator the router's metrics and traffic, caps, and rules that follow the cluster file.
 func (r *router) startControls(ctx context.Context, o Options) error {
-	r.caps = admission.NewCaps(r.laneSize())
+	r.caps = quota.NewCaps(r.laneSize())
 	file := &capFile{path: filepath.Join(o.RunDir, r.self.ID+".caps"), caps: r.caps}
 	if err := file.load(); err != nil {
 		r.log.Error("the saved caps could not be read: set them again", "error", err)
@@ -52,7 +52,7 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 		_ = json.NewEncoder(w).Encode(snapshot)
 	})
 	o.Admin.HandleFunc("POST /caps", func(w http.ResponseWriter, request *http.Request) {
-		var limit admission.Cap
+		var limit quota.Cap
 		err := json.NewDecoder(http.MaxBytesReader(w, request.Body, maxCapJSONBytes)).Decode(&limit)
 		if err == nil {
 			err = r.caps.Set(time.Now(), limit)
@@ -113,12 +113,12 @@ func (r *router) followRules(ctx context.Context) {
 type capFile struct {
 	mu   sync.Mutex
 	path string
-	caps *admission.Caps
+	caps *quota.Caps
 }
 
 type savedCaps struct {
-	At   time.Time       `json:"at"`
-	Caps []admission.Cap `json:"caps"`
+	At   time.Time   `json:"at"`
+	Caps []quota.Cap `json:"caps"`
 }
 
 func (f *capFile) save() error {

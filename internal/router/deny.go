@@ -9,11 +9,12 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // admit checks the keys that a request names. These are the other ways to a denied key.
@@ -21,21 +22,21 @@ import (
 var errRulesChanged = status.Error(codes.Unavailable, "keyspace: the rules that deny watches have changed")
 
 // restricts reports whether any key is denied to a client.
-func (r *router) restricts(identity string, verb admission.Verb) bool {
+func (r *router) restricts(identity string, verb access.Verb) bool {
 	return !r.rules.Permits(identity, verb, []byte{0}, []byte{0})
 }
 
 // endRestrictedWatches has the clients that new rules may concern resume their watches, which checks each again.
 func (r *router) endRestrictedWatches() {
 	for key := range r.watchStreams.Range {
-		if stream := key.(*rpc.Stream); r.restricts(trust.Identity(stream.Peer().TLS), admission.Watch) {
+		if stream := key.(*rpc.Stream); r.restricts(trust.Identity(stream.Peer().TLS), access.Watch) {
 			stream.Abort(errRulesChanged)
 		}
 	}
 }
 
 // leaseWithKeys answers a LeaseTimeToLive that asks for keys, unless verb is denied on one of them.
-func (p *port) leaseWithKeys(ctx context.Context, t admission.Ticket, identity string, verb admission.Verb, id int64) (response, error) {
+func (p *port) leaseWithKeys(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (response, error) {
 	r, err := p.home.answerLatest(ctx, t, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
 	if err == nil && p.reachesOthers {
 		var keys []byte

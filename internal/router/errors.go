@@ -8,9 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // statuses are what clients are told. They know an error by its exact text.

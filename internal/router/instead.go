@@ -10,8 +10,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
 )
 
 // instead says what to use for each part of etcd's API that Keyspace's own commands replace.

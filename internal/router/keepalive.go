@@ -4,11 +4,11 @@ import (
 	"errors"
 	"io"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/session"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // maxRenewals is how many keep-alives of one stream may be on their way through the log.
@@ -83,7 +83,7 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 		return nil, etcdwire.ErrMalformed
 	}
 	r := &renewal{stream: stream, done: make(chan struct{})}
-	if r.claim, err = p.admit(stream.Peer(), p.home, admission.Lease, nil, len(body)); err != nil {
+	if r.claim, err = p.admit(stream.Peer(), p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err
 	}
 	r.Write = session.Write{

@@ -7,11 +7,11 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
@@ -68,7 +68,7 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 		return nil
 	}
 	read := shardclient.Read{
-		Op: shardapi.OpReadTxn, Body: call.Body(), Linearizable: !request.Serializable(), Bulk: c.verb == admission.List,
+		Op: shardapi.OpReadTxn, Body: call.Body(), Linearizable: !request.Serializable(), Bulk: c.verb == access.List,
 	}
 	c.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) {
 		reply, buffer := s.read(ctx, c.ticket, read)

@@ -5,14 +5,14 @@ import (
 	"math"
 	"math/rand/v2"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 func (p *port) leaseGrant(call *rpc.Call) {
-	c, fields, ok := p.admitKeyless(call, admission.Lease)
+	c, fields, ok := p.admitKeyless(call, access.Lease)
 	if !ok {
 		return
 	}
@@ -24,19 +24,19 @@ func (p *port) leaseGrant(call *rpc.Call) {
 }
 
 func (p *port) leaseRevoke(call *rpc.Call) {
-	c, fields, ok := p.admitKeyless(call, admission.Lease)
+	c, fields, ok := p.admitKeyless(call, access.Lease)
 	if !ok {
 		return
 	}
 	id, identity := fields[0], trust.Identity(call.Peer().TLS)
-	restricted := p.restricts(identity, admission.Delete)
+	restricted := p.restricts(identity, access.Delete)
 	if !p.reachesOthers && !restricted {
 		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), nil)
 		return
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {
 		if restricted {
-			if _, err := p.leaseWithKeys(ctx, c.ticket, identity, admission.Delete, id); err != nil {
+			if _, err := p.leaseWithKeys(ctx, c.ticket, identity, access.Delete, id); err != nil {
 				return response{}, err
 			}
 		}
@@ -48,21 +48,21 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 }
 
 func (p *port) leaseTimeToLive(call *rpc.Call) {
-	c, fields, ok := p.admitKeyless(call, admission.Lease)
+	c, fields, ok := p.admitKeyless(call, access.Lease)
 	if !ok {
 		return
 	}
 	id, withKeys := fields[0], fields[1] != 0
 	c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
 		if withKeys {
-			return p.leaseWithKeys(ctx, c.ticket, trust.Identity(call.Peer().TLS), admission.Get, id)
+			return p.leaseWithKeys(ctx, c.ticket, trust.Identity(call.Peer().TLS), access.Get, id)
 		}
 		return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, call.Body()))
 	})
 }
 
 func (p *port) leaseLeases(call *rpc.Call) {
-	if c, _, ok := p.admitKeyless(call, admission.Lease); ok {
+	if c, _, ok := p.admitKeyless(call, access.Lease); ok {
 		c.serveWhole(call, false, func(ctx context.Context, _ *room) (response, error) {
 			return p.home.answerLatest(ctx, c.ticket, shardapi.OpLeaseLeases, nil)
 		})

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // etcd's Lock and Election services run clientv3's recipes for clients that have none. Here the recipes

@@ -10,11 +10,11 @@ import (
 	"go.etcd.io/etcd/api/v3/version"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // statusReadTime is how long Status waits for the current revision. kube-apiserver gives it 1 s in all.
@@ -104,7 +104,7 @@ func (p *port) alarm(call *rpc.Call) {
 }
 
 func (p *port) hashKV(call *rpc.Call) {
-	if c, _, ok := p.admitKeyless(call, admission.List); ok {
+	if c, _, ok := p.admitKeyless(call, access.List); ok {
 		c.serve(call, func(ctx context.Context) (response, error) {
 			return p.home.answerLatest(ctx, c.ticket, shardapi.OpHashKV, call.Body())
 		})

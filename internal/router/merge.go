@@ -9,11 +9,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/protobuf/encoding/protowire"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/link"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A merge scans a range that spans shards, reading each shard at one revision.
@@ -43,9 +43,9 @@ func newMerge(q *query, room *room) *merge {
 	return &merge{query: q, room: room, unread: q.pieces, revisions: map[*shard]int64{}}
 }
 
-func (m *merge) totals() totals                             { return m.sum }
-func (m *merge) readAhead(context.Context, *admission.Pass) {}
-func (m *merge) aheadBytes() int                            { return 0 }
+func (m *merge) totals() totals                            { return m.sum }
+func (m *merge) readAhead(context.Context, *readroom.Pass) {}
+func (m *merge) aheadBytes() int                           { return 0 }
 
 func (m *merge) next(ctx context.Context) (kvs []byte, _ *link.Buffer, err error) {
 	for err == nil {

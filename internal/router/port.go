@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // messageSlackBytes is how far a message may pass the limit on writes and still be read, as in etcd.

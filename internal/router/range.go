@@ -10,12 +10,13 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -67,7 +68,7 @@ func (q *query) small() bool {
 	return q.pieces == nil && (len(q.op.End) == 0 || q.op.CountOnly || q.op.Limit == 1)
 }
 
-func (q *query) gate() *admission.Gate {
+func (q *query) gate() *readroom.Gate {
 	if q.pieces != nil {
 		return q.shard.router.merges
 	}

@@ -4,10 +4,11 @@ import (
 	"context"
 	"errors"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/link"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -25,10 +26,10 @@ var errStartAgain = errors.New("the read must start again")
 // one piece, of a size that only its arrival tells. If there is no room for it
 // then, it is dropped, and the read waits for that much and starts again.
 type room struct {
-	gate    *admission.Gate
+	gate    *readroom.Gate
 	ticket  admission.Ticket
-	pass    *admission.Pass // nil until it holds anything
-	pieces  int             // the bytes of the replies that came in one piece
+	pass    *readroom.Pass // nil until it holds anything
+	pieces  int            // the bytes of the replies that came in one piece
 	buffers []*link.Buffer
 }
 
@@ -70,12 +71,12 @@ func (r *room) leave() {
 }
 
 // serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
-func (c claim) serveRead(call *rpc.Call, gate *admission.Gate, expected int, read func(context.Context, *room) (response, error)) {
+func (c claim) serveRead(call *rpc.Call, gate *readroom.Gate, expected int, read func(context.Context, *room) (response, error)) {
 	if expected == 0 {
 		c.serveInTurn(call, func(context.Context) (response, error) { return c.readInRoom(call, gate, nil, 0, read) })
 	} else if who := (reader{conn: call.Peer().ID}); c.startServing(call) {
 		c.shard.readers.begin(who)
-		gate.Ask(c.ticket, expected, func(pass *admission.Pass, err error) {
+		gate.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
 			var r response
 			if err == nil {
 				r, err = c.readInRoom(call, gate, pass, expected, read)
@@ -92,7 +93,7 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 	if c.shard.gets == nil {
 		c.serve(call, work)
 	} else if c.startServing(call) {
-		c.shard.gets.Ask(c.ticket, 1, func(turn *admission.Pass, err error) {
+		c.shard.gets.Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {
 				r, err = work(call.Context())
@@ -104,7 +105,7 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 }
 
 // readInRoom takes over pass, which holds the expected bytes, or is nil if there are none.
-func (c *claim) readInRoom(call *rpc.Call, gate *admission.Gate, pass *admission.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
+func (c *claim) readInRoom(call *rpc.Call, gate *readroom.Gate, pass *readroom.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
 	ctx, readers, who := call.Context(), c.shard.readers, reader{conn: call.Peer().ID}
 	for attempt := 1; ; attempt++ {
 		room := &room{gate: gate, ticket: c.ticket, pass: pass}

@@ -11,8 +11,8 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 )
 
 // route returns the one shard that owns all the keys of a request. It refuses

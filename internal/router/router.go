@@ -26,11 +26,13 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/netpace"
-	"keyspace/internal/rpc"
-	"keyspace/internal/topology"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/wire/netpace"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const (
@@ -64,9 +66,9 @@ type router struct {
 	scheme              string // of the client URLs
 
 	shards    map[*topology.Shard]*shard // only those that some port serves
-	rules     *admission.Rules
-	caps      *admission.Caps
-	merges    *admission.Gate // for ranges over several shards, so that a dead one holds no other's room
+	rules     *access.Rules
+	caps      *quota.Caps
+	merges    *readroom.Gate // for ranges over several shards, so that a dead one holds no other's room
 	adoptions singleflight.Group
 
 	watchStreams sync.Map // a set of *rpc.Stream
@@ -127,7 +129,7 @@ func newRouter(o Options) (*router, error) {
 	if self == nil {
 		return nil, fmt.Errorf("the cluster has no router named %q", o.ID)
 	}
-	rules, err := admission.NewRules(o.Cluster.Admission, o.Cluster.EtcdPrefix)
+	rules, err := access.NewRules(o.Cluster.Admission, o.Cluster.EtcdPrefix)
 	if err != nil {
 		return nil, err
 	}
@@ -135,7 +137,7 @@ func newRouter(o Options) (*router, error) {
 		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, scheme: "http://",
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
-		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: admission.NewGate(listBytes),
+		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewGate(listBytes),
 	}
 	if o.Trust != nil {
 		r.scheme = "https://"

@@ -15,11 +15,11 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/protobuf/proto"
 
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/host"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func must(t *testing.T, err error) {

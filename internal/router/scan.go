@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"context"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/link"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // maxPagesAhead is how many pages one list reads at once, while its gate has room to spare.
@@ -20,7 +21,7 @@ type scan interface {
 	next(context.Context) ([]byte, *link.Buffer, error)
 	totals() totals
 	// readAhead begins later steps, if it can and as far as the pass has room to spare.
-	readAhead(context.Context, *admission.Pass)
+	readAhead(context.Context, *readroom.Pass)
 	// aheadBytes is the memory for the steps that were begun and not yet returned.
 	aheadBytes() int
 }
@@ -108,7 +109,7 @@ func movePast(op *etcdwire.Op, cut shardapi.Cut) {
 	}
 }
 
-func (c *cursor) readAhead(ctx context.Context, pass *admission.Pass) {
+func (c *cursor) readAhead(ctx context.Context, pass *readroom.Pass) {
 	for !c.sum.done && len(c.ahead) < min(maxPagesAhead, 1+len(c.cuts)) && pass.TryGrow(shardapi.PageBytes) {
 		read, arrived := c.request(len(c.ahead)), make(chan page, 1)
 		c.ahead = append(c.ahead, arrived)

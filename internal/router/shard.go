@@ -6,16 +6,18 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/fanout"
-	"keyspace/internal/link"
-	"keyspace/internal/shardapi"
-	"keyspace/internal/shardclient"
-	"keyspace/internal/stripes"
-	"keyspace/internal/topology"
-	"keyspace/internal/traffic"
-	"keyspace/internal/trust"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/fanout"
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/router/stripes"
+	"example.com/keyspace.git/internal/router/traffic"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // listBytes is the memory that the lists and other large reads of one shard may hold, apart from one response of any size.
@@ -46,12 +48,12 @@ type shard struct {
 	meter     *traffic.Meter
 	pageReads chan struct{}      // a token for each in flight
 	flowPages [256]chan struct{} // the same for each flow, by its hash
-	lists     *admission.Gate
+	lists     *readroom.Gate
 	readers   *readers
-	renewals  admission.Renewals
-	scans     *admission.Gate   // counts reads, not bytes
-	gets      *admission.Gate   // likewise; nil unless the shard rations work
-	ration    *admission.Ration // nil too
+	renewals  quota.Renewals
+	scans     *readroom.Gate // counts reads, not bytes
+	gets      *readroom.Gate // likewise; nil unless the shard rations work
+	ration    *quota.Ration  // nil too
 
 	statusReads *semaphore.Weighted
 
@@ -60,10 +62,10 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: admission.NewGate(listBytes), readers: newReaders(), scans: admission.NewGate(maxScans)}
+	s := &shard{Shard: of, router: r, lists: readroom.NewGate(listBytes), readers: newReaders(), scans: readroom.NewGate(maxScans)}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
-		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), admission.NewGate(rationedGets)
-		s.ration = admission.NewRation(r.laneSize())
+		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewGate(rationedGets)
+		s.ration = quota.NewRation(r.laneSize())
 	}
 	s.statusReads = semaphore.NewWeighted(maxStatusReads)
 	for i := range s.flowPages {

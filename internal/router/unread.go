@@ -5,9 +5,9 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (

@@ -7,11 +7,11 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/etcdwire"
-	"keyspace/internal/fanout"
-	"keyspace/internal/rpc"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/router/fanout"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // watchHistoryBytes returns how much of a shard's changes a router holds for watchers that are behind.
@@ -58,7 +58,7 @@ func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 		if err != nil {
 			return nil, shardapi.KeyRange{}, err
 		}
-		c, err := p.admit(peer, s, admission.Watch, spans, len(key)+len(end))
+		c, err := p.admit(peer, s, access.Watch, spans, len(key)+len(end))
 		if err != nil {
 			return nil, shardapi.KeyRange{}, err
 		}

@@ -5,10 +5,11 @@ import (
 	"sync"
 	"time"
 
-	"keyspace/internal/admission"
-	"keyspace/internal/rpc"
-	"keyspace/internal/session"
-	"keyspace/internal/shardapi"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A write is a client's call on its way through a shard's log. It has no
@@ -49,7 +50,7 @@ func (w *write) send(op shardapi.Op, body []byte) {
 
 // rationed reports whether a write must take its turn at its shard's ration.
 func (c *claim) rationed() bool {
-	return c.shard.ration != nil && c.ticket.Cost > admission.UsualCost && !c.keepsAlive
+	return c.shard.ration != nil && c.ticket.Cost > quota.UsualCost && !c.keepsAlive
 }
 
 // spareTime returns how long the write may wait here.

@@ -16,8 +16,8 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"keyspace/conformance/faults/history"
-	"keyspace/conformance/faults/workload"
+	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/workload"
 )
 
 func main() {

@@ -10,7 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"keyspace/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/history"
 )
 
 // A Mix is a kind of load. The store takes other paths when calls are few, or replies large.

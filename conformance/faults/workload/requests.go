@@ -14,8 +14,8 @@ import (
 	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 
-	"keyspace/conformance/faults/history"
-	"keyspace/internal/topology"
+	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 // call times a request, and judges its error as docs/etcd-api.md says to.

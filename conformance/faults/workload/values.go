@@ -10,7 +10,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
 
-	"keyspace/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/history"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/metadata"
 
-	"keyspace/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/history"
 )
 
 // watch records a watch of a key or prefix, by default the whole one, until it or ctx ends, and tells reached of its progress.

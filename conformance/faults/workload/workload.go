@@ -19,7 +19,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"keyspace/conformance/faults/history"
+	"example.com/keyspace.git/conformance/faults/history"
 )
 
 const (

@@ -1,0 +1,91 @@
+// Package admission is flow control: it decides in what order a shard takes requests, and which it refuses for now.
+//
+// A request has a Ticket: a priority level, a flow within the level, and a cost. A router holds writes in a
+// Queue, which shares a shard out between levels and flows, and sends them while the leader's Credit allows.
+//
+// Both take the time as an input, have no goroutines, and need the caller's lock.
+package admission
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+)
+
+// A Level is a class of requests with a share of the shard that other levels cannot take.
+type Level uint8
+
+// The levels. levelPolicies says what each means.
+const (
+	System   Level = iota // health, compaction and Keyspace's own housekeeping
+	Critical              // node liveness and the control plane's leader elections
+	High
+	Normal
+	Bulk
+	Levels = int(iota) // how many there are
+)
+
+// A levelPolicy is all that a level means.
+type levelPolicy struct {
+	name  string
+	share int64 // backlogged levels are served in these proportions
+	// A reserved level may use a Grant's reserve, and refuses only what it has no room for.
+	reserved bool
+	// An impatient level takes a backlog that keeps growing for overload.
+	impatient bool
+}
+
+var levelPolicies = [Levels]levelPolicy{
+	System:   {name: "system", share: 8, reserved: true},
+	Critical: {name: "critical", share: 16, reserved: true},
+	High:     {name: "high", share: 8},
+	Normal:   {name: "normal", share: 4},
+	Bulk:     {name: "bulk", share: 1, impatient: true},
+}
+
+// LevelNames returns the names of the levels, in order.
+func LevelNames() (names []string) {
+	for _, p := range levelPolicies {
+		names = append(names, p.name)
+	}
+	return names
+}
+
+func (l Level) String() string { return levelPolicies[l].name }
+
+// A Flow identifies those requests of a level that count as one tenant's.
+type Flow uint64
+
+// A Ticket is all that admission knows of a request.
+type Ticket struct {
+	Level Level
+	Flow  Flow
+	Cost  int
+}
+
+// WorkCost is the fixed work of a request, as the number of bytes that cost as much to handle.
+const WorkCost = 256
+
+// Cost returns the cost of a request of the given size in bytes.
+func Cost(size int) int { return size + WorkCost }
+
+// A RefusedError says that a request was shed, and when to try it again.
+type RefusedError struct{ RetryAfter time.Duration }
+
+func (e *RefusedError) Error() string {
+	return fmt.Sprintf("too many requests: retry after %v", e.RetryAfter)
+}
+
+// hints spreads retry hints, so that clients that were refused together do not return together.
+type hints struct{ phase atomic.Uint32 }
+
+// around returns the next of a sequence that covers half to one and a half times d evenly.
+func (h *hints) around(d time.Duration) time.Duration {
+	const goldenRatio = 0x9e3779b9
+	return d/2 + time.Duration(float64(d)*float64(h.phase.Add(goldenRatio))/(1<<32))
+}
+
+var sharedHints hints
+
+// Hint returns a time after which to retry, whose mean is d.
+func Hint(d time.Duration) time.Duration { return sharedHints.around(d) }

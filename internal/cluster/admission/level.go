@@ -1,0 +1,248 @@
+package admission
+
+import (
+	"container/heap"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// A level is overloaded once it holds this much, or an item has waited this long. The limits
+	// leave room for a failover's worth of lease renewals, or a bulk load from thousands of goroutines.
+	maxItems = 16384
+	MaxCost  = 256 << 20
+	MaxWait  = 3 * time.Second
+
+	// An impatient level is also overloaded once its backlog has grown for so many periods in a row.
+	// That of a closed-loop client stops growing. So is it once so many flows wait, and a good part of them ask again.
+	growingPeriods = 4
+	crowdFlows     = 1024
+
+	// It stays overloaded until it has refused nothing for this long.
+	overloadMemory = time.Second
+
+	// In an overloaded level, a flow that asks for more than an equal share may queue what it
+	// is served in leastFloodQueue, or longer on a slow shard. What waits floodSlack more is refused then.
+	leastFloodQueue = 30 * time.Millisecond
+	floodSlack      = 40 * time.Millisecond
+
+	// Below this many waiting flows, each may have an item waiting.
+	fewFlows = 64
+
+	// A flow within its share may send this cost ahead of all the others.
+	headStart = 8 << 10
+	// A flow may be so many requests over its share by chance.
+	slackRequests = 3
+
+	// What was asked and served fades to this part of itself in each period.
+	period = 250 * time.Millisecond
+	fade   = 0.75
+
+	// A level tracks maxFlows flows, each until it has been idle for flowMemory.
+	// Further ones are hashed into sharedFlows.
+	maxFlows    = 1 << 16
+	sharedFlows = 1 << 12
+	flowMemory  = 4 * time.Second
+)
+
+// A level is a start-time fair queue. Its virtual clock counts the cost served
+// to a flow that is always backlogged. Each flow has the virtual time at which
+// its next item may start, and the earliest goes first.
+type level[T any] struct {
+	levelPolicy
+
+	flows   map[Flow]*flow[T]
+	waiting flowHeap[T]
+	items   int
+	cost    int64
+	clock   int64
+	turn    int64 // the level's own start time among the levels
+
+	overloadedUntil time.Duration
+
+	period         time.Duration // when the current one began
+	served, weight float64       // the sums of the flows'
+	costBefore     int64         // at the start of the period
+	grownFor       int           // periods
+
+	stats LevelStats
+}
+
+func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Duration) bool {
+	l.age(now)
+	f := l.flow(t.Flow)
+	cost := int64(t.Cost)
+	l.weight, f.weight = l.weight+1-f.weight, 1
+	excess := (f.asked - l.served/l.weight) / float64(cost) // requests over an equal share
+	greedy := excess > slackRequests
+	f.asked += float64(cost)
+
+	// A flow that asks while it waits spends its head start. A new crowd thus falls behind the quiet flows before it is found greedy.
+	switch {
+	case greedy:
+		l.moveStart(f, l.clock)
+	case f.len() > 0:
+		l.moveStart(f, min(f.start+cost, l.clock))
+	default:
+		l.moveStart(f, l.clock-headStart)
+	}
+
+	full := l.items >= maxItems || l.cost >= MaxCost
+	if full || l.impatient && len(l.waiting) >= crowdFlows && l.items >= len(l.waiting)*5/4 {
+		l.overload(now)
+	}
+	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
+	switch {
+	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))),
+		full && f.cost*int64(len(l.waiting)) >= l.cost, // it holds an equal part already
+		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
+		l.overload(now)
+		return false
+	}
+	if f.push(waiter[T]{item: item, cost: cost, since: now, flooded: flooding}); f.len() == 1 {
+		heap.Push(&l.waiting, f)
+	}
+	l.items++
+	l.cost += cost
+	return true
+}
+
+// wouldWait reports whether a further item of a flooding flow would wait for more than the given part of memory.
+// In a crowd, one item from each flow is too many, so those that have had their turn in this round go without first.
+func (l *level[T]) wouldWait(f *flow[T], part float64) bool {
+	switch {
+	case f.len() > 0:
+		return float64(f.cost) > f.served*part
+	case len(l.waiting) < fewFlows:
+		return false
+	case f.start > l.clock:
+		return float64(l.cost) > l.served*part/2
+	default:
+		return float64(l.cost) > l.served*part
+	}
+}
+
+func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overloadMemory }
+
+func (l *level[T]) pop(now time.Duration) waiter[T] {
+	l.age(now)
+	f := l.waiting[0]
+	l.clock = max(l.clock, f.start)
+	f.start += f.front().cost
+	w := l.remove(f)
+	l.serve(f, w.cost)
+	l.stats.Served++
+	l.stats.Waited += now - w.since
+	return w
+}
+
+func (l *level[T]) serve(f *flow[T], cost int64) {
+	l.fade(f)
+	f.served += float64(cost)
+	l.served += float64(cost)
+}
+
+// charge bills a flow for cost that an item turned out to have.
+func (l *level[T]) charge(id Flow, cost int64) {
+	if f := l.flows[id]; f != nil {
+		l.serve(f, cost)
+		f.asked += float64(cost)
+		l.moveStart(f, f.start+cost)
+	}
+}
+
+// moveStart makes a flow's start no earlier than to.
+func (l *level[T]) moveStart(f *flow[T], to int64) {
+	if to > f.start {
+		if f.start = to; f.len() > 0 {
+			heap.Fix(&l.waiting, f.position)
+		}
+	}
+}
+
+// shed refuses the items that have waited too long.
+func (l *level[T]) shed(now, patience, floodQueue time.Duration, refuse func(T)) {
+	l.age(now)
+	expired := func(f *flow[T]) bool {
+		if f.len() == 0 {
+			return false
+		}
+		waited := now - f.front().since
+		return waited > patience || waited > floodQueue+floodSlack && f.front().flooded
+	}
+	for _, f := range slices.Clone(l.waiting) {
+		for expired(f) {
+			l.overload(now)
+			refuse(l.remove(f).item)
+		}
+	}
+}
+
+// remove takes a flow's first item out.
+func (l *level[T]) remove(f *flow[T]) waiter[T] {
+	w := f.pop()
+	l.items--
+	l.cost -= w.cost
+	if f.len() == 0 {
+		heap.Remove(&l.waiting, f.position)
+	} else {
+		heap.Fix(&l.waiting, f.position)
+	}
+	return w
+}
+
+// age begins a new period if one is due.
+func (l *level[T]) age(now time.Duration) {
+	if now-l.period < period {
+		return
+	}
+	before := l.period
+	l.period = now.Truncate(period)
+	kept := keptAfter(l.period - before)
+	l.served, l.weight = kept*l.served, kept*l.weight
+
+	if l.grownFor++; l.cost <= l.costBefore+l.costBefore/20 || float64(l.cost) < l.served/10 {
+		l.grownFor = 0
+	}
+	if l.costBefore = l.cost; l.impatient && l.grownFor >= growingPeriods {
+		l.overload(now)
+	}
+	if l.period/flowMemory != before/flowMemory {
+		for id, f := range l.flows {
+			if f.len() == 0 && now-f.period > flowMemory {
+				delete(l.flows, id)
+			}
+		}
+	}
+}
+
+func keptAfter(d time.Duration) float64 { return math.Pow(fade, float64(d/period)) }
+
+// memory is the span of steady traffic that a faded sum amounts to.
+func (l *level[T]) memory(now time.Duration) time.Duration {
+	return time.Duration(float64(period)*fade/(1-fade)) + now - l.period
+}
+
+// fade brings a flow's sums up to the current period.
+func (l *level[T]) fade(f *flow[T]) {
+	if f.period != l.period {
+		kept := keptAfter(l.period - f.period)
+		f.asked, f.served, f.weight, f.period = kept*f.asked, kept*f.served, kept*f.weight, l.period
+	}
+}
+
+// flow finds or makes the state of a flow.
+func (l *level[T]) flow(id Flow) *flow[T] {
+	f := l.flows[id]
+	if f == nil && len(l.flows) >= maxFlows {
+		id %= sharedFlows
+		f = l.flows[id]
+	}
+	if f == nil {
+		f = &flow[T]{start: math.MinInt64, period: l.period}
+		l.flows[id] = f
+	}
+	l.fade(f)
+	return f
+}

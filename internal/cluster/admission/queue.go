@@ -1,0 +1,125 @@
+package admission
+
+import "time"
+
+const (
+	retryHint = 500 * time.Millisecond // the mean of the hints that a Queue gives
+	shedEvery = 10 * time.Millisecond
+)
+
+// A Queue holds requests until a shard can take them, and sheds those that it cannot.
+//
+// Backlogged levels are served in proportion to their shares, and the flows of
+// a level equally, both by cost. One flow's requests keep their order.
+//
+// A burst, a closed-loop client or a failover builds a backlog that ends by itself, so it
+// waits. Load that does not let up overloads its level. The flows that ask for more than
+// an equal share may then queue only a short delay's worth, and the rest is refused at once.
+type Queue[T any] struct {
+	levels [Levels]level[T]
+	turn   int64 // the greatest level turn served so far
+	shedAt time.Duration
+	hints  hints
+
+	// Grace, where it is longer than the usual limit, is how long an item may wait.
+	Grace time.Duration
+	// RoundTrip is how long the shard takes to answer, and so how much of its work it can ask for at once.
+	RoundTrip time.Duration
+}
+
+// NewQueue returns an empty queue.
+func NewQueue[T any]() *Queue[T] {
+	q := &Queue[T]{}
+	for i := range q.levels {
+		q.levels[i] = level[T]{levelPolicy: levelPolicies[i], flows: map[Flow]*flow[T]{}}
+	}
+	return q
+}
+
+// Push adds an item, or refuses it in constant time and says when to try again.
+func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Duration, ok bool) {
+	l := &q.levels[t.Level]
+	if l.items == 0 {
+		l.turn = max(l.turn, q.turn)
+	}
+	if !l.push(now, t, item, q.floodQueue()) {
+		return q.hints.around(retryHint), false
+	}
+	return 0, true
+}
+
+// floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.
+func (q *Queue[T]) floodQueue() time.Duration { return max(leastFloodQueue, q.RoundTrip*3/2) }
+
+// Pop removes the item whose turn it is.
+func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, false) }
+
+// PopReserved is Pop for the levels that may use a Grant's reserve. That comes on top of their shares.
+func (q *Queue[T]) PopReserved(now time.Duration) (T, bool) { return q.pop(now, true) }
+
+func (q *Queue[T]) pop(now time.Duration, reserve bool) (item T, ok bool) {
+	var next *level[T]
+	for i := range q.levels {
+		if l := &q.levels[i]; l.items > 0 && (l.reserved || !reserve) && (next == nil || l.turn < next.turn) {
+			next = l
+		}
+	}
+	if next == nil {
+		return item, false
+	}
+	w := next.pop(now)
+	if !reserve {
+		q.turn = max(q.turn, next.turn)
+		next.turn += w.cost * levelPolicies[Critical].share / next.share
+	}
+	return w.item, true
+}
+
+// Charge bills a flow for cost that was not known when its item was pushed.
+func (q *Queue[T]) Charge(t Ticket) { q.levels[t.Level].charge(t.Flow, int64(t.Cost)) }
+
+// Shed refuses the items that have waited too long. Call it every few milliseconds while the queue is not empty.
+func (q *Queue[T]) Shed(now time.Duration, refuse func(item T, retryAfter time.Duration)) {
+	if now-q.shedAt < shedEvery {
+		return
+	}
+	q.shedAt = now
+	for i := range q.levels {
+		q.levels[i].shed(now, max(MaxWait, q.Grace), q.floodQueue(), func(item T) { refuse(item, q.hints.around(retryHint)) })
+	}
+}
+
+// Len returns the number of items waiting.
+func (q *Queue[T]) Len() (n int) {
+	for i := range q.levels {
+		n += q.levels[i].items
+	}
+	return n
+}
+
+// Flows returns the number of flows that have an item waiting.
+func (q *Queue[T]) Flows() (n int) {
+	for i := range q.levels {
+		n += len(q.levels[i].waiting)
+	}
+	return n
+}
+
+// LevelStats describes one level of a Queue.
+type LevelStats struct {
+	Waiting    int           // items
+	Served     uint64        // items so far
+	Waited     time.Duration // the sum of the waits of those served
+	Overloaded bool
+	LimitedBy  string // what its items wait for. Only the queue's owner knows
+}
+
+// Stats describes each level.
+func (q *Queue[T]) Stats(now time.Duration) (s [Levels]LevelStats) {
+	for i := range q.levels {
+		l := &q.levels[i]
+		s[i] = l.stats
+		s[i].Waiting, s[i].Overloaded = l.items, now < l.overloadedUntil
+	}
+	return s
+}

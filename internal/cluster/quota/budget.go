@@ -1,0 +1,228 @@
+// Package quota limits what tenants may take of a shard: its memory (Budget), its history and disk
+// (Turnover), a critical shard's time (Ration and Renewals), and what an operator allows (Caps).
+package quota
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+)
+
+const (
+	budgetRetryHint = 10 * time.Second
+
+	// The last part of a budget is reserved for quiet tenants, and a larger one where floods are expected.
+	// A Budget starts to follow what tenants ask for when the reserve is this near.
+	reserve, bulkReserve = 0.1, 0.2
+	followWithin         = 0.1
+
+	// A key with no TTL, or a longer one, is planned for as if it lived this long.
+	longestLifetime = 2 * time.Hour
+
+	// A tenant's rate is the greater of its means over these parts of its keys' lifetime. The short
+	// one finds a flood out early. The long one tells apart tenants that write seldom.
+	shortSpan, longSpan = 1.0 / 32, 1.0 / 4
+
+	// Each tenant that is let in must leave this part of its claim free, for newcomers and for error.
+	spareClaim = 1.0 / 8
+
+	// The verdicts are renewed this often, and whenever this part of the free space has gone or come.
+	reviewEvery = 250 * time.Millisecond
+	reviewStep  = 1.0 / 16
+
+	// A Budget tells so many tenants apart. Further ones are hashed into sharedClaimants.
+	maxClaimants    = 1 << 14
+	sharedClaimants = 1 << 10
+)
+
+// A Growth is what one put would add to a shard. Sizes are in the budget's bytes.
+type Growth struct {
+	Tenant uint64
+	Held   int64         // by the tenant already
+	Bytes  int64         // less what the put replaces
+	TTL    time.Duration // 0 for none
+
+	Key      []byte
+	Replaces int64 // 0 if the key is new
+}
+
+// A Budget decides whose writes may grow a shard that is nearly full.
+//
+// Stored bytes cannot be taken back, and a small flood holds no more than a
+// quiet tenant until it is too late. So a tenant is judged by its claim: what
+// it would come to hold if all that it asks for were stored and lived out its
+// TTL, or what it does hold if that is more. Tenants are let in, the quietest
+// first, for as long as the free space covers what they have yet to add.
+//
+// The keys of a tenant that is kept out may still grow a little: see overdraft.
+type Budget struct {
+	bytes, reserve float64
+	overdraft      overdraft
+
+	mu            sync.Mutex
+	tenants       map[uint64]*claimant
+	newcomers     claimant // the first put of each tenant, or a flood could take a new name for each key
+	reviewedAt    time.Duration
+	reviewedFree  float64
+	usualLifetime float64 // of the last few hundred puts
+}
+
+// A claimant is a tenant that has lately asked to grow.
+type claimant struct {
+	held        float64
+	short, long float64       // what it would come to hold, at its rate over each span
+	at          time.Duration // when those were right
+	askedAt     time.Duration
+	lifetime    float64 // the longest of its keys'
+	refused     bool
+}
+
+// NewBudget returns the Budget of a shard that may use so many bytes.
+func NewBudget(bytes int64, bulk bool) *Budget {
+	b := &Budget{bytes: float64(bytes), reserve: reserve * float64(bytes), tenants: map[uint64]*claimant{}}
+	if bulk {
+		b.reserve = bulkReserve * b.bytes
+	}
+	return b
+}
+
+// Tight reports whether puts must go through Allow when so many bytes are used.
+func (b *Budget) Tight(usedBytes int64) bool {
+	return b.bytes-float64(usedBytes) <= b.reserve+followWithin*b.bytes
+}
+
+// LeaseParts divides a budget into the part that TTL leases with no key may take.
+const LeaseParts = 4
+
+// AllowLease says whether a TTL lease may be granted, given the bytes of the leases that have no key.
+// Those belong to no tenant, so they have a part of the budget of their own, and only half of it if the asker is busy.
+func (b *Budget) AllowLease(usedBytes, emptyBytes int64, busy bool) (retryAfter time.Duration, ok bool) {
+	free, most := b.bytes-float64(usedBytes), b.bytes/LeaseParts
+	if free <= b.reserve {
+		most = b.reserve / 2
+	}
+	if busy {
+		most /= 2
+	}
+	if free+b.credit() <= 0 || float64(emptyBytes) >= most && (busy || free > b.reserve) {
+		return NoSpaceHint(), false
+	}
+	return 0, true
+}
+
+// NoSpaceHint returns the retry hint for a write that there is no room for.
+func NoSpaceHint() time.Duration { return admission.Hint(budgetRetryHint) }
+
+// credit is the overdraft that is not held against those who keep within the budget.
+func (b *Budget) credit() float64 {
+	return min(float64(b.overdraft.total.Load()), mostOverdrawn*b.bytes)
+}
+
+// Allow says whether a put may go ahead. One that adds nothing always may.
+// Do not ask about the compaction key, which is how space is freed.
+func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter time.Duration, ok bool) {
+	free := b.bytes - float64(usedBytes)
+	slight := g.Replaces > 0 && g.Bytes <= slightGrowth
+	if free > b.reserve {
+		b.overdraft.settle()
+	}
+	overdraws := func() bool { return g.Replaces > 0 && b.overdraft.draw(g, free > -mostOverdrawn*b.bytes) }
+	switch {
+	case g.Bytes <= 0:
+	case slight && (free > b.reserve || overdraws()):
+	case b.admits(now, free, g):
+		b.overdraft.paidFor(g)
+	case slight || !overdraws():
+		return NoSpaceHint(), false
+	}
+	return 0, true
+}
+
+// admits counts a put toward its tenant's claim, and returns the tenant's verdict.
+func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	credited, horizon := free+b.credit(), b.horizon(g.TTL)
+	if g.Held == 0 && b.tenants[g.Tenant] == nil {
+		if b.newcomers.ask(now, g, horizon, b.bytes); b.newcomersFlood() {
+			return free > b.reserve/2
+		}
+	}
+	c := b.claimant(g.Tenant)
+	c.ask(now, g, horizon, b.bytes)
+	if now-b.reviewedAt >= reviewEvery || math.Abs(credited-b.reviewedFree) > reviewStep*max(credited, b.bytes/100) {
+		b.review(now, credited)
+	}
+	return credited > 0 && (!c.refused || free > b.reserve)
+}
+
+func (b *Budget) newcomersFlood() bool { return b.newcomers.projected() > b.reserve }
+
+// horizon returns how far ahead to plan for a put: its lifetime, or the flood's if that is shorter, since space frees then.
+func (b *Budget) horizon(ttl time.Duration) float64 {
+	const puts = 256
+	lifetime := float64(min(cmp.Or(ttl, longestLifetime), longestLifetime))
+	b.usualLifetime = cmp.Or(b.usualLifetime, lifetime)
+	b.usualLifetime += (lifetime - b.usualLifetime) / puts
+	return min(lifetime, b.usualLifetime)
+}
+
+func (b *Budget) claimant(tenant uint64) *claimant {
+	c := b.tenants[tenant]
+	if c == nil && len(b.tenants) >= maxClaimants {
+		tenant %= sharedClaimants
+		c = b.tenants[tenant]
+	}
+	if c == nil {
+		c = new(claimant)
+		b.tenants[tenant] = c
+	}
+	return c
+}
+
+// review forgets the tenants that have gone silent, and gives each of the others its verdict.
+func (b *Budget) review(now time.Duration, free float64) {
+	b.reviewedAt, b.reviewedFree = now, free
+	if b.newcomers.lifetime > 0 {
+		b.newcomers.fade(now)
+	}
+	order := make([]*claimant, 0, len(b.tenants))
+	for tenant, c := range b.tenants {
+		if c.fade(now); float64(now-c.askedAt) > c.lifetime || c.held == 0 && b.newcomersFlood() {
+			delete(b.tenants, tenant)
+		} else {
+			order = append(order, c)
+		}
+	}
+	slices.SortFunc(order, func(x, y *claimant) int { return cmp.Compare(x.rank(), y.rank()) })
+	for _, c := range order {
+		free -= c.claim() - c.held + spareClaim*c.claim()
+		c.refused = free < 0
+	}
+}
+
+func (c *claimant) claim() float64 { return max(c.held, c.projected()) }
+
+// rank goes mostly by rate. A new leader knows no rates yet, and a quiet tenant may hold more than a small flood.
+func (c *claimant) rank() float64 { return c.projected() + c.held/4 }
+
+func (c *claimant) projected() float64 { return max(c.short, c.long) }
+
+// ask counts a put, stored or not. No claim is over most, so that a flood is soon forgotten.
+func (c *claimant) ask(now time.Duration, g Growth, lifetime, most float64) {
+	c.held, c.lifetime, c.askedAt = float64(g.Held), max(c.lifetime, lifetime), now
+	c.fade(now)
+	bytes := float64(g.Bytes) * lifetime / c.lifetime
+	c.short, c.long = min(most, c.short+bytes/shortSpan), min(most, c.long+bytes/longSpan)
+}
+
+func (c *claimant) fade(now time.Duration) {
+	if now > c.at {
+		passed := float64(now-c.at) / c.lifetime
+		c.short, c.long, c.at = c.short*math.Exp(-passed/shortSpan), c.long*math.Exp(-passed/longSpan), now
+	}
+}

@@ -1,0 +1,154 @@
+package quota
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+)
+
+const (
+	maxCaps      = 1000
+	maxCapLength = 7 * 24 * time.Hour
+	capBurst     = time.Second
+	capRetryHint = 5 * time.Second
+)
+
+// A Cap is an operator's limit on one namespace's puts.
+type Cap struct {
+	Namespace string        `json:"namespace"`
+	Shard     string        `json:"shard,omitempty"` // empty for every shard
+	PerSecond int           `json:"per_second"`      // 0 blocks
+	For       time.Duration `json:"for_ns"`          // from now; 0 lifts the cap
+}
+
+// Validate says what is wrong with c.
+func (c Cap) Validate() error {
+	switch {
+	case c.PerSecond < 0:
+		return errors.New("a cap's rate cannot be negative")
+	case c.For < 0 || c.For > maxCapLength:
+		return errors.New("a cap lasts a week at most, and not a negative time")
+	}
+	return CheckNamespace(c.Namespace)
+}
+
+// CheckNamespace says why a name cannot be the namespace in any key.
+func CheckNamespace(name string) error {
+	if name == "" || len(name) > 253 || strings.Contains(name, "/") {
+		return errors.New("a namespace has 1 to 253 characters, and no slash")
+	}
+	return nil
+}
+
+// Caps enforces caps in one router.
+type Caps struct {
+	routers int
+
+	mu          sync.Mutex // for writers
+	byNamespace atomic.Pointer[map[string][]*activeCap]
+}
+
+type activeCap struct {
+	Cap
+	until time.Time
+	next  atomic.Int64 // when the rate would allow the next put, counted back from until
+}
+
+// NewCaps returns the caps of one of several routers, which each allow an equal part of a rate.
+func NewCaps(routers int) *Caps {
+	c := &Caps{routers: routers}
+	c.byNamespace.Store(&map[string][]*activeCap{})
+	return c
+}
+
+// Set adds a cap, or replaces or lifts the one on the same namespace and shard.
+func (c *Caps) Set(now time.Time, limit Cap) error {
+	if err := limit.Validate(); err != nil {
+		return err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	caps := slices.DeleteFunc(c.active(now), func(a *activeCap) bool {
+		return a.Namespace == limit.Namespace && a.Shard == limit.Shard
+	})
+	if limit.For > 0 {
+		added := &activeCap{Cap: limit, until: now.Add(limit.For)}
+		added.next.Store(int64(-limit.For))
+		caps = append(caps, added)
+	}
+	if len(caps) > maxCaps {
+		return errors.New("a thousand caps are in force already: lift one first")
+	}
+	byNamespace := map[string][]*activeCap{}
+	for _, a := range caps {
+		byNamespace[a.Namespace] = append(byNamespace[a.Namespace], a)
+	}
+	c.byNamespace.Store(&byNamespace)
+	return nil
+}
+
+// List returns the caps in force, each with the time that it has left.
+func (c *Caps) List(now time.Time) []Cap {
+	var caps []Cap
+	for _, a := range c.active(now) {
+		limit := a.Cap
+		limit.For = a.until.Sub(now)
+		caps = append(caps, limit)
+	}
+	slices.SortFunc(caps, func(a, b Cap) int {
+		return cmp.Or(cmp.Compare(a.Namespace, b.Namespace), cmp.Compare(a.Shard, b.Shard))
+	})
+	return caps
+}
+
+func (c *Caps) active(now time.Time) (caps []*activeCap) {
+	for _, all := range *c.byNamespace.Load() {
+		for _, a := range all {
+			if now.Before(a.until) {
+				caps = append(caps, a)
+			}
+		}
+	}
+	return caps
+}
+
+// Allow reports whether a put may go on. Vital ones are never capped, so that no slip of an operator's can stop node leases.
+func (c *Caps) Allow(shard string, vital bool, key []byte) (retryAfter time.Duration, ok bool) {
+	byNamespace := *c.byNamespace.Load()
+	if len(byNamespace) == 0 || vital {
+		return 0, true
+	}
+	for _, a := range byNamespace[string(etcdwire.Namespace(key))] {
+		if (a.Shard == "" || a.Shard == shard) && !a.take(c.routers) {
+			return admission.Hint(capRetryHint), false
+		}
+	}
+	return 0, true
+}
+
+func (a *activeCap) take(routers int) bool {
+	now := int64(time.Since(a.until))
+	if now >= 0 {
+		return true
+	}
+	if a.PerSecond == 0 {
+		return false
+	}
+	gap := int64(routers) * int64(time.Second) / int64(a.PerSecond)
+	for {
+		next := a.next.Load()
+		if next > now {
+			return false
+		}
+		if a.next.CompareAndSwap(next, max(next, now-int64(capBurst))+gap) {
+			return true
+		}
+	}
+}

@@ -1,0 +1,102 @@
+package quota
+
+import (
+	"hash/maphash"
+	"sync"
+	"sync/atomic"
+)
+
+const (
+	// A tenant, and then each of its keys, may overdraw by one part in this many of what it had.
+	overdraftParts = 8
+	// Tenants cannot overdraw once the shard is this far over its budget.
+	mostOverdrawn = 0.25
+
+	// An update that changes or adds a timestamp, a counter or a finalizer grows its key by no more than slightGrowth.
+	slightGrowth    = 128
+	mostKeyOverdraw = 2 * slightGrowth
+
+	leastKeyBytes = 100 // of the budget
+)
+
+// An overdraft lets what exists in a full shard carry on and leave: a renewal varies by a few
+// bytes, a status changes, and Kubernetes adds a timestamp to an object before it deletes it.
+//
+// A tenant's updates may add a part of what it held. A flood of growing updates can use that
+// up, so each key then has a little room of its own, which no other key can take.
+type overdraft struct {
+	total atomic.Int64 // that tenants held beyond their bases, when each last asked
+	open  atomic.Bool  // there are loans
+
+	mu    sync.Mutex
+	seed  maphash.Seed
+	loans map[uint64]*loan // by tenant
+}
+
+type loan struct {
+	base, drawn int64
+	keyLimits   map[uint64]int64 // by the key's hash
+}
+
+// draw reports whether an update may grow its key. Unless shared is set, only the key's own room is left.
+func (o *overdraft) draw(g Growth, shared bool) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	l := o.loan(g)
+	l.base = min(l.base, g.Held)
+	o.total.Add(g.Held - l.base - l.drawn)
+	l.drawn = g.Held - l.base
+	if shared && l.drawn+g.Bytes <= l.base/overdraftParts {
+		return true
+	}
+	if g.Bytes > slightGrowth {
+		return false
+	}
+	if l.keyLimits == nil || int64(len(l.keyLimits)) > g.Held/leastKeyBytes { // most of them have gone
+		l.keyLimits = map[uint64]int64{}
+	}
+	key := maphash.Bytes(o.seed, g.Key)
+	limit, known := l.keyLimits[key]
+	if !known {
+		limit = g.Replaces + min(g.Replaces/overdraftParts, mostKeyOverdraw)
+		l.keyLimits[key] = limit
+	}
+	return g.Replaces+g.Bytes <= limit
+}
+
+func (o *overdraft) loan(g Growth) *loan {
+	if o.loans == nil {
+		o.seed, o.loans = maphash.MakeSeed(), map[uint64]*loan{}
+		o.open.Store(true)
+	}
+	l := o.loans[g.Tenant]
+	if l == nil {
+		l = &loan{base: g.Held}
+		o.loans[g.Tenant] = l
+	}
+	return l
+}
+
+// paidFor notes growth that the budget itself had room for.
+func (o *overdraft) paidFor(g Growth) {
+	if !o.open.Load() {
+		return
+	}
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if l := o.loans[g.Tenant]; l != nil {
+		l.base += g.Bytes
+		delete(l.keyLimits, maphash.Bytes(o.seed, g.Key))
+	}
+}
+
+// settle ends all loans, once the shard is no longer full.
+func (o *overdraft) settle() {
+	if o.open.Load() {
+		o.mu.Lock()
+		defer o.mu.Unlock()
+		o.loans = nil
+		o.open.Store(false)
+		o.total.Store(0)
+	}
+}

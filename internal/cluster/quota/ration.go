@@ -1,0 +1,54 @@
+package quota
+
+import (
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+)
+
+const (
+	// UsualCost covers the write of any ordinary Lease. Only what a write costs beyond it is rationed.
+	UsualCost = 1<<10 + admission.WorkCost
+
+	// A flow that has asked for no more than this in about the last second does not wait behind those that have.
+	modestRation = 64 << 10
+
+	rationPerSecond = 16 << 20 // of cost, which takes a few hundredths of that second
+	rationBurst     = time.Second / 8
+)
+
+// A Ration spaces out the costly writes of a critical shard. A fair queue would let them have all the time
+// that renewals leave, and each renewal would then wait for one, in the shard and in the watch of all leases.
+// It is safe for concurrent use.
+type Ration struct {
+	routers int
+	epoch   time.Time
+	asked   tally
+
+	mu             sync.Mutex
+	modest, greedy time.Time // until when each kind of flow has used up its ration
+}
+
+// NewRation returns the equal part of one of several routers.
+func NewRation(routers int) *Ration {
+	return &Ration{routers: routers, epoch: time.Now(), asked: tally{span: time.Second}}
+}
+
+// Turn returns how long a write must wait. If that is too long, it gets no turn, and the wait is a hint to retry.
+func (r *Ration) Turn(now time.Time, t admission.Ticket, longest time.Duration) (wait time.Duration, ok bool) {
+	excess, busyUntil := float64(t.Cost-UsualCost), &r.greedy
+	if r.asked.addWithin(now.Sub(r.epoch), t.Flow, excess, modestRation) {
+		busyUntil = &r.modest
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if earliest := now.Add(-rationBurst); busyUntil.Before(earliest) {
+		*busyUntil = earliest
+	}
+	if wait = max(busyUntil.Sub(now), 0); wait > max(min(longest, admission.MaxWait), 0) {
+		return admission.Hint(time.Second), false
+	}
+	*busyUntil = busyUntil.Add(time.Duration(excess * float64(r.routers) / rationPerSecond * float64(time.Second)))
+	return wait, true
+}

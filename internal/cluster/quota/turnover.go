@@ -1,0 +1,80 @@
+package quota
+
+import (
+	"math"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+)
+
+const (
+	roomTurns = 4
+	// A payer that has written less than this in about the last second is quiet, if that is a small part of what is left.
+	quietBytes, quietParts = 512 << 10, 32
+	// One that has asked for more TTL leases than this in about ten seconds is busy.
+	busyGrants = 100
+)
+
+// A Room is what is left for the history and the log that writes leave behind. Both figures may be negative.
+type Room struct {
+	Open  int64 // to any writer
+	Quiet int64 // to quiet ones, which is more
+}
+
+// Turnover shares out the space that a write takes for some seconds, whether or not it grows the shard.
+//
+// A payer may write, in about a second, roomTurns times the room that is left. So as the room shrinks
+// the heaviest is held back first, and all heavy ones end up alike.
+type Turnover struct{ written, granted tally }
+
+// NewTurnover returns a Turnover in which nobody has written.
+func NewTurnover() *Turnover {
+	return &Turnover{written: tally{span: time.Second}, granted: tally{span: 10 * time.Second}}
+}
+
+// Ample reports whether no writer could run short, so that none need ask.
+func (r Room) Ample() bool { return r.Open > 1<<30 }
+
+// Allow says whether a payer may write so many bytes, and counts them if so.
+func (t *Turnover) Allow(now time.Duration, payer admission.Flow, bytes int64, room Room) (retryAfter time.Duration, ok bool) {
+	most := max(roomTurns*room.Open, min(room.Quiet/quietParts, quietBytes))
+	if !t.written.addWithin(now, payer, float64(bytes), float64(most)) {
+		return admission.Hint(time.Second), false
+	}
+	return 0, true
+}
+
+// AsksForLease counts a payer's request for a TTL lease, and reports whether it makes many.
+func (t *Turnover) AsksForLease(now time.Duration, payer admission.Flow) (busy bool) {
+	t.granted.addWithin(now, payer, 1, math.Inf(1))
+	return !t.granted.addWithin(now, payer, 0, busyGrants)
+}
+
+// A tally is a fading sum for each payer. Payers whose hashes meet share one.
+type tally struct {
+	span time.Duration
+
+	mu   sync.Mutex
+	sums [1 << 14]fadingSum
+}
+
+type fadingSum struct {
+	sum float64
+	at  time.Duration
+}
+
+// addWithin adds to a payer's sum, unless that would then be over most.
+func (t *tally) addWithin(now time.Duration, payer admission.Flow, amount, most float64) bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	s := &t.sums[payer%admission.Flow(len(t.sums))]
+	if now-s.at > t.span/64 {
+		s.sum, s.at = s.sum*math.Exp(-float64(now-s.at)/float64(t.span)), now
+	}
+	if s.sum+amount > most {
+		return false
+	}
+	s.sum += amount
+	return true
+}

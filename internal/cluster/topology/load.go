@@ -1,0 +1,162 @@
+package topology
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/access"
+)
+
+// DefaultPort is the first port of every machine unless the file says otherwise.
+const DefaultPort = 2379
+
+// Local overrides a cluster file so that the whole cluster runs on this machine.
+type Local struct {
+	Port                  int           // the first port; it is a unified one
+	ID                    string        // replaces the file's
+	KeepPlacement         bool          // if the file has this first port already
+	WatchProgressInterval time.Duration // replaces the file's unless it is 0
+}
+
+// NewID returns an identity for a cluster that is about to be founded.
+func NewID() string { return strings.ToLower(rand.Text()) }
+
+// Load reads a cluster file. An error names the file, the line and the cause.
+func Load(name string) (*Cluster, error) { return load(name, nil) }
+
+// LoadLocal is Load with every machine moved to loopback. An empty name gives the default layout.
+func LoadLocal(name string, local Local) (*Cluster, error) {
+	if name == "" {
+		return build(&source{}, "", &local)
+	}
+	return load(name, &local)
+}
+
+// Default returns the default layout on loopback, from port on, with a new ID.
+// It panics if the ports do not fit below 65536.
+func Default(port int) *Cluster {
+	c, err := LoadLocal("", Local{Port: port, ID: NewID()})
+	if err != nil {
+		panic(err)
+	}
+	return c
+}
+
+// Parse is Load for a file's content. Relative paths start at the working directory.
+func Parse(text []byte) (*Cluster, error) { return parse(text, ".", nil) }
+
+func load(name string, local *Local) (*Cluster, error) {
+	text, err := os.ReadFile(name)
+	if err != nil {
+		return nil, fmt.Errorf("read the cluster file: %w", err)
+	}
+	c, err := parse(text, filepath.Dir(name), local)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", name, err)
+	}
+	c.Path = name
+	return c, nil
+}
+
+func parse(text []byte, dir string, local *Local) (*Cluster, error) {
+	s, err := decode(text)
+	if err != nil {
+		return nil, err
+	}
+	if dir, err = filepath.Abs(dir); err != nil {
+		return nil, err
+	}
+	return build(s, dir, local)
+}
+
+func (l *Local) override(f *file) {
+	if !l.KeepPlacement || f.Port != l.Port {
+		f.Placement = nil
+	}
+	f.Port, f.ID, f.Generation = l.Port, l.ID, 0
+	f.WatchProgressInterval = cmp.Or(l.WatchProgressInterval, f.WatchProgressInterval)
+	for i := range f.Machines {
+		f.Machines[i].Address, f.Machines[i].Port = loopback, 0
+	}
+	for i := range f.Lanes {
+		f.Lanes[i].Names, f.Lanes[i].Port = nil, 0
+	}
+}
+
+// Encode returns a cluster file that loads as c from any directory, with its
+// ID and every process's place written out.
+func (c *Cluster) Encode() ([]byte, error) { return encode(c.file) }
+
+// ParseAdmission returns the checked admission section of a cluster file.
+func ParseAdmission(text []byte) (access.Config, error) {
+	s, err := decode(text)
+	if err != nil {
+		return access.Config{}, err
+	}
+	return s.Admission, s.checkAdmission()
+}
+
+// ParseProtection returns how a cluster file, of this build or an earlier one, keeps clients out.
+func ParseProtection(text []byte) (tls bool, rules access.Config, err error) {
+	s, err := decode(text)
+	if err != nil {
+		return false, rules, err
+	}
+	return s.TLS != nil, s.Admission, nil
+}
+
+// WithAdmission returns a copy of c with other admission rules.
+func (c *Cluster) WithAdmission(rules access.Config) *Cluster {
+	changed := *c
+	changed.Admission, changed.file.Admission = rules, rules
+	return &changed
+}
+
+// WithGeneration returns a copy of c with another generation.
+func (c *Cluster) WithGeneration(generation int) *Cluster {
+	changed := *c
+	changed.Generation, changed.file.Generation = generation, generation
+	return &changed
+}
+
+// ParseLater reads another file of c's cluster. It keeps c's
+// tls section, whose paths mean something only on the machine that read them.
+func (c *Cluster) ParseLater(text []byte) (*Cluster, error) {
+	s, err := decode(text)
+	switch {
+	case err != nil:
+		return nil, err
+	case s.ID != c.ID:
+		return nil, fmt.Errorf("this is the cluster with id %s, and the file's id is %q", c.ID, s.ID)
+	case (s.TLS == nil) != (c.file.TLS == nil):
+		return nil, errors.New("TLS cannot be turned on or off while the cluster runs")
+	}
+	s.TLS = c.file.TLS
+	return build(s, "", nil)
+}
+
+// ParseSuccessor is ParseLater for a file that is to take the place of c's. If it is
+// more than one generation ahead, the machines that took the steps between have checked them.
+func (c *Cluster) ParseSuccessor(text []byte) (*Cluster, error) {
+	next, err := c.ParseLater(text)
+	if err != nil || next.Generation > c.Generation+1 {
+		return next, err
+	}
+	return next, next.CheckChange(c)
+}
+
+// SameLayout reports whether two files agree on all but their generation and TLS paths.
+func (c *Cluster) SameLayout(other *Cluster) bool {
+	theirs := other.file
+	theirs.Generation, theirs.TLS = c.file.Generation, c.file.TLS
+	a, errA := c.Encode()
+	b, errB := encode(theirs)
+	return errA == nil && errB == nil && bytes.Equal(a, b)
+}

@@ -1,0 +1,33 @@
+package topology
+
+import (
+	"fmt"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Ownership returns the keys that the file gives a shard, or will once it has been copied.
+// A handover does not change it: calls that were routed before may still be on their way.
+func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
+	spans := c.spans
+	if s.Split == Copying {
+		spans = c.handover.spans
+	}
+	for i, span := range spans {
+		if span.shard != s.Served() {
+			continue
+		}
+		if i == 0 || spans[i-1].shard != s.Served() {
+			o.Ranges = append(o.Ranges, shardapi.KeyRange{Start: []byte(span.start)})
+		}
+		var end []byte
+		if i+1 < len(spans) {
+			end = []byte(spans[i+1].start)
+		}
+		o.Ranges[len(o.Ranges)-1].End = end
+	}
+	if s.Whole != nil {
+		o.Part = fmt.Sprintf("stripe %d of %d", s.Stripe, len(s.Whole.Stripes))
+	}
+	return o
+}

@@ -1,0 +1,73 @@
+// Package backup copies a running cluster's data into a directory, checks such
+// a copy, and founds a new cluster's replicas from it.
+//
+// A backup is a directory:
+//
+//	SHARD.state    a shard's whole state (package state's snapshot), as an s2 stream
+//	cluster.yaml   the layout that it was taken from
+//	manifest.json  the Manifest; written last, so that a backup without one is unfinished
+//
+// Each shard is consistent in itself. Different shards are taken at different moments.
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.com/keyspace.git/internal/replica"
+)
+
+// Format is the version of a backup's layout.
+const Format = 1
+
+const (
+	manifestFile = "manifest.json"
+	clusterFile  = "cluster.yaml"
+)
+
+// Layout returns the name of the cluster file that the backup in dir was taken with.
+func Layout(dir string) string { return filepath.Join(dir, clusterFile) }
+
+// A Manifest lists what a backup holds.
+type Manifest struct {
+	Format int       `json:"format"`
+	Taken  time.Time `json:"taken"`
+	Shards []Shard   `json:"shards"`
+}
+
+// A Shard describes one shard's file.
+type Shard struct {
+	Name string `json:"name"`
+	Owns string `json:"owns"` // which keys; a restore needs a shard that owns the same
+	replica.StateSummary
+	Bytes  int64  `json:"bytes"`
+	SHA256 string `json:"sha256"`
+}
+
+func (s Shard) file(dir string) string { return filepath.Join(dir, filepath.Base(s.Name)+".state") }
+
+func readManifest(dir string) (Manifest, error) {
+	var m Manifest
+	name := filepath.Join(dir, manifestFile)
+	text, err := os.ReadFile(name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return m, fmt.Errorf("%s is not a finished backup: it has no %s", dir, manifestFile)
+	} else if err != nil {
+		return m, err
+	}
+	if err := json.Unmarshal(text, &m); err != nil {
+		return m, fmt.Errorf("%s: %w", name, err)
+	}
+	if m.Format != Format {
+		return m, fmt.Errorf("%s has backup format %d, and this build reads format %d", name, m.Format, Format)
+	}
+	if len(m.Shards) == 0 {
+		return m, fmt.Errorf("%s lists no shard", name)
+	}
+	return m, nil
+}

@@ -1,0 +1,35 @@
+package backup
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// checkProtection refuses a cluster that would serve the backup in dir to anyone, if the one that it came from did not.
+func checkProtection(dir string, cluster *topology.Cluster) error {
+	name := filepath.Join(dir, clusterFile)
+	text, err := os.ReadFile(name)
+	hadTLS, rules, invalid := topology.ParseProtection(text)
+	err = cmp.Or(err, invalid)
+	if err != nil {
+		return fmt.Errorf("cannot tell how the backup's cluster was protected: %w", err)
+	}
+	const advice = "give --config a cluster file that has %[1]s, such as %[2]s; or, to do without, first delete %[1]s from that file"
+	switch {
+	case hadTLS && cluster.Machines[0].TLS == nil:
+		return fmt.Errorf("the backup's cluster required TLS, and this one would serve its data without: "+advice, "`tls`", name)
+	case denies(rules) && !denies(cluster.Admission):
+		return fmt.Errorf("the backup's cluster denied some requests, and this one would deny none: "+advice, "the `deny` rules", name)
+	}
+	return nil
+}
+
+func denies(c access.Config) bool {
+	return slices.ContainsFunc(c.Rules, func(r access.Rule) bool { return r.Deny })
+}

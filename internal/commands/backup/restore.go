@@ -1,0 +1,147 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/klauspost/compress/s2"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/state"
+)
+
+// Verify loads each shard of a backup as a replica would, one at a time, and compares it with the manifest.
+func Verify(ctx context.Context, dir string, progress io.Writer) error {
+	manifest, err := readManifest(dir)
+	if err != nil {
+		return err
+	}
+	for _, shard := range manifest.Shards {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		began := time.Now()
+		if err := shard.read(dir, shard.load); err != nil {
+			return err
+		}
+		shard.report(progress, "verified", began)
+	}
+	return nil
+}
+
+func (s Shard) load(r io.Reader) error {
+	store, err := state.Restore(r)
+	if err != nil {
+		return err
+	}
+	defer store.Close()
+	if got := replica.Summarize(store.Stats()); got != s.StateSummary {
+		return fmt.Errorf("it holds %+v, and the manifest says %+v", got, s.StateSummary)
+	}
+	return nil
+}
+
+// read lends use the shard's state, and then checks the file against the manifest.
+func (s Shard) read(dir string, use func(io.Reader) error) error {
+	file, err := os.Open(s.file(dir))
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Close() }()
+	hash := sha256.New()
+	hashed := io.TeeReader(file, hash)
+	if err := use(s2.NewReader(hashed)); err != nil {
+		return fmt.Errorf("%s: %w", file.Name(), err)
+	}
+	if _, err := io.Copy(io.Discard, hashed); err != nil {
+		return err
+	}
+	if hex.EncodeToString(hash.Sum(nil)) != s.SHA256 {
+		return fmt.Errorf("%s is damaged: its checksum is not the manifest's", file.Name())
+	}
+	return nil
+}
+
+// Founder returns a function that founds a replica from the backup in dir. Before
+// the shard serves, its revision jumps past any that the old cluster can have
+// issued and its history is compacted, so that every client lists afresh.
+func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
+	return func(cluster *topology.Cluster, id, dataDir string) error {
+		manifest, err := readManifest(dir)
+		if err != nil {
+			return err
+		}
+		if err := checkProtection(dir, cluster); err != nil {
+			return err
+		}
+		merged := manifest.mergePartitions(cluster)
+		if err := manifest.fits(cluster); err != nil {
+			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
+		}
+		began, group := time.Now(), cluster.Replica(id).Shard
+		parts := manifest.parts(group.Served())
+		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
+			parts = manifest.Shards[manifest.find(group.Name):][:1]
+		}
+		write := func(w io.Writer) error { return rebuild(dir, parts, merged, group, w) }
+		if parts == nil {
+			parts = manifest.Shards[manifest.find(group.Name):][:1]
+			write = func(w io.Writer) error {
+				return parts[0].read(dir, func(r io.Reader) error {
+					_, err := io.Copy(w, r)
+					return err
+				})
+			}
+		}
+		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
+		// The clocks only put revisions past those of histories that nobody remembers. The replicas settle on one epoch when they meet.
+		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), began.Unix(), 0)))
+		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
+		if err == nil && len(parts) > 1 {
+			_, _ = fmt.Fprintf(progress, "restored %s from the %d files of %s, in %s\n", id, len(parts), group.Served().Name, time.Since(began).Round(time.Millisecond))
+		} else if err == nil {
+			shard.report(progress, "restored "+id+" from", began)
+		}
+		return err
+	}
+}
+
+func (m Manifest) find(name string) int {
+	return slices.IndexFunc(m.Shards, func(s Shard) bool { return s.Name == name })
+}
+
+// fits reports why a cluster would not give every key of the backup the home that it had.
+func (m Manifest) fits(cluster *topology.Cluster) error {
+	var rebuilt []Shard
+	for _, shard := range cluster.Served() {
+		if parts := m.parts(shard); parts != nil {
+			if err := checkParts(parts); err != nil {
+				return err
+			}
+			rebuilt = append(rebuilt, parts...)
+			continue
+		}
+		i := m.find(shard.Name)
+		if i < 0 {
+			return fmt.Errorf("the backup has no shard %s", shard.Name)
+		}
+		if was := m.Shards[i].Owns; was != owns(shard) {
+			return fmt.Errorf("the shard %s owns %s, and in the backup it owned %s", shard.Name, owns(shard), was)
+		}
+	}
+	for _, saved := range m.Shards {
+		if cluster.Shard(saved.Name) == nil && !slices.Contains(rebuilt, saved) {
+			return fmt.Errorf("the cluster has no shard %q", saved.Name)
+		}
+	}
+	return nil
+}

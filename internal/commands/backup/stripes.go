@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/state"
+)
+
+// A striped shard is saved as its ordering group, and then its stripes, each with history back to the
+// ordering group's revision. A restore reads them all at that revision, so they can be dealt out to any number of stripes.
+
+// takeStripes saves all at once, before any has let go of that history.
+func takeStripes(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) ([]Shard, error) {
+	saved := make([]Shard, len(shard.Stripes))
+	taking, ctx := errgroup.WithContext(ctx)
+	for i, stripe := range shard.Stripes {
+		taking.Go(func() (err error) {
+			saved[i], err = takeShard(ctx, client, stripe, revision, files, dir)
+			return err
+		})
+	}
+	return saved, taking.Wait()
+}
+
+// parts returns what the backup has of a shard that was striped or partitioned, or is to be striped. It returns nothing if the shard's file can be used as it is.
+func (m Manifest) parts(shard *topology.Shard) (parts []Shard) {
+	keys, divided := ownedKeys(shard), len(shard.Stripes) > 0
+	for _, saved := range m.Shards {
+		if isPart := strings.HasSuffix(saved.Owns, " of "+keys); isPart || saved.Name == shard.Name && saved.Owns == keys {
+			parts, divided = append(parts, saved), divided || isPart
+		}
+	}
+	if !divided {
+		return nil
+	}
+	return parts
+}
+
+func (s Shard) isOrder() bool  { return strings.HasPrefix(s.Owns, orderOwns) }
+func (s Shard) isStripe() bool { return strings.HasPrefix(s.Owns, stripeOwns) }
+
+const orderOwns, stripeOwns = "the order of ", "stripe "
+
+// rebuild writes the state of one Raft group, with the keys that are its own among the parts'. It holds one part at a time.
+func rebuild(dir string, parts []Shard, merged map[string]string, group *topology.Shard, w io.Writer) error {
+	store := replica.EmptyState(group)
+	defer store.Close()
+	stripes := len(group.Served().Stripes)
+	wanted := func(key []byte) bool { return stripes == 0 || topology.StripeOf(key, stripes) == group.Stripe }
+	result, ordered := state.NewRebuild(store), int64(0)
+	for _, part := range parts {
+		if part.isStripe() && (len(group.Stripes) > 0 || len(parts)-1 == stripes && part.Owns != owns(group)) {
+			continue // it has nothing for this group
+		}
+		err := part.read(dir, func(r io.Reader) error {
+			source, err := state.Restore(r)
+			if err != nil {
+				return err
+			}
+			defer source.Close()
+			if part.isStripe() {
+				return result.AddKeys(source, ordered, wanted)
+			}
+			if err := result.AddLeases(source, merged); err != nil {
+				return err
+			}
+			if part.isOrder() || len(group.Stripes) > 0 {
+				ordered = part.Revision
+				return nil
+			}
+			return result.AddKeys(source, part.Revision, wanted)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	snapshot := result.Snapshot()
+	defer snapshot.Close()
+	_, err := snapshot.WriteTo(w)
+	return err
+}
+
+// checkParts refuses a manifest from which some stripe or partition has been taken out.
+func checkParts(parts []Shard) error {
+	var stripes int
+	if _, err := fmt.Sscanf(parts[0].Owns, orderOwns+"%d", &stripes); err == nil && len(parts) != 1+stripes || parts[0].isStripe() {
+		return fmt.Errorf("the backup does not have all the stripes of %s", parts[0].Name)
+	}
+	if of := parts[0].partitions(); of > 0 && len(parts) != of {
+		return fmt.Errorf("the backup has %d of the %d partitions that %s is one of", len(parts), of, parts[0].Name)
+	}
+	return nil
+}

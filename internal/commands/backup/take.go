@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/repair"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
+)
+
+const stepBytes = 256 << 10
+
+// Take writes a backup of the cluster into dir, through files, and reports each
+// step to progress. It holds every write that was acknowledged before it began.
+// An unfinished backup in dir is replaced; a finished one is an error.
+func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir string, progress io.Writer) error {
+	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
+		return fmt.Errorf("%s holds a backup already: name a new directory", dir)
+	}
+	if err := files.MakeDir(dir); err != nil {
+		return err
+	}
+	if err := checkOnlyOurs(files, dir); err != nil {
+		return err
+	}
+	if err := client.CheckShards(ctx); err != nil {
+		return err
+	}
+	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
+	for _, shard := range lendersLast(client.Cluster) {
+		began := time.Now()
+		saved, err := takeShard(ctx, client, shard, 0, files, dir)
+		var stripes []Shard
+		if err == nil {
+			stripes, err = takeStripes(ctx, client, shard, saved.Revision, files, dir)
+		}
+		if err != nil {
+			return fmt.Errorf("back up %s: %w", shard.Name, err)
+		}
+		for _, group := range append([]Shard{saved}, stripes...) {
+			manifest.Shards = append(manifest.Shards, group)
+			group.report(progress, "saved", began)
+		}
+	}
+	if err := client.CheckShards(ctx); err != nil {
+		return err
+	}
+	layout, err := client.Cluster.Encode()
+	if err != nil {
+		return err
+	}
+	listing, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := save(files, filepath.Join(dir, clusterFile), writing(layout)); err != nil {
+		return err
+	}
+	return save(files, filepath.Join(dir, manifestFile), writing(listing))
+}
+
+// lendersLast orders the shards so that a backup which has a key also has the key's TTL lease, unless that has ended.
+func lendersLast(c *topology.Cluster) []*topology.Shard {
+	return slices.SortedStableFunc(slices.Values(c.Served()), func(a, b *topology.Shard) int { return len(c.Lenders(b)) - len(c.Lenders(a)) })
+}
+
+// checkOnlyOurs keeps a backup from replacing a cluster file, or anything else, that it did not write.
+func checkOnlyOurs(files disk.FS, dir string) error {
+	names, err := files.List(dir)
+	isState := func(name string) bool { return filepath.Ext(name) == ".state" }
+	for _, name := range names {
+		if !isState(name) && filepath.Ext(name) != unfinished && (name != clusterFile || !slices.ContainsFunc(names, isState)) {
+			return fmt.Errorf("%s holds other files, such as %q: name a new directory", dir, name)
+		}
+	}
+	return err
+}
+
+// takeShard copies from a follower if it can, to spare the leader. Unless revision is 0, the copy can be read at it.
+func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, revision int64, files disk.FS, dir string) (Shard, error) {
+	leader, mark, err := repair.AcknowledgedIndex(ctx, client, shard)
+	if err != nil {
+		return Shard{}, err
+	}
+	mark.Revision = revision
+	sources := append(slices.DeleteFunc(slices.Clone(shard.Replicas), func(r *topology.Replica) bool { return r == leader }), leader)
+	saved := Shard{Name: shard.Name, Owns: owns(shard)}
+	var failures []error
+	for _, source := range sources {
+		err := save(files, saved.file(dir), func(w io.Writer) error { return saved.download(ctx, client, source, mark, w) })
+		if err == nil || ctx.Err() != nil {
+			return saved, err
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", source.ID, err))
+	}
+	return saved, errors.Join(failures...)
+}
+
+func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *topology.Replica, since replica.Mark, w io.Writer) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	const patience = 15 * time.Second
+	silence := time.AfterFunc(patience, func() { cancel(errors.New("it has stopped sending")) })
+	defer silence.Stop()
+
+	body, err := client.Do(ctx, http.MethodGet, source.AdminAddress, "/state?"+since.Query(), nil)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = body.Close() }()
+	stream := bufio.NewReader(body)
+	summary, err := stream.ReadSlice('\n')
+	if err == nil {
+		err = json.Unmarshal(summary, &s.StateSummary)
+	}
+	hash := sha256.New()
+	for s.Bytes = 0; err == nil; silence.Reset(patience) {
+		var n int64
+		n, err = io.CopyN(io.MultiWriter(w, hash), stream, stepBytes)
+		s.Bytes += n
+	}
+	if !errors.Is(err, io.EOF) || s.Bytes == 0 {
+		return err
+	}
+	s.SHA256 = hex.EncodeToString(hash.Sum(nil))
+	return nil
+}
+
+const unfinished = ".partial"
+
+// save makes a file durable under its name, whole or not at all.
+func save(files disk.FS, name string, write func(io.Writer) error) error {
+	file, err := files.Create(name+unfinished, disk.Background)
+	if err != nil {
+		return err
+	}
+	buffered := bufio.NewWriterSize(io.NewOffsetWriter(file, 0), stepBytes)
+	if err := errors.Join(write(buffered), buffered.Flush(), file.Sync(), file.Close()); err != nil {
+		return errors.Join(err, files.Remove(name+unfinished))
+	}
+	return errors.Join(files.Rename(name+unfinished, name), files.SyncDir(filepath.Dir(name)))
+}
+
+func writing(content []byte) func(io.Writer) error {
+	return func(w io.Writer) error {
+		_, err := w.Write(content)
+		return err
+	}
+}
+
+func owns(shard *topology.Shard) string {
+	switch keys := ownedKeys(shard); {
+	case shard.Whole != nil:
+		return fmt.Sprintf("%s%d of %d of %s", stripeOwns, shard.Stripe, len(shard.Whole.Stripes), keys)
+	case len(shard.Stripes) > 0:
+		return fmt.Sprintf("%s%d stripes of %s", orderOwns, len(shard.Stripes), keys)
+	default:
+		return keys
+	}
+}
+
+const splitFrom = " from "
+
+func ownedKeys(shard *topology.Shard) string {
+	prefixes := fmt.Sprintf("%q", slices.Sorted(slices.Values(shard.Prefixes)))
+	if from := shard.From; from != nil && len(from.Prefixes) > 0 {
+		return prefixes + splitFrom + from.Name // which, unlike the default shard, lends it leases only if the file says so
+	}
+	return prefixes
+}
+
+func (s Shard) report(progress io.Writer, done string, began time.Time) {
+	_, _ = fmt.Fprintf(progress, "%s %q: %s keys at revision %d, %s, in %s\n", done, s.Name,
+		humanize.Comma(s.Keys), s.Revision, humanize.IBytes(uint64(s.Bytes)), time.Since(began).Round(time.Millisecond))
+}

@@ -1,0 +1,53 @@
+package change
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// checkNewestIsReal refuses to take the newest file for the cluster's when a machine has brought it back
+// from before a restore. Spreading it would move many replicas at once, or name shards that have no data.
+func (s *session) checkNewestIsReal(ctx context.Context) error {
+	seen := map[int]bool{}
+	for _, old := range s.running {
+		if seen[old.Generation] || old.Generation >= s.cluster.Generation-1 {
+			continue
+		}
+		seen[old.Generation] = true
+		stores := adminapi.Stores(old)
+		agreeing := slices.DeleteFunc(slices.Clone(stores), func(m *topology.Machine) bool {
+			return s.running[m.Name] == nil || s.running[m.Name].Generation != old.Generation
+		})
+		if 2*len(agreeing) <= len(stores) || !s.overturns(ctx, old) {
+			continue
+		}
+		ahead := slices.DeleteFunc(slices.Sorted(maps.Keys(s.running)), func(name string) bool { return s.running[name].Generation <= old.Generation+1 })
+		return fmt.Errorf("most machines run generation %d, and %s has %d, as a machine from before a restore would: stop `keyspace host` there, and start it with a new directory",
+			old.Generation, adminapi.Abridge(ahead, false), s.cluster.Generation)
+	}
+	return nil
+}
+
+// overturns reports whether the cluster works by an old file, and the newest goes further from that than an
+// interrupted step does. Such a step stops a replica before anybody hears of its move, and adds a shard before it gets keys.
+func (s *session) overturns(ctx context.Context, old *topology.Cluster) bool {
+	overturned := slices.ContainsFunc(s.cluster.Shards, func(shard *topology.Shard) bool {
+		return shard.Split == topology.SplitOff && old.Shard(shard.Name) == nil
+	})
+	for _, shard := range old.Shards {
+		status := s.client.DescribeShard(ctx, shard)
+		if !status.Committing {
+			return false // these machines have been wiped, and their file is only old
+		}
+		overturned = overturned || slices.ContainsFunc(status.Replicas, func(r adminapi.ReplicaStatus) bool {
+			now := s.cluster.MachineOf(r.ID)
+			return r.Voting() && (now == nil || now.Name != r.Machine)
+		})
+	}
+	return overturned
+}

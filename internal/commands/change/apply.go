@@ -1,0 +1,282 @@
+package change
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+)
+
+// ApplyOptions change how far Apply goes.
+type ApplyOptions struct {
+	DryRun bool // only say what would change, and whether that would be refused
+	Force  bool // go on although budgets do not fit or clients would be cut off
+}
+
+// Apply changes the running cluster until it is target. Before a machine gets a
+// new generation, and so before anything changes, it calls stamp to save target
+// with that generation: a file with an older one is refused.
+func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluster, o ApplyOptions, stamp func(generation int) error, out io.Writer) error {
+	s, err := begin(ctx, client, out)
+	if err != nil {
+		return err
+	}
+	defer s.lock.Close()
+	before := s.cluster
+	if err := cmp.Or(s.checkTarget(ctx, target), s.checkOneProtocol(ctx)); err != nil {
+		return err
+	}
+	if err := s.review(ctx, target, o.Force); err != nil {
+		return err
+	}
+	if o.DryRun {
+		s.say("this was a dry run, and nothing has changed")
+		return nil
+	}
+	// The first step moves no replica, and finishes a step that was interrupted.
+	if err := s.step(ctx, target, nil, stamp); err != nil {
+		return err
+	}
+	for pending := moves(s.cluster, target); len(pending) > 0; pending = moves(s.cluster, target) {
+		if err := s.move(ctx, target, pending, stamp); err != nil {
+			return err
+		}
+	}
+	if err := s.spread(ctx, target, stamp); err != nil {
+		return err
+	}
+	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }); err != nil {
+		return err
+	}
+	for _, shard := range s.cluster.Shards {
+		if err := s.complete(ctx, shard); err != nil {
+			return err
+		}
+	}
+	if err := s.tidy(ctx); err != nil {
+		return err
+	}
+	s.conclude(before)
+	return nil
+}
+
+// review says what a change will do, and refuses one that would cause an outage.
+func (s *session) review(ctx context.Context, target *topology.Cluster, force bool) error {
+	for _, p := range target.Processes() {
+		old := s.cluster.MachineOf(p.ID)
+		switch {
+		case old == nil:
+			s.say("%s will start on %s", p.ID, p.Machine.Name)
+		case old.Name != p.Machine.Name:
+			s.say("%s will go from %s to %s", p.ID, old.Name, p.Machine.Name)
+		case host.NeedsRestart(s.cluster, target, p.ID):
+			s.say("%s will restart", p.ID)
+		}
+	}
+	for _, r := range s.cluster.Routers {
+		if target.Router(r.ID) == nil {
+			s.say("%s will stop", r.ID)
+		}
+	}
+	objections := errors.Join(s.reviewBudgets(ctx, target, nil), s.reviewEndpoints(ctx, target))
+	switch {
+	case objections == nil || ctx.Err() != nil:
+		return objections
+	case force:
+		s.say("going on by force, although:\n%v", objections)
+		return nil
+	}
+	return fmt.Errorf("%w\nNothing has changed. --force goes on all the same", objections)
+}
+
+// checkTarget refuses what cannot be done, before anything has changed.
+func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) error {
+	if target.Generation < s.cluster.Generation {
+		return fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
+			target.Generation, s.cluster.Generation)
+	}
+	if target.AdvancesSplit(s.cluster) {
+		return errors.New("only `keyspace split` can add a shard or change its `split`")
+	}
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), s.checkDenials(target)); err != nil {
+		return err
+	}
+	for _, shard := range target.Shards {
+		grows := len(shard.Replicas) > len(s.cluster.Shard(shard.Name).Replicas)
+		for _, r := range shard.Replicas {
+			switch old := s.cluster.Replica(r.ID); {
+			case old != nil && old.Machine.Name == r.Machine.Name && old.Address == r.Address:
+			case old != nil && old.Machine.Name == r.Machine.Name:
+				if _, err := s.client.Report(ctx, r.ID, r.AdminAddress); err != nil {
+					return fmt.Errorf("%s has a new address: first restart `keyspace host` on %s with this file", r.ID, r.Machine.Name)
+				}
+			case s.running[r.Machine.Name] == nil:
+				return fmt.Errorf("%s is to run on %s, which does not answer: start `keyspace host` there, without --init", r.ID, r.Machine.Name)
+			case old != nil && grows:
+				return fmt.Errorf("the shard %s cannot gain replicas and move one in the same change", shard.Name)
+			case old != nil && len(shard.Replicas) == 1:
+				return fmt.Errorf("%s is its shard's only copy, so it cannot move: give the shard three replicas first", r.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// checkDenials keeps another change from lifting a denial by the way. One that was
+// written into a machine's own file is in force there, but need not be in the caller's.
+func (s *session) checkDenials(target *topology.Cluster) error {
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		running := s.running[name]
+		if running == nil || running.Generation < s.cluster.Generation || len(running.Admission.DenialsNotIn(target.Admission).Rules) == 0 {
+			continue
+		}
+		if !running.WithAdmission(target.Admission).SameLayout(target) {
+			return fmt.Errorf("%s runs a rule that denies, and the file lacks it: add it, or first lift it with an apply that changes nothing else", name)
+		}
+		s.say("lifting a rule that denies on %s", name)
+	}
+	return nil
+}
+
+func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*topology.Replica, stamp func(int) error) error {
+	next, err := s.cluster.Toward(target, moving)
+	if err != nil {
+		return fmt.Errorf("a step on the way is not possible: %w", err)
+	}
+	return s.spread(ctx, next, stamp)
+}
+
+// move moves some replicas of the most important shard that has any pending, and waits for them to recover.
+func (s *session) move(ctx context.Context, target *topology.Cluster, pending []*topology.Replica, stamp func(int) error) error {
+	shard := slices.MinFunc(pending, func(a, b *topology.Replica) int { return byImportance(a.Shard.Class, b.Shard.Class) }).Shard
+	pending = slices.DeleteFunc(pending, func(r *topology.Replica) bool { return r.Shard != shard })
+	var moving []*topology.Replica
+	// An interrupted move may still be recovering.
+	if err := s.awaitRecovery(ctx, s.cluster.Shard(shard.Name), pending); err != nil {
+		return err
+	}
+	err := s.await(ctx, safePatience, func() (err error) {
+		moving, err = chooseMoves(s.client.DescribeShard(ctx, s.cluster.Shard(shard.Name)), pending)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("no replica of %s can move safely: %w", shard.Name, err)
+	}
+	for _, r := range moving {
+		s.say("moving %s from %s to %s", r.ID, s.cluster.Replica(r.ID).Machine.Name, r.Machine.Name)
+	}
+	start := time.Now()
+	if err := s.step(ctx, target, moving, stamp); err != nil {
+		return err
+	}
+	for _, r := range moving {
+		if err := s.awaitReplica(ctx, s.cluster.Replica(r.ID)); err != nil {
+			return err
+		}
+		s.say("  %s votes again, after %v", r.ID, time.Since(start).Round(10*time.Millisecond))
+	}
+	return nil
+}
+
+// chooseMoves picks every pending replica that does not vote, since nothing is
+// lost with those, or else one that does. All the rest must vote, and be a majority.
+func chooseMoves(shard adminapi.ShardStatus, pending []*topology.Replica) (moving []*topology.Replica, err error) {
+	for _, status := range shard.Replicas {
+		i := slices.IndexFunc(pending, func(r *topology.Replica) bool { return r.ID == status.ID })
+		switch {
+		case status.Voting():
+		case i < 0:
+			return nil, fmt.Errorf("%s on %s is %s: bring it back, or move it in the same change", status.ID, status.Machine, status.Role)
+		default:
+			moving = append(moving, pending[i])
+		}
+	}
+	if !shard.Committing {
+		return nil, errors.New("the shard has no healthy majority to copy from")
+	}
+	if len(moving) > 0 {
+		return moving, nil
+	}
+	// A replica can take only a machine that no other of its shard is still on.
+	for _, r := range pending {
+		if !slices.ContainsFunc(shard.Replicas, func(status adminapi.ReplicaStatus) bool { return status.Machine == r.Machine.Name }) {
+			return []*topology.Replica{r}, nil
+		}
+	}
+	return nil, errors.New("its replicas would only trade machines")
+}
+
+// awaitRecovery waits while a healthy shard is rebuilding a replica that is not about to move.
+func (s *session) awaitRecovery(ctx context.Context, shard *topology.Shard, except []*topology.Replica) error {
+	return s.await(ctx, recoveryPatience, func() error {
+		status := s.client.DescribeShard(ctx, shard)
+		for _, r := range status.Replicas {
+			if status.Committing && r.Role == replica.RoleRecovering && !slices.ContainsFunc(except, func(e *topology.Replica) bool { return e.ID == r.ID }) {
+				return fmt.Errorf("%s is recovering: %s", r.ID, r.Problem)
+			}
+		}
+		return nil
+	})
+}
+
+// complete makes every replica that the file lists a voting member.
+func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
+	// A replica that was placed a moment ago may not be listening yet.
+	err := s.await(ctx, safePatience, func() error {
+		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
+			if r.Role == adminapi.RoleDown && s.running[r.Machine] != nil {
+				return fmt.Errorf("%s is down: %s", r.ID, r.Problem)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	err = s.await(ctx, recoveryPatience, func() error {
+		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
+			if r.Role == replica.RoleLeader {
+				return s.tell(ctx, r.Admin, "/members", nil)
+			}
+		}
+		return fmt.Errorf("%s has no leader", shard.Name)
+	})
+	if err != nil {
+		return err
+	}
+	return s.awaitRecovery(ctx, shard, nil)
+}
+
+func (s *session) conclude(before *topology.Cluster) {
+	for _, m := range s.cluster.Machines {
+		if s.running[m.Name] == nil {
+			s.say("%s does not answer and has an older file: it learns this one when it starts, or else run `keyspace apply` when it is back", m.Name)
+		}
+	}
+	for _, r := range s.cluster.Routers {
+		if old := before.Router(r.ID); old == nil || !slices.Equal(old.Endpoints(old.Ports[0]), r.Endpoints(r.Ports[0])) {
+			s.say("clients have new endpoints: `keyspace kube-flags` prints them")
+			break
+		}
+	}
+	for _, r := range s.cluster.Routers {
+		if old := before.MachineOf(r.ID); len(r.Names) > 0 && old != nil && old.Host != r.Machine.Host {
+			s.say("%s is now at %s: see that %s leads there", r.ID, r.Machine.Host, strings.Join(r.Names, " or "))
+		}
+	}
+	s.say("the cluster runs generation %d", s.cluster.Generation)
+}
+
+func byImportance(a, b topology.Class) int {
+	return cmp.Compare(a.Policy().Rank, b.Policy().Rank)
+}

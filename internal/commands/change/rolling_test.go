@@ -1,0 +1,94 @@
+package change
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// shardOf makes a shard whose replicas are named 1, 2, ... on machines m1, m2, ...
+func shardOf(roles string) adminapi.ShardStatus {
+	var shard adminapi.ShardStatus
+	voting := 0
+	for i, role := range strings.Fields(roles) {
+		r := adminapi.ReplicaStatus{Role: role, ProcessStatus: adminapi.ProcessStatus{ID: fmt.Sprint(i + 1), Machine: fmt.Sprint("m", i+1)}}
+		shard.Replicas = append(shard.Replicas, r)
+		if r.Voting() {
+			voting++
+		}
+	}
+	shard.Committing = voting > len(shard.Replicas)/2
+	return shard
+}
+
+func TestChooseMoves(t *testing.T) {
+	for _, test := range []struct{ roles, pending, want string }{
+		{"leader follower follower", "1:x 2:y", "1"},
+		{"leader follower follower", "1:m2 2:y", "2"},
+		{"leader follower follower", "1:m2 2:m1", ""},
+		{"leader follower down", "1:x 3:y", "3"},
+		{"leader follower down", "1:x", ""},
+		{"leader follower recovering", "1:x", ""},
+		{"follower down down", "2:x 3:y", ""},
+		{"leader follower follower down down", "4:x 5:y", "45"},
+		{"leader follower follower down down", "4:x", ""}, // 5 could not be told to refuse the old 4
+	} {
+		var pending []*topology.Replica
+		for move := range strings.FieldsSeq(test.pending) {
+			id, to, _ := strings.Cut(move, ":")
+			pending = append(pending, &topology.Replica{ID: id, Machine: &topology.Machine{Name: to}})
+		}
+		moving, err := chooseMoves(shardOf(test.roles), pending)
+		var got strings.Builder
+		for _, r := range moving {
+			got.WriteString(r.ID)
+		}
+		if got.String() != test.want || (err == nil) != (test.want != "") {
+			t.Errorf("%+v: chose %q, error %v", test, &got, err)
+		}
+	}
+}
+
+func TestCheckSpare(t *testing.T) {
+	for _, test := range []struct {
+		roles   string
+		members int
+		safe    bool
+	}{
+		{"leader follower follower", 3, true},
+		{"leader follower recovering", 3, false},
+		{"leader follower follower follower down", 5, true},
+		{"leader follower follower down down", 5, false},
+		{"leader follower follower recovering recovering", 3, true}, // the last two have yet to join
+		{"leader", 1, true},
+	} {
+		members := map[string]string{}
+		for i := range test.members {
+			members[fmt.Sprint(i+1)] = "address"
+		}
+		if err := checkSpare(shardOf(test.roles), "1", members); (err == nil) != test.safe {
+			t.Errorf("%+v: %v", test, err)
+		}
+	}
+}
+
+func TestADenialIsLiftedOnlyOnPurpose(t *testing.T) {
+	const denial, change = "admission: {rules: [{prefix: /secret/, deny: true}]}\n", "watch_progress_interval: 1s\n"
+	parse := func(text string) *topology.Cluster {
+		c, err := topology.Parse([]byte("name: x\n" + text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	s := session{out: io.Discard, cluster: parse(""), running: map[string]*topology.Cluster{"a": parse(""), "b": parse(denial)}}
+	for target, allowed := range map[string]bool{"": true, denial + change: true, change: false} {
+		if err := s.checkDenials(parse(target)); (err == nil) != allowed {
+			t.Errorf("%q: %v", target, err)
+		}
+	}
+}

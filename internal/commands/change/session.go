@@ -1,0 +1,132 @@
+// Package change changes a running cluster in steps that each leave every
+// shard a majority: it moves and adds replicas, and restarts processes in turn.
+//
+// It keeps no record of its own. It asks the supervisors which cluster file they
+// run and the processes what they run with, and does what is still missing, so
+// a change can be interrupted anywhere and repeated.
+//
+// A replica moves by keeping its ID and starting with an empty disk, as if
+// that had been replaced. One rule keeps this safe: the new machine is told only
+// after every replica that stays has durably stopped accepting the old address.
+package change
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/host/build"
+)
+
+const (
+	askTimeout  = 3 * time.Second
+	tellTimeout = 30 * time.Second // a supervisor may have to stop processes first
+
+	// safePatience is how long a step waits to become safe, and recoveryPatience
+	// how long a replica may take to load or copy its data.
+	safePatience     = 10 * time.Second
+	recoveryPatience = time.Hour
+	logPatience      = time.Minute     // for a replica to open its log
+	queuedPatience   = 5 * time.Minute // a supervisor restarts one process at a time
+
+	poll        = 100 * time.Millisecond
+	reportEvery = 5 * time.Second
+	atOnce      = 32 // requests to different machines
+)
+
+// A session is one command's hold on the cluster.
+type session struct {
+	client *adminapi.Client
+	out    io.Writer
+	lock   io.Closer
+	// cluster is the newest file, and running has the one that each supervisor that answered runs.
+	cluster *topology.Cluster
+	running map[string]*topology.Cluster
+	// supervisors has what else each of those said.
+	supervisors map[string]adminapi.ClusterFile
+	installed   build.Info // as the last census found
+}
+
+// begin takes the cluster's lock and finds out what is running.
+func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*session, error) {
+	s := &session{client: client.Patient(), out: out, running: map[string]*topology.Cluster{}, supervisors: map[string]adminapi.ClusterFile{}}
+	if err := s.survey(ctx, client.Cluster.Machines); err != nil {
+		return nil, err
+	}
+	var err error
+	if s.lock, err = s.takeLock(ctx); err != nil {
+		return nil, err
+	}
+	// Look again: now nobody else is changing it, and it may have machines that the caller's file lacks.
+	machines := slices.Clone(client.Cluster.Machines)
+	for _, m := range s.cluster.Machines {
+		if client.Cluster.Machine(m.Name) == nil {
+			machines = append(machines, m)
+		}
+	}
+	if err = s.survey(ctx, machines); err == nil {
+		err = s.checkNewestIsReal(ctx)
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	return s, nil
+}
+
+// takeLock uses the first machine that answers, in an order that all commands share.
+func (s *session) takeLock(ctx context.Context) (lock io.Closer, err error) {
+	for _, m := range s.cluster.Machines {
+		if s.running[m.Name] == nil {
+			continue
+		}
+		// A command that was just interrupted may not have been missed yet.
+		err = s.await(ctx, 2*time.Second, func() (err error) {
+			lock, err = s.client.Do(ctx, http.MethodPost, s.supervisor(m.Name), "/lock", nil)
+			return err
+		})
+		break
+	}
+	return lock, err
+}
+
+func (s *session) supervisor(machine string) string {
+	return s.running[machine].Machine(machine).AdminAddress
+}
+
+func (s *session) say(format string, args ...any) { fmt.Fprintf(s.out, format+"\n", args...) }
+
+// await polls until check passes, and meanwhile says what it is waiting for.
+func (s *session) await(ctx context.Context, patience time.Duration, check func() error) error {
+	for start, reported := time.Now(), time.Now(); ; {
+		err := check()
+		if ctx.Err() != nil {
+			return fmt.Errorf("interrupted; run the command again to go on: %w", ctx.Err())
+		}
+		if err == nil || time.Since(start) > patience {
+			return err
+		}
+		if time.Since(reported) > reportEvery {
+			reported = time.Now()
+			s.say("  waiting, after %v: %v", time.Since(start).Round(time.Second), err)
+		}
+		time.Sleep(poll)
+	}
+}
+
+func (s *session) ask(ctx context.Context, address, path string, reply any) error {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	return s.client.Get(ctx, address, path, reply)
+}
+
+func (s *session) tell(ctx context.Context, address, path string, request any) error {
+	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
+	defer cancel()
+	return s.client.Post(ctx, address, path, request, nil)
+}

@@ -1,0 +1,137 @@
+package change
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/split"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// Split moves a prefix from its shard to a new one. It adds the shard,
+// restarts the routers so that they know it, copies, and hands the keys over,
+// which routers follow at once. Then it restarts them again, which ends whatever
+// they had sent by the old map, and deletes the old copy.
+func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, out io.Writer) error {
+	s, err := begin(ctx, client, out)
+	if err != nil {
+		return err
+	}
+	defer s.lock.Close()
+	if err := s.checkOneProtocol(ctx); err != nil {
+		return err
+	}
+	if err := s.addShard(ctx, n); err != nil {
+		return err
+	}
+	shard := s.cluster.Shard(n.Name)
+	if shard.Split == topology.Copying {
+		if err := s.restartRoutersOf(ctx, shard); err != nil {
+			return err
+		}
+		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, s.announceHandover) }); err != nil {
+			return err
+		}
+		time.Sleep(reconnectTime) // a small copy ends before clients have found the last router again
+	}
+	if err := s.restartRoutersOf(ctx, shard); err != nil {
+		return err
+	}
+	if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Purge(ctx) }); err != nil {
+		return err
+	}
+	s.say("%s holds %s. The cluster runs generation %d, which is cluster.yaml in each machine's directory",
+		n.Name, shard.Prefixes[0], s.cluster.Generation)
+	return nil
+}
+
+// withMover lends use a Mover for a shard, as the present file has that.
+func (s *session) withMover(shard string, use func(*split.Mover) error) error {
+	mover := split.NewMover(s.cluster, s.cluster.Shard(shard), s.client.Trust, s.say)
+	defer mover.Close()
+	return use(mover)
+}
+
+// checkSplitsFinished refuses while an old shard has a copy of keys that it has handed over. A wider split would take those for current.
+func (s *session) checkSplitsFinished(ctx context.Context) error {
+	for _, shard := range s.cluster.Shards {
+		if shard.Split != topology.SplitOff {
+			continue
+		}
+		err := s.withMover(shard.Name, func(m *split.Mover) error {
+			if purged, err := m.Purged(ctx); purged || err != nil {
+				return err
+			}
+			return fmt.Errorf("the split of %s is unfinished: first run `keyspace split %[1]s %s` again", shard.Prefixes[0], shard.Name)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addShard leaves every machine with a file that has the shard.
+func (s *session) addShard(ctx context.Context, n topology.NewShard) (err error) {
+	next := s.cluster
+	if shard := next.Shard(n.Name); shard == nil {
+		if next, err = next.BeginSplit(n); err != nil {
+			return err
+		}
+	} else if shard.Split == "" || shard.Prefixes[0] != strings.TrimSuffix(n.Prefix, "/")+"/" {
+		return fmt.Errorf("there is already a shard named %s", n.Name)
+	}
+	for _, m := range next.Machines {
+		if s.running[m.Name] == nil {
+			return fmt.Errorf("%s does not answer, and a split needs every machine", m.Name)
+		}
+	}
+	if next != s.cluster {
+		if err := s.checkSplitsFinished(ctx); err != nil {
+			return err
+		}
+		done, err := next.EndSplit()
+		if err != nil {
+			return err
+		}
+		if err := s.reviewBudgets(ctx, done, s.cluster.Shard(done.Shard(n.Name).From.Name)); err != nil {
+			return fmt.Errorf("%w\nNothing has moved. To make room for a new shard, first set budgets in the cluster file", err)
+		}
+	}
+	return s.spread(ctx, next, noStamp)
+}
+
+// noStamp is for a change that has no file of the operator's.
+func noStamp(int) error { return nil }
+
+func (s *session) announceHandover(ctx context.Context) error {
+	next, err := s.cluster.EndSplit()
+	if err != nil {
+		return err
+	}
+	if err := s.spread(ctx, next, noStamp); err != nil {
+		return fmt.Errorf("some routers cannot reach the keys until the command is run again: %w", err)
+	}
+	// A router reads the file when it is asked for a report, and otherwise within a second.
+	var asking sync.WaitGroup
+	for _, r := range s.cluster.Routers {
+		asking.Go(func() { _, _ = s.client.Report(ctx, r.ID, r.AdminAddress) })
+	}
+	asking.Wait()
+	return nil
+}
+
+// restartRoutersOf returns once each router that serves the shard has started from the present file.
+func (s *session) restartRoutersOf(ctx context.Context, shard *topology.Shard) error {
+	shard = s.cluster.Shard(shard.Name)
+	return s.restartRoutersWhere(ctx, func(report adminapi.ProcessReport) bool {
+		r := s.cluster.Router(report.ID)
+		return r != nil && report.OldSettings && slices.ContainsFunc(r.Ports, func(p topology.Port) bool { return p.Serves(shard) })
+	})
+}

@@ -1,0 +1,91 @@
+// Package kubeflags works out the flags that point kube-apiserver at a cluster.
+package kubeflags
+
+import (
+	"cmp"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// overridable names, as "group/resource", the built-in resources that are worth a shard, by their keys under the etcd prefix.
+// Any other, and every custom resource, reaches its shard through the unified port.
+var overridable = map[string]string{
+	"events/":             "/events",
+	"leases/":             "coordination.k8s.io/leases",
+	"pods/":               "/pods",
+	"minions/":            "/nodes",
+	"configmaps/":         "/configmaps",
+	"secrets/":            "/secrets",
+	"services/specs/":     "/services",
+	"services/endpoints/": "/endpoints",
+	"endpointslices/":     "discovery.k8s.io/endpointslices",
+	"deployments/":        "apps/deployments",
+	"replicasets/":        "apps/replicasets",
+	"jobs/":               "batch/jobs",
+}
+
+// For returns kube-apiserver's flags, and notes for the operator. Unless
+// unifiedOnly, each resource that can have its shard's own port gets it. It
+// fails if the cluster lays keys out in a way that kube-apiserver cannot use.
+// Unless machine is nil, the flags are for an apiserver there, and name that machine's routers.
+func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flags, notes []string, err error) {
+	scheme := "http://"
+	if c.Machines[0].TLS != nil {
+		scheme = "https://"
+		notes = append(notes, "Also set --etcd-cafile, --etcd-certfile and --etcd-keyfile to the cluster's CA and a client certificate.")
+	}
+	var crossing []string
+	urls := func(s *topology.Shard, separator string) string {
+		endpoints, crosses := endpointsFor(c, s, machine)
+		if crosses {
+			crossing = append(crossing, cmp.Or(s, &topology.Shard{Name: "the unified port"}).Name)
+		}
+		return scheme + strings.Join(endpoints, separator+scheme)
+	}
+	rest := c.Default() // nil, for the unified port, once a shard cannot be reached otherwise
+	if unifiedOnly || len(c.Endpoints(rest)) == 0 {
+		rest = nil
+	}
+	var overrides []string
+	for _, s := range c.Served() {
+		for _, prefix := range s.Prefixes {
+			if err := CheckPrefix(c, s.Name, prefix); err != nil {
+				return nil, nil, err
+			}
+			keys, ofKubernetes := strings.CutPrefix(prefix, c.EtcdPrefix)
+			switch resource := overridable[keys]; {
+			case !ofKubernetes || s.Split == topology.Copying:
+			case unifiedOnly || resource == "" || len(c.Endpoints(s)) == 0:
+				rest = nil
+			default:
+				overrides = append(overrides, resource+"#"+urls(s, ";"))
+			}
+		}
+	}
+	flags = []string{"--etcd-servers=" + urls(rest, ",")}
+	if len(overrides) > 0 {
+		slices.Sort(overrides)
+		flags = append(flags, "--etcd-servers-overrides="+strings.Join(overrides, ","))
+	}
+	if len(crossing) > 0 {
+		notes = append(notes, fmt.Sprintf("%s has fewer than two routers for %s, so some of that traffic goes through another machine. "+
+			"To keep it here, give each lane two `routers` for each of its machines.", machine.Name, strings.Join(slices.Compact(crossing), ", ")))
+	}
+	// The ports are right under this prefix alone, so it is given even if it is the default.
+	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil
+}
+
+// CheckPrefix refuses to give a shard only a part of a built-in resource.
+func CheckPrefix(c *topology.Cluster, shard, prefix string) error {
+	prefix = strings.TrimSuffix(prefix, "/") + "/"
+	for resource := range overridable {
+		if whole := c.EtcdPrefix + resource; prefix != whole && strings.HasPrefix(prefix, whole) {
+			return fmt.Errorf("shard %s holds only a part of %s: kube-apiserver needs each resource in one shard", shard, whole)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,92 @@
+package kubeflags
+
+import (
+	"cmp"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+func TestFor(t *testing.T) {
+	for _, c := range []struct {
+		name, shards string
+		unifiedOnly  bool
+		want         string // with each port's name in place of its URLs
+		err          string
+		prefix       string
+	}{
+		{
+			name: "default layout",
+			want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/nodes#nodes,/pods#pods,coordination.k8s.io/leases#leases",
+		},
+		{name: "another prefix", prefix: "/clusters/a", shards: "[leases]", want: "--etcd-servers=default --etcd-servers-overrides=coordination.k8s.io/leases#leases"},
+		{name: "no prefix", prefix: "/", shards: "[pods]", want: "--etcd-servers=default --etcd-servers-overrides=/pods#pods"},
+		{name: "unified only", unifiedOnly: true, want: "--etcd-servers=unified"},
+		{name: "one shard", shards: "[default]", want: "--etcd-servers=default"},
+		{
+			name: "a custom resource", shards: "[pods, {name: sales, prefixes: [/registry/example.com/sales/]}]",
+			want: "--etcd-servers=unified --etcd-servers-overrides=/pods#pods",
+		},
+		{name: "a shard for other clients", shards: "[{name: locks, prefixes: [/locks/]}]", want: "--etcd-servers=default"},
+		{name: "striped resources", shards: "[{name: events, stripes: 2}, {name: pods, stripes: 2}]", want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/pods#pods"},
+		{name: "part of a resource", shards: "[{name: live, prefixes: [/registry/leases/kube-node-lease/]}]", err: "only a part of /registry/leases/"},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			cluster, err := topology.Parse([]byte("etcd_prefix: " + c.prefix + "\nshards: " + c.shards))
+			if err != nil {
+				t.Fatal(err)
+			}
+			flags, notes, err := For(cluster, c.unifiedOnly, nil)
+			if (err != nil) != (c.err != "") || err != nil && !strings.Contains(err.Error(), c.err) {
+				t.Fatalf("got error %v, want %q", err, c.err)
+			}
+			got := strings.Join(flags, " ")
+			name := func(s *topology.Shard, name string) {
+				for before, between := range map[string]string{"=": ",", "#": ";"} {
+					got = strings.ReplaceAll(got, before+"http://"+strings.Join(cluster.Endpoints(s), between+"http://"), before+name)
+				}
+			}
+			name(nil, "unified")
+			for _, s := range cluster.Served() {
+				name(s, s.Name)
+			}
+			if want := c.want + " --etcd-prefix=" + cmp.Or(c.prefix, "/registry"); err == nil && got != want {
+				t.Errorf("got  %s\nwant %s", got, want)
+			}
+			if len(notes) > 0 {
+				t.Errorf("got notes %q", notes)
+			}
+		})
+	}
+}
+
+func TestAnApiserverGetsItsOwnRoutersAndAtLeastTwo(t *testing.T) {
+	cluster, err := topology.Parse([]byte(`
+machines: [s1, s2, s3, {name: a, runs: routers}, {name: b, runs: routers}, {name: c, runs: routers}]
+shards: [leases, events]
+lanes:
+  - {name: events, shards: [events], routers: 6, machines: [a, b, c]}
+  - {name: leases, shards: [leases], routers: 3, machines: [a, b, c]}
+  - {name: main, shards: [default], unified: true, routers: 3, machines: [s1, s2, s3]}`))
+	if err != nil {
+		t.Fatal(err)
+	}
+	for machine, leases := range map[string]string{"a": "a;b", "b": "b;c", "c": "c;a"} {
+		flags, notes, err := For(cluster, false, cluster.Machine(machine))
+		got := regexp.MustCompile(`http://|:\d+`).ReplaceAllString(strings.Join(flags[:2], " "), "")
+		want := "--etcd-servers=s1,s2 --etcd-servers-overrides=/events#" + machine + ";" + machine + ",coordination.k8s.io/leases#" + leases
+		if err != nil || got != want || len(notes) != 1 || !strings.Contains(notes[0], "for leases, default,") {
+			t.Errorf("%s: got %s with %q and %v, want %s", machine, got, notes, err, want)
+		}
+	}
+}
+
+func TestAFlowSchemaTakesOnlyANamespace(t *testing.T) {
+	for name, ok := range map[string]bool{"shop-1": true, "123": true, "": false, "*": false, "a\nkind: Pod": false, "Shop": false} {
+		if objects, err := FlowSchema(name); (err == nil) != ok || ok && !strings.Contains(objects, `namespaces: ["`+name+`"]`) {
+			t.Errorf("%q: %v\n%s", name, err, objects)
+		}
+	}
+}

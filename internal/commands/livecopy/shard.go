@@ -1,0 +1,181 @@
+package livecopy
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/router/stripes"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const (
+	// A shard that is electing, starting or overloaded is tried for this long.
+	retryFor   = 30 * time.Second
+	retryEvery = 50 * time.Millisecond
+
+	changesPageBytes = 4 << 20
+	// maxChangesBytes of changes are gathered before any is applied, so that a key that changes often is written once.
+	maxChangesBytes = 64 << 20
+)
+
+// A Shard is a Store. It reads past fences, and writes only while the shard is loading.
+type Shard struct {
+	Name   string
+	Client stripes.Shard
+	// Followed are the keys whose changes Follow returns, or nil for all.
+	Followed []shardapi.KeyRange
+}
+
+// Connect reaches a shard as a router does. The caller closes its Client.
+func Connect(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) *Shard {
+	return &Shard{Name: shard.Name, Client: stripes.ForCommand(cluster, shard, store)}
+}
+
+func (s *Shard) String() string { return "shard " + s.Name }
+
+var shardErrors = map[shardapi.Code]error{
+	shardapi.Compacted:     ErrOvertaken,
+	shardapi.LeaseNotFound: ErrNoLease,
+	shardapi.NotEmpty:      errors.New("it is not empty"),
+	shardapi.Fenced:        errors.New("it is fenced, or no longer loading"),
+	shardapi.Refused:       errors.New("it is overloaded: repeat the command to go on"),
+	shardapi.Unknown:       errors.New("a write was not answered: repeat the command to go on"),
+	shardapi.NoLeader: errors.New("no leader answers: see `keyspace status`, and repeat the command to go on; " +
+		"with TLS, it needs a machine's certificate"),
+}
+
+// Do makes a write, which must be one that can be repeated.
+func (s *Shard) Do(ctx context.Context, op shardapi.Op, body []byte) (shardapi.Reply, error) {
+	ticket := admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))}
+	return s.persist(ctx, op, func() shardapi.Reply {
+		reply := s.Client.Do(ctx, op, body, ticket)
+		// A write in doubt must not run after a later one, and cannot once a linearizable read has answered.
+		if reply.Code == shardapi.Unknown {
+			if _, err := s.Revision(ctx); err == nil {
+				reply.Code = shardapi.NoLeader
+			}
+		}
+		return reply
+	})
+}
+
+// Read is linearizable, unless q has a MinRevision.
+func (s *Shard) Read(ctx context.Context, q shardclient.Read) (shardapi.Reply, error) {
+	q.Linearizable = q.MinRevision == 0
+	return s.persist(ctx, q.Op, func() shardapi.Reply { return s.Client.Read(ctx, q) })
+}
+
+func (s *Shard) persist(ctx context.Context, op shardapi.Op, attempt func() shardapi.Reply) (shardapi.Reply, error) {
+	for began := time.Now(); ; {
+		reply := attempt()
+		switch code := reply.Code; {
+		case code == shardapi.OK:
+			return reply, nil
+		case ctx.Err() != nil:
+			return reply, context.Cause(ctx)
+		case (code == shardapi.NoLeader || code == shardapi.Refused) && time.Since(began) < retryFor:
+			time.Sleep(min(max(reply.RetryAfter, retryEvery), time.Second))
+		case shardErrors[code] != nil:
+			return reply, fmt.Errorf("%v: %w", s, shardErrors[code])
+		default:
+			return reply, fmt.Errorf("%v: operation %d failed with code %d", s, op, code)
+		}
+	}
+}
+
+// Gate returns what keeps clients out of the shard.
+func (s *Shard) Gate(ctx context.Context) (shardapi.Gate, error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpGate})
+	if err != nil {
+		return shardapi.Gate{}, err
+	}
+	return shardapi.ParseGate(reply.Body)
+}
+
+// Revision implements Store.
+func (s *Shard) Revision(ctx context.Context) (int64, error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpRevision})
+	return reply.Revision, err
+}
+
+// Page reads the first page of a range.
+func (s *Shard) Page(ctx context.Context, request etcdwire.Op) (page shardapi.Page, kvs []KeyValue, err error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpMoveRange, Body: etcdwire.EncodeRange(request), MinRevision: request.Revision, Bulk: true})
+	if err == nil {
+		page, err = shardapi.ParsePage(reply.Body)
+	}
+	if err == nil {
+		kvs, err = etcdwire.ParseKeyValues(page.KVs)
+	}
+	return page, kvs, err
+}
+
+// Pages implements Store.
+func (s *Shard) Pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []KeyValue) error) error {
+	for {
+		page, kvs, err := s.Page(ctx, etcdwire.Op{Key: keys.Start, End: RangeEnd(keys), Revision: revision})
+		if err != nil {
+			return err
+		}
+		if len(page.Next) == 0 {
+			return use(keys, kvs)
+		}
+		if err := use(shardapi.KeyRange{Start: keys.Start, End: page.Next}, kvs); err != nil {
+			return err
+		}
+		keys.Start = page.Next
+	}
+}
+
+// Follow implements Store. A shard serves its history quickly, so changes are fetched only when they are wanted.
+func (s *Shard) Follow(_ context.Context, after int64, _ func(error)) Changes {
+	ranges := s.Followed
+	if ranges == nil {
+		ranges = []shardapi.KeyRange{{}}
+	}
+	return func(ctx context.Context, wanted int64) (map[string]KeyValue, int64, error) {
+		latest := map[string]KeyValue{}
+		for fetched := 0; after < wanted && fetched < maxChangesBytes; {
+			request := shardapi.ChangesRequest{From: after + 1, Ranges: ranges, MaxBytes: changesPageBytes}
+			reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Bulk: true})
+			if err != nil {
+				return nil, 0, err
+			}
+			changes, through, err := etcdwire.ParseChanges(reply.Body)
+			if err != nil {
+				return nil, 0, fmt.Errorf("%v: %w", s, err)
+			}
+			for _, kv := range changes {
+				latest[string(kv.Key)] = kv
+			}
+			after, fetched = max(after, through), fetched+len(reply.Body)
+		}
+		return latest, after, nil
+	}
+}
+
+// Write implements Store.
+func (s *Shard) Write(ctx context.Context, batch []KeyValue) error {
+	var load shardapi.Load
+	for i := range batch {
+		load.KVs = batch[i].Append(load.KVs, 2)
+	}
+	_, err := s.Do(ctx, shardapi.OpLoad, load.Append(nil))
+	return err
+}
+
+// Borrow gives s a copy of a lender's TTL lease, as a first write through the unified port would.
+func (s *Shard) Borrow(ctx context.Context, lender *Shard, id int64) error {
+	shared, err := lender.Do(ctx, shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: id, Shard: s.Name}.Append(nil))
+	if err == nil {
+		_, err = s.Do(ctx, shardapi.OpLeaseAdopt, shared.Body)
+	}
+	return err
+}

@@ -1,0 +1,111 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const (
+	// The source is fenced once a round of catching up takes less than this, and not before.
+	shortRound = 500 * time.Millisecond
+	// A freeze that lasts this long is given up, well before Kubernetes takes a node for dead.
+	maxFreeze = 20 * time.Second
+)
+
+var errStillFenced = errors.New("an earlier run has fenced the source for good; repeat the command to open the target")
+
+// Options configure an import or an export.
+type Options struct {
+	Cluster *topology.Cluster
+	Trust   *trust.Store
+	Etcds   Etcds
+	// CutOver goes on to fence the source and open the target. Without it, the source is only read.
+	CutOver bool
+	// Insecure allows a move from a store with TLS to one without.
+	Insecure bool
+	Progress io.Writer
+}
+
+// A cutover is what differs between the two directions, once the copy is current.
+type cutover interface {
+	// committed reports whether an earlier run has fenced the source for good.
+	committed() bool
+	// fence stops the source's writes, and unfence undoes that.
+	fence(ctx context.Context) error
+	unfence(ctx context.Context) error
+	// settle does the last work of the freeze that can still be undone.
+	settle(ctx context.Context) error
+	// open commits the move. Once it has been tried, the source stays fenced.
+	open(ctx context.Context) error
+}
+
+func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
+	ctx, stop := context.WithCancelCause(context.WithoutCancel(interrupt))
+	defer stop(nil)
+	ignoreInterrupt := context.AfterFunc(interrupt, func() { stop(context.Cause(interrupt)) })
+	defer ignoreInterrupt()
+	err := t.Prepare(ctx, stop)
+	if err == nil && o.CutOver {
+		err = cutOver(ctx, o, t, c, ignoreInterrupt)
+	} else if err == nil {
+		fmt.Fprintln(o.Progress, "The source is untouched and still in use. Repeat with --cut-over to finish the move.")
+	}
+	if cause := context.Cause(ctx); err != nil && cause != nil && !errors.Is(err, cause) {
+		return errors.Join(cause, err)
+	}
+	return err
+}
+
+func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInterrupt func() bool) error {
+	if err := t.CloseIn(ctx, shortRound); err != nil {
+		return fmt.Errorf("the source was not fenced: %w", err)
+	}
+	// With no source to go back to, only finishing puts a store in service.
+	if c.committed() && !ignoreInterrupt() {
+		return errStillFenced
+	}
+	fmt.Fprintln(o.Progress, "Fencing the source.")
+	start := time.Now()
+	keys, err := freeze(ctx, t, c)
+	// From here on an interrupt would leave no store in service, so it is not obeyed.
+	ctx = context.WithoutCancel(ctx)
+	if err != nil && c.committed() {
+		return errors.Join(err, errStillFenced)
+	}
+	if err != nil {
+		if undoErr := c.unfence(ctx); undoErr != nil {
+			return errors.Join(err, fmt.Errorf("the source may still be fenced; repeat the command: %w", undoErr))
+		}
+		return fmt.Errorf("the cutover was called off, and the source is as it was: %w", err)
+	}
+	if err := c.open(ctx); err != nil {
+		return fmt.Errorf("the copy is complete and the source is fenced; repeat the command to open the target: %w", err)
+	}
+	fmt.Fprintf(o.Progress, "Moved %d keys. Writes were frozen for %v. Point the clients at the target now.\n",
+		keys, time.Since(start).Round(time.Millisecond))
+	return nil
+}
+
+func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error) {
+	deadline, tooLong := time.Now().Add(maxFreeze), fmt.Errorf("the freeze reached %v", maxFreeze)
+	ctx, cancel := context.WithDeadlineCause(ctx, deadline, tooLong)
+	defer cancel()
+	// A fence whose call was interrupted could go up after the call that lifts it.
+	fencing, fenced := context.WithDeadlineCause(context.WithoutCancel(ctx), deadline, tooLong)
+	defer fenced()
+	if err := c.fence(fencing); err != nil {
+		return 0, err
+	}
+	for _, step := range []func(context.Context) error{t.CatchUp, c.settle} {
+		if err := step(ctx); err != nil {
+			return 0, err
+		}
+	}
+	return t.verifyFrozen(ctx)
+}

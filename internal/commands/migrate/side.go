@@ -1,0 +1,59 @@
+// Package migrate moves a running cluster's keys from etcd into Keyspace, or back.
+//
+// Both directions take the same steps. While the source serves, livecopy copies and
+// compares its keys. Then the source is fenced, the last changes are applied, and the keys
+// are counted. Only then does the target open, so there are never two stores that take
+// the clients' writes.
+//
+// All progress is kept in the two stores. One run at a time may work on a pair of them.
+package migrate
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+type keyValue = livecopy.KeyValue
+
+// A part is an etcd cluster or a shard.
+type part interface {
+	livecopy.Store
+	count(ctx context.Context, keys shardapi.KeyRange) (int64, error)
+}
+
+// A side is a set of parts that share out the keys.
+type side interface {
+	owner(key []byte) part
+	// bounds returns the keys at which the owner changes.
+	bounds() [][]byte
+}
+
+// exportMark is the key that marks an etcd as the target of an unfinished export.
+const exportMark = "keyspace_export_key"
+
+// staysBehind reports whether a key describes a store, and so means nothing in another.
+func (t *transfer) staysBehind(key []byte) bool {
+	return t.cluster.EveryShardKey(key) || string(key) == exportMark
+}
+
+// stretches cuts all keys into ranges within which neither side changes hands.
+func (t *transfer) stretches() (ranges []shardapi.KeyRange) {
+	bounds := slices.Concat([][]byte{{0}}, t.from.bounds(), t.to.bounds())
+	for _, key := range append(t.cluster.EveryShardKeys(), exportMark) {
+		bounds = append(bounds, []byte(key), []byte(key+"\x00"))
+	}
+	slices.SortFunc(bounds, bytes.Compare)
+	bounds = append(slices.CompactFunc(bounds, bytes.Equal), nil)
+	for i, start := range bounds[:len(bounds)-1] {
+		if !t.staysBehind(start) {
+			ranges = append(ranges, shardapi.KeyRange{Start: start, End: bounds[i+1]})
+		}
+	}
+	return ranges
+}
+
+var allKeys = shardapi.KeyRange{Start: []byte{0}}

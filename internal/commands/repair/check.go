@@ -1,0 +1,48 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+)
+
+// Check compares the hashes of each shard's replicas at one revision. It fails
+// if any replica differs, or could not be hashed.
+func Check(ctx context.Context, client *adminapi.Client, shards []*topology.Shard, progress io.Writer) error {
+	var problems []error
+	for _, shard := range shards {
+		if err := checkShard(ctx, client, shard, progress); err != nil {
+			problems = append(problems, err)
+		}
+	}
+	return errors.Join(problems...)
+}
+
+func checkShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, progress io.Writer) error {
+	leader, _, err := AwaitLeader(ctx, client, shard)
+	if err != nil {
+		return err
+	}
+	var check replica.Check
+	if err := client.Post(ctx, leader.AdminAddress, "/check", nil, &check); err != nil {
+		return fmt.Errorf("%s: %w", shard.Name, err)
+	}
+	var problems []error
+	for _, r := range check.Replicas {
+		if r.Problem != "" {
+			problems = append(problems, fmt.Errorf("%s could not be hashed: %s", r.ID, r.Problem))
+		} else {
+			_, _ = fmt.Fprintf(progress, "%s: hash %08x at revision %d\n", r.ID, r.Hash, check.Revision)
+		}
+	}
+	if len(check.Differing) > 0 {
+		problems = append(problems, fmt.Errorf("differing from the rest of %s: %s", shard.Name, strings.Join(check.Differing, ", ")))
+	}
+	return errors.Join(problems...)
+}

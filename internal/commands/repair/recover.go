@@ -1,0 +1,131 @@
+package repair
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/consensus"
+)
+
+// A shard that is only between leaders has one again within this time.
+const settleFor = 2 * time.Second
+
+// errUnconfirmed says that a recovery lacks only the operator's consent.
+var errUnconfirmed = errors.New("nothing was changed")
+
+// Recover restarts a shard that is down from the most current log among the
+// replicas that answer, or from the log of the one that from names. Writes that only the
+// others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
+func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
+	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
+	statuses, leader := settle(ctx, client, shard)
+	if leader != "" {
+		say("%s leads %s: there is nothing to recover", leader, shard.Name)
+		return nil
+	} else if err := ctx.Err(); err != nil {
+		return err
+	}
+
+	best, answering, epoch := -1, 0, uint64(time.Now().Unix())
+	for i, s := range statuses {
+		if s == nil {
+			say("%s: does not answer; writes that only it holds would be lost", shard.Replicas[i].ID)
+			continue
+		}
+		if s.LogClosed {
+			return fmt.Errorf("%s has not opened its log, which may be the most current (%s): wait for it, or stop its machine to go on without it", s.ID, s.Waiting)
+		}
+		say("%s: log ends at entry %d of term %d, in lineage %016x", s.ID, s.LastIndex, s.LastTerm, s.History)
+		answering, epoch = answering+1, max(epoch, s.Epoch+1)
+		if s.LastIndex > 0 && (from == "" || from == s.ID) && (best < 0 || lessCurrent(statuses[best], s)) {
+			best = i
+		}
+	}
+	switch quorum := len(statuses)/2 + 1; {
+	case best < 0 && from != "":
+		return fmt.Errorf("%q is not a replica of %s that answers and holds data", from, shard.Name)
+	case best < 0:
+		return errors.New("no replica that answers holds any data: start one that does, or restore a backup")
+	case answering < quorum:
+		return fmt.Errorf("%d of the %d replicas must be running, if only with empty directories, and %d answer", quorum, len(statuses), answering)
+	case from == "" && slices.ContainsFunc(statuses, func(s *replica.Status) bool { return rivals(s, statuses[best]) }):
+		return errors.New("the replicas hold data from different foundings, restores or recoveries: name the one to keep with --from")
+	case !acceptLoss:
+		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
+	}
+
+	if err := client.Post(ctx, shard.Replicas[best].AdminAddress, fmt.Sprint("/force?epoch=", epoch), nil, nil); err != nil {
+		return err
+	}
+	yieldTo(ctx, client, shard, statuses, best, epoch, say)
+	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
+	for {
+		leader, status, err := AwaitLeader(ctx, client, shard)
+		if err == nil {
+			say("%s leads %s at revision %d; every client will list afresh", leader.ID, shard.Name, status.Revision)
+			return regrow(ctx, client, shard, say)
+		}
+		if ctx.Err() != nil {
+			return err
+		}
+		say("still waiting for a majority to have the data; it is safe to interrupt")
+	}
+}
+
+// yieldTo has the other replicas that answered set their logs aside. One that does not gives way to the majority later.
+func yieldTo(ctx context.Context, client *adminapi.Client, shard *topology.Shard, statuses []*replica.Status, chosen int, epoch uint64, say func(string, ...any)) {
+	for i, s := range statuses {
+		if s == nil || i == chosen {
+			continue
+		}
+		if err := client.Post(ctx, shard.Replicas[i].AdminAddress, fmt.Sprint("/yield?epoch=", epoch), nil, nil); err != nil {
+			say("%s keeps its data for now: %v", s.ID, err)
+		}
+	}
+}
+
+// settle returns the replicas' statuses once the shard has had time to elect a leader, and the ID of any that is healthy.
+func settle(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (statuses []*replica.Status, leader string) {
+	for began := time.Now(); time.Since(began) < settleFor && ctx.Err() == nil; time.Sleep(pollEvery) {
+		statuses = survey(ctx, client, shard)
+		for _, s := range statuses {
+			if s != nil && s.Role == replica.RoleLeader && s.Healthy && time.Since(began) > settleFor/2 {
+				return statuses, s.ID
+			}
+		}
+	}
+	return statuses, ""
+}
+
+// regrow makes voters of the replicas that joined after the chosen log ends.
+func regrow(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {
+	for deadline := time.Now().Add(leaderWithin); ; time.Sleep(pollEvery) {
+		leader, _, err := AwaitLeader(ctx, client, shard)
+		if err != nil {
+			return err
+		}
+		if err = client.Post(ctx, leader.AdminAddress, "/members", nil, nil); err == nil {
+			return nil
+		}
+		if time.Now().After(deadline) {
+			say("not every replica votes yet (%v): run `keyspace apply` to finish", err)
+			return nil
+		}
+	}
+}
+
+// rivals reports whether a replica has served in another history than the chosen one. No rule can compare their logs.
+func rivals(s, chosen *replica.Status) bool {
+	return s != nil && s.History != chosen.History && s.LastIndex > consensus.FoundingIndex
+}
+
+func lessCurrent(a, b *replica.Status) bool {
+	return consensus.Position{Term: a.LastTerm, Index: a.LastIndex}.Before(consensus.Position{Term: b.LastTerm, Index: b.LastIndex})
+}

@@ -1,0 +1,106 @@
+package repair
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+)
+
+// RecoverStriped is Recover for each group of a striped shard that is down.
+//
+// An ordering group that loses part of its log may have given out revisions that it no longer knows of, and that only some
+// of a stripe's replicas have used. So it can go on only if every stripe also starts again from one replica's log.
+func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
+	if from != "" && !slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool { return r.ID == from }) {
+		return fmt.Errorf("%s is striped: to keep a stripe's replica with --from, name that stripe, such as --shard %s", shard.Name, shard.Stripes[0].Name)
+	}
+	ifDown := func(stripe *topology.Shard, progress io.Writer) error {
+		if leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Healthy }) {
+			return nil
+		}
+		return Recover(ctx, client, stripe, "", acceptLoss, progress)
+	}
+	switch err := Recover(ctx, client, shard, from, false, progress); {
+	case err == nil: // the ordering group is well
+		return eachStripe(shard, progress, ifDown)
+	case !errors.Is(err, errUnconfirmed):
+		return err
+	case !acceptLoss:
+		_, _ = fmt.Fprintf(progress, "%s orders the writes of %d stripes, and each would also restart from its most current log\n", shard.Name, len(shard.Stripes))
+		return errors.Join(err, eachStripe(shard, progress, ifDown))
+	}
+	if err := eachStripe(shard, progress, func(stripe *topology.Shard, progress io.Writer) error {
+		return restartStripe(ctx, client, stripe, progress)
+	}); err != nil {
+		return err
+	}
+	return Recover(ctx, client, shard, from, true, progress)
+}
+
+// restartStripe gives a stripe a new epoch, even if it is well, unless it has had no directive since its last.
+func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, progress io.Writer) error {
+	awaitsOrder := func() bool {
+		return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder })
+	}
+	if awaitsOrder() {
+		return nil
+	}
+	for _, r := range stripe.Replicas {
+		_ = client.Post(ctx, r.AdminAddress, "/stand-down", nil, nil) // Recover names those that do not answer
+	}
+	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, func(*replica.Status) bool { return true }) }) {
+		return errors.New("its leader does not stand down")
+	}
+	if err := Recover(ctx, client, stripe, "", true, progress); err != nil {
+		return err
+	}
+	if !soon(ctx, awaitsOrder) {
+		return errors.New("it has not begun a new epoch: try again")
+	}
+	return nil
+}
+
+// eachStripe does a job for all stripes at once, and reports each one's progress when it is done.
+func eachStripe(shard *topology.Shard, progress io.Writer, job func(*topology.Shard, io.Writer) error) error {
+	var jobs sync.WaitGroup
+	var mu sync.Mutex
+	failures := make([]error, len(shard.Stripes))
+	for i, stripe := range shard.Stripes {
+		jobs.Go(func() {
+			var said bytes.Buffer
+			if err := job(stripe, &said); err != nil {
+				failures[i] = fmt.Errorf("%s: %w", stripe.Name, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			_, _ = said.WriteTo(progress)
+		})
+	}
+	jobs.Wait()
+	return errors.Join(failures...)
+}
+
+// leads reports whether a group has a leader of which something is true.
+func leads(ctx context.Context, client *adminapi.Client, group *topology.Shard, is func(*replica.Status) bool) bool {
+	return slices.ContainsFunc(survey(ctx, client, group), func(s *replica.Status) bool {
+		return s != nil && s.Role == replica.RoleLeader && is(s)
+	})
+}
+
+func soon(ctx context.Context, done func() bool) bool {
+	for deadline := time.Now().Add(leaderWithin); ctx.Err() == nil && time.Now().Before(deadline); time.Sleep(pollEvery) {
+		if done() {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,162 @@
+// Package adminapi is the client of the admin ports: it asks a cluster's processes and supervisors
+// how they are, and judges from their answers how each shard is.
+package adminapi
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"runtime"
+	"strings"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const reportTimeout = 3 * time.Second
+
+// A Client talks to the admin servers of a cluster's processes. It is safe for concurrent use.
+type Client struct {
+	Cluster *topology.Cluster
+	Trust   *trust.Store // nil in a plaintext cluster; its ClientTLS suits the etcd ports too
+
+	local     Local // nil if the client came from a cluster file
+	http      *http.Client
+	downAfter time.Duration // how long Describe waits for a process
+	asking    chan struct{} // a slot for each process that it is waiting for
+}
+
+// OpenFile returns a client for the cluster that a cluster file describes. If
+// the cluster has TLS, it presents cert and key, which must be an administrator's.
+func OpenFile(name, cert, key string) (*Client, error) {
+	cluster, err := topology.Load(name)
+	if err != nil {
+		return nil, err
+	}
+	config := cluster.Machines[0].TLS
+	if config != nil {
+		if cert == "" || key == "" {
+			return nil, fmt.Errorf("the cluster in %s uses TLS: give an administrator's --cert and --key", name)
+		}
+		own := *config
+		own.Cert, own.Key = cert, key
+		config = &own
+	}
+	c, err := OpenLocal(cluster, config, nil)
+	if err == nil && c.Trust != nil && c.Trust.Role() < trust.Admin {
+		return nil, fmt.Errorf("%s has the role %s, and this needs an administrator's certificate", cert, c.Trust.Role())
+	}
+	return c, err
+}
+
+// Local is the part of a cluster that runs on this machine.
+type Local interface {
+	// Locate returns a process's command, and its pid or 0. ok is false if it runs elsewhere.
+	Locate(ctx context.Context, p topology.Process) (argv []string, pid int, ok bool)
+	DataDir(id string) string
+	RunDir() string
+}
+
+// OpenLocal returns a client that also knows what runs on this machine, unless local is nil.
+func OpenLocal(cluster *topology.Cluster, config *trust.Config, local Local) (*Client, error) {
+	store, err := trust.Open(config)
+	if err != nil {
+		return nil, err
+	}
+	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
+	return &Client{
+		Cluster: cluster, Trust: store, local: local, http: &http.Client{Transport: transport},
+		downAfter: statusTimeout, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
+	}, nil
+}
+
+// Patient returns a client that gives a busy process longer to answer before
+// describing it as down, for callers that act on the answer.
+func (c *Client) Patient() *Client {
+	patient := *c
+	patient.downAfter = 2 * time.Second
+	return &patient
+}
+
+// Close closes idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// Do sends a request to an admin address. Any status but success is an error
+// that holds the server's explanation. The caller closes the body.
+func (c *Client) Do(ctx context.Context, method, address, path string, body io.Reader) (io.ReadCloser, error) {
+	response, err := c.send(ctx, method, address, path, body)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+func (c *Client) send(ctx context.Context, method, address, path string, body io.Reader) (*http.Response, error) {
+	scheme := "http://"
+	if c.Trust != nil {
+		scheme = "https://"
+	}
+	request, err := http.NewRequestWithContext(ctx, method, scheme+address+path, body)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode/100 != 2 {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // as much as arrived
+		return nil, fmt.Errorf("%s%s: %s: %s", address, path, response.Status, strings.TrimSpace(string(text)))
+	}
+	return response, nil
+}
+
+// Get decodes the JSON at a path into reply, unless that is nil.
+func (c *Client) Get(ctx context.Context, address, path string, reply any) error {
+	_, err := c.call(ctx, http.MethodGet, address, path, nil, reply)
+	return err
+}
+
+// Post sends request as JSON, and decodes the answer into reply unless that is nil.
+func (c *Client) Post(ctx context.Context, address, path string, request, reply any) error {
+	text, err := json.Marshal(request)
+	if err != nil {
+		return err
+	}
+	_, err = c.call(ctx, http.MethodPost, address, path, bytes.NewReader(text), reply)
+	return err
+}
+
+// call also returns the build that answered.
+func (c *Client) call(ctx context.Context, method, address, path string, request io.Reader, reply any) (build.Info, error) {
+	response, err := c.send(ctx, method, address, path, request)
+	if err != nil {
+		return build.Info{}, err
+	}
+	defer response.Body.Close()
+	if reply == nil {
+		_, err = io.Copy(io.Discard, response.Body)
+	} else {
+		err = json.NewDecoder(response.Body).Decode(reply)
+	}
+	return build.Parse(response.Header.Get(build.Header)), err
+}
+
+// Report asks the process with that ID, at its admin address, what it runs with.
+func (c *Client) Report(ctx context.Context, id, address string) (report ProcessReport, err error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	if report.Build, err = c.call(ctx, http.MethodGet, address, "/process", nil, &report); err != nil {
+		return report, fmt.Errorf("%s does not answer: %w", id, err)
+	}
+	if report.ID != id {
+		return report, fmt.Errorf("the address of %s is answered by %s", id, report.ID)
+	}
+	return report, nil
+}

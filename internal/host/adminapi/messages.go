@@ -1,0 +1,34 @@
+package adminapi
+
+import (
+	"net/netip"
+
+	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/host/share"
+)
+
+// ClusterFile is what a supervisor's GET /cluster answers, and its POST /cluster takes.
+type ClusterFile struct {
+	Text string `json:"text"`
+	// The rest is only in the answer.
+	Build build.Info `json:"build"` // the supervisor's
+	Size  share.Size `json:"size"`
+}
+
+// ProcessReport is what a replica's or router's GET /process answers.
+type ProcessReport struct {
+	ID string `json:"id"`
+	// Peers has the address at which a replica accepts each member of its shard, and at no other.
+	Peers map[string]string `json:"peers,omitempty"`
+	// OldSettings and OldProgram say that a restart would change something.
+	OldSettings bool `json:"old_settings"`
+	OldProgram  bool `json:"old_program"`
+	// Build is what it runs, and Installed what a restart would. BadProgram says why that would not start.
+	Build      build.Info `json:"-"`
+	Installed  build.Info `json:"installed"`
+	BadProgram string     `json:"bad_program,omitempty"`
+}
+
+// Connections is what a supervisor's GET /connections answers: for each client
+// port of its routers, how many connections each client machine has to it.
+type Connections map[string]map[netip.Addr]int

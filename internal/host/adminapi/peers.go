@@ -1,0 +1,36 @@
+package adminapi
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"example.com/keyspace.git/internal/replica"
+)
+
+// judgePeers corrects what replicas say of themselves by what the others say.
+func (s *ShardStatus) judgePeers() {
+	holders, running, sick := map[uint64]int{}, map[string]bool{}, map[string]string{}
+	for _, r := range s.Replicas {
+		if running[r.ID] = r.Role != RoleDown; running[r.ID] {
+			holders[r.history]++
+			maps.Copy(sick, r.findsSick)
+		}
+	}
+	for i := range s.Replicas {
+		r := &s.Replicas[i]
+		outvoted := slices.ContainsFunc(s.Replicas, func(other ReplicaStatus) bool {
+			return other.Voting() && other.history != r.history && holders[other.history] >= holders[r.history]
+		})
+		cutOff := slices.DeleteFunc(r.cutOff, func(id string) bool { return !running[id] })
+		switch {
+		case !r.Voting():
+		case outvoted:
+			r.Role, r.Problem = replica.RoleRecovering, "holds data from another founding, restore or recovery"
+		case len(cutOff) > 0 && r.Problem == "":
+			r.Problem = "cannot talk to " + strings.Join(cutOff, ", ")
+		case sick[r.ID] != "" && r.Problem == "":
+			r.Problem = "sick: " + sick[r.ID]
+		}
+	}
+}

@@ -1,0 +1,233 @@
+package adminapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/replica"
+)
+
+const (
+	// statusTimeout leaves the rest of a second for starting and printing.
+	statusTimeout = 600 * time.Millisecond
+	// asksPerCore keeps our own TLS handshakes, of over a millisecond each, from using up that time.
+	asksPerCore = 64
+)
+
+// RoleDown is the role of a replica that is dead, paused or out of reach. The others are package replica's.
+const RoleDown = "down"
+
+// Status describes a cluster. Scripts rely on its JSON form: add to it, but change nothing.
+type Status struct {
+	Endpoints []string       `json:"endpoints"` // the unified ports
+	Shards    []ShardStatus  `json:"shards"`
+	Routers   []RouterStatus `json:"routers"`
+}
+
+// ShardStatus describes a shard.
+type ShardStatus struct {
+	Name      string         `json:"name"`
+	Class     topology.Class `json:"class"`
+	Prefixes  []string       `json:"prefixes"`
+	Endpoints []string       `json:"endpoints"`
+	// Committing means that a leader is making commit progress, and a majority answers.
+	// Healthy also means that clients can write: the shard is not fenced, loading or full.
+	Committing bool `json:"committing"`
+	Healthy    bool `json:"healthy"`
+	// Problem says what an operator must do about a shard that commits.
+	Problem  string          `json:"problem,omitempty"`
+	Replicas []ReplicaStatus `json:"replicas"`
+	// The Replicas of a shard with Stripes are theirs. Order has those of the group that orders their writes.
+	Stripes int             `json:"stripes,omitempty"`
+	Order   []ReplicaStatus `json:"order,omitempty"`
+	// Obstacle is why a shard that commits takes no writes.
+	Obstacle Obstacle `json:"obstacle,omitempty"`
+}
+
+// ProcessStatus is what replicas and routers have in common. PID and Argv are
+// known only on the process's own machine, and PID is 0 if it is not running.
+type ProcessStatus struct {
+	ID         string   `json:"id"`
+	Machine    string   `json:"machine"`
+	PID        int      `json:"pid"`
+	Argv       []string `json:"argv"`
+	Admin      string   `json:"admin"`
+	build.Info          // empty unless it answers
+	// Problem says why the process is down, or what it waits for.
+	Problem string `json:"problem,omitempty"`
+}
+
+// ReplicaStatus describes a replica.
+type ReplicaStatus struct {
+	ProcessStatus
+	Role        string `json:"role"`
+	Stripe      *int   `json:"stripe,omitempty"` // from 0
+	DataDir     string `json:"data_dir"`
+	Term        uint64 `json:"term"`
+	Applied     uint64 `json:"applied"`
+	Revision    int64  `json:"revision"`
+	Keys        int64  `json:"keys"`
+	Bytes       int64  `json:"bytes"`
+	BudgetBytes int64  `json:"budget_bytes"`
+	UsedBytes   int64  `json:"used_bytes"` // of the budget
+
+	CompactRevision int64 `json:"compact_revision"`
+	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
+
+	access      replica.Access
+	progressing bool
+	history     uint64
+	cutOff      []string
+	findsSick   map[string]string
+}
+
+// Voting reports whether the replica is up and has recovered.
+func (r ReplicaStatus) Voting() bool {
+	return r.Role == replica.RoleLeader || r.Role == replica.RoleFollower
+}
+
+// RouterStatus describes a router.
+type RouterStatus struct {
+	ProcessStatus
+	Up        bool     `json:"up"`
+	Endpoints []string `json:"endpoints"`
+}
+
+// Describe asks many processes at once, and takes one that is slow to answer for down.
+func (c *Client) Describe(ctx context.Context) Status {
+	status := Status{
+		Endpoints: c.Cluster.Endpoints(nil),
+		Shards:    make([]ShardStatus, len(c.Cluster.Shards)),
+		Routers:   make([]RouterStatus, len(c.Cluster.Routers)),
+	}
+	var asking sync.WaitGroup
+	for i, shard := range c.Cluster.Shards {
+		asking.Go(func() { status.Shards[i] = c.DescribeShard(ctx, shard) })
+	}
+	for i, router := range c.Cluster.Routers {
+		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
+	}
+	asking.Wait()
+	status.judgeProtocols()
+	status.Shards = joinStripes(c.Cluster, status.Shards)
+	return status
+}
+
+// DescribeShard is Describe for one Raft group, which may come from another file of the same cluster.
+// It then says only whether the shard commits.
+func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
+	status := ShardStatus{
+		Name: shard.Name, Class: shard.Class, Prefixes: append([]string{}, shard.Prefixes...),
+		Endpoints: c.Cluster.Endpoints(shard), Replicas: make([]ReplicaStatus, len(shard.Replicas)),
+	}
+	var asking sync.WaitGroup
+	for i, r := range shard.Replicas {
+		asking.Go(func() { status.Replicas[i] = c.describeReplica(ctx, r) })
+	}
+	asking.Wait()
+	status.judge()
+	if c.Cluster.Shard(shard.Name) == shard {
+		status.judgeAccess(c.Cluster, shard)
+	}
+	return status
+}
+
+// judge settles who leads, since a deposed leader may not know yet, and whether the shard is healthy.
+func (s *ShardStatus) judge() {
+	var leader *ReplicaStatus
+	voters := 0
+	s.judgePeers()
+	for i := range s.Replicas {
+		r := &s.Replicas[i]
+		if r.Role == replica.RoleLeader {
+			r.Role = replica.RoleFollower
+			if leader == nil || r.Term > leader.Term {
+				leader = r
+			}
+		}
+		if r.Voting() {
+			voters++
+		}
+	}
+	if leader != nil {
+		leader.Role = replica.RoleLeader
+		s.Committing = leader.progressing && voters > len(s.Replicas)/2
+		s.Healthy = s.Committing
+	}
+}
+
+func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
+	var own replica.Status
+	status := ReplicaStatus{Role: RoleDown}
+	status.ProcessStatus = c.ask(ctx, r.Process(), "/status", &own)
+	if len(status.Argv) > 0 {
+		status.DataDir = c.local.DataDir(r.ID)
+	}
+	if status.Problem == "" && own.ID != r.ID {
+		status.Problem = fmt.Sprintf("its address is answered by %q", own.ID)
+	}
+	if status.Problem == "" {
+		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
+		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
+		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
+		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
+		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
+	}
+	return status
+}
+
+func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterStatus {
+	var view routerView
+	status := RouterStatus{ProcessStatus: c.ask(ctx, r.Process(), "/status", &view)}
+	if status.Up = status.Problem == ""; status.Up {
+		status.Problem = view.lacks(c.Cluster, r)
+	}
+	for _, port := range r.Ports {
+		status.Endpoints = append(status.Endpoints, port.Address)
+	}
+	return status
+}
+
+// ask gets a path from a process. The status has a Problem if that fails.
+func (c *Client) ask(ctx context.Context, m topology.Process, path string, reply any) ProcessStatus {
+	c.asking <- struct{}{}
+	defer func() { <-c.asking }()
+	ctx, cancel := context.WithTimeout(ctx, c.downAfter)
+	defer cancel()
+	status := ProcessStatus{ID: m.ID, Machine: m.Machine.Name, Admin: m.AdminAddress, Argv: []string{}}
+	var err error
+	switch status.Info, err = c.call(ctx, http.MethodGet, m.AdminAddress, path, nil, reply); {
+	case errors.Is(err, context.DeadlineExceeded):
+		status.Problem = "does not answer"
+	case errors.Is(err, syscall.ECONNREFUSED):
+		status.Problem = "not listening"
+	case err != nil:
+		status.Problem = err.Error()
+	}
+	if c.local == nil {
+		return status
+	}
+	if argv, pid, ok := c.local.Locate(ctx, m); ok {
+		if status.Argv, status.PID = argv, pid; pid == 0 {
+			status.Problem = "not running"
+		}
+	}
+	return status
+}
+
+// Ready reports whether every shard commits, and every process is up, has recovered and knows every shard.
+func (s Status) Ready() bool {
+	unready := func(r ReplicaStatus) bool { return !r.Voting() }
+	return !slices.ContainsFunc(s.Routers, func(r RouterStatus) bool { return r.Problem != "" }) &&
+		!slices.ContainsFunc(s.Shards, func(s ShardStatus) bool {
+			return !s.Committing || s.Problem == staleFile || slices.ContainsFunc(s.AllReplicas(), unready)
+		})
+}

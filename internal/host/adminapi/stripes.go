@@ -1,0 +1,61 @@
+package adminapi
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// AllReplicas returns the shard's replicas, with those of its ordering group if it is striped.
+func (s ShardStatus) AllReplicas() []ReplicaStatus { return slices.Concat(s.Replicas, s.Order) }
+
+// joinStripes makes one entry of each striped shard, given one for each of the cluster's Raft groups.
+func joinStripes(c *topology.Cluster, groups []ShardStatus) (shards []ShardStatus) {
+	for i, shard := range c.Shards {
+		if shard.Whole != nil {
+			continue
+		}
+		whole := groups[i]
+		if len(shard.Stripes) > 0 {
+			whole.addStripes(groups[i+1:][:len(shard.Stripes)])
+		}
+		shards = append(shards, whole)
+	}
+	return shards
+}
+
+// addStripes turns the status of an ordering group into that of its shard.
+func (s *ShardStatus) addStripes(stripes []ShardStatus) {
+	orders := s.Committing
+	s.Stripes, s.Order, s.Replicas = len(stripes), s.Replicas, nil
+	var down []string
+	for number, stripe := range stripes {
+		for _, r := range stripe.Replicas {
+			r.Stripe = &number
+			s.Replicas = append(s.Replicas, r)
+		}
+		if !stripe.Committing {
+			down = append(down, stripe.Name)
+		}
+		s.Committing, s.Healthy = s.Committing && stripe.Committing, s.Healthy && stripe.Healthy
+		s.Obstacle, s.Problem = cmp.Or(s.Obstacle, stripe.Obstacle), cmp.Or(s.Problem, stripe.Problem)
+	}
+	switch {
+	case !orders:
+		s.Problem = "its ordering group is down, which stops all its keys"
+	case len(down) > 0:
+		s.Problem = fmt.Sprintf("%d of its %d stripes cannot commit (%s), which stops their keys and all lists", len(down), len(stripes), Abridge(down, false))
+	}
+}
+
+// Abridge joins names or addresses, and cuts a long list short unless all is set.
+func Abridge(addresses []string, all bool) string {
+	const most = 3
+	if len(addresses) > most && !all {
+		addresses = append(slices.Clip(addresses[:most-1]), fmt.Sprintf("+%d more", len(addresses)-most+1))
+	}
+	return strings.Join(addresses, ",")
+}

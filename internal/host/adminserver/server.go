@@ -1,0 +1,131 @@
+// Package adminserver serves the admin port of a replica, a router or a supervisor, and decides who may use it.
+package adminserver
+
+import (
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+// CommonRoutes returns the routes and metrics that every process serves. lastBackup returns a Unix time.
+func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux, prometheus.Registerer) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	this := build.This()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_build_info", Help: "Always 1. The labels name the build that the process runs.",
+		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(this.Protocol)},
+	}, func() float64 { return 1 }))
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_backup_timestamp_seconds", Help: "When the last backup that this machine has heard of was finished, or 0.",
+	}, lastBackup))
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_certificate_expiry_timestamp_seconds",
+		Help: "When the certificate in use expires. Infinite without TLS.",
+	}, func() float64 {
+		if store == nil {
+			return math.Inf(1)
+		}
+		return float64(store.Expiry().Unix())
+	}))
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	routes.HandleFunc("/debug/pprof/", pprof.Index)
+	routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	routes.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
+	routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	return routes, registry
+}
+
+// Serve starts an admin server.
+func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	if store != nil {
+		listener = tls.NewListener(listener, store.ServerTLS(trust.Monitor))
+	}
+	server := &http.Server{
+		// A plaintext port on loopback is within reach of any web page in a local browser.
+		Handler:           http.NewCrossOriginProtection().Handler(RefuseOtherNames(address, guard(store, routes))),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
+	}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			log.Error("the admin server stopped", "error", err)
+		}
+	}()
+	return server, nil
+}
+
+// Answer makes a handler that replies with JSON, or with 409 and the error.
+func Answer(do func(*http.Request) (any, error)) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		reply, err := do(r)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusConflict)
+			return
+		}
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply) // fails only if the asker has gone
+	}
+}
+
+// guard keeps monitors to metrics and health, and profiles, which show memory's content, to this machine.
+func guard(store *trust.Store, next http.Handler) http.Handler {
+	this := build.String()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch path := r.URL.Path; {
+		case path != "/metrics" && path != "/readyz" && path != "/livez" && !store.Allows(r.TLS, trust.Admin):
+			http.Error(w, "this needs an administrator's certificate", http.StatusForbidden)
+		case strings.HasPrefix(path, "/debug/") && !fromThisMachine(r):
+			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
+		default:
+			w.Header().Set(build.Header, this)
+			next.ServeHTTP(w, r)
+		}
+	})
+}
+
+// RefuseOtherNames keeps out a web page whose own name has been made to resolve
+// to loopback. The browser takes that for one origin, and would let it read everything.
+func RefuseOtherNames(address string, next http.Handler) http.Handler {
+	hostOf := func(address string) string { return (&url.URL{Host: address}).Hostname() }
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		local, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		name := hostOf(r.Host)
+		if r.TLS == nil && local != nil && local.IP.IsLoopback() && net.ParseIP(name) == nil && name != "localhost" && name != hostOf(address) {
+			http.Error(w, "ask for this port by its address", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// fromThisMachine reports whether a request came over the loopback interface,
+// as one from the server's own address does.
+func fromThisMachine(r *http.Request) bool {
+	remote, err := netip.ParseAddrPort(r.RemoteAddr)
+	local, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+	return err == nil && (remote.Addr().IsLoopback() || ok && remote.Addr() == local.AddrPort().Addr().Unmap())
+}

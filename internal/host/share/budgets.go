@@ -1,0 +1,73 @@
+package share
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/dustin/go-humanize"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// A Size is what a machine has measured of itself.
+type Size struct {
+	MemoryBytes int64 `json:"memory_bytes"`
+	DiskBytes   int64 `json:"disk_bytes"`
+}
+
+// Sizes has the machines' sizes by name. The cluster file's `memory` comes before
+// it, and a machine that neither gives is taken to be like the entry for "".
+type Sizes map[string]Size
+
+// LikeThisMachine returns Sizes in which every machine has this one's memory, and a disk that limits nothing.
+func LikeThisMachine() (Sizes, error) {
+	memory, err := MachineMemory()
+	return Sizes{"": {memory, math.MaxInt64}}, err
+}
+
+// Budget returns the least budget that a shard has under any of its leaders, or the sum of its stripes'.
+func (sizes Sizes) Budget(c *topology.Cluster, shard *topology.Shard) (budget int64) {
+	if len(shard.Stripes) > 0 {
+		for _, stripe := range shard.Stripes {
+			budget += sizes.Budget(c, stripe)
+		}
+		return budget
+	}
+	budget, seen := math.MaxInt64, map[Size]bool{}
+	for _, r := range shard.Replicas {
+		if size := sizes.of(r.Machine); !seen[size] {
+			seen[size], budget = true, min(budget, Of(c, shard, size).BudgetBytes)
+		}
+	}
+	return budget
+}
+
+// CheckFit refuses a file whose budgets leave a machine too little for its other shards.
+func (sizes Sizes) CheckFit(c *topology.Cluster, machine *topology.Machine) error {
+	size := sizes.of(machine)
+	size.MemoryBytes = cmp.Or(machine.MemoryBytes, size.MemoryBytes)
+	var set, floors float64
+	var names []string
+	processes := neighbours(c, machine)
+	for _, m := range processes {
+		switch {
+		case m.Kind == topology.RouterKind:
+		case m.Shard.BudgetBytes == 0:
+			floors += floor(m.Shard, size) + leastHistory
+		default:
+			own := Of(c, m.Shard, size)
+			set, names = set+float64(own.BudgetBytes+own.HistoryBytes), append(names, m.Shard.Served().Name)
+		}
+	}
+	storable := size.storable(len(processes))
+	if room := storable - min(floors, storable/2); set > room {
+		return fmt.Errorf("the budgets of %s need %s on %s with their history, and its %s of memory leaves them %s",
+			strings.Join(slices.Compact(names), ", "), humanize.IBytes(uint64(set)), machine.Name, humanize.IBytes(uint64(size.MemoryBytes)), humanize.IBytes(uint64(room)))
+	}
+	return nil
+}
+
+func (sizes Sizes) of(m *topology.Machine) Size { return cmp.Or(sizes[m.Name], sizes[""]) }

@@ -1,0 +1,110 @@
+package consensus
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"example.com/keyspace.git/internal/replica/wal"
+)
+
+// A replica is unhealthy once it has applied nothing for this long, or has a job this old.
+// An idle leader proposes probes far more often.
+const unhealthyTicks = 80
+
+type health struct {
+	disk, apply backlog
+	appliedAt   int
+	readableAt  uint64 // the state is too old to read until it has applied this index
+	headway     headway
+}
+
+// A backlog holds the tick at which each unfinished job was given out, oldest first.
+type backlog []int
+
+func (b *backlog) push(now int) { *b = append(*b, now) }
+func (b *backlog) pop()         { *b = (*b)[1:] }
+
+func (b *backlog) age(now int) int {
+	if len(*b) == 0 {
+		return 0
+	}
+	return now - (*b)[0]
+}
+
+func (n *Node) backlogTicks() int { return max(n.health.disk.age(n.now), n.health.apply.age(n.now)) }
+
+// Status is a Node's account of itself.
+type Status struct {
+	wal.History
+	Term, Leader  uint64
+	Last, Applied Position
+	Serving       bool
+	Leaderless    bool // for longer than an election takes
+	Proven        bool
+	Readable      bool   // proven, and the state is no older than it was before the restart
+	Healthy       bool   // readable, and applying new entries
+	ApplyTicks    int    // the age of the oldest unapplied job
+	PatienceTicks int    // the silence after which it takes its leader or quorum to be gone
+	Waiting       string // what keeps it from being proven
+}
+
+// Status returns the Node's state.
+func (n *Node) Status() Status {
+	s := Status{
+		History: n.History, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
+		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
+		ApplyTicks: n.health.apply.age(n.now), PatienceTicks: n.patience, Waiting: n.recovery.waiting,
+	}
+	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.patience
+	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
+	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
+		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks
+	return s
+}
+
+// NeededFrom returns the first index that a responsive follower still needs from
+// this leader's log, so that it is kept. On any other replica it is past the log's end.
+func (n *Node) NeededFrom() uint64 {
+	from := n.last.Index + 1
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if n.role == raft.StateLeader && id != n.id && n.now-n.peers[id].heardAt < unhealthyTicks {
+			from = min(from, max(p.Match, p.PendingSnapshot, n.peers[id].applied)+1)
+		}
+	})
+	return from
+}
+
+// Unsent returns the committed entries [lo, hi) that this leader has yet to send
+// a follower, if that is far behind. Otherwise both are 0.
+func (n *Node) Unsent(follower uint64) (lo, hi uint64) {
+	const nearEntries = 64
+	if n.role != raft.StateLeader || n.AppliedBy(follower)+nearEntries >= n.applied.Index {
+		return 0, 0
+	}
+	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
+		if end := min(n.applied.Index, n.syncedIndex()); id == follower && p.Next <= end {
+			lo, hi = p.Next, end+1
+		}
+	})
+	return lo, hi
+}
+
+// AppliedBy returns the index that a peer last said it had applied.
+func (n *Node) AppliedBy(id uint64) uint64 {
+	if p := n.peers[id]; p != nil {
+		return p.applied
+	}
+	return 0
+}
+
+// AppliedWithoutLeader returns the index that a quorum has applied, not counting
+// this replica. If there is no quorum without it, that is its own.
+func (n *Node) AppliedWithoutLeader() uint64 {
+	followers := slices.DeleteFunc(slices.Clone(n.voters), func(id uint64) bool { return id == n.id })
+	if len(followers) < n.quorum() {
+		return n.applied.Index
+	}
+	return reachedBy(n.quorum(), followers, n.AppliedBy)
+}

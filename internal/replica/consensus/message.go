@@ -1,0 +1,136 @@
+package consensus
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// A Position is a place in a log.
+type Position struct{ Term, Index uint64 }
+
+func positionOf(e *raftpb.Entry) Position { return Position{Term: e.GetTerm(), Index: e.GetIndex()} }
+
+// Before reports whether a log that ends at p is less current than one that ends at q.
+func (p Position) Before(q Position) bool {
+	return p.Term < q.Term || (p.Term == q.Term && p.Index < q.Index)
+}
+
+// A Message goes from one replica to another. At most one of its last five fields is set.
+type Message struct {
+	From    uint64
+	History wal.History
+	Applied uint64
+	Proven  bool
+	Idle    bool // the sender leads, and beats slowly
+
+	DiskTicks, ApplyTicks int // the ages of the sender's oldest jobs
+	Unreached             Set // replicas that its routers cannot reach
+
+	Raft     *raftpb.Message
+	Report   *Report
+	Welcome  *Welcome
+	Seal     *SealRequest
+	Resigned uint64 // the term in which the sender has stopped leading
+}
+
+// A Report says what a replica holds. One that is unproven, or has heard a stranger, sends its own to ask for the others'.
+type Report struct {
+	Nonce   uint64 // names the sender's start
+	Answers uint64 // the asker's nonce, or 0 in a question
+	AskedAt int    // the asker's tick
+	Term    uint64
+	Last    Position
+	Members []uint64
+
+	Origin, Token uint64 // see wal.Lineage
+	Kept          uint64 // the token of the asker's seal, or 0
+
+	Silent, Proven, Lost, Forced, Leads bool
+	Led                                 bool // it leads, or follows a leader
+}
+
+// A Welcome lets the replica that started with Nonce take entries from Term on.
+type Welcome struct{ Nonce, Term uint64 }
+
+const (
+	plainMessage = iota
+	raftMessage
+	reportMessage
+	welcomeMessage
+	sealMessage
+)
+
+// Append appends the message's encoding to b.
+func (m Message) Append(b []byte) []byte {
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Unreached)), m.Proven, m.Idle)
+	switch {
+	case m.Raft != nil:
+		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
+		return b
+	case m.Report != nil:
+		r := m.Report
+		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, uint64(r.AskedAt), r.Term, r.Last.Term, r.Last.Index, r.Origin, r.Token, r.Kept)
+		b = appendFlags(b, r.Silent, r.Proven, r.Lost, r.Forced, r.Leads, r.Led)
+		return appendUints(codec.AppendUint(b, uint64(len(r.Members))), r.Members...)
+	case m.Welcome != nil:
+		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
+	case m.Seal != nil:
+		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Voters, m.Seal.Token)
+	default:
+		return codec.AppendUint(append(b, plainMessage), m.Resigned)
+	}
+}
+
+func appendUints(b []byte, values ...uint64) []byte {
+	for _, v := range values {
+		b = codec.AppendUint(b, v)
+	}
+	return b
+}
+
+func appendFlags(b []byte, flags ...bool) []byte {
+	for _, flag := range flags {
+		b = codec.AppendBool(b, flag)
+	}
+	return b
+}
+
+// ParseMessage decodes what Message.Append wrote. The result does not alias b.
+func ParseMessage(b []byte) (Message, error) {
+	r := codec.NewReader(b)
+	m := Message{
+		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(),
+		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Unreached: Set(r.Uint()),
+		Proven: r.Bool(), Idle: r.Bool(),
+	}
+	switch kind := r.Byte(); kind {
+	case plainMessage:
+		m.Resigned = r.Uint()
+	case raftMessage:
+		m.Raft = &raftpb.Message{}
+		if err := proto.Unmarshal(r.Rest(), m.Raft); err != nil {
+			return Message{}, err
+		}
+	case reportMessage:
+		m.Report = &Report{
+			Nonce: r.Uint(), Answers: r.Uint(), AskedAt: int(r.Uint()), Term: r.Uint(), Last: Position{Term: r.Uint(), Index: r.Uint()},
+			Origin: r.Uint(), Token: r.Uint(), Kept: r.Uint(),
+			Silent: r.Bool(), Proven: r.Bool(), Lost: r.Bool(), Forced: r.Bool(), Leads: r.Bool(), Led: r.Bool(),
+		}
+		for range r.Count() {
+			m.Report.Members = append(m.Report.Members, r.Uint())
+		}
+	case welcomeMessage:
+		m.Welcome = &Welcome{Nonce: r.Uint(), Term: r.Uint()}
+	case sealMessage:
+		m.Seal = &SealRequest{Nonce: r.Uint(), LedTerm: r.Uint(), Voters: r.Uint(), Token: r.Uint()}
+	default:
+		return Message{}, fmt.Errorf("%w: kind %d", codec.ErrMalformed, kind)
+	}
+	return m, r.Err()
+}

@@ -1,0 +1,44 @@
+package consensus
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/replica/wal"
+)
+
+var plainMessages = []Message{
+	{From: 1, History: wal.History{Epoch: 2, ID: 7}, Applied: 3, DiskTicks: 8, ApplyTicks: 9, Unreached: 6, Proven: true, Resigned: 4},
+	{From: 1, Proven: true, Idle: true},
+	{From: 1, Seal: &SealRequest{Nonce: 1, LedTerm: 2, Voters: 3, Token: 4}},
+	{From: 1, Welcome: &Welcome{Nonce: 5, Term: 6}},
+	{From: 1, Report: &Report{Nonce: 1, Answers: 2, Term: 3, Last: Position{4, 5}, Members: []uint64{1, 2, 3}, Silent: true, Lost: true, Leads: true}},
+	{From: 1, Report: &Report{AskedAt: 1, Origin: 2, Token: 3, Proven: true, Forced: true, Led: true}},
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	for _, want := range plainMessages {
+		if got, err := ParseMessage(want.Append(nil)); err != nil || !reflect.DeepEqual(got, want) {
+			t.Errorf("got %+v, error %v; want %+v", got, err, want)
+		}
+	}
+}
+
+func FuzzParseMessage(f *testing.F) {
+	for _, m := range plainMessages {
+		f.Add(m.Append(nil))
+	}
+	f.Add(Message{Raft: &raftpb.Message{Entries: []*raftpb.Entry{{Data: []byte("data")}}}}.Append(nil))
+	f.Fuzz(func(t *testing.T, input []byte) {
+		first, err := ParseMessage(input)
+		if err != nil {
+			return
+		}
+		if second, err := ParseMessage(first.Append(nil)); err != nil || !bytes.Equal(first.Append(nil), second.Append(nil)) {
+			t.Fatalf("%+v became %+v, error %v", first, second, err)
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package consensus
+
+import "example.com/keyspace.git/internal/wire/shardapi"
+
+// reads holds linearizable reads. Each passes through the three lists in turn.
+type reads struct {
+	next      []read // arrived after the round under way began
+	inRound   []read // wait for a quorum to confirm that we still lead
+	confirmed []read // wait for the state
+}
+
+type read struct {
+	index uint64
+	done  func(ok bool)
+}
+
+// Read calls done(true) once the state holds every entry that was committed, or
+// was in this leader's log, when Read was called. Waiting for the whole log, not
+// just its committed part, is what lets a read settle a write that timed out.
+// If the Node stops leading first, it calls done(false). Done must not call the Node.
+func (n *Node) Read(done func(ok bool)) {
+	if !n.Serving() {
+		done(false)
+		return
+	}
+	n.reads.next = append(n.reads.next, read{index: n.last.Index, done: done})
+	n.startReadRound()
+	n.flush()
+}
+
+// Vouches stands in for a round of Read, for a reader that asks the replicas itself. If a reign's leader and
+// enough of its voters for a majority each vouch after a read began, no later leader had been elected by
+// then, and the leader's state holds all that Read would have waited for. It takes no clock.
+func (n *Node) Vouches(r shardapi.Reign) bool {
+	if r.Leader == 0 || r.Leader != n.leader || r.Term != n.term || r.History != n.Name() || n.recovery.stage != proven || n.retired {
+		return false
+	}
+	if r.Leader != n.id {
+		return n.id <= uint64(r.Voters)
+	}
+	// With the whole log applied, no change of members is under way.
+	return n.Serving() && n.applied.Index == n.last.Index && len(n.voters) == r.Voters && n.voters[r.Voters-1] == uint64(r.Voters)
+}
+
+// startReadRound asks a quorum on behalf of the reads that are waiting. Raft
+// repeats the question with each heartbeat, and forgets it when the term ends.
+func (n *Node) startReadRound() {
+	if r := &n.reads; len(r.inRound) == 0 && len(r.next) > 0 {
+		r.inRound, r.next = r.next, nil
+		n.raft.ReadIndex(nil)
+	}
+}
+
+func (n *Node) readRoundConfirmed() {
+	r := &n.reads
+	r.confirmed, r.inRound = append(r.confirmed, r.inRound...), nil
+	n.releaseReads()
+	n.startReadRound()
+}
+
+func (n *Node) releaseReads() {
+	r := &n.reads
+	for len(r.confirmed) > 0 && r.confirmed[0].index <= n.applied.Index {
+		r.confirmed[0].done(true)
+		r.confirmed[0].done, r.confirmed = nil, r.confirmed[1:]
+	}
+}
+
+func (n *Node) failReads() {
+	for _, list := range [][]read{n.reads.confirmed, n.reads.inRound, n.reads.next} {
+		for _, r := range list {
+			r.done(false)
+		}
+	}
+	n.reads = reads{}
+}

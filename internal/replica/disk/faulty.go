@@ -1,0 +1,63 @@
+package disk
+
+import (
+	"io/fs"
+	"syscall"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/faults"
+)
+
+// A faultyFS obeys a replica's fault switches.
+type faultyFS struct {
+	FS
+	panel faults.Panel
+}
+
+type faultyFile struct {
+	File
+	path  string
+	panel faults.Panel
+}
+
+func (f faultyFS) Create(path string, use Use) (File, error) {
+	if f.panel.On(faults.DiskFull) {
+		return nil, &fs.PathError{Op: "create", Path: path, Err: syscall.ENOSPC}
+	}
+	file, err := f.FS.Create(path, use)
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, path, f.panel}, nil
+}
+
+func (f faultyFS) Open(path string) (File, error) {
+	file, err := f.FS.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	return faultyFile{file, path, f.panel}, nil
+}
+
+func (f faultyFile) WriteAt(b []byte, offset int64) (int, error) {
+	if f.panel.On(faults.DiskFull) {
+		if size, err := f.Size(); err != nil || offset+int64(len(b)) > size {
+			return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
+		}
+	}
+	if f.panel.On(faults.SlowWrite) {
+		time.Sleep(time.Duration(len(b)) * time.Second / faults.SlowWriteRate)
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func (f faultyFile) Sync() error {
+	f.panel.Wait(faults.HangSync)
+	if f.panel.On(faults.SlowSync) {
+		time.Sleep(faults.SlowSyncDelay)
+	}
+	if f.panel.On(faults.FailSync) {
+		return &fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
+	}
+	return f.File.Sync()
+}

@@ -1,0 +1,121 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"time"
+	"unsafe"
+
+	"example.com/keyspace.git/internal/replica/faults"
+)
+
+// Options describe the replica that ForReplica serves.
+type Options struct {
+	Dir      string // the replica's data directory
+	RunDir   string // shared by the processes of this machine
+	Critical bool   // the shard's class; neither means normal
+	Bulk     bool
+	// Provisioned is the bytes a second that the disk is known to have, or 0. A critical replica passes it on.
+	Provisioned int64
+}
+
+// ForReplica returns the operating system's files for one replica, and makes its
+// directories. A critical replica's log is written at once and its syncs are
+// timed. All other writes follow the pace that those times set, which the
+// replicas with one RunDir and one file system share.
+func ForReplica(o Options) (FS, error) {
+	files := OS()
+	if err := errors.Join(files.MakeDir(o.Dir), files.MakeDir(o.RunDir)); err != nil {
+		return nil, err
+	}
+	shared, err := mapPace(o.RunDir, o.Dir)
+	if err != nil {
+		return nil, fmt.Errorf("share the disk's pace: %w", err)
+	}
+	if o.Critical {
+		shared.provisioned.Store(o.Provisioned)
+	}
+	files = newPacedFS(files, shared, o)
+	if faults.Enabled {
+		// Outside the pacing, so that one replica's pretended stall slows no other.
+		files = faultyFS{files, faults.For(o.RunDir, o.Dir)}
+	}
+	return files, nil
+}
+
+// A Pace is a replica's view of the bucket that ForReplica shares.
+type Pace struct {
+	bucket   *bucket
+	critical bool
+}
+
+// OpenPace must follow ForReplica.
+func OpenPace(o Options) (Pace, error) {
+	shared, err := mapPace(o.RunDir, o.Dir)
+	return Pace{shared, o.Critical}, err
+}
+
+// Rate returns the bytes a second to which the disk is paced, or 0 while it is not.
+func (p Pace) Rate() int64 { return p.bucket.allowed(time.Now()) }
+
+// Synced says of a log's write whether its entries had been committed without it.
+func (p Pace) Synced(took time.Duration, spared bool) {
+	switch {
+	case !p.critical || !p.bucket.isLate(took):
+	case spared:
+		p.bucket.sparedAt.Store(time.Now().UnixNano())
+	default:
+		p.bucket.awaitedAt.Store(time.Now().UnixNano())
+	}
+}
+
+// pacePath names the pace of the file system that holds dir.
+//
+// Where it can be, the file is in memory and only named after runDir: a store to
+// a mapped page of a file on disk can wait for the very disk that is busy.
+func pacePath(runDir, dir string) (string, error) {
+	info, err := os.Stat(dir)
+	if err != nil {
+		return "", err
+	}
+	path, err := filepath.Abs(filepath.Join(runDir, fmt.Sprintf("disk-%x-%d.pace", info.Sys().(*syscall.Stat_t).Dev, bucketLayout)))
+	if HasVolatile {
+		path = VolatilePath(path, ".pace")
+	}
+	return path, err
+}
+
+// RemovePace frees what ForReplica shares. Call it once every replica with that runDir has stopped.
+func RemovePace(runDir, dir string) error {
+	path, err := pacePath(runDir, dir)
+	if err != nil {
+		return err
+	}
+	return os.RemoveAll(path) // which, unlike Remove, lets it be gone already
+}
+
+// mapPace maps a pace for the life of the process.
+func mapPace(runDir, dir string) (*bucket, error) {
+	path, err := pacePath(runDir, dir)
+	if err != nil {
+		return nil, err
+	}
+	f, err := OpenOwn(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	const size = int(unsafe.Sizeof(bucket{}))
+	// One byte past the end gives the page its memory, and leaves a pace in use as it is.
+	if _, err := f.WriteAt([]byte{0}, int64(size)); err != nil {
+		return nil, err
+	}
+	page, err := syscall.Mmap(int(f.Fd()), 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	if err != nil {
+		return nil, err
+	}
+	return (*bucket)(unsafe.Pointer(&page[0])), nil
+}

@@ -1,0 +1,179 @@
+// Package leasecopy ends a shard's copies of other shards' TTL leases when those leases have ended.
+//
+// A lease belongs to the shard that granted it, its lender. A router has another shard
+// adopt a copy, which has no timer, when a write there first names the lease. The lender
+// records a copy before it is made and until it has been ended. Every step can be repeated.
+//
+// The work is done beside the leader of the shard that holds the copies, so it needs no
+// process that their keys do not need anyway.
+package leasecopy
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const (
+	// An idle lender ends a lease up to 250 ms late, and the promise is 500 ms.
+	sweepEvery = 50 * time.Millisecond
+	// What no event announces is looked for this often: see tender.follow.
+	lookEvery = time.Minute
+	// A shard with no copies keeps no connection to its lenders for longer than this.
+	restAfter = 5 * time.Second
+)
+
+// Options say which shard to tend.
+type Options struct {
+	Cluster *topology.Cluster
+	Shard   *topology.Shard
+	Trust   *trust.Store
+	Log     *slog.Logger
+	// Standing reports whether this process leads the shard, and if so whether the shard holds any copy.
+	Standing func() (leads, holdsCopies bool)
+}
+
+// A tender is the work for one shard, during one spell as its leader.
+type tender struct {
+	Options
+	holder   client
+	lenders  []client
+	auditDue chan struct{}
+}
+
+// Run tends the shard's copies whenever this process leads it, until ctx ends.
+func Run(ctx context.Context, o Options) {
+	if len(o.Cluster.Lenders(o.Shard)) == 0 {
+		return
+	}
+	for sleep(ctx, 2*sweepEvery) {
+		if leads, _ := o.Standing(); leads {
+			tend(ctx, o)
+		}
+	}
+}
+
+func tend(ctx context.Context, o Options) {
+	t := &tender{Options: o, holder: connect(o, o.Shard), auditDue: make(chan struct{}, 1)}
+	defer t.holder.Close()
+	for _, s := range o.Cluster.Lenders(o.Shard) {
+		lender := connect(o, s)
+		defer lender.Close()
+		t.lenders = append(t.lenders, lender)
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	var working sync.WaitGroup
+	for _, lender := range t.lenders { // apart, so that one that is down delays no other
+		working.Go(func() {
+			defer stop()
+			t.follow(ctx, lender)
+		})
+	}
+	working.Go(func() { t.auditWhenDue(ctx) })
+	working.Wait()
+}
+
+// follow ends the copies that a lender asks to have ended, for as long as this process leads.
+//
+// Only a restore or a recovery loses a record, and each brings a new leader, so that is when to audit.
+// The look once a minute finds a copy whose adoption was then under way, and a record whose copy was never made.
+func (t *tender) follow(ctx context.Context, lender client) {
+	var audited shardclient.View
+	for looked, unfinished := time.Now(), false; sleep(ctx, sweepEvery); {
+		leads, holdsCopies := t.Standing()
+		if !leads {
+			return
+		}
+		lookDue := time.Since(looked) > lookEvery
+		if !holdsCopies && !unfinished && !lookDue {
+			continue
+		}
+		unfinished = t.sweep(ctx, lender) != nil
+		if now := lender.View(); lookDue || now.Term != audited.Term || now.Leader != audited.Leader {
+			audited, looked = now, time.Now()
+			t.wantAudit()
+		}
+	}
+}
+
+// sweep ends the copies that the lender lists, and has it forget them.
+func (t *tender) sweep(ctx context.Context, lender client) error {
+	for {
+		// An ended lease stays ended, so a stale list does no harm.
+		ended, err := lender.copies(ctx, shardclient.Read{Op: shardapi.OpEndedLeases, Body: []byte(t.Shard.Name)})
+		if len(ended) == 0 {
+			return err
+		}
+		if err := t.end(ctx, ended); err != nil {
+			return err
+		}
+		if _, err := lender.write(ctx, shardapi.OpLeaseForget, ended...); err != nil || len(ended) < shardapi.MaxEndedCopies {
+			return err
+		}
+	}
+}
+
+func (t *tender) end(ctx context.Context, copies []shardapi.LeaseCopy) error {
+	for len(copies) > 0 {
+		reply, err := t.holder.write(ctx, shardapi.OpLeaseEndCopy, copies...)
+		if err != nil {
+			return err
+		}
+		r := codec.NewReader(reply.Body)
+		if copies = copies[min(r.Int(), int64(len(copies))):]; r.Err() != nil {
+			return r.Err()
+		}
+	}
+	return nil
+}
+
+// A client reaches one shard.
+type client struct{ *shardclient.Client }
+
+func connect(o Options, s *topology.Shard) client {
+	return client{shardclient.New(shardclient.Options{
+		Cluster: o.Cluster, Shard: s, Trust: o.Trust, Log: o.Log.With("shard", s.Name),
+		RestAfter: restAfter, Keyless: true,
+	})}
+}
+
+func (c client) write(ctx context.Context, op shardapi.Op, copies ...shardapi.LeaseCopy) (shardapi.Reply, error) {
+	body := shardapi.AppendLeaseCopies(nil, copies...)
+	reply := c.Do(ctx, op, body, admission.Ticket{Level: admission.System, Cost: admission.Cost(len(body))})
+	return reply, errorOf(op, reply)
+}
+
+func (c client) copies(ctx context.Context, q shardclient.Read) ([]shardapi.LeaseCopy, error) {
+	reply := c.Read(ctx, q)
+	if err := errorOf(q.Op, reply); err != nil {
+		return nil, err
+	}
+	return shardapi.ParseLeaseCopies(reply.Body)
+}
+
+func errorOf(op shardapi.Op, reply shardapi.Reply) error {
+	if reply.Code != shardapi.OK {
+		return fmt.Errorf("operation %d failed with code %d", op, reply.Code)
+	}
+	return nil
+}
+
+// sleep returns false if ctx ends first.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

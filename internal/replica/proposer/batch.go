@@ -1,0 +1,174 @@
+package proposer
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A Batch is the writes that become one entry. The zero Batch is ready to collect those of one router.
+type Batch struct {
+	commands []byte
+	writes   []pendingWrite // one for each command
+	term     uint64
+	cost     int
+
+	demand    shardapi.Demand // that came with them, while they are one router's
+	hasDemand bool
+
+	// receivedAt is that of the first write.
+	receivedAt, proposedAt, committedAt time.Duration
+
+	// reads arrived after these writes, and start once they are in the log.
+	reads []func(ok bool)
+
+	index uint64 // set when proposed
+}
+
+type pendingWrite struct {
+	from     *Router // nil for the leader's own
+	seq      uint64
+	op       shardapi.Op
+	appendBy time.Duration
+	size     int // of its command
+	cost     int
+}
+
+var batchPool = sync.Pool{New: func() any { return new(Batch) }}
+
+func newBatch(term uint64, now time.Duration) *Batch {
+	b := batchPool.Get().(*Batch)
+	b.term, b.receivedAt = term, now
+	return b
+}
+
+// Reset empties the batch.
+func (b *Batch) Reset() {
+	clear(b.writes)
+	*b = Batch{commands: b.commands[:0], writes: b.writes[:0]}
+}
+
+func (b *Batch) release() {
+	b.Reset()
+	batchPool.Put(b)
+}
+
+// Len returns the number of writes.
+func (b *Batch) Len() int { return len(b.writes) }
+
+// Full reports whether the batch is large enough for an entry.
+func (b *Batch) Full() bool { return len(b.commands) >= fullBatchBytes }
+
+// Takes reports whether a write may be added, which all in a batch must be for one term.
+func (b *Batch) Takes(w *shardapi.WriteRequest) bool { return len(b.writes) == 0 || w.Term == b.term }
+
+// Add copies a write into the batch.
+func (b *Batch) Add(from *Router, w *shardapi.WriteRequest) {
+	start := len(b.commands)
+	b.commands = w.Command.Append(b.commands)
+	b.writes = append(b.writes, pendingWrite{from: from, seq: w.Command.Seq, op: w.Command.Op, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost})
+	b.term = w.Term
+	b.cost += w.Cost
+}
+
+// AddDemand keeps the Demand that came with the writes.
+func (b *Batch) AddDemand(d shardapi.Demand) { b.demand, b.hasDemand = d, true }
+
+func (b *Batch) absorb(other *Batch) {
+	b.commands = append(b.commands, other.commands...)
+	b.writes = append(b.writes, other.writes...)
+	b.cost += other.cost
+}
+
+// Commands returns what the entry is to hold: the writes that may still be appended, and then own unless its Op is 0.
+func (b *Batch) Commands(own shardapi.Command, now time.Duration) []byte {
+	b.dropAbandoned(now)
+	if own.Op != 0 {
+		b.Add(nil, &shardapi.WriteRequest{Term: b.term, Command: own})
+	}
+	return b.commands
+}
+
+// Slots returns how many of the writes may take a revision.
+func (b *Batch) Slots() (n int) {
+	for _, w := range b.writes {
+		if w.from != nil && w.op != shardapi.OpOpenSession {
+			n++
+		}
+	}
+	return n
+}
+
+// Keep returns a copy that can still be answered and delivered once the batch has been applied.
+func (b *Batch) Keep() *Batch {
+	kept := *b
+	kept.commands, kept.writes, kept.reads = nil, slices.Clone(b.writes), nil
+	return &kept
+}
+
+// dropAbandoned takes out the writes that are past their time or whose router
+// has gone. Their clients may have been told so, and a read may have settled them.
+func (b *Batch) dropAbandoned(now time.Duration) {
+	gone := slices.DeleteFunc(b.routers(), func(r *Router) bool { return !r.Conn.HungUp() })
+	kept, read, written := b.writes[:0], 0, 0
+	for _, w := range b.writes {
+		if w.from != nil && (now > w.appendBy || slices.Contains(gone, w.from)) {
+			w.from.Answer(w.seq, b.term, shardapi.Reply{Code: shardapi.Resend})
+			w.from.Conn.Flush()
+			b.cost -= w.cost
+		} else {
+			if read != written {
+				copy(b.commands[written:], b.commands[read:read+w.size])
+			}
+			kept, written = append(kept, w), written+w.size
+		}
+		read += w.size
+	}
+	b.writes, b.commands = kept, b.commands[:written]
+}
+
+// turnAway answers all of a batch that was never proposed.
+func (b *Batch) turnAway(reply shardapi.Reply) {
+	for i := range b.writes {
+		b.Answer(i, reply)
+	}
+	b.Flush()
+	for _, done := range b.reads {
+		done(false)
+	}
+}
+
+// Answer queues the reply to the i-th write until Flush.
+func (b *Batch) Answer(i int, reply shardapi.Reply) {
+	if w := b.writes[i]; w.from != nil {
+		w.from.Answer(w.seq, b.term, reply)
+	}
+}
+
+// FlushTo is Flush for the router of the i-th write alone.
+func (b *Batch) FlushTo(i int) {
+	if from := b.writes[i].from; from != nil {
+		from.Conn.Flush()
+	}
+}
+
+// Flush sends the answers.
+func (b *Batch) Flush() {
+	for _, r := range b.routers() {
+		r.Conn.Flush()
+	}
+}
+
+func (b *Batch) routers() []*Router {
+	var routers []*Router
+	var last *Router
+	for _, w := range b.writes {
+		if w.from != last && w.from != nil && !slices.Contains(routers, w.from) {
+			routers = append(routers, w.from)
+		}
+		last = w.from
+	}
+	return routers
+}

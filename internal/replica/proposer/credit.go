@@ -1,0 +1,110 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A creditor tells the routers how much they may send, during one reign.
+type creditor struct {
+	credit   *admission.Credit
+	routers  []*Router // that have written
+	follower followerLimit
+	cost     int64 // delivered so far
+
+	// spent is the time that writes have lately spent in each stage, fading.
+	spent      [shardapi.SlowFollower]time.Duration
+	trip, sync time.Duration // the last that a router reported, and that the log took
+}
+
+func newCreditor(policy *topology.ClassPolicy) creditor {
+	return creditor{credit: admission.NewCredit(policy.WriteDelay)}
+}
+
+func (k *creditor) received(from *Router, b *Batch) {
+	if from.credit != k.credit {
+		from.credit, from.account, from.granted = k.credit, admission.Account{}, shardapi.Grant{}
+		k.routers = append(k.routers, from)
+	}
+	k.credit.Received(&from.account, b.cost)
+	if b.hasDemand {
+		k.credit.Report(&from.account, b.demand.Flows, b.demand.RoundTrip)
+		if b.demand.RoundTrip > 0 {
+			k.trip = b.demand.RoundTrip
+		}
+	}
+}
+
+// Forget is for a router whose connection has ended.
+func (p *Proposer) Forget(gone *Router) {
+	p.creditor.routers = slices.DeleteFunc(p.creditor.routers, func(r *Router) bool { return r == gone })
+}
+
+// delivered learns from an entry. A grant that it changes much goes out with that router's next answers.
+func (k *creditor) delivered(b *Batch, now time.Duration) {
+	if b.cost == 0 {
+		return
+	}
+	k.cost += int64(b.cost)
+	k.time(b, now)
+	if !k.credit.Delivered(now, b.cost, len(b.writes)) {
+		return
+	}
+	near := func(a, b int) bool { return 16*max(a-b, b-a) <= b }
+	slowest := k.slowest()
+	for _, r := range k.routers {
+		if g, old := r.account.Grant, r.granted; !near(g.Credit, old.Credit) || !near(g.Rate, old.Rate) || slowest != old.Slowest {
+			r.granted = shardapi.Grant{Credit: g.Credit, Rate: g.Rate, Slowest: slowest}
+			r.Conn.Queue(shardapi.FrameGrant, r.granted.Append)
+		}
+	}
+}
+
+// Synced records how long a write to the log took.
+func (p *Proposer) Synced(took time.Duration) { p.creditor.sync = took }
+
+func (k *creditor) time(b *Batch, now time.Duration) {
+	commit := b.committedAt - b.proposedAt
+	disk := min(2*k.sync, commit) // the sync in progress, and then its own
+	for stage, took := range [...]time.Duration{
+		shardapi.ToLeader: k.trip - (now - b.receivedAt), shardapi.Disk: disk,
+		shardapi.ToFollowers: commit - disk, shardapi.Applying: now - b.committedAt,
+	} {
+		k.spent[stage] += (took - k.spent[stage]) / 64
+	}
+}
+
+func (k *creditor) slowest() shardapi.Stage {
+	if k.follower.rate > 0 {
+		return shardapi.SlowFollower
+	}
+	return shardapi.Stage(slices.Index(k.spent[:], slices.Max(k.spent[:])))
+}
+
+// WatchFollowers limits the rate of a shard that waits for its followers. bytesThrough measures the log up to an index.
+func (p *Proposer) WatchFollowers(n *consensus.Node, bytesThrough func(index uint64) int64, now time.Duration) {
+	if k := &p.creditor; p.serving && p.policy.WaitsForFollower {
+		k.follower.observe(lagSample{at: now, cost: k.cost, leader: bytesThrough(n.Status().Applied.Index), follower: bytesThrough(n.AppliedWithoutLeader())})
+		k.credit.Limit(k.follower.costRate())
+	}
+}
+
+// Gauges show a leader's flow control. All but Target are in cost.
+type Gauges struct {
+	Credit, DeliveryRate, FollowerLimit float64
+	Target                              time.Duration
+}
+
+// Gauges returns zeros unless the replica leads.
+func (p *Proposer) Gauges() Gauges {
+	if !p.serving {
+		return Gauges{}
+	}
+	k := &p.creditor
+	return Gauges{Credit: float64(k.credit.Total()), DeliveryRate: k.credit.Rate(), FollowerLimit: k.follower.costRate(), Target: k.credit.Target()}
+}

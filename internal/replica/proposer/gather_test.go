@@ -1,0 +1,62 @@
+package proposer
+
+import (
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// entriesFor plays writes against a critical shard whose commits take 400 µs, a step of 10 µs at a time.
+// It returns the entries made, and the longest that a write was held back after the first few.
+func entriesFor(arrivals func(now time.Duration, answered int) int) (entries int, longestWait time.Duration) {
+	p := &Proposer{policy: topology.Critical.Policy(), proposedAt: -time.Hour}
+	for now := time.Duration(0); now < time.Second; now += 10 * time.Microsecond {
+		answered := 0
+		if len(p.proposed) > 0 && now-p.proposed[0].proposedAt >= 400*time.Microsecond {
+			answered, p.proposed = len(p.proposed[0].writes), p.proposed[1:]
+		}
+		if n := arrivals(now, answered); n > 0 {
+			if len(p.queue) == 0 {
+				p.queue = []*Batch{{receivedAt: now}}
+			}
+			p.queue[0].writes = append(p.queue[0].writes, make([]pendingWrite, n)...)
+			p.countWrites()
+		}
+		if len(p.queue) > 0 && p.gathering(now) == 0 {
+			b := p.queue[0]
+			if entries++; entries > 10 {
+				longestWait = max(longestWait, now-b.receivedAt)
+			}
+			b.proposedAt, p.proposedAt, p.proposed, p.queue = now, now, append(p.proposed, b), nil
+			p.gatherer.tookBatch()
+		}
+	}
+	return entries, longestWait
+}
+
+func TestCallersThatWaitForAnswersAreNotHeldBack(t *testing.T) {
+	for _, callers := range []int{1, 2, 8, 100} {
+		_, wait := entriesFor(func(now time.Duration, answered int) int {
+			if now < time.Duration(callers)*10*time.Microsecond {
+				return answered + 1
+			}
+			return answered
+		})
+		if callers <= topology.Critical.Policy().GatherWrites && wait > 0 || wait > 400*time.Microsecond {
+			t.Errorf("%d callers waited up to %v", callers, wait)
+		}
+	}
+}
+
+func TestWritesOnTheirOwnSchedulesShareEntries(t *testing.T) {
+	entries, wait := entriesFor(func(now time.Duration, _ int) int {
+		if now%(170*time.Microsecond) == 0 {
+			return 1
+		}
+		return 0
+	})
+	if most := topology.Critical.Policy().GatherFor; entries > int(time.Second/most)+10 || wait > most {
+		t.Errorf("%d entries in a second, and a wait of %v", entries, wait)
+	}
+}

@@ -1,0 +1,223 @@
+// Package proposer is a leader's side of a write: it gathers routers' writes into batches, says
+// when each goes into the log, answers them, and tells each router how much it may send.
+//
+// A Proposer takes the time as an input, has no goroutines, and needs the lock of the Node that it
+// proposes to. Between Take and Propose a Batch is its caller's alone, so that it can be encoded outside that lock.
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	// A batch is proposed, once it has gathered, while fewer than eagerEntries are unapplied. Past
+	// that it grows until it is full, so batches follow the load.
+	eagerEntries   = 2
+	maxEntries     = 64
+	fullBatchBytes = 256 << 10
+
+	// Routers' credit keeps the queue far shorter than this.
+	maxQueuedBatches = 256
+
+	// An idle leader proposes an empty entry this often. It shows that the shard can commit, and moves its clock.
+	probeEvery = 250 * time.Millisecond
+
+	idleAfter = time.Second // with no write
+)
+
+// Crowded is the answer to a write for which a leader has no room.
+var Crowded = shardapi.Reply{Code: shardapi.Refused, RetryAfter: 100 * time.Millisecond}
+
+// A Proposer is a replica's queue of writes.
+type Proposer struct {
+	policy  *topology.ClassPolicy
+	term    uint64
+	serving bool
+
+	queue     []*Batch // received, oldest first
+	encoding  *Batch   // taken from queue, and not yet proposed
+	proposed  []*Batch // in the log, and not yet committed
+	unapplied int      // entries proposed in this term
+	gatherer  gatherer
+	creditor  creditor
+
+	proposedAt  time.Duration
+	busyAt      time.Duration     // when a write last came, or leadership changed
+	lastIndex   uint64            // of the last proposal
+	namedCommit map[uint64]uint64 // the highest commit index in an append to each peer
+}
+
+// New returns the Proposer of a replica that does not lead.
+func New(policy *topology.ClassPolicy) *Proposer {
+	return &Proposer{policy: policy, creditor: newCreditor(policy), namedCommit: map[uint64]uint64{}}
+}
+
+// SetRole empties the queue if leadership has begun or ended. Writes that are
+// already in the log get no answer: their routers will put them to the next leader.
+func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
+	if term == p.term && serving == p.serving {
+		return
+	}
+	for _, b := range p.queue {
+		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
+	}
+	p.term, p.serving, p.busyAt = term, serving, now
+	p.queue, p.proposed, p.unapplied = nil, nil, 0
+	p.creditor = newCreditor(p.policy)
+}
+
+// Enqueue takes the writes that a router has just sent, or turns them away. It leaves received empty.
+func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
+	defer received.Reset()
+	switch {
+	case !p.serving || received.term != p.term:
+		received.turnAway(shardapi.Reply{Code: shardapi.Resend})
+		return
+	case len(p.queue) >= maxQueuedBatches:
+		received.turnAway(Crowded)
+		return
+	}
+	p.busyAt = now
+	p.creditor.received(from, received)
+	if len(p.queue) == 0 || p.queue[len(p.queue)-1].Full() {
+		p.queue = append(p.queue, newBatch(p.term, now))
+	}
+	p.queue[len(p.queue)-1].absorb(received)
+	p.countWrites()
+}
+
+// ReadAfterWrites calls done(true) once the state shows the outcome of every write received so far.
+func (p *Proposer) ReadAfterWrites(n *consensus.Node, done func(ok bool)) {
+	switch {
+	case !p.serving:
+		done(false)
+	case len(p.queue) > 0:
+		last := p.queue[len(p.queue)-1]
+		last.reads = append(last.reads, done)
+	case p.encoding != nil:
+		p.encoding.reads = append(p.encoding.reads, done)
+	default:
+		n.Read(done)
+	}
+}
+
+// Vouches is the Node's answer. A leader must also have no write that is not yet in its log.
+func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign) bool {
+	return !p.holds() && n.Vouches(r)
+}
+
+func (p *Proposer) holds() bool { return len(p.queue) > 0 || p.encoding != nil }
+
+// Idle reports whether no write has come for a while.
+func (p *Proposer) Idle(now time.Duration) bool { return now-p.busyAt > idleAfter }
+
+// Pressure is what the state has to say about the next entry.
+type Pressure struct {
+	Behind func() bool // it has work of its own that needs entries
+	Unrun  int         // entries that a stripe holds. Its batches grow while they wait to be ordered
+}
+
+// Due reports whether Take may be called. If only time is lacking, wait says how much.
+func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
+	since := now - p.proposedAt
+	switch {
+	case p.encoding != nil || !n.Accepting():
+		return false, 0
+	case len(p.queue) == 0:
+		return p.unapplied == 0 && (!p.serving || since >= probeEvery || state.Behind()), 0
+	case p.unapplied < maxEntries && p.queue[0].Full():
+		return true, 0
+	}
+	eager := p.unapplied+state.Unrun < eagerEntries || p.unapplied < eagerEntries && since >= probeEvery
+	overdue := p.policy.BatchEvery > 0 && since >= p.policy.BatchEvery && p.unapplied < maxEntries/4
+	if !eager && !overdue {
+		return false, 0
+	}
+	wait = p.gathering(now)
+	return wait == 0, wait
+}
+
+// Take returns the batch that is due. The caller must encode it, and call Propose.
+func (p *Proposer) Take(n *consensus.Node, now time.Duration) *Batch {
+	if len(p.queue) > 0 {
+		p.encoding = p.queue[0]
+		p.queue = slices.Delete(p.queue, 0, 1)
+	} else {
+		p.encoding = newBatch(n.Term(), now)
+	}
+	p.proposedAt = now
+	p.gatherer.tookBatch()
+	return p.encoding
+}
+
+// Propose appends the entry that was made of the batch from Take.
+func (p *Proposer) Propose(n *consensus.Node, entry []byte, now time.Duration) {
+	b := p.encoding
+	p.encoding = nil
+	if !n.Serving() || n.Term() != b.term {
+		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
+		return
+	}
+	n.SetIdle(p.Idle(now))
+	var err error
+	if b.index, err = n.Propose(entry); err != nil {
+		p.queue = slices.Insert(p.queue, 0, b) // a handover has begun, and may yet be called off
+		return
+	}
+	b.proposedAt = now
+	p.proposed = append(p.proposed, b)
+	p.unapplied++
+	p.lastIndex = b.index
+	for _, done := range b.reads {
+		n.Read(done)
+	}
+}
+
+// Supersedes reports whether a message only tells a follower of a commit, as the entry that is about to be
+// proposed will too. On a busy shard, such messages and their answers would be half of all packets.
+//
+// Raft sends the same empty append to find out what a follower has lost, and repeats it with every
+// heartbeat. So only the first message to name each commit index is held back.
+func (p *Proposer) Supersedes(to uint64, m *raftpb.Message) bool {
+	if m.GetType() != raftpb.MsgApp || m.GetCommit() <= p.namedCommit[to] {
+		return false
+	}
+	p.namedCommit[to] = m.GetCommit()
+	return len(m.GetEntries()) == 0 && m.GetIndex() == p.lastIndex && p.holds()
+}
+
+// Committed returns, for each entry, the batch that awaits its answers, or nil.
+func (p *Proposer) Committed(entries []*raftpb.Entry, now time.Duration) []*Batch {
+	batches := make([]*Batch, len(entries))
+	for i, e := range entries {
+		if len(p.proposed) > 0 && p.proposed[0].index == e.GetIndex() && p.proposed[0].term == e.GetTerm() {
+			batches[i] = p.proposed[0]
+			batches[i].committedAt = now
+			p.proposed = slices.Delete(p.proposed, 0, 1)
+		}
+	}
+	return batches
+}
+
+// Applied makes room for another entry. The batch must not be used again.
+func (p *Proposer) Applied(b *Batch) {
+	if b.term == p.term && p.unapplied > 0 {
+		p.unapplied--
+	}
+	b.release()
+}
+
+// Delivered lets the credit learn from a batch that has been answered, and returns how long the leader had it.
+func (p *Proposer) Delivered(b *Batch, now time.Duration) time.Duration {
+	if b.term == p.term && p.serving {
+		p.creditor.delivered(b, now)
+	}
+	return now - b.receivedAt
+}

@@ -1,0 +1,28 @@
+package proposer
+
+import (
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A Conn leads to a router. *link.Conn is one.
+type Conn interface {
+	Queue(link.Kind, func([]byte) []byte)
+	Flush()
+	HungUp() bool
+}
+
+// A Router is one router's write connection.
+type Router struct {
+	Conn Conn
+
+	credit  *admission.Credit // whose the account is
+	account admission.Account
+	granted shardapi.Grant
+}
+
+// Answer queues the answer to an attempt, until the next flush.
+func (r *Router) Answer(seq, term uint64, reply shardapi.Reply) {
+	r.Conn.Queue(shardapi.FrameWriteAnswer, shardapi.WriteAnswer{Seq: seq, Term: term, Reply: reply}.Append)
+}

@@ -1,0 +1,325 @@
+package state
+
+import (
+	"errors"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// ErrClosed is returned for work on a store after Close.
+var ErrClosed = errors.New("store is closed")
+
+const (
+	// The writer lets readers in after this many commands or bytes of replies.
+	stepCommands   = 256
+	stepReplyBytes = 1 << 20
+
+	// Each entry may expire this many keys and spend as many microseconds on
+	// freeing memory, plus a share for each of its commands, so that both keep up with any load.
+	choresPerEntry   = 512
+	choresPerCommand = 2
+)
+
+// writer is the memory that Apply reuses.
+type writer struct {
+	decoded  DecodedEntry
+	entry    *DecodedEntry
+	run      execution
+	requests [mvcc.AheadKeys]etcdwire.Request
+	parsed   [mvcc.AheadKeys]*etcdwire.Request // nil for a command that is no valid key-value write
+	replies  []pendingReply
+
+	reclaimOwed int   // the budget of the entries that have put it off
+	written     int64 // db.Written at the last reclaim
+}
+
+// A pendingReply's body ends at this offset of the execution's output.
+type pendingReply struct {
+	code     shardapi.Code
+	revision int64
+	bodyEnd  int
+	work     int
+}
+
+// Apply runs an entry's commands, and then a bounded step of expiry and of
+// freeing memory. Unless answer is nil, it is called for each command in turn,
+// once reads see its effect and with no lock held; the reply's body is valid
+// only during the call. An entry that cannot be decoded changes nothing.
+func (s *Store) Apply(entry []byte, answer func(i int, r shardapi.Reply)) error {
+	if err := s.writer.decoded.Decode(entry); err != nil {
+		return err
+	}
+	return s.ApplyDecoded(&s.writer.decoded, answer)
+}
+
+// ApplyDecoded is Apply for an entry that has been decoded already.
+func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.Reply)) error {
+	w, commands := &s.writer, entry.commands
+	w.entry = entry
+	for done := 0; done < len(commands); done += len(w.replies) {
+		if !s.write(func() { s.runStep(done, answer == nil) }) {
+			return ErrClosed
+		}
+		for i, start := 0, 0; answer != nil && i < len(w.replies); i++ {
+			r := w.replies[i]
+			answer(done+i, shardapi.Reply{Code: r.code, Revision: r.revision, Work: r.work, Body: w.run.out[start:r.bodyEnd:r.bodyEnd]})
+			start = r.bodyEnd
+		}
+	}
+	if cap(w.run.out) > 4*stepReplyBytes {
+		w.run.out = nil
+	}
+	if !s.write(func() { s.doChores(len(commands)) }) {
+		return ErrClosed
+	}
+	return nil
+}
+
+// write runs change under the lock at the entry's time, unless the store is closed.
+func (s *Store) write(change func()) bool {
+	return s.change(func() {
+		s.clock = max(s.clock, s.writer.entry.clock)
+		change()
+	}) == nil
+}
+
+// change runs do under the lock, and publishes the result.
+func (s *Store) change(do func()) error {
+	s.mu.Lock()
+	if s.closed {
+		s.mu.Unlock()
+		return ErrClosed
+	}
+	do()
+	s.freezeLocked()
+	stats := s.statsLocked()
+	s.mu.Unlock()
+	s.publish(stats)
+	return nil
+}
+
+func (s *Store) runStep(first int, quiet bool) {
+	w := &s.writer
+	commands := w.entry.commands[first:]
+	x := &w.run
+	x.reset(s, x.out)
+	x.quiet = quiet
+	w.replies = w.replies[:0]
+	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
+		inGroup := i % mvcc.AheadKeys
+		if inGroup == 0 {
+			s.parseAhead(commands[i:min(i+mvcc.AheadKeys, len(commands))], w.entry.requests[min(first+i, len(w.entry.requests)):])
+		}
+		x.request = w.parsed[inGroup]
+		s.db.Expect(inGroup)
+		start, written := len(x.out), s.db.Written()
+		o := s.runOnce(&commands[i])
+		if x.damaged {
+			o.code, x.damaged = shardapi.Unknown, false // its reply would lack a value
+		}
+		w.replies = append(w.replies, pendingReply{o.code, o.revision, len(x.out), x.takeWork(len(x.out)-start, s.db.Written()-written)})
+	}
+}
+
+// parseAhead parses a group of commands, and finds the first key of each.
+func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Request) {
+	w := &s.writer
+	fetchParsed(commands, parsed[:min(len(parsed), len(commands))])
+	var keys [mvcc.AheadKeys][]byte
+	for i, c := range commands {
+		r := &w.requests[i]
+		if i < len(parsed) && len(parsed[i].Ops) > 0 {
+			r = &parsed[i]
+		} else if !isKeyValueWrite(c.Op) || r.ParseCommand(&commands[i]) != nil {
+			r = nil
+		}
+		if w.parsed[i] = r; r != nil {
+			keys[i] = r.Ops[0].Key
+			if len(r.Compares) > 0 {
+				keys[i] = r.Compares[0].Key
+			}
+		}
+	}
+	s.db.SeekAhead(keys[:len(commands)])
+}
+
+// fetchParsed brings over what another core has decoded, all at once rather than as each part is wanted.
+func fetchParsed(commands []shardapi.Command, parsed []etcdwire.Request) {
+	const mostBytes = 1024
+	mvcc.Fetch(commands)
+	mvcc.Fetch(parsed)
+	for i := range parsed {
+		mvcc.Fetch(parsed[i].Ops)
+		mvcc.Fetch(parsed[i].Compares)
+	}
+	for _, c := range commands[:len(parsed)] {
+		mvcc.Fetch(c.Body[:min(len(c.Body), mostBytes)])
+	}
+}
+
+// memorySettleTime is how long spare memory is kept in case it is needed again.
+const memorySettleTime = 30 * time.Second
+
+func (s *Store) doChores(commands int) {
+	budget := choresPerEntry + choresPerCommand*commands
+	expiring := !s.gate.frozen()
+	if expiring {
+		s.expireLeases(budget)
+	}
+	s.leases.forgetEndedCopies(s.clock)
+	s.sessions.forgetIdle(s.clock)
+	s.kept = s.timeline.settle(s.clock, s.kept)
+	if s.clock-s.memorySettled >= memorySettleTime {
+		s.memorySettled = s.clock
+		s.db.Settle()
+		s.dropUnusedDictionaries()
+	}
+	unfinished := s.reclaim(budget, commands > 0)
+	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
+}
+
+// An outcome is what a session remembers of a command. With the command itself
+// and history, it is enough to rebuild the reply.
+type outcome struct {
+	code     shardapi.Code
+	revision int64 // the store's, afterwards
+	detail   int64 // its meaning depends on the operation
+}
+
+// runOnce runs a command unless its session has run it before, and appends its reply's body to the output.
+func (s *Store) runOnce(c *shardapi.Command) outcome {
+	if c.Session == 0 {
+		return s.run(c)
+	}
+	if c.Op == shardapi.OpOpenSession {
+		s.sessions.open(c.Session, s.clock).raiseFloor(c)
+		return outcome{revision: s.revision}
+	}
+	session := s.sessions.use(c.Session, s.clock)
+	if session == nil {
+		return outcome{code: shardapi.NoSession, revision: s.revision}
+	}
+	if session.raiseFloor(c); c.Seq < session.floor {
+		return outcome{code: shardapi.Unknown, revision: s.revision}
+	}
+	at, ran := session.find(c.Seq)
+	if ran {
+		return s.rebuild(c, session.outcomes[at].outcome)
+	}
+	o := s.run(c)
+	session.remember(at, c.Seq, o)
+	return o
+}
+
+func isKeyValueWrite(op shardapi.Op) bool {
+	return op == shardapi.OpPut || op == shardapi.OpDeleteRange || op == shardapi.OpTxn
+}
+
+func (s *Store) run(c *shardapi.Command) (o outcome) {
+	if s.ledgers != nil && usesKeys(c.Op) {
+		return outcome{code: shardapi.AcrossStripes, revision: s.revision}
+	}
+	switch c.Op {
+	case shardapi.OpReport:
+		o.code = s.takeReport(c.Body)
+	case shardapi.OpDeleteAcross:
+		o.code = s.deleteAcross(c.Body)
+	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
+		o.code, o.detail = s.writer.run.write()
+	case shardapi.OpCompact:
+		o.code = s.compact(c.Body)
+	case shardapi.OpCompactByAge:
+		o.code = s.compactByAge(c.Body)
+	case shardapi.OpNewEpoch:
+		o.code = s.newEpoch(c.Body)
+	case shardapi.OpFence:
+		o.code = s.fence(c.Body)
+	case shardapi.OpAddDictionary:
+		o.code = s.addDictionary(c.Body)
+	case shardapi.OpOwn:
+		o.code = s.own(c.Body)
+	case shardapi.OpDiscard:
+		o.code = s.discard(c.Body)
+	case shardapi.OpBeginLoad:
+		o.code = s.beginLoad(string(c.Body))
+	case shardapi.OpLoad:
+		o.code = s.load(c.Body)
+	case shardapi.OpEndLoad:
+		o.code = s.endLoad(c.Body)
+	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
+		o.code, o.detail = s.changeLease(c)
+	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget:
+		o.code, o.detail = s.changeLeaseCopy(c)
+	default:
+		o.code = shardapi.Malformed
+	}
+	o.revision = s.revision
+	s.appendPlainBody(c, o)
+	return o
+}
+
+// rebuild appends the body that a command's first run had, or gives up if history no longer tells.
+func (s *Store) rebuild(c *shardapi.Command, o outcome) outcome {
+	x := &s.writer.run
+	if !x.quiet && o.code == shardapi.OK && isKeyValueWrite(c.Op) && !x.replay(o) {
+		return outcome{code: shardapi.Unknown, revision: s.revision}
+	}
+	s.appendPlainBody(c, o)
+	return o
+}
+
+// appendPlainBody appends the body of any reply that needs no history.
+func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
+	x := &s.writer.run
+	switch o.code {
+	case shardapi.Compacted:
+		x.out = codec.AppendInt(x.out, max(s.compacted, 0))
+	case shardapi.OK:
+		if x.out = appendLeaseReply(x.out, c, o.detail); c.Op == shardapi.OpReport && !x.quiet {
+			x.appendDirectives(c.Body)
+		}
+	}
+}
+
+// advance takes the next revision, whose changes have been written.
+func (s *Store) advance() {
+	s.revision++
+	s.timeline.record(s.clock, s.revision, s.db.RetiredBytes)
+}
+
+// restartAt jumps to a revision, and lets go of all history.
+func (s *Store) restartAt(revision int64) {
+	s.revision, s.compacted, s.kept = revision, revision, revision
+	s.timeline = timeline{retired: s.db.RetiredBytes}
+}
+
+// An epoch begins at revision epoch<<epochShift, whatever state it begins from,
+// so it is past every revision of any earlier epoch that has issued fewer than
+// 1<<epochShift for each unit by which the two differ. With Unix seconds for
+// epochs, that is a billion writes a second.
+const (
+	epochShift       = 30
+	maxEpoch         = 1 << 32
+	maxStartRevision = maxEpoch << epochShift // of an epoch or a load
+	maxRevision      = 3 << 61                // beyond any that epochs and writes can reach
+)
+
+func (s *Store) newEpoch(body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	epoch := r.Uint()
+	if r.Err() != nil || epoch > maxEpoch {
+		return shardapi.Malformed
+	}
+	if epoch > s.epoch && s.stripe == nil { // a stripe's begins in Hold
+		s.orphanStripes()
+		s.epoch = epoch
+		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
+		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
+		s.sessions = sessions{}
+	}
+	return shardapi.OK
+}

@@ -1,0 +1,175 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A value stays as its router packed it. Its dictionary came through the log before it, is in
+// every snapshot that has the value, and is held for as long as any version needs it.
+//
+// That last depends on when memory is freed, which differs between replicas. So a write may use only the
+// newest few dictionaries, the open ones, which every replica holds.
+const openDictionaries = 4
+
+// Dictionaries returns all that the store holds, oldest first. It never blocks.
+func (s *Store) Dictionaries() packing.Set { return *s.dictionaries.Load() }
+
+// holdDictionary returns nil if the bytes are not a dictionary.
+func (s *Store) holdDictionary(stored []byte) *packing.Dictionary {
+	d, err := packing.Parse(stored)
+	if err == nil {
+		s.dictionaries.Store(new(append(without(s.Dictionaries(), d), d)))
+	}
+	return d
+}
+
+func without(set packing.Set, d *packing.Dictionary) packing.Set {
+	return slices.DeleteFunc(slices.Clone(set), func(other *packing.Dictionary) bool { return other.ID() == d.ID() })
+}
+
+func (s *Store) addDictionary(body []byte) shardapi.Code {
+	d := s.holdDictionary(body)
+	if d == nil {
+		return shardapi.Malformed
+	}
+	open := append(without(s.open, d), d)
+	s.open = open[max(0, len(open)-openDictionaries):]
+	return shardapi.OK
+}
+
+func (s *Store) newestDictionary() packing.ID {
+	if len(s.open) == 0 {
+		return 0
+	}
+	return s.open[len(s.open)-1].ID()
+}
+
+func (s *Store) dropUnusedDictionaries() {
+	s.dictionaries.Store(new(slices.DeleteFunc(slices.Clone(s.Dictionaries()), func(d *packing.Dictionary) bool {
+		return s.open.Find(d.ID()) == nil && !s.db.Uses(d.ID())
+	})))
+}
+
+// mayStore reports whether a value is plain, or has an open dictionary.
+func (s *Store) mayStore(value []byte, packed bool) bool {
+	if !packed {
+		return true
+	}
+	id, _ := packing.Header(value)
+	return s.open.Find(id) != nil
+}
+
+// listDictionaries answers OpDictionaries.
+func (x *execution) listDictionaries() {
+	for _, d := range x.store.Dictionaries() {
+		x.out = codec.AppendUint(x.out, uint64(d.ID()))
+		if slices.Contains(x.askerHolds, d.ID()) {
+			x.out = codec.AppendBytes(x.out, "")
+		} else {
+			x.out = codec.AppendBytes(x.out, d.Bytes())
+		}
+	}
+}
+
+// An unpacker is the part of an execution that deals with packed values.
+type unpacker struct {
+	askerHolds []packing.ID
+	askerIsFar bool
+	edits      []byte
+	plain      [2][]byte // room for a value and for the one that it replaced
+	damaged    bool      // a value did not unpack, so the reply must not be sent
+}
+
+// unpackCost is how many bytes can be copied in the time that one is unpacked.
+const unpackCost = 4
+
+func (x *execution) unpack(room *[]byte, key, packed []byte) []byte {
+	var err error
+	*room, err = x.store.Dictionaries().Unpack((*room)[:0], key, packed)
+	x.damaged = x.damaged || err != nil
+	x.reader.Copied(unpackCost * len(*room))
+	return *room
+}
+
+// value returns a version's plain value, which is good until the next call.
+func (x *execution) value(v *mvcc.Version) []byte {
+	if !v.Packed() {
+		return v.Value()
+	}
+	return x.unpack(&x.plain[0], v.Key(), v.Value())
+}
+
+// fitToAsker unpacks a value into room, unless the asker can. It returns by how much the value will grow there.
+func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) (growth int) {
+	if !kv.Packed {
+		return 0
+	}
+	id, size := packing.Header(kv.Value)
+	if slices.Contains(x.askerHolds, id) {
+		return size - len(kv.Value)
+	}
+	kv.Value, kv.Packed = x.unpack(room, kv.Key, kv.Value), false
+	return 0
+}
+
+// minEditedBytes is the size of a previous value, as it would be sent, below which edits save too little for their time.
+const minEditedBytes = 512
+
+// editsFor returns the edits that make prev's value of kv's, if the asker is better sent those. Both have been fitted to it.
+func (x *execution) editsFor(kv, prev *etcdwire.KeyValue) []byte {
+	if !x.askerIsFar || len(x.askerHolds) == 0 || prev == nil || len(kv.Value) == 0 ||
+		len(prev.Value) < minEditedBytes || len(prev.Value) > packing.MaxValueBytes {
+		return nil
+	}
+	from, to := kv.Value, prev.Value
+	if kv.Packed {
+		from = x.unpack(&x.plain[0], kv.Key, from)
+	}
+	if prev.Packed {
+		to = x.unpack(&x.plain[1], prev.Key, to)
+	}
+	var ok bool
+	if x.edits, ok = packing.AppendEdits(x.edits[:0], from, to, len(prev.Value)*3/4); !ok {
+		return nil
+	}
+	return x.edits
+}
+
+// secretsSegment is in the key of every Kubernetes Secret, whatever the apiserver's prefix.
+var secretsSegment = []byte("/secrets/")
+
+// Sample returns some of the values that were written lately and are still live, newest first, to learn a dictionary from.
+// It leaves Secrets out, since a dictionary keeps parts of its samples after they are deleted.
+func (s *Store) Sample(mostBytes int) (samples []packing.Sample) {
+	const (
+		mostVersions, stepVersions = 64 << 10, 256
+		stepBytes                  = mvcc.StepBytes / unpackCost
+		mostValueBytes             = 32 << 10 // of one value, so that no few make up the whole
+	)
+	x := s.beginRead(nil)
+	defer x.endRead()
+	end, pausedAt := s.db.Written(), mostBytes
+	for position := end - 1; position >= end-mostVersions && mostBytes > 0 && !s.closed; position-- {
+		v, logged := s.db.LiveAt(position)
+		if !logged {
+			break
+		}
+		if v != nil && v.PlainSize()-int64(len(v.Key())) >= packing.MinValueBytes && !bytes.Contains(v.Key(), secretsSegment) {
+			value := x.value(v)
+			value = value[:min(len(value), mostValueBytes)]
+			samples, mostBytes = append(samples, packing.Sample{Key: bytes.Clone(v.Key()), Value: bytes.Clone(value)}), mostBytes-len(value)
+		}
+		if position%stepVersions == 0 || pausedAt-mostBytes >= stepBytes {
+			pausedAt = mostBytes
+			x.pause()
+		}
+	}
+	return samples
+}

@@ -1,0 +1,175 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tidwall/btree"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	// An ended copy cannot be adopted again for this long, which outlasts any request in flight.
+	endedCopyMemory = 10 * time.Minute
+	// One OpLeaseEndCopy stops once about this many copies and keys have gone, so that it holds up no write for long.
+	endCopyBudget = 2048
+)
+
+// copyRecords is what a shard knows of leases that are shared between shards.
+type copyRecords struct {
+	// As the owner: every copy that has not been forgotten, by ID and shard, and
+	// those whose lease has ended, by shard and ID. Grant waits until an ID has none.
+	shared, orphans *btree.BTreeG[shardapi.LeaseCopy]
+
+	// As the holder: the copies that have ended lately, oldest first and as a set.
+	ended    []endedCopy // only appended to and cut at the front, so a snapshot may share it
+	endedSet map[grantID]bool
+}
+
+type grantID struct {
+	id     int64
+	serial uint64
+}
+
+type endedCopy struct {
+	grantID
+	at time.Duration
+}
+
+func newCopyRecords() copyRecords {
+	return copyRecords{
+		shared: newTree(func(a, b shardapi.LeaseCopy) int {
+			return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Shard, b.Shard))
+		}),
+		orphans: newTree(func(a, b shardapi.LeaseCopy) int {
+			return cmp.Or(cmp.Compare(a.Shard, b.Shard), cmp.Compare(a.ID, b.ID))
+		}),
+		endedSet: map[grantID]bool{},
+	}
+}
+
+func (cr *copyRecords) copiesOf(id int64) (copies []shardapi.LeaseCopy) {
+	cr.shared.Ascend(shardapi.LeaseCopy{ID: id}, func(c shardapi.LeaseCopy) bool {
+		if c.ID == id {
+			copies = append(copies, c)
+		}
+		return c.ID == id
+	})
+	return copies
+}
+
+func (cr *copyRecords) orphanCopies(id int64) {
+	for _, c := range cr.copiesOf(id) {
+		cr.orphans.Set(c)
+	}
+}
+
+func (cr *copyRecords) appendOrphans(b []byte, holder string) []byte {
+	listed := 0
+	cr.orphans.Ascend(shardapi.LeaseCopy{ID: math.MinInt64, Shard: holder}, func(c shardapi.LeaseCopy) bool {
+		if c.Shard != holder {
+			return false
+		}
+		b, listed = c.Append(b), listed+1
+		return listed < shardapi.MaxEndedCopies
+	})
+	return b
+}
+
+// HoldsCopies reports whether the store has a copy of another shard's lease.
+func (s *Store) HoldsCopies() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.leases.byID.Len() > s.leases.byDeadline.Len()
+}
+
+func (x *execution) listHeldCopies(from int64) {
+	const pageBytes = 16 << 10
+	x.eachLease(from, func(l lease) bool {
+		if l.isCopy() {
+			x.out = shardapi.LeaseCopy{ID: l.id, Serial: l.serial}.Append(x.out)
+		}
+		return len(x.out) < pageBytes
+	})
+}
+
+func (cr *copyRecords) rememberEnded(e endedCopy) {
+	if !cr.endedSet[e.grantID] {
+		cr.endedSet[e.grantID] = true
+		cr.ended = append(cr.ended, e)
+	}
+}
+
+func (cr *copyRecords) forgetEndedCopies(now time.Duration) {
+	for len(cr.ended) > 0 && now-cr.ended[0].at >= endedCopyMemory {
+		delete(cr.endedSet, cr.ended[0].grantID)
+		cr.ended = cr.ended[1:]
+	}
+}
+
+// changeLeaseCopy runs a step in the life of a shared lease. Each may be repeated.
+// For its reply, a share returns the serial, and an end the number of copies that it got through.
+func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, detail int64) {
+	copies, err := shardapi.ParseLeaseCopies(command.Body)
+	if err != nil || len(copies) == 0 || slices.ContainsFunc(copies, func(c shardapi.LeaseCopy) bool { return c.ID == 0 }) {
+		return shardapi.Malformed, 0
+	}
+	if s.gate.refusesLeaseOp(command.Op) {
+		return shardapi.Fenced, 0
+	}
+	switch command.Op {
+	case shardapi.OpLeaseShare:
+		return s.share(copies[0])
+	case shardapi.OpLeaseAdopt:
+		return s.adopt(copies[0], copies[len(copies)-1]), 0
+	case shardapi.OpLeaseEndCopy:
+		return shardapi.OK, s.endCopies(copies)
+	}
+	for _, c := range copies {
+		if orphan, ok := s.leases.orphans.Get(c); ok && orphan == c {
+			s.leases.orphans.Delete(c)
+			s.leases.shared.Delete(c)
+		}
+	}
+	return shardapi.OK, 0
+}
+
+func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
+	l, exists := s.leases.get(c.ID)
+	if !exists || l.isCopy() || l.deadline <= s.clock && !s.gate.Loading {
+		return shardapi.LeaseNotFound, 0
+	}
+	c.Serial = l.serial
+	s.leases.shared.Set(c)
+	return shardapi.OK, int64(c.Serial)
+}
+
+// adopt makes the copy c. If the store holds replaced, which may be c itself, c takes over its keys.
+func (s *Store) adopt(c, replaced shardapi.LeaseCopy) shardapi.Code {
+	if s.leases.endedSet[grantID{c.ID, c.Serial}] {
+		return shardapi.LeaseNotFound
+	}
+	if held, exists := s.leases.get(c.ID); exists && !held.is(c) && !held.is(replaced) {
+		return shardapi.LeaseExists
+	}
+	s.leases.set(lease{id: c.ID, serial: c.Serial})
+	return shardapi.OK
+}
+
+func (s *Store) endCopies(copies []shardapi.LeaseCopy) (ended int64) {
+	for budget := int64(endCopyBudget); budget > 0 && int(ended) < len(copies); ended++ {
+		c := copies[ended]
+		s.leases.rememberEnded(endedCopy{grantID{c.ID, c.Serial}, s.clock})
+		if held, exists := s.leases.get(c.ID); exists && held.is(c) {
+			budget -= 1 + s.endLease(held)
+		}
+	}
+	return ended
+}
+
+func (l lease) is(c shardapi.LeaseCopy) bool {
+	return l.isCopy() && l.id == c.ID && l.serial == c.Serial
+}

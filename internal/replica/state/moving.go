@@ -1,0 +1,163 @@
+package state
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const maxFences = 64
+
+// A gate keeps clients from keys that are moving in or out.
+// Its Fences are replaced and never changed, so a snapshot may share them.
+type gate struct {
+	shardapi.Gate
+	loadedRevision int64               // the highest that a loaded key has had
+	owned          *shardapi.Ownership // nil until the first OpOwn; replaced and never changed
+}
+
+// frozen reports whether nothing at all may change but by a load.
+func (g *gate) frozen() bool {
+	return g.Loading || slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 })
+}
+
+// refusesLeaseOp leaves a load the means to share its leases between shards.
+func (g *gate) refusesLeaseOp(op shardapi.Op) bool {
+	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseAdopt)
+}
+
+func (g *gate) refuses(request *etcdwire.Request) bool {
+	if len(g.Fences) == 0 || g.Loading {
+		return g.Loading
+	}
+	for _, s := range request.Spans() {
+		for _, f := range g.Fences {
+			if (s.Put || s.Delete || f.Level == shardapi.NoAccess) && overlaps(s, f.Keys) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+func overlaps(s etcdwire.Span, keys shardapi.KeyRange) bool {
+	if len(keys.End) > 0 && bytes.Compare(s.Key, keys.End) >= 0 {
+		return false
+	}
+	return bytes.Compare(s.Key, keys.Start) >= 0 || string(s.End) == "\x00" || bytes.Compare(s.End, keys.Start) > 0
+}
+
+func (g *gate) setFence(f shardapi.Fence) bool {
+	fences := slices.DeleteFunc(slices.Clone(g.Fences), func(old shardapi.Fence) bool {
+		return bytes.Equal(old.Keys.Start, f.Keys.Start) && bytes.Equal(old.Keys.End, f.Keys.End)
+	})
+	if f.Level > shardapi.NoAccess || len(fences) == maxFences {
+		return false
+	}
+	if f.Level != shardapi.Open {
+		f.Keys = shardapi.KeyRange{Start: bytes.Clone(f.Keys.Start), End: bytes.Clone(f.Keys.End)}
+		fences = append(fences, f)
+	}
+	g.Fences = fences
+	return true
+}
+
+func (s *Store) fence(body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	if f := shardapi.ReadFence(&r); r.Err() != nil || !s.gate.setFence(f) {
+		return shardapi.Malformed
+	}
+	return shardapi.OK
+}
+
+// beginLoad may be repeated with the same name, also after the load has ended.
+func (s *Store) beginLoad(name string) shardapi.Code {
+	switch {
+	case name == "":
+		return shardapi.Malformed
+	case name == s.gate.Load:
+	case s.gate.Loading || s.db.Keys > 0 || s.leases.byID.Len() > 0:
+		return shardapi.NotEmpty
+	default:
+		s.gate.Load, s.gate.Loading = name, true
+	}
+	return shardapi.OK
+}
+
+// load writes a batch as one revision of the shard's own, which no client will
+// ever see. So snapshots, replicas' hashes and compaction work as at any time.
+func (s *Store) load(body []byte) shardapi.Code {
+	if !s.gate.Loading {
+		return shardapi.Fenced
+	}
+	batch, err := shardapi.ParseLoad(body)
+	if err != nil {
+		return shardapi.Malformed
+	}
+	kvs, err := etcdwire.ParseKeyValues(batch.KVs)
+	if err != nil {
+		return shardapi.Malformed
+	}
+	if code := s.checkLoad(batch.Leases, kvs); code != shardapi.OK {
+		return code
+	}
+	for _, loaded := range batch.Leases {
+		l, _ := s.leases.get(loaded.ID) // a lease keeps its serial, by which its copies know it
+		l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, s.clock+min(loaded.Remaining, math.MaxInt64-s.clock)
+		s.leases.set(l)
+	}
+	for i := range kvs {
+		if kv := &kvs[i]; kv.Version > 0 {
+			s.gate.loadedRevision = max(s.gate.loadedRevision, kv.Mod)
+			s.db.Load(kv, s.revision+1)
+		} else if s.db.Latest(kv.Key) != nil {
+			s.db.Write(&etcdwire.KeyValue{Key: kv.Key, Mod: s.revision + 1})
+		}
+	}
+	s.advance()
+	return shardapi.OK
+}
+
+func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue) shardapi.Code {
+	exists := map[int64]bool{0: true}
+	for _, l := range leases {
+		if l.ID == 0 || l.TTL < 1 || l.TTL > maxTTL || l.Remaining < 0 {
+			return shardapi.Malformed
+		}
+		exists[l.ID] = true
+	}
+	for _, kv := range kvs {
+		if len(kv.Key) == 0 || len(kv.Key)+etcdwire.PlainSize(kv.Value, kv.Packed) > MaxLoadedBytes || kv.Version < 0 ||
+			kv.Version > 0 && (kv.Create < 1 || kv.Create > kv.Mod || kv.Mod > maxStartRevision) {
+			return shardapi.Malformed
+		}
+		if !s.mayStore(kv.Value, kv.Packed) {
+			return shardapi.NoDictionary
+		}
+		if !exists[kv.Lease] && !s.leaseExists(kv.Lease) {
+			return shardapi.LeaseNotFound
+		}
+	}
+	return shardapi.OK
+}
+
+// MaxLoadedBytes bounds a loaded key and its value. It is what etcd's manual allows a request to be raised to.
+const MaxLoadedBytes = 10 << 20
+
+func (s *Store) endLoad(body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	revision := r.Int()
+	if r.Err() != nil || revision > maxStartRevision {
+		return shardapi.Malformed
+	}
+	if s.gate.Loading {
+		if s.gate.Loading = false; s.stripe == nil { // a stripe follows its ordering group there
+			s.restartAt(max(revision, s.gate.loadedRevision, s.revision+1))
+		}
+	}
+	return shardapi.OK
+}

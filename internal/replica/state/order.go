@@ -1,0 +1,241 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
+// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side.
+
+// A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
+const awayAfter = 1500 * time.Millisecond
+
+// A ledger is what the ordering group knows of one stripe.
+type ledger struct {
+	epoch   uint64
+	ordered shardapi.Mark // the entries through here have their revisions
+	last    int64         // the last revision that it was given
+	heardAt time.Duration
+	// orphaned says that it may have followed directives that this group has lost, so only a new epoch of its own can go on.
+	orphaned bool
+
+	issued uint64
+	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it
+
+	// What became of leases while it was away. The ends come first, so an ID may be in both.
+	owedEnds   []int64
+	owedLeases map[int64]int64 // TTL by ID
+}
+
+// NewOrder returns the empty ordering group of a shard with so many stripes.
+func NewOrder(stripes int) *Store {
+	s := New()
+	s.becomeOrder(make([]ledger, stripes))
+	return s
+}
+
+func (s *Store) becomeOrder(ledgers []ledger) {
+	s.ledgers, s.leases.began = ledgers, s.announceLease
+}
+
+// Orders returns the number of stripes that the store orders, which is 0 unless it is an ordering group's.
+func (s *Store) Orders() int { return len(s.ledgers) }
+
+func cloneLedgers(ledgers []ledger) []ledger {
+	ledgers = slices.Clone(ledgers)
+	for i := range ledgers {
+		ledgers[i].owedLeases = maps.Clone(ledgers[i].owedLeases)
+	}
+	return ledgers
+}
+
+func (l *ledger) issue(d shardapi.Directive) {
+	l.issued++
+	d.Number = l.issued
+	l.queue = append(l.queue, d)
+}
+
+// issueChange issues a directive that may change keys at its revision.
+func (l *ledger) issueChange(d shardapi.Directive) {
+	l.last = d.Revision
+	l.issue(d)
+}
+
+func (l *ledger) away(now time.Duration) bool { return l.orphaned || now-l.heardAt > awayAfter }
+
+// usesKeys reports whether an operation needs keys, which an ordering group must not pass off as absent.
+func usesKeys(op shardapi.Op) bool {
+	switch op {
+	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange,
+		shardapi.OpReadTxn, shardapi.OpChanges:
+		return true
+	default:
+		return isKeyValueWrite(op)
+	}
+}
+
+func (s *Store) parseReport(body []byte) (shardapi.Report, *ledger) {
+	r, err := shardapi.ParseReport(body)
+	if err != nil || r.Stripe < 0 || r.Stripe >= len(s.ledgers) {
+		return r, nil
+	}
+	return r, &s.ledgers[r.Stripe]
+}
+
+// takeReport gives the next revisions to the entries that a stripe has committed since its last report.
+func (s *Store) takeReport(body []byte) shardapi.Code {
+	r, l := s.parseReport(body)
+	switch {
+	case l == nil:
+		return shardapi.Malformed
+	case r.Epoch > l.epoch:
+		s.rejoin(l, r)
+	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
+		return shardapi.StripeAway
+	}
+	l.heardAt = s.clock
+	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
+		l.queue = l.queue[1:]
+	}
+	s.payOwed(l)
+	if r.Compact > max(s.compacted, 0) && r.Compact <= s.revision {
+		s.compactTo(r.Compact)
+	}
+	if r.Held.Index > l.ordered.Index {
+		l.issue(shardapi.Directive{Kind: shardapi.RunEntries, Revision: s.revision, Compacted: s.compacted, Through: r.Held})
+		if slots := r.Held.Slots - l.ordered.Slots; slots > 0 {
+			s.revision += slots - 1
+			s.advance()
+			l.last = s.revision
+		}
+		l.ordered = r.Held
+	}
+	return shardapi.OK
+}
+
+// rejoin takes a stripe as it is after an operator has overruled its logs. It may have lost changes
+// that clients have seen, so the whole shard lets go of its history, and they list again.
+func (s *Store) rejoin(l *ledger, r shardapi.Report) {
+	if l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0 { // it is only being founded
+		l.epoch = r.Epoch
+		return
+	}
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done}
+	s.restartAt(s.revision + 1<<epochShift)
+	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision}
+	for each := range s.leases.byID.Scan {
+		reset.Leases = append(reset.Leases, shardapi.LeaseTTL{ID: each.id, TTL: each.ttl})
+	}
+	l.issueChange(reset)
+}
+
+// orphanStripes is for a new epoch of the ordering group itself.
+func (s *Store) orphanStripes() {
+	for i := range s.ledgers {
+		s.ledgers[i].orphaned = s.ledgers[i].orphaned || s.ledgers[i].ordered.Index > 0
+	}
+}
+
+func (s *Store) payOwed(l *ledger) {
+	for _, id := range l.owedEnds {
+		s.advance()
+		l.issueChange(shardapi.Directive{Kind: shardapi.EndLease, Revision: s.revision, Leases: []shardapi.LeaseTTL{{ID: id}}})
+	}
+	if len(l.owedLeases) > 0 {
+		added := shardapi.Directive{Kind: shardapi.AddLeases}
+		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
+			added.Leases = append(added.Leases, shardapi.LeaseTTL{ID: id, TTL: l.owedLeases[id]})
+		}
+		l.issue(added)
+	}
+	l.owedEnds, l.owedLeases = nil, nil
+}
+
+func (s *Store) announceLease(began lease) {
+	added := shardapi.Directive{Kind: shardapi.AddLeases, Leases: []shardapi.LeaseTTL{{ID: began.id, TTL: began.ttl}}}
+	for i := range s.ledgers {
+		switch l := &s.ledgers[i]; {
+		case !l.away(s.clock):
+			l.issue(added)
+		case l.owedLeases == nil:
+			l.owedLeases = map[int64]int64{began.id: began.ttl}
+		default:
+			l.owedLeases[began.id] = began.ttl
+		}
+	}
+}
+
+// announceLeaseEnd deletes a lease's keys in one revision, except those of a stripe that is away.
+func (s *Store) announceLeaseEnd(id int64) {
+	s.advance()
+	ended := shardapi.Directive{Kind: shardapi.EndLease, Revision: s.revision, Leases: []shardapi.LeaseTTL{{ID: id}}}
+	for i := range s.ledgers {
+		l := &s.ledgers[i]
+		switch _, neverTold := l.owedLeases[id]; {
+		case neverTold:
+			delete(l.owedLeases, id)
+		case l.away(s.clock):
+			l.owedEnds = append(l.owedEnds, id)
+		default:
+			l.issueChange(ended)
+		}
+	}
+}
+
+// deleteAcross gives a range delete a revision of its own, in every stripe.
+func (s *Store) deleteAcross(body []byte) shardapi.Code {
+	var request etcdwire.Request
+	switch {
+	case s.ledgers == nil || request.Parse(shardapi.OpDeleteRange, body) != nil:
+		return shardapi.Malformed
+	case s.gate.refuses(&request):
+		return shardapi.Fenced
+	case slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.away(s.clock) }):
+		return shardapi.StripeAway
+	}
+	keys := etcdwire.KeyRange(bytes.Clone(request.Ops[0].Key), bytes.Clone(request.Ops[0].End))
+	s.advance()
+	for i := range s.ledgers {
+		s.ledgers[i].issueChange(shardapi.Directive{Kind: shardapi.DeleteKeys, Revision: s.revision, Keys: keys})
+	}
+	return shardapi.OK
+}
+
+// appendDirectives answers a Report.
+func (x *execution) appendDirectives(report []byte) shardapi.Code {
+	s := x.store
+	r, l := s.parseReport(report)
+	if l == nil {
+		return shardapi.Malformed
+	}
+	if l.orphaned {
+		return shardapi.StripeAway
+	}
+	list := l.queue
+	if len(list) > 0 && r.Done >= list[0].Number {
+		list = list[min(r.Done-list[0].Number+1, uint64(len(list))):]
+	}
+	x.out = shardapi.Directives{
+		List: list, Epoch: l.epoch, Issued: l.issued, Revision: s.revision, Compacted: s.compacted,
+		Owed: len(l.owedEnds)+len(l.owedLeases) > 0,
+	}.Append(x.out)
+	return shardapi.OK
+}
+
+func (x *execution) appendFrontier() shardapi.Code {
+	if x.store.ledgers == nil {
+		return shardapi.Malformed
+	}
+	f := shardapi.Frontier{Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(x.store.ledgers))}
+	for i := range f.Last {
+		f.Last[i] = x.store.ledgers[i].last
+	}
+	x.out = f.Append(x.out)
+	return shardapi.OK
+}

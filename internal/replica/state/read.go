@@ -1,0 +1,327 @@
+package state
+
+import (
+	"hash/crc32"
+	"slices"
+	"sync"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+var readExecutions = sync.Pool{New: func() any {
+	x := &execution{request: new(etcdwire.Request)}
+	x.reader.Pause, x.reader.Detach = x.pause, x.detach
+	return x
+}}
+
+// Read answers a read from the state as it is when the call begins. The reply's
+// body is built in buf if it fits. OpChanges does not wait.
+func (s *Store) Read(op shardapi.Op, body, buf []byte) shardapi.Reply {
+	reply := s.ReadFor(Asker{}, op, body, buf)
+	reply.Work = 0
+	return reply
+}
+
+// An Asker is what a read's answer must suit.
+type Asker struct {
+	// Unless MostWork is 0, a read is answered Underpriced if it scans many keys for
+	// each that it returns, or once its scans have taken this much.
+	MostWork int64
+	// PricesValues makes a read of large values, by their keys, count as such a scan.
+	PricesValues bool
+	// Values stay packed if the asker holds their dictionaries.
+	Dictionaries []packing.ID
+	// Far says that bytes to the asker are dearer than time here. If it unpacks, it may then get a previous value as edits.
+	Far bool
+}
+
+// ReadFor is Read that also tells its work, which differs between replicas.
+func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.Reply {
+	var x *execution
+	var loading bool
+	if op == shardapi.OpChanges {
+		x, loading = s.beginDetachedRead(buf)
+	} else {
+		x = s.beginRead(buf)
+	}
+	defer x.endRead()
+	x.mostWork, x.askerHolds, x.askerIsFar = asker.MostWork, asker.Dictionaries, asker.Far
+	x.pricesValues, x.expected = asker.PricesValues, 0
+	code := shardapi.Fenced
+	if !s.closed && !x.incomplete() && !loading {
+		code = x.read(op, body)
+	}
+	switch {
+	case s.closed || x.incomplete():
+		return shardapi.Reply{Code: shardapi.Resend}
+	case x.gaveUp:
+		code, x.out = shardapi.Underpriced, x.out[:0]
+	case x.damaged:
+		return shardapi.Reply{Code: shardapi.Malformed}
+	case code == shardapi.Compacted:
+		x.out = codec.AppendInt(x.out[:0], max(x.compacted, 0))
+	case code != shardapi.OK:
+		x.out = x.out[:0]
+	}
+	return shardapi.Reply{Code: code, Revision: x.revision, Work: x.takeWork(len(x.out), 0), Body: x.out}
+}
+
+// beginRead returns with the store's lock held. The store may be closed.
+func (s *Store) beginRead(buf []byte) *execution {
+	x := readExecutions.Get().(*execution)
+	x.store = s
+	x.take()
+	x.reset(s, buf)
+	return x
+}
+
+// beginDetachedRead is beginRead for a read of changes, which a load refuses.
+func (s *Store) beginDetachedRead(buf []byte) (x *execution, loading bool) {
+	x = readExecutions.Get().(*execution)
+	x.store, x.out = s, buf[:0]
+	frozen := x.takeDetached()
+	x.position = frozen.position
+	x.reader.ResetDetached(s.db, &frozen.history)
+	return x, frozen.loading
+}
+
+func (x *execution) endRead() {
+	x.release()
+	if x.pinned {
+		x.store.pins.remove(x.kept)
+	}
+	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, false
+	x.askerHolds, x.damaged = nil, false
+	readExecutions.Put(x)
+}
+
+// unlocked lets the writer in while a read does work that does not touch the store.
+func (x *execution) unlocked(work func()) {
+	s := x.store
+	if x == &s.writer.run {
+		work()
+		return
+	}
+	if !x.pinned {
+		x.pinned = true
+		s.pins.add(x.kept)
+	}
+	x.release()
+	work()
+	x.take()
+	if s.closed {
+		x.reader.Stop()
+	}
+}
+
+// pause lets the writer in between two steps of a read, and grows the output
+// meanwhile, so that a long reply is not copied under the lock.
+func (x *execution) pause() {
+	defer x.stopIfOverpriced()
+	x.unlocked(func() {
+		if len(x.out) >= mvcc.StepBytes/2 {
+			x.out = slices.Grow(x.out, mvcc.StepBytes+mvcc.StepBytes/4)
+		}
+	})
+}
+
+// makeRoom spares a large reply its growth in steps. The runtime cannot interrupt such a copy, and a collection would stop all else for it.
+func (x *execution) makeRoom() {
+	if x.expected > max(mvcc.StepBytes, int64(cap(x.out))) {
+		x.unlocked(func() { x.out = append(make([]byte, 0, x.expected+x.expected/16+2*mvcc.StepBytes), x.out...) })
+	}
+}
+
+func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
+	if x.store.ledgers != nil && usesKeys(op) {
+		return shardapi.AcrossStripes
+	}
+	switch op {
+	case shardapi.OpDirectives:
+		return x.appendDirectives(body)
+	case shardapi.OpFrontier:
+		return x.appendFrontier()
+	case shardapi.OpRevision:
+		return shardapi.OK
+	case shardapi.OpGate:
+		x.out = x.store.gate.Append(x.out)
+		return shardapi.OK
+	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
+		return x.readPage(op, body)
+	case shardapi.OpDictionaries:
+		x.listDictionaries()
+		return shardapi.OK
+	case shardapi.OpReadTxn:
+		return x.readTxn(body)
+	case shardapi.OpChanges:
+		return x.readChanges(body)
+	case shardapi.OpHashKV:
+		return x.hash(body)
+	case shardapi.OpLeaseTimeToLive:
+		return x.timeToLive(body)
+	case shardapi.OpLeaseLeases:
+		return x.listLeases()
+	case shardapi.OpEndedLeases:
+		x.out = x.store.leases.appendOrphans(x.out, string(body))
+		return shardapi.OK
+	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies:
+		return x.readByNumber(op, body)
+	default:
+		return shardapi.Malformed
+	}
+}
+
+func (x *execution) readByNumber(op shardapi.Op, body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	number := r.Int()
+	if r.Err() != nil {
+		return shardapi.Malformed
+	}
+	switch op {
+	case shardapi.OpRevisionAge:
+		return x.revisionAge(number)
+	case shardapi.OpHeldCopies:
+		x.listHeldCopies(number)
+	default:
+		for _, c := range x.store.leases.copiesOf(number) {
+			x.out = c.Append(x.out)
+		}
+	}
+	return shardapi.OK
+}
+
+func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
+	if x.request.Parse(shardapi.OpRange, body) != nil {
+		return shardapi.Malformed
+	}
+	if op != shardapi.OpMoveRange && x.store.gate.refuses(x.request) {
+		return shardapi.Fenced
+	}
+	request := &x.request.Ops[0]
+	if request.Revision > 0 {
+		oldest := x.compacted
+		if op != shardapi.OpRange {
+			oldest = x.kept // a list that has begun may finish in the grace
+		}
+		if code := x.checkRevision(request.Revision, oldest); code != shardapi.OK {
+			return code
+		}
+	}
+	if x.declines() {
+		return shardapi.Underpriced
+	}
+	if !request.InKeyOrder() && x.tooLarge() {
+		return shardapi.ResponseTooLarge
+	}
+	x.makeRoom()
+	page := x.list(request, shardapi.PageBytes, op == shardapi.OpRange || request.CountOnly)
+	if op == shardapi.OpRange || op == shardapi.OpRangeAhead {
+		page.Ahead = x.cutsAfter(request, page)
+	}
+	x.out = page.Append(x.out)
+	return shardapi.OK
+}
+
+func (x *execution) readTxn(body []byte) shardapi.Code {
+	if x.request.Parse(shardapi.OpReadTxn, body) != nil {
+		return shardapi.Malformed
+	}
+	if x.declines() {
+		return shardapi.Underpriced
+	}
+	code := x.prepare()
+	if code == shardapi.OK {
+		x.makeRoom()
+		x.perform(0)
+	}
+	return code
+}
+
+func (x *execution) readChanges(body []byte) shardapi.Code {
+	request, err := shardapi.ParseChangesRequest(body)
+	if err != nil {
+		return shardapi.Malformed
+	}
+	if request.From < x.kept {
+		return shardapi.Compacted
+	}
+	reply := shardapi.Changes{Through: x.revision, Compacted: max(x.compacted, 0)}
+	var room [32]byte // for the reply's own fields, which are known last
+	x.out = append(x.out, room[:]...)
+	if request.From <= x.revision {
+		var ok bool
+		if reply.Through, ok = x.appendEvents(request); !ok {
+			return shardapi.ResponseTooLarge
+		}
+	}
+	fields := reply.Append(room[:0])
+	x.out = x.out[len(room)-len(fields):]
+	copy(x.out, fields)
+	return shardapi.OK
+}
+
+// appendEvents ends before a revision whose events are too large, and reports
+// false if that is the first that was asked for.
+func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
+	var revision int64                   // of the last event
+	size, revisionStart := 0, len(x.out) // the size is what the events will have once unpacked
+	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
+		if size > MaxResponseBytes {
+			return false
+		}
+		if v.Mod != revision {
+			revision, revisionStart = v.Mod, len(x.out)
+		}
+		start, kv := len(x.out), v.KeyValue()
+		size += x.fitToAsker(&x.plain[0], &kv)
+		var prev *etcdwire.KeyValue
+		if request.PrevKV && v.Create() != v.Mod && v.Mod > x.kept {
+			if old := x.reader.Replaced(v); old != nil {
+				prev = new(old.KeyValue())
+				size += x.fitToAsker(&x.plain[1], prev)
+			}
+		}
+		if edits := x.editsFor(&kv, prev); edits != nil {
+			x.out, size = etcdwire.AppendEditedEvent(x.out, &kv, *prev, edits), size+len(prev.Value)-len(edits)
+		} else {
+			x.out = etcdwire.AppendEvent(x.out, &kv, prev)
+		}
+		x.reader.Copied(len(x.out) - start)
+		size += len(x.out) - start
+		return size < min(request.MaxBytes, MaxResponseBytes)
+	})
+	if size <= MaxResponseBytes {
+		return through, true
+	}
+	x.out = x.out[:revisionStart]
+	return revision - 1, revision > request.From
+}
+
+// hash answers HashKV. The hash is not etcd's, and like etcd's it is equal only
+// between replicas with the same compaction revision.
+func (x *execution) hash(body []byte) shardapi.Code {
+	revision, ok := etcdwire.Int(body, 1)
+	if !ok {
+		return shardapi.Malformed
+	}
+	if revision <= 0 {
+		revision = x.revision
+	}
+	if code := x.checkRevision(revision, x.compacted); code != shardapi.OK {
+		return code
+	}
+	var sum uint32
+	table := crc32.MakeTable(crc32.Castagnoli)
+	x.reader.Dump(x.compacted, revision, func(v *mvcc.Version, rank int64) {
+		x.out = appendVersion(x.out[:0], v, rank, x.value(v), false)
+		sum = crc32.Update(sum, table, x.out)
+		x.reader.Copied(len(x.out))
+		x.work += visitWork + int64(len(x.out))/8
+	})
+	x.out = etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(x.out[:0], 2, int64(sum)), 3, x.compacted), 4, revision)
+	return shardapi.OK
+}

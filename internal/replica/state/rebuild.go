@@ -1,0 +1,85 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A Rebuild makes the state of one Raft group out of saved states that divided the same keys another way.
+// The result has no history, and is fit only to be saved.
+type Rebuild struct {
+	store    *Store
+	revision int64
+}
+
+// NewRebuild takes over an empty store, of a stripe, an ordering group or a whole shard.
+func NewRebuild(empty *Store) *Rebuild {
+	empty.leases.began = nil // every stripe is given the same leases
+	return &Rebuild{store: empty, revision: empty.revision}
+}
+
+// AddLeases takes all of a source but its keys: its leases, what keeps clients out, and a lower bound on revisions.
+// merged gives the new name of any shard that held copies of its leases and has become part of another.
+// Leases of several sources that have one ID become one, which ends no sooner than any of them.
+func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
+	s := b.store
+	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
+	s.gate.Gate, s.leases.lastSerial = source.gate.Gate, max(s.leases.lastSerial, source.leases.lastSerial)
+	for l := range source.leases.byID.Scan {
+		switch {
+		case s.stripe != nil:
+			l.serial, l.deadline = 0, math.MaxInt64
+		case !l.isCopy():
+			l.deadline = max(l.deadline-source.clock, 1)
+		}
+		if held, ok := s.leases.get(l.id); ok {
+			if held.isCopy() != l.isCopy() {
+				return fmt.Errorf("the TTL lease %x is one partition's own, and in another it is the unified port's: revoke one of the two, and take another backup", l.id)
+			}
+			l.ttl, l.deadline = max(l.ttl, held.ttl), max(l.deadline, held.deadline)
+		}
+		s.leases.set(l)
+	}
+	for c := range source.leases.shared.Scan {
+		c.Shard = cmp.Or(merged[c.Shard], c.Shard)
+		s.leases.shared.Set(c)
+	}
+	return nil
+}
+
+// AddKeys takes the wanted keys as a source had them at a revision, but for those whose leases have ended. Call AddLeases first.
+func (b *Rebuild) AddKeys(source *Store, revision int64, wanted func(key []byte) bool) error {
+	if revision < source.oldestHeld() || revision > source.revision {
+		return fmt.Errorf("it has revisions %d to %d, and revision %d is needed", source.oldestHeld(), source.revision, revision)
+	}
+	s := b.store
+	for _, d := range source.Dictionaries() {
+		s.holdDictionary(d.Bytes())
+	}
+	x := source.beginRead(nil)
+	defer x.endRead()
+	x.reader.Scan(shardapi.KeyRange{}, mvcc.At(revision), func(v *mvcc.Version) bool {
+		if kv := v.KeyValue(); wanted(kv.Key) && (kv.Lease == 0 || s.leaseExists(kv.Lease)) && s.db.Latest(kv.Key) == nil {
+			b.revision = max(b.revision, kv.Mod)
+			s.db.Write(&kv) // out of order, which only history would show
+		}
+		return true
+	})
+	return nil
+}
+
+// Snapshot returns the result.
+func (b *Rebuild) Snapshot() *Snapshot {
+	b.store.restartAt(b.revision + 1)
+	b.store.freezeLocked()
+	return b.store.Snapshot()
+}
+
+// Covers reports whether the snapshot can be read at a revision.
+func (p *Snapshot) Covers(revision int64) bool {
+	return p.heldFrom <= revision && revision <= p.revision
+}

@@ -1,0 +1,184 @@
+package state
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Restore returns the store whose snapshot r holds. It reads no further than the snapshot's end.
+func Restore(r io.Reader) (*Store, error) {
+	rs := restoration{store: New()}
+	if err := rs.readAll(r); err != nil {
+		rs.store.Close()
+		return nil, fmt.Errorf("restore state: %w", err)
+	}
+	rs.store.freezeLocked()
+	rs.store.publish(rs.store.statsLocked())
+	return rs.store, nil
+}
+
+// A restoration fills a store that nobody else can see yet.
+type restoration struct {
+	store    *Store
+	format   byte
+	lean     bool
+	kind     byte // of the last record
+	session  *session
+	versions *mvcc.Restorer
+}
+
+func (rs *restoration) readAll(r io.Reader) error {
+	block := make([]byte, len(snapshotMagic)+1)
+	if _, err := io.ReadFull(r, block); err != nil {
+		return err
+	}
+	if string(block[:len(snapshotMagic)]) != snapshotMagic {
+		return fmt.Errorf("%w: not a snapshot", ErrCorrupt)
+	}
+	if rs.format = block[len(snapshotMagic)]; rs.format < firstFormat || rs.format > currentFormat {
+		return fmt.Errorf("snapshot has format %d, and this build reads only formats %d to %d", rs.format, firstFormat, currentFormat)
+	}
+	if rs.lean = rs.format == firstLeanFormat; rs.format > firstLeanFormat {
+		if _, err := io.ReadFull(r, block[:1]); err != nil {
+			return err
+		}
+		rs.lean = block[0] == 1
+	}
+	for rs.kind != endRecord {
+		block = block[:blockLengthBytes]
+		if _, err := io.ReadFull(r, block); err != nil {
+			return err
+		}
+		size := int(binary.LittleEndian.Uint32(block))
+		if size > maxBlockBytes {
+			return fmt.Errorf("%w: block of %d bytes", ErrCorrupt, size)
+		}
+		block = slices.Grow(block[:0], size)[:size]
+		if _, err := io.ReadFull(r, block); err != nil {
+			return err
+		}
+		for fields := codec.NewReader(block); fields.Len() > 0; {
+			if !rs.readRecord(&fields) || fields.Err() != nil {
+				return fmt.Errorf("%w: bad record of kind %d", ErrCorrupt, rs.kind)
+			}
+		}
+	}
+	return nil
+}
+
+// readRecord reports whether the record is in its place and agrees with those before it.
+func (rs *restoration) readRecord(r *codec.Reader) bool {
+	previous := rs.kind
+	rs.kind = r.Byte()
+	if sectionOf(rs.kind) < sectionOf(previous) || previous == endRecord || (previous == 0) != (rs.kind == headRecord) {
+		return false
+	}
+	s := rs.store
+	instant := func() time.Duration { return time.Duration(r.Int()) }
+	switch rs.kind {
+	case headRecord:
+		s.position = position{epoch: r.Uint(), clock: instant(), revision: r.Int(), compacted: r.Int(), kept: r.Int()}
+		s.timeline.retired, s.sessions.sweptAt, s.leases.lastSerial = r.Int(), instant(), r.Uint()
+		if s.heldFrom = s.kept; rs.lean {
+			s.heldFrom = r.Int()
+		}
+		rs.versions = mvcc.NewRestorer(s.db, s.heldFrom, s.revision)
+		return s.clock >= 0 && s.kept <= s.heldFrom && s.heldFrom <= s.revision && -1 <= s.kept && s.kept <= s.compacted && s.compacted <= s.revision &&
+			1 <= s.revision && s.revision <= maxRevision
+	case periodRecord:
+		p := period{from: instant(), to: instant(), revision: r.Int(), retiredFrom: r.Int(), retiredTo: r.Int()}
+		s.timeline.periods = append(s.timeline.periods, p)
+		return p.revision <= s.revision
+	case compactionRecord:
+		c := compaction{at: instant(), revision: r.Int()}
+		s.timeline.compactions = append(s.timeline.compactions, c)
+		return s.kept < c.revision && c.revision <= s.compacted
+	case sessionRecord:
+		rs.session = s.sessions.open(r.Uint(), instant())
+		rs.session.floor = r.Uint()
+	case outcomeRecord:
+		o := numbered{r.Uint(), outcome{code: shardapi.Code(r.Uint()), revision: r.Int(), detail: r.Int()}}
+		if rs.session == nil || o.revision < 1 || o.revision > s.revision {
+			return false
+		}
+		rs.session.outcomes = append(rs.session.outcomes, o)
+	case leaseRecord:
+		s.leases.set(lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: instant()})
+	case sharedCopyRecord:
+		c := shardapi.ReadLeaseCopy(r)
+		s.leases.shared.Set(c)
+		if l, ok := s.leases.get(c.ID); !ok || l.isCopy() {
+			s.leases.orphans.Set(c)
+		}
+	case endedCopyRecord:
+		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
+	case gateRecord:
+		return rs.readGate(r)
+	case ownershipRecord:
+		return s.own(r.Bytes()) == shardapi.OK
+	case openDictionaryRecord:
+		return s.addDictionary(r.Bytes()) == shardapi.OK
+	case dictionaryRecord:
+		return s.holdDictionary(r.Bytes()) != nil
+	case versionRecord, loadedVersionRecord, packedVersionRecord, packedLoadedVersionRecord:
+		return rs.readVersion(r)
+	case endRecord:
+		return rs.finish() && s.finishStriping()
+	default:
+		return s.readStripingRecord(rs.kind, r)
+	}
+	return true
+}
+
+func (rs *restoration) readGate(r *codec.Reader) bool {
+	g := &rs.store.gate
+	g.loadedRevision = r.Int()
+	saved := shardapi.ReadGate(r)
+	g.Load, g.Loading = saved.Load, saved.Loading
+	for _, f := range saved.Fences {
+		if !g.setFence(f) {
+			return false
+		}
+	}
+	return g.loadedRevision <= maxStartRevision
+}
+
+func (rs *restoration) readVersion(r *codec.Reader) bool {
+	var shown int64
+	if rs.kind == loadedVersionRecord || rs.kind == packedLoadedVersionRecord {
+		shown = r.Int()
+	}
+	rank, mod := r.Int(), r.Int()
+	shown = cmp.Or(shown, mod)
+	kv := etcdwire.KeyValue{Mod: shown, Create: shown - r.Int(), Version: r.Int(), Lease: r.Int(), Key: r.Bytes(), Value: r.Bytes()}
+	if kv.Packed = rs.kind == packedVersionRecord || rs.kind == packedLoadedVersionRecord; kv.Packed {
+		if id, _ := packing.Header(kv.Value); rs.store.Dictionaries().Find(id) == nil {
+			return false
+		}
+	}
+	return rs.versions.Add(&kv, mod, rank) == nil
+}
+
+func (rs *restoration) finish() bool {
+	s := rs.store
+	if rs.versions.Finish() != nil {
+		return false
+	}
+	s.db.RetiredBytes = s.timeline.retired
+	for id := range s.db.Leases {
+		if _, ok := s.leases.get(id); !ok {
+			return false
+		}
+	}
+	return true
+}

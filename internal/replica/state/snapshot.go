@@ -1,0 +1,246 @@
+package state
+
+import (
+	"encoding/binary"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+
+	"github.com/tidwall/btree"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A snapshot is snapshotMagic, a byte of its format, a byte that is 1 if it is lean, and blocks. A block is
+// a length of four bytes, little-endian, and whole records. A record is a byte
+// of its kind and then fields in the forms of package codec, as the function
+// that writes it shows. sectionOf gives their order. Stores that have
+// applied the same entries write the same records.
+//
+// A lean snapshot has one more field in its head record. Formats 1 (whole) and 2 (lean) lack
+// the second byte, and are only read.
+const (
+	snapshotMagic   = "keyspace state\n"
+	firstFormat     = 1
+	firstLeanFormat = 2
+	currentFormat   = 3
+
+	blockLengthBytes = 4
+	blockBytes       = mvcc.StepBytes
+	maxBlockBytes    = 64 << 20
+)
+
+const (
+	headRecord byte = iota + 1
+	periodRecord
+	compactionRecord
+	sessionRecord
+	outcomeRecord // of the last session
+	leaseRecord
+	sharedCopyRecord
+	endedCopyRecord
+	versionRecord // in the order of mvcc's Dump
+	endRecord
+	gateRecord // left out if there is none
+	loadedVersionRecord
+	ownershipRecord // left out if there is none
+	openDictionaryRecord
+	dictionaryRecord // of any other, before the first version that needs it
+	packedVersionRecord
+	packedLoadedVersionRecord
+)
+
+// sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
+func sectionOf(kind byte) byte {
+	if isStripingRecord(kind) {
+		return endedCopyRecord
+	}
+	switch kind {
+	case outcomeRecord:
+		return sessionRecord
+	case gateRecord, ownershipRecord, openDictionaryRecord:
+		return endedCopyRecord
+	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
+		return versionRecord
+	}
+	return kind
+}
+
+// A Snapshot is the whole state at one moment. Until Close, it keeps the
+// store from freeing the history of that moment.
+type Snapshot struct {
+	store *Store
+	position
+	timeline           timeline
+	sessions           sessions
+	gate               gate
+	lastSerial         uint64
+	leases             *btree.BTreeG[lease]
+	shared             *btree.BTreeG[shardapi.LeaseCopy]
+	ended              []endedCopy
+	open, dictionaries packing.Set
+	striping           striping
+	release            sync.Once
+}
+
+// Snapshot must be called between calls of Apply. It copies no keys or leases.
+func (s *Store) Snapshot() *Snapshot { return s.snapshotFrom(s.oldestHeld()) }
+
+func (s *Store) snapshotFrom(revision int64) *Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pins.add(revision)
+	at := s.position
+	at.heldFrom = revision
+	return &Snapshot{
+		store: s, gate: s.gate, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
+		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
+		striping: s.copyStriping(),
+		open:     s.open, dictionaries: s.Dictionaries(),
+	}
+}
+
+// Close lets the store free what only the snapshot needed. It must not run beside WriteTo.
+func (p *Snapshot) Close() { p.release.Do(func() { p.store.pins.remove(p.heldFrom) }) }
+
+// WriteTo writes the snapshot while the store goes on applying. It holds no lock while it waits for w.
+func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
+	n, err := w.Write(codec.AppendBool(append([]byte(snapshotMagic), currentFormat), p.incomplete()))
+	out := blockWriter{w: w, written: int64(n), err: err, block: make([]byte, blockLengthBytes)}
+	p.writeBookkeeping(&out)
+	p.striping.write(&out)
+	p.writeVersions(&out)
+	out.record(endRecord)
+	out.flush()
+	return out.written, out.err
+}
+
+func (p *Snapshot) writeBookkeeping(out *blockWriter) {
+	out.record(headRecord, int64(p.epoch), int64(p.clock), p.revision, p.compacted, p.kept,
+		p.timeline.retired, int64(p.sessions.sweptAt), int64(p.lastSerial))
+	if p.incomplete() {
+		out.block = codec.AppendInt(out.block, p.heldFrom)
+	}
+	for _, t := range p.timeline.periods {
+		out.record(periodRecord, int64(t.from), int64(t.to), t.revision, t.retiredFrom, t.retiredTo)
+	}
+	for _, c := range p.timeline.compactions {
+		out.record(compactionRecord, int64(c.at), c.revision)
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.sessions.byID)) {
+		s := p.sessions.byID[id]
+		out.record(sessionRecord, int64(id), int64(s.usedAt), int64(s.floor))
+		for _, o := range s.outcomes {
+			out.record(outcomeRecord, int64(o.seq), int64(o.code), o.revision, o.detail)
+		}
+	}
+	for l := range p.leases.Scan {
+		out.record(leaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline))
+	}
+	for c := range p.shared.Scan {
+		out.record(sharedCopyRecord)
+		out.block = c.Append(out.block)
+	}
+	for _, e := range p.ended {
+		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
+	}
+	if p.gate.Load != "" || len(p.gate.Fences) > 0 {
+		out.record(gateRecord, p.gate.loadedRevision)
+		out.block = p.gate.Append(out.block)
+	}
+	for _, d := range p.open {
+		out.record(openDictionaryRecord)
+		out.block = codec.AppendBytes(out.block, d.Bytes())
+	}
+	if p.gate.owned != nil {
+		out.record(ownershipRecord)
+		out.block = codec.AppendBytes(out.block, p.gate.owned.Append(nil))
+	}
+}
+
+func (p *Snapshot) writeVersions(out *blockWriter) {
+	s := p.store
+	var reader mvcc.Reader
+	stopIfUseless := func() {
+		if s.closed && out.err == nil {
+			out.err = ErrClosed
+		}
+		if out.err != nil {
+			reader.Stop()
+		}
+	}
+	h := hold{store: s}
+	reader.Detach = h.detach
+	reader.Pause = func() {
+		h.release()
+		out.flushIfFull()
+		h.take()
+		stopIfUseless()
+	}
+	h.take()
+	defer h.release()
+	reader.Reset(s.db)
+	stopIfUseless()
+	written := slices.Clone(p.open)
+	reader.Dump(p.heldFrom, p.revision, func(v *mvcc.Version, rank int64) {
+		if id, _ := packing.Header(v.Value()); v.Packed() && written.Find(id) == nil {
+			d := p.dictionaries.Find(id)
+			out.block, written = codec.AppendBytes(append(out.block, dictionaryRecord), d.Bytes()), append(written, d)
+			reader.Copied(len(d.Bytes()))
+		}
+		out.block = appendVersion(out.block, v, rank, v.Value(), v.Packed())
+		reader.Copied(int(v.Size()))
+	})
+}
+
+func appendVersion(b []byte, v *mvcc.Version, rank int64, value []byte, packed bool) []byte {
+	switch {
+	case v.Loaded() && packed:
+		b = codec.AppendInt(append(b, packedLoadedVersionRecord), v.ModRevision())
+	case v.Loaded():
+		b = codec.AppendInt(append(b, loadedVersionRecord), v.ModRevision())
+	case packed:
+		b = append(b, packedVersionRecord)
+	default:
+		b = append(b, versionRecord)
+	}
+	b = codec.AppendInt(codec.AppendInt(b, rank), v.Mod)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, v.ModRevision()-v.Create()), v.Version()), v.Lease())
+	return codec.AppendBytes(codec.AppendBytes(b, v.Key()), value)
+}
+
+// A blockWriter does nothing more once it has an error.
+type blockWriter struct {
+	w       io.Writer
+	block   []byte // begins with room for its length
+	written int64
+	err     error
+}
+
+func (out *blockWriter) record(kind byte, fields ...int64) {
+	out.flushIfFull()
+	out.block = append(out.block, kind)
+	for _, field := range fields {
+		out.block = codec.AppendInt(out.block, field)
+	}
+}
+
+func (out *blockWriter) flushIfFull() {
+	if len(out.block) >= blockBytes {
+		out.flush()
+	}
+}
+
+func (out *blockWriter) flush() {
+	if out.err == nil && len(out.block) > blockLengthBytes {
+		binary.LittleEndian.PutUint32(out.block, uint32(len(out.block)-blockLengthBytes))
+		var n int
+		n, out.err = out.w.Write(out.block)
+		out.written += int64(n)
+	}
+	out.block = out.block[:blockLengthBytes]
+}

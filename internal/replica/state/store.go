@@ -1,0 +1,138 @@
+// Package state is the replicated state of one shard: keys and their history,
+// TTL leases, sessions and the shard's clock, with etcd's semantics.
+//
+// It is deterministic. It has no goroutines, reads no clock and does no I/O, and
+// two stores that have applied the same entries give the same replies, whatever
+// snapshots were taken or restored and whatever reads ran in between.
+//
+// One goroutine calls Apply and Snapshot. Any may call the rest. A read holds a
+// shared lock for steps of about 100 µs, and pins the history that it needs
+// in between, so that it neither holds up the writer nor sees its changes.
+// Reads of changes and snapshots do their copying beside the writer: see locks.go.
+//
+// entry.go and snapshot.go give the byte formats.
+package state
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/state/mvcc"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// MaxResponseBytes bounds a reply that cannot be paged: a Txn, a sorted Range,
+// the previous values of a DeleteRange, or the events of one revision.
+const MaxResponseBytes = 128 << 20
+
+// Stats describe a store after some Apply.
+type Stats struct {
+	Revision        int64
+	CompactRevision int64 // 0 before the first compaction
+	Keys            int64
+	LiveBytes       int64         // of keys, and of values as they are stored
+	HistoryBytes    int64         // of keys and values that were replaced or deleted and are still held
+	MemoryBytes     int64         // what holds both, with headers, index and free space
+	HistoryAge      time.Duration // since the compaction revision was written
+	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
+	Leases          int64
+	EmptyLeases     int64 // those with no key here
+	Clock           time.Duration
+	Epoch           uint64
+	Owned           *shardapi.Ownership // nil until a leader has said
+	Gate            shardapi.Gate
+	Dictionary      packing.ID // the one that values should be packed with, or 0
+}
+
+// A Store is the state of one shard. It holds memory that only Close frees.
+type Store struct {
+	mu     sync.RWMutex // guards the fields down to the next blank line
+	closed bool
+	position
+	db       *mvcc.DB
+	timeline timeline
+	leases   leases
+	sessions sessions
+	gate     gate
+	open     packing.Set // the dictionaries that writes may use; replaced and never changed
+	stripe   *stripe     // nil unless the store is a stripe's
+	ledgers  []ledger    // nil unless it is an ordering group's
+	// memorySettled is the clock at the last db.Settle. It differs between replicas.
+	memorySettled time.Duration
+
+	history sync.RWMutex // is held, with mu, to free or move what db holds, and to set closed
+	frozen  atomic.Pointer[frozenStore]
+
+	dictionaries atomic.Pointer[packing.Set] // all that are held; only the writer replaces it
+
+	writer  writer
+	pins    pins
+	tenants tenants
+	waiters waiters
+	stats   atomic.Pointer[Stats]
+	behind  atomic.Bool
+}
+
+// A position is how far a store has come.
+type position struct {
+	epoch    uint64
+	clock    time.Duration
+	revision int64
+	// Reads below compacted fail. History is kept from an earlier revision for a
+	// few seconds more, for lists, watches and duplicates that were under way. Both are -1 at first.
+	compacted, kept int64
+
+	// These differ between replicas: see lean.go.
+	heldFrom  int64 // the store was restored without the history before this revision
+	pastReads uint64
+}
+
+// New returns an empty store at revision 1.
+func New() *Store {
+	s := &Store{position: position{revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
+	s.tenants.init()
+	s.dictionaries.Store(new(packing.Set))
+	s.db = mvcc.New(s.tenants.note)
+	s.freezeLocked()
+	s.publish(s.statsLocked())
+	return s
+}
+
+// Close frees the store's memory. Afterwards Read answers Resend, and Apply and
+// the writing of a snapshot fail.
+func (s *Store) Close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.history.Lock()
+	defer s.history.Unlock()
+	if !s.closed {
+		s.closed = true
+		s.db.Close()
+		s.waiters.releaseAll()
+	}
+}
+
+// Stats never blocks. It reflects every command that has been answered.
+func (s *Store) Stats() Stats { return *s.stats.Load() }
+
+// Behind reports whether leases are due or memory can be freed. Each entry does
+// a bounded share of that work, so the leader should then propose empty ones.
+func (s *Store) Behind() bool { return s.behind.Load() }
+
+func (s *Store) statsLocked() *Stats {
+	return &Stats{
+		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
+		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
+		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
+		EmptyLeases: int64(s.leases.byID.Len()) - s.db.LeasesInUse(),
+		Owned:       s.gate.owned, Gate: s.gate.Gate, Dictionary: s.newestDictionary(),
+	}
+}
+
+func (s *Store) publish(stats *Stats) {
+	s.tenants.publish()
+	s.stats.Store(stats)
+	s.waiters.release(stats.Revision)
+}

@@ -1,0 +1,273 @@
+package state
+
+import (
+	"fmt"
+	"math"
+	"sync/atomic"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A stripe's store does not run an entry when it is committed. It holds it until a directive of the ordering
+// group (order.go) says in which revisions to run it, so all its revisions are the shard's own.
+//
+// A directive arrives in a later entry of the stripe's log, so the log can be replayed by itself. A replica may also learn
+// it sooner, from the ordering group. Both sources give the same numbered steps, and a step is taken only once.
+
+// stripeEntry is the format of a stripe's entries: this byte, the leader's epoch, the number of
+// clients' commands, the directives that the leader has done and the log may lack, and an ordinary entry.
+const stripeEntry byte = 0x40
+
+// A stripe is the part of a Store that only a stripe has. It is the writer's, apart from progress.
+type stripe struct {
+	stripeRecords
+	progress atomic.Pointer[Progress]
+}
+
+// stripeRecords is what a snapshot holds of a stripe. Its lists are only appended to and cut at the front, so they may be shared.
+type stripeRecords struct {
+	number       int
+	held, ran    shardapi.Mark
+	waiting      []heldEntry // after ran, through held
+	done, logged uint64
+	epochBegan   uint64               // done, when the last epoch began
+	unlogged     []shardapi.Directive // after logged, through done
+}
+
+type heldEntry struct {
+	mark  shardapi.Mark
+	entry []byte
+}
+
+// Progress describes a stripe after some Hold or Learn.
+type Progress struct {
+	shardapi.Report
+	AwaitsOrder bool          // it has begun an epoch, and has had no directive since
+	Outdated    chan struct{} // closed when there is a newer one
+	revision    int64
+	unlogged    []shardapi.Directive
+}
+
+// An Answerer returns Apply's answer function for the entry with an index, or nil, and what to call once that entry has run.
+type Answerer func(index uint64) (answer func(i int, r shardapi.Reply), finish func())
+
+// NewStripe returns the empty store of a stripe.
+func NewStripe(number int) *Store {
+	s := New()
+	s.stripe = &stripe{stripeRecords: stripeRecords{number: number}}
+	s.publishProgress()
+	return s
+}
+
+// Progress never blocks. It returns nil unless the store is a stripe's.
+func (s *Store) Progress() *Progress {
+	if s.stripe == nil {
+		return nil
+	}
+	return s.stripe.progress.Load()
+}
+
+func (s *Store) publishProgress() {
+	st := s.stripe
+	old := st.progress.Swap(&Progress{
+		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged},
+		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
+		Outdated:    make(chan struct{}), revision: s.revision, unlogged: st.unlogged,
+	})
+	if old != nil {
+		close(old.Outdated)
+	}
+}
+
+// Wrap makes a stripe's entry of an ordinary one, which has so many commands of clients.
+func (p *Progress) Wrap(entry []byte, epoch uint64, slots int) []byte {
+	b := append(make([]byte, 0, len(entry)+128), stripeEntry)
+	b = codec.AppendInt(codec.AppendUint(b, epoch), int64(slots))
+	return append(shardapi.AppendDirectives(b, p.unlogged), entry...)
+}
+
+// Hold takes a stripe's next committed entry, which it keeps, and follows the directives in it. It ignores one that it has had.
+func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error {
+	st, r := s.stripe, codec.NewReader(entry)
+	format, epoch, slots := r.Byte(), r.Uint(), r.Int()
+	directives, ok := shardapi.ReadDirectives(&r)
+	if st == nil || format != stripeEntry || slots < 0 || !ok {
+		return fmt.Errorf("%w: not an entry of this stripe", ErrCorrupt)
+	}
+	if index <= st.held.Index {
+		return nil
+	}
+	defer s.publishProgress()
+	if err := s.follow(directives, answerer); err != nil {
+		return err
+	}
+	if n := len(directives); n > 0 && directives[n-1].Number > st.logged {
+		last := directives[n-1].Number
+		if last > st.done {
+			return fmt.Errorf("%w: directive %d cannot follow %d", ErrCorrupt, last, st.done)
+		}
+		st.unlogged, st.logged = st.unlogged[last-st.logged:], last
+	}
+	st.held = shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}
+	st.waiting = append(st.waiting, heldEntry{st.held, r.Rest()})
+	if epoch > s.epoch {
+		st.epochBegan = st.done
+		return s.change(func() { s.epoch = epoch })
+	}
+	return nil
+}
+
+// HoldOrdered takes entries from the replica's log before Raft says that they are committed, if a directive proves that.
+// So the last replica of a stripe that has lost its quorum can still give watchers all that it has.
+func (s *Store) HoldOrdered(d shardapi.Directives, read func(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error), answerer Answerer) error {
+	const mostBytes = 2 << 20
+	for _, directive := range d.List {
+		held, through := s.stripe.held, directive.Through
+		if through.Index <= held.Index || d.Epoch != s.epoch {
+			continue
+		}
+		entries, err := read(held.Index+1, through.Index+1, mostBytes)
+		if err != nil {
+			return nil //nolint:nilerr // the log lacks them, and Raft will bring them
+		}
+		if n := len(entries); n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
+			break
+		}
+		for _, e := range entries {
+			if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+				if err := s.Hold(e.GetIndex(), e.GetTerm(), e.GetData(), answerer); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// Knows reports whether a stripe that has learnt an answer has all that the shard had when that was given.
+func (p *Progress) Knows(d shardapi.Directives) bool {
+	return p.Epoch == d.Epoch && p.Done >= d.Issued && !d.Owed && p.revision >= d.Revision
+}
+
+// Learn follows the ordering group's directives as far as the entries that it holds allow.
+func (s *Store) Learn(d shardapi.Directives, answerer Answerer) error {
+	if d.Epoch != s.epoch {
+		return nil
+	}
+	defer s.publishProgress()
+	if err := s.follow(d.List, answerer); err != nil || s.stripe.done < d.Issued {
+		return err
+	}
+	return s.reach(d.Revision, d.Compacted)
+}
+
+func (s *Store) follow(directives []shardapi.Directive, answerer Answerer) error {
+	st := s.stripe
+	for _, d := range directives {
+		if d.Number <= st.done {
+			continue
+		}
+		if d.Number > st.done+1 || d.Through.Index > st.held.Index {
+			return nil // the log will bring what is missing
+		}
+		if err := s.obey(&d, answerer); err != nil {
+			return err
+		}
+		st.done, st.unlogged = d.Number, append(st.unlogged, d)
+	}
+	return nil
+}
+
+func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
+	switch {
+	case d.Kind == shardapi.AddLeases:
+		return s.change(func() { s.addLeases(d.Leases) })
+	case d.Revision < s.revision || d.Revision == s.revision && d.Kind != shardapi.RunEntries:
+		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, s.revision)
+	case d.Kind == shardapi.RunEntries:
+		return s.runHeld(d, answerer)
+	}
+	return s.change(func() {
+		switch d.Kind {
+		case shardapi.DeleteKeys:
+			s.db.DeleteRange(d.Keys, d.Revision)
+		case shardapi.EndLease:
+			s.dropLease(d.Leases[0].ID, d.Revision)
+		default:
+			s.resetLeases(d.Leases, d.Revision)
+		}
+		s.revision = d.Revision - 1
+		s.advance()
+	})
+}
+
+// runHeld gives each entry as many revisions as it has slots. Those that it does not use are skipped.
+func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
+	st := s.stripe
+	if err := s.reach(d.Revision, d.Compacted); err != nil {
+		return err
+	}
+	for len(st.waiting) > 0 && st.waiting[0].mark.Index <= d.Through.Index {
+		next := st.waiting[0]
+		end := s.revision + next.mark.Slots - st.ran.Slots
+		answer, finish := answerer(next.mark.Index)
+		err := s.Apply(next.entry, answer)
+		if finish(); err != nil {
+			return err
+		}
+		if s.revision > end {
+			return fmt.Errorf("%w: entry %d took more revisions than it was given", ErrCorrupt, next.mark.Index)
+		}
+		if err := s.reach(end, d.Compacted); err != nil {
+			return err
+		}
+		st.waiting, st.ran = st.waiting[1:], next.mark
+	}
+	if st.ran != d.Through {
+		return fmt.Errorf("%w: directive %d is for other entries than this stripe's", ErrCorrupt, d.Number)
+	}
+	return nil
+}
+
+// reach passes over revisions in which this stripe has no change, and follows the shard's compaction.
+func (s *Store) reach(revision, compacted int64) error {
+	if revision <= s.revision && compacted <= s.compacted {
+		return nil
+	}
+	return s.change(func() {
+		s.revision = max(s.revision, revision)
+		if compacted > s.compacted {
+			s.compactTo(compacted)
+		}
+	})
+}
+
+// addLeases gives the leases no deadline: the ordering group ends them.
+func (s *Store) addLeases(leases []shardapi.LeaseTTL) {
+	for _, l := range leases {
+		s.leases.set(lease{id: l.ID, ttl: l.TTL, deadline: math.MaxInt64})
+	}
+}
+
+func (s *Store) dropLease(id, revision int64) {
+	if l, ok := s.leases.byID.Delete(lease{id: id}); ok {
+		s.leases.byDeadline.Delete(l)
+	}
+	s.db.DeleteLeased(id, revision)
+}
+
+func (s *Store) resetLeases(leases []shardapi.LeaseTTL, revision int64) {
+	exists := make(map[int64]bool, len(leases))
+	for _, l := range leases {
+		exists[l.ID] = true
+	}
+	for _, l := range s.leases.byID.Items() {
+		if !exists[l.id] {
+			s.dropLease(l.id, revision)
+		}
+	}
+	s.addLeases(leases)
+}

@@ -1,0 +1,123 @@
+package state
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// The records of a striped shard's snapshots.
+const (
+	stripeRecord    byte = iota + 40
+	heldEntryRecord      // of the stripe
+	ledgerRecord
+	directiveRecord // of the last ledger, or else of the stripe
+	owedEndRecord   // of the last ledger
+	owedLeaseRecord // of the last ledger
+)
+
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= owedLeaseRecord }
+
+// striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
+type striping struct {
+	stripe  *stripeRecords
+	ledgers []ledger
+}
+
+func (s *Store) copyStriping() striping {
+	p := striping{ledgers: cloneLedgers(s.ledgers)}
+	if s.stripe != nil {
+		p.stripe = new(s.stripe.stripeRecords)
+	}
+	return p
+}
+
+func (p striping) write(out *blockWriter) {
+	writeDirectives := func(list []shardapi.Directive) {
+		for i := range list {
+			out.record(directiveRecord)
+			out.block = list[i].Append(out.block)
+		}
+	}
+	if st := p.stripe; st != nil {
+		out.record(stripeRecord, int64(st.number), int64(st.done), int64(st.logged), int64(st.epochBegan))
+		out.block = st.ran.Append(st.held.Append(out.block))
+		for _, e := range st.waiting {
+			out.record(heldEntryRecord)
+			out.block = codec.AppendBytes(e.mark.Append(out.block), e.entry)
+		}
+		writeDirectives(st.unlogged)
+	}
+	for _, l := range p.ledgers {
+		out.record(ledgerRecord, int64(l.epoch), l.last, int64(l.heardAt), etcdwire.Flag(l.orphaned), int64(l.issued))
+		out.block = l.ordered.Append(out.block)
+		writeDirectives(l.queue)
+		for _, id := range l.owedEnds {
+			out.record(owedEndRecord, id)
+		}
+		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
+			out.record(owedLeaseRecord, id, l.owedLeases[id])
+		}
+	}
+}
+
+func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
+	switch st := s.stripe; {
+	case kind == stripeRecord && st == nil && s.ledgers == nil:
+		s.stripe = &stripe{stripeRecords: stripeRecords{
+			number: int(r.Int()), done: r.Uint(), logged: r.Uint(), epochBegan: r.Uint(), held: shardapi.ReadMark(r), ran: shardapi.ReadMark(r),
+		}}
+	case kind == heldEntryRecord && st != nil:
+		st.waiting = append(st.waiting, heldEntry{shardapi.ReadMark(r), bytes.Clone(r.Bytes())})
+	case kind == directiveRecord && st != nil:
+		d, ok := shardapi.ReadDirective(r)
+		st.unlogged = append(st.unlogged, d)
+		return ok
+	case kind == ledgerRecord && st == nil:
+		s.ledgers = append(s.ledgers, ledger{
+			epoch: r.Uint(), last: r.Int(), heardAt: time.Duration(r.Int()), orphaned: r.Int() != 0, issued: r.Uint(), ordered: shardapi.ReadMark(r),
+		})
+	default:
+		return s.ledgers != nil && s.ledgers[len(s.ledgers)-1].readRecord(kind, r)
+	}
+	return true
+}
+
+func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
+	switch kind {
+	case directiveRecord:
+		var d shardapi.Directive
+		d, ok = shardapi.ReadDirective(r)
+		l.queue = append(l.queue, d)
+		return ok
+	case owedEndRecord:
+		l.owedEnds = append(l.owedEnds, r.Int())
+	case owedLeaseRecord:
+		if l.owedLeases == nil {
+			l.owedLeases = map[int64]int64{}
+		}
+		id := r.Int()
+		l.owedLeases[id] = r.Int()
+	default:
+		return false
+	}
+	return true
+}
+
+// finishStriping reports whether the records agree with each other.
+func (s *Store) finishStriping() bool {
+	if s.ledgers != nil {
+		s.becomeOrder(s.ledgers)
+	}
+	st := s.stripe
+	if st == nil {
+		return true
+	}
+	s.publishProgress()
+	return st.logged <= st.done && st.done-st.logged == uint64(len(st.unlogged))
+}

@@ -1,0 +1,103 @@
+package wal
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// An entryID names an entry of the Raft log.
+type entryID struct{ index, term uint64 }
+
+// A manifest is all that the log knows besides its entries. Every write repeats it.
+type manifest struct {
+	run         uint64 // drawn by each Open, so that two histories never share a write
+	priorRun    uint64 // of the write before this one
+	term        uint64
+	vote        uint64
+	commit      uint64
+	snapshot    entryID // zero if there is none
+	base        entryID // the entry before the first that is kept; at most snapshot
+	firstWrite  uint64  // earlier writes are void, and their segments need not exist
+	lineage     Lineage
+	seal        Seal
+	lost        bool
+	endsSegment bool // and the next segment exists
+}
+
+func (m *manifest) numbers() [11]*uint64 {
+	return [...]*uint64{
+		&m.run, &m.priorRun, &m.term, &m.vote, &m.commit, &m.snapshot.index, &m.snapshot.term,
+		&m.base.index, &m.base.term, &m.firstWrite, &m.lineage.Epoch,
+	}
+}
+
+// trailer returns the numbers that follow a write's entries. Format 1 has none.
+func (m *manifest) trailer() []*uint64 {
+	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token, &m.seal.Keepers, &m.seal.Sum}
+}
+
+// A slot says where one entry is.
+type slot struct {
+	term    uint64
+	segment uint64
+	offset  int64 // of the entry's data, counting only the segment's payload
+	size    uint32
+	kind    raftpb.EntryType
+}
+
+// A record is the payload of one write.
+type record struct {
+	manifest
+	firstIndex uint64 // of slots
+	slots      []slot
+}
+
+// encodeRecord lays out in buf the write that goes at fileOffset of a segment,
+// and appends a slot for each entry to slots.
+func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segment uint64, fileOffset int64, slots []slot) []slot {
+	b := make([]byte, 0, 128)
+	for _, field := range m.numbers() {
+		b = codec.AppendUint(b, *field)
+	}
+	b = codec.AppendBool(codec.AppendBool(b, m.lost), m.endsSegment)
+	var firstIndex uint64
+	if len(entries) > 0 {
+		firstIndex = entries[0].GetIndex()
+	}
+	buf.add(codec.AppendUint(codec.AppendUint(b, firstIndex), uint64(len(entries))))
+	for _, e := range entries {
+		b = append(codec.AppendUint(b[:0], e.GetTerm()), byte(e.GetType()))
+		buf.add(codec.AppendUint(b, uint64(len(e.Data))))
+		slots = append(slots, slot{e.GetTerm(), segment, payloadOffset(fileOffset) + buf.payload, uint32(len(e.Data)), e.GetType()})
+		buf.add(e.Data)
+	}
+	b = b[:0]
+	for _, field := range m.trailer() {
+		b = codec.AppendUint(b, *field)
+	}
+	buf.add(b)
+	return slots
+}
+
+// parseRecord decodes the payload of the write at fileOffset of a segment.
+func parseRecord(payload []byte, segment uint64, fileOffset int64) (record, error) {
+	var rec record
+	r := codec.NewReader(payload)
+	for _, field := range rec.numbers() {
+		*field = r.Uint()
+	}
+	rec.lost, rec.endsSegment, rec.firstIndex = r.Bool(), r.Bool(), r.Uint()
+	rec.slots = make([]slot, r.Count())
+	for i := range rec.slots {
+		term, kind, size := r.Uint(), raftpb.EntryType(r.Byte()), len(r.Bytes())
+		offset := payloadOffset(fileOffset) + int64(len(payload)-r.Len()-size)
+		rec.slots[i] = slot{term, segment, offset, uint32(size), kind}
+	}
+	for _, field := range rec.trailer() {
+		if r.Len() > 0 { // format 1 ends here, or has the zeros that fill its sector
+			*field = r.Uint()
+		}
+	}
+	return rec, r.Err()
+}

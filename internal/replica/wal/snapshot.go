@@ -1,0 +1,207 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/replica/disk"
+)
+
+// A snapshotFile describes a durable snapshot.
+type snapshotFile struct {
+	meta *raftpb.SnapshotMetadata // never changed
+	size int64
+}
+
+func idOf(meta *raftpb.SnapshotMetadata) entryID { return entryID{meta.GetIndex(), meta.GetTerm()} }
+
+// publishSnapshot makes the file of a snapshot from what fill writes.
+func (d directory) publishSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, fill func(io.Writer) error) (snapshotFile, error) {
+	file := snapshotFile{meta: proto.CloneOf(meta)}
+	err := d.publish(temp, d.file(meta.GetIndex(), snapshotSuffix), disk.Background, func(f disk.File) (err error) {
+		if err = fill(io.NewOffsetWriter(f, 0)); err == nil {
+			file.size, err = f.Size()
+		}
+		return err
+	})
+	return file, err
+}
+
+func (d directory) writeSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) (snapshotFile, error) {
+	return d.publishSnapshot(temp, meta, func(w io.Writer) error { return encodeSnapshot(w, d.id, meta, writeState) })
+}
+
+// openSnapshot opens the snapshot that a manifest names.
+func (d directory) openSnapshot(id entryID) (*blockReader, io.Closer, error) {
+	path := d.file(id.index, snapshotSuffix)
+	f, err := d.fs.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil, corrupt(path, 0, "the file is missing")
+	} else if err != nil {
+		return nil, nil, err
+	}
+	blocks, err := newBlockReader(io.NewSectionReader(f, 0, math.MaxInt64), path, d.id)
+	if err == nil && idOf(blocks.meta) != id {
+		err = corrupt(path, headerBytes, "the file holds another snapshot")
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, f.Close())
+	}
+	return blocks, f, nil
+}
+
+func (d directory) verifySnapshot(id entryID) (snapshotFile, error) {
+	blocks, f, err := d.openSnapshot(id)
+	if err != nil {
+		return snapshotFile{}, err
+	}
+	err = errors.Join(blocks.file().drain(io.Discard), f.Close())
+	return snapshotFile{blocks.meta, blocks.offset}, err
+}
+
+// SaveSnapshot stores what writeState writes as the state at an index of the
+// log. Appends go on meanwhile. It does nothing if the log has, or gets in the
+// meantime, a snapshot as new. If the file cannot be written the log stays usable.
+func (l *Log) SaveSnapshot(meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) error {
+	id := idOf(meta)
+	l.view.Lock()
+	newest, err := l.view.manifest.snapshot.index, l.view.failure
+	l.view.Unlock()
+	if err != nil || id.index <= newest {
+		return err
+	}
+	file, err := l.dir.writeSnapshot(l.temps.Add(1), meta, writeState)
+	if err != nil {
+		return fmt.Errorf("save snapshot %d: %w", id.index, err)
+	}
+	l.tail.Lock()
+	defer l.tail.Unlock()
+	c := change{manifest: l.view.manifest, file: &file}
+	if id.index <= c.snapshot.index {
+		return nil
+	}
+	if term, err := l.termLocked(id.index); err != nil || term != id.term {
+		return fmt.Errorf("save snapshot %d of term %d: the log has no such entry", id.index, id.term)
+	}
+	c.snapshot = id
+	return l.write(c)
+}
+
+// ReceiveSnapshot checks and stores what a peer's OpenSnapshot yields, and reads
+// nothing past its end. The snapshot takes effect when Append is given it.
+func (l *Log) ReceiveSnapshot(r io.Reader) (*raftpb.SnapshotMetadata, error) {
+	if err := l.Err(); err != nil {
+		return nil, err
+	}
+	blocks, err := newBlockReader(r, "a peer's snapshot", l.dir.id)
+	if err != nil {
+		return nil, err
+	}
+	l.view.Lock()
+	outdated := blocks.meta.GetIndex() <= l.view.manifest.snapshot.index
+	l.view.Unlock()
+	if outdated { // Raft will ignore it
+		return blocks.meta, blocks.file().drain(io.Discard)
+	}
+	file, err := l.dir.publishSnapshot(l.temps.Add(1), blocks.meta, blocks.file().drain)
+	if err != nil {
+		return nil, fmt.Errorf("receive snapshot %d: %w", blocks.meta.GetIndex(), err)
+	}
+	l.view.Lock()
+	defer l.view.Unlock()
+	l.view.staged = append(l.view.staged, file)
+	return blocks.meta, nil
+}
+
+func (l *Log) findStaged(id entryID) *snapshotFile {
+	l.view.Lock()
+	defer l.view.Unlock()
+	for _, file := range l.view.staged {
+		if idOf(file.meta) == id {
+			return &file
+		}
+	}
+	return nil
+}
+
+// ReadSnapshot passes the newest snapshot's state to readState. Without a
+// snapshot it returns nil metadata. Damage is ErrCorrupt, and fails the log.
+func (l *Log) ReadSnapshot(readState func(io.Reader) error) (*raftpb.SnapshotMetadata, error) {
+	r, err := l.newSnapshotReader((*blockReader).state)
+	if r == nil {
+		return nil, err
+	}
+	err = readState(r)
+	if err == nil || errors.Is(r.chunks.err, ErrCorrupt) { // which readState may not have wrapped
+		err = l.noteDamage(r.chunks.drain(io.Discard))
+	}
+	if err = errors.Join(err, r.Close()); err != nil {
+		return nil, err
+	}
+	return r.meta, nil
+}
+
+// OpenSnapshot returns the newest snapshot's file, for a peer's ReceiveSnapshot.
+// The file stays until the reader is closed. Damage is ErrCorrupt, and fails the log.
+func (l *Log) OpenSnapshot() (*raftpb.SnapshotMetadata, io.ReadCloser, error) {
+	r, err := l.newSnapshotReader((*blockReader).file)
+	if err != nil {
+		return nil, nil, err
+	} else if r == nil {
+		return nil, nil, errors.New("the log has no snapshot")
+	}
+	return r.meta, r, nil
+}
+
+// A snapshotReader keeps Truncate from removing the file that it reads.
+type snapshotReader struct {
+	log    *Log
+	meta   *raftpb.SnapshotMetadata
+	chunks *chunkReader
+	file   io.Closer
+}
+
+// newSnapshotReader returns nil if there is no snapshot.
+func (l *Log) newSnapshotReader(content func(*blockReader) *chunkReader) (*snapshotReader, error) {
+	l.view.Lock()
+	id := l.view.manifest.snapshot
+	if id.index == 0 {
+		l.view.Unlock()
+		return nil, nil
+	}
+	l.view.readers[id.index]++
+	l.view.Unlock()
+	blocks, file, err := l.dir.openSnapshot(id)
+	if err != nil {
+		l.endRead(id.index)
+		return nil, l.noteDamage(err)
+	}
+	return &snapshotReader{l, blocks.meta, content(blocks), file}, nil
+}
+
+func (l *Log) endRead(index uint64) {
+	l.view.Lock()
+	defer l.view.Unlock()
+	if l.view.readers[index]--; l.view.readers[index] == 0 {
+		delete(l.view.readers, index)
+	}
+}
+
+func (r *snapshotReader) Read(p []byte) (int, error) {
+	n, err := r.chunks.Read(p)
+	return n, r.log.noteDamage(err)
+}
+
+func (r *snapshotReader) Close() error {
+	err := r.file.Close()
+	if !errors.Is(err, fs.ErrClosed) {
+		r.log.endRead(r.meta.GetIndex())
+	}
+	return err
+}

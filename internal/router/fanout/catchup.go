@@ -1,0 +1,178 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	// catchUpReaders is how many catch-up reads, of a page each, a hub has in flight.
+	catchUpReaders = 2
+	// maxRound is how many watchers one read serves. Its request names their
+	// ranges exactly, so the replica scans once and sends only what they want.
+	maxRound = 2048
+	// maxLoans bounds the search for the one that holds a cursor.
+	maxLoans = 512
+)
+
+// A loan is what one catch-up read found for one interest: a trail that is complete through
+// a fixed revision. Until its page is dropped, it serves any of the interest's watchers that come to it.
+type loan struct {
+	trail
+	through int64
+}
+
+func (l *loan) holds(next int64) bool { return l.since <= next && next <= l.through }
+
+// loanFor returns a loan that can move a cursor that is at next, or nil.
+func (in *interest) loanFor(next int64) *loan {
+	if in.loans = slices.DeleteFunc(in.loans, func(l *loan) bool { return len(l.runs) == 0 }); len(in.loans) == 0 {
+		in.loans = nil
+	}
+	for _, l := range slices.Backward(in.loans) {
+		if l.holds(next) {
+			return l
+		}
+	}
+	return nil
+}
+
+// lend gives w a loan that holds its cursor, and reports whether there are events to read. If not, it moves the cursor on.
+func (l *loan) lend(w *watcher) bool {
+	if len(l.runs) == 0 {
+		w.next = l.through + 1
+	} else if in := l.of; len(in.loans) == 0 || in.loans[len(in.loans)-1] != l {
+		in.loans = append(in.loans[max(0, len(in.loans)+1-maxLoans):], l)
+	}
+	return len(l.runs) > 0
+}
+
+// catchUp serves a round of lagging watchers with one read. It reports false if there are none.
+func (h *Hub) catchUp(ctx context.Context) bool {
+	r, served := h.beginRound()
+	wake(served)
+	if len(r.watchers) > 0 {
+		h.readRound(ctx, r)
+	}
+	return len(r.watchers) > 0
+}
+
+func (h *Hub) readRound(ctx context.Context, r round) {
+	interests := make([]*interest, len(r.watchers))
+	for i, w := range r.watchers {
+		interests[i] = w.interest
+	}
+	c, loans := h.readLoans(ctx, interests, r.from, r.head)
+	if c.tooLarge && len(loans) > 1 {
+		// Only a watcher for which the revision is too large by itself may be ended.
+		half := len(r.watchers) / 2
+		h.readRound(ctx, round{r.watchers[:half], r.from, r.head})
+		h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
+		return
+	}
+	wake(h.endRound(r, c, loans))
+}
+
+// readLoans reads one page of the changes to exactly these interests, from a replica that has
+// reached minRevision. If the read fails, the loans hold nothing.
+func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRevision int64) (changes, map[*interest]*loan) {
+	loans := make(map[*interest]*loan)
+	request := shardapi.ChangesRequest{From: from}
+	var spans []span
+	var wanted index[*loan]
+	for _, in := range interests {
+		if loans[in] == nil {
+			loans[in] = &loan{trail: trail{of: in, since: from}}
+			request.PrevKV = request.PrevKV || in.name.prevKV
+			spans = append(spans, in.name.span)
+			wanted.insert(*in.name).value = loans[in]
+		}
+	}
+	request.Ranges = coverOf(spans).ranges()
+	request.MaxBytes = h.pageBytes(len(request.Ranges))
+	c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: minRevision, Bulk: true}, request)
+
+	for _, l := range loans {
+		l.through = c.through
+	}
+	var found []**loan
+	for i, key := range c.keys {
+		found = wanted.find(key, found[:0])
+		for _, l := range found {
+			(*l).extend(c.page, int32(i))
+		}
+	}
+	return c, loans
+}
+
+type round struct {
+	watchers   []*watcher
+	from, head int64
+}
+
+// beginRound takes the watchers that have waited longest, and starts at the
+// least of their cursors. If that did nothing for the oldest last time, it starts
+// at the oldest's, so that watchers far behind cannot starve it. A range has one read
+// at a time, whose loan may then serve others: those are returned apart.
+func (h *Hub) beginRound() (r round, served []*watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	r.head = h.head
+	var later []*watcher
+	seen := 0
+	for ; seen < len(h.lagging) && len(r.watchers)+len(later) < maxRound; seen++ {
+		switch w := h.lagging[seen]; {
+		case w.place == closed:
+		case w.interest.loanFor(w.next) != nil:
+			w.place, served = active, append(served, w)
+		case w.interest.reading:
+			later = append(later, w)
+		case len(r.watchers) == 0:
+			r.watchers, r.from = append(r.watchers, w), w.next
+		case h.passed && w.next < r.from:
+			later = append(later, w)
+		default:
+			r.watchers, r.from = append(r.watchers, w), min(r.from, w.next)
+		}
+	}
+	h.lagging = slices.Replace(h.lagging, 0, seen, later...)
+	for _, w := range r.watchers {
+		w.interest.reading = true
+	}
+	if len(r.watchers) > 0 && len(h.lagging) > 0 {
+		h.catchUpWork.send()
+	}
+	return r, served
+}
+
+// endRound returns the watchers that the read has served. The rest keep their place in the queue.
+func (h *Hub) endRound(r round, c changes, loans map[*interest]*loan) (served []*watcher) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var unserved []*watcher
+	for _, w := range r.watchers {
+		switch w.interest.reading = false; {
+		case w.place == closed:
+		case w.next < c.lost:
+			w.place, w.lost, served = active, c.lost, append(served, w)
+		case w.next <= c.through:
+			loans[w.interest].lend(w)
+			w.place, served = active, append(served, w)
+		default:
+			unserved = append(unserved, w)
+		}
+	}
+	h.passed = r.watchers[0].place == lagging
+	h.lagging = slices.Insert(h.lagging, 0, unserved...)
+	if c.page != nil {
+		h.stats.CatchUpReads++
+		h.stats.CatchUpBytes += int64(len(c.page.events))
+		if len(served) > 0 {
+			h.lent.add(c.page)
+		}
+	}
+	return served
+}

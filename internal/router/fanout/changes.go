@@ -1,0 +1,67 @@
+package fanout
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// pageBytes returns the size at which a replica is asked to cut a reply. Small pages make short bursts
+// on the links that leases share, but a request that names many ranges is too dear to repeat often.
+func (h *Hub) pageBytes(ranges int) int {
+	return min(1<<20+ranges*(3<<20/maxRound), int(h.options.HistoryBytes/4+1))
+}
+
+// changes is a replica's answer to a request for history.
+type changes struct {
+	page    *page
+	keys    [][]byte // of the page's events
+	through int64
+	// lost, if not zero, is the only answer: history before this revision, which
+	// includes the start of the request, is gone or is too large to send.
+	lost     int64
+	tooLarge bool
+}
+
+// readChanges reports false, after a pause unless ctx has ended, if it got no answer.
+func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request shardapi.ChangesRequest) (changes, bool) {
+	read.Op, read.Body = shardapi.OpChanges, request.Append(nil)
+	reply := h.options.Source.Read(ctx, read)
+	if reply.Code == shardapi.Resend {
+		return changes{}, false // the source has paused already
+	}
+	if reply.Code != shardapi.NoLeader && reply.Code != shardapi.Refused {
+		c, err := parseChanges(reply, request.From)
+		if err == nil {
+			return c, true
+		}
+		if ctx.Err() == nil {
+			h.options.Log.Error("cannot read changes for watches", "from", request.From, "error", err)
+			sleep(ctx, tickInterval)
+		}
+	}
+	sleep(ctx, max(retryPause, reply.RetryAfter))
+	return changes{}, false
+}
+
+func parseChanges(reply shardapi.Reply, from int64) (changes, error) {
+	switch reply.Code {
+	case shardapi.OK:
+		body, err := shardapi.ParseChanges(reply.Body)
+		if err != nil {
+			return changes{}, err
+		}
+		p, keys, err := newPage(reply, body.Events)
+		return changes{page: p, keys: keys, through: body.Through}, err
+	case shardapi.Compacted:
+		r := codec.NewReader(reply.Body)
+		return changes{lost: r.Int()}, r.Err()
+	case shardapi.ResponseTooLarge:
+		return changes{lost: from + 1, tooLarge: true}, nil
+	default:
+		return changes{}, fmt.Errorf("the replica answered with code %d", reply.Code)
+	}
+}

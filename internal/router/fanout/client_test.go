@@ -1,0 +1,170 @@
+package fanout
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+)
+
+// testRoomBytes is the room of each turn.
+const testRoomBytes = 128 << 10
+
+// A testClient is both ends of a stream, which gets its next turn when the test has read all that the last sent.
+type testClient struct {
+	tb        testing.TB
+	ctx       context.Context
+	abort     context.CancelCauseFunc
+	hasLeader bool
+	room      int
+	woken     signal
+	posted    [][][]byte
+	requests  chan []byte
+	responses chan []byte
+	status    error // once ended is closed
+	ended     chan struct{}
+}
+
+func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
+	return dialWithRoom(tb, resolve, hasLeader, testRoomBytes)
+}
+
+func dialWithRoom(tb testing.TB, resolve Resolver, hasLeader bool, room int) *testClient {
+	c := &testClient{
+		tb: tb, hasLeader: hasLeader, room: room, woken: newSignal(),
+		requests: make(chan []byte, 1000), responses: make(chan []byte), ended: make(chan struct{}),
+	}
+	c.ctx, c.abort = context.WithCancelCause(context.Background())
+	Serve(c, resolve, func() {
+		c.status = context.Cause(c.ctx)
+		close(c.ended)
+	})
+	tb.Cleanup(c.close)
+	return c
+}
+
+func (c *testClient) close() {
+	c.abort(nil)
+	<-c.ended
+}
+
+func (c *testClient) Context() context.Context { return c.ctx }
+func (c *testClient) Abort(err error)          { c.abort(err) }
+func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
+
+func (c *testClient) Wake() { c.woken.send() }
+
+// Post keeps large parts until the test reads them, as a connection may.
+func (c *testClient) Post(parts ...[]byte) (kept bool) {
+	parts = slices.Clone(parts)
+	for i, part := range parts {
+		if len(part) < 500 {
+			parts[i] = bytes.Clone(part)
+		} else {
+			kept = true
+		}
+	}
+	c.posted = append(c.posted, parts)
+	return kept
+}
+
+func (c *testClient) Detach(turn func(int), closed func()) {
+	context.AfterFunc(c.ctx, closed)
+	go c.woken.serve(c.ctx, func(ctx context.Context) bool {
+		turn(c.room)
+		for ; len(c.posted) > 0; c.posted = c.posted[1:] {
+			select {
+			case c.responses <- bytes.Join(c.posted[0], nil):
+			case <-ctx.Done():
+			}
+		}
+		return false
+	})
+}
+
+func (c *testClient) send(request []byte) {
+	c.requests <- request
+	c.Wake()
+}
+
+func (c *testClient) closeSend() {
+	close(c.requests)
+	c.Wake()
+}
+
+func (c *testClient) TryRecv() ([]byte, bool, error) {
+	select {
+	case b, ok := <-c.requests:
+		if !ok {
+			return nil, false, io.EOF
+		}
+		return b, true, nil
+	default:
+		return nil, false, c.ctx.Err()
+	}
+}
+
+func (c *testClient) create(r *pb.WatchCreateRequest) {
+	c.send(marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: r}}))
+}
+
+func (c *testClient) cancel(id int64) {
+	r := &pb.WatchCancelRequest{WatchId: id}
+	c.send(marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: r}}))
+}
+
+func (c *testClient) requestProgress() {
+	r := &pb.WatchProgressRequest{}
+	c.send(marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_ProgressRequest{ProgressRequest: r}}))
+}
+
+// poll returns the next response, or nil if none comes in time.
+func (c *testClient) poll(wait time.Duration) *pb.WatchResponse {
+	select {
+	case b := <-c.responses:
+		r := new(pb.WatchResponse)
+		if err := proto.Unmarshal(b, r); err != nil {
+			c.tb.Fatal(err)
+		}
+		return r
+	case <-time.After(wait):
+		return nil
+	}
+}
+
+// next returns a response that must come promptly: sooner than a poll would time out.
+func (c *testClient) next() *pb.WatchResponse {
+	c.tb.Helper()
+	r := c.poll(pollWait / 2)
+	if r == nil {
+		c.tb.Fatal("no response")
+	}
+	return r
+}
+
+// watch creates a watch and reads the response that says so.
+func (c *testClient) watch(r *pb.WatchCreateRequest) {
+	c.tb.Helper()
+	c.create(r)
+	if created := c.next(); !created.Created {
+		c.tb.Fatalf("got %v before the creation", created)
+	}
+}
+
+func (c *testClient) expectSilence(d time.Duration) {
+	c.tb.Helper()
+	if r := c.poll(d); r != nil {
+		c.tb.Fatalf("unexpected %v", r)
+	}
+}
+
+func prefix(p string, start int64) *pb.WatchCreateRequest {
+	return &pb.WatchCreateRequest{Key: []byte(p), RangeEnd: etcdwire.PrefixEnd(p), StartRevision: start}
+}

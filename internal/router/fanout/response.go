@@ -1,0 +1,135 @@
+package fanout
+
+import (
+	"sync"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+)
+
+const (
+	// noWatchID marks a refusal, or a progress notice for every watch of the stream.
+	noWatchID = -1
+	// fragmentBytes of events leave room for the other fields under etcd's 2 MiB.
+	fragmentBytes = 2<<20 - 128
+)
+
+// A response is a WatchResponse but for its events.
+type response struct {
+	hub                         *Hub // supplies the header; without one it is empty
+	revision, id, compacted     int64
+	created, canceled, fragment bool
+	reason                      string
+}
+
+func (r response) append(b []byte) []byte {
+	if r.hub != nil {
+		b = r.hub.options.Header(b, r.revision)
+	} else {
+		b = etcdwire.AppendLength(b, 1, 0)
+	}
+	b = etcdwire.AppendInt(b, 2, r.id)
+	b = appendFlag(b, 3, r.created)
+	b = appendFlag(b, 4, r.canceled)
+	b = etcdwire.AppendInt(b, 5, r.compacted)
+	b = etcdwire.AppendBytes(b, 6, []byte(r.reason))
+	return appendFlag(b, 7, r.fragment)
+}
+
+func appendFlag(b []byte, field byte, set bool) []byte {
+	if set {
+		return etcdwire.AppendInt(b, field, 1)
+	}
+	return b
+}
+
+// send sends a response that has no events.
+func (s *stream) send(r response) {
+	e := encoders.Get().(*encoder)
+	defer e.release()
+	e.flush(s, r)
+}
+
+// An encoder gathers one message as parts: slices of pages, and small pieces of its own.
+// Streams borrow one for each message, so an idle stream has no buffer.
+type encoder struct {
+	runs   []run
+	parts  [][]byte // parts[0] is for the fields before the events
+	pieces []byte
+	size   int  // of the events gathered
+	kept   bool // the connection refers to the runs' pages, so they are left to the collector
+}
+
+var encoders = sync.Pool{New: func() any { return &encoder{parts: make([][]byte, 1)} }}
+
+func (e *encoder) release() {
+	for _, r := range e.runs {
+		if !e.kept {
+			r.page.release()
+		}
+	}
+	clear(e.runs)
+	e.runs, e.kept = e.runs[:0], false
+	encoders.Put(e)
+}
+
+// sendEvents sends the events of e.runs that pass the watcher's filters, and reports whether there were any.
+func (e *encoder) sendEvents(w *watcher, through int64) bool {
+	r := response{hub: w.hub, id: w.id, revision: through}
+	prevKV := w.interest.name.prevKV
+	for _, run := range e.runs {
+		p := run.page
+		// Events from offset kept up to the current one go out as they are.
+		kept := p.offset(run.lo)
+		for i := run.lo; i < run.hi; i++ {
+			m, start, end := p.marks[i], p.offset(i), p.offset(i+1)
+			if m.deleted && w.noDelete || !m.deleted && w.noPut {
+				e.add(p.events[kept:start])
+				kept = end
+				continue
+			}
+			if gathered := e.size + start - kept; w.fragment && gathered > 0 && gathered+end-start > fragmentBytes {
+				e.add(p.events[kept:start])
+				kept = start
+				fragment := r
+				fragment.fragment = true
+				e.flush(w.stream, fragment)
+			}
+			if m.hasPrev && (!prevKV || w.startsAtCompaction && m.revision == w.start) {
+				e.add(p.events[kept:start])
+				kept = end
+				e.addWithoutPrev(p.events[start:end])
+			}
+		}
+		e.add(p.events[kept:p.offset(run.hi)])
+	}
+	if e.size == 0 {
+		return false
+	}
+	e.flush(w.stream, r)
+	return true
+}
+
+func (e *encoder) add(part []byte) {
+	if len(part) > 0 {
+		e.parts, e.size = append(e.parts, part), e.size+len(part)
+	}
+}
+
+func (e *encoder) addWithoutPrev(raw []byte) {
+	event, _, _ := etcdwire.NextEvent(raw) // newPage has parsed it once
+	start := len(e.pieces)
+	e.pieces = event.AppendHeadWithoutPrev(e.pieces)
+	e.add(e.pieces[start:])
+	e.add(event.KV)
+}
+
+// flush sends r with the events gathered.
+func (e *encoder) flush(s *stream, r response) {
+	start := len(e.pieces)
+	e.pieces = r.append(e.pieces)
+	e.parts[0] = e.pieces[start:]
+	s.room -= len(e.parts[0]) + e.size
+	e.kept = s.conn.Post(e.parts...) || e.kept
+	clear(e.parts)
+	e.parts, e.pieces, e.size = e.parts[:1], e.pieces[:0], 0
+}

@@ -1,0 +1,203 @@
+package fanout
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A testShard is a leader and a follower, both real stores, behind a Source.
+type testShard struct {
+	tb               testing.TB
+	hub              *Hub
+	leader, follower *state.Store
+	born             time.Time
+
+	mu         sync.Mutex
+	backlog    [][]byte   // entries that the follower has not applied
+	chaos      *rand.Rand // if set, reads are delayed, fail, and go to the follower however far behind it is
+	leaderLost time.Time
+	maxReply   int                       // if set, stands in for the store's far larger limit
+	feedPause  time.Duration             // added to each of the feed's pages that has events
+	requests   []shardapi.ChangesRequest // but for barriers
+}
+
+func newTestShard(tb testing.TB, o Options) *testShard {
+	s := &testShard{tb: tb, leader: state.New(), follower: state.New(), born: time.Now()}
+	o.Source, o.Log = s, slog.New(slog.DiscardHandler)
+	o.Header = func(b []byte, revision int64) []byte { return etcdwire.AppendHeader(b, 1, 2, revision, 3) }
+	s.hub = NewHub(o)
+	tb.Cleanup(func() {
+		s.hub.Close()
+		s.leader.Close()
+		s.follower.Close()
+	})
+	return s
+}
+
+func (s *testShard) resolve(key, end []byte) (*Hub, shardapi.KeyRange, error) {
+	switch string(end) {
+	case "":
+		end = []byte(string(key) + "\x00")
+	case "\x00":
+		end = nil
+	}
+	return s.hub, shardapi.KeyRange{Start: key, End: end}, nil
+}
+
+// apply commits one entry and returns the leader's revision.
+func (s *testShard) apply(commands []byte) int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	entry := state.EncodeEntry(time.Since(s.born), commands)
+	if err := s.leader.Apply(entry, nil); err != nil {
+		s.tb.Error(err)
+	}
+	if s.chaos != nil {
+		s.backlog = append(s.backlog, entry)
+	}
+	return s.leader.Stats().Revision
+}
+
+func (s *testShard) write(op shardapi.Op, m proto.Message) int64 { return s.apply(command(nil, op, m)) }
+
+func (s *testShard) put(key, value string) int64 {
+	return s.write(shardapi.OpPut, &pb.PutRequest{Key: []byte(key), Value: []byte(value)})
+}
+
+func (s *testShard) deleteRange(key, end string) int64 {
+	return s.write(shardapi.OpDeleteRange, &pb.DeleteRangeRequest{Key: []byte(key), RangeEnd: []byte(end)})
+}
+
+func (s *testShard) compact(revision int64) {
+	s.write(shardapi.OpCompact, &pb.CompactionRequest{Revision: revision})
+}
+
+// forget lets the time pass for which stores keep compacted history.
+func (s *testShard) forget() {
+	for range 20 {
+		time.Sleep(time.Second)
+		s.apply(nil)
+	}
+}
+
+func (s *testShard) replicate(entries int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for ; entries > 0 && len(s.backlog) > 0; entries-- {
+		if err := s.follower.Apply(s.backlog[0], nil); err != nil {
+			s.tb.Error(err)
+		}
+		s.backlog = s.backlog[1:]
+	}
+}
+
+func (s *testShard) setLeader(present bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leaderLost = (time.Time{}); !present {
+		s.leaderLost = time.Now()
+	}
+}
+
+func (s *testShard) slowFeed(pause time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.feedPause = pause
+}
+
+func (s *testShard) takeRequests() []shardapi.ChangesRequest {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	requests := s.requests
+	s.requests = nil
+	return requests
+}
+
+func (s *testShard) View() shardclient.View {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.leaderLost.IsZero() {
+		return shardclient.View{Revision: s.leader.Stats().Revision}
+	}
+	return shardclient.View{LeaderlessFor: time.Since(s.leaderLost)}
+}
+
+func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Reply {
+	request, err := shardapi.ParseChangesRequest(read.Body)
+	if err != nil {
+		s.tb.Error(err)
+	}
+	store, delay := s.leader, time.Millisecond
+	s.mu.Lock()
+	maxReply := cmp.Or(s.maxReply, state.MaxResponseBytes)
+	fail := read.Linearizable && !s.leaderLost.IsZero()
+	if s.chaos != nil {
+		delay += time.Duration(s.chaos.IntN(5)) * time.Millisecond
+		fail = fail || s.chaos.IntN(20) == 0
+		if !read.Linearizable && s.chaos.IntN(2) == 0 {
+			store = s.follower
+		}
+	}
+	var pause time.Duration
+	if !read.Linearizable && !read.Bulk {
+		pause = s.feedPause
+	}
+	if !read.Linearizable {
+		s.requests = append(s.requests, request)
+	}
+	s.mu.Unlock()
+
+	for deadline := time.Now().Add(request.Wait); ; {
+		ended := !time.Now().Before(deadline)
+		reply := store.Read(shardapi.OpChanges, request.Append(nil), nil)
+		c, _ := shardapi.ParseChanges(reply.Body)
+		if reply.Code == shardapi.OK && len(c.Events) == 0 && !ended {
+			select {
+			case <-store.Changed(reply.Revision):
+				continue
+			case <-time.After(time.Until(deadline)):
+			case <-ctx.Done():
+			}
+			ended = true
+		}
+		if len(c.Events) > 0 && pause > 0 {
+			sleep(ctx, pause)
+		}
+		if !sleep(ctx, delay) || fail && (ended || len(reply.Body)%2 == 0) {
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		if len(reply.Body) > maxReply {
+			return shardapi.Reply{Code: shardapi.ResponseTooLarge}
+		}
+		if ended || reply.Code != shardapi.OK || !request.Follow {
+			return reply
+		}
+		read.Partial(reply, func() { clear(reply.Body) })
+		request.From = c.Through + 1
+	}
+}
+
+func command(b []byte, op shardapi.Op, m proto.Message) []byte {
+	return shardapi.Command{Op: op, Body: marshal(m)}.Append(b)
+}
+
+func marshal(m proto.Message) []byte {
+	b, err := proto.Marshal(m)
+	if err != nil {
+		panic(err)
+	}
+	return b
+}

@@ -1,0 +1,161 @@
+package fanout
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// maxTurnSteps bounds the watchers that one turn moves, since those with nothing to send use no room.
+const maxTurnSteps = 256
+
+// A Stream is the server's side of one Watch call. None of its methods waits.
+type Stream interface {
+	// Detach has turn called after each Wake and each new request, once the client has
+	// room for some bytes. It has closed called when the context has ended.
+	Detach(turn func(roomBytes int), closed func())
+	Wake()
+	TryRecv() (message []byte, ok bool, err error)
+	// Post sends a message, of any size, from within a turn. It reports whether it has kept any large parts.
+	Post(parts ...[]byte) (kept bool)
+	Context() context.Context
+	RequiresLeader() bool
+	// Abort ends the call and its context, unless they have ended.
+	Abort(error)
+}
+
+// A Resolver maps a watch's key and range_end, in etcd's convention, to its hub
+// and its range. Its error refuses that watch alone.
+type Resolver func(key, end []byte) (*Hub, shardapi.KeyRange, error)
+
+// Serve starts answering a Watch call. It calls ended once the call's context has ended and its watches are gone.
+func Serve(conn Stream, resolve Resolver, ended func()) {
+	s := &stream{conn: conn, ctx: conn.Context(), resolve: resolve, watchers: make(map[int64]*watcher)}
+	conn.Detach(s.turn, func() {
+		s.close()
+		ended()
+	})
+}
+
+type stream struct {
+	conn    Stream
+	ctx     context.Context
+	resolve Resolver
+	inbox   inbox
+
+	mu       sync.Mutex // held through a turn
+	room     int        // the bytes that this turn may still send
+	requests []*request // in order of arrival
+	watchers map[int64]*watcher
+	nextID   int64
+	hubs     []*hubUse
+	notice   appointment
+}
+
+// A hubUse is a stream's dealings with one hub.
+type hubUse struct {
+	hub      *Hub
+	watchers int
+	progress []*barrier // progress requests not yet answered, oldest first
+}
+
+// turn does a little of each kind of work, and asks for another if any is left.
+func (s *stream) turn(roomBytes int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.ctx.Err() != nil {
+		return
+	}
+	s.room = roomBytes
+	s.receive()
+	alarms := s.inbox.takeAlarms()
+	if alarms&leaderLost != 0 && s.needsMissingLeader() {
+		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
+		return
+	}
+	for steps := 0; steps < maxTurnSteps && s.room > 0; steps++ {
+		w := s.inbox.pop()
+		if w == nil {
+			break
+		}
+		s.deliver(w)
+	}
+	if alarms&notifyDue != 0 {
+		s.notifyIdle()
+	}
+	unread := s.handleRequests()
+	s.answerProgressRequests()
+	if unread || s.inbox.hasReady() {
+		s.conn.Wake()
+	}
+}
+
+// deliver sends the watcher's next response, if it has one and there is room. Live
+// events, catch-up and the compaction notice all pass through here, and every progress
+// notice comes from the step that it returns.
+func (s *stream) deliver(w *watcher) step {
+	e := encoders.Get().(*encoder)
+	defer e.release()
+	st := w.hub.advance(w, s.room, e.runs)
+	e.runs, st.runs = st.runs, nil
+	if st.compacted != 0 {
+		s.drop(w)
+		s.send(response{hub: w.hub, id: w.id, canceled: true, compacted: st.compacted})
+		return step{place: closed}
+	}
+	if e.sendEvents(w, st.through) {
+		w.heard = true
+	}
+	if st.place == active {
+		s.inbox.push(w)
+	}
+	if w.owed != 0 && st.through >= w.owed && st.place != closed {
+		w.owed = 0
+		s.send(response{hub: w.hub, id: w.id, revision: st.through})
+	}
+	return st
+}
+
+func (s *stream) use(h *Hub) *hubUse {
+	for _, u := range s.hubs {
+		if u.hub == h {
+			return u
+		}
+	}
+	if s.conn.RequiresLeader() {
+		h.requireLeader(s)
+	}
+	u := &hubUse{hub: h}
+	s.hubs = append(s.hubs, u)
+	return u
+}
+
+// needsMissingLeader reports whether a watch, or the next request, is for a shard that has none.
+func (s *stream) needsMissingLeader() bool {
+	return slices.ContainsFunc(s.hubs, func(u *hubUse) bool {
+		return (u.watchers > 0 || len(s.requests) > 0 && s.requests[0].hub == u.hub) && u.hub.leaderless()
+	})
+}
+
+func (s *stream) drop(w *watcher) {
+	w.hub.remove(w)
+	s.use(w.hub).watchers--
+	delete(s.watchers, w.id)
+}
+
+// close frees a stream whose context has ended.
+func (s *stream) close() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.notice.cancel(s)
+	for _, w := range s.watchers {
+		s.drop(w)
+	}
+	for _, u := range s.hubs {
+		u.hub.forget(s)
+	}
+}

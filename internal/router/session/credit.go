@@ -1,0 +1,50 @@
+package session
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	demandEvery = 2 * time.Millisecond
+	// A router that is held to a rate may save this much of it up.
+	rateBurst = 20 * time.Millisecond
+)
+
+// credit is a router's side of flow control with one leader: what it may send, and what it has to report.
+type credit struct {
+	grant   admission.Grant
+	slowest shardapi.Stage
+	// paidUntil is when the grant's rate has covered all that was sent.
+	paidUntil time.Duration
+
+	trips    time.Duration // the sum of those since the last demand
+	answers  int
+	demandAt time.Duration
+}
+
+func newCredit() credit { return credit{grant: admission.FirstGrant} }
+
+// room reports whether any write may be sent, and whether one of a reserved level may.
+func (c *credit) room(outstanding int, now time.Duration) (ordinary, reserved bool) {
+	ordinary = (outstanding == 0 || outstanding < c.grant.Credit) && (c.grant.Rate == 0 || c.paidUntil <= now)
+	return ordinary, outstanding < c.grant.Credit+c.grant.Reserve()
+}
+
+func (c *credit) spend(cost int, now time.Duration) {
+	if c.grant.Rate > 0 {
+		c.paidUntil = max(c.paidUntil, now-rateBurst) + time.Duration(cost)*time.Second/time.Duration(c.grant.Rate)
+	}
+}
+
+func (c *credit) answered(trip time.Duration) { c.trips, c.answers = c.trips+trip, c.answers+1 }
+
+// demand adds a Demand to the writes that are about to be flushed, if one is due.
+func (c *credit) demand(conn Conn, flows int, now time.Duration) {
+	if now-c.demandAt >= demandEvery {
+		conn.Queue(shardapi.FrameDemand, shardapi.Demand{Flows: flows, RoundTrip: c.trips / time.Duration(max(c.answers, 1))}.Append)
+		c.trips, c.answers, c.demandAt = 0, 0, now
+	}
+}

@@ -1,0 +1,37 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A presentCaller answers every ping at once, up to its deadline and for all the router knows beyond.
+type presentCaller struct{ earliestDeadline time.Time }
+
+func (c presentCaller) EarliestDeadline() time.Time                 { return c.earliestDeadline }
+func (presentCaller) Seen(now time.Time, _ time.Duration) time.Time { return now }
+func (presentCaller) AwaitSeen(func())                              {}
+
+// The request may have been on its way ever since the last ping, so the caller's deadline may be that much sooner than it seems.
+func TestAWriteOfABusyConnectionNeverOutlivesItsDeadline(t *testing.T) {
+	const sent, sincePing, timeout, roundTrip = time.Minute, 120 * time.Millisecond, time.Second, 40 * time.Millisecond
+	epoch := time.Now()
+	w := Writer{options: Options{Epoch: epoch}, queue: admission.NewQueue[*Write](), floor: 1, session: 1}
+	leader := leaderOnPaper()
+	w.Follow(leader, sent, 0)
+	write := &Write{
+		Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{},
+		Deadline: epoch.Add(sent + sincePing + timeout), Presence: presentCaller{epoch.Add(sent + timeout)},
+	}
+	now := sent + sincePing
+	for w.Submit(write, nil, now); len(w.ended) == 0; w.Tick(now) {
+		now += roundTrip
+		w.Answered(leader.Conn, shardapi.WriteAnswer{Seq: 1, Term: 1, Reply: shardapi.Reply{Code: shardapi.Resend}}, now)
+	}
+	if until := write.progress.appendableUntil - sent; until > timeout || until < timeout/2 {
+		t.Errorf("a write with a timeout of %v could be appended for %v", timeout, until)
+	}
+}

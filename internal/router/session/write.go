@@ -1,0 +1,86 @@
+package session
+
+import (
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	// MaxWait is the longest that a write waits for its outcome, as in etcd.
+	MaxWait = 7 * time.Second
+
+	// A write is last offered a little before its deadline, so that a refusal
+	// still reaches its caller in time: a tenth of its time, up to this.
+	maxDeadlineMargin = 50 * time.Millisecond
+)
+
+// A Caller waits for a write.
+type Caller interface {
+	// Canceled reports whether the caller has gone. Such a write is not sent again.
+	Canceled() bool
+	// Done is called exactly once, and must not block. The reply's body is valid during the call only.
+	Done(shardapi.Reply)
+}
+
+// A Write is one write on its way to the shard. The Writer is finished with it,
+// and with its Body, when it has ended. It may then be submitted again.
+type Write struct {
+	Op       shardapi.Op
+	Body     []byte
+	Deadline time.Time // zero for none
+	Presence Presence  // nil for a caller in this process
+	Ticket   admission.Ticket
+	Caller   Caller
+
+	progress progress
+}
+
+// progress is how far a Write has got. Times are on the Writer's clock.
+type progress struct {
+	sendBy, answerBy time.Duration
+	// surelyWantedUntil is sendBy for the earliest deadline that the caller can have.
+	surelyWantedUntil time.Duration
+	// appendableUntil is when the last of its unanswered attempts runs out.
+	appendableUntil time.Duration
+	session, seq    uint64
+	packed          *Packed // nil for a write that goes as it is
+
+	// conn and term name the attempt that awaits its answer. conn is nil if there is none.
+	conn   Conn
+	term   uint64
+	sentAt time.Duration
+
+	roundTrip time.Duration // of its last attempt
+
+	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
+	inDoubt bool // an earlier attempt was given up without an answer
+}
+
+// command returns a numbered write as it is sent.
+func (w *Write) command(floor uint64) shardapi.Command {
+	p := &w.progress
+	c := shardapi.Command{Session: p.session, Seq: p.seq, Floor: floor, Op: w.Op, Body: w.Body}
+	if p.packed != nil {
+		c.Body, c.Packed = p.packed.Body, p.packed.Value
+	}
+	return c
+}
+
+// Packed is a write's body without its value, and that value packed.
+type Packed struct{ Body, Value []byte }
+
+var packedPool = sync.Pool{New: func() any { return new(Packed) }}
+
+// NewPacked returns buffers to pack into. Submit takes them over.
+func NewPacked() *Packed { return packedPool.Get().(*Packed) }
+
+// Recycle gives the buffers back.
+func (p *Packed) Recycle() {
+	const keptBytes = 16 << 10
+	if p != nil && cap(p.Body)+cap(p.Value) <= keptBytes {
+		packedPool.Put(p)
+	}
+}

@@ -1,0 +1,411 @@
+// Package session is a router's side of a write. A Writer holds writes in a fair queue until the leader
+// has credit for them, numbers them in a session so that each runs once, and sends them until each has an outcome.
+//
+// A write ends in one of three ways. With an outcome from the state, it ran
+// exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt was
+// appended to any log. With Unknown, it may have run, but cannot run after a
+// linearizable read that starts later.
+//
+// A Writer takes the time as an input, has no goroutines, and needs its caller's lock.
+package session
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	// A new leader has this long for the writes that waited for it, before their age counts as overload.
+	backlogGrace = time.Second
+
+	// New writes wait until they are one part in this many of those outstanding, or until
+	// an answer comes. That saves a busy router most system calls, and needs no timer.
+	// A stripe gets a part of the writes, and its answers take two commits, so its share is larger.
+	flushParts, stripeFlushParts = 16, 2
+
+	// More writes than this that come back from waiting for their callers queue again.
+	maxReady = 256
+
+	sweepEvery = 25 * time.Millisecond
+)
+
+// Options configure a Writer.
+type Options struct {
+	NewID    func() uint64 // returns a random number
+	Epoch    time.Time     // the zero of the Writer's clock
+	ToStripe bool
+	// Resume is called on another goroutine once a write that waited to hear from its caller may go on. It must call the Writer's Resume.
+	Resume func(*Write)
+}
+
+// A Writer sends one router's writes to one Raft group.
+type Writer struct {
+	refusals refusals
+
+	options Options
+	queue   *admission.Queue[*Write]
+	ended   []Ended // outcomes that callers have yet to be told of
+
+	// The leader's clock, or nil if there is no leader, and the connection and term in which writes were last sent.
+	leader       *PeerClock
+	conn         Conn
+	term         uint64
+	leaderLost   time.Duration
+	leaderlessAt time.Duration // when there was last none
+	trips        roundTrips
+	failFast     bool // the grace without a leader is over, or the Writer is closed
+
+	session uint64 // 0 until one is open
+	opening *Write
+
+	// numbered[i] has number floor+i, and is nil once ended. numbered[0] is never nil.
+	numbered    []*Write
+	floor       uint64
+	outstanding int  // the cost of numbered
+	unflushed   int  // the cost of the attempts that conn has not been told to write
+	unsent      bool // some of numbered have no attempt under way
+
+	credit  credit
+	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers
+	sweptAt time.Duration
+}
+
+// Ended is a write's outcome.
+type Ended struct {
+	Caller Caller
+	Reply  shardapi.Reply
+}
+
+// NewWriter returns a Writer that begins to wait for a leader.
+func NewWriter(o Options, now time.Duration) *Writer {
+	return &Writer{options: o, queue: admission.NewQueue[*Write](), floor: 1, leaderLost: now}
+}
+
+// TakeEnded appends the outcomes since its last call to list. Their callers must be told, outside the lock.
+func (w *Writer) TakeEnded(list []Ended) []Ended {
+	list = append(list, w.ended...)
+	clear(w.ended)
+	w.ended = w.ended[:0]
+	return list
+}
+
+// HasWork reports whether any write is waiting or under way.
+func (w *Writer) HasWork() bool { return w.Waiting() || len(w.numbered) > 0 }
+
+// Waiting reports whether any write has yet to be sent. Tick should then be called every few milliseconds.
+func (w *Writer) Waiting() bool { return w.queue.Len()+len(w.ready) > 0 }
+
+// LeaderLost returns when there was last a leader.
+func (w *Writer) LeaderLost() time.Duration { return w.leaderLost }
+
+// Forgive begins the wait for a leader anew, as after a time in which this process was not listening.
+func (w *Writer) Forgive(now time.Duration) { w.leaderLost = now }
+
+// Stats describes the writes that are waiting.
+func (w *Writer) Stats(now time.Duration) [admission.Levels]admission.LevelStats {
+	stats := w.queue.Stats(now)
+	for i := range stats {
+		if stats[i].LimitedBy = w.credit.slowest.String(); w.leader == nil {
+			stats[i].LimitedBy = "no leader"
+		}
+	}
+	return stats
+}
+
+// Submit starts a write. packed is nil for one that goes as it is.
+func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
+	wait := MaxWait
+	if !write.Deadline.IsZero() {
+		wait = min(wait, write.Deadline.Sub(w.options.Epoch)-now)
+	}
+	margin := min(wait/10, maxDeadlineMargin)
+	p := progress{answerBy: now + wait, sendBy: now + wait - margin, packed: packed}
+	if p.surelyWantedUntil = p.sendBy; write.Presence != nil && !write.Deadline.IsZero() {
+		p.surelyWantedUntil = min(p.sendBy, max(write.Presence.EarliestDeadline().Sub(w.options.Epoch), 0)-margin)
+		if p.sendBy-p.surelyWantedUntil <= min(wait/2, longLife) { // giving up that much early costs less than any doubt
+			p.sendBy = p.surelyWantedUntil
+		}
+	}
+	write.progress = p
+	w.Resume(write, now)
+}
+
+// Resume queues a write again that was set aside to hear from its caller.
+func (w *Writer) Resume(write *Write, now time.Duration) {
+	if w.failFast {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
+		return
+	}
+	if write.progress.parked && len(w.ready) < maxReady {
+		w.ready = append(w.ready, write)
+	} else if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
+		w.refusals.add(write.Ticket.Flow)
+		w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
+		return
+	}
+	parts := flushParts
+	if w.options.ToStripe {
+		parts = stripeFlushParts
+	}
+	if w.fill(now); w.unflushed*parts >= w.outstanding {
+		w.flush(now)
+	}
+}
+
+// Follow notes the current leader, or that there is none, and moves unanswered writes to a new one.
+func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
+	if w.leader != nil {
+		w.leaderLost = now
+	}
+	w.leader = leader.Clock
+	w.failFast = w.leader == nil && now-w.leaderLost > grace
+	if w.leader == nil {
+		w.queue.Grace, w.leaderlessAt = grace, now
+	} else if now-w.leaderlessAt > backlogGrace {
+		w.queue.Grace = 0
+	}
+	if w.leader == nil || (leader.Conn == w.conn && leader.Term == w.term) {
+		return
+	}
+	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit()
+	for _, write := range w.numbered {
+		if write != nil && write.progress.conn != nil {
+			write.progress.conn, write.progress.inDoubt = nil, true
+		}
+	}
+	w.sweep(now)
+}
+
+// Pump sends as many queued writes as the credit allows.
+func (w *Writer) Pump(now time.Duration) {
+	w.refusals.forget()
+	w.fill(now)
+	w.flush(now)
+}
+
+func (w *Writer) flush(now time.Duration) {
+	if w.unflushed > 0 {
+		w.credit.demand(w.conn, w.queue.Flows(), now)
+		w.unflushed = 0
+		w.conn.Flush()
+	}
+}
+
+// fill is Pump without the flush.
+func (w *Writer) fill(now time.Duration) {
+	if w.leader == nil || !w.Waiting() {
+		return
+	}
+	if w.session == 0 {
+		w.openSession(now)
+		return
+	}
+	for write, ok := w.next(now); ok; write, ok = w.next(now) {
+		w.number(write)
+		w.attempt(write, now)
+	}
+}
+
+func (w *Writer) next(now time.Duration) (write *Write, ok bool) {
+	switch ordinary, reserved := w.credit.room(w.outstanding, now); {
+	case ordinary && len(w.ready) > 0:
+		write, w.ready = w.ready[0], w.ready[1:]
+		return write, true
+	case ordinary:
+		return w.queue.Pop(now)
+	case reserved:
+		return w.queue.PopReserved(now)
+	default:
+		return nil, false
+	}
+}
+
+// Granted takes a leader's grant.
+func (w *Writer) Granted(conn Conn, g shardapi.Grant) {
+	if conn == w.conn {
+		w.credit.grant, w.credit.slowest = admission.Grant{Credit: g.Credit, Rate: g.Rate}, g.Slowest
+	}
+}
+
+func (w *Writer) openSession(now time.Duration) {
+	if w.opening != nil {
+		return
+	}
+	w.opening = &Write{Op: shardapi.OpOpenSession}
+	w.opening.progress = progress{session: w.options.NewID() | 1, sendBy: now + MaxWait, answerBy: now + MaxWait}
+	w.number(w.opening)
+	w.attempt(w.opening, now)
+}
+
+func (w *Writer) number(write *Write) {
+	write.progress.seq = w.floor + uint64(len(w.numbered))
+	w.numbered = append(w.numbered, write)
+	w.outstanding += write.Ticket.Cost
+}
+
+// attempt queues write on the leader's connection, or ends it if it is too late.
+func (w *Writer) attempt(write *Write, now time.Duration) {
+	p := &write.progress
+	until, present := w.lifeOf(write, now) // before Canceled, which it relies on
+	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
+		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
+		return
+	}
+	if !present {
+		if w.unsent = w.unsent || p.inDoubt; !p.inDoubt {
+			w.forget(write)
+			w.park(write)
+		}
+		return
+	}
+	if write != w.opening && !p.inDoubt {
+		// A write in doubt stays in its session, where its outcome is kept.
+		if p.session = w.session; p.session == 0 {
+			w.unsent = true
+			w.openSession(now)
+			return
+		}
+	}
+	p.conn, p.term, p.sentAt, p.appendableUntil = w.conn, w.term, now, max(p.appendableUntil, until)
+	w.unflushed += max(1, write.Ticket.Cost)
+	w.credit.spend(write.Ticket.Cost, now)
+	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
+		Term:     w.term,
+		AppendBy: w.leader.at(until),
+		Cost:     write.Ticket.Cost,
+		InDoubt:  p.inDoubt,
+		Command:  write.command(w.floor),
+	}.Append)
+}
+
+// Answered takes a replica's answer to an attempt.
+func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) {
+	write := w.find(a.Seq)
+	if write == nil {
+		return
+	}
+	p, code := &write.progress, a.Reply.Code
+	if code.DidNotRun() && (p.conn != conn || p.term != a.Term) {
+		return // says nothing about the attempt that is under way
+	}
+	p.conn, p.roundTrip = nil, now-p.sentAt
+	w.trips.add(p.sentAt, now)
+	if code == shardapi.NoSession && p.session == w.session {
+		w.session = 0
+	}
+	if code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
+		w.unsent = true
+		return
+	}
+	w.credit.answered(p.roundTrip)
+	if a.Reply.Work > 0 && !code.DidNotRun() {
+		w.queue.Charge(admission.Ticket{Level: write.Ticket.Level, Flow: write.Ticket.Flow, Cost: a.Reply.Work})
+	}
+	if write == w.opening && code == shardapi.OK {
+		w.session = p.session
+	}
+	w.finish(write, a.Reply, now)
+}
+
+func (w *Writer) find(seq uint64) *Write {
+	if i := seq - w.floor; i < uint64(len(w.numbered)) {
+		return w.numbered[i]
+	}
+	return nil
+}
+
+// finish ends a numbered write. It turns a claim that the write did not run
+// into Unknown while any attempt is unaccounted for, and holds that back until none can be appended.
+func (w *Writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
+	p := &write.progress
+	if reply.Code.DidNotRun() && (p.inDoubt || p.conn != nil) {
+		if now < p.appendableUntil {
+			p.sendBy, p.answerBy = now, p.appendableUntil
+			return
+		}
+		reply = shardapi.Reply{Code: shardapi.Unknown}
+	}
+	w.forget(write)
+	if write == w.opening {
+		w.opening = nil
+		return
+	}
+	w.end(write, reply)
+}
+
+// forget takes a write out of numbered.
+func (w *Writer) forget(write *Write) {
+	w.outstanding -= write.Ticket.Cost
+	w.numbered[write.progress.seq-w.floor] = nil
+	for len(w.numbered) > 0 && w.numbered[0] == nil {
+		w.numbered = w.numbered[1:]
+		w.floor++
+	}
+}
+
+func (w *Writer) end(write *Write, reply shardapi.Reply) {
+	if reply.Code == shardapi.NoDictionary {
+		reply.Code = shardapi.Refused // it changed nothing, and would now be packed otherwise
+	}
+	write.progress.packed.Recycle()
+	write.progress.packed = nil
+	w.ended = append(w.ended, Ended{write.Caller, reply})
+}
+
+// shed ends a write that the queue has given up on. With no leader, that was not for overload.
+func (w *Writer) shed(write *Write, retryAfter time.Duration) {
+	code := shardapi.Refused
+	if w.leader == nil {
+		code = shardapi.NoLeader
+	}
+	w.end(write, shardapi.Reply{Code: code, RetryAfter: retryAfter})
+}
+
+// sweep times out numbered writes, and sends those that have no attempt under way.
+func (w *Writer) sweep(now time.Duration) {
+	w.sweptAt, w.unsent = now, false
+	for seq, end := w.floor, w.floor+uint64(len(w.numbered)); seq < end; seq++ {
+		write := w.find(seq)
+		switch {
+		case write == nil:
+		case now >= write.progress.answerBy || w.failFast:
+			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader}, now)
+		case write.progress.conn == nil && w.leader != nil:
+			w.attempt(write, now)
+		}
+	}
+	w.flush(now)
+}
+
+// Tick does what is due by time alone: it sheds, times writes out and sends them again.
+func (w *Writer) Tick(now time.Duration) {
+	if w.unsent || now-w.sweptAt >= sweepEvery {
+		w.sweep(now)
+	}
+	if w.failFast {
+		w.failQueued(now)
+	}
+	w.Pump(now)
+	w.queue.RoundTrip = w.trips.usual()
+	w.queue.Shed(now, w.shed)
+}
+
+func (w *Writer) failQueued(now time.Duration) {
+	for _, write := range w.ready {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
+	}
+	w.ready = nil
+	for write, ok := w.queue.Pop(now); ok; write, ok = w.queue.Pop(now) {
+		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
+	}
+}
+
+// Close ends every write that it can, and reports whether that was all.
+func (w *Writer) Close(now time.Duration) bool {
+	w.leader, w.failFast = nil, true
+	w.failQueued(now)
+	w.sweep(now)
+	return len(w.numbered) == 0
+}

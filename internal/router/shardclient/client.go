@@ -1,0 +1,251 @@
+// Package shardclient is a router's way into one Raft group. It follows the leader by the replicas' beacons,
+// drives a session.Writer for writes, and sends reads again, so that a leader change is a pause and no error.
+//
+// A Client is safe for concurrent use.
+package shardclient
+
+import (
+	"context"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const (
+	// A replica that has sent nothing for this long is not used.
+	silentAfter = time.Second
+
+	maxAnswersAtOnce = 512
+
+	busyTick = 5 * time.Millisecond
+	idleTick = 100 * time.Millisecond
+)
+
+// Options configure a Client.
+type Options struct {
+	Cluster *topology.Cluster
+	Shard   *topology.Shard
+	Trust   *trust.Store
+	Log     *slog.Logger
+	// RestAfter, unless it is 0, makes the Client connect only when it is used, and hang up once unused for this long.
+	RestAfter time.Duration
+	// Keyless says that no call will name a key. The Client then claims none, and stays good after a split that Cluster does not show.
+	Keyless bool
+}
+
+// A View is what the Client last heard of its shard.
+type View struct {
+	Leader, Term, Index uint64 // Leader is 0 if there is none
+	Healthy             bool   // the leader is committing
+	Resting             bool   // the Client is not connected, since nobody uses it, so its figures are old
+	LeaderlessFor       time.Duration
+	Revision            int64
+	Bytes, BudgetBytes  int64
+}
+
+// A Client talks to the replicas of one shard.
+type Client struct {
+	options  Options
+	started  time.Time
+	replicas []*replica
+	routes   atomic.Pointer[routes]
+	busy     chan struct{} // tells the housekeeper that writes are waiting
+	turn     atomic.Uint64 // spreads bulk reads over followers
+	ctx      context.Context
+	stop     context.CancelFunc
+	running  sync.WaitGroup
+	rest     rest
+	feeder   feeder
+
+	dictionaries dictionaries
+	linearizable atomic.Int64 // reads under way
+
+	mu         sync.Mutex // guards these, and each replica's contact
+	writer     *session.Writer
+	ticking    bool // the housekeeper is on its busy tick
+	complaints complaints
+}
+
+// New returns a Client and starts connecting to the shard's replicas.
+func New(o Options) *Client {
+	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Resume: c.resume}, 0)
+	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
+	for _, r := range o.Shard.Replicas {
+		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
+	}
+	c.rest.over = make(chan struct{}, 1)
+	c.rest.resting.Store(o.RestAfter > 0)
+	c.running.Go(c.run)
+	return c
+}
+
+// ForCommand is New for an operator's command, which has no log.
+func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) *Client {
+	return New(Options{Cluster: cluster, Shard: shard, Trust: store, Log: slog.New(slog.DiscardHandler)})
+}
+
+// Close ends all connections and answers every write that is still waiting, once none of them can be appended.
+func (c *Client) Close() {
+	c.stop()
+	c.running.Wait()
+	for closed := false; !closed; {
+		if c.update(func(now time.Duration) { closed = c.writer.Close(now) }); !closed {
+			time.Sleep(busyTick)
+		}
+	}
+}
+
+// View returns the latest news of the shard. It never blocks.
+func (c *Client) View() View {
+	resting := c.rest.resting.Load() // first, since waking renews the routes before it clears this
+	r := c.routes.Load()
+	v := View{
+		Resting: resting,
+		Term:    r.news.Term, Index: r.news.Index,
+		Revision: r.news.Revision, Bytes: r.news.Bytes, BudgetBytes: r.news.BudgetBytes,
+	}
+	if resting {
+		return v
+	}
+	if r.leader == nil {
+		v.LeaderlessFor = c.now() - r.leaderLost
+	} else {
+		v.Leader, v.Healthy = r.leader.id, r.news.Healthy
+	}
+	return v
+}
+
+// QueueStats describes the writes that are waiting for room at the leader.
+func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.writer.Stats(c.now())
+}
+
+func (c *Client) now() time.Duration { return time.Since(c.started) }
+
+func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
+	cluster, shard := c.options.Cluster, c.options.Shard
+	hello := link.Hello{Cluster: cluster.ID, Shard: shard.Name, To: r.id, Purpose: purpose}
+	if !c.options.Keyless {
+		hello.Claim = string(cluster.Ownership(shard).Append(nil))
+	}
+	return hello
+}
+
+// update runs change under the lock, then tells callers of the writes that it ended.
+func (c *Client) update(change func(now time.Duration)) {
+	var few [4]session.Ended
+	c.mu.Lock()
+	change(c.now())
+	done := c.writer.TakeEnded(few[:0])
+	c.mu.Unlock()
+	for _, e := range done {
+		e.Caller.Done(e.Reply)
+	}
+}
+
+// keepHouse does what is due by time alone: it drops silent replicas, sheds, and times writes out.
+// It returns when the Client is closed or goes to rest.
+func (c *Client) keepHouse() {
+	timer := time.NewTimer(idleTick)
+	defer timer.Stop()
+	for last, rests := c.now(), false; !rests; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.busy:
+			timer.Reset(busyTick)
+			continue
+		case <-timer.C:
+		}
+		c.update(func(now time.Duration) {
+			if now-last > silentAfter/2 {
+				c.forgiveSilenceLocked(now) // this process was paused; the replicas' news is still unread
+			}
+			last = now
+			c.chooseRoutesLocked(now)
+			c.writer.Tick(now)
+			c.complainLocked(now)
+			rests = c.restIfUnusedLocked(now)
+			if c.ticking = c.writer.HasWork(); c.ticking {
+				timer.Reset(busyTick)
+			} else {
+				timer.Reset(idleTick)
+			}
+		})
+	}
+}
+
+// listen takes beacons and answers from a replica until the connection ends.
+func (c *Client) listen(r *replica, conn *link.Conn) {
+	defer c.update(func(now time.Duration) {
+		r.contact = contact{}
+		c.chooseRoutesLocked(now)
+	})
+	// Answers that came together take the lock once. In a flood, new writes would
+	// otherwise win it most of the time, and the credit would stay used up.
+	var answers []shardapi.WriteAnswer
+	for {
+		kind, payload, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		switch kind {
+		case shardapi.FrameBeacon:
+			beacon, err := shardapi.ParseBeacon(payload)
+			if err != nil {
+				return
+			}
+			answers = c.takeAnswers(r, conn, answers)
+			c.update(func(now time.Duration) {
+				r.contact.hear(conn, beacon, now)
+				c.chooseRoutesLocked(now)
+				c.writer.Pump(now)
+			})
+		case shardapi.FrameGrant:
+			grant, err := shardapi.ParseGrant(payload)
+			if err != nil {
+				return
+			}
+			answers = c.takeAnswers(r, conn, answers)
+			c.update(func(now time.Duration) {
+				c.writer.Granted(conn, grant)
+				c.writer.Pump(now)
+			})
+		case shardapi.FrameWriteAnswer:
+			answer, err := shardapi.ParseWriteAnswer(payload)
+			if err != nil {
+				return
+			}
+			if answers = append(answers, answer); !conn.More() || len(answers) == maxAnswersAtOnce {
+				answers = c.takeAnswers(r, conn, answers)
+			}
+		}
+	}
+}
+
+// takeAnswers hands answers to the writer, and returns the emptied slice.
+func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.WriteAnswer) []shardapi.WriteAnswer {
+	if len(answers) > 0 {
+		c.update(func(now time.Duration) {
+			r.contact.heardAt = now
+			for _, answer := range answers {
+				c.writer.Answered(conn, answer, now)
+			}
+			c.writer.Pump(now)
+		})
+	}
+	return answers[:0]
+}

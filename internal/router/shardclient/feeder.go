@@ -1,0 +1,184 @@
+package shardclient
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A feed is as large as its shard's log, so where it comes from decides which machine's link fills first.
+// Each beacon says how much its machine is sending, for all shards, and a feed moves to where that is least.
+
+const (
+	// A feed stays for at least moveAfter, so that beacons can show its last move.
+	// It then takes only one chance to move in moveChances, so that routers do not all move together.
+	moveAfter   = 750 * time.Millisecond
+	moveChances = 2
+	// A replica that has failed the feed is passed over for shunFor.
+	shunFor = 2 * time.Second
+	// A follower has a change later than the leader, which is worth this much load, in bytes a second.
+	followerHandicap = 4 << 20
+	// A machine that is meant to lead a bulk shard counts as this much busier, since a flood comes faster than feeds move.
+	floodHandicap = 24 << 20
+)
+
+// A rank puts replicas in order before their load does.
+type rank int
+
+const (
+	sound  rank = iota
+	busy        // a flood would fill its link before any beacon showed it, or its feed was late
+	behind      // it could not reach a revision that the leader had
+)
+
+// An offer is a replica that can send changes.
+type offer struct {
+	from          *replica
+	leads, nearby bool  // nearby is on the router's own machine
+	leadsFlood    bool  // it leads a bulk shard
+	sentPerSecond int64 // by its machine, with any floodHandicap
+}
+
+// A feeder chooses the replica that a router reads changes from.
+type feeder struct {
+	mu      sync.Mutex
+	current *replica
+	movedAt time.Duration
+	lapses  map[*replica]lapse
+
+	// What the feed itself adds to its machine's load.
+	bytesPerSecond, receivedBytes int64
+	measuredAt                    time.Duration
+}
+
+type lapse struct {
+	rank  rank
+	until time.Duration
+}
+
+// pickFeeder returns the replica to ask for new changes, or for older ones if q is bulk; or nil.
+func (c *Client) pickFeeder(r *routes, q Read) *replica {
+	offers := c.offers(r)
+	switch {
+	case len(offers) == 0 || c.options.Shard.Class.Policy().FedByLeader && !q.Bulk:
+		return r.fallback
+	case q.Bulk:
+		return c.feeder.idlest(offers, c.now())
+	}
+	var received int64
+	for _, o := range c.replicas {
+		received += o.feed.receivedBytes()
+	}
+	return c.feeder.pick(offers, received, c.now(), rand.N(moveChances) == 0)
+}
+
+func (c *Client) offers(r *routes) (offers []offer) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, o := range c.replicas {
+		if o.contact.conn == nil || o != r.leader && !slices.Contains(r.followers, o) {
+			continue
+		}
+		sent := o.contact.beacon.SentPerSecond
+		if meantToLeadFlood(c.options.Cluster, c.options.Shard.Replicas[i].Machine) {
+			sent += floodHandicap
+		}
+		offers = append(offers, offer{
+			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(),
+			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, sentPerSecond: sent,
+		})
+	}
+	return offers
+}
+
+func meantToLeadFlood(c *topology.Cluster, m *topology.Machine) bool {
+	return slices.ContainsFunc(c.Shards, func(s *topology.Shard) bool { return s.Class.Policy().Floods && s.Replicas[0].Machine == m })
+}
+
+// pick takes the bytes that feeds have brought so far, and whether this is a chance to even out load.
+func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, chance bool) *replica {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if elapsed := now - f.measuredAt; elapsed >= moveAfter/4 {
+		f.bytesPerSecond = int64(float64(max(0, receivedBytes-f.receivedBytes)) / elapsed.Seconds())
+		f.receivedBytes, f.measuredAt = receivedBytes, now
+	}
+	stays := !chance || now-f.movedAt < moveAfter
+	best := f.bestLocked(offers, now, func(o offer) (load int64) {
+		if !o.nearby {
+			load = o.sentPerSecond
+		}
+		switch {
+		case o.from == f.current && stays:
+			return -1
+		case o.from == f.current:
+			load = max(0, load-load/8-f.bytesPerSecond) // a move must gain more than the figures' noise
+		}
+		if !o.leads {
+			load += followerHandicap
+		}
+		return load
+	})
+	if best != f.current {
+		f.current, f.movedAt = best, now
+	}
+	return best
+}
+
+// idlest spares the leader, whose cores the writes need, unless its link has far more room.
+func (f *feeder) idlest(offers []offer, now time.Duration) *replica {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	rand.Shuffle(len(offers), func(i, j int) { offers[i], offers[j] = offers[j], offers[i] })
+	return f.bestLocked(offers, now, func(o offer) (load int64) {
+		if !o.nearby {
+			load = o.sentPerSecond
+		}
+		if o.leads {
+			load += followerHandicap
+		}
+		return load
+	})
+}
+
+// bestLocked goes by rank, then prefers this machine, where a read crosses no link, and then goes by load.
+func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) int64) *replica {
+	order := func(o offer) (order int) {
+		r := sound
+		if o.leadsFlood && !o.nearby {
+			r = busy
+		}
+		if failed := f.lapses[o.from]; now < failed.until {
+			r = max(r, failed.rank)
+		}
+		if order = 2 * int(r); !o.nearby {
+			order++
+		}
+		return order
+	}
+	return slices.MinFunc(offers, func(a, b offer) int {
+		return cmp.Or(cmp.Compare(order(a), order(b)), cmp.Compare(load(a), load(b)))
+	}).from
+}
+
+// judge takes the reply that ended a read of new changes. It is late if the replica, or the path from it,
+// has not reached what the leader's beacon before last told of.
+func (f *feeder) judge(from *replica, reply shardapi.Reply, earlierRevision int64, now time.Duration) {
+	failed := lapse{busy, now + shunFor}
+	if reply.Code == shardapi.Resend {
+		failed.rank = behind
+	} else if reply.Code != shardapi.OK || reply.Revision >= earlierRevision {
+		return
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.lapses == nil {
+		f.lapses = map[*replica]lapse{}
+	}
+	f.lapses[from] = failed
+}

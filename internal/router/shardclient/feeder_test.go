@@ -1,0 +1,104 @@
+package shardclient
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const feedStep = 250 * time.Millisecond
+
+func threeOffers() []offer {
+	return []offer{{from: &replica{id: 1}, leads: true}, {from: &replica{id: 2}}, {from: &replica{id: 3}}}
+}
+
+func TestTheFeedersChoice(t *testing.T) {
+	for name, c := range map[string]struct {
+		change func([]offer)
+		want   uint64
+	}{
+		"the leader while links are idle":             {func([]offer) {}, 1},
+		"the idlest machine":                          {func(o []offer) { o[0].sentPerSecond, o[1].sentPerSecond = 60e6, 30e6 }, 3},
+		"not a flood's leader, even before the flood": {func(o []offer) { o[0].leadsFlood, o[1].sentPerSecond, o[2].sentPerSecond = true, 30e6, 60e6 }, 2},
+		"its own machine, however busy":               {func(o []offer) { o[2].nearby, o[2].leadsFlood, o[2].sentPerSecond = true, true, 100e6 }, 3},
+		"the leader if all are on its machine": {func(o []offer) {
+			for i := range o {
+				o[i].nearby, o[i].leadsFlood, o[i].sentPerSecond = true, true, int64(3-i)*30e6
+			}
+		}, 1},
+	} {
+		offers := threeOffers()
+		c.change(offers)
+		if got := new(feeder).pick(offers, 0, 0, false).id; got != c.want {
+			t.Errorf("%s: it picks replica %d, not %d", name, got, c.want)
+		}
+	}
+}
+
+func TestAFeedLeavesAReplicaThatFailsIt(t *testing.T) {
+	offers, f, now := threeOffers(), new(feeder), time.Duration(0)
+	offers[0].leadsFlood, offers[0].sentPerSecond, offers[2].sentPerSecond = true, 110e6, 20e6
+	for i, step := range []struct {
+		reply shardapi.Reply
+		next  uint64
+	}{
+		{shardapi.Reply{Revision: 100}, 2},
+		{shardapi.Reply{Code: shardapi.NoLeader}, 2}, // the caller gave up
+		{shardapi.Reply{Revision: 99}, 3},
+		{shardapi.Reply{Revision: 99}, 3}, // the router's own link may be why, and the leader's is full
+		{shardapi.Reply{Code: shardapi.Resend}, 2},
+		{shardapi.Reply{Code: shardapi.Resend}, 1},
+	} {
+		now += feedStep
+		f.judge(f.pick(offers, 0, now, false), step.reply, 100, now)
+		if got := f.pick(offers, 0, now, false).id; got != step.next {
+			t.Fatalf("after step %d it picks replica %d", i, got)
+		}
+	}
+	if got := f.pick(offers, 0, now+shunFor, false).id; got != 2 {
+		t.Errorf("later it picks replica %d", got)
+	}
+}
+
+// Feeds of drawn sizes begin on one machine, and see its load half a second late.
+func TestFeedsSpreadOverMachinesAndSettle(t *testing.T) {
+	type feed struct {
+		feeder
+		perSecond, received int64
+	}
+	for seed := range uint64(200) {
+		random, offers := rand.New(rand.NewPCG(seed, 0)), threeOffers()
+		feeds := make([]feed, 1+random.IntN(6))
+		var largest int64
+		for i := range feeds {
+			feeds[i].perSecond = 5e6 + random.Int64N(50e6)
+			largest = max(largest, feeds[i].perSecond)
+		}
+		others := [3]int64{random.Int64N(60e6), random.Int64N(60e6), random.Int64N(60e6)}
+		loads := [][3]int64{{}, {}}
+		for step := range 400 {
+			load := others
+			for i := range offers {
+				offers[i].sentPerSecond = loads[step][i]
+			}
+			for i := range feeds {
+				f := &feeds[i]
+				load[f.pick(offers, f.received, time.Duration(step)*feedStep, random.IntN(moveChances) == 0).id-1] += f.perSecond
+				f.received += f.perSecond / int64(time.Second/feedStep)
+			}
+			loads = append(loads, load)
+		}
+		last := loads[len(loads)-1]
+		if last != loads[len(loads)-40] {
+			t.Errorf("seed %d: the feeds still move", seed)
+		}
+		for i, load := range last {
+			if load > others[i] && load-load/8 > slices.Min(last[:])+largest+followerHandicap {
+				t.Errorf("seed %d: the machines send %v, of which %v is not feeds", seed, last, others)
+			}
+		}
+	}
+}

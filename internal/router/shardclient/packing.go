@@ -1,0 +1,179 @@
+package shardclient
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Values are packed here on their way in, and unpacked here on their way out. Neither ever waits for
+// a dictionary: until the Client has the shard's, values travel plain.
+
+const fetchAgainAfter = 20 * time.Millisecond
+
+// dictionaries is the Client's copy of its shard's.
+type dictionaries struct {
+	held     atomic.Pointer[heldDictionaries]
+	fetching atomic.Bool
+}
+
+type heldDictionaries struct {
+	set packing.Set
+	ids []packing.ID
+}
+
+// currentDictionaries returns those that the Client holds, and the one to pack with or nil. If it lacks that, it begins to fetch it.
+func (c *Client) currentDictionaries() (held heldDictionaries, newest *packing.Dictionary) {
+	if h := c.dictionaries.held.Load(); h != nil {
+		held = *h
+	}
+	news := &c.routes.Load().news
+	if newest = held.set.Find(news.Dictionary); newest == nil && news.Dictionary != 0 && c.dictionaries.fetching.CompareAndSwap(false, true) {
+		go c.fetchDictionaries(held, news.Revision)
+	}
+	return held, newest
+}
+
+func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
+	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
+	defer cancel()
+	reply := c.Read(ctx, Read{Op: shardapi.OpDictionaries, Bulk: true, MinRevision: revision})
+	var set packing.Set
+	for r := codec.NewReader(reply.Body); reply.Code == shardapi.OK && r.Len() > 0; {
+		if d, stored := old.set.Find(packing.ID(r.Uint())), r.Bytes(); d != nil {
+			set = append(set, d)
+		} else if d, err := packing.Parse(stored); err == nil {
+			set = append(set, d)
+		}
+	}
+	if len(set) > 0 {
+		c.dictionaries.held.Store(&heldDictionaries{set, set.IDs()})
+	}
+	time.AfterFunc(fetchAgainAfter, func() { c.dictionaries.fetching.Store(false) })
+}
+
+var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
+
+// pack returns nil for a write that goes as it is.
+func (c *Client) pack(w *session.Write) *session.Packed {
+	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpLoad || len(w.Body) < packing.MinValueBytes {
+		return nil
+	}
+	_, d := c.currentDictionaries()
+	if d == nil {
+		return nil
+	}
+	if w.Op == shardapi.OpLoad {
+		return packLoad(d, w.Body)
+	}
+	request := parsers.Get().(*etcdwire.Request)
+	defer parsers.Put(request)
+	if request.Parse(w.Op, w.Body) != nil || request.FirstPut() == nil {
+		return nil
+	}
+	put, p := request.FirstPut(), session.NewPacked()
+	var ok bool
+	if p.Value, ok = d.Pack(p.Value[:0], put.Key, put.Value); ok {
+		p.Body, ok = etcdwire.AppendWithout(p.Body[:0], w.Body, put.Value)
+	}
+	if !ok {
+		p.Recycle()
+		return nil
+	}
+	return p
+}
+
+// packLoad leaves each value in its place in the body.
+func packLoad(d *packing.Dictionary, body []byte) *session.Packed {
+	load, err := shardapi.ParseLoad(body)
+	kvs, kvsErr := etcdwire.ParseKeyValues(load.KVs)
+	if err != nil || kvsErr != nil {
+		return nil
+	}
+	p := &session.Packed{Body: shardapi.Load{Leases: load.Leases}.Append(nil)}
+	var value []byte
+	for _, kv := range kvs {
+		if value, kv.Packed = d.Pack(value[:0], kv.Key, kv.Value); kv.Packed {
+			kv.Value = value
+		}
+		p.Body = kv.Append(p.Body, 2)
+	}
+	return p
+}
+
+// dictionariesFor returns those with which the replies to a read may be packed. A small read's are not: the replica unpacks as quickly.
+func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
+	if q.Bulk && q.Op.AnswersWithPage() || q.Op == shardapi.OpChanges || q.Op == shardapi.OpDictionaries {
+		held, _ = c.currentDictionaries()
+	}
+	return held
+}
+
+// A client that lists page by page waits for each to be unpacked, so a large one is shared among a few cores.
+const leastStretchBytes, mostStretches = 24 << 10, 4
+
+// unpackPage returns the stretches unpacked, and then tail.
+func unpackPage(stretches []etcdwire.Stretch, tail []byte, set packing.Set) ([]byte, *link.Buffer, error) {
+	size := 0
+	for _, s := range stretches {
+		size += s.PlainSize
+	}
+	body, buffer := link.Room(size + len(tail))
+	var others errgroup.Group
+	start := stretches[0].PlainSize
+	for _, s := range stretches[1:] {
+		room := body[start : start : start+s.PlainSize]
+		others.Go(func() error {
+			_, err := etcdwire.UnpackKeyValues(room, s.KVs, set)
+			return err
+		})
+		start += s.PlainSize
+	}
+	_, err := etcdwire.UnpackKeyValues(body[:0:stretches[0].PlainSize], stretches[0].KVs, set)
+	err = errors.Join(err, others.Wait())
+	return append(body[:size], tail...), buffer, err
+}
+
+// unpack returns a copy of a reply with its values plain, or false if there is nothing to unpack.
+func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool) {
+	if len(set) == 0 || reply.Code != shardapi.OK {
+		return result{}, false
+	}
+	r := result{Reply: reply}
+	var err error
+	switch {
+	case op == shardapi.OpChanges:
+		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
+		size, packed := etcdwire.UnpackedEventsSize(changes.Events)
+		if !packed {
+			return result{}, false
+		}
+		head := reply.Body[:len(reply.Body)-len(changes.Events)]
+		r.Body, r.buffer = link.Room(len(head) + size)
+		r.Body, err = etcdwire.UnpackEvents(append(r.Body, head...), changes.Events, set)
+	case op.AnswersWithPage():
+		page, _ := shardapi.ParsePage(reply.Body)
+		stretches := etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastStretchBytes, mostStretches))
+		if stretches == nil {
+			return result{}, false
+		}
+		r.Body, r.buffer, err = unpackPage(stretches, reply.Body[len(page.KVs):], set)
+	default:
+		return result{}, false
+	}
+	if err != nil {
+		return failure(shardapi.Malformed), true
+	}
+	return r, true
+}

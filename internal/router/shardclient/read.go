@@ -1,0 +1,155 @@
+package shardclient
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const readRetryEvery = 10 * time.Millisecond
+
+// A Read is one read of the shard.
+type Read struct {
+	Op   shardapi.Op
+	Body []byte
+	// A Linearizable read sees every write that was acknowledged before it began.
+	// Any other may be answered by any proven replica that has reached MinRevision.
+	Linearizable bool
+	MinRevision  int64
+	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
+	Bulk bool
+	// A Cheap read is answered Underpriced if it turns out to scan many keys.
+	Cheap bool
+	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
+	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
+	// Calling recycle is optional, and gives back the reply's body.
+	Partial func(reply shardapi.Reply, recycle func())
+
+	reign shardapi.Reign
+}
+
+// Read waits for the answer to a read, moving it to another replica when need
+// be. It returns NoLeader if ctx ends or if no replica can answer in time. The
+// caller owns the reply's body.
+func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply { return c.read(ctx, q).Reply }
+
+// Borrow is Read for a caller that will recycle the buffer that the body is in, if there is one.
+func (c *Client) Borrow(ctx context.Context, q Read) (shardapi.Reply, *link.Buffer) {
+	r := c.read(ctx, q)
+	return r.Reply, r.buffer
+}
+
+// A result is a reply, and the buffer that its body is in or nil.
+type result struct {
+	shardapi.Reply
+	buffer *link.Buffer
+}
+
+func failure(code shardapi.Code) result { return result{Reply: shardapi.Reply{Code: code}} }
+
+func (c *Client) read(ctx context.Context, q Read) result {
+	if c.options.RestAfter > 0 {
+		c.rest.reads.Add(1)
+		defer c.rest.reads.Add(-1)
+		c.update(c.useLocked)
+	}
+	began := c.now()
+	if q.Linearizable {
+		defer c.linearizable.Add(-1)
+		if routes := c.routes.Load(); c.worthWitnessing(routes, c.linearizable.Add(1)) {
+			if reply := c.askWitnessed(ctx, routes, q); reply.Code != shardapi.Resend {
+				return reply
+			}
+		}
+	}
+	offload := q.Bulk && !q.Linearizable && q.MinRevision > 0
+	changes := q.Op == shardapi.OpChanges && !q.Linearizable
+	for ; ; offload = false {
+		routes := c.routes.Load()
+		target := routes.primary(q)
+		if offload && len(routes.followers) > 0 {
+			target = routes.followers[c.turn.Add(1)%uint64(len(routes.followers))]
+		}
+		if changes {
+			target = c.pickFeeder(routes, q)
+		}
+		if target != nil {
+			reply := c.ask(ctx, target, routes, q, offload || changes)
+			if changes && (!q.Bulk || reply.Code == shardapi.Resend) {
+				c.feeder.judge(target, reply.Reply, c.routes.Load().earlierRevision, c.now())
+			}
+			if reply.Code != shardapi.Resend {
+				return reply
+			}
+		}
+		if c.View().LeaderlessFor > c.routes.Load().grace || c.now()-began > session.MaxWait {
+			return failure(shardapi.NoLeader)
+		}
+		select {
+		case <-routes.replaced:
+		case <-time.After(readRetryEvery):
+		case <-ctx.Done():
+			return failure(shardapi.NoLeader)
+		case <-c.ctx.Done():
+			return failure(shardapi.NoLeader)
+		}
+		if q.Partial != nil {
+			return failure(shardapi.Resend)
+		}
+	}
+}
+
+// primary returns the replica that should answer q unless it is offloaded, or nil.
+func (r *routes) primary(q Read) *replica {
+	if q.Linearizable {
+		return r.leader
+	}
+	return r.fallback
+}
+
+// ask puts q to one replica. It returns Resend if that replica is no longer the one to ask.
+func (c *Client) ask(ctx context.Context, target *replica, routes *routes, q Read, offload bool) result {
+	asked := c.send(target, q, make(chan result, 1))
+	defer asked.forget()
+	return c.await(ctx, asked, routes, q, offload)
+}
+
+// A question is a read that has been put to a replica. It must be forgotten.
+type question struct {
+	target *replica
+	line   *readLine
+	id     uint64
+	answer <-chan result
+}
+
+// send needs room in answer for one result.
+func (c *Client) send(target *replica, q Read, answer chan result) question {
+	line, purpose := target.lineFor(q)
+	line.load.Add(1)
+	return question{target, line, line.send(c, target, purpose, q, answer), answer}
+}
+
+func (q question) forget() {
+	q.line.forget(q.id)
+	q.line.load.Add(-1)
+}
+
+func (c *Client) await(ctx context.Context, asked question, routes *routes, q Read, offload bool) result {
+	for target := asked.target; ; {
+		select {
+		case reply := <-asked.answer:
+			return reply
+		case <-ctx.Done():
+			return failure(shardapi.NoLeader)
+		case <-routes.replaced:
+			routes = c.routes.Load()
+			if target != routes.primary(q) && (!offload || !slices.Contains(routes.followers, target)) {
+				return failure(shardapi.Resend)
+			}
+		}
+	}
+}

@@ -1,0 +1,172 @@
+package shardclient
+
+import (
+	"bytes"
+	"sync"
+	"sync/atomic"
+
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// readsPerLine small reads share a connection, and so their system calls, before another is used.
+const readsPerLine = 16
+
+// readLines are connections for one purpose. One moves large answers at the pace of a single core.
+type readLines [4]readLine
+
+// pick returns the first line with fewer than full reads under way, or else the least busy.
+func (ls *readLines) pick(full int32) *readLine {
+	least := &ls[0]
+	for i := range ls {
+		if load := ls[i].load.Load(); load < full {
+			return &ls[i]
+		} else if load < least.load.Load() {
+			least = &ls[i]
+		}
+	}
+	return least
+}
+
+func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
+	switch {
+	case q.Bulk:
+		return r.bulk.pick(1), link.Bulk
+	case q.Op == shardapi.OpChanges && !q.Linearizable:
+		return &r.feed, link.Feed
+	default:
+		return r.reads.pick(readsPerLine), link.Reads
+	}
+}
+
+// A readLine is a connection that carries many reads at once. It is dialed on
+// first use, and answers Resend to all that are waiting when it breaks.
+type readLine struct {
+	load atomic.Int32 // reads under way
+
+	mu      sync.Mutex
+	conn    *link.Conn
+	early   []shardapi.ReadRequest // asked while dialing
+	lastID  uint64
+	waiting map[uint64]waiter // nil while neither dialing nor connected
+}
+
+// A waiter is where the replies to one read go.
+type waiter struct {
+	answer       chan<- result
+	partial      func(shardapi.Reply, func())
+	op           shardapi.Op
+	dictionaries packing.Set // with which its replies may be packed
+}
+
+func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read, answer chan<- result) (id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.waiting == nil {
+		l.waiting = map[uint64]waiter{}
+		go l.run(c, target, purpose)
+	}
+	l.lastID++
+	held := c.dictionariesFor(q)
+	l.waiting[l.lastID] = waiter{answer, q.Partial, q.Op, held.set}
+	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
+	request.Dictionaries = held.ids
+	if l.conn != nil {
+		l.conn.Send(shardapi.FrameRead, request.Append)
+	} else {
+		early := request
+		early.Body = bytes.Clone(q.Body)
+		l.early = append(l.early, early)
+	}
+	return l.lastID
+}
+
+// receivedBytes returns what the line's present connection has brought.
+func (l *readLine) receivedBytes() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.conn == nil {
+		return 0
+	}
+	return l.conn.ReceivedBytes()
+}
+
+// forget stops waiting for a read, and returns its waiter, which has no channel if there was none.
+func (l *readLine) forget(id uint64) waiter {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := l.waiting[id]
+	delete(l.waiting, id)
+	return w
+}
+
+// passPartial hands over a reply that is not the read's last, unless nobody waits for it any more.
+func (l *readLine) passPartial(conn *link.Conn, a shardapi.ReadAnswer) error {
+	l.mu.Lock()
+	w := l.waiting[a.ID]
+	l.mu.Unlock()
+	if w.partial == nil {
+		return nil
+	}
+	r, unpacked := unpack(w.op, shardapi.Reply{Revision: a.Reply.Revision, Body: a.Reply.Body}, w.dictionaries)
+	if !unpacked {
+		r.Revision = a.Reply.Revision
+		r.Body, r.buffer = conn.Keep(a.Reply.Body)
+	}
+	if r.Code != shardapi.OK {
+		return packing.ErrCorrupt // the pages after it would leave a gap
+	}
+	w.partial(r.Reply, r.buffer.Recycle)
+	return nil
+}
+
+func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
+	defer l.hangUp()
+	address, there, release := target.place.Locate(*c.rest.awake.Load())
+	defer release()
+	conn, err := link.Dial(there, address, c.options.Trust.ClientTLS(), c.hello(target, purpose))
+	if err != nil {
+		return
+	}
+	defer conn.CloseWith(there)()
+
+	l.mu.Lock()
+	for _, request := range l.early {
+		conn.Send(shardapi.FrameRead, request.Append)
+	}
+	l.conn, l.early = conn, nil
+	l.mu.Unlock()
+
+	for {
+		_, payload, err := conn.Receive()
+		if err != nil {
+			return
+		}
+		a, err := shardapi.ParseReadAnswer(payload)
+		if err != nil {
+			return
+		}
+		if a.Reply.Code == shardapi.Partial {
+			if l.passPartial(conn, a) != nil {
+				return
+			}
+		} else if w := l.forget(a.ID); w.answer != nil {
+			r, unpacked := unpack(w.op, a.Reply, w.dictionaries)
+			if !unpacked {
+				r.Reply = a.Reply
+				r.Body, r.buffer = conn.Keep(r.Body)
+			}
+			w.answer <- r
+		}
+	}
+}
+
+func (l *readLine) hangUp() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, w := range l.waiting {
+		w.answer <- failure(shardapi.Resend)
+	}
+	l.conn, l.early, l.waiting = nil, nil, nil
+}

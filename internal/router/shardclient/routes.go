@@ -1,0 +1,129 @@
+package shardclient
+
+import (
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A replica is one replica of the shard, as the Client knows it.
+type replica struct {
+	id      uint64
+	place   link.Target
+	contact contact
+
+	reads, bulk readLines
+	feed        readLine
+}
+
+// A contact is what has been heard on the current write connection to a replica.
+type contact struct {
+	conn    *link.Conn // nil until its first beacon
+	beacon  shardapi.Beacon
+	heardAt time.Duration
+
+	earlierRevision int64 // in the beacon before
+	clock           session.PeerClock
+}
+
+func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {
+	c.clock.Hear(beacon.Clock, now)
+	c.earlierRevision = c.beacon.Revision
+	c.conn, c.beacon, c.heardAt = conn, beacon, now
+}
+
+// routes says where requests go. It is never changed once published.
+type routes struct {
+	history    history
+	leader     *replica
+	leaderLost time.Duration   // when there was last a leader, while there is none
+	grace      time.Duration   // how long after that requests still wait
+	news       shardapi.Beacon // the leader's, or else the most advanced replica's
+	followers  []*replica      // healthy and readable
+	fallback   *replica        // the most advanced readable replica, healthy or not
+	replaced   chan struct{}   // closed when requests should go elsewhere
+
+	earlierRevision int64 // in the beacon before news
+}
+
+func (c *Client) forgiveSilenceLocked(now time.Duration) {
+	for _, r := range c.replicas {
+		r.contact.heardAt = now
+	}
+	c.writer.Forgive(now)
+}
+
+// A history is the line of the shard's life that the Client takes for the present one.
+type history struct {
+	name      uint64
+	confirmed bool // a majority has named it
+}
+
+// chooseHistoryLocked follows the majority. Until one has been heard, it follows as many readable replicas as it can.
+func (c *Client) chooseHistoryLocked(chosen history) history {
+	most := 0
+	for _, r := range c.replicas {
+		b, count := r.contact.beacon, 0
+		for _, other := range c.replicas {
+			if other.contact.conn != nil && other.contact.beacon.History == b.History {
+				count++
+			}
+		}
+		if majority := count > len(c.replicas)/2; b.Readable && count > most && (majority || !chosen.confirmed) {
+			chosen, most = history{b.History, majority}, count
+		}
+	}
+	return chosen
+}
+
+// chooseRoutesLocked works out the routes from the latest beacons.
+func (c *Client) chooseRoutesLocked(now time.Duration) {
+	old := c.routes.Load()
+	next := &routes{history: c.chooseHistoryLocked(old.history), news: old.news, replaced: old.replaced}
+	usable := 0
+	for _, r := range c.replicas {
+		b := r.contact.beacon
+		if !b.Readable || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
+			continue
+		}
+		usable++
+		if b.Serving && (next.leader == nil || b.Term > next.leader.contact.beacon.Term) {
+			next.leader = r
+		}
+		if !b.Serving && b.Healthy {
+			next.followers = append(next.followers, r)
+		}
+		if next.fallback == nil || b.Index > next.fallback.contact.beacon.Index {
+			next.fallback = r
+		}
+	}
+
+	policy := c.options.Shard.Class.Policy()
+	if next.grace = policy.QuorumWait; usable > len(c.replicas)/2 {
+		next.grace = policy.ElectionWait
+	}
+
+	var leader session.Leader
+	if next.leader != nil {
+		k := &next.leader.contact
+		leader, next.fallback = session.Leader{Conn: k.conn, Term: k.beacon.Term, Clock: &k.clock}, next.leader
+	}
+	if next.fallback != nil {
+		next.news, next.earlierRevision = next.fallback.contact.beacon, next.fallback.contact.earlierRevision
+	}
+	c.writer.Follow(leader, now, next.grace)
+	next.leaderLost = c.writer.LeaderLost()
+
+	moved := next.leader != old.leader || next.fallback != old.fallback ||
+		next.news.Term != old.news.Term || !slices.Equal(next.followers, old.followers)
+	if moved {
+		next.replaced = make(chan struct{})
+	}
+	c.routes.Store(next)
+	if moved {
+		close(old.replaced)
+	}
+}

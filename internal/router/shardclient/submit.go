@@ -1,0 +1,93 @@
+package shardclient
+
+import (
+	"bytes"
+	"context"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Submit starts a write. It never blocks, and may call Done before it returns.
+func (c *Client) Submit(w *session.Write) {
+	if c.writer.Refusing(w.Ticket.Flow) {
+		// Answers often take the lock first and make room, so ask again under it.
+		refusing := false
+		c.update(func(now time.Duration) {
+			if refusing = c.writer.Refusing(w.Ticket.Flow); refusing {
+				c.submitLocked(w, nil, now)
+			}
+		})
+		if refusing {
+			return
+		}
+	}
+	packed := c.pack(w)
+	c.update(func(now time.Duration) { c.submitLocked(w, packed, now) })
+}
+
+func (c *Client) submitLocked(w *session.Write, packed *session.Packed, now time.Duration) {
+	c.useLocked(now)
+	c.writer.Submit(w, packed, now)
+	c.tickSoonLocked()
+}
+
+func (c *Client) resume(w *session.Write) {
+	c.update(func(now time.Duration) {
+		c.useLocked(now)
+		c.writer.Resume(w, now)
+		c.tickSoonLocked()
+	})
+}
+
+func (c *Client) tickSoonLocked() {
+	if !c.ticking && c.writer.Waiting() {
+		c.ticking = true
+		select {
+		case c.busy <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.
+func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
+	return Await(ctx, c.Submit, op, body, ticket)
+}
+
+// Await is Do for any way to submit a write.
+func Await(ctx context.Context, submit func(*session.Write), op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
+	caller := waitingCaller{gone: ctx.Done(), reply: make(chan shardapi.Reply, 1)}
+	deadline, _ := ctx.Deadline()
+	submit(&session.Write{Op: op, Body: bytes.Clone(body), Deadline: deadline, Ticket: ticket, Caller: caller})
+	select {
+	case reply := <-caller.reply:
+		if reply.Code == shardapi.Underpriced {
+			return Await(ctx, submit, op, body, ticket.Costly(reply.Work))
+		}
+		return reply
+	case <-ctx.Done():
+		return shardapi.Reply{Code: shardapi.Unknown}
+	}
+}
+
+type waitingCaller struct {
+	gone  <-chan struct{}
+	reply chan shardapi.Reply
+}
+
+func (w waitingCaller) Canceled() bool {
+	select {
+	case <-w.gone:
+		return true
+	default:
+		return false
+	}
+}
+
+func (w waitingCaller) Done(reply shardapi.Reply) {
+	reply.Body = bytes.Clone(reply.Body)
+	w.reply <- reply
+}

@@ -1,0 +1,50 @@
+package shardclient
+
+import (
+	"context"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A leader must learn from a majority that it still led after a linearizable read
+// began. When reads are few, the Client asks the followers that itself, beside the
+// read, which saves a round trip. When they are many, one round of the leader's serves them all.
+const (
+	maxWitnessedReads = 4
+	witnessWithin     = 10 * time.Millisecond // of the leader's answer
+)
+
+// askWitnessed is ask for a linearizable read. It returns Resend unless enough followers vouch for the leader.
+func (c *Client) askWitnessed(ctx context.Context, routes *routes, q Read) result {
+	reign := shardapi.Reign{History: routes.news.History, Term: routes.news.Term, Leader: routes.leader.id, Voters: len(c.replicas)}
+	q.reign = reign
+	asked := c.send(routes.leader, q, make(chan result, 1))
+	defer asked.forget()
+	verdicts := make(chan result, len(routes.followers))
+	for _, f := range routes.followers {
+		defer c.send(f, Read{Op: shardapi.OpVouch, reign: reign}, verdicts).forget()
+	}
+	reply := c.await(ctx, asked, routes, q, false)
+	if reply.Code == shardapi.Resend || reply.Code == shardapi.NoLeader {
+		return reply
+	}
+	late := time.NewTimer(witnessWithin)
+	defer late.Stop()
+	for missing := reign.Witnesses(); missing > 0; missing-- {
+		select {
+		case verdict := <-verdicts:
+			if verdict.Code == shardapi.OK {
+				continue
+			}
+		case <-late.C:
+		}
+		return failure(shardapi.Resend)
+	}
+	return reply
+}
+
+// worthWitnessing takes the number of linearizable reads under way, this one too.
+func (c *Client) worthWitnessing(routes *routes, reads int64) bool {
+	return reads <= maxWitnessedReads && routes.leader != nil && len(routes.followers) >= len(c.replicas)/2
+}

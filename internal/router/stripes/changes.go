@@ -1,0 +1,395 @@
+package stripes
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// The shard's changes are its stripes' changes, merged up to the revision through which all have been heard.
+// The ordering group's frontier says which stripes have changed at all, so one that is quiet is
+// not asked, and one that is down holds nothing up once its last changes have been read.
+
+const (
+	// A lane has one read under way, and the slowest lane holds up all. So each asks for pagesAhead, within its share of bytesAhead.
+	pagesAhead     = 2
+	bytesAhead     = 32 << 20
+	leastLaneBytes = 128 << 10
+	// Each stripe that has changed costs a request. So a look at the frontier that finds several is followed by this pause for each but one.
+	gathering = 500 * time.Microsecond
+	maxDues   = 1024
+	// A tail that has answered goes on reading for this long, for a request that continues it.
+	tailRest    = time.Second
+	mostResting = 2 // of catch-ups
+	// A request that does not ask to wait still waits this long for a stripe.
+	longestCatchUp = 5 * time.Second
+)
+
+// A tail reads the changes to some ranges from all stripes, ahead of those that it has handed out.
+type tail struct {
+	client  *Client
+	request shardapi.ChangesRequest // From is the first revision that has not been handed out
+	bulk    bool
+	stop    context.CancelFunc
+	expiry  *time.Timer
+	news    signal
+
+	mu       sync.Mutex
+	frontier shardapi.Frontier // zero until the first is known
+	lanes    []*lane
+}
+
+// A lane is what a tail has of one stripe.
+type lane struct {
+	number  int
+	through int64 // events has all from the tail's From through here
+	events  []event
+	bytes   int
+	dues    []due          // ascending, and each beyond through
+	failure shardapi.Reply // unless OK, why the stripe cannot go past through
+	work    signal
+}
+
+// A due says that a stripe has no change after last, through revision.
+type due struct{ last, revision int64 }
+
+type event struct {
+	revision int64
+	key, raw []byte
+}
+
+type signal chan struct{}
+
+func (s signal) send() {
+	select {
+	case s <- struct{}{}:
+	default:
+	}
+}
+
+func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi.Frontier, shardapi.Reply) {
+	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpFrontier, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	f, err := shardapi.ParseFrontier(reply.Body)
+	if reply.Code == shardapi.OK && (err != nil || len(f.Last) != len(c.stripes)) {
+		return f, malformed
+	}
+	return f, reply
+}
+
+// readChanges gives one reply, as soon as it has events, even to a request that follows.
+func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
+	if err != nil {
+		return malformed
+	}
+	if q.Linearizable {
+		f, reply := c.readFrontier(ctx, q)
+		if q.MinRevision = f.Revision; reply.Code != shardapi.OK {
+			return reply
+		} else if request.From > f.Revision && request.Wait == 0 {
+			return shardapi.Reply{Revision: f.Revision, Body: shardapi.Changes{Through: f.Revision, Compacted: f.Compacted}.Append(nil)}
+		}
+	}
+	t := c.resting.take(request, q.Bulk)
+	if t == nil {
+		t = c.newTail(request, q)
+	}
+	reply := t.await(ctx, request, q.MinRevision)
+	if reply.Code != shardapi.OK || q.Bulk && t.request.From > q.MinRevision { // a catch-up that is over
+		t.stop()
+	} else {
+		c.resting.put(t)
+	}
+	return reply
+}
+
+// restingTails are those that have answered lately, oldest first.
+type restingTails struct {
+	mu    sync.Mutex
+	tails []*tail
+}
+
+// take returns the tail that a request continues, or nil.
+func (r *restingTails) take(request shardapi.ChangesRequest, bulk bool) *tail {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	i := slices.IndexFunc(r.tails, func(t *tail) bool { return t.bulk == bulk && t.continuedBy(request) })
+	if i < 0 {
+		return nil
+	}
+	t := r.tails[i]
+	if r.tails = slices.Delete(r.tails, i, i+1); !t.expiry.Stop() {
+		return nil
+	}
+	return t
+}
+
+func (r *restingTails) put(t *tail) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	t.expiry = time.AfterFunc(tailRest, func() {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.dropLocked(t)
+	})
+	alike := slices.DeleteFunc(slices.Clone(r.tails), func(other *tail) bool { return other.bulk != t.bulk })
+	if len(alike) >= mostResting || len(alike) > 0 && !t.bulk { // there is one feed
+		r.dropLocked(alike[0])
+	}
+	r.tails = append(r.tails, t)
+}
+
+func (r *restingTails) dropLocked(t *tail) {
+	r.tails = slices.DeleteFunc(r.tails, func(other *tail) bool { return other == t })
+	t.stop()
+}
+
+func (t *tail) continuedBy(r shardapi.ChangesRequest) bool {
+	return r.From == t.request.From && r.PrevKV == t.request.PrevKV && slices.EqualFunc(r.Ranges, t.request.Ranges, func(a, b shardapi.KeyRange) bool {
+		return bytes.Equal(a.Start, b.Start) && bytes.Equal(a.End, b.End)
+	})
+}
+
+func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *tail {
+	ctx, stop := context.WithCancel(c.ctx)
+	t := &tail{client: c, request: request, bulk: q.Bulk, stop: stop, news: make(signal, 1)}
+	for number := range c.stripes {
+		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool {
+			return !isOneKey(r.Start, r.End) || topology.StripeOf(r.Start, len(c.stripes)) == number
+		}) {
+			t.lanes = append(t.lanes, &lane{number: number, through: request.From - 1, work: make(signal, 1)})
+		}
+	}
+	request.Wait, request.Follow = 0, false
+	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.lanes), 1), leastLaneBytes)), 1)
+	for _, l := range t.lanes {
+		go t.fill(ctx, l, request)
+	}
+	go t.followFrontier(ctx, q.MinRevision)
+	return t
+}
+
+func (t *tail) followFrontier(ctx context.Context, wanted int64) {
+	for ctx.Err() == nil {
+		f, reply := t.client.readFrontier(ctx, shardclient.Read{MinRevision: wanted})
+		if reply.Code != shardapi.OK {
+			sleep(ctx, retryPause)
+			continue
+		}
+		changed := 0
+		t.mu.Lock()
+		if f.Revision >= t.frontier.Revision {
+			for _, l := range t.lanes {
+				if l.expect(due{f.Last[l.number], f.Revision}); t.frontier.Revision > 0 && f.Last[l.number] > t.frontier.Revision {
+					changed++
+				}
+			}
+			t.frontier, wanted = f, f.Revision+1
+		}
+		t.mu.Unlock()
+		if t.news.send(); changed > 1 {
+			sleep(ctx, time.Duration(changed-1)*gathering)
+		}
+	}
+}
+
+func (l *lane) expect(d due) {
+	if n := len(l.dues); n == maxDues || n > 0 && l.dues[n-1].last == d.last {
+		l.dues = l.dues[:n-1]
+	}
+	l.dues = append(l.dues, d)
+	if l.reach(l.through); len(l.dues) > 0 {
+		l.work.send()
+	}
+}
+
+func (l *lane) reach(through int64) {
+	for l.through = max(l.through, through); len(l.dues) > 0 && l.dues[0].last <= l.through; l.dues = l.dues[1:] {
+		l.through = max(l.through, l.dues[0].revision)
+	}
+}
+
+// fill reads a stripe whenever it is known to have changed, and its lane has room.
+func (t *tail) fill(ctx context.Context, l *lane, request shardapi.ChangesRequest) {
+	for ctx.Err() == nil {
+		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk}
+		t.mu.Lock()
+		if len(l.dues) > 0 && l.bytes < request.MaxBytes {
+			request.From, q.MinRevision = l.through+1, l.dues[0].last
+			q.Body = request.Append(nil)
+		}
+		t.mu.Unlock()
+		if q.Body == nil {
+			select {
+			case <-l.work:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		reply := t.client.stripes[l.number].Read(ctx, q)
+		if reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend {
+			sleep(ctx, retryPause)
+		} else if !t.take(l, reply) {
+			return
+		}
+	}
+}
+
+// take reports whether the lane can go on.
+func (t *tail) take(l *lane, reply shardapi.Reply) bool {
+	var changes shardapi.Changes
+	var events []event
+	if reply.Code == shardapi.OK {
+		var err error
+		if changes, events, err = parseChanges(reply.Body); err != nil {
+			reply = malformed
+		}
+	}
+	defer t.news.send()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if reply.Code != shardapi.OK {
+		l.failure = reply
+		return false
+	}
+	l.events, l.bytes = append(l.events, events...), l.bytes+len(changes.Events)
+	l.reach(changes.Through)
+	return true
+}
+
+func parseChanges(body []byte) (changes shardapi.Changes, events []event, err error) {
+	changes, err = shardapi.ParseChanges(body)
+	for rest := changes.Events; err == nil && len(rest) > 0; {
+		var e etcdwire.Event
+		if e, rest, err = etcdwire.NextEvent(rest); err == nil {
+			if events == nil {
+				events = make([]event, 0, min(len(changes.Events)/len(e.Raw), 1<<14)+1)
+			}
+			events = append(events, event{e.Revision, e.Key, e.Raw})
+		}
+	}
+	return changes, events, err
+}
+
+// await answers once there are events, or when the request's wait is over. One that does not follow is also told of
+// revisions that were passed with no event, and one that does not wait is answered on reaching minRevision.
+func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) shardapi.Reply {
+	wait := request.Wait
+	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
+	defer timeout.Stop()
+	for late := false; ; {
+		t.mu.Lock()
+		through, lists, size := t.readyLocked()
+		f, failure := t.frontier, t.failureLocked()
+		stuck := slices.ContainsFunc(t.lanes, func(l *lane) bool { return l.failure.Code != shardapi.OK })
+		t.mu.Unlock()
+		moved := through >= t.request.From && (late || stuck || wait > 0 && !request.Follow)
+		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
+		switch {
+		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
+			body, through := encodeChanges(lists, min(size, request.MaxBytes), shardapi.Changes{Through: through, Compacted: f.Compacted})
+			t.handOut(through)
+			return shardapi.Reply{Revision: f.Revision, Body: body}
+		case failure.Code != shardapi.OK:
+			return failure
+		case late:
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+		select {
+		case <-t.news:
+		case <-timeout.C:
+			late = true
+		case <-ctx.Done():
+			return shardapi.Reply{Code: shardapi.NoLeader}
+		}
+	}
+}
+
+// compareEvents puts the keys of a revision that several stripes share in order, as etcd deletes them.
+func compareEvents(a, b *event) int {
+	if a.revision != b.revision {
+		return cmp.Compare(a.revision, b.revision)
+	}
+	return bytes.Compare(a.key, b.key)
+}
+
+// readyLocked returns the revision through which every lane has been heard, and each lane's events up to there.
+func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
+	through = t.frontier.Revision
+	for _, l := range t.lanes {
+		through = min(through, l.through)
+	}
+	for _, l := range t.lanes {
+		list := l.upTo(through)
+		lists, size = append(lists, list), size+bytesOf(list)
+	}
+	return through, lists, size
+}
+
+func bytesOf(events []event) (size int) {
+	for i := range events {
+		size += len(events[i].raw)
+	}
+	return size
+}
+
+// encodeChanges merges the events, and ends early with the revision that reaches maxBytes. It returns the last revision that it has covered.
+func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, through int64) {
+	const headBytes, slack = 2 * binary.MaxVarintLen64, 4 << 10
+	body = make([]byte, headBytes, headBytes+maxBytes+min(maxBytes, slack))
+	var last int64
+	for e := range merged(lists, compareEvents) {
+		if len(body)-headBytes >= max(maxBytes, 1) && e.revision > last {
+			changes.Through = e.revision - 1
+			break
+		}
+		body, last = append(body, e.raw...), e.revision
+	}
+	head := changes.Append(nil)
+	body = body[headBytes-len(head):]
+	copy(body, head)
+	return body, changes.Through
+}
+
+func (t *tail) handOut(through int64) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.request.From = max(t.request.From, through+1)
+	for _, l := range t.lanes {
+		if taken := l.upTo(through); len(taken) > 0 {
+			if l.events, l.bytes = l.events[len(taken):], l.bytes-bytesOf(taken); len(l.events) == 0 {
+				l.events = nil
+			}
+			l.work.send()
+		}
+	}
+}
+
+func (l *lane) upTo(revision int64) []event {
+	return l.events[:sort.Search(len(l.events), func(i int) bool { return l.events[i].revision > revision })]
+}
+
+// failureLocked returns why the next revision cannot be handed out, or OK.
+func (t *tail) failureLocked() shardapi.Reply {
+	if t.request.From < t.frontier.Kept && t.frontier.Revision > 0 {
+		return shardapi.Reply{Code: shardapi.Compacted, Revision: t.frontier.Revision, Body: codec.AppendInt(nil, t.frontier.Compacted)}
+	}
+	for _, l := range t.lanes {
+		if l.failure.Code != shardapi.OK && l.through < t.request.From {
+			return l.failure
+		}
+	}
+	return shardapi.Reply{}
+}

@@ -1,0 +1,62 @@
+package stripes
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const historyEnds = 2000
+
+// A busyGroup is the ordering group or one of two stripes, which have had every other revision.
+type busyGroup struct {
+	strandedGroup
+	parity int64
+	sent   *atomic.Int64 // events
+}
+
+func (g busyGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	if q.MinRevision > historyEnds {
+		<-ctx.Done()
+		return shardapi.Reply{Code: shardapi.NoLeader}
+	}
+	if q.Op == shardapi.OpFrontier {
+		return shardapi.Reply{Body: shardapi.Frontier{Revision: historyEnds, Last: []int64{historyEnds, historyEnds - 1}}.Append(nil)}
+	}
+	request, _ := shardapi.ParseChangesRequest(q.Body)
+	changes := shardapi.Changes{Through: request.From - 1}
+	for changes.Through < historyEnds && len(changes.Events) < request.MaxBytes {
+		if changes.Through++; changes.Through%2 == g.parity {
+			changes.Events = etcdwire.AppendEvent(changes.Events, &etcdwire.KeyValue{Key: []byte("k"), Mod: changes.Through, Version: 1}, nil)
+			g.sent.Add(1)
+		}
+	}
+	return shardapi.Reply{Body: changes.Append(nil)}
+}
+
+func TestACatchUpReadsEachChangeOnce(t *testing.T) {
+	var sent atomic.Int64
+	c := New(busyGroup{}, []Shard{busyGroup{parity: 0, sent: &sent}, busyGroup{parity: 1, sent: &sent}})
+	defer c.Close()
+	for next := int64(1); next <= historyEnds; {
+		request := shardapi.ChangesRequest{From: next, Ranges: []shardapi.KeyRange{{Start: []byte("a"), End: []byte("z")}}, MaxBytes: 1 << 10}
+		reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: historyEnds, Bulk: true})
+		_, events, err := parseChanges(reply.Body)
+		if err != nil || len(events) == 0 {
+			t.Fatalf("from %d: code %d, %d events, %v", next, reply.Code, len(events), err)
+		}
+		for _, e := range events {
+			if e.revision != next {
+				t.Fatalf("got revision %d, want %d", e.revision, next)
+			}
+			next++
+		}
+	}
+	if sent.Load() != historyEnds {
+		t.Errorf("the stripes sent %d events for %d", sent.Load(), historyEnds)
+	}
+}

@@ -1,0 +1,264 @@
+// Package stripes is the way into a striped shard. Its Client answers as
+// shardclient's does for a shard of one Raft group.
+//
+// A stripe's revisions are the shard's own (see package state), so nothing is translated here. A request for one key
+// goes to the stripe that the key hashes to, and one with no key to the ordering group. Ranges (ranges.go)
+// and changes (changes.go) are read from every stripe and merged.
+package stripes
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const (
+	// Writes and reads fail at once when the ordering group has had no leader for this long. A range delete waits as long for a stripe.
+	patience   = 3 * time.Second
+	retryPause = 20 * time.Millisecond
+	sizesEvery = 250 * time.Millisecond
+)
+
+// A Shard is a client of one shard, striped or not. The methods are those of shardclient.Client.
+type Shard interface {
+	Submit(*session.Write)
+	Do(context.Context, shardapi.Op, []byte, admission.Ticket) shardapi.Reply
+	Read(context.Context, shardclient.Read) shardapi.Reply
+	Borrow(context.Context, shardclient.Read) (shardapi.Reply, *link.Buffer)
+	View() shardclient.View
+	QueueStats() [admission.Levels]admission.LevelStats
+	Close()
+}
+
+// Connect returns a client of a shard. It calls connect for each of the shard's Raft groups.
+func Connect(shard *topology.Shard, connect func(group *topology.Shard) *shardclient.Client) Shard {
+	if len(shard.Stripes) == 0 {
+		return connect(shard)
+	}
+	var stripes []Shard
+	for _, stripe := range shard.Stripes {
+		stripes = append(stripes, connect(stripe))
+	}
+	return New(connect(shard), stripes)
+}
+
+// ForCommand is Connect for an operator's command, which has no log.
+func ForCommand(cluster *topology.Cluster, shard *topology.Shard, store *trust.Store) Shard {
+	return Connect(shard, func(group *topology.Shard) *shardclient.Client { return shardclient.ForCommand(cluster, group, store) })
+}
+
+// A Client talks to the groups of one striped shard. It is safe for concurrent use.
+type Client struct {
+	order   Shard
+	stripes []Shard
+
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+
+	bytes, budgetBytes atomic.Int64 // of all stripes
+	itemBytes          atomic.Int64 // about the size of a listed key-value
+	resting            restingTails
+}
+
+// New returns a Client, which takes over the clients of the groups.
+func New(order Shard, stripes []Shard) *Client {
+	c := &Client{order: order, stripes: stripes}
+	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.itemBytes.Store(1 << 10)
+	c.running.Go(c.addUpSizes)
+	return c
+}
+
+// Close ends all connections and answers every write that is still waiting.
+func (c *Client) Close() {
+	c.stop()
+	c.running.Wait()
+	for _, stripe := range c.stripes {
+		stripe.Close()
+	}
+	c.order.Close()
+}
+
+// View is the ordering group's, without which nothing works, and has the sizes of all stripes. It never blocks.
+func (c *Client) View() shardclient.View {
+	v := c.order.View()
+	v.Bytes, v.BudgetBytes = c.bytes.Load(), c.budgetBytes.Load()
+	return v
+}
+
+// addUpSizes spares View, which every answer needs, a look at every stripe.
+func (c *Client) addUpSizes() {
+	for sleep(c.ctx, sizesEvery) {
+		var bytes, budget int64
+		for _, stripe := range c.stripes {
+			v := stripe.View()
+			bytes, budget = bytes+v.Bytes, budget+v.BudgetBytes
+		}
+		c.bytes.Store(bytes)
+		c.budgetBytes.Store(budget)
+	}
+}
+
+// QueueStats describes the writes that are waiting for room at any group.
+func (c *Client) QueueStats() [admission.Levels]admission.LevelStats {
+	sum := c.order.QueueStats()
+	for _, stripe := range c.stripes {
+		for i, level := range stripe.QueueStats() {
+			sum[i].Waiting += level.Waiting
+			sum[i].Served += level.Served
+			sum[i].Waited += level.Waited
+		}
+	}
+	return sum
+}
+
+var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
+
+// stripeOf returns the one stripe that has all the keys of a request, or why there is none.
+func (c *Client) stripeOf(op shardapi.Op, body []byte) (Shard, shardapi.Code) {
+	request := parsers.Get().(*etcdwire.Request)
+	defer parsers.Put(request)
+	if request.Parse(op, body) != nil {
+		return nil, shardapi.Malformed
+	}
+	number := 0
+	for i, span := range request.Spans() {
+		own := topology.StripeOf(span.Key, len(c.stripes))
+		if len(span.End) > 0 && !isOneKey(span.Key, span.End) || i > 0 && own != number {
+			return nil, shardapi.AcrossStripes
+		}
+		number = own
+	}
+	if c.order.View().LeaderlessFor > patience && !request.Serializable() {
+		return nil, shardapi.NoLeader
+	}
+	return c.stripes[number], shardapi.OK
+}
+
+func isOneKey(start, end []byte) bool {
+	return len(end) == len(start)+1 && end[len(start)] == 0 && string(end[:len(start)]) == string(start) && len(start) > 0
+}
+
+// Submit starts a write. It never blocks, and may call Done before it returns.
+func (c *Client) Submit(w *session.Write) {
+	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpDeleteRange {
+		c.order.Submit(w)
+		return
+	}
+	switch stripe, code := c.stripeOf(w.Op, w.Body); {
+	case stripe != nil:
+		stripe.Submit(w)
+	case code == shardapi.AcrossStripes && w.Op == shardapi.OpDeleteRange:
+		c.deleteAcross(w)
+	default:
+		w.Caller.Done(shardapi.Reply{Code: code})
+	}
+}
+
+// Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.
+func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
+	switch op {
+	case shardapi.OpFence, shardapi.OpBeginLoad, shardapi.OpLoad, shardapi.OpEndLoad:
+		return c.move(ctx, op, body, ticket)
+	default:
+		return shardclient.Await(ctx, c.Submit, op, body, ticket)
+	}
+}
+
+// Read waits for the answer to a read. The caller owns the reply's body.
+func (c *Client) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	reply, _ := c.Borrow(ctx, q)
+	return reply
+}
+
+// Borrow is Read for a caller that will recycle the buffer that the body is in, if there is one.
+func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	switch q.Op {
+	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
+		stripe, code := c.stripeOf(shardapi.OpRange, q.Body)
+		if code == shardapi.AcrossStripes {
+			return c.readRange(ctx, q), nil
+		}
+		return borrowFrom(ctx, stripe, code, q)
+	case shardapi.OpReadTxn:
+		stripe, code := c.stripeOf(q.Op, q.Body)
+		return borrowFrom(ctx, stripe, code, q)
+	case shardapi.OpChanges:
+		return c.readChanges(ctx, q), nil
+	case shardapi.OpLeaseTimeToLive:
+		return c.timeToLive(ctx, q), nil
+	case shardapi.OpHashKV:
+		return c.hash(ctx, q), nil
+	case shardapi.OpGate:
+		return c.gate(ctx, q), nil
+	default:
+		return c.order.Borrow(ctx, q)
+	}
+}
+
+func borrowFrom(ctx context.Context, stripe Shard, code shardapi.Code, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
+	if stripe == nil {
+		return shardapi.Reply{Code: code}, nil
+	}
+	return stripe.Borrow(ctx, q)
+}
+
+// askAll asks every stripe at once. The outcome is the first failure, or else OK with the highest revision.
+func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, number int) shardapi.Reply) (replies []shardapi.Reply, outcome shardapi.Reply) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	replies = make([]shardapi.Reply, len(c.stripes))
+	var asking sync.WaitGroup
+	var failed sync.Once
+	for i := range c.stripes {
+		asking.Go(func() {
+			if replies[i] = ask(ctx, i); replies[i].Code != shardapi.OK {
+				failed.Do(func() { outcome = replies[i]; cancel() })
+			}
+		})
+	}
+	asking.Wait()
+	outcome.Work = 0
+	for _, reply := range replies {
+		outcome.Revision, outcome.Work = max(outcome.Revision, reply.Revision), outcome.Work+reply.Work
+	}
+	return replies, outcome
+}
+
+func (c *Client) readAll(ctx context.Context, q shardclient.Read) (replies []shardapi.Reply, outcome shardapi.Reply) {
+	return c.askAll(ctx, func(ctx context.Context, number int) shardapi.Reply { return c.stripes[number].Read(ctx, q) })
+}
+
+// present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
+func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	if !q.Linearizable && c.order.View().LeaderlessFor > 0 { // the stripes that are behind may have nobody to ask
+		for _, reply := range replies {
+			outcome.Revision = min(outcome.Revision, reply.Revision)
+		}
+	}
+	return outcome
+}
+
+var malformed = shardapi.Reply{Code: shardapi.Malformed}
+
+// sleep reports whether d passed before ctx ended.
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

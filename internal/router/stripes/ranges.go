@@ -1,0 +1,200 @@
+package stripes
+
+import (
+	"bytes"
+	"context"
+	"math"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// maxWholeBytes bounds a reply that cannot be paged, as the state does for one group.
+const maxWholeBytes = 128 << 20
+
+// etcd's order of ties depends on all the keys that it sorts. With these to spare, a small range has the same order.
+const spareForTies = 64
+
+// A listing is a page that has not been encoded.
+type listing struct {
+	kvs   []etcdwire.KeyValue
+	count int64
+	more  bool
+	next  []byte
+}
+
+// readRange answers with a page of all stripes at one revision.
+func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	var request etcdwire.Request
+	if request.Parse(shardapi.OpRange, q.Body) != nil {
+		return malformed
+	}
+	op := request.Ops[0]
+	if op.Revision > 0 {
+		return c.readAt(ctx, q, op)
+	}
+	for {
+		now := c.present(ctx, q)
+		if now.Code != shardapi.OK {
+			return now
+		}
+		op.Revision = now.Revision
+		reply := c.readAt(ctx, shardclient.Read{Op: q.Op, MinRevision: op.Revision, Bulk: q.Bulk, Cheap: q.Cheap}, op)
+		if reply.Code != shardapi.Compacted { // which nobody who asks for the present may hear
+			reply.Revision = op.Revision
+			return reply
+		}
+		sleep(ctx, retryPause) // if ctx has ended, the next read says so
+	}
+}
+
+func (c *Client) readAt(ctx context.Context, q shardclient.Read, op etcdwire.Op) shardapi.Reply {
+	list := c.listPage
+	if !op.InKeyOrder() && !op.CountOnly {
+		list = c.listSorted
+	}
+	l, reply := list(ctx, q, op)
+	if reply.Code != shardapi.OK {
+		return reply
+	}
+	body := appendKeyValues(nil, l.kvs, 2)
+	reply.Body = shardapi.Page{Count: l.count, More: l.more, Items: int64(len(l.kvs)), Next: l.next}.Append(body)
+	return reply
+}
+
+func appendKeyValues(b []byte, kvs []etcdwire.KeyValue, field byte) []byte {
+	b = slices.Grow(b, sizeOf(kvs)+256)
+	for i := range kvs {
+		b = kvs[i].Append(b, field)
+	}
+	return b
+}
+
+func sizeOf(kvs []etcdwire.KeyValue) (size int) {
+	for i := range kvs {
+		size += kvs[i].FieldSize()
+	}
+	return size
+}
+
+// gather reads a page of each stripe, and adds up their counts.
+func (c *Client) gather(ctx context.Context, q shardclient.Read, op etcdwire.Op) (parts []listing, count int64, outcome shardapi.Reply) {
+	if q.Body = etcdwire.EncodeRange(op); q.Op == shardapi.OpRangeAhead {
+		q.Op = shardapi.OpRangeMore
+	}
+	replies, outcome := c.readAll(ctx, q)
+	if outcome.Code != shardapi.OK {
+		return nil, 0, outcome
+	}
+	for _, reply := range replies {
+		page, err := shardapi.ParsePage(reply.Body)
+		if err != nil {
+			return nil, 0, malformed
+		}
+		kvs, err := etcdwire.ParseKeyValues(page.KVs)
+		if err != nil {
+			return nil, 0, malformed
+		}
+		parts, count = append(parts, listing{kvs: kvs, more: page.More || len(page.Next) > 0}), count+page.Count
+	}
+	return parts, count, outcome
+}
+
+// share returns how many keys to ask of each stripe. What does not fit the page is read again for the next, so it asks for little more than is likely to.
+func (c *Client) share(limit int64) int64 {
+	stripes := float64(len(c.stripes))
+	fitting := int64(shardapi.PageBytes*7/8/float64(c.itemBytes.Load())/stripes) + 1
+	if limit <= 0 {
+		return fitting
+	}
+	mean := float64(limit) / stripes
+	return min(limit, fitting, int64(min(mean+3*math.Sqrt(mean)+2, math.MaxInt32)))
+}
+
+// listPage merges by key, as far as the lowest key after which some stripe has more.
+func (c *Client) listPage(ctx context.Context, q shardclient.Read, op etcdwire.Op) (l listing, outcome shardapi.Reply) {
+	limit := op.Limit
+	op.Limit = c.share(limit)
+	parts, count, outcome := c.gather(ctx, q, op)
+	var lists [][]etcdwire.KeyValue
+	var bound []byte
+	for _, part := range parts {
+		if n := len(part.kvs); part.more && n > 0 && (bound == nil || bytes.Compare(part.kvs[n-1].Key, bound) < 0) {
+			bound = part.kvs[n-1].Key
+		}
+		lists = append(lists, part.kvs)
+	}
+	size, unfinished := 0, bound != nil
+	for kv := range merged(lists, func(a, b *etcdwire.KeyValue) int { return bytes.Compare(a.Key, b.Key) }) {
+		full := len(l.kvs) > 0 && (int64(len(l.kvs)) == limit || size+kv.FieldSize() > shardapi.PageBytes)
+		if full || bound != nil && bytes.Compare(kv.Key, bound) > 0 {
+			unfinished = true
+			break
+		}
+		l.kvs, size = append(l.kvs, *kv), size+kv.FieldSize()
+	}
+	n := len(l.kvs)
+	if l.count, l.more = count, unfinished && int64(n) == limit; unfinished && !l.more {
+		l.next = append(bytes.Clone(l.kvs[n-1].Key), 0)
+	}
+	if n > 0 && unfinished && (l.next != nil || n > 1) {
+		c.itemBytes.Store(int64(size / n))
+	}
+	return l, outcome
+}
+
+// listWhole is listPage for all the pages.
+func (c *Client) listWhole(ctx context.Context, q shardclient.Read, op etcdwire.Op) (listing, shardapi.Reply) {
+	whole, outcome := c.listPage(ctx, q, op)
+	q = shardclient.Read{Op: shardapi.OpRangeMore, MinRevision: op.Revision, Bulk: true}
+	for limit, size := op.Limit, sizeOf(whole.kvs); whole.next != nil; {
+		if op.Key = whole.next; limit > 0 {
+			op.Limit = limit - int64(len(whole.kvs))
+		}
+		page, reply := c.listPage(ctx, q, op)
+		if size += sizeOf(page.kvs); size > maxWholeBytes {
+			reply = shardapi.Reply{Code: shardapi.ResponseTooLarge}
+		}
+		if reply.Code != shardapi.OK {
+			return listing{}, reply
+		}
+		whole.kvs, whole.more, whole.next = append(whole.kvs, page.kvs...), page.more, page.next
+	}
+	return whole, outcome
+}
+
+// listSorted answers a range in any order but that of its keys.
+func (c *Client) listSorted(ctx context.Context, q shardclient.Read, op etcdwire.Op) (l listing, outcome shardapi.Reply) {
+	asked := op
+	asked.KeysOnly = op.KeysOnly && op.SortTarget != pb.RangeRequest_VALUE
+	if op.SortOrder == pb.RangeRequest_NONE && !op.Filtered() && op.Limit > 0 {
+		// Given a target but no order, etcd applies the limit, plus one, before it sorts.
+		asked.SortTarget, asked.Limit = pb.RangeRequest_KEY, min(op.Limit, math.MaxInt64-1)+1
+		l, outcome = c.listWhole(ctx, q, asked)
+	} else {
+		if op.Limit > 0 && op.SortTarget != pb.RangeRequest_KEY {
+			asked.Limit = min(op.Limit, math.MaxInt64-spareForTies) + spareForTies
+		}
+		var parts []listing
+		parts, l.count, outcome = c.gather(ctx, q, asked)
+		for _, part := range parts {
+			l.kvs, l.more = append(l.kvs, part.kvs...), l.more || part.more
+		}
+	}
+	slices.SortFunc(l.kvs, func(a, b etcdwire.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
+	slices.SortFunc(l.kvs, func(a, b etcdwire.KeyValue) int { return op.Compare(&a, &b) })
+	if op.Limit > 0 && int64(len(l.kvs)) > op.Limit {
+		l.kvs, l.more = l.kvs[:op.Limit], true
+	}
+	for i := 0; op.KeysOnly && i < len(l.kvs); i++ {
+		l.kvs[i].Value = nil
+	}
+	if sizeOf(l.kvs) > maxWholeBytes {
+		return listing{}, shardapi.Reply{Code: shardapi.ResponseTooLarge}
+	}
+	return l, outcome
+}

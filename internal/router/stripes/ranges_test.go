@@ -1,0 +1,36 @@
+package stripes
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A strandedGroup is empty, and cannot get past its revision.
+type strandedGroup struct {
+	Shard
+	revision int64
+}
+
+func (strandedGroup) View() shardclient.View { return shardclient.View{LeaderlessFor: time.Minute} }
+func (strandedGroup) Close()                 {}
+
+func (g strandedGroup) Read(_ context.Context, q shardclient.Read) shardapi.Reply {
+	if q.MinRevision > g.revision {
+		return shardapi.Reply{Code: shardapi.NoLeader}
+	}
+	return shardapi.Reply{Revision: g.revision, Body: shardapi.Page{}.Append(nil)}
+}
+
+func TestASerializableListNeedsNoOrderingGroup(t *testing.T) {
+	c := New(strandedGroup{}, []Shard{strandedGroup{revision: 9}, strandedGroup{revision: 7}})
+	defer c.Close()
+	list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
+	if reply := c.Read(t.Context(), shardclient.Read{Op: shardapi.OpRange, Body: list}); reply.Code != shardapi.OK || reply.Revision != 7 {
+		t.Errorf("got code %d at revision %d, want the revision that all stripes have", reply.Code, reply.Revision)
+	}
+}

@@ -1,0 +1,74 @@
+package stripes
+
+import (
+	"bytes"
+	"context"
+	"slices"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// timeToLive adds the stripes' keys, if they are wanted, to what the ordering group says of a lease.
+func (c *Client) timeToLive(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	reply := c.order.Read(ctx, q)
+	wantKeys, _ := etcdwire.Int(q.Body, 2)
+	if ttl, _ := etcdwire.Int(reply.Body, 3); reply.Code != shardapi.OK || wantKeys == 0 || ttl == -1 {
+		return reply
+	}
+	replies, outcome := c.readAll(ctx, q)
+	if outcome.Code != shardapi.OK {
+		return outcome
+	}
+	var keys [][]byte
+	for _, part := range replies {
+		var held pb.LeaseTimeToLiveResponse
+		if proto.Unmarshal(part.Body, &held) != nil {
+			return malformed
+		}
+		keys = append(keys, held.Keys...)
+	}
+	slices.SortFunc(keys, bytes.Compare)
+	for _, key := range keys {
+		reply.Body = etcdwire.AppendBytes(reply.Body, 5, key)
+	}
+	return reply
+}
+
+// hash answers HashKV with the sum of the stripes' hashes at one revision and one compaction.
+func (c *Client) hash(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	asked, ok := etcdwire.Int(q.Body, 1)
+	if !ok {
+		return malformed
+	}
+	for {
+		revision := asked
+		if asked <= 0 {
+			now := c.present(ctx, q)
+			if revision = now.Revision; now.Code != shardapi.OK {
+				return now
+			}
+		}
+		replies, outcome := c.readAll(ctx, shardclient.Read{Op: q.Op, Body: etcdwire.AppendInt(nil, 1, revision), Linearizable: true})
+		if outcome.Code == shardapi.Compacted && asked <= 0 {
+			continue
+		} else if outcome.Code != shardapi.OK {
+			return outcome
+		}
+		var sum uint32
+		compactions := make([]int64, len(replies))
+		for i, part := range replies {
+			hash, _ := etcdwire.Int(part.Body, 2)
+			sum += uint32(hash)
+			compactions[i], _ = etcdwire.Int(part.Body, 3)
+		}
+		if len(slices.Compact(compactions)) == 1 {
+			outcome.Body = etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(nil, 2, int64(sum)), 3, compactions[0]), 4, revision)
+			return outcome
+		}
+	}
+}

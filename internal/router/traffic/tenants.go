@@ -1,0 +1,81 @@
+package traffic
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+)
+
+const (
+	exactRequests = 1024 // in each report; of later ones, an ever smaller part is sampled
+	maxNameBytes  = 160
+	maxTenants    = 32 // in a report
+)
+
+// A Tenant is the traffic to the keys of one resource in one namespace. All are per second.
+type Tenant struct {
+	Name     string  `json:"name"` // the keys' prefix; from clients, so quote it for display
+	Requests float64 `json:"requests"`
+	Shed     float64 `json:"shed"`
+	Cost     float64 `json:"cost"` // offered, in bytes
+}
+
+// heaviest returns the first n of tenants, by cost.
+func heaviest(tenants map[string]*Tenant, n int) []*Tenant {
+	all := slices.SortedFunc(maps.Values(tenants), func(a, b *Tenant) int {
+		return cmp.Or(cmp.Compare(b.Cost, a.Cost), cmp.Compare(a.Name, b.Name))
+	})
+	return all[:min(n, len(all))]
+}
+
+// A tenantSampler estimates each tenant's traffic. Its work and memory grow with the logarithm of the request rate.
+type tenantSampler struct {
+	requests atomic.Uint64
+
+	mu     sync.Mutex
+	counts map[string]*Tenant
+}
+
+func (s *tenantSampler) sample(r Request) {
+	weight := 1 + s.requests.Add(1)/exactRequests
+	if rand.Uint64N(weight) != 0 {
+		return
+	}
+	name := etcdwire.Tenant(r.Key)
+	name = name[:min(len(name), maxNameBytes)]
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.counts[string(name)]
+	if t == nil {
+		if s.counts == nil {
+			s.counts = map[string]*Tenant{}
+		}
+		t = &Tenant{Name: strings.ToValidUTF8(string(name), "?")}
+		s.counts[string(name)] = t
+	}
+	t.Requests += float64(weight)
+	t.Cost += float64(weight) * float64(r.Ticket.Cost)
+	if r.Outcome.shed() {
+		t.Shed += float64(weight)
+	}
+}
+
+// cut returns the heaviest tenants of the last so many seconds, and starts again.
+func (s *tenantSampler) cut(seconds float64) []*Tenant {
+	s.mu.Lock()
+	counts := s.counts
+	s.counts = nil
+	s.requests.Store(0)
+	s.mu.Unlock()
+	tenants := heaviest(counts, maxTenants)
+	for _, t := range tenants {
+		t.Requests, t.Shed, t.Cost = t.Requests/seconds, t.Shed/seconds, t.Cost/seconds
+	}
+	return tenants
+}

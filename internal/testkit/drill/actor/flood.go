@@ -1,0 +1,183 @@
+package actor
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/hex"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/testkit/drill/objects"
+	"example.com/keyspace.git/internal/testkit/drill/plan"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+)
+
+const (
+	// senderRate is the most requests per second that one goroutine is given to send.
+	senderRate = 50_000
+	// loopingPods is the number of pods in a namespace that events are about.
+	loopingPods = 1000
+	// writerShift is where in a stamp's tag the writer's number is, above the namespace's.
+	writerShift = 24
+)
+
+// A Flood creates and updates keys, as crash-looping pods do events, and watches them
+// arrive. With one namespace and a low rate it is a quiet tenant. Set the exported fields only.
+type Flood struct {
+	Flow     string
+	Resource plan.Resource
+	Kind     objects.Kind
+	// Tenant begins the names of its namespaces. It must not begin another Flood's, nor be "app" or "node".
+	Tenant     string
+	Namespaces int
+	Skew       float64       // Zipf's exponent over the namespaces; 0 for equal shares
+	TTL        time.Duration // 0 for keys without a TTL lease
+	Schedule   Schedule
+	PeakRate   float64 // the schedule's highest, which decides the goroutines and the writes in flight
+
+	// Writer is which of Writers processes this is. They share the namespaces, and the first watches for all.
+	Writer, Writers int
+	UpdateShare     float64 // of the writes, those that change an earlier key
+	Keys            int64   // unless it is 0, every write is an update once there are this many
+	MaxInFlight     int     // raises the limit above a third of a second's writes
+
+	RetryAtOnce bool // offer another write for each one refused, until the schedule ends
+	Purged      bool // someone else deletes the keys, so that is no wrong answer
+
+	*audit
+	env      *Env
+	pool     *client.Pool
+	values   *objects.Maker
+	leases   *ttlLeases
+	prefixes []string  // by namespace
+	shares   []float64 // by namespace, cumulative up to 1
+	watcher  *client.Watch
+	unwatch  context.CancelFunc
+	recent   recentKeys
+	seen     seenKeys
+
+	stored, inDoubt atomic.Int64 // creates
+	withoutPrev     atomic.Int64 // the last revision whose previous values were found to be compacted
+}
+
+// Prepare implements Actor.
+func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
+	f.env, f.audit, f.values = env, newAudit(env, f.Flow), objects.NewMaker(env.kind(f.Kind), env.Plan.Seed)
+	var total float64
+	for i := range f.Namespaces {
+		total += math.Pow(float64(i+1), -f.Skew)
+		f.shares = append(f.shares, total)
+		f.prefixes = append(f.prefixes, env.Plan.NamespacePrefix(f.Resource, fmt.Sprintf("%s%05d", f.Tenant, i)))
+	}
+	for i := range f.shares {
+		f.shares[i] /= total
+	}
+	if f.pool, err = env.Pool(ctx, f.Resource); err != nil {
+		return err
+	}
+	if f.TTL > 0 {
+		if f.leases, err = newTTLLeases(ctx, f.pool, f.TTL); err != nil {
+			return err
+		}
+		go f.leases.keepFresh(ctx)
+	}
+	if f.MaxInFlight = max(f.MaxInFlight, int(f.PeakRate/3), 1000); f.Writer > 0 {
+		return nil
+	}
+	return f.watch(ctx)
+}
+
+// Stored returns the number of creates acknowledged so far. A schedule's Rate may call it.
+func (f *Flood) Stored() int64 { return f.stored.Load() }
+
+// Run implements Actor.
+func (f *Flood) Run(ctx context.Context) {
+	senders := make([]func(), max(1, int(math.Ceil(f.PeakRate/senderRate))))
+	share := f.Schedule
+	share.Rate = func(at time.Duration) float64 { return f.Schedule.Rate(at) / float64(len(senders)) }
+	for i := range senders {
+		senders[i] = func() {
+			random, buffer := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(f.Writer<<16+i))), make([]byte, 0, 256)
+			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
+				key, found := floodKey{}, false
+				if random.Float64() < f.UpdateShare || f.Keys > 0 && f.stored.Load() >= f.Keys {
+					key, found = f.recent.take(random, due, f.TTL)
+				}
+				if !found {
+					key.namespace, _ = slices.BinarySearch(f.shares, random.Float64())
+				}
+				// A millisecond's requests take one connection. Dealt out singly, each would cost a system call.
+				f.write(ctx, buffer, key, due, int(due.UnixMilli())+i)
+			})
+		}
+	}
+	Together(senders...)
+}
+
+// write creates a key or, if it has a revision, updates it, unless too many writes
+// are in flight: apiservers too have a limit. It builds the key in the buffer.
+func (f *Flood) write(ctx context.Context, buffer []byte, key floodKey, due time.Time, turn int) {
+	if f.inFlight.Load() >= int64(f.MaxInFlight) {
+		f.flow.Finish(due, record.Unsent, "too many writes were in flight")
+		return
+	}
+	f.inFlight.Add(1)
+	w := client.Write{Values: f.values, Stamp: f.stamp(key.namespace, due), Turn: turn, Expected: key.revision, Read: key.revision != 0}
+	sequence := w.Stamp.Sequence
+	if key.revision == 0 {
+		key.number = sequence
+	}
+	w.Stamp.Tag |= uint32(f.Writer) << writerShift
+	w.Stamp.Object = uint64(f.Writer)<<56 + key.number + 1
+	w.Key = appendEventName(f.appendOwnPrefix(buffer, key.namespace), key.number)
+	if f.leases != nil {
+		w.Lease = f.leases.next(ctx)
+	}
+	lease := w.Lease
+	f.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
+		f.answered(sequence, a)
+		if a.Outcome == record.Stored && !a.Succeeded {
+			if key.lease == 0 || a.Found != nil || !f.leases.mayHaveExpired(key.lease, time.Now()) {
+				f.recorder.Wrong("%s: write %d failed its comparison with revision %d, though nothing else had changed its key", f.Flow, sequence, key.revision)
+			}
+			a.Outcome, a.Why = record.Unknown, "the comparison failed"
+		}
+		if key.revision == 0 && a.Succeeded {
+			f.stored.Add(1)
+		} else if key.revision == 0 && a.Outcome == record.Unknown {
+			f.inDoubt.Add(1)
+		}
+		if a.Succeeded && (f.UpdateShare > 0 || f.Keys > 0) {
+			f.recent.put(floodKey{key.namespace, key.number, a.Revision, lease, due.UnixNano()})
+		} else if a.Outcome == record.Refused && key.revision != 0 && !f.RetryAtOnce {
+			f.recent.put(key)
+		}
+		f.flow.Finish(due, a.Outcome, a.Why)
+		if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {
+			f.flow.Offer(1, 0)
+			f.write(ctx, nil, key, time.Now(), turn)
+		}
+		f.inFlight.Add(-1)
+	})
+}
+
+// appendOwnPrefix appends what selects this writer's keys in a namespace.
+func (f *Flood) appendOwnPrefix(b []byte, namespace int) []byte {
+	return append(append(b, f.prefixes[namespace]...), 'w'+byte(f.Writer), 'e', 'b', '-')
+}
+
+// appendEventName appends <pod>.<hex>, with a pod that is as good as random.
+func appendEventName(b []byte, sequence uint64) []byte {
+	const scatter = 0x9e3779b97f4a7c15
+	var raw [16]byte
+	binary.BigEndian.PutUint64(raw[:], (sequence*scatter>>32%loopingPods+1)*scatter)
+	binary.BigEndian.PutUint64(raw[8:], sequence)
+	b = hex.AppendEncode(b, raw[:5])
+	b = hex.AppendEncode(append(b, '-'), raw[5:8])
+	return hex.AppendEncode(append(b, '.'), raw[8:])
+}

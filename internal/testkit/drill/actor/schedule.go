@@ -1,0 +1,75 @@
+package actor
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+)
+
+const (
+	// A schedule of more than floodRate requests a second wakes once in floodNap, since waking costs more
+	// than a request does. What that delays counts as latency.
+	floodRate, floodNap = 20_000, time.Millisecond
+	// longestNap is how soon a schedule notices a new rate.
+	longestNap = 10 * time.Millisecond
+	// tooLate is how far behind the generator may be and still send a request.
+	tooLate = time.Second
+	// batchRequests bounds the requests that are sent on one reading of the clock.
+	batchRequests = 256
+)
+
+// A Schedule makes requests fall due at even intervals, whatever becomes of earlier ones.
+type Schedule struct {
+	From, To time.Duration // since the start of the run
+	// Rate gives the requests per second at a time since the start. It may be called from several goroutines.
+	Rate func(at time.Duration) float64
+}
+
+// Steady returns a Schedule with one rate.
+func Steady(from, to time.Duration, rate float64) Schedule {
+	return Schedule{From: from, To: to, Rate: func(time.Duration) float64 { return rate }}
+}
+
+// Pace calls send for each request as it falls due, and returns at the
+// schedule's end. It counts the request as offered; send must see that it is
+// finished. One that the generator is too late for is finished as unsent.
+func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func(due time.Time)) {
+	next := float64(s.From) // nanoseconds, with the fractions that a high rate needs
+	var rate float64
+	for next < float64(s.To) && ctx.Err() == nil {
+		now := time.Since(e.Start)
+		if wait := time.Duration(next) - now; wait > 0 {
+			if rate > floodRate {
+				wait = max(wait, floodNap)
+			}
+			time.Sleep(min(wait, longestNap))
+			continue
+		}
+		rate = s.Rate(time.Duration(next))
+		if rate <= 0 {
+			next += float64(longestNap)
+			continue
+		}
+		interval := float64(time.Second) / rate
+		due := min(batchRequests, 1+int64((float64(min(now, s.To-1))-next)/interval))
+		late := now - time.Duration(next)
+		flow.Offer(due, late)
+		for range due {
+			if at := e.Start.Add(time.Duration(next)); late < cmp.Or(e.tooLate, tooLate) {
+				send(at)
+			} else {
+				flow.Finish(at, record.Unsent, "the generator was too late")
+			}
+			next += interval
+		}
+	}
+	e.SleepUntil(ctx, s.To)
+}
+
+// SleepUntil waits for a time since the start of the run, and returns false if ctx ends first.
+func (e *Env) SleepUntil(ctx context.Context, at time.Duration) bool {
+	return client.Sleep(ctx, time.Until(e.Start.Add(at)))
+}

@@ -1,0 +1,222 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/testkit/drill/ledger"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+)
+
+// Before it resumes a watch, clientv3 waits 1.25 ms, and then a quarter longer each time, up to a limit.
+const (
+	firstResumePause   = 1250 * time.Microsecond
+	longestResumePause = 100 * time.Millisecond
+)
+
+var errCompacted = errors.New("the watch's revision has been compacted")
+
+// A Change is one watch event. It is valid only during the call that is given it.
+type Change struct {
+	KV, Prev etcdwire.KeyValue // Prev is zero for a create
+	Deleted  bool
+	Arrived  time.Time
+}
+
+// A Watch follows a prefix as a Kubernetes informer does: it lists, watches on
+// a stream of its own, resumes when that breaks, and lists again if its
+// revision has been compacted. It records as wrong any event that is out of
+// order, repeated or outside the prefix. Set the exported fields, then call Start.
+type Watch struct {
+	Pool     *Pool
+	Prefix   string
+	Recorder *record.Recorder
+	// Busy gives the stream the window that a stock client would grow for it. A megabyte a round trip cannot carry a flood.
+	Busy bool
+	// List brings the watcher up to date by other means, and returns the revision that it reached.
+	List func(context.Context) (int64, error)
+	// Handle takes each event in turn. It never runs beside List.
+	Handle func(*Change)
+
+	reached atomic.Int64 // every change up to this revision is handled or listed
+
+	mu     sync.Mutex
+	listed [][2]int64 // ranges of revisions, from exclusive to inclusive, that List stood in for
+}
+
+// Start lists and returns once the store has created the watch, which then runs until ctx ends.
+func (w *Watch) Start(ctx context.Context) error {
+	if err := w.list(ctx); err != nil {
+		return err
+	}
+	stream, err := w.open(ctx)
+	if err != nil {
+		return fmt.Errorf("watch %s: %w", w.Prefix, err)
+	}
+	go w.run(ctx, stream)
+	return nil
+}
+
+// Reached returns the revision up to which the watcher is current.
+func (w *Watch) Reached() int64 { return w.reached.Load() }
+
+// Coverage says what the watch has done with a revision.
+func (w *Watch) Coverage(revision int64) ledger.Coverage {
+	if revision > w.Reached() {
+		return ledger.Ahead
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, span := range w.listed {
+		if span[0] < revision && revision <= span[1] {
+			return ledger.Skipped
+		}
+	}
+	return ledger.Passed
+}
+
+func (w *Watch) list(ctx context.Context) error {
+	revision, err := w.List(ctx)
+	if err != nil {
+		return err
+	}
+	if revision < w.Reached() {
+		w.Recorder.Wrong("a list of %s is at revision %d, after its watch had reached %d", w.Prefix, revision, w.Reached())
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.listed = append(w.listed, [2]int64{w.reached.Swap(revision), revision})
+	return nil
+}
+
+func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
+	request, err := proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
+		Key: []byte(w.Prefix), RangeEnd: PrefixEnd(w.Prefix), StartRevision: w.Reached() + 1, PrevKv: true, ProgressNotify: true,
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	conn := w.Pool.conn()
+	if conn == nil {
+		return nil, errors.New(noConnection)
+	}
+	stream, err := conn.NewStream(ctx, pb.Watch_Watch_FullMethodName)
+	if err != nil {
+		return nil, err
+	}
+	if w.Busy {
+		stream.Widen()
+	}
+	if err = stream.Send(request); err == nil {
+		err = w.receive(stream)
+	}
+	if err != nil {
+		stream.Close()
+		return nil, err
+	}
+	return stream, nil
+}
+
+func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
+	for {
+		var err error
+		for err == nil {
+			err = w.receive(stream)
+		}
+		stream.Close()
+		ended, broken := time.Now(), ctx.Err() == nil && !errors.Is(err, errCompacted)
+		if broken {
+			w.Recorder.Count(record.WatchBreaks, 1)
+		}
+		for pause := firstResumePause; err != nil; pause = min(pause+pause/4, longestResumePause) {
+			if w.Pool.conn() == nil {
+				pause = longestResumePause // clientv3 would be waiting for a connection
+			}
+			if errors.Is(err, errCompacted) && w.list(ctx) == nil {
+				w.Recorder.Count(record.Relists, 1)
+			} else if !Sleep(ctx, pause) {
+				return
+			}
+			stream, err = w.open(ctx)
+		}
+		if broken {
+			w.Recorder.Flow(record.Resumes).Time(ended)
+		}
+	}
+}
+
+// receive handles one response. Events are read in place, and only the rest goes through the generated code.
+func (w *Watch) receive(stream *rpc.ClientStream) error {
+	message, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	head, events := splitAtEvents(message)
+	var response pb.WatchResponse
+	switch err := proto.Unmarshal(head, &response); {
+	case err != nil:
+		w.Recorder.Wrong("the watch of %s got a malformed response", w.Prefix)
+		return err
+	case response.CompactRevision != 0:
+		return errCompacted
+	case response.Canceled:
+		return fmt.Errorf("canceled by the store: %q", response.CancelReason)
+	case len(events) > 0:
+		return w.handle(events)
+	case response.Created:
+	case response.GetHeader().GetRevision() < w.Reached():
+		w.Recorder.Wrong("the watch of %s was told of progress to revision %d, after %d", w.Prefix, response.GetHeader().GetRevision(), w.Reached())
+	default:
+		w.reached.Store(response.GetHeader().GetRevision())
+	}
+	return nil
+}
+
+// splitAtEvents divides a WatchResponse before its events, which are its last field.
+func splitAtEvents(message []byte) (head, events []byte) {
+	const eventsField = 11
+	for events = message; len(events) > 0; {
+		field, _, n := protowire.ConsumeField(events)
+		if n < 0 || field == eventsField {
+			break
+		}
+		events = events[n:]
+	}
+	return message[:len(message)-len(events)], events
+}
+
+func (w *Watch) handle(events []byte) error {
+	change, prefix := Change{Arrived: time.Now()}, []byte(w.Prefix)
+	before := w.Reached()
+	last := before
+	defer func() { w.reached.Store(last) }()
+	for len(events) > 0 {
+		event, rest, err := etcdwire.NextEvent(events)
+		if err = errors.Join(err, change.KV.Parse(event.KV), change.Prev.Parse(event.PrevKV)); err != nil {
+			w.Recorder.Wrong("the watch of %s got a malformed event", w.Prefix)
+			return err
+		}
+		events, change.Deleted = rest, event.Deleted
+		switch {
+		case event.Revision <= before || event.Revision < last:
+			w.Recorder.Wrong("the watch of %s got revision %d after %d", w.Prefix, event.Revision, last)
+		case !bytes.HasPrefix(event.Key, prefix):
+			w.Recorder.Wrong("the watch of %s got %q", w.Prefix, event.Key)
+		default:
+			last = event.Revision
+			w.Handle(&change)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,145 @@
+package client
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/testkit/drill/objects"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+)
+
+// A Write is one of kube-apiserver's three transactions: create, update or delete.
+type Write struct {
+	Key      []byte
+	Expected int64          // the key's mod_revision; 0 to create it
+	Values   *objects.Maker // nil to delete the key
+	Stamp    objects.Stamp
+	Lease    int64
+	Read     bool // read the key if the comparison fails, as all but a create do
+	Turn     int  // writes with the same turn take the same connection; 0 for each in rotation
+}
+
+// An Answer is what came of a Write.
+type Answer struct {
+	// Outcome is Stored whenever the transaction ran, also if its comparison failed.
+	Outcome   record.Outcome
+	Why       string // for the other outcomes
+	Succeeded bool
+	Revision  int64
+	Found     *mvccpb.KeyValue // what the key held if the comparison failed; nil if it was missing
+	Malformed bool
+}
+
+var bodies = sync.Pool{New: func() any { return new([]byte) }}
+
+// Write sends w and calls done exactly once, maybe before it returns. w.Key may be reused on return.
+func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) {
+	body := bodies.Get().(*[]byte)
+	*body = w.appendTxn((*body)[:0])
+	read, conn := w.Read, p.connFor(w.Turn)
+	sent := conn != nil && conn.Go(pb.KV_Txn_FullMethodName, *body, timeout, func(reply []byte, st *status.Status) {
+		done(readAnswer(reply, st, read))
+	})
+	bodies.Put(body)
+	if !sent {
+		done(Answer{Outcome: record.Unsent, Why: noConnection})
+	}
+}
+
+// appendTxn encodes a TxnRequest by hand: the generated code would cost more than the rest of the generator.
+func (w *Write) appendTxn(b []byte) []byte {
+	const (
+		compare, success, failure        = 1, 2, 3 // TxnRequest
+		target, comparedKey, modRevision = 2, 3, 6 // Compare
+		rangeOp, putOp, deleteOp         = 1, 2, 3 // RequestOp
+		key, value, lease, limit         = 1, 2, 3, 3
+	)
+	start := len(b)
+	b = etcdwire.AppendBytes(etcdwire.AppendInt(b, target, int64(pb.Compare_MOD)), comparedKey, w.Key)
+	b = protowire.AppendVarint(protowire.AppendTag(b, modRevision, protowire.VarintType), uint64(w.Expected))
+	b = enclose(b, start, compare)
+
+	start = len(b)
+	b = etcdwire.AppendBytes(b, key, w.Key)
+	if w.Values == nil {
+		b = enclose(b, start, deleteOp)
+	} else {
+		valueStart := len(b)
+		b = enclose(w.Values.Append(b, w.Key, w.Stamp), valueStart, value)
+		b = enclose(etcdwire.AppendInt(b, lease, w.Lease), start, putOp)
+	}
+	b = enclose(b, start, success)
+
+	if w.Read {
+		start = len(b)
+		b = etcdwire.AppendInt(etcdwire.AppendBytes(b, key, w.Key), limit, 1)
+		b = enclose(enclose(b, start, rangeOp), start, failure)
+	}
+	return b
+}
+
+func readAnswer(reply []byte, st *status.Status, read bool) Answer {
+	const succeededField = 2
+	if st != nil {
+		return Answer{Outcome: OutcomeOf(st), Why: st.Message()}
+	}
+	revision := headerRevision(reply)
+	succeeded, ok := etcdwire.Int(reply, succeededField)
+	a := Answer{Succeeded: succeeded != 0, Revision: revision, Malformed: !ok || revision <= 0}
+	if a.Succeeded || !read {
+		return a
+	}
+	var response pb.TxnResponse
+	if proto.Unmarshal(reply, &response) != nil || len(response.Responses) != 1 || response.Responses[0].GetResponseRange() == nil {
+		a.Malformed = true
+	} else if kvs := response.Responses[0].GetResponseRange().Kvs; len(kvs) > 0 {
+		a.Found = kvs[0]
+	}
+	return a
+}
+
+// OutcomeOf says how a call that has ended is counted.
+func OutcomeOf(st *status.Status) record.Outcome {
+	switch {
+	case st.Err() == nil:
+		return record.Stored
+	case refusal(st):
+		return record.Refused
+	}
+	return record.Unknown
+}
+
+// refusal reports whether an error says that a request was not applied. It goes
+// by the message, as clientv3 does: etcd 3.7 sends "too many requests" with the code Unknown.
+func refusal(st *status.Status) bool {
+	message := st.Message()
+	return message == rpctypes.ErrTooManyRequests.Error() || message == rpctypes.ErrNoSpace.Error() || message == rpctypes.ErrNoLeader.Error()
+}
+
+// headerRevision returns the revision of a response that begins with its header, as all do, or else 0.
+func headerRevision(response []byte) int64 {
+	const headerField, revisionField = 1, 3
+	field, _, n := protowire.ConsumeTag(response)
+	if n < 0 || field != headerField {
+		return 0
+	}
+	header, _ := protowire.ConsumeBytes(response[n:])
+	revision, _ := etcdwire.Int(header, revisionField)
+	return revision
+}
+
+// enclose makes b[start:] the content of a field.
+func enclose(b []byte, start int, field byte) []byte {
+	var prefix [1 + binary.MaxVarintLen64]byte
+	return slices.Insert(b, start, etcdwire.AppendLength(prefix[:0], field, len(b)-start)...)
+}

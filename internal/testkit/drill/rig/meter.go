@@ -1,0 +1,151 @@
+package rig
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+)
+
+// Observe implements drill.Site.
+func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int, s record.Sample)) error {
+	var group errgroup.Group
+	group.Go(func() error { return r.inspect(ctx, start) })
+	if r.Cut {
+		group.Go(func() error { return r.cutOffLeaseLeader(ctx, start) })
+	}
+	group.Go(func() error {
+		m := meter{machines: r.machines(), totals: map[string]float64{}}
+		for second := 0; second <= int(r.Plan.Length()/time.Second) && client.Sleep(ctx, time.Until(start.Add(time.Duration(second)*time.Second))); second++ {
+			sample, err := m.read()
+			if err != nil {
+				return fmt.Errorf("measure the machines: %w", err)
+			}
+			if second > 0 {
+				add(second-1, sample)
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+func (r *rig) cutOffLeaseLeader(ctx context.Context, start time.Time) error {
+	client.Sleep(ctx, time.Until(start.Add(r.Plan.Calm)))
+	status, err := r.describe(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(r.stores, func(m *machine) bool { return leaders(status, m, "leases") > 0 })
+	if i < 0 {
+		return errors.New("the lease shard has no leader to cut off")
+	}
+	heal, err := cut(r.agents, r.stores[i])
+	if err != nil {
+		return err
+	}
+	client.Sleep(ctx, time.Until(start.Add(r.Plan.FloodEnd())))
+	return heal()
+}
+
+// A meter turns the kernel's running totals into what was used since it was last read.
+type meter struct {
+	machines []*machine
+	totals   map[string]float64
+}
+
+func (m *meter) growth(total float64, name ...any) float64 {
+	key := fmt.Sprintln(name...)
+	before := m.totals[key]
+	m.totals[key] = total
+	return total - before
+}
+
+func (m *meter) read() (record.Sample, error) {
+	sample := record.Sample{Machines: map[string]record.Machine{}, Store: map[string]record.Usage{}}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return sample, err
+	}
+	processes, err := proc.AllProcs()
+	if err != nil {
+		return sample, err
+	}
+	byNetwork := map[string][]procfs.Proc{}
+	for _, p := range processes[1:] { // the first is this one
+		byNetwork[network(p.PID)] = append(byNetwork[network(p.PID)], p)
+	}
+	cores, err := proc.Stat()
+	if err != nil {
+		return sample, err
+	}
+	for _, machine := range m.machines {
+		thread, err := proc.Proc(machine.thread)
+		if err != nil {
+			return sample, err
+		}
+		devices, err := thread.NetDev()
+		if err != nil {
+			return sample, err
+		}
+		used := record.Machine{
+			CPU:           map[string]time.Duration{},
+			SentBytes:     int64(m.growth(float64(devices["eth0"].TxBytes), machine.name, "sent")),
+			ReceivedBytes: int64(m.growth(float64(devices["eth0"].RxBytes), machine.name, "received")),
+		}
+		for _, p := range byNetwork[network(machine.thread)] {
+			args, _ := p.CmdLine()
+			if stat, err := p.Stat(); err == nil { // or else it has ended
+				cpu := time.Duration(1e9 * m.growth(stat.CPUTime(), p.PID))
+				used.CPU[kindOf(args)] += cpu
+				used.ResidentBytes += int64(stat.ResidentMemory())
+				if id := idOf(args); id != "" {
+					sample.Store[id] = record.Usage{CPU: cpu, ResidentBytes: int64(stat.ResidentMemory())}
+				}
+			}
+		}
+		for _, core := range machine.cores {
+			sample.Withheld += time.Duration(1e9 * m.growth(cores.CPU[int64(core)].Steal, "core", core))
+		}
+		sample.Machines[machine.name] = used
+	}
+	return sample, nil
+}
+
+// network names a process's or thread's network namespace, or is empty if it has ended.
+func network(pid int) string {
+	name, _ := os.Readlink(fmt.Sprintf("/proc/%d/ns/net", pid))
+	return name
+}
+
+// idOf returns a replica's or router's ID from its arguments, or nothing for any other process.
+func idOf(args []string) string {
+	if i := slices.Index(args, "--id") + 1; i > 0 && i < len(args) {
+		return args[i]
+	}
+	return ""
+}
+
+// kindOf names a process by its arguments: a replica by its shard, a router by its lane.
+func kindOf(args []string) string {
+	switch name, _, _ := strings.Cut(idOf(args), "-"); {
+	case slices.Contains(args, "--initial-cluster"):
+		return "etcd"
+	case slices.Contains(args, "drill"):
+		return "drill"
+	case slices.Contains(args, "router"):
+		return name + "-router"
+	default:
+		return cmp.Or(name, "host")
+	}
+}

@@ -1,0 +1,86 @@
+// Package scenario holds the drills that can be played, one in each file.
+//
+// To add one, write a function that returns a Scenario and list it in All.
+// Every field but the name and description may be left out, and then is as in
+// the bad rollout. Each process of a drill builds the Scenario for itself, so
+// its functions share no memory: they meet only in what they record.
+package scenario
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"example.com/keyspace.git/internal/testkit/drill/actor"
+	"example.com/keyspace.git/internal/testkit/drill/plan"
+	"example.com/keyspace.git/internal/testkit/drill/report"
+)
+
+// A Scenario is a load, what befalls the store meanwhile, and what must hold.
+type Scenario struct {
+	Name, About string
+	// Cluster is the text of a cluster file, for a drill that starts its own cluster.
+	Cluster string
+	// Budget, in place of Cluster, gives one of the standard shards a budget that suits the plan.
+	Budget func(*plan.Plan) (shard string, bytes int64)
+	// Shape changes the plan, which has been sized for the machine. The user's flags come after it.
+	Shape func(*plan.Plan)
+	// Parts divides the actors among processes.
+	Parts func(*plan.Plan) []Part
+	// Script runs from the start of the load, and must end by the end of it. It needs a cluster on this machine.
+	Script func(context.Context, *Stage) error
+	// Judge adds checks to those of the promises and the lease gate.
+	Judge func(*report.Report)
+}
+
+// A Part is the actors of one process, which share its heap, run queue and connections.
+type Part struct {
+	Name   string
+	Actors []actor.Actor
+}
+
+// Machine says where the part runs if the drill has several machines: on the
+// client whose number ends its name, or else the first, or -1 for the agents' machine.
+func (p Part) Machine() int {
+	if p.Name == leasePartName {
+		return -1
+	}
+	n, _ := strconv.Atoi(p.Name[strings.LastIndexByte(p.Name, '-')+1:])
+	return max(0, n-1)
+}
+
+// All lists the scenarios. The first is the default.
+func All() []Scenario {
+	return slices.Concat([]Scenario{
+		badRollout(),
+		longRollout(),
+		wholeRollout(),
+		eventsAndLeases(),
+		leaseShardPaused(),
+		leaderKilled(),
+		leaderPaused(),
+		leaderStopped(),
+	}, overloads(), eventTroubles(), otherFloods(), costlyLoads(), fullSizeScenarios())
+}
+
+// Named returns a scenario with every function set but Script, which is nil if it has none.
+func Named(name string) (Scenario, error) {
+	for _, s := range All() {
+		if s.Name != name {
+			continue
+		}
+		if s.Shape == nil {
+			s.Shape = func(*plan.Plan) {}
+		}
+		if s.Parts == nil {
+			s.Parts = rolloutParts
+		}
+		if s.Judge == nil {
+			s.Judge = func(*report.Report) {}
+		}
+		return s, nil
+	}
+	return Scenario{}, fmt.Errorf("there is no scenario %q; `keyspace drill scenarios` lists them", name)
+}

@@ -1,0 +1,154 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	sharedKeys = 4
+	leaseTTL   = 2 * time.Second
+	mostCalls  = 4 // under way for one client
+)
+
+// A client is a router and its callers.
+type client struct {
+	*world
+	id      uint64
+	pause   time.Duration // between calls, at most
+	leasing bool          // it may take new leases
+	open    bool          // it may make new calls
+
+	router  *router
+	lastSeq uint64
+	calls   int // under way
+}
+
+func newClient(w *world, id uint64) *client {
+	c := &client{world: w, id: id, leasing: true, open: true}
+	c.pause = pick(w, 60*time.Millisecond, 200*time.Millisecond, 600*time.Millisecond)
+	c.restart()
+	return c
+}
+
+// restart forgets the calls under way, and starts a new router.
+func (c *client) restart() {
+	if c.router != nil {
+		c.router.stopped = true
+	}
+	c.router, c.calls = startRouter(c.world), 0
+}
+
+func (c *client) work() {
+	c.after(c.between(0, c.pause), c.work)
+	if !c.open || c.calls >= mostCalls {
+		return
+	}
+	key := fmt.Sprint("key-", c.rand.IntN(sharedKeys))
+	switch n := c.rand.IntN(40); {
+	case n < 18:
+		c.put(key, 0, func() {})
+	case n < 37:
+		c.read(key)
+	case n == 37:
+		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: c.history.revision}, func(shardapi.Reply) {})
+	case c.leasing:
+		c.holdLease()
+	}
+}
+
+// read asks every replica, since one that wrongly believes it leads would answer too.
+func (c *client) read(key string) {
+	body, err := proto.Marshal(&etcdserverpb.RangeRequest{Key: []byte(key)})
+	must(err)
+	r := request{Command: shardapi.Command{Op: shardapi.OpRange, Body: body}, reply: c.history.beginRead(key)}
+	for _, m := range c.machines {
+		c.send(m, r)
+	}
+	c.readWitnessed(r)
+}
+
+// readWitnessed asks every replica to vouch for the reign that one of them knows of, which may be over.
+func (c *client) readWitnessed(r request) {
+	source := pick(c.world, c.machines...).process
+	if source == nil {
+		return
+	}
+	status := source.node.Status()
+	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: status.Leader, Voters: len(source.members)}
+	var answer *shardapi.Reply
+	witnesses := 0
+	for _, m := range c.machines {
+		c.network.send(clientSide, m.id, func() {
+			m.receive(func(p *process) {
+				switch {
+				case !p.inEpoch() || !p.proposer.Vouches(p.node, reign):
+					return
+				case p.id == reign.Leader:
+					answer = new(p.store.Read(r.Op, r.Body, nil))
+				default:
+					witnesses++
+				}
+				if answer != nil && witnesses >= reign.Witnesses() {
+					r.answer(*answer)
+				}
+			})
+		})
+	}
+}
+
+func (c *client) send(to *machine, r request) {
+	c.network.send(clientSide, to.id, func() { to.receive(func(p *process) { p.serve(r) }) })
+}
+
+// put writes a value that no other write has, and calls then if that succeeds.
+func (c *client) put(key string, lease int64, then func()) {
+	value := fmt.Sprintf("%d-%d-%*s", c.id, c.lastSeq+1, pick(c.world, 1, 1, 1, 700), "")
+	check := c.history.beginPut(key, value)
+	c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(r shardapi.Reply) {
+		if check(r); r.Code == shardapi.OK {
+			then()
+		}
+	})
+}
+
+// holdLease takes a lease, ties a key to it, renews it for a while and lets it go.
+func (c *client) holdLease() {
+	id := int64(c.lastSeq+1)<<8 | int64(c.id)
+	key := fmt.Sprint(leasedPrefix, id)
+	extend := func(op shardapi.Op, body proto.Message, then func()) {
+		check := c.history.beginRenewal(key)
+		c.call(op, body, func(r shardapi.Reply) {
+			if check(r) {
+				then()
+			}
+		})
+	}
+	var renewLater func()
+	renewLater = func() {
+		router := c.router
+		c.after(c.between(0, leaseTTL), func() {
+			if c.leasing && c.router == router && c.chance(0.7) {
+				extend(shardapi.OpLeaseKeepAlive, &etcdserverpb.LeaseKeepAliveRequest{ID: id}, renewLater)
+			}
+		})
+	}
+	extend(shardapi.OpLeaseGrant, &etcdserverpb.LeaseGrantRequest{ID: id, TTL: int64(leaseTTL / time.Second)}, func() {
+		c.put(key, id, renewLater)
+	})
+}
+
+// call makes one write. done gets Unknown if that times out.
+func (c *client) call(op shardapi.Op, body proto.Message, done func(shardapi.Reply)) {
+	c.lastSeq++
+	c.calls++
+	c.router.submit(op, parsed(proto.Marshal(body)), c.between(300*time.Millisecond, 3*time.Second), func(r shardapi.Reply) {
+		c.calls--
+		done(r)
+	})
+}

@@ -1,0 +1,41 @@
+#!/bin/sh
+# Shows that the simulation's checks can fail. Each line at the end removes one
+# safeguard from a scratch copy of one file, and the simulation must object.
+#
+# Usage: internal/testkit/simulation/sabotage.sh [SEEDS]   (the most to try for each)
+set -eu
+cd "$(dirname "$0")/../../.."
+seeds=${1:-20000}
+. scripts/sabotage-common.sh
+
+# without WHAT FILE SED-SCRIPT
+without() {
+	remove "$@"
+	go test -vet=off -overlay "$overlay" -c -o "$scratch/simulation" ./internal/testkit/simulation
+	"$scratch/simulation" -test.run Seeds -test.timeout 0 -seeds "$seeds" -failures 1 >"$scratch/output" 2>&1 || true
+	judge "$1" 'seed [0-9]* at '
+}
+
+without "the log's sync" internal/replica/wal/append.go 's/t\.file\.Sync()/error(nil)/'
+without "the recovery rule" internal/replica/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'
+without "the read barrier" internal/replica/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
+without "the duplicate check" internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
+without "an attempt's time limit" internal/replica/proposer/batch.go 's/now > w\.appendBy ||//'
+without "a read's wait for queued writes" internal/replica/proposer/proposer.go 's/case p\.encoding != nil:$/case false:/; s/case len(p\.queue) > 0:/case false:/'
+without "the doubt after an attempt" internal/router/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
+
+without "the quorum round of a read" internal/replica/consensus/reads.go 's/n\.raft\.ReadIndex(nil)/n.readRoundConfirmed()/'
+without "the witnesses of a read" internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 0/'
+without "the directory's sync" internal/replica/wal/files.go 's/return d\.fs\.SyncDir(d\.path)/return nil/'
+without "the rewrite after a failed sync" internal/replica/wal/open.go 's/WriteAt(sectors, /ReadAt(sectors, /'
+without "the witness's comparison" internal/replica/wal/open.go 's/return behind/return current/'
+without "the new term before a welcome" internal/replica/consensus/recovery.go 's/p\.term < n\.term/true/'
+without "the new term in a proof" internal/replica/consensus/recovery.go 's/n\.last\.Term >= r\.term/true/'
+without "the wait for absent replicas" internal/replica/consensus/recovery.go 's/case len(t\.absent) > 0:/case len(t.absent) >= t.quorum:/'
+without "the refusal when most are lost" internal/replica/consensus/recovery.go 's/case t\.lost >= t\.quorum:/case false:/'
+without "the floor of an election" internal/replica/consensus/recovery.go 's/r\.floor = floor//'
+without "the stalled leader's handover" internal/replica/consensus/election.go 's/n\.tickPolicy()//'
+without "all of a seal's keepers" internal/replica/consensus/seal.go 's/if confirmed == r\.seal {/if confirmed.Keepers != 0 {/'
+without "the lease clock's restart" internal/replica/consensus/clock.go 's/c\.value, c\.at = stamp, now/c.value = stamp/'
+without "the wait before a lean snapshot is kept" internal/replica/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
+exit $missed

@@ -1,0 +1,157 @@
+package simulation
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const beaconEvery = 250 * time.Millisecond
+
+// A request is a read or a stripe's report, which needs no session.
+type request struct {
+	shardapi.Command
+	reply func(shardapi.Reply)
+}
+
+func (r request) answer(reply shardapi.Reply) {
+	reply.Body = slices.Clone(reply.Body)
+	r.reply(reply)
+}
+
+// A request is also the connection on which a Proposer answers it.
+func (r request) Queue(kind link.Kind, payload func([]byte) []byte) {
+	if kind == shardapi.FrameWriteAnswer {
+		r.reply(parsed(shardapi.ParseWriteAnswer(payload(nil))).Reply)
+	}
+}
+
+func (request) Flush()       {}
+func (request) HungUp() bool { return false }
+
+// A server is the part of a process that serves routers.
+type server struct {
+	proposer   *proposer.Proposer
+	clock      consensus.ShardClock
+	routers    []*connection
+	announced  shardapi.Beacon
+	unanswered map[uint64]*proposer.Batch // held by a stripe, by index
+	uptime     time.Duration              // less the time now. Unlike readClock, this clock never jumps
+	planned    bool                       // a proposal is under way
+	waking     bool                       // a step is planned for when the next one will be due
+}
+
+func (p *process) monotonic() time.Duration { return p.now + p.uptime }
+
+func (p *process) inEpoch() bool { return p.store.Stats().Epoch >= p.node.Status().Epoch }
+
+// announce follows each step. It tells the Proposer and the routers of the replica's role.
+func (p *process) announce() {
+	status := p.node.Status()
+	role := shardapi.Beacon{History: status.Epoch, Term: status.Term, Serving: status.Serving && p.inEpoch()}
+	changed := role != p.announced
+	p.announced, role.Clock = role, p.monotonic()
+	p.proposer.SetRole(role.Term, role.Serving, p.monotonic())
+	for _, c := range p.routers {
+		if changed || c.beaconAt == 0 || p.now-c.beaconAt >= beaconEvery {
+			c.beaconAt = p.now
+			c.down.Queue(shardapi.FrameBeacon, role.Append)
+			c.down.Flush()
+		}
+	}
+}
+
+func (p *process) hangUp(c *connection) {
+	c.down.closed, c.down.hungUp = true, true
+	p.routers = slices.DeleteFunc(p.routers, func(other *connection) bool { return other == c })
+	p.proposer.Forget(&c.Router)
+}
+
+func (p *process) takeWrites(c *connection) {
+	var received proposer.Batch
+	pass := func() {
+		if received.Len() > 0 {
+			p.proposer.Enqueue(&c.Router, &received, p.monotonic())
+		}
+	}
+	for _, f := range c.unread {
+		if f.kind == shardapi.FrameDemand {
+			received.AddDemand(parsed(shardapi.ParseDemand(f.payload)))
+			continue
+		}
+		w := parsed(shardapi.ParseWriteRequest(f.payload))
+		if !received.Takes(&w) {
+			pass()
+		}
+		received.Add(&c.Router, &w)
+	}
+	c.unread = nil
+	pass()
+}
+
+func (p *process) serve(r request) {
+	if r.Op.IsWrite() {
+		var received proposer.Batch
+		from := &proposer.Router{Conn: r}
+		received.Add(from, &shardapi.WriteRequest{Term: p.node.Term(), AppendBy: math.MaxInt64, Command: r.Command})
+		p.proposer.Enqueue(from, &received, p.monotonic())
+		p.proposer.Forget(from)
+		return
+	}
+	p.proposer.ReadAfterWrites(p.node, func(ok bool) {
+		p.later(p.upTo(time.Millisecond), func() {
+			switch {
+			case !ok:
+				r.answer(shardapi.Reply{Code: shardapi.Resend})
+			case p.store.Progress() != nil:
+				p.readStripe(r)
+			default:
+				r.answer(p.store.Read(r.Op, r.Body, nil))
+			}
+		})
+	})
+}
+
+// planProposal takes a batch and its stamp now, and proposes them a moment later.
+func (p *process) planProposal() {
+	due, wait := p.proposer.Due(p.node, proposer.Pressure{Behind: p.store.Behind, Unrun: len(p.unanswered)}, p.monotonic())
+	if wait > 0 && !p.waking {
+		p.waking = true
+		p.later(wait, func() { p.waking = false })
+	}
+	if p.planned || !due {
+		return
+	}
+	var own shardapi.Command
+	if !p.inEpoch() {
+		own = shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, p.node.Status().Epoch)}
+	}
+	b := p.proposer.Take(p.node, p.monotonic())
+	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), b.Commands(own, p.monotonic()))
+	if progress := p.store.Progress(); progress != nil {
+		entry = progress.Wrap(entry, p.node.Status().Epoch, b.Slots())
+	}
+	p.planned = true
+	p.later(p.upTo(2*time.Millisecond), func() {
+		p.planned = false
+		p.proposer.Propose(p.node, entry, p.monotonic())
+	})
+}
+
+// answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.
+func (p *process) answerer(b *proposer.Batch) (answer func(int, shardapi.Reply), finish func()) {
+	if b == nil {
+		return nil, func() {}
+	}
+	return b.Answer, func() {
+		p.proposer.Delivered(b, p.monotonic())
+		b.Flush()
+	}
+}

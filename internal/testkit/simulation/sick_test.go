@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/consensus"
+)
+
+// eachBusyShard is eachShard with prompt disks and links, and a write every few milliseconds. Replica 1 is the best placed, and leads.
+func eachBusyShard(t *testing.T, test func(w *world, first *machine, seed uint64)) {
+	for seed := range uint64(2) {
+		w := newWorld(seed, nil)
+		t.Cleanup(w.stop)
+		w.network.latency, w.bestPlaced = time.Millisecond, 1
+		w.start(3+2*int(seed), 3+2*int(seed))
+		for _, m := range w.machines {
+			m.syncTakes = time.Millisecond
+		}
+		w.awaitRecovery()
+		w.require(time.Minute, "leadership does not go to its place", func() bool { return w.leader() == w.machines[0] })
+		for _, c := range w.clients {
+			c.pause = 60 * time.Millisecond
+		}
+		w.runFor(2 * time.Second)
+		test(w, w.machines[0], seed)
+	}
+}
+
+func TestALeaderAnswersWithoutItsOwnDisk(t *testing.T) {
+	eachBusyShard(t, func(w *world, leader *machine, seed uint64) {
+		leader.diskStalled++
+		w.runFor(5 * time.Millisecond)
+		stored, _ := leader.process.log.LastIndex()
+		if !w.runUntil(200*time.Millisecond, w.writesSince(w.now)) || w.leader() != leader || leader.process.applied.Index <= stored {
+			t.Errorf("seed %d: its disk has entry %d: %+v", seed, stored, leader.process.node.Status())
+		}
+		leader.cutPower() // the history checks that those writes are still there
+		leader.diskStalled--
+		leader.startAfter(0)
+		w.awaitRecovery()
+	})
+}
+
+func TestLeadershipLeavesASickMachineAndReturnsWhenItIsWell(t *testing.T) {
+	eachBusyShard(t, func(w *world, sick *machine, seed uint64) {
+		sick.syncTakes = 200 * time.Millisecond
+		if !w.runUntil(3*time.Second, func() bool { return w.leader() != nil && w.leader() != sick }) {
+			t.Fatalf("seed %d: the sick replica still leads", seed)
+		}
+		term := w.highestTerm()
+		if w.runFor(40 * time.Second); w.highestTerm() != term {
+			t.Fatalf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
+		}
+		for _, m := range w.machines {
+			if illness := w.leader().process.node.IllnessOf(m.id); (illness == consensus.SlowDisk) != (m == sick) || (m != sick && illness != "") {
+				t.Errorf("seed %d: replica %d has the illness %q", seed, m.id, illness)
+			}
+		}
+		sick.syncTakes = time.Millisecond
+		w.require(70*time.Second, "leadership does not return", func() bool { return w.leader() == sick }) // its successor may have doubled its cooldown
+	})
+}
+
+func TestSlowDisksEverywhereMakeNobodySick(t *testing.T) {
+	eachBusyShard(t, func(w *world, leader *machine, seed uint64) {
+		term := w.highestTerm()
+		for _, m := range w.machines {
+			m.syncTakes = 200 * time.Millisecond
+		}
+		if w.runUntil(20*time.Second, func() bool { return w.highestTerm() != term || leader.process.node.IllnessOf(2) != "" }) {
+			t.Errorf("seed %d: the term went from %d to %d, or replica 2 is called sick", seed, term, w.highestTerm())
+		}
+	})
+}
+
+func TestEveryStallOfALeaderIsShort(t *testing.T) {
+	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
+		for i := range 10 {
+			stalled := w.leader()
+			stalled.applyStalled++
+			if !w.runUntil(450*time.Millisecond, func() bool { return w.leader() != nil && w.leader() != stalled }) {
+				t.Fatalf("seed %d: stall %d did not move the leader", seed, i)
+			}
+			stalled.applyStalled--
+			w.runFor(time.Second)
+		}
+	})
+}
+
+func TestLeadershipGoesWhereEveryRouterReaches(t *testing.T) {
+	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
+		complain := func(unreached consensus.Set, span time.Duration) {
+			for end := w.now + span; w.now < end; w.runFor(100 * time.Millisecond) {
+				for _, m := range w.machines {
+					if !unreached.Has(m.id) {
+						m.receive(func(p *process) { p.node.Unreached(unreached) })
+					}
+				}
+			}
+		}
+		term := w.highestTerm()
+		complain(1<<1|1<<2, 200*time.Millisecond)
+		if w.leader() == nil || w.leader().id <= 2 {
+			t.Fatalf("seed %d: a replica that routers reach does not lead", seed)
+		}
+		if complain(1<<1|1<<2, 35*time.Second); w.highestTerm() != term+1 {
+			t.Errorf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
+		}
+	})
+}

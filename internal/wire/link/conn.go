@@ -1,0 +1,342 @@
+// Package link carries frames between Keyspace's own processes.
+//
+// A frame is a little-endian length of 4 bytes, a CRC-32C of 4 bytes, a kind of
+// one byte and a payload. The length and checksum cover kind and payload. The
+// first frame each way is the handshake (see Hello). After that, a frame of kind
+// 0 is a ping if it is empty, and otherwise a pack: whole frames, compressed (see pack.go).
+//
+// Any goroutine may send, and sending never blocks: frames gather in a buffer
+// that one goroutine writes out, so a busy connection makes few system calls. On a
+// quiet one, a sender writes what the socket takes at once (see socket.go).
+// One goroutine at a time may receive. Both ends ping while idle, and a connection
+// that stays silent is closed.
+package link
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/netpace"
+)
+
+// A Kind says what a frame holds. Kind 0 is the link's own.
+type Kind uint8
+
+const (
+	headerBytes   = 8
+	maxFrameBytes = 1 << 30
+	// maxBacklogBytes bounds what waits for a peer that has stopped reading.
+	maxBacklogBytes = 256 << 20
+	// roomBytes is the backlog at which QueuePaced waits.
+	roomBytes = 256 << 10
+	// keepBufferBytes is the largest buffer that an idle connection holds on to.
+	keepBufferBytes = 64 << 10
+
+	// A connection that is written more often than this, or with more, is busy enough to gain from gathering.
+	quietAfter       = 100 * time.Microsecond
+	mostHurriedBytes = minPackBytes
+
+	pingEvery    = time.Second
+	silenceLimit = 4 * time.Second
+)
+
+var (
+	castagnoli = crc32.MakeTable(crc32.Castagnoli)
+	errBacklog = errors.New("link: the peer has stopped reading")
+)
+
+// A Conn is one framed connection.
+type Conn struct {
+	socket   net.Conn     // the TCP connection
+	quick    *quickSocket // the same, or nil if it is of another kind
+	stream   net.Conn     // socket, or TLS on top of it
+	remote   bool
+	frames   frameReader
+	packed   frameReader // what is left of the last pack
+	open     atomic.Bool // set once the handshake is over
+	packs    atomic.Bool
+	received atomic.Int64 // bytes
+	wake     chan struct{}
+	closed   chan struct{}
+
+	writing sync.Mutex // held from taking pending until that is written, and guards the next two
+	taken   []byte
+	wroteAt time.Time
+	pacer   atomic.Pointer[netpace.Pacer]
+
+	mu struct {
+		sync.Mutex
+		written sync.Cond // signalled when the writer has taken pending
+		pending []byte
+		err     error // why the connection closed
+	}
+}
+
+// newConn takes a function that puts TLS on a connection, or nil.
+func newConn(socket net.Conn, secure func(net.Conn) net.Conn) *Conn {
+	c := &Conn{socket: socket, stream: socket, remote: netpace.Remote(socket), wake: make(chan struct{}, 1), closed: make(chan struct{})}
+	if c.quick = quicken(socket); c.quick != nil {
+		c.stream = c.quick
+	}
+	if secure != nil {
+		c.stream = secure(c.stream)
+	}
+	c.frames = frameReader{source: impatientReader{c.stream, &c.received}, limit: maxHelloBytes}
+	c.mu.written.L = &c.mu
+	go c.writeLoop()
+	return c
+}
+
+// Pace has this end keep out of the way of critical traffic, as far as its priority says.
+func (c *Conn) Pace(p netpace.Priority) { c.pacer.Store(netpace.New(c.socket, p)) }
+
+// Send queues a frame and has it written at once. Payload appends the frame's
+// payload to its argument. On a closed connection the frame is dropped.
+func (c *Conn) Send(kind Kind, payload func([]byte) []byte) {
+	c.Queue(kind, payload)
+	c.Flush()
+}
+
+// Queue is Send for a frame that may wait until the next Flush.
+func (c *Conn) Queue(kind Kind, payload func([]byte) []byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.mu.pending) > maxBacklogBytes {
+		c.closeLocked(errBacklog)
+	}
+	if c.mu.err == nil {
+		c.mu.pending = appendFrame(c.mu.pending, kind, payload)
+	}
+}
+
+// Flush has all queued frames written. It does not wait for that.
+func (c *Conn) Flush() {
+	if !c.flushHere() {
+		c.wakeWriter()
+	}
+}
+
+// flushHere writes a little, on a connection that has been quiet, without waiting. It reports whether nothing is left.
+func (c *Conn) flushHere() bool {
+	if c.quick == nil || !c.open.Load() || !c.writing.TryLock() {
+		return false
+	}
+	defer c.writing.Unlock()
+	if time.Since(c.wroteAt) < quietAfter || !c.quick.hurry() || !c.take(mostHurriedBytes) {
+		return false
+	}
+	return len(c.taken) == 0 || c.writeLocked(c.taken) == nil && c.quick.hurry()
+}
+
+// take moves pending to taken, unless it is larger than most.
+func (c *Conn) take(most int) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.mu.pending) > most {
+		return false
+	}
+	c.taken, c.mu.pending = c.mu.pending, c.taken[:0]
+	c.mu.written.Broadcast()
+	return true
+}
+
+func (c *Conn) wakeWriter() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// QueuePaced is Queue, but first waits, if much is queued, until that is being
+// written. It keeps senders of large frames to the pace of the receiver.
+func (c *Conn) QueuePaced(kind Kind, payload func([]byte) []byte) error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for len(c.mu.pending) >= roomBytes && c.mu.err == nil {
+		c.wakeWriter()
+		c.mu.written.Wait()
+	}
+	if c.mu.err == nil {
+		c.mu.pending = appendFrame(c.mu.pending, kind, payload)
+	}
+	return c.mu.err
+}
+
+// QueueLarge is QueuePaced for a payload that ends in tail. If that is large it is not
+// copied: the call then waits until it has been written, perhaps ahead of queued frames.
+func (c *Conn) QueueLarge(kind Kind, head func([]byte) []byte, tail []byte) error {
+	if len(tail) < largeFrameBytes {
+		return c.QueuePaced(kind, func(b []byte) []byte { return append(head(b), tail...) })
+	}
+	frame := appendFrame(nil, kind, head)
+	binary.LittleEndian.PutUint32(frame, uint32(len(frame)-headerBytes+len(tail)))
+	binary.LittleEndian.PutUint32(frame[4:], crc32.Update(binary.LittleEndian.Uint32(frame[4:]), castagnoli, tail))
+	c.writing.Lock()
+	defer c.writing.Unlock()
+	return c.drainAndWriteLocked(frame, tail)
+}
+
+// Receive waits for the next frame. Its payload is valid until a call for which More is false.
+// An error closes the connection.
+func (c *Conn) Receive() (Kind, []byte, error) {
+	for {
+		from := &c.frames
+		if c.packed.start < c.packed.end {
+			from = &c.packed
+		}
+		kind, payload, err := from.next()
+		if err == nil && kind == 0 && len(payload) > 0 && from == &c.frames {
+			err = c.packed.unpack(payload)
+		}
+		if err != nil {
+			c.fail(err)
+			return 0, nil, err
+		}
+		if kind != 0 {
+			return kind, payload, nil
+		}
+	}
+}
+
+// More reports whether Receive would return a frame without waiting.
+func (c *Conn) More() bool {
+	if c.packed.start < c.packed.end {
+		return c.packed.more()
+	}
+	return c.frames.more()
+}
+
+// Remote reports whether the peer is on another machine.
+func (c *Conn) Remote() bool { return c.remote }
+
+// ReceivedBytes returns how much has come from the peer, as it crossed the network.
+func (c *Conn) ReceivedBytes() int64 { return c.received.Load() }
+
+// Closed returns a channel that is closed when the connection is.
+func (c *Conn) Closed() <-chan struct{} { return c.closed }
+
+// Close closes the connection and drops what is unwritten.
+func (c *Conn) Close() { c.fail(net.ErrClosed) }
+
+// CloseWith closes the connection when ctx ends, or when the returned function is called.
+func (c *Conn) CloseWith(ctx context.Context) func() {
+	stop := context.AfterFunc(ctx, c.Close)
+	return func() {
+		stop()
+		c.Close()
+	}
+}
+
+func (c *Conn) fail(err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closeLocked(err)
+}
+
+func (c *Conn) closeLocked(err error) {
+	if c.mu.err != nil {
+		return
+	}
+	c.mu.err, c.mu.pending = err, nil
+	c.mu.written.Broadcast()
+	close(c.closed)
+	_ = c.socket.Close() // not stream: closing TLS writes, and so can block
+}
+
+func (c *Conn) writeLoop() {
+	ping := time.NewTicker(pingEvery)
+	defer ping.Stop()
+	var packed []byte
+	largest := 0 // write since the last ping
+	for err := error(nil); err == nil; {
+		pinged := false
+		select {
+		case <-c.closed:
+			return
+		case <-c.wake:
+		case <-ping.C:
+			c.Queue(0, func(b []byte) []byte { return b })
+			pinged = true
+		}
+		c.writing.Lock()
+		if pinged {
+			if cap(c.taken) > max(keepBufferBytes, 4*largest) {
+				c.taken, packed = nil, nil
+			}
+			largest = 0
+		}
+		c.take(math.MaxInt)
+		wire := c.taken
+		if largest = max(largest, len(wire)); c.packs.Load() {
+			wire = pack(wire, &packed)
+		}
+		err = c.drainAndWriteLocked(wire)
+		c.writing.Unlock()
+	}
+}
+
+// drainAndWriteLocked waits until the system has taken all that was written before, and these parts.
+func (c *Conn) drainAndWriteLocked(parts ...[]byte) error {
+	if c.quick != nil {
+		if err := c.quick.drain(); err != nil {
+			return c.failWrite(err)
+		}
+	}
+	if len(parts[0]) == 0 {
+		return nil
+	}
+	return c.writeLocked(parts...)
+}
+
+func (c *Conn) writeLocked(parts ...[]byte) (err error) {
+	for _, part := range parts {
+		c.pacer.Load().Count(len(part))
+	}
+	if len(parts) == 1 {
+		_, err = c.stream.Write(parts[0])
+	} else {
+		_, err = (*net.Buffers)(&parts).WriteTo(c.stream)
+	}
+	if c.wroteAt = time.Now(); err != nil {
+		return c.failWrite(err)
+	}
+	return nil
+}
+
+func (c *Conn) failWrite(err error) error {
+	err = fmt.Errorf("link: %w", err)
+	c.fail(err)
+	return err
+}
+
+func appendFrame(b []byte, kind Kind, payload func([]byte) []byte) []byte {
+	start := len(b)
+	b = payload(append(b, 0, 0, 0, 0, 0, 0, 0, 0, byte(kind)))
+	body := b[start+headerBytes:]
+	binary.LittleEndian.PutUint32(b[start:], uint32(len(body)))
+	binary.LittleEndian.PutUint32(b[start+4:], crc32.Checksum(body, castagnoli))
+	return b
+}
+
+// An impatientReader fails a read that gets nothing for silenceLimit.
+type impatientReader struct {
+	conn     net.Conn
+	received *atomic.Int64
+}
+
+func (r impatientReader) Read(p []byte) (int, error) {
+	if err := r.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+		return 0, err
+	}
+	n, err := r.conn.Read(p)
+	r.received.Add(int64(n))
+	return n, err
+}

@@ -1,0 +1,145 @@
+package link
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/tlsio"
+)
+
+// Version is the version of the protocol between processes. A peer with another is refused.
+const Version = 4
+
+const (
+	magic         = "keyspace"
+	maxHelloBytes = 256 << 10
+	dialTimeout   = time.Second
+)
+
+// ErrRefused is returned by Dial, with the reason, when the other end turned the Hello down.
+var ErrRefused = errors.New("link: refused")
+
+// A Purpose says what a connection carries. Each has connections of its own,
+// so that small messages never wait behind large ones.
+type Purpose uint8
+
+// The purposes of a connection to a replica.
+const (
+	Writes    Purpose = iota + 1 // from a router; beacons come back on it
+	Reads                        // from a router: small reads
+	Bulk                         // from a router: lists and catch-up
+	Feed                         // from a router: live changes
+	Raft                         // from another replica
+	Snapshots                    // from another replica: one snapshot
+)
+
+// A Hello opens a connection and names the replica that the dialer means to reach.
+type Hello struct {
+	Cluster string
+	Shard   string
+	To      uint64
+	From    uint64 // the dialer, if it is a replica
+	Purpose Purpose
+	// FromAddress is where the dialer listens, if it is a replica. It tells a replica that has moved from its old self.
+	FromAddress string
+	// Claim is the encoded shardapi.Ownership that a router takes the shard to have.
+	Claim string
+}
+
+func (h Hello) append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendBytes(b, magic), Version)
+	b = codec.AppendBytes(codec.AppendBytes(b, h.Cluster), h.Shard)
+	b = codec.AppendBytes(codec.AppendBytes(b, h.FromAddress), h.Claim)
+	return append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose))
+}
+
+func parseHello(b []byte) (Hello, error) {
+	r := codec.NewReader(b)
+	if string(r.Bytes()) != magic {
+		return Hello{}, ErrBadFrame
+	}
+	if v := r.Uint(); v != Version {
+		return Hello{}, fmt.Errorf("peer protocol version %d is unknown here; this build speaks version %d", v, Version)
+	}
+	h := Hello{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), Claim: string(r.Bytes())}
+	h.To, h.From, h.Purpose = r.Uint(), r.Uint(), Purpose(r.Byte())
+	return h, r.Err()
+}
+
+// Dial connects to address, over TLS if config is not nil, and waits until hello is accepted.
+func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) (*Conn, error) {
+	socket, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	var secure func(net.Conn) net.Conn
+	if config != nil {
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(address) // it parses, since it dialed
+		secure = func(plain net.Conn) net.Conn { return tlsio.Client(plain, config) }
+	}
+	c := newConn(socket, secure)
+	defer context.AfterFunc(ctx, c.Close)()
+	c.Send(0, hello.append)
+	verdict, err := c.handshakeFrame()
+	if err == nil && string(verdict) != magic {
+		err = fmt.Errorf("%w by %s: %q", ErrRefused, address, verdict)
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.begin(hello.Purpose)
+	return c, nil
+}
+
+// Accept does the listener's half of the handshake on socket, over TLS if config
+// is not nil. An error from check is sent to the dialer and returned.
+func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn, Hello, error) {
+	var secure func(net.Conn) net.Conn
+	if config != nil {
+		secure = func(plain net.Conn) net.Conn { return tlsio.Server(plain, config) }
+	}
+	c := newConn(socket, secure)
+	defer time.AfterFunc(silenceLimit, c.Close).Stop()
+	payload, err := c.handshakeFrame()
+	if err != nil {
+		c.Close()
+		return nil, Hello{}, err
+	}
+	hello, err := parseHello(payload)
+	if err == nil {
+		err = check(hello)
+	}
+	if err != nil {
+		c.Send(0, func(b []byte) []byte { return append(b, err.Error()...) })
+		_, _, _ = c.Receive() // until the dialer has read the reason and hung up
+		c.Close()
+		return nil, hello, err
+	}
+	c.Send(0, func(b []byte) []byte { return append(b, magic...) })
+	c.begin(hello.Purpose)
+	return c, hello, nil
+}
+
+// begin ends the handshake.
+func (c *Conn) begin(purpose Purpose) {
+	c.packs.Store(packs(c, purpose))
+	c.open.Store(true)
+}
+
+// handshakeFrame returns the first frame that is not a ping, and lifts the limit on later ones.
+func (c *Conn) handshakeFrame() ([]byte, error) {
+	for {
+		_, payload, err := c.frames.next()
+		if err != nil || len(payload) > 0 {
+			c.frames.limit = maxFrameBytes
+			return payload, err
+		}
+	}
+}

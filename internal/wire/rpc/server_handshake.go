@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/net/http2"
+
+	"example.com/keyspace.git/internal/wire/tlsio"
+)
+
+var lastPeerID atomic.Uint64
+
+// serveSocket serves one accepted connection until it ends.
+func (s *Server) serveSocket(socket net.Conn) {
+	closeSocket := func() { _ = socket.Close() }
+	defer context.AfterFunc(s.stopping, closeSocket)()
+	impatience := time.AfterFunc(s.limits.handshake, closeSocket)
+	defer impatience.Stop()
+
+	closeOnDrain := context.AfterFunc(s.draining, closeSocket)
+	conn, peer, opening, err := s.handshake(socket)
+	closeOnDrain()
+	switch {
+	case err != nil:
+		closeSocket()
+	case string(opening) == http2.ClientPreface:
+		s.newConn(conn, socket, peer, impatience).serve()
+	case s.options.HTTP != nil:
+		s.serveHTTP1(conn, opening)
+	default:
+		closeSocket()
+	}
+}
+
+// handshake sets up TLS if there is any, and reads until it has HTTP/2's
+// preface or something else.
+func (s *Server) handshake(socket net.Conn) (conn net.Conn, peer Peer, opening []byte, err error) {
+	conn, peer.ID = socket, lastPeerID.Add(1)
+	if s.options.TLS != nil {
+		secure := tlsio.Server(socket, s.options.TLS)
+		if err := secure.Handshake(); err != nil {
+			if !errors.Is(err, io.EOF) { // as after a probe that only connects
+				s.warn("TLS handshake failed", "client", socket.RemoteAddr(), "error", err)
+			}
+			return nil, peer, nil, err
+		}
+		state := secure.ConnectionState()
+		conn, peer.TLS = secure, &state
+	}
+	opening = make([]byte, 0, len(http2.ClientPreface))
+	for err == nil && len(opening) < cap(opening) && string(opening) == http2.ClientPreface[:len(opening)] {
+		var n int
+		n, err = conn.Read(opening[len(opening):cap(opening)])
+		opening = opening[:len(opening)+n]
+	}
+	return conn, peer, opening, err
+}
+
+// serveHTTP1 answers one request, within what is left of the time for the handshake.
+func (s *Server) serveHTTP1(conn net.Conn, opening []byte) {
+	l := make(oneConnListener, 1)
+	l <- &replayConn{conn, io.MultiReader(bytes.NewReader(opening), conn)}
+	server := &http.Server{
+		Handler:           s.options.HTTP,
+		MaxHeaderBytes:    maxHeaderBytes,
+		ReadHeaderTimeout: s.limits.handshake,
+		ErrorLog:          slog.NewLogLogger(s.options.Log.Handler(), slog.LevelWarn),
+		ConnState: func(_ net.Conn, state http.ConnState) {
+			if state == http.StateClosed || state == http.StateHijacked {
+				close(l)
+			}
+		},
+	}
+	server.SetKeepAlivesEnabled(false)
+	_ = server.Serve(l) // net.ErrClosed, when the connection is done
+}
+
+// replayConn gives back the bytes that were read to tell the protocols apart.
+type replayConn struct {
+	net.Conn
+	reader io.Reader
+}
+
+func (c *replayConn) Read(b []byte) (int, error) { return c.reader.Read(b) }
+
+// oneConnListener hands net/http a connection that has been accepted already.
+type oneConnListener chan net.Conn
+
+func (l oneConnListener) Accept() (net.Conn, error) {
+	if conn, ok := <-l; ok {
+		return conn, nil
+	}
+	return nil, net.ErrClosed
+}
+
+func (oneConnListener) Close() error   { return nil }
+func (oneConnListener) Addr() net.Addr { return &net.TCPAddr{} }

@@ -1,0 +1,77 @@
+package shardapi
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// A Command is one write as it stands in the log.
+//
+// A session numbers its commands from 1, and the state runs each number at most
+// once however often it is appended. Session 0 is the leader's own, and is not checked.
+type Command struct {
+	Session uint64
+	Seq     uint64
+	Floor   uint64 // the session awaits no answer below this number, so none below it may run
+	Op      Op
+	Body    []byte
+	// Packed, unless it is empty, is the value of Body's first put, in the form of package packing.
+	Packed []byte
+}
+
+// hasPacked is set in the byte of a command's Op if Packed follows its body.
+const hasPacked = 0x80
+
+// Append appends the command's encoding to b.
+func (c Command) Append(b []byte) []byte { return append(c.AppendHead(b), c.Packed...) }
+
+// AppendHead is Append without the bytes of Packed.
+func (c Command) AppendHead(b []byte) []byte {
+	b = codec.AppendUint(b, c.Session)
+	b = codec.AppendUint(b, c.Seq)
+	b = codec.AppendUint(b, c.Seq-c.Floor)
+	if len(c.Packed) == 0 {
+		return codec.AppendBytes(append(b, byte(c.Op)), c.Body)
+	}
+	return codec.AppendUint(codec.AppendBytes(append(b, byte(c.Op)|hasPacked), c.Body), uint64(len(c.Packed)))
+}
+
+// ReadCommand reads what Command.Append wrote.
+func ReadCommand(r *codec.Reader) Command { return ReadSplitCommand(r, r) }
+
+// ReadSplitCommand reads what Command.AppendHead wrote, and takes Packed from another Reader.
+func ReadSplitCommand(r, packed *codec.Reader) Command {
+	c := Command{Session: r.Uint(), Seq: r.Uint()}
+	c.Floor = c.Seq - r.Uint()
+	c.Op = Op(r.Byte())
+	if c.Body = r.Bytes(); c.Op&hasPacked != 0 {
+		c.Op, c.Packed = c.Op&^hasPacked, packed.Take(r.Uint())
+	}
+	return c
+}
+
+// CostlyWork is the Work from which a request is not left in the queue of its tenant's cheap ones.
+const CostlyWork = 16 << 10
+
+// A Reply answers a write or a read.
+type Reply struct {
+	Code       Code
+	Revision   int64         // the shard's revision, for the response header
+	RetryAfter time.Duration // with Refused and NoSpace
+	// Work is what the operation took beyond its own request, as the number of bytes that cost as much
+	// to handle: keys scanned, copied and deleted, and the reply. With Underpriced, it is what it would take.
+	Work int
+	Body []byte
+}
+
+// Append appends the reply's encoding to b. The body runs to the end of the message.
+func (p Reply) Append(b []byte) []byte {
+	b = codec.AppendInt(append(b, byte(p.Code)), p.Revision)
+	return append(codec.AppendInt(codec.AppendInt(b, int64(p.RetryAfter)), int64(p.Work)), p.Body...)
+}
+
+// ReadReply reads what Reply.Append wrote.
+func ReadReply(r *codec.Reader) Reply {
+	return Reply{Code: Code(r.Byte()), Revision: r.Int(), RetryAfter: time.Duration(r.Int()), Work: int(r.Int()), Body: r.Rest()}
+}

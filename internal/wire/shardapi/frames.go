@@ -1,0 +1,166 @@
+package shardapi
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/packing"
+)
+
+// The kinds of link frame between a router and a replica.
+const (
+	FrameWrite       = iota + 1 // WriteRequest
+	FrameWriteAnswer            // WriteAnswer
+	FrameRead                   // ReadRequest
+	FrameReadAnswer             // ReadAnswer
+	FrameBeacon                 // Beacon
+	FrameDemand                 // Demand
+	FrameGrant                  // Grant
+)
+
+// A WriteRequest is one attempt to have a command appended.
+type WriteRequest struct {
+	// Term and AppendBy bind the attempt to one leader and to a time on that
+	// leader's own clock. Outside them it is not appended, which is why a later
+	// read settles a write that timed out.
+	Term     uint64
+	AppendBy time.Duration
+	Cost     int  // against the router's credit
+	InDoubt  bool // an earlier attempt may have been appended
+	Command  Command
+}
+
+// Append appends the request's encoding to b.
+func (w WriteRequest) Append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
+	return w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt))
+}
+
+// ParseWriteRequest decodes what WriteRequest.Append wrote.
+func ParseWriteRequest(b []byte) (WriteRequest, error) {
+	r := codec.NewReader(b)
+	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int())}
+	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
+	return w, r.Err()
+}
+
+// A WriteAnswer answers the attempt that was made for Seq in Term.
+type WriteAnswer struct {
+	Seq, Term uint64
+	Reply     Reply
+}
+
+// Append appends the answer's encoding to b.
+func (a WriteAnswer) Append(b []byte) []byte {
+	return a.Reply.Append(codec.AppendUint(codec.AppendUint(b, a.Seq), a.Term))
+}
+
+// ParseWriteAnswer decodes what WriteAnswer.Append wrote.
+func ParseWriteAnswer(b []byte) (WriteAnswer, error) {
+	r := codec.NewReader(b)
+	a := WriteAnswer{Seq: r.Uint(), Term: r.Uint(), Reply: ReadReply(&r)}
+	return a, r.Err()
+}
+
+// A ReadRequest asks one replica for one read.
+type ReadRequest struct {
+	ID           uint64
+	Op           Op
+	Linearizable bool
+	Cheap        bool // if it is not, the answer is Underpriced
+	MinRevision  int64
+	// Reign is what OpVouch asks about. On a linearizable read it says that the
+	// router is asking the followers, so a leader that vouches for it need not.
+	Reign Reign
+	// Dictionaries are those that the router holds, with which values may be sent packed.
+	Dictionaries []packing.ID
+	Body         []byte
+}
+
+// A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters. The zero Reign is nobody's.
+type Reign struct {
+	History, Term, Leader uint64
+	Voters                int
+}
+
+// Witnesses returns how many other voters make a majority with the leader.
+func (r Reign) Witnesses() int { return r.Voters / 2 }
+
+// Append appends the request's encoding to b.
+func (q ReadRequest) Append(b []byte) []byte {
+	b = codec.AppendUint(b, uint64(len(q.Dictionaries)))
+	for _, id := range q.Dictionaries {
+		b = codec.AppendUint(b, uint64(id))
+	}
+	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
+	return append(codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters)), q.Body...)
+}
+
+// ParseReadRequest decodes what ReadRequest.Append wrote.
+func ParseReadRequest(b []byte) (ReadRequest, error) {
+	r := codec.NewReader(b)
+	var dictionaries []packing.ID
+	for range r.Count() {
+		dictionaries = append(dictionaries, packing.ID(r.Uint()))
+	}
+	q := ReadRequest{
+		Dictionaries: dictionaries,
+		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
+		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
+	}
+	return q, r.Err()
+}
+
+// A ReadAnswer answers the ReadRequest with the same ID.
+type ReadAnswer struct {
+	ID    uint64
+	Reply Reply
+}
+
+// Append appends the answer's encoding to b.
+func (a ReadAnswer) Append(b []byte) []byte { return a.Reply.Append(codec.AppendUint(b, a.ID)) }
+
+// ParseReadAnswer decodes what ReadAnswer.Append wrote.
+func ParseReadAnswer(b []byte) (ReadAnswer, error) {
+	r := codec.NewReader(b)
+	a := ReadAnswer{ID: r.Uint(), Reply: ReadReply(&r)}
+	return a, r.Err()
+}
+
+// A Beacon is a replica's account of itself. Each router gets one several times
+// a second, and at once when the replica's role changes.
+type Beacon struct {
+	History            uint64 // replicas that differ in it do not hold the same data
+	Term, Index        uint64
+	Serving            bool          // it leads in Term, and takes writes and linearizable reads
+	Readable           bool          // it takes other reads
+	Healthy            bool          // it is applying new entries
+	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
+	Revision           int64
+	Bytes, BudgetBytes int64
+	SentPerSecond      int64      // the bytes that its whole machine sends
+	Dictionary         packing.ID // to pack values with, or 0
+}
+
+// Append appends the beacon's encoding to b.
+func (n Beacon) Append(b []byte) []byte {
+	b = codec.AppendUint(b, uint64(n.Dictionary))
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy)
+	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
+	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
+}
+
+// ParseBeacon decodes what Beacon.Append wrote.
+func ParseBeacon(b []byte) (Beacon, error) {
+	r := codec.NewReader(b)
+	n := Beacon{
+		Dictionary: packing.ID(r.Uint()),
+		History:    r.Uint(), Term: r.Uint(), Index: r.Uint(),
+		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(),
+		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
+		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
+	}
+	return n, r.Err()
+}

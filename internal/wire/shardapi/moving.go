@@ -1,0 +1,100 @@
+package shardapi
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// A FenceLevel says what a fence refuses.
+type FenceLevel uint8
+
+// The levels of a fence.
+const (
+	Open     FenceLevel = iota // nothing: lifts the fence that has the same range
+	NoWrites                   // a request that may put or delete one of its keys
+	NoAccess                   // a request that names one of its keys
+)
+
+// A Fence stops the use of keys that are moving to another store. One around
+// all keys also stops every change to a lease, and expiry.
+type Fence struct {
+	Keys  KeyRange
+	Level FenceLevel
+}
+
+// Append appends the fence's encoding to b.
+func (f Fence) Append(b []byte) []byte {
+	return append(codec.AppendBytes(codec.AppendBytes(b, f.Keys.Start), f.Keys.End), byte(f.Level))
+}
+
+// ReadFence reads what Fence.Append wrote.
+func ReadFence(r *codec.Reader) Fence {
+	return Fence{Keys: KeyRange{Start: r.Bytes(), End: r.Bytes()}, Level: FenceLevel(r.Byte())}
+}
+
+// A Gate is what keeps clients out of a shard.
+type Gate struct {
+	Load    string // the name of the shard's load, if it has had one
+	Loading bool   // the load has not ended, so the shard serves no client and expires nothing
+	Fences  []Fence
+}
+
+// Append appends the gate's encoding to b.
+func (g Gate) Append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, g.Load), g.Loading), uint64(len(g.Fences)))
+	for _, f := range g.Fences {
+		b = f.Append(b)
+	}
+	return b
+}
+
+// ReadGate reads what Gate.Append wrote.
+func ReadGate(r *codec.Reader) Gate {
+	g := Gate{Load: string(r.Bytes()), Loading: r.Bool()}
+	for range r.Count() {
+		g.Fences = append(g.Fences, ReadFence(r))
+	}
+	return g
+}
+
+// ParseGate decodes the reply to OpGate.
+func ParseGate(b []byte) (Gate, error) {
+	r := codec.NewReader(b)
+	g := ReadGate(&r)
+	return g, r.Err()
+}
+
+// A LoadedLease is a TTL lease as another store had it.
+type LoadedLease struct {
+	ID, TTL   int64 // TTL is in seconds
+	Remaining time.Duration
+}
+
+// A Load is a batch of another store's content. It sets the leases and then the keys, all or none.
+type Load struct {
+	Leases []LoadedLease
+	// KVs is RangeResponse's kvs field, tags included. Each key keeps its
+	// revisions, version and lease. One with no version is deleted.
+	KVs []byte
+}
+
+// Append appends the batch's encoding to b. KVs runs to the end of the message.
+func (l Load) Append(b []byte) []byte {
+	b = codec.AppendUint(b, uint64(len(l.Leases)))
+	for _, lease := range l.Leases {
+		b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, lease.ID), lease.TTL), int64(lease.Remaining))
+	}
+	return append(b, l.KVs...)
+}
+
+// ParseLoad decodes what Load.Append wrote.
+func ParseLoad(b []byte) (Load, error) {
+	r := codec.NewReader(b)
+	l := Load{Leases: make([]LoadedLease, r.Count())}
+	for i := range l.Leases {
+		l.Leases[i] = LoadedLease{ID: r.Int(), TTL: r.Int(), Remaining: time.Duration(r.Int())}
+	}
+	l.KVs = r.Rest()
+	return l, r.Err()
+}

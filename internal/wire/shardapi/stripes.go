@@ -1,0 +1,182 @@
+package shardapi
+
+import "example.com/keyspace.git/internal/wire/codec"
+
+// Writes that only a striped shard's ordering group takes.
+const (
+	OpReport       Op = iota + 40 // Report; replies with Directives
+	OpDeleteAcross                // etcd's DeleteRange; only Reply.Revision, which is the deletion's
+)
+
+// Reads that only an ordering group answers.
+const (
+	OpDirectives Op = iota + 100 // Report, of which only Stripe and Done count; replies with Directives
+	OpFrontier                   // no body; replies with the Frontier, and does so even if MinRevision is not reached in time
+)
+
+// Outcomes in a striped shard. They changed nothing.
+const (
+	StripeAway    Code = iota + 40 // a stripe that the request needs has stopped reporting
+	AcrossStripes                  // the request needs the keys of several stripes
+)
+
+// A Mark is a place in a stripe's log.
+type Mark struct {
+	Index, Term uint64
+	Slots       int64 // clients' commands in the entries through Index; each may take one revision
+}
+
+// Append appends the mark's encoding to b.
+func (m Mark) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendUint(codec.AppendUint(b, m.Index), m.Term), m.Slots)
+}
+
+// ReadMark reads what Mark.Append wrote.
+func ReadMark(r *codec.Reader) Mark { return Mark{Index: r.Uint(), Term: r.Uint(), Slots: r.Int()} }
+
+// A Report says how far a stripe has come. It tells only of what is committed, so one that is late or repeated does no harm.
+type Report struct {
+	Stripe    int
+	Epoch     uint64
+	Held, Ran Mark
+	// Done directives have been carried out by the replica that reports, and Logged ones are in the stripe's own log.
+	Done, Logged uint64
+	Compact      int64 // a revision that the stripe needs the shard compacted to, or 0
+}
+
+// Append appends the report's encoding to b.
+func (p Report) Append(b []byte) []byte {
+	b = p.Ran.Append(p.Held.Append(codec.AppendUint(codec.AppendInt(b, int64(p.Stripe)), p.Epoch)))
+	return codec.AppendInt(codec.AppendUint(codec.AppendUint(b, p.Done), p.Logged), p.Compact)
+}
+
+// ParseReport decodes what Report.Append wrote.
+func ParseReport(b []byte) (Report, error) {
+	r := codec.NewReader(b)
+	p := Report{Stripe: int(r.Int()), Epoch: r.Uint(), Held: ReadMark(&r), Ran: ReadMark(&r), Done: r.Uint(), Logged: r.Uint(), Compact: r.Int()}
+	return p, r.Err()
+}
+
+// A DirectiveKind says what a Directive asks for. The numbers are stored.
+type DirectiveKind uint8
+
+// The kinds of directive.
+const (
+	RunEntries    DirectiveKind = iota + 1 // run the entries up to Through, in the revisions after Revision
+	AddLeases                              // Leases exist from now on
+	EndLease                               // delete Leases[0] and its keys at Revision
+	DeleteKeys                             // delete Keys at Revision
+	ResetLeases                            // only Leases exist; delete the keys of any other at Revision
+	lastDirective = ResetLeases
+)
+
+// A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
+type Directive struct {
+	Number    uint64 // each stripe's count from 1
+	Kind      DirectiveKind
+	Revision  int64
+	Compacted int64 // the shard's compaction revision, with RunEntries
+	Through   Mark
+	Keys      KeyRange
+	Leases    []LeaseTTL
+}
+
+// A LeaseTTL names a TTL lease, and gives its TTL in seconds.
+type LeaseTTL struct{ ID, TTL int64 }
+
+// Append appends the directive's encoding to b.
+func (d *Directive) Append(b []byte) []byte {
+	b = codec.AppendInt(append(codec.AppendUint(b, d.Number), byte(d.Kind)), d.Revision)
+	b = d.Through.Append(codec.AppendInt(b, d.Compacted))
+	b = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), uint64(len(d.Leases)))
+	for _, l := range d.Leases {
+		b = codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL)
+	}
+	return b
+}
+
+// ReadDirective reads what Directive.Append wrote, and reports whether it is well formed. The result shares no memory with r.
+func ReadDirective(r *codec.Reader) (Directive, bool) {
+	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte()), Revision: r.Int(), Compacted: r.Int(), Through: ReadMark(r)}
+	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
+	for range r.Count() {
+		d.Leases = append(d.Leases, LeaseTTL{ID: r.Int(), TTL: r.Int()})
+	}
+	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease || len(d.Leases) == 1)
+}
+
+// AppendDirectives appends a list that ends with the directive that brings it to about a page.
+func AppendDirectives(b []byte, list []Directive) []byte {
+	for start := len(b); len(list) > 0 && len(b)-start < PageBytes; list = list[1:] {
+		b = list[0].Append(append(b, 1))
+	}
+	return append(b, 0)
+}
+
+// ReadDirectives reads what AppendDirectives wrote.
+func ReadDirectives(r *codec.Reader) (list []Directive, ok bool) {
+	for r.Byte() != 0 {
+		d, ok := ReadDirective(r)
+		if !ok {
+			return nil, false
+		}
+		list = append(list, d)
+	}
+	return list, r.Err() == nil
+}
+
+// Directives are the ordering group's answer to one stripe.
+type Directives struct {
+	List  []Directive // the next after Report.Done, unless the stripe's own log has those
+	Epoch uint64      // the stripe's, as the ordering group knows it
+	// A stripe that has done all through Issued has missed nothing through Revision.
+	Issued              uint64
+	Revision, Compacted int64
+	Owed                bool // leases have changed that the stripe is to hear of when it next reports
+}
+
+// Append appends the answer's encoding to b. It may leave out the end of List.
+func (d Directives) Append(b []byte) []byte {
+	b = AppendDirectives(b, d.List)
+	b = codec.AppendUint(codec.AppendUint(b, d.Epoch), d.Issued)
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, d.Revision), d.Compacted), d.Owed)
+}
+
+// ParseDirectives decodes what Directives.Append wrote.
+func ParseDirectives(b []byte) (Directives, error) {
+	r := codec.NewReader(b)
+	list, ok := ReadDirectives(&r)
+	if !ok {
+		return Directives{}, codec.ErrMalformed
+	}
+	d := Directives{List: list, Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
+	return d, r.Err()
+}
+
+// A Frontier says which stripes a reader of the shard's changes must hear from.
+type Frontier struct {
+	Revision, Compacted int64
+	Kept                int64   // changes before this revision can no longer be read
+	Last                []int64 // for each stripe, a revision after which it has no change through Revision
+}
+
+// Append appends the frontier's encoding to b.
+func (f Frontier) Append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, f.Revision), f.Compacted), f.Kept)
+	b = codec.AppendUint(b, uint64(len(f.Last)))
+	for _, last := range f.Last {
+		b = codec.AppendInt(b, f.Revision-last)
+	}
+	return b
+}
+
+// ParseFrontier decodes what Frontier.Append wrote.
+func ParseFrontier(b []byte) (Frontier, error) {
+	r := codec.NewReader(b)
+	f := Frontier{Revision: r.Int(), Compacted: r.Int(), Kept: r.Int()}
+	f.Last = make([]int64, r.Count())
+	for i := range f.Last {
+		f.Last[i] = f.Revision - r.Int()
+	}
+	return f, r.Err()
+}
