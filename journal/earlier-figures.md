@@ -120,3 +120,341 @@ p99 was 17 to 68 ms. After a loss of all power, a shard is down until its quicke
 - In five of nine runs across machines, a wiped replica was not back within the 17 s of flood that were left.
 - With one disk capped at 12 MiB/s under 150,000 events/s, the leader's 7.8 GiB disk held 5.5 GiB at most, and the lease p99 was 20 ms ([the run](independent-check.md#the-repeat)).
 - The drill's generator was 2 to 3 ms late at the 99th percentile, with cores to itself. `full-size` took about 6 minutes ([its figures](full-size.md)).
+
+## The bad rollout beside etcd
+
+The main figure is events stored on a quorum and delivered to a watcher, per second, during a bad rollout at full size:
+60,000 nodes renewing leases and watching their pods, and 150,000 events/s offered for 60 s. It counts only while the
+[lease gate](../docs/drill.md#the-verdict) holds. [Single calls](../docs/performance-calls.md) and [one shard flat out](../docs/performance-peak.md) have pages of their own.
+
+The aim is every event stored, with a p99 under 50 ms for the write and 100 ms for its delivery. **One quiet machine meets it**, with compaction and
+snapshots too. Three virtual machines on a slow network do not: they store 89%.
+
+```sh
+make compare-drill    # about 18 minutes; needs Linux, jq, 32 cores, and 100 GB of memory for the event shard's default budget
+DRILL_FLAGS='--scale 1 --scenario long-rollout --duration 70s' scripts/compare-drill.sh keyspace
+STORE_KEYSPACE=path/to/keyspace scripts/compare-drill.sh keyspace    # another build, with the same generator
+```
+
+Each cell is the median of three runs, with the worst in brackets. No run of Keyspace gave a wrong answer.
+
+### One machine
+
+The first two columns are commit 811f40d. The other three took turns on a machine whose host was busy, with Keyspace at 0eaa95f.
+`first-working` is commit 11023be, the first build that passed the drill.
+
+| | Keyspace | Keyspace, `long-rollout` | Keyspace, busy host | `first-working` | etcd |
+|---|---|---|---|---|---|
+| **Events stored and delivered per second** | **150,000** (150,000) | **150,000** (150,000) | 150,000 (150,000) | 126,089 (113,986) | 2,923 (2,786) |
+| Events stored per second | the same | the same | the same | the same | 11,066 (9,055) |
+| Event write p99 | 12 (14) ms | 15 (17) ms | 26 (49) ms | 569 (864) ms | 5 s, the deadline |
+| Event delivery p99 | 12 (14) ms | 19 (21) ms | 27 (55) ms | 569 (864) ms | 75 (77) s |
+| Quiet tenant's events stored | 100% | 100% | 100% | 100% (96%) | 14% |
+| Lease renewals stored | 100% | 100% | 100% | 100% | 20% (19%) |
+| Lease write p99 | 5.3 (6.6) ms | 6.9 (7.6) ms | 10.4 (13.9) ms | 11.2 (39.7) ms | 5 s, the deadline |
+| Lease delivery p99 | 5.5 (6.7) ms | 7.1 (7.7) ms | 10.6 (14.0) ms | 11.5 (40.2) ms | 4.7 (5.7) s |
+| Nodes declared dead | 0 | 0 | 0 | 0 | 47,929 (59,460) |
+| Runs that kept the promises | 3 | 3 | 3 | 3 | 0 |
+| Runs that held the lease gate | 3 | 3 | 1 | 1 | 0 |
+| Cores busy in the store, for all the load | 14.1 | 14.6 | 13.9 | 15.0 | 18.1 |
+| Peak memory of the store | 35 GB | 20 GB | 35 GB | 32 GB | 17 GB |
+| Cores that the host withheld | 0 (0.1) | 0 (0.4) | 1.2 (3.7) | 3.7 (3.9) | 0.2 (3.1) |
+
+- **A busy host decides the worst runs.** Keyspace held the gate in every run from which the host withheld under one core, and in no other.
+  Of six runs of `long-rollout` at 0eaa95f, the one that lost 2.4 cores stored 147,314 a second, at a p99 of 336 ms. The one that lost 9.6 stored 81,255,
+  and **failed the drill** with a lease p99 of 104 ms. `first-working` had the busier turns; in its run that lost only 0.6, it stored 147,779 at a p99 of 348 ms.
+- **Only `long-rollout` has compactions and snapshots**: about 56 and three in each 70 s flood. Its events live 10 s, so they expire as fast as they
+  arrive, and the watcher also gets 150,000 deletions a second.
+- With Kubernetes' TTL, the default budget on this machine holds 61 s of the flood. After that the flooding tenants are [refused](../docs/overload.md).
+- With etcd, many events are never sent, because 50,000 are in flight. Its delivery times are those of the events that arrived.
+
+| CPU | |
+|---|---|
+| Event routers and replicas, for an event stored and delivered | 41 (45) µs |
+| All of Keyspace, divided by the events stored | 94 µs |
+| All of etcd, divided by the events stored; it refuses most | 1,600 µs |
+| Event routers, for a refusal: all their CPU in the [tenfold overloads](../docs/overload.md#measured), divided by their refusals | 4.9 to 6.2 µs |
+
+### Three machines
+
+Keyspace here is commit 16fe8f5. The other two columns were measured earlier, on other machines of the same kind.
+
+| | Keyspace | `first-working` | etcd |
+|---|---|---|---|
+| **Events stored and delivered per second** | **134,114** (123,385) | 50,136 (43,785) | 2,573 (2,367) |
+| Events stored per second | the same | 128,939 (108,697) | 19,705 (17,729) |
+| Event write p99 | 840 (868) ms | 1,343 (1,581) ms | 5 s, the deadline |
+| Event delivery p99 | 897 (1,638) ms | 59 (62) s | 83 (84) s |
+| Lease renewals stored | 100% | 100% | 22% |
+| Lease write p99 | 28 (43) ms | 57 (62) ms | 5 s, the deadline |
+| Lease delivery p99 | 23 (43) ms | 59 (69) ms | 2.6 (3.6) s |
+| Nodes declared dead | 0 | 0 | 47,671 (48,861) |
+| Runs that kept the promises | 3 | 0 | 0 |
+| Runs that held the lease gate, of 25 ms | 1 | 0 | 0 |
+
+The run that held the gate stored and delivered 137,397 events a second. In the run with the worst lease figures, the host withheld 1.1 of the generator's cores.
+Sets of machines differ, so these figures do not rank builds: commit bdadecd reached a median of 144,193 on the other columns' machines, and a4ace76 reached 145,760 in one run on a third set.
+
+**The two event routers ran on the generator's machine**, and everything else on the three.
+Put event routers beside their clients wherever the network is narrow. Between machines Keyspace compresses an event to a third, and etcd's clients
+do not. With every router on the three, one run stored 127,767 events a second and delivered 124,841. It kept the promises, but its delivery p99 was 6.0 s and its lease write p99 46 ms.
+
+A flood of expiring events nearly doubles the feed, since each deletion brings the event again. On the rig at half size (`drill rig --scenario events-and-leases --event-ttl 5s`, one run)
+its watcher kept up: delivery had a p99 14 ms above the writes', and there was no relist.
+
+On the other columns' machines the limit was the network. One connection carried 34 to 175 MB/s, depending on the pair, and the compressed flood is 41. Under load a machine's traffic
+also stopped for 45 to 120 ms about every ten seconds.
+
+| Compare-and-swaps of 256 bytes on one shard, a second | Runs | p99 |
+|---|---|---|
+| Keyspace, with a router on each of the three | 290,237, 292,426 and 275,248 | 149, 44 and 83 ms |
+| etcd | 29,256, 28,150 and 29,946 | 247, 138 and 158 ms |
+
+That is 9.9 times etcd for the middle of each. The two took turns on the same machines, and each figure is from 6 s at the store's best number in flight.
+One of etcd's runs timed out at 2,048 in flight, and went on to the other settings. The command is `go -C conformance run ./compare -endpoints ADDRESSES -only peak`.
+
+### Losing the lease leader in the flood
+
+`--scenario leader-killed` with a 20 s flood. Three runs were on the busy host, at 0eaa95f. One was on three machines, at bdadecd, where a script outside the drill killed the leader.
+Every event was stored, no renewal failed and no watch broke.
+
+| | Longest gap in lease writes | Lease write p99 | Event write p99 | Event delivery p99 |
+|---|---|---|---|---|
+| One machine | 37 (40) ms | 6.3 (12.5) ms | 14 (31) ms | 16 (33) ms |
+| Three machines | 56 ms | 17 ms | 42 ms | 78 ms |
+
+The gate was missed in the run that lost 3.7 cores to the host, and in the run on three machines, where lease delivery had a p99 of 38 ms during the flood.
+
+### With TLS
+
+Three runs of the 60 s flood on the busy host, at 0eaa95f, with mutual TLS on every port. All kept the promises, and the first held the gate.
+
+| Cores that the host withheld | Events stored and delivered per second | Event write p99 | Event delivery p99 | Lease write p99 | Cores busy in the store |
+|---|---|---|---|---|---|
+| 0.3 | 150,000 | 21 ms | 23 ms | 6.9 ms | 15.3 |
+| 4.2 | 150,000 | 46 ms | 54 ms | 13 ms | 14.3 |
+| 9.9 | 105,039 | 897 ms | 901 ms | 54 ms | 11.9 |
+
+The cluster was `keyspace up` with `tls: {dir: certs}`, drilled with `--dir`, `--scale 1 --duration 60s` and the client certificate.
+
+### Method
+
+- **One machine** is virtual, with 32 AMD EPYC cores, 125 GB and one disk, and runs nothing else. Its host has other tenants. The store has cores 0 to 23,
+  routers included, and the generator the other eight. Each machine first ran a flood of 25 s that is not counted, since a new virtual
+  machine is slow to give out memory: without that, the first runs of slightly earlier builds stored 140,000 to 146,000 a second.
+- **Three machines** are virtual, with 8 cores and 32 GiB each, and a fourth for the generator. Round trips take
+  1 to 3 ms, through a tunnel that uses about a core of each. The event shard has `budget: 12GiB`, since its default there is less than a minute's flood.
+  `first-working` also needed a budget for the nodes.
+- Each run has a new store, with three replicas, real syncs and no TLS. Keyspace otherwise has its default settings, and is reached on its shard ports.
+  etcd 3.7.4 has its defaults, but for an 8 GiB quota, and is reached on all three members.
+- [The drill](../docs/drill.md) describes the load and the checks. There are 120,000 pods, a tenth of a full cluster's. The flood has eight
+  connections, and puts about 50 requests on one before it turns to the next. One watcher reads all of it.
+
+## Every call beside etcd
+
+The figures are from a virtual machine that ran nothing else, with 32 AMD EPYC cores, 16 for the store and 16 for the clients, and
+`-time 250ms -pods 60000`. Each is the median of three runs of commit 16fe8f5, with and without TLS in turn. Runs this short differ by a third
+or more in single cells, and the machine's speed drifts between the two stores. **Bold** marks a figure over 1.25 times worse than etcd's.
+
+### Calls through clientv3
+
+A lone caller talks to etcd's leader, or to one router. The 128 callers share eight clients, which use every endpoint.
+
+| Call | Lone, median µs: etcd | Shard port | Unified port | 128 callers, calls/s: etcd | Shard port | Unified port |
+|---|--:|--:|--:|--:|--:|--:|
+| Get, 100 B | 806 | 694 | 653 | 45,900 | 53,600 | 59,800 |
+| Get, 7 KB | 839 | 630 | 695 | 30,600 | 53,500 | 58,500 |
+| Get, 1 MB | 3,820 | 3,640 | 4,090 | 3,300 | 2,810 | 3,030 |
+| Put, 100 B | 1,390 | 1,520 | 1,520 | 19,000 | 34,200 | 32,900 |
+| Put, 7 KB | 1,730 | 1,600 | 1,440 | 11,200 | 23,700 | 23,600 |
+| Put, 1 MB | 7,880 | 8,830 | 9,140 | 223 | 356 | 336 |
+| Delete, 100 B | 1,250 | 1,390 | 1,430 | 20,400 | 39,000 | 40,700 |
+| Delete, 7 KB | 1,250 | 1,400 | 1,380 | 22,100 | 42,600 | 44,100 |
+| Delete, 1 MB | 1,280 | 1,440 | 1,430 | 8,790 | 17,100 | 15,400 |
+| Txn of four keys, 100 B | 1,540 | 1,480 | 1,420 | 11,600 | 29,400 | 31,300 |
+| Txn of four keys, 7 KB | 1,830 | 1,560 | 1,590 | 7,620 | 20,600 | 21,300 |
+| Txn of four keys, 1 MB | 10,700 | 9,480 | 9,400 | 218 | 333 | 290 |
+| Page of 500 keys, 100 B each | 2,770 | 1,680 | 1,850 | 4,730 | 12,100 | 12,400 |
+| Page of 500 keys, 7 KB each | 10,400 | 9,280 | 9,370 | 613 | **428** | **477** |
+| Count of 50,000 keys | 4,300 | 645 | 662 | 3,650 | 56,900 | 67,200 |
+| Create a watch | 252 | **680** | **681** | 19,000 | **9,460** | **9,630** |
+| Put, until its watch event | 1,350 | 1,400 | 1,520 | 20,800 | 37,000 | 37,100 |
+| Grant | 1,260 | 1,370 | 1,300 | 18,600 | 39,100 | 41,000 |
+| Keep-alive | 308 | **1,320** | **1,380** | 37,500 | 37,700 | 37,800 |
+| Revoke | 2,440 | 1,230 | 1,670 | 946 | 37,800 | 25,000 |
+| MemberList, which takes no shard | 291 | 268 | 262 | 92,900 | 158,000 | 181,000 |
+
+With mutual TLS, for clients and between replicas:
+
+| Call | Lone, median µs: etcd | Shard port | Unified port | 128 callers, calls/s: etcd | Shard port | Unified port |
+|---|--:|--:|--:|--:|--:|--:|
+| Get, 100 B | 1,040 | 690 | 667 | 32,400 | 62,400 | 57,300 |
+| Get, 7 KB | 1,230 | 679 | 695 | 28,100 | 50,900 | 52,100 |
+| Get, 1 MB | 6,850 | 4,920 | 5,900 | 2,360 | 2,490 | 2,400 |
+| Put, 100 B | 1,610 | 1,370 | 1,400 | 17,000 | 39,100 | 36,300 |
+| Put, 7 KB | 1,930 | 1,640 | 1,500 | 9,790 | 20,400 | 21,400 |
+| Put, 1 MB | 11,000 | 11,000 | 11,500 | 255 | 308 | 322 |
+| Delete, 100 B | 1,560 | 1,420 | 1,500 | 17,200 | 41,500 | 40,000 |
+| Delete, 7 KB | 1,590 | 1,490 | 1,410 | 18,800 | 40,900 | 42,700 |
+| Delete, 1 MB | 1,450 | 1,410 | 1,560 | 7,490 | 17,000 | 13,800 |
+| Txn of four keys, 100 B | 1,720 | 1,450 | 1,540 | 11,000 | 30,600 | 29,500 |
+| Txn of four keys, 7 KB | 1,870 | 1,660 | 1,520 | 7,520 | 18,400 | 19,200 |
+| Txn of four keys, 1 MB | 11,800 | 11,800 | 12,500 | 227 | 342 | 287 |
+| Page of 500 keys, 100 B each | 3,290 | 1,880 | 1,920 | 5,710 | 11,700 | 12,200 |
+| Page of 500 keys, 7 KB each | 19,700 | 14,800 | 16,000 | 570 | **422** | **429** |
+| Count of 50,000 keys | 5,800 | 628 | 649 | 3,670 | 60,400 | 64,200 |
+| Create a watch | 361 | **696** | **658** | 16,900 | **9,400** | **9,580** |
+| Put, until its watch event | 1,660 | 1,410 | 1,480 | 16,900 | 36,000 | 35,800 |
+| Grant | 1,430 | 1,370 | 1,340 | 17,700 | 41,700 | 38,000 |
+| Keep-alive | 510 | **1,490** | **1,430** | 19,400 | 38,000 | 35,600 |
+| Revoke | 2,760 | 1,340 | 1,670 | 1,000 | 42,500 | 23,900 |
+| MemberList, which takes no shard | 480 | 284 | 250 | 51,300 | 170,000 | 178,000 |
+
+### Full lists
+
+One client lists 60,000 pods of 7 KB, in ms. Each run takes the median of three lists. The floor is a server with no store, whose answers are ready in
+memory: it shows what the client and one connection cost. The right half makes the same calls and does not decode the answers.
+
+| | Through clientv3: etcd | Shard port | Unified port | Floor | Not decoded: etcd | Shard port | Unified port | Floor |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| RangeStream | 604 | 387 | 370 | 310 | 500 | 288 | 296 | 275 |
+| Pages of 10,000 | 1,110 | 812 | 790 | 580 | 656 | 426 | 403 | 213 |
+| Pages of 500 | 1,820 | 1,040 | 1,050 | 624 | 1,320 | 653 | 706 | 277 |
+| Unpaged | 1,440 | 968 | 1,030 | 871 | 1,020 | 385 | 383 | 215 |
+| RangeStream, TLS | 1,190 | 607 | 607 | 543 | 1,280 | 592 | 584 | 468 |
+| Pages of 10,000, TLS | 2,240 | 1,150 | 1,170 | 880 | 1,880 | 762 | 741 | 529 |
+| Pages of 500, TLS | 2,890 | 1,550 | 1,570 | 969 | 2,360 | 1,210 | 1,190 | 569 |
+| Unpaged, TLS | 2,280 | 1,270 | 1,610 | 1,060 | 1,970 | 721 | 787 | 551 |
+
+etcd counts the rest of the range for each page, so its paged lists slow down with size. These are **1.2 million pods**, 8.6 GB, in seconds through clientv3
+(`-pods 1200000 -only "full list: (stream|pages of 10)"`, one run). The last column has no server and no connection: it is the client's decoding, which clientv3 does one response after another.
+
+| | etcd | Shard port | Unified port | Times as fast | Floor | Decoding alone |
+|---|--:|--:|--:|--:|--:|--:|
+| RangeStream, as kube-apiserver 1.37 fills a cache | 10.1 | 6.8 | 6.8 | 1.5 | 6.2 | 3.5 |
+| Pages of 10,000, as 1.34 does | 30.9 | 15.6 | 16.1 | 2.0 | 12.7 | 4.2 |
+| Pages of 500, as kubectl asks | 385 | 20.4 | | 19 | | |
+
+The last row is from one etcd member and one Keyspace replica on an 8-core virtual machine, four cores for each side. A list of over 20 s is not repeated within a run.
+
+The target is five times etcd's speed, and only small pages meet it. A stream would have to take 2.0 s, which is less than its decoding alone. Large pages would have to
+take 6.2 s, which is half the floor: the client receives a page, then decodes it, and only then asks for the next.
+
+### Writes to one shard
+
+Compare-and-swaps of 256 bytes, as kube-apiserver sends them, each store at its best number in flight. CPU counts every process of the store.
+
+| Median (worst) | Stored/s | p99 | CPU for a write |
+|---|--:|--:|--:|
+| etcd | 28,100 (25,700) | 406 (924) ms | 354 (371) µs |
+| Keyspace | 408,000 (356,000) | 31 (34) ms | 23 (25) µs |
+| etcd, TLS | 26,100 (24,800) | 167 (423) ms | 504 (583) µs |
+| Keyspace, TLS | 378,000 (371,000) | 32 (32) ms | 25 (26) µs |
+
+Within a run, Keyspace stored 12.7 to 15.9 times as much. These runs are too short for snapshots. [One shard, flat out](../docs/performance-peak.md) has a minute's load.
+
+### Where etcd is faster
+
+- **A keep-alive.** etcd answers from its leader's memory. Keyspace logs it, so it costs a write, and a lease keeps its deadline through an election.
+  kube-apiserver sends none.
+- **Creating a watch.** etcd answers from one member's memory. Keyspace makes a linearizable read, so that a new watch never starts in the past.
+  clientv3 creates one at a time on each stream, so its rate follows that latency.
+- **Many readers of 1 MB values or pages of pods** get 0.7 to 1.1 times etcd's rate. Their bytes cross a router as well.
+- **A lone caller's small writes** take up to a seventh longer without TLS, for the same hop.
+- **With few cores.** On an 8-core machine, with four for the store, a lone caller's small writes have taken up to 1.9 times etcd's time.
+
+## One shard, flat out
+
+The machine is virtual, with 32 AMD EPYC cores, 24 of them for the store, and runs nothing else. CPU counts every process of the store, the lease shard's too.
+These are three runs of each, at commit 811f40d.
+
+| | Stored/s | In the second half | p99 | CPU for a write | Snapshots | Lease p99 |
+|---|--:|--:|--:|--:|--:|--:|
+| Swaps | 466,000 | 403,000 | 77 ms | 28 µs | 3 | 11.3 ms |
+| | 444,000 | 372,000 | 73 ms | 27 µs | 3 | 13.9 ms |
+| | 484,000 | 466,000 | 61 ms | 28 µs | 3 | 10.1 ms |
+| Creates | 269,000 | 245,000 | 150 ms | 40 µs | 7 | 8.4 ms |
+| | 266,000 | 245,000 | 143 ms | 41 µs | 7 | 8.9 ms |
+| | 259,000 | 232,000 | 158 ms | 42 µs | 7 | 8.8 ms |
+
+**A shard does not sustain 500,000 writes/s here.** Swaps pass that in the first half minute, and then slow as history is freed and snapshots are saved.
+No write was refused, no renewal failed, and leases kept their promise of 100 ms. Beside swaps they missed the [gate](../docs/drill.md#the-verdict) of 10 ms in every run.
+
+The limit is the one goroutine that applies a shard's writes, which mostly waits for memory. [Stripes](../docs/stripes.md) divide that work.
+Replicas with a disk each have not been measured.
+
+## Overload
+
+The command is `keyspace drill --scenario NAME --scale 1 --pods-per-node 1`, at commit 16fe8f5. There are 6,000 renewals a second, and
+none failed. The gate is a p99 of 10 ms for the write and its delivery. Figures in bold miss a target.
+The store and the generator shared 24 cores of a 32-core machine (AMD EPYC), with light work on the rest.
+
+In the overloads three event replicas share one core, and store 54,000 to 83,000 events a second. The targets are 80% of that, a refusal p99 of 100 ms and a
+quiet tenant's p99 of 50 ms. These figures are for the 24 s of tenfold load: the median of three runs, and the worst. Every quiet event was stored, none timed out, and none was answered over 2 s after the flood.
+
+| Scenario | Lease p99, the worse of write and delivery | Sent/s | Stored, of capacity | Refusal p99 | Quiet p99 |
+|---|---|---|---|---|---|
+| `overload` | 2.8 (5.2) ms | 594,000 | 95 (92)% | 3.7 (4.1) ms | **112 (121) ms** |
+| `overload-shares`: greedy shares at most 1.1% apart | 2.4 (6.3) ms | 637,000 | 102 (89)% | 6.5 (7.7) ms | **122 (138) ms** |
+| `overload-crowd` | 2.6 (3.6) ms | 613,000 | 89 (88)% | 8.5 (9.0) ms | **106 (118) ms** |
+| `overload-retry` | 4.5 (4.7) ms | 1,076,000 | 98 (**67**)% | **326 (362) ms** | **209 (223) ms** |
+
+With the 12 s before that, at 1.3 times capacity, the quiet p99 is 178 to 528 ms. With heavy work on the machine's other cores, two runs stored only **59%**, and in one of them refusals took **1.1 s**.
+
+The others are one run each, with 45 to 100 s of flood:
+
+| Scenario | Lease p99, write / delivery | Also |
+|---|---|---|
+| `events-paused` | 2.2 / 2.2 ms | Refusal p99 2 ms; router memory flat; every event stored from 3 s after the outage |
+| `events-no-quorum` | 2.0 / 2.0 ms | The same |
+| `events-housekeeping` | 4.4 / 4.5 ms | All 150,000 events/s stored; quiet p99 9 ms |
+| `events-full`, 128 MiB | 1.8 / 1.8 ms | Every quiet event stored, at a p99 of 4 ms |
+| The same with `--namespaces 10000` | 2.2 / 2.3 ms | **90%** of quiet events stored: that budget is [too small](../docs/overload.md#limits) to tell them apart |
+| `events-purged` | 2.9 / 3.0 ms | |
+| `lease-flood` | 2.8 / 2.8 ms | 100,000/s stored until the budget refused it |
+| `pod-flood` | 2.8 / 2.9 ms | 15,000 pods/s, all stored |
+| `default-flood` | 3.6 / 3.7 ms | |
+| `unified-port` | 5.2 / 5.3 ms | Only the promise of 100 ms applies |
+| `one-connection` | 2.2 / 2.3 ms | The same; 50,000 events/s |
+
+The long runs of `events-full` had a budget of 2 GiB. No process restarted, no key went early, and every quiet event was stored.
+
+| Flood | Lease p99, write / delivery | Quiet p99 |
+|---|---|---|
+| 10 minutes, 10 namespaces (953553b, beside other tests) | 6.2 / 6.3 ms | 19 ms |
+| The same with 10,000 namespaces | 4.5 / 4.6 ms | 12 ms |
+| [75 minutes](seventy-five-minutes-at-the-budget.md), 10 namespaces, TTL of 3,660 s (1bb1291). The store had five cores, which is too few | **12.5 / 13.1** ms | **745 ms** |
+
+After the 75 minutes, every flooding namespace had an event stored at the first try, 24 s after the flood.
+
+[Sharing machines](../docs/isolation.md) has the figures across machines, on capped disks and on full links.
+
+## The lease gate across machines
+
+The gate is a p99 of 25 ms for a renewal and for its delivery. Each cell lists three runs of commit 7dee88e, and bold misses the gate.
+In every run all 6,000 renewals a second were stored and delivered, and no answer was wrong. 150,000 events/s were offered.
+
+| Routers | Conditions | Write p99, ms | Delivery p99, ms | Events stored, thousands/s |
+|---|---|---|---|---|
+| Beside the clients | Events expire | 12, 13, 16 | 13, 14, 17 | 135, 136, 104 |
+| | And snapshots and a rebuild, on disks of 125 MiB/s | **50**, 18, 21 | **53**, 19, 23 | 114, 121, 131 |
+| | And links of 1 Gbit/s | 21, 25.0, 23 | 21, **26**, 24 | 111, 107, 115 |
+| On the store machines | Events expire | **53, 34, 40** | **28, 29, 28** | 109, 54, 48 |
+| | All of the above | 24.6, **32, 28** | **27, 27, 27** | 71, 67, 70 |
+
+**With routers beside the clients the gate held in seven runs of nine. With routers on the store machines it held in none.** The promise of
+100 ms held for the 60,000 agents in all. Ten more agents ran on the flooding machine, and in one run of the last row their p99 was 109 ms.
+In the last two runs of the fourth row, the host took 6 and 10% of the leaders' CPU time.
+
+Three virtual machines of 8 cores held every shard, with the lease and event leaders both on one, which is the worst case. They were 1.5 ms apart,
+through a tunnel with 60,000-byte packets that uses their own cores. The agents and the flood each had a machine of 6 cores, with
+[a drill](../docs/drill.md#across-machines) that left out pods and wrote statuses for only 2,000 nodes. The event shard kept 5 s of history.
+Where events only expire, they lived 10 s and the flood lasted 30 s. Elsewhere they lived 5 s, it lasted 50 s, and a follower was wiped after 33 s.
+
+One machine with every replica on a single disk of 125 MiB/s held the gate at 21 ms in `events-housekeeping`, and stored 37,900 events/s (one run, 62a730d).
+
+### Ten flooded replicas on two cores
+
+Three machines of two cores each held a lease replica and ten event replicas, and were offered 100,000 events/s for 15 s. In three runs of commit bdadecd
+the write p99 was **39, 41 and 43 ms**, every renewal was stored, and so were 52,000 to 65,000 events/s. At that load the machines' host
+takes a sixth of their time, and even a real-time thread wakes 19 ms late.
