@@ -23,7 +23,7 @@ seven minutes were lost to a harness that printed only at the end; a smaller run
 3. **The cause.** With nothing else running, an empty gate refused 3,000 lists a second and admitted about 20: 5,566 of 30,000 agents had not
    listed after three minutes. Flows marked as flooding are let in by a virtual clock, which refusals hurry by the mean cost of a ticket. But a list is
    billed afterwards for its 140 KB, far more than its ticket, so the clock never caught up and the retries kept every flow marked. Bills now count
-   toward the mean, and a gate with room never refuses. All 60,000 then listed in 21 s. `TestAStormOfReadsLeavesTheGateBusy` fails without the fix.
+   toward the mean, and a gate with room never refuses. All 60,000 then listed in 21 s. `TestAStormOfReadsLeavesThePoolBusy` fails without the fix.
 
 4. **Writes beside the storm** then had a p99 of 309 ms. Traces showed hundreds of list replies arriving in bursts, so a router now keeps 32 page
    reads in flight. The next run gave 228 ms, but both were on a busy machine, so the gain is not established. A quiet one gave 38 ms.

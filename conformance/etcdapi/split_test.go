@@ -300,7 +300,7 @@ func splitInterrupted(t *testing.T, cluster *harness.Cluster, from string) {
 		interrupt("restarting", 0)
 		interrupt("restarting", 10*time.Millisecond)
 		interrupt("copied", 0)
-		// Later and later into the handover, until one attempt has got through it.
+		// Later and later into the cutover, until one attempt has got through it.
 		for delay := time.Millisecond; interrupt("verified", delay); delay += delay / 2 {
 			t.Logf("killed %v after verifying", delay)
 		}

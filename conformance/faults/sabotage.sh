@@ -17,9 +17,9 @@ without "the duplicate check" 'NoWriteDoes/three' 'a write runs at most once' \
 	internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "the read barrier" 'SplitBrain|NoWriteDoes/three' 'BROKEN' \
 	internal/replica/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
-without "a lone read's second witness" 'LoneCalls/five' 'BROKEN' \
+without "a lone read's second vouch" 'LoneCalls/five' 'BROKEN' \
 	internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 1/'
-without "a witness's look at the term" 'LoneCalls/three' 'BROKEN' \
+without "a vouching follower's look at the term" 'LoneCalls/three' 'BROKEN' \
 	internal/replica/consensus/reads.go 's/r\.Leader != n\.leader || r\.Term != n\.term || //'
 without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
 	internal/replica/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'

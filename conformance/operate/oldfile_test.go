@@ -169,7 +169,7 @@ func TestFoundingNeedsOnePlacement(t *testing.T) {
 	refused(t, f.Cluster, "from the same file", f.args("b", "--init")...)
 }
 
-func TestASplitKilledAfterItsHandoverBlocksTheNext(t *testing.T) {
+func TestASplitKilledAfterItsCutoverBlocksTheNext(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: "shards: [default]"})
 	client := c.Client("")

@@ -10,9 +10,9 @@ import (
 
 const (
 	lockPoll = 20 * time.Millisecond
-	// lockPatience covers a predecessor that was just killed: it keeps its lock
+	// lockTimeout covers a predecessor that was just killed: it keeps its lock
 	// until the kernel has taken its memory apart.
-	lockPatience = 2 * time.Second
+	lockTimeout = 2 * time.Second
 )
 
 // lockProcess makes the caller the one process with that ID until it exits.
@@ -52,7 +52,7 @@ func acquire(name string, try func(fd uintptr) error) (*os.File, error) {
 			return f, nil
 		case !errors.Is(err, syscall.EAGAIN) && !errors.Is(err, syscall.EACCES):
 			return nil, errors.Join(fmt.Errorf("lock %s: %w", name, err), f.Close())
-		case time.Since(start) > lockPatience:
+		case time.Since(start) > lockTimeout:
 			return nil, errors.Join(errLocked, f.Close())
 		}
 	}

@@ -7,12 +7,12 @@ import (
 
 // Access is what can keep clients from a shard that commits.
 type Access struct {
-	Gate      shardapi.Gate       `json:"gate"`
+	MoveState shardapi.MoveState  `json:"gate"`
 	Owned     *shardapi.Ownership `json:"owned,omitempty"`
 	UsedBytes int64               `json:"used_bytes"`     // of its budget
 	Full      bool                `json:"full,omitempty"` // it refuses every write that adds anything
 }
 
 func (c *core) access(stats state.Stats) Access {
-	return Access{Gate: stats.Gate, Owned: stats.Owned, UsedBytes: stats.Used(), Full: stats.Used() >= c.Share().BudgetBytes || c.account.disks.shard().full()}
+	return Access{MoveState: stats.MoveState, Owned: stats.Owned, UsedBytes: stats.Used(), Full: stats.Used() >= c.Share().BudgetBytes || c.account.disks.shard().full()}
 }

@@ -88,5 +88,5 @@ func (p *process) electionTimeout() float64 {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return float64(c.node.Status().PatienceTicks) * tickEvery.Seconds()
+	return float64(c.node.Status().TimeoutTicks) * tickEvery.Seconds()
 }

@@ -19,7 +19,7 @@ var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 // keyValue serves Range, Put, DeleteRange and Txn.
 func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
 	request := parsers.Get().(*etcdwire.Request)
-	d := detour{p.cluster.PendingHandover(), p, op}
+	d := detour{p.cluster.PendingCutover(), p, op}
 	err := request.Parse(op, call.Body())
 	switch {
 	case err != nil:
@@ -33,7 +33,7 @@ func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
 	parsers.Put(request)
 	switch {
 	case err == nil:
-	case d.handover != p.cluster.PendingHandover():
+	case d.cutover != p.cluster.PendingCutover():
 		p.keyValue(call, op) // its keys changed owner while it was being routed
 	default:
 		reject(call, err)

@@ -68,7 +68,7 @@ func (q *query) small() bool {
 	return q.pieces == nil && (len(q.op.End) == 0 || q.op.CountOnly || q.op.Limit == 1)
 }
 
-func (q *query) gate() *readroom.Gate {
+func (q *query) pool() *readroom.Pool {
 	if q.pieces != nil {
 		return q.shard.router.merges
 	}
@@ -95,7 +95,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) { return q.readOnePage(ctx, room, read) })
 		return nil
 	}
-	q.serveRead(call, q.gate(), q.stepBytes(), func(ctx context.Context, room *room) (response, error) {
+	q.serveRead(call, q.pool(), q.stepBytes(), func(ctx context.Context, room *room) (response, error) {
 		r, err := q.collect(ctx, room)
 		if q.op.Revision <= 0 && outcomeOf(err).code == shardapi.Compacted {
 			err = errStartAgain // the client asked for the current revision, so it must not hear that one was compacted
@@ -151,13 +151,13 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 	case op.Filtered():
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
 	}
-	handover := p.cluster.PendingHandover()
+	cutover := p.cluster.PendingCutover()
 	q, err := p.newQuery(stream.Peer(), &request, len(body))
 	if err != nil {
 		return err
 	}
 	o := outcomeOf(q.stream(stream))
-	if o.code == shardapi.Fenced && handover != nil {
+	if o.code == shardapi.Fenced && cutover != nil {
 		o.code = shardapi.Refused // a part may have been sent, so it cannot be routed again
 	}
 	if q.count(o.code); o.code != shardapi.OK {
@@ -168,11 +168,11 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 
 // stream sends the range a page at a time. The last message alone has the summary.
 func (q *query) stream(stream *rpc.Stream) (err error) {
-	ctx, room := stream.Context(), &room{gate: q.gate(), ticket: q.ticket}
+	ctx, room := stream.Context(), &room{pool: q.pool(), ticket: q.ticket}
 	readers, who := q.shard.readers, reader{stream.Peer().ID, q.ticket.Flow}
 	readers.begin(who)
 	defer readers.end(who)
-	if room.pass, err = room.gate.Enter(ctx, q.ticket, q.stepBytes()); err != nil {
+	if room.pass, err = room.pool.Enter(ctx, q.ticket, q.stepBytes()); err != nil {
 		return err
 	}
 	defer room.leave()

@@ -20,13 +20,13 @@ const (
 
 var errStartAgain = errors.New("the read must start again")
 
-// A room is what one read holds of a gate's memory.
+// A room is what one read holds of a pool's memory.
 //
 // A range in key order asks for room before each page. Any other reply comes in
 // one piece, of a size that only its arrival tells. If there is no room for it
 // then, it is dropped, and the read waits for that much and starts again.
 type room struct {
-	gate    *readroom.Gate
+	pool    *readroom.Pool
 	ticket  admission.Ticket
 	pass    *readroom.Pass // nil until it holds anything
 	pieces  int            // the bytes of the replies that came in one piece
@@ -39,7 +39,7 @@ func (r *room) fit(bytes int) error {
 		if r.pieces <= freeReplyBytes {
 			return nil
 		}
-		r.pass = r.gate.Empty(r.ticket)
+		r.pass = r.pool.Empty(r.ticket)
 	}
 	if !r.pass.TryHold(r.pieces) {
 		return errStartAgain
@@ -71,15 +71,15 @@ func (r *room) leave() {
 }
 
 // serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
-func (c claim) serveRead(call *rpc.Call, gate *readroom.Gate, expected int, read func(context.Context, *room) (response, error)) {
+func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read func(context.Context, *room) (response, error)) {
 	if expected == 0 {
-		c.serveInTurn(call, func(context.Context) (response, error) { return c.readInRoom(call, gate, nil, 0, read) })
+		c.serveInTurn(call, func(context.Context) (response, error) { return c.readInRoom(call, pool, nil, 0, read) })
 	} else if who := (reader{conn: call.Peer().ID}); c.startServing(call) {
 		c.shard.readers.begin(who)
-		gate.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
+		pool.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
 			var r response
 			if err == nil {
-				r, err = c.readInRoom(call, gate, pass, expected, read)
+				r, err = c.readInRoom(call, pool, pass, expected, read)
 			}
 			c.shard.readers.end(who)
 			c.answer(call, r, err)
@@ -105,10 +105,10 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 }
 
 // readInRoom takes over pass, which holds the expected bytes, or is nil if there are none.
-func (c *claim) readInRoom(call *rpc.Call, gate *readroom.Gate, pass *readroom.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
+func (c *claim) readInRoom(call *rpc.Call, pool *readroom.Pool, pass *readroom.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
 	ctx, readers, who := call.Context(), c.shard.readers, reader{conn: call.Peer().ID}
 	for attempt := 1; ; attempt++ {
-		room := &room{gate: gate, ticket: c.ticket, pass: pass}
+		room := &room{pool: pool, ticket: c.ticket, pass: pass}
 		r, err := response{}, ctx.Err()
 		if err == nil && pass != nil {
 			err = readers.check(who)
@@ -131,7 +131,7 @@ func (c *claim) readInRoom(call *rpc.Call, gate *readroom.Gate, pass *readroom.P
 		}
 		expected = max(expected, room.pieces)
 		readers.begin(who)
-		pass, err = gate.Enter(ctx, c.ticket, expected)
+		pass, err = pool.Enter(ctx, c.ticket, expected)
 		if readers.end(who); err != nil {
 			return response{}, err
 		}

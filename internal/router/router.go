@@ -68,7 +68,7 @@ type router struct {
 	shards    map[*topology.Shard]*shard // only those that some port serves
 	rules     *access.Rules
 	caps      *quota.Caps
-	merges    *readroom.Gate // for ranges over several shards, so that a dead one holds no other's room
+	merges    *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
 	adoptions singleflight.Group
 
 	watchStreams sync.Map // a set of *rpc.Stream
@@ -137,7 +137,7 @@ func newRouter(o Options) (*router, error) {
 		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, scheme: "http://",
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
-		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewGate(listBytes),
+		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),
 	}
 	if o.Trust != nil {
 		r.scheme = "https://"

@@ -12,7 +12,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// maxPagesAhead is how many pages one list reads at once, while its gate has room to spare.
+// maxPagesAhead is how many pages one list reads at once, while its pool has room to spare.
 const maxPagesAhead = 6
 
 // A scan reads a range in steps of bounded size.

@@ -48,11 +48,11 @@ type shard struct {
 	meter     *traffic.Meter
 	pageReads chan struct{}      // a token for each in flight
 	flowPages [256]chan struct{} // the same for each flow, by its hash
-	lists     *readroom.Gate
+	lists     *readroom.Pool
 	readers   *readers
 	renewals  quota.Renewals
-	scans     *readroom.Gate // counts reads, not bytes
-	gets      *readroom.Gate // likewise; nil unless the shard rations work
+	scans     *readroom.Pool // counts reads, not bytes
+	gets      *readroom.Pool // likewise; nil unless the shard rations work
 	ration    *quota.Ration  // nil too
 
 	statusReads *semaphore.Weighted
@@ -62,9 +62,9 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: readroom.NewGate(listBytes), readers: newReaders(), scans: readroom.NewGate(maxScans)}
+	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans)}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
-		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewGate(rationedGets)
+		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewPool(rationedGets)
 		s.ration = quota.NewRation(r.laneSize())
 	}
 	s.statusReads = semaphore.NewWeighted(maxStatusReads)

@@ -49,9 +49,9 @@ func (p *port) watch(ctx context.Context, stream *rpc.Stream) error {
 func (p *port) watchResolver(stream *rpc.Stream) fanout.Resolver {
 	peer, doomed := stream.Peer(), false
 	return func(key, end []byte) (*fanout.Hub, shardapi.KeyRange, error) {
-		if handover := p.cluster.PendingHandover(); handover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
+		if cutover := p.cluster.PendingCutover(); cutover != nil && !doomed && len(p.cluster.Moving(key, end)) > 0 {
 			doomed = true
-			go endAtHandover(stream, handover)
+			go endAtCutover(stream, cutover)
 		}
 		spans := []etcdwire.Span{{Key: key, End: end}}
 		s, err := p.route("watch", spans)

@@ -162,14 +162,14 @@ func (l *level[T]) moveStart(f *flow[T], to int64) {
 }
 
 // shed refuses the items that have waited too long.
-func (l *level[T]) shed(now, patience, floodQueue time.Duration, refuse func(T)) {
+func (l *level[T]) shed(now, maxWait, floodQueue time.Duration, refuse func(T)) {
 	l.age(now)
 	expired := func(f *flow[T]) bool {
 		if f.len() == 0 {
 			return false
 		}
 		waited := now - f.front().since
-		return waited > patience || waited > floodQueue+floodSlack && f.front().flooded
+		return waited > maxWait || waited > floodQueue+floodSlack && f.front().flooded
 	}
 	for _, f := range slices.Clone(l.waiting) {
 		for expired(f) {

@@ -54,7 +54,7 @@ type Cluster struct {
 	file     file           // what Encode writes
 	pins     map[string]pin // the places that the file spelt out
 	spans    []span
-	handover *handover // nil unless a shard is copying
+	cutover  *cutover // nil unless a shard is copying
 	shards   map[string]*Shard
 	replicas map[string]*Replica
 	routers  map[string]*Router
@@ -97,7 +97,7 @@ type Shard struct {
 	Whole   *Shard
 	Stripe  int
 
-	// Split is as the file had it; see PendingHandover.
+	// Split is as the file had it; see PendingCutover.
 	Split SplitState
 	// From is the shard that this one was split off, or nil.
 	From *Shard

@@ -32,9 +32,9 @@ func (r *Replica) Locate(ctx context.Context) (address string, there context.Con
 }
 
 // Follow makes Locate answer with the addresses in a newer file of the same
-// cluster, and returns the IDs of the replicas that this moved. It also makes a pending handover.
+// cluster, and returns the IDs of the replicas that this moved. It also makes a pending cutover.
 func (c *Cluster) Follow(newer *Cluster) (moved []string) {
-	c.followHandover(newer)
+	c.followCutover(newer)
 	for id, r := range c.replicas {
 		if now := newer.replicas[id]; now != nil && r.moveTo(now.Address) {
 			moved = append(moved, id)

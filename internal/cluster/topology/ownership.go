@@ -7,11 +7,11 @@ import (
 )
 
 // Ownership returns the keys that the file gives a shard, or will once it has been copied.
-// A handover does not change it: calls that were routed before may still be on their way.
+// A cutover does not change it: calls that were routed before may still be on their way.
 func (c *Cluster) Ownership(s *Shard) (o shardapi.Ownership) {
 	spans := c.spans
 	if s.Split == Copying {
-		spans = c.handover.spans
+		spans = c.cutover.spans
 	}
 	for i, span := range spans {
 		if span.shard != s.Served() {

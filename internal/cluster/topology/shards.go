@@ -79,7 +79,7 @@ func (b *builder) addShards() error {
 	if copyingAt == nil {
 		return nil
 	}
-	return b.prepareHandover(copyingAt, owners)
+	return b.prepareCutover(copyingAt, owners)
 }
 
 func (b *builder) checkPrefix(at path, prefix string, owner *Shard) error {

@@ -18,9 +18,9 @@ const (
 	SplitOff SplitState = "done"
 )
 
-// A handover is the one change of owner that a process makes without a restart:
+// A cutover is the one change of owner that a process makes without a restart:
 // when its file says that the copying shard is done, that shard's keys go to it.
-type handover struct {
+type cutover struct {
 	to    *Shard
 	spans []span // from then on
 	made  atomic.Bool
@@ -28,36 +28,36 @@ type handover struct {
 }
 
 func (c *Cluster) currentSpans() []span {
-	if h := c.handover; h != nil && h.made.Load() {
+	if h := c.cutover; h != nil && h.made.Load() {
 		return h.spans
 	}
 	return c.spans
 }
 
-// PendingHandover returns a channel that is closed when the copying shard gets
+// PendingCutover returns a channel that is closed when the copying shard gets
 // its keys, or nil if there is no such shard or it has them already.
-func (c *Cluster) PendingHandover() <-chan struct{} {
-	if h := c.handover; h != nil && !h.made.Load() {
+func (c *Cluster) PendingCutover() <-chan struct{} {
+	if h := c.cutover; h != nil && !h.made.Load() {
 		return h.done
 	}
 	return nil
 }
 
-// MayStore reports whether s owns key, or is about to. Routers may learn of a handover before its replicas do.
+// MayStore reports whether s owns key, or is about to. Routers may learn of a cutover before its replicas do.
 func (c *Cluster) MayStore(s *Shard, key []byte) bool {
-	return c.Owner(key) == s || c.handover != nil && ownerIn(c.handover.spans, key) == s
+	return c.Owner(key) == s || c.cutover != nil && ownerIn(c.cutover.spans, key) == s
 }
 
 // Moving returns the pieces of a range, in etcd's convention, that the copying shard gets or has got.
 func (c *Cluster) Moving(key, end []byte) []Piece {
-	if c.handover == nil {
+	if c.cutover == nil {
 		return nil
 	}
-	return slices.DeleteFunc(cut(c.handover.spans, key, end), func(p Piece) bool { return p.Shard != c.handover.to })
+	return slices.DeleteFunc(cut(c.cutover.spans, key, end), func(p Piece) bool { return p.Shard != c.cutover.to })
 }
 
-func (c *Cluster) followHandover(newer *Cluster) {
-	h := c.handover
+func (c *Cluster) followCutover(newer *Cluster) {
+	h := c.cutover
 	if h == nil {
 		return
 	}
@@ -86,8 +86,8 @@ func (c *Cluster) copying() *Shard {
 	return nil
 }
 
-// prepareHandover lays the keyspace out as it will be, given each prefix's shard as it is.
-func (b *builder) prepareHandover(at path, owners map[string]*Shard) error {
+// prepareCutover lays the keyspace out as it will be, given each prefix's shard as it is.
+func (b *builder) prepareCutover(at path, owners map[string]*Shard) error {
 	c, to := b.cluster, b.cluster.copying()
 	prefix := to.Prefixes[0]
 	if err := b.checkPrefix(at.to("prefixes", 0), prefix, nil); err != nil {
@@ -107,7 +107,7 @@ func (b *builder) prepareHandover(at path, owners map[string]*Shard) error {
 		}
 	}
 	owners[prefix] = to
-	c.handover = &handover{to: to, spans: buildSpans(owners), done: make(chan struct{})}
+	c.cutover = &cutover{to: to, spans: buildSpans(owners), done: make(chan struct{})}
 	return nil
 }
 

@@ -23,7 +23,7 @@ func succeed(t *testing.T, c, next *Cluster) *Cluster {
 	return next
 }
 
-func TestASplitHandsOverItsPrefixAlone(t *testing.T) {
+func TestASplitMovesItsPrefixAlone(t *testing.T) {
 	for _, prefix := range []string{"/other/", "/a/", "/a/x/", "/n/inner/", "/s/x/"} {
 		before := mustParse(t, splittable)
 		from := before.Owner([]byte(prefix))

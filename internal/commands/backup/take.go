@@ -115,8 +115,8 @@ func takeShard(ctx context.Context, client *adminapi.Client, shard *topology.Sha
 func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *topology.Replica, since replica.Mark, w io.Writer) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	const patience = 15 * time.Second
-	silence := time.AfterFunc(patience, func() { cancel(errors.New("it has stopped sending")) })
+	const maxSilence = 15 * time.Second
+	silence := time.AfterFunc(maxSilence, func() { cancel(errors.New("it has stopped sending")) })
 	defer silence.Stop()
 
 	body, err := client.Do(ctx, http.MethodGet, source.AdminAddress, "/state?"+since.Query(), nil)
@@ -130,7 +130,7 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 		err = json.Unmarshal(summary, &s.StateSummary)
 	}
 	hash := sha256.New()
-	for s.Bytes = 0; err == nil; silence.Reset(patience) {
+	for s.Bytes = 0; err == nil; silence.Reset(maxSilence) {
 		var n int64
 		n, err = io.CopyN(io.MultiWriter(w, hash), stream, stepBytes)
 		s.Bytes += n

@@ -165,7 +165,7 @@ func (s *session) move(ctx context.Context, target *topology.Cluster, pending []
 	if err := s.awaitRecovery(ctx, s.cluster.Shard(shard.Name), pending); err != nil {
 		return err
 	}
-	err := s.await(ctx, safePatience, func() (err error) {
+	err := s.await(ctx, safeTimeout, func() (err error) {
 		moving, err = chooseMoves(s.client.DescribeShard(ctx, s.cluster.Shard(shard.Name)), pending)
 		return err
 	})
@@ -218,7 +218,7 @@ func chooseMoves(shard adminapi.ShardStatus, pending []*topology.Replica) (movin
 
 // awaitRecovery waits while a healthy shard is rebuilding a replica that is not about to move.
 func (s *session) awaitRecovery(ctx context.Context, shard *topology.Shard, except []*topology.Replica) error {
-	return s.await(ctx, recoveryPatience, func() error {
+	return s.await(ctx, recoveryTimeout, func() error {
 		status := s.client.DescribeShard(ctx, shard)
 		for _, r := range status.Replicas {
 			if status.Committing && r.Role == replica.RoleRecovering && !slices.ContainsFunc(except, func(e *topology.Replica) bool { return e.ID == r.ID }) {
@@ -232,7 +232,7 @@ func (s *session) awaitRecovery(ctx context.Context, shard *topology.Shard, exce
 // complete makes every replica that the file lists a voting member.
 func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 	// A replica that was placed a moment ago may not be listening yet.
-	err := s.await(ctx, safePatience, func() error {
+	err := s.await(ctx, safeTimeout, func() error {
 		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
 			if r.Role == adminapi.RoleDown && s.running[r.Machine] != nil {
 				return fmt.Errorf("%s is down: %s", r.ID, r.Problem)
@@ -243,7 +243,7 @@ func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 	if err != nil {
 		return err
 	}
-	err = s.await(ctx, recoveryPatience, func() error {
+	err = s.await(ctx, recoveryTimeout, func() error {
 		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
 			if r.Role == replica.RoleLeader {
 				return s.tell(ctx, r.Admin, "/members", nil)

@@ -107,7 +107,7 @@ func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due f
 		if !due(report) || s.running[r.Machine.Name] == nil {
 			continue
 		}
-		if err := s.await(ctx, safePatience, func() error { return checkSpare(s.client.DescribeShard(ctx, shard), r.ID, report.Peers) }); err != nil {
+		if err := s.await(ctx, safeTimeout, func() error { return checkSpare(s.client.DescribeShard(ctx, shard), r.ID, report.Peers) }); err != nil {
 			return fmt.Errorf("%s cannot restart safely: %w", r.ID, err)
 		}
 		if err := s.restart(ctx, r.ID, r.Machine, r.AdminAddress, "/status"); err != nil {
@@ -145,7 +145,7 @@ func (s *session) restart(ctx context.Context, id string, machine *topology.Mach
 	if err := s.tell(ctx, s.supervisor(machine.Name), "/restart?id="+url.QueryEscape(id), nil); err != nil {
 		return err
 	}
-	if err := s.await(ctx, safePatience, func() error { return s.ask(ctx, admin, path, nil) }); err != nil {
+	if err := s.await(ctx, safeTimeout, func() error { return s.ask(ctx, admin, path, nil) }); err != nil {
 		return fmt.Errorf("%s has not come back, and nothing else was touched; see logs/%[1]s.stderr on %s: %w", id, machine.Name, err)
 	}
 	return nil
@@ -154,7 +154,7 @@ func (s *session) restart(ctx context.Context, id string, machine *topology.Mach
 // awaitReplica waits until r votes, and has applied what its peers had when it first did.
 func (s *session) awaitReplica(ctx context.Context, r *topology.Replica) error {
 	var goal uint64
-	return s.await(ctx, recoveryPatience, func() error {
+	return s.await(ctx, recoveryTimeout, func() error {
 		shard := s.client.DescribeShard(ctx, r.Shard)
 		own := shard.Replicas[slices.Index(r.Shard.Replicas, r)]
 		if !own.Voting() {

@@ -28,12 +28,12 @@ const (
 	askTimeout  = 3 * time.Second
 	tellTimeout = 30 * time.Second // a supervisor may have to stop processes first
 
-	// safePatience is how long a step waits to become safe, and recoveryPatience
+	// safeTimeout is how long a step waits to become safe, and recoveryTimeout
 	// how long a replica may take to load or copy its data.
-	safePatience     = 10 * time.Second
-	recoveryPatience = time.Hour
-	logPatience      = time.Minute     // for a replica to open its log
-	queuedPatience   = 5 * time.Minute // a supervisor restarts one process at a time
+	safeTimeout     = 10 * time.Second
+	recoveryTimeout = time.Hour
+	logTimeout      = time.Minute     // for a replica to open its log
+	queuedTimeout   = 5 * time.Minute // a supervisor restarts one process at a time
 
 	poll        = 100 * time.Millisecond
 	reportEvery = 5 * time.Second
@@ -102,13 +102,13 @@ func (s *session) supervisor(machine string) string {
 func (s *session) say(format string, args ...any) { fmt.Fprintf(s.out, format+"\n", args...) }
 
 // await polls until check passes, and meanwhile says what it is waiting for.
-func (s *session) await(ctx context.Context, patience time.Duration, check func() error) error {
+func (s *session) await(ctx context.Context, timeout time.Duration, check func() error) error {
 	for start, reported := time.Now(), time.Now(); ; {
 		err := check()
 		if ctx.Err() != nil {
 			return fmt.Errorf("interrupted; run the command again to go on: %w", ctx.Err())
 		}
-		if err == nil || time.Since(start) > patience {
+		if err == nil || time.Since(start) > timeout {
 			return err
 		}
 		if time.Since(reported) > reportEvery {

@@ -35,7 +35,7 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 		if err := s.restartRoutersOf(ctx, shard); err != nil {
 			return err
 		}
-		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, s.announceHandover) }); err != nil {
+		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, s.announceCutover) }); err != nil {
 			return err
 		}
 		time.Sleep(reconnectTime) // a small copy ends before clients have found the last router again
@@ -58,7 +58,7 @@ func (s *session) withMover(shard string, use func(*split.Mover) error) error {
 	return use(mover)
 }
 
-// checkSplitsFinished refuses while an old shard has a copy of keys that it has handed over. A wider split would take those for current.
+// checkSplitsFinished refuses while an old shard has a copy of keys that it has given up. A wider split would take those for current.
 func (s *session) checkSplitsFinished(ctx context.Context) error {
 	for _, shard := range s.cluster.Shards {
 		if shard.Split != topology.SplitOff {
@@ -110,7 +110,7 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) (err error)
 // noStamp is for a change that has no file of the operator's.
 func noStamp(int) error { return nil }
 
-func (s *session) announceHandover(ctx context.Context) error {
+func (s *session) announceCutover(ctx context.Context) error {
 	next, err := s.cluster.EndSplit()
 	if err != nil {
 		return err

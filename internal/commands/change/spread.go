@@ -91,7 +91,7 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		return err
 	}
 	for r := range arriving {
-		if err := s.await(ctx, safePatience, func() error { return s.client.CheckArrival(ctx, r, arriving) }); err != nil {
+		if err := s.await(ctx, safeTimeout, func() error { return s.client.CheckArrival(ctx, r, arriving) }); err != nil {
 			return err
 		}
 	}

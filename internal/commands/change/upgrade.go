@@ -128,7 +128,7 @@ func (s *session) restartTogether(ctx context.Context) error {
 	var behind []*process
 	var refusal error
 	// An interrupted run may have left processes that are just starting.
-	err := s.await(ctx, safePatience, func() error {
+	err := s.await(ctx, safeTimeout, func() error {
 		behind = nil
 		if c, refusal = s.takeCensus(ctx); refusal == nil {
 			behind, refusal = c.behind()
@@ -190,7 +190,7 @@ func (s *session) tryOnOne(ctx context.Context, all []*process, want build.Info)
 		if err := s.restart(ctx, p.ID, p.Machine, p.AdminAddress, "/status"); err != nil {
 			return nil, err
 		}
-		err := s.await(ctx, logPatience, func() error {
+		err := s.await(ctx, logTimeout, func() error {
 			var status replica.Status
 			if err := s.ask(ctx, p.AdminAddress, "/status", &status); err != nil || status.LogClosed {
 				return cmp.Or(err, errors.New(status.Waiting))
@@ -220,7 +220,7 @@ func (s *session) restartAtOnce(ctx context.Context, processes []*process) error
 	for i, p := range processes {
 		s.say("restarting %s on %s", p.ID, p.Machine.Name)
 		telling.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, queuedPatience)
+			ctx, cancel := context.WithTimeout(ctx, queuedTimeout)
 			defer cancel()
 			errs[i] = s.client.Post(ctx, s.supervisor(p.Machine.Name), "/restart?id="+url.QueryEscape(p.ID), nil, nil)
 		})
@@ -231,12 +231,12 @@ func (s *session) restartAtOnce(ctx context.Context, processes []*process) error
 
 func (s *session) awaitUpgraded(ctx context.Context, restarted []*process, want build.Info, began time.Time) error {
 	for _, p := range restarted {
-		if err := s.await(ctx, safePatience, func() error { return s.checkRuns(ctx, p, want) }); err != nil {
+		if err := s.await(ctx, safeTimeout, func() error { return s.checkRuns(ctx, p, want) }); err != nil {
 			return fmt.Errorf("see logs/%s.stderr on %s: %w", p.ID, p.Machine.Name, err)
 		}
 	}
 	for _, shard := range slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) }) {
-		err := s.await(ctx, recoveryPatience, func() error {
+		err := s.await(ctx, recoveryTimeout, func() error {
 			status := s.client.DescribeShard(ctx, shard)
 			if status.Committing {
 				return nil

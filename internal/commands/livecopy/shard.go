@@ -90,13 +90,13 @@ func (s *Shard) persist(ctx context.Context, op shardapi.Op, attempt func() shar
 	}
 }
 
-// Gate returns what keeps clients out of the shard.
-func (s *Shard) Gate(ctx context.Context) (shardapi.Gate, error) {
-	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpGate})
+// MoveState returns what keeps clients out of the shard.
+func (s *Shard) MoveState(ctx context.Context) (shardapi.MoveState, error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpMoveState})
 	if err != nil {
-		return shardapi.Gate{}, err
+		return shardapi.MoveState{}, err
 	}
-	return shardapi.ParseGate(reply.Body)
+	return shardapi.ParseMoveState(reply.Body)
 }
 
 // Revision implements Store.

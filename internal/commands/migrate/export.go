@@ -27,7 +27,7 @@ type exporter struct {
 	*transfer
 	shards     *shardSide
 	etcds      *etcdSide
-	handedOver bool            // by an earlier run, after which the fence is never lifted
+	cutOver    bool            // by an earlier run, after which the fence is never lifted
 	keepAlives context.Context // ends with the run
 }
 
@@ -47,7 +47,7 @@ func Export(ctx context.Context, o Options) error {
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx}
 	m.Hold = m.holdLease
 
-	if m.handedOver, err = m.isHandedOver(ctx); err != nil {
+	if m.cutOver, err = m.isCutOver(ctx); err != nil {
 		return err
 	}
 	// An earlier run may have died in its freeze.
@@ -57,7 +57,7 @@ func Export(ctx context.Context, o Options) error {
 	switch inUse, err := m.findEtcdInUse(ctx); {
 	case err != nil:
 		return err
-	case inUse != nil && m.handedOver:
+	case inUse != nil && m.cutOver:
 		fmt.Fprintf(o.Progress, "An export has already fenced the cluster, and %v holds keys. Nothing was copied.\n", inUse)
 		return m.open(ctx)
 	case inUse != nil:
@@ -76,20 +76,20 @@ func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) 
 	return shards.fenceAll(ctx, shardapi.Open)
 }
 
-func (m *exporter) isHandedOver(ctx context.Context) (handedOver bool, err error) {
+func (m *exporter) isCutOver(ctx context.Context) (cutOver bool, err error) {
 	for _, s := range m.shards.all {
-		gate, err := s.Gate(ctx)
+		move, err := s.MoveState(ctx)
 		if err != nil {
 			return false, err
 		}
-		if gate.Loading {
+		if move.Loading {
 			return false, fmt.Errorf("%v is still loading", s)
 		}
-		handedOver = handedOver || slices.ContainsFunc(gate.Fences, func(f shardapi.Fence) bool {
+		cutOver = cutOver || slices.ContainsFunc(move.Fences, func(f shardapi.Fence) bool {
 			return f.Level == shardapi.NoAccess && len(f.Keys.Start)+len(f.Keys.End) == 0
 		})
 	}
-	return handedOver, nil
+	return cutOver, nil
 }
 
 // findEtcdInUse returns a target that holds keys which are not this cluster's unfinished copy, or nil.
@@ -212,17 +212,17 @@ func (s *shardSide) fenceAll(ctx context.Context, level shardapi.FenceLevel) err
 	})
 }
 
-func (m *exporter) committed() bool { return m.handedOver }
+func (m *exporter) committed() bool { return m.cutOver }
 
 func (m *exporter) fence(ctx context.Context) error {
-	if m.handedOver {
+	if m.cutOver {
 		return m.shards.fenceAll(ctx, shardapi.NoAccess)
 	}
 	return m.shards.fenceAll(ctx, shardapi.NoWrites)
 }
 
 func (m *exporter) unfence(ctx context.Context) error {
-	if m.handedOver {
+	if m.cutOver {
 		return nil
 	}
 	return m.shards.fenceAll(ctx, shardapi.Open)

@@ -91,16 +91,16 @@ func (m *importer) survey(ctx context.Context) (begun, opened int, err error) {
 		}
 	}
 	for _, s := range m.shards.all {
-		gate, err := s.Gate(ctx)
+		move, err := s.MoveState(ctx)
 		switch {
 		case err != nil:
 			return 0, 0, err
-		case gate.Load == m.name && gate.Loading:
+		case move.Load == m.name && move.Loading:
 			begun++
-		case gate.Load == m.name:
+		case move.Load == m.name:
 			opened++
-		case gate.Loading:
-			return 0, 0, fmt.Errorf("%v is loading from another source, %s: start again with a new cluster", s, gate.Load)
+		case move.Loading:
+			return 0, 0, fmt.Errorf("%v is loading from another source, %s: start again with a new cluster", s, move.Load)
 		default:
 			if err := s.requireEmpty(ctx); err != nil {
 				return 0, 0, err

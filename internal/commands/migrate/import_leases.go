@@ -52,7 +52,7 @@ func (m *importer) settle(ctx context.Context) error {
 		}
 	}
 	return each(ctx, slices.Collect(maps.Keys(loads)), func(ctx context.Context, s *shard) error {
-		if gate, err := s.Gate(ctx); err != nil || !gate.Loading {
+		if move, err := s.MoveState(ctx); err != nil || !move.Loading {
 			return err
 		}
 		for leases := range slices.Chunk(loads[s], 10_000) {

@@ -72,7 +72,7 @@ func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) 
 	if _, err := m.target.Do(ctx, shardapi.OpBeginLoad, []byte(loadName)); err != nil {
 		return err
 	}
-	target, err := m.target.Gate(ctx)
+	target, err := m.target.MoveState(ctx)
 	if err != nil {
 		return err
 	}
@@ -142,7 +142,7 @@ func (m *Mover) cutOver(ctx context.Context, copier *livecopy.Copier) error {
 // step that shard refuses every router with the old map, so they should all have been restarted.
 // The Mover's own cluster file must say that the split is done.
 func (m *Mover) Purge(ctx context.Context) error {
-	target, err := m.target.Gate(ctx)
+	target, err := m.target.MoveState(ctx)
 	if err != nil {
 		return err
 	}
@@ -194,7 +194,7 @@ func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {
 }
 
 func (m *Mover) fenced(ctx context.Context) (bool, error) {
-	source, err := m.source.Gate(ctx)
+	source, err := m.source.MoveState(ctx)
 	return slices.ContainsFunc(source.Fences, func(f shardapi.Fence) bool {
 		return f.Level == shardapi.NoAccess && slices.Equal(f.Keys.Start, m.ranges[1].Start)
 	}), err

@@ -28,13 +28,13 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 		return
 	}
 	access, keys := s.Replicas[i].access, c.Ownership(shard)
-	fences := access.Gate.Fences
+	fences := access.MoveState.Fences
 	switch {
 	case access.Owned != nil && !access.Owned.Includes(keys):
 		s.Problem = staleFile
-	case access.Gate.Loading && shard.Split == topology.Copying:
+	case access.MoveState.Loading && shard.Split == topology.Copying:
 		s.Obstacle, s.Problem = loading, unfinishedSplit(shard)
-	case access.Gate.Loading:
+	case access.MoveState.Loading:
 		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over"
 	case slices.ContainsFunc(fences, wholeShard):
 		s.Obstacle, s.Problem = fenced, "`keyspace export` has fenced it, so it takes no write: `keyspace reopen` lifts that"

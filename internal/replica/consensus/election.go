@@ -31,20 +31,20 @@ type election struct {
 
 func (n *Node) heardLeader() {
 	e := &n.election
-	if waited := n.now - e.heardLeaderAt; e.gaveUp && waited >= n.patience {
+	if waited := n.now - e.heardLeaderAt; e.gaveUp && waited >= n.timeout {
 		e.falseAlarmTicks, e.falseAlarmAt = waited, n.now
 	} else {
 		n.outlasted(waited)
 	}
 	e.heardLeaderAt, e.gaveUp, e.fruitless, e.resigned, e.yielded = n.heardNow(), false, 0, false, false
-	e.campaignAt = n.heardNow() + n.patience + n.ticksToTurn()
+	e.campaignAt = n.heardNow() + n.timeout + n.ticksToTurn()
 }
 
 // ticksToTurn returns how long this replica leaves to those before it in the order of succession.
 func (n *Node) ticksToTurn() int {
 	size := len(n.voters)
 	place := (slices.Index(n.voters, n.id) - slices.Index(n.voters, n.leader) - 1 + size) % size
-	return place * turnTicks * n.patience / n.leastPatience
+	return place * turnTicks * n.timeout / n.minTimeout
 }
 
 // leaderResigned handles a leader that heard no quorum. If we have just missed it
@@ -52,7 +52,7 @@ func (n *Node) ticksToTurn() int {
 func (n *Node) leaderResigned(id uint64) {
 	if e := &n.election; e.gaveUp {
 		n.outlasted(n.now - e.heardLeaderAt)
-	} else if n.now-e.falseAlarmAt < n.patience {
+	} else if n.now-e.falseAlarmAt < n.timeout {
 		n.outlasted(e.falseAlarmTicks)
 	}
 	n.leaderGone(id, "it resigned")
@@ -83,7 +83,7 @@ func (n *Node) forgetSilentLeader(ticks int) {
 }
 
 func (n *Node) tickFollower() {
-	n.forgetSilentLeader(n.patience)
+	n.forgetSilentLeader(n.timeout)
 	due := n.election.campaignAt
 	if n.backlogTicks() > electionTicks {
 		due += 2 * electionTicks // let a replica that is keeping up go first
@@ -110,9 +110,9 @@ func (n *Node) adjustTurn(m *raftpb.Message) {
 	}
 	if theirs.Before(n.last) {
 		if n.role == raft.StateFollower && e.fruitless == 0 {
-			next := n.now + turnTicks*n.patience/n.leastPatience
+			next := n.now + turnTicks*n.timeout/n.minTimeout
 			if n.leader != 0 {
-				next = max(next, e.heardLeaderAt+n.patience) // and hearing the leader again undoes this
+				next = max(next, e.heardLeaderAt+n.timeout) // and hearing the leader again undoes this
 			}
 			e.campaignAt = min(e.campaignAt, next)
 		}
@@ -141,9 +141,9 @@ func (n *Node) tickLeader() {
 		n.outlasted(n.election.quorumSilence)
 	}
 	// The writes that waited for a new leader come in a burst. If that loses a packet, TCP
-	// sends it again only after a hasty shard's whole patience.
+	// sends it again only after a hasty shard's whole election timeout.
 	settled := n.now-n.election.electedAt >= electionTicks
-	if n.election.quorumSilence = silence; silence >= n.patience && settled {
+	if n.election.quorumSilence = silence; silence >= n.timeout && settled {
 		n.resign("no quorum has answered")
 		n.election.resigned, n.election.quorumHeardAt = true, n.now-silence
 		return
@@ -185,7 +185,7 @@ func (n *Node) resign(why string) {
 		n.send(id, Message{Resigned: n.term})
 	}
 	n.stepDown()
-	n.election.campaignAt, n.election.gaveUp = n.now+n.patience, true
+	n.election.campaignAt, n.election.gaveUp = n.now+n.timeout, true
 }
 
 // stepDown makes the leader a follower in its own term.
@@ -209,7 +209,7 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	if newTerm {
 		e.heardLeaderAt, e.gaveUp, e.yielded, e.falseAlarmTicks = n.now, false, false, 0
 		e.fruitless++
-		n.postponeCampaign(n.extraPatience() / 2)
+		n.postponeCampaign(n.extraTimeout() / 2)
 	}
 	switch {
 	case n.role == raft.StateLeader:

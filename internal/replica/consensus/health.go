@@ -46,7 +46,7 @@ type Status struct {
 	Readable      bool   // proven, and the state is no older than it was before the restart
 	Healthy       bool   // readable, and applying new entries
 	ApplyTicks    int    // the age of the oldest unapplied job
-	PatienceTicks int    // the silence after which it takes its leader or quorum to be gone
+	TimeoutTicks  int    // the silence after which it takes its leader or quorum to be gone
 	Waiting       string // what keeps it from being proven
 }
 
@@ -55,9 +55,9 @@ func (n *Node) Status() Status {
 	s := Status{
 		History: n.History, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
-		ApplyTicks: n.health.apply.age(n.now), PatienceTicks: n.patience, Waiting: n.recovery.waiting,
+		ApplyTicks: n.health.apply.age(n.now), TimeoutTicks: n.timeout, Waiting: n.recovery.waiting,
 	}
-	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.patience
+	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.timeout
 	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
 	s.Healthy = s.Readable && n.leader != 0 && n.applied.Term == n.term &&
 		n.now-n.health.appliedAt < unhealthyTicks && n.backlogTicks() < unhealthyTicks

@@ -35,7 +35,7 @@ func (n *Node) setConf(conf *raftpb.ConfState, index uint64) {
 	n.others = slices.DeleteFunc(slices.Compact(all), func(id uint64) bool { return id == n.id })
 	for _, id := range n.others {
 		if n.peers[id] == nil {
-			n.peers[id] = &peer{heardAt: -mostPatienceTicks}
+			n.peers[id] = &peer{heardAt: -maxTimeoutTicks}
 		}
 	}
 }

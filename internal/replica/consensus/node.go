@@ -24,7 +24,7 @@ import (
 // Timers, in ticks.
 const (
 	heartbeatTicks = 2
-	electionTicks  = 12 // of silence, after which a leader or a quorum is taken to be gone; but see patience.go
+	electionTicks  = 12 // of silence, after which a leader or a quorum is taken to be gone; but see timeout.go
 	hastyTicks     = 8  // the same, with Config.Hasty
 )
 
@@ -87,14 +87,14 @@ type Node struct {
 
 	lineage
 	membership
-	patience, leastPatience int // see patience.go
-	election                election
-	recovery                recovery
-	health                  health
-	policy                  policy
-	sealing                 sealing
-	unsynced                unsynced
-	reads                   reads
+	timeout, minTimeout int // see timeout.go
+	election            election
+	recovery            recovery
+	health              health
+	policy              policy
+	sealing             sealing
+	unsynced            unsynced
+	reads               reads
 }
 
 // A peer is what another replica last said of itself.
@@ -121,12 +121,12 @@ func New(c Config) (*Node, error) {
 	}
 	n := &Node{
 		id: c.ID, name: c.Name, out: c.Outputs, rand: c.Rand, log: c.Logger,
-		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{}, leastPatience: electionTicks,
+		term: hard.GetTerm(), commit: hard.GetCommit(), peers: map[uint64]*peer{}, minTimeout: electionTicks,
 	}
 	if c.Hasty {
-		n.leastPatience = hastyTicks
+		n.minTimeout = hastyTicks
 	}
-	n.patience, n.policy.Placement = n.leastPatience, c.Placement
+	n.timeout, n.policy.Placement = n.minTimeout, c.Placement
 	n.unsynced.handedOut = snapshot.GetMetadata().GetIndex()
 	n.unsynced.released = n.unsynced.handedOut
 	n.storage = &storage{Log: c.Log}
@@ -155,7 +155,7 @@ func New(c Config) (*Node, error) {
 	}
 	n.health.readableAt = n.commit
 	n.startRecovery(c.Log.Standing())
-	n.election = election{heardLeaderAt: -mostPatienceTicks, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
+	n.election = election{heardLeaderAt: -maxTimeoutTicks, campaignAt: 2*heartbeatTicks + n.rand.IntN(electionTicks)}
 	return n, nil
 }
 
@@ -165,7 +165,7 @@ func (n *Node) Tick() {
 		return
 	}
 	n.now++
-	n.fadePatience()
+	n.fadeTimeout()
 	n.tickRecovery()
 	if n.role == raft.StateLeader {
 		n.tickLeader()
@@ -214,7 +214,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	from.heardAt = n.heardNow()
 	switch t := m.GetType(); {
 	case t == raftpb.MsgPreVote:
-		n.forgetSilentLeader(n.patience * 2 / 3) // replicas' ticks differ in phase and rate
+		n.forgetSilentLeader(n.timeout * 2 / 3) // replicas' ticks differ in phase and rate
 		n.adjustTurn(m)
 	case t == raftpb.MsgPreVoteResp && !m.GetReject() && n.election.withdrawn:
 		return

@@ -60,7 +60,7 @@ func (n *Node) tickPolicy() {
 	n.examine()
 	p := &n.policy
 	if p.handoverTo != 0 {
-		if n.now-p.handoverAt >= n.patience {
+		if n.now-p.handoverAt >= n.timeout {
 			n.log.Warn("the handover did not complete", "to", n.name(p.handoverTo))
 			n.raft.TransferLeader(n.id) // calls it off
 			n.peers[p.handoverTo].chart.wellAt, p.handoverTo = n.now, 0

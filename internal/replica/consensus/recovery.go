@@ -118,7 +118,7 @@ func (n *Node) report(answers uint64, askedAt int) *Report {
 	if n.knowsItIsNoVoter() {
 		last = Position{} // it could not be elected, so its log must not set the floor
 	}
-	hopeful := r.marking || (r.seal.Keepers != 0 && n.now < n.patience) // of being proven without a new term
+	hopeful := r.marking || (r.seal.Keepers != 0 && n.now < n.timeout) // of being proven without a new term
 	return &Report{
 		Nonce: r.nonce, Answers: answers, AskedAt: askedAt, Term: n.term, Last: last, Members: n.voters, Origin: n.Origin, Token: n.Token,
 		Silent: r.stage == silent && !hopeful, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader, Led: n.leader != 0,
@@ -160,7 +160,7 @@ func (n *Node) hearReport(from uint64, history wal.History, report Report) {
 	}
 	p.heardAt = n.now
 	r.pleas[from] = p
-	n.peers[from].heardAt = n.now - n.patience // its former self is no part of our quorum
+	n.peers[from].heardAt = n.now - n.timeout // its former self is no part of our quorum
 	if n.Serving() && p.term < n.term {
 		n.send(from, Message{Welcome: &Welcome{Nonce: p.nonce, Term: n.term}})
 	}

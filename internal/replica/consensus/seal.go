@@ -62,9 +62,9 @@ func (n *Node) Stop(keepers []uint64) {
 func (n *Node) tickStop() {
 	s := &n.sealing
 	switch waited := n.now - s.stoppedAt; {
-	case n.recovery.stage != proven || len(s.keepers) < n.quorum()-1 || len(s.tokens) == len(s.keepers) || waited >= n.patience:
+	case n.recovery.stage != proven || len(s.keepers) < n.quorum()-1 || len(s.tokens) == len(s.keepers) || waited >= n.timeout:
 		n.finishStop()
-	case n.leader != 0 || waited >= n.patience/2: // the election that a handover began would void the tokens
+	case n.leader != 0 || waited >= n.timeout/2: // the election that a handover began would void the tokens
 		for _, id := range s.keepers {
 			if s.tokens[id] == 0 {
 				n.send(id, Message{Seal: &SealRequest{Nonce: n.recovery.nonce, LedTerm: s.ledTerm, Voters: uint64(len(n.voters))}})

@@ -48,7 +48,7 @@ func (n *Node) examine() {
 		if c.wait, causes[i%len(causes)] = n.longestWait(id, c); n.now%2 == 0 {
 			c.peak--
 		}
-		c.peak = min(max(c.peak, c.wait), mostPatienceTicks)
+		c.peak = min(max(c.peak, c.wait), maxTimeoutTicks)
 	}
 	for i, id := range n.voters {
 		c := n.chartOf(id)
@@ -87,7 +87,7 @@ func (n *Node) longestWait(id uint64, c *chart) (int, Illness) {
 		if p.applied >= c.mark {
 			c.mark, c.markedAt = n.applied.Index, n.now
 		}
-		disk, apply, behind = p.diskTicks, p.applyTicks, n.now-c.markedAt-reportTicks-n.extraPatience()
+		disk, apply, behind = p.diskTicks, p.applyTicks, n.now-c.markedAt-reportTicks-n.extraTimeout()
 	}
 	switch wait := max(disk, apply, behind); {
 	case 2*disk >= wait:
@@ -121,7 +121,7 @@ func (n *Node) excessWait(id uint64) int {
 		wait = max(n.health.disk.age(n.health.appliedAt), n.health.apply.age(n.now))
 		usual = max(usual, n.policy.answeringTicks)
 	}
-	return wait - 2*usual - allowedTicks - n.extraPatience()
+	return wait - 2*usual - allowedTicks - n.extraTimeout()
 }
 
 // SetAnswering tells a leader, before each tick, whether its state is at work on large replies. Followers

@@ -26,7 +26,7 @@ func (n *Node) resignIfStuck() {
 	writable := 0
 	for _, id := range n.voters {
 		if p := n.peers[id]; id == n.id && n.health.disk.age(n.now) < stallTicks ||
-			id != n.id && n.now-p.heardAt < n.patience && p.diskTicks < stallTicks && !rebuilding[id] {
+			id != n.id && n.now-p.heardAt < n.timeout && p.diskTicks < stallTicks && !rebuilding[id] {
 			writable++
 		}
 	}
@@ -34,8 +34,8 @@ func (n *Node) resignIfStuck() {
 	switch h := &n.health.headway; {
 	case held != h.held || writable < n.quorum() || applying || len(n.voters) == 1:
 		*h = headway{held, n.now}
-	case n.now-h.at >= stuckTicks+2*n.extraPatience():
+	case n.now-h.at >= stuckTicks+2*n.extraTimeout():
 		n.resign("it has committed nothing")
-		n.election.abstainUntil = n.now + 3*n.patience // its log is the longest, so it would otherwise win again
+		n.election.abstainUntil = n.now + 3*n.timeout // its log is the longest, so it would otherwise win again
 	}
 }

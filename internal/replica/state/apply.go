@@ -166,7 +166,7 @@ const memorySettleTime = 30 * time.Second
 
 func (s *Store) doChores(commands int) {
 	budget := choresPerEntry + choresPerCommand*commands
-	expiring := !s.gate.frozen()
+	expiring := !s.guard.frozen()
 	if expiring {
 		s.expireLeases(budget)
 	}

@@ -132,7 +132,7 @@ func (x *execution) eachOnPath(i int, visit func(i int) bool) bool {
 // prepare chooses every branch and finds any error before the first change, all
 // against the state that the request began from, as etcd does.
 func (x *execution) prepare() (code shardapi.Code) {
-	if x.store.gate.refuses(x.request) {
+	if x.store.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
 	ops := x.request.Ops

@@ -117,7 +117,7 @@ func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, 
 	if err != nil || len(copies) == 0 || slices.ContainsFunc(copies, func(c shardapi.LeaseCopy) bool { return c.ID == 0 }) {
 		return shardapi.Malformed, 0
 	}
-	if s.gate.refusesLeaseOp(command.Op) {
+	if s.guard.refusesLeaseOp(command.Op) {
 		return shardapi.Fenced, 0
 	}
 	switch command.Op {
@@ -139,7 +139,7 @@ func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, 
 
 func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
 	l, exists := s.leases.get(c.ID)
-	if !exists || l.isCopy() || l.deadline <= s.clock && !s.gate.Loading {
+	if !exists || l.isCopy() || l.deadline <= s.clock && !s.guard.Loading {
 		return shardapi.LeaseNotFound, 0
 	}
 	c.Serial = l.serial

@@ -127,7 +127,7 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	if !ok {
 		return shardapi.Malformed, 0
 	}
-	if s.gate.refusesLeaseOp(c.Op) {
+	if s.guard.refusesLeaseOp(c.Op) {
 		return shardapi.Fenced, 0
 	}
 	switch c.Op {

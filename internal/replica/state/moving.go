@@ -12,25 +12,25 @@ import (
 
 const maxFences = 64
 
-// A gate keeps clients from keys that are moving in or out.
+// A guard keeps clients from keys that are moving in or out.
 // Its Fences are replaced and never changed, so a snapshot may share them.
-type gate struct {
-	shardapi.Gate
+type guard struct {
+	shardapi.MoveState
 	loadedRevision int64               // the highest that a loaded key has had
 	owned          *shardapi.Ownership // nil until the first OpOwn; replaced and never changed
 }
 
 // frozen reports whether nothing at all may change but by a load.
-func (g *gate) frozen() bool {
+func (g *guard) frozen() bool {
 	return g.Loading || slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 })
 }
 
 // refusesLeaseOp leaves a load the means to share its leases between shards.
-func (g *gate) refusesLeaseOp(op shardapi.Op) bool {
+func (g *guard) refusesLeaseOp(op shardapi.Op) bool {
 	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseAdopt)
 }
 
-func (g *gate) refuses(request *etcdwire.Request) bool {
+func (g *guard) refuses(request *etcdwire.Request) bool {
 	if len(g.Fences) == 0 || g.Loading {
 		return g.Loading
 	}
@@ -51,7 +51,7 @@ func overlaps(s etcdwire.Span, keys shardapi.KeyRange) bool {
 	return bytes.Compare(s.Key, keys.Start) >= 0 || string(s.End) == "\x00" || bytes.Compare(s.End, keys.Start) > 0
 }
 
-func (g *gate) setFence(f shardapi.Fence) bool {
+func (g *guard) setFence(f shardapi.Fence) bool {
 	fences := slices.DeleteFunc(slices.Clone(g.Fences), func(old shardapi.Fence) bool {
 		return bytes.Equal(old.Keys.Start, f.Keys.Start) && bytes.Equal(old.Keys.End, f.Keys.End)
 	})
@@ -68,7 +68,7 @@ func (g *gate) setFence(f shardapi.Fence) bool {
 
 func (s *Store) fence(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
-	if f := shardapi.ReadFence(&r); r.Err() != nil || !s.gate.setFence(f) {
+	if f := shardapi.ReadFence(&r); r.Err() != nil || !s.guard.setFence(f) {
 		return shardapi.Malformed
 	}
 	return shardapi.OK
@@ -79,11 +79,11 @@ func (s *Store) beginLoad(name string) shardapi.Code {
 	switch {
 	case name == "":
 		return shardapi.Malformed
-	case name == s.gate.Load:
-	case s.gate.Loading || s.db.Keys > 0 || s.leases.byID.Len() > 0:
+	case name == s.guard.Load:
+	case s.guard.Loading || s.db.Keys > 0 || s.leases.byID.Len() > 0:
 		return shardapi.NotEmpty
 	default:
-		s.gate.Load, s.gate.Loading = name, true
+		s.guard.Load, s.guard.Loading = name, true
 	}
 	return shardapi.OK
 }
@@ -91,7 +91,7 @@ func (s *Store) beginLoad(name string) shardapi.Code {
 // load writes a batch as one revision of the shard's own, which no client will
 // ever see. So snapshots, replicas' hashes and compaction work as at any time.
 func (s *Store) load(body []byte) shardapi.Code {
-	if !s.gate.Loading {
+	if !s.guard.Loading {
 		return shardapi.Fenced
 	}
 	batch, err := shardapi.ParseLoad(body)
@@ -112,7 +112,7 @@ func (s *Store) load(body []byte) shardapi.Code {
 	}
 	for i := range kvs {
 		if kv := &kvs[i]; kv.Version > 0 {
-			s.gate.loadedRevision = max(s.gate.loadedRevision, kv.Mod)
+			s.guard.loadedRevision = max(s.guard.loadedRevision, kv.Mod)
 			s.db.Load(kv, s.revision+1)
 		} else if s.db.Latest(kv.Key) != nil {
 			s.db.Write(&etcdwire.KeyValue{Key: kv.Key, Mod: s.revision + 1})
@@ -154,9 +154,9 @@ func (s *Store) endLoad(body []byte) shardapi.Code {
 	if r.Err() != nil || revision > maxStartRevision {
 		return shardapi.Malformed
 	}
-	if s.gate.Loading {
-		if s.gate.Loading = false; s.stripe == nil { // a stripe follows its ordering group there
-			s.restartAt(max(revision, s.gate.loadedRevision, s.revision+1))
+	if s.guard.Loading {
+		if s.guard.Loading = false; s.stripe == nil { // a stripe follows its ordering group there
+			s.restartAt(max(revision, s.guard.loadedRevision, s.revision+1))
 		}
 	}
 	return shardapi.OK

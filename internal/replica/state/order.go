@@ -194,7 +194,7 @@ func (s *Store) deleteAcross(body []byte) shardapi.Code {
 	switch {
 	case s.ledgers == nil || request.Parse(shardapi.OpDeleteRange, body) != nil:
 		return shardapi.Malformed
-	case s.gate.refuses(&request):
+	case s.guard.refuses(&request):
 		return shardapi.Fenced
 	case slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.away(s.clock) }):
 		return shardapi.StripeAway

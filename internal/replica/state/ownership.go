@@ -9,10 +9,10 @@ import (
 // so no process with an old cluster file can take a split back.
 func (s *Store) own(body []byte) shardapi.Code {
 	owned, err := shardapi.ParseOwnership(body)
-	if err != nil || s.gate.owned != nil && !s.gate.owned.Includes(owned) {
+	if err != nil || s.guard.owned != nil && !s.guard.owned.Includes(owned) {
 		return shardapi.Malformed
 	}
-	s.gate.owned = &owned
+	s.guard.owned = &owned
 	return shardapi.OK
 }
 
@@ -20,7 +20,7 @@ func (s *Store) own(body []byte) shardapi.Code {
 func (s *Store) discard(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	keys := shardapi.ReadKeyRange(&r)
-	if r.Err() != nil || s.gate.owned == nil || s.gate.owned.Overlaps(keys) {
+	if r.Err() != nil || s.guard.owned == nil || s.guard.owned.Overlaps(keys) {
 		return shardapi.Malformed
 	}
 	if s.db.DeleteRange(keys, s.revision+1) > 0 {

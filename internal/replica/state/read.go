@@ -147,8 +147,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.appendFrontier()
 	case shardapi.OpRevision:
 		return shardapi.OK
-	case shardapi.OpGate:
-		x.out = x.store.gate.Append(x.out)
+	case shardapi.OpMoveState:
+		x.out = x.store.guard.Append(x.out)
 		return shardapi.OK
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
 		return x.readPage(op, body)
@@ -198,7 +198,7 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	if x.request.Parse(shardapi.OpRange, body) != nil {
 		return shardapi.Malformed
 	}
-	if op != shardapi.OpMoveRange && x.store.gate.refuses(x.request) {
+	if op != shardapi.OpMoveRange && x.store.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
 	request := &x.request.Ops[0]

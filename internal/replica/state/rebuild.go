@@ -28,7 +28,7 @@ func NewRebuild(empty *Store) *Rebuild {
 func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	s := b.store
 	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
-	s.gate.Gate, s.leases.lastSerial = source.gate.Gate, max(s.leases.lastSerial, source.leases.lastSerial)
+	s.guard.MoveState, s.leases.lastSerial = source.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
 	for l := range source.leases.byID.Scan {
 		switch {
 		case s.stripe != nil:

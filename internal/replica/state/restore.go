@@ -122,8 +122,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		}
 	case endedCopyRecord:
 		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
-	case gateRecord:
-		return rs.readGate(r)
+	case moveStateRecord:
+		return rs.readMoveState(r)
 	case ownershipRecord:
 		return s.own(r.Bytes()) == shardapi.OK
 	case openDictionaryRecord:
@@ -140,10 +140,10 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	return true
 }
 
-func (rs *restoration) readGate(r *codec.Reader) bool {
-	g := &rs.store.gate
+func (rs *restoration) readMoveState(r *codec.Reader) bool {
+	g := &rs.store.guard
 	g.loadedRevision = r.Int()
-	saved := shardapi.ReadGate(r)
+	saved := shardapi.ReadMoveState(r)
 	g.Load, g.Loading = saved.Load, saved.Loading
 	for _, f := range saved.Fences {
 		if !g.setFence(f) {

@@ -45,7 +45,7 @@ const (
 	endedCopyRecord
 	versionRecord // in the order of mvcc's Dump
 	endRecord
-	gateRecord // left out if there is none
+	moveStateRecord // left out if there is none
 	loadedVersionRecord
 	ownershipRecord // left out if there is none
 	openDictionaryRecord
@@ -62,7 +62,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case gateRecord, ownershipRecord, openDictionaryRecord:
+	case moveStateRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -77,7 +77,7 @@ type Snapshot struct {
 	position
 	timeline           timeline
 	sessions           sessions
-	gate               gate
+	guard              guard
 	lastSerial         uint64
 	leases             *btree.BTreeG[lease]
 	shared             *btree.BTreeG[shardapi.LeaseCopy]
@@ -97,7 +97,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	at := s.position
 	at.heldFrom = revision
 	return &Snapshot{
-		store: s, gate: s.gate, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
+		store: s, guard: s.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
 		striping: s.copyStriping(),
 		open:     s.open, dictionaries: s.Dictionaries(),
@@ -148,17 +148,17 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	for _, e := range p.ended {
 		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
 	}
-	if p.gate.Load != "" || len(p.gate.Fences) > 0 {
-		out.record(gateRecord, p.gate.loadedRevision)
-		out.block = p.gate.Append(out.block)
+	if p.guard.Load != "" || len(p.guard.Fences) > 0 {
+		out.record(moveStateRecord, p.guard.loadedRevision)
+		out.block = p.guard.Append(out.block)
 	}
 	for _, d := range p.open {
 		out.record(openDictionaryRecord)
 		out.block = codec.AppendBytes(out.block, d.Bytes())
 	}
-	if p.gate.owned != nil {
+	if p.guard.owned != nil {
 		out.record(ownershipRecord)
-		out.block = codec.AppendBytes(out.block, p.gate.owned.Append(nil))
+		out.block = codec.AppendBytes(out.block, p.guard.owned.Append(nil))
 	}
 }
 

@@ -42,7 +42,7 @@ type Stats struct {
 	Clock           time.Duration
 	Epoch           uint64
 	Owned           *shardapi.Ownership // nil until a leader has said
-	Gate            shardapi.Gate
+	MoveState       shardapi.MoveState
 	Dictionary      packing.ID // the one that values should be packed with, or 0
 }
 
@@ -55,7 +55,7 @@ type Store struct {
 	timeline timeline
 	leases   leases
 	sessions sessions
-	gate     gate
+	guard    guard
 	open     packing.Set // the dictionaries that writes may use; replaced and never changed
 	stripe   *stripe     // nil unless the store is a stripe's
 	ledgers  []ledger    // nil unless it is an ordering group's
@@ -127,7 +127,7 @@ func (s *Store) statsLocked() *Stats {
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: int64(s.leases.byID.Len()) - s.db.LeasesInUse(),
-		Owned:       s.gate.owned, Gate: s.gate.Gate, Dictionary: s.newestDictionary(),
+		Owned:       s.guard.owned, MoveState: s.guard.MoveState, Dictionary: s.newestDictionary(),
 	}
 }
 

@@ -24,7 +24,7 @@ import (
 
 const (
 	// Writes and reads fail at once when the ordering group has had no leader for this long. A range delete waits as long for a stripe.
-	patience   = 3 * time.Second
+	maxOutage  = 3 * time.Second
 	retryPause = 20 * time.Millisecond
 	sizesEvery = 250 * time.Millisecond
 )
@@ -140,7 +140,7 @@ func (c *Client) stripeOf(op shardapi.Op, body []byte) (Shard, shardapi.Code) {
 		}
 		number = own
 	}
-	if c.order.View().LeaderlessFor > patience && !request.Serializable() {
+	if c.order.View().LeaderlessFor > maxOutage && !request.Serializable() {
 		return nil, shardapi.NoLeader
 	}
 	return c.stripes[number], shardapi.OK
@@ -200,8 +200,8 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 		return c.timeToLive(ctx, q), nil
 	case shardapi.OpHashKV:
 		return c.hash(ctx, q), nil
-	case shardapi.OpGate:
-		return c.gate(ctx, q), nil
+	case shardapi.OpMoveState:
+		return c.moveState(ctx, q), nil
 	default:
 		return c.order.Borrow(ctx, q)
 	}

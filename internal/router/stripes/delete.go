@@ -20,7 +20,7 @@ type deletion struct {
 }
 
 func (c *Client) deleteAcross(w *session.Write) {
-	d := &deletion{Caller: w.Caller, client: c, asked: *w, giveUpAt: time.Now().Add(patience)}
+	d := &deletion{Caller: w.Caller, client: c, asked: *w, giveUpAt: time.Now().Add(maxOutage)}
 	d.submit()
 }
 

@@ -37,8 +37,8 @@ func (c *Client) move(ctx context.Context, op shardapi.Op, body []byte, ticket a
 
 // checkEmpty keeps a load that some stripe would refuse from closing the others to clients.
 func (c *Client) checkEmpty(ctx context.Context, load string) shardapi.Reply {
-	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpGate, Linearizable: true})
-	if gate, err := shardapi.ParseGate(reply.Body); reply.Code != shardapi.OK || err == nil && gate.Load == load {
+	reply := c.order.Read(ctx, shardclient.Read{Op: shardapi.OpMoveState, Linearizable: true})
+	if move, err := shardapi.ParseMoveState(reply.Body); reply.Code != shardapi.OK || err == nil && move.Load == load {
 		return reply
 	}
 	all := etcdwire.Op{Key: []byte{0}, End: []byte{0}, CountOnly: true}
@@ -65,14 +65,14 @@ func (c *Client) divideLoad(body []byte) (leases []byte, parts [][]byte, err err
 	return shardapi.Load{Leases: load.Leases}.Append(nil), parts, err
 }
 
-// gate is the ordering group's, except that a load lasts until it has ended in every stripe.
-func (c *Client) gate(ctx context.Context, q shardclient.Read) shardapi.Reply {
+// moveState is the ordering group's, except that a load lasts until it has ended in every stripe.
+func (c *Client) moveState(ctx context.Context, q shardclient.Read) shardapi.Reply {
 	replies, outcome := c.readAll(ctx, q)
 	if outcome.Code != shardapi.OK {
 		return outcome
 	}
 	for _, reply := range replies {
-		if gate, err := shardapi.ParseGate(reply.Body); err != nil || gate.Loading {
+		if move, err := shardapi.ParseMoveState(reply.Body); err != nil || move.Loading {
 			return reply
 		}
 	}

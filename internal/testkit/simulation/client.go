@@ -70,11 +70,11 @@ func (c *client) read(key string) {
 	for _, m := range c.machines {
 		c.send(m, r)
 	}
-	c.readWitnessed(r)
+	c.readVouched(r)
 }
 
-// readWitnessed asks every replica to vouch for the reign that one of them knows of, which may be over.
-func (c *client) readWitnessed(r request) {
+// readVouched asks every replica to vouch for the reign that one of them knows of, which may be over.
+func (c *client) readVouched(r request) {
 	source := pick(c.world, c.machines...).process
 	if source == nil {
 		return
@@ -82,7 +82,7 @@ func (c *client) readWitnessed(r request) {
 	status := source.node.Status()
 	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: status.Leader, Voters: len(source.members)}
 	var answer *shardapi.Reply
-	witnesses := 0
+	vouches := 0
 	for _, m := range c.machines {
 		c.network.send(clientSide, m.id, func() {
 			m.receive(func(p *process) {
@@ -92,9 +92,9 @@ func (c *client) readWitnessed(r request) {
 				case p.id == reign.Leader:
 					answer = new(p.store.Read(r.Op, r.Body, nil))
 				default:
-					witnesses++
+					vouches++
 				}
-				if answer != nil && witnesses >= reign.Witnesses() {
+				if answer != nil && vouches >= reign.VouchesNeeded() {
 					r.answer(*answer)
 				}
 			})

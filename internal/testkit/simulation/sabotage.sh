@@ -25,7 +25,7 @@ without "a read's wait for queued writes" internal/replica/proposer/proposer.go 
 without "the doubt after an attempt" internal/router/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 
 without "the quorum round of a read" internal/replica/consensus/reads.go 's/n\.raft\.ReadIndex(nil)/n.readRoundConfirmed()/'
-without "the witnesses of a read" internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 0/'
+without "the followers' vouching for a read" internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 0/'
 without "the directory's sync" internal/replica/wal/files.go 's/return d\.fs\.SyncDir(d\.path)/return nil/'
 without "the rewrite after a failed sync" internal/replica/wal/open.go 's/WriteAt(sectors, /ReadAt(sectors, /'
 without "the witness's comparison" internal/replica/wal/open.go 's/return behind/return current/'

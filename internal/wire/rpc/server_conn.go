@@ -19,8 +19,8 @@ type serverConn struct {
 	t      transport
 	server *Server
 	peer   Peer
-	// impatience closes the socket unless the client greets first.
-	impatience *time.Timer
+	// greetTimer closes the socket unless the client greets first.
+	greetTimer *time.Timer
 
 	// The rest is guarded by t.mu.
 	// unfinished counts streams that are open, or whose handlers are still at work.
@@ -33,8 +33,8 @@ type serverConn struct {
 	presence presence
 }
 
-func (s *Server) newConn(conn, socket net.Conn, peer Peer, impatience *time.Timer) *serverConn {
-	c := &serverConn{server: s, peer: peer, impatience: impatience}
+func (s *Server) newConn(conn, socket net.Conn, peer Peer, greetTimer *time.Timer) *serverConn {
+	c := &serverConn{server: s, peer: peer, greetTimer: greetTimer}
 	c.t.init(conn, socket, c, s.options.MaxRequestBytes)
 	c.t.budget = &s.budget
 	return c
@@ -76,7 +76,7 @@ func (c *serverConn) drain() {
 	}
 }
 
-func (c *serverConn) greetedLocked() { c.impatience.Stop() }
+func (c *serverConn) greetedLocked() { c.greetTimer.Stop() }
 
 // goAwayLocked has nothing to do, since a server opens no streams.
 func (c *serverConn) goAwayLocked(uint32) {}

@@ -22,8 +22,8 @@ var lastPeerID atomic.Uint64
 func (s *Server) serveSocket(socket net.Conn) {
 	closeSocket := func() { _ = socket.Close() }
 	defer context.AfterFunc(s.stopping, closeSocket)()
-	impatience := time.AfterFunc(s.limits.handshake, closeSocket)
-	defer impatience.Stop()
+	greetTimer := time.AfterFunc(s.limits.handshake, closeSocket)
+	defer greetTimer.Stop()
 
 	closeOnDrain := context.AfterFunc(s.draining, closeSocket)
 	conn, peer, opening, err := s.handshake(socket)
@@ -32,7 +32,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 	case err != nil:
 		closeSocket()
 	case string(opening) == http2.ClientPreface:
-		s.newConn(conn, socket, peer, impatience).serve()
+		s.newConn(conn, socket, peer, greetTimer).serve()
 	case s.options.HTTP != nil:
 		s.serveHTTP1(conn, opening)
 	default:

@@ -23,10 +23,10 @@ func (s *Server) Pipe(as *Peer) net.Conn {
 	s.running.Go(func() {
 		defer closeFar()
 		defer context.AfterFunc(s.stopping, closeFar)()
-		impatience := time.AfterFunc(s.limits.handshake, closeFar)
-		defer impatience.Stop()
+		greetTimer := time.AfterFunc(s.limits.handshake, closeFar)
+		defer greetTimer.Stop()
 		if _, err := io.CopyN(io.Discard, far, int64(len(http2.ClientPreface))); err == nil {
-			s.newConn(far, far, peer, impatience).serve()
+			s.newConn(far, far, peer, greetTimer).serve()
 		}
 	})
 	return near

@@ -83,8 +83,8 @@ type Reign struct {
 	Voters                int
 }
 
-// Witnesses returns how many other voters make a majority with the leader.
-func (r Reign) Witnesses() int { return r.Voters / 2 }
+// VouchesNeeded returns how many other voters make a majority with the leader.
+func (r Reign) VouchesNeeded() int { return r.Voters / 2 }
 
 // Append appends the request's encoding to b.
 func (q ReadRequest) Append(b []byte) []byte {

@@ -33,36 +33,36 @@ func ReadFence(r *codec.Reader) Fence {
 	return Fence{Keys: KeyRange{Start: r.Bytes(), End: r.Bytes()}, Level: FenceLevel(r.Byte())}
 }
 
-// A Gate is what keeps clients out of a shard.
-type Gate struct {
+// A MoveState is what a move of keys has done to a shard: its load and its fences, which keep clients out.
+type MoveState struct {
 	Load    string // the name of the shard's load, if it has had one
 	Loading bool   // the load has not ended, so the shard serves no client and expires nothing
 	Fences  []Fence
 }
 
-// Append appends the gate's encoding to b.
-func (g Gate) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, g.Load), g.Loading), uint64(len(g.Fences)))
-	for _, f := range g.Fences {
+// Append appends the state's encoding to b.
+func (m MoveState) Append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, m.Load), m.Loading), uint64(len(m.Fences)))
+	for _, f := range m.Fences {
 		b = f.Append(b)
 	}
 	return b
 }
 
-// ReadGate reads what Gate.Append wrote.
-func ReadGate(r *codec.Reader) Gate {
-	g := Gate{Load: string(r.Bytes()), Loading: r.Bool()}
+// ReadMoveState reads what MoveState.Append wrote.
+func ReadMoveState(r *codec.Reader) MoveState {
+	m := MoveState{Load: string(r.Bytes()), Loading: r.Bool()}
 	for range r.Count() {
-		g.Fences = append(g.Fences, ReadFence(r))
+		m.Fences = append(m.Fences, ReadFence(r))
 	}
-	return g
+	return m
 }
 
-// ParseGate decodes the reply to OpGate.
-func ParseGate(b []byte) (Gate, error) {
+// ParseMoveState decodes the reply to OpMoveState.
+func ParseMoveState(b []byte) (MoveState, error) {
 	r := codec.NewReader(b)
-	g := ReadGate(&r)
-	return g, r.Err()
+	m := ReadMoveState(&r)
+	return m, r.Err()
 }
 
 // A LoadedLease is a TTL lease as another store had it.

@@ -52,8 +52,8 @@ const (
 	OpChanges                        // ChangesRequest; replies with Changes
 	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
 	OpHeldCopies                     // a varint lease ID, to a holder; replies with some of its LeaseCopies from that ID up, without Shard; none at the end
-	OpGate                           // no body; replies with the Gate
-	OpMoveRange                      // as OpRange, but it passes the gate, and may read in a compaction's grace
+	OpMoveState                      // no body; replies with the MoveState
+	OpMoveRange                      // as OpRange, but no fence or load stops it, and may read in a compaction's grace
 	OpRangeAhead                     // as OpRangeMore, but like OpRange it fills in Page.Ahead
 	OpVouch                          // no body either way; OK if the replica vouches for ReadRequest.Reign, or else Resend
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it

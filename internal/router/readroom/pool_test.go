@@ -16,12 +16,12 @@ import (
 func TestHugeReadsFinishWithinTheBound(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const capacity, page, pages = 64, 1, 100
-		g := NewGate(capacity)
+		pool := NewPool(capacity)
 		var held atomic.Int64
 		var lists sync.WaitGroup
 		for flow := range admission.Flow(20) {
 			lists.Go(func() {
-				pass, err := g.Enter(t.Context(), admission.Ticket{Level: admission.Normal, Flow: flow, Cost: 1}, page)
+				pass, err := pool.Enter(t.Context(), admission.Ticket{Level: admission.Normal, Flow: flow, Cost: 1}, page)
 				if err != nil {
 					t.Error(err)
 					return
@@ -41,21 +41,21 @@ func TestHugeReadsFinishWithinTheBound(t *testing.T) {
 		}
 		time.Sleep(50 * time.Millisecond)
 		began := time.Now()
-		small, err := g.Enter(t.Context(), admission.Ticket{Level: admission.Normal, Flow: 99, Cost: 1}, page)
+		small, err := pool.Enter(t.Context(), admission.Ticket{Level: admission.Normal, Flow: 99, Cost: 1}, page)
 		if err != nil || time.Since(began) > 0 {
 			t.Fatalf("a small read waited %v: %v", time.Since(began), err)
 		}
 		small.Leave()
 		lists.Wait()
-		if g.held != 0 || g.unbounded != nil {
-			t.Errorf("%d bytes were never given back", g.held)
+		if pool.held != 0 || pool.unbounded != nil {
+			t.Errorf("%d bytes were never given back", pool.held)
 		}
 	})
 }
 
-func TestGateBillsTheBytesRead(t *testing.T) {
+func TestPoolBillsTheBytesRead(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := NewGate(1)
+		pool := NewPool(1)
 		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
 		defer cancel()
 		var read [2]atomic.Int64
@@ -64,7 +64,7 @@ func TestGateBillsTheBytesRead(t *testing.T) {
 			flow, size := i%2, 10_000+90_000*(i%2)
 			readers.Go(func() {
 				for ctx.Err() == nil {
-					if pass, err := g.Enter(ctx, admission.Ticket{Level: admission.Normal, Flow: admission.Flow(flow), Cost: 1}, 1); err == nil {
+					if pass, err := pool.Enter(ctx, admission.Ticket{Level: admission.Normal, Flow: admission.Flow(flow), Cost: 1}, 1); err == nil {
 						pass.Hold(size)
 						time.Sleep(time.Millisecond)
 						read[flow].Add(int64(size))
@@ -80,30 +80,30 @@ func TestGateBillsTheBytesRead(t *testing.T) {
 	})
 }
 
-func TestWaitingAtAFullGateEnds(t *testing.T) {
+func TestWaitingAtAFullPoolEnds(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := NewGate(1)
-		stuck, _ := g.Enter(t.Context(), admission.Ticket{Cost: 1}, 1)
+		pool := NewPool(1)
+		stuck, _ := pool.Enter(t.Context(), admission.Ticket{Cost: 1}, 1)
 		var refused *admission.RefusedError
-		if _, err := g.Enter(t.Context(), admission.Ticket{Cost: 1}, 1); !errors.As(err, &refused) {
+		if _, err := pool.Enter(t.Context(), admission.Ticket{Cost: 1}, 1); !errors.As(err, &refused) {
 			t.Errorf("got %v, want a refusal", err)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), time.Millisecond)
 		defer cancel()
-		if _, err := g.Enter(ctx, admission.Ticket{Cost: 1}, 1); !errors.Is(err, context.DeadlineExceeded) {
+		if _, err := pool.Enter(ctx, admission.Ticket{Cost: 1}, 1); !errors.Is(err, context.DeadlineExceeded) {
 			t.Errorf("got %v, want the deadline", err)
 		}
-		if stuck.Leave(); g.held != 0 {
-			t.Errorf("a reader that gave up holds %d bytes", g.held)
+		if stuck.Leave(); pool.held != 0 {
+			t.Errorf("a reader that gave up holds %d bytes", pool.held)
 		}
 	})
 }
 
 // Far more reads than may wait come at once from a hundred flows, and each retries until it is served.
-func TestAStormOfReadsLeavesTheGateBusy(t *testing.T) {
+func TestAStormOfReadsLeavesThePoolBusy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const reads, atOnce, size, each = 3000, 10, 140_000, 20 * time.Millisecond
-		g := NewGate(atOnce * size)
+		pool := NewPool(atOnce * size)
 		ctx, cancel := context.WithTimeout(t.Context(), 2*reads/atOnce*each)
 		defer cancel()
 		var served atomic.Int64
@@ -111,7 +111,7 @@ func TestAStormOfReadsLeavesTheGateBusy(t *testing.T) {
 		for i := range reads {
 			readers.Go(func() {
 				for ; ctx.Err() == nil; time.Sleep(time.Duration(500+i%500) * time.Millisecond) {
-					if pass, err := g.Enter(ctx, admission.Ticket{Level: admission.Normal, Flow: admission.Flow(i % 100), Cost: admission.Cost(100)}, size); err == nil {
+					if pass, err := pool.Enter(ctx, admission.Ticket{Level: admission.Normal, Flow: admission.Flow(i % 100), Cost: admission.Cost(100)}, size); err == nil {
 						time.Sleep(each)
 						pass.Leave()
 						served.Add(1)
@@ -130,11 +130,11 @@ func TestAStormOfReadsLeavesTheGateBusy(t *testing.T) {
 func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const asks, waiting = 1024, 512 // the others are refused at once or displaced
-		g := NewGate(1)
-		holder, _ := g.Enter(t.Context(), admission.Ticket{Level: admission.Normal, Flow: 0, Cost: 1}, 1)
+		pool := NewPool(1)
+		holder, _ := pool.Enter(t.Context(), admission.Ticket{Level: admission.Normal, Flow: 0, Cost: 1}, 1)
 		var admitted, refused atomic.Int64
 		ask := func(flow admission.Flow) {
-			g.Ask(admission.Ticket{Level: admission.Normal, Flow: flow, Cost: admission.MaxCost / waiting}, 1, func(pass *Pass, err error) {
+			pool.Ask(admission.Ticket{Level: admission.Normal, Flow: flow, Cost: admission.MaxCost / waiting}, 1, func(pass *Pass, err error) {
 				if _, ok := errors.AsType[*admission.RefusedError](err); ok {
 					refused.Add(1)
 					return
@@ -158,13 +158,13 @@ func TestEachAskIsAnsweredOnceAndHoldsNoGoroutine(t *testing.T) {
 	})
 }
 
-func TestAModestFlowPassesAFullGate(t *testing.T) {
+func TestAModestFlowPassesAFullPool(t *testing.T) {
 	const capacity, step = 6400, 100
-	g := NewGate(capacity)
+	pool := NewPool(capacity)
 	ended, cancel := context.WithCancel(t.Context()) // so that only what need not wait succeeds
 	cancel()
 	enter := func(flow admission.Flow) (*Pass, error) {
-		return g.Enter(ended, admission.Ticket{Level: admission.Normal, Flow: flow, Cost: 1}, step)
+		return pool.Enter(ended, admission.Ticket{Level: admission.Normal, Flow: flow, Cost: 1}, step)
 	}
 	for range capacity / step {
 		if _, err := enter(1); err != nil {
@@ -172,7 +172,7 @@ func TestAModestFlowPassesAFullGate(t *testing.T) {
 		}
 	}
 	if _, err := enter(1); err == nil {
-		t.Error("the flow that has filled the gate gets more")
+		t.Error("the flow that has filled the pool gets more")
 	}
 	if pass, err := enter(2); err != nil || pass.Grow(ended, step) != nil {
 		t.Errorf("another flow must wait: %v", err)
@@ -180,7 +180,7 @@ func TestAModestFlowPassesAFullGate(t *testing.T) {
 	for flow := range admission.Flow(100) {
 		_, _ = enter(3 + flow)
 	}
-	if g.held != capacity*5/4 {
-		t.Errorf("many flows hold %d", g.held)
+	if pool.held != capacity*5/4 {
+		t.Errorf("many flows hold %d", pool.held)
 	}
 }

@@ -31,7 +31,7 @@ func serveScripted(t *testing.T, socket net.Conn, leads bool, verdict shardapi.C
 		case q.Op == shardapi.OpVouch:
 			reply = shardapi.Reply{Code: verdict}
 		case q.Reign == shardapi.Reign{Term: 7, Leader: 1, Voters: 5}:
-			reply.Body = []byte("witnessed")
+			reply.Body = []byte("vouched")
 		}
 		if reply.Code != silence {
 			conn.Send(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append)
@@ -78,11 +78,11 @@ func TestALeadersWordCountsOnlyWithAMajority(t *testing.T) {
 			}
 		}
 	}
-	// On a busy machine the witnesses may be late now and then.
+	// On a busy machine the followers may be late now and then.
 	c := startScripted(t, [4]shardapi.Code{silence, yes, silence, yes})
-	for tries := 0; read(c) != "witnessed"; tries++ {
+	for tries := 0; read(c) != "vouched"; tries++ {
 		if tries == 1000 {
-			t.Fatal("two witnesses of four never sufficed")
+			t.Fatal("two vouches of four never sufficed")
 		}
 	}
 }

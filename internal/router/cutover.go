@@ -11,7 +11,7 @@ import (
 )
 
 // At the end of a split the old shard fences off the keys that are moving,
-// and a moment later the cluster file hands them over. Calls that meet the fence
+// and a moment later the cluster file gives them to the new shard. Calls that meet the fence
 // wait for that, and are routed again. Watches of those keys are ended, so that
 // their clients resume them at the new shard.
 
@@ -20,16 +20,16 @@ const maxPause = 5 * time.Second
 
 var errKeysMoved = status.Error(codes.Unavailable, "keyspace: watched keys have moved to another shard")
 
-// A detour is how to route a call again. It is zero unless a handover was pending when the call came.
+// A detour is how to route a call again. It is zero unless a cutover was pending when the call came.
 type detour struct {
-	handover <-chan struct{}
-	port     *port
-	op       shardapi.Op
+	cutover <-chan struct{}
+	port    *port
+	op      shardapi.Op
 }
 
 // takeDetour reports whether it has taken charge of a call that changed nothing.
 func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
-	if code != shardapi.Fenced && code != shardapi.WrongKey || c.detour.handover == nil {
+	if code != shardapi.Fenced && code != shardapi.WrongKey || c.detour.cutover == nil {
 		return false
 	}
 	paused := *c
@@ -41,7 +41,7 @@ func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
 	go func(d detour) {
 		defer paused.stopWaiting()
 		select {
-		case <-d.handover:
+		case <-d.cutover:
 			d.port.keyValue(call, d.op)
 		case <-time.After(maxPause):
 			paused.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
@@ -50,10 +50,10 @@ func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
 	return true
 }
 
-// endAtHandover ends a watch stream when the handover is made.
-func endAtHandover(stream *rpc.Stream, handover <-chan struct{}) {
+// endAtCutover ends a watch stream when the cutover is made.
+func endAtCutover(stream *rpc.Stream, cutover <-chan struct{}) {
 	select {
-	case <-handover:
+	case <-cutover:
 		stream.Abort(errKeysMoved)
 	case <-stream.Context().Done():
 	}

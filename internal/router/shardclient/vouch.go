@@ -11,12 +11,12 @@ import (
 // began. When reads are few, the Client asks the followers that itself, beside the
 // read, which saves a round trip. When they are many, one round of the leader's serves them all.
 const (
-	maxWitnessedReads = 4
-	witnessWithin     = 10 * time.Millisecond // of the leader's answer
+	maxVouchedReads = 4
+	vouchWithin     = 10 * time.Millisecond // of the leader's answer
 )
 
-// askWitnessed is ask for a linearizable read. It returns Resend unless enough followers vouch for the leader.
-func (c *Client) askWitnessed(ctx context.Context, routes *routes, q Read) result {
+// askVouched is ask for a linearizable read. It returns Resend unless enough followers vouch for the leader.
+func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result {
 	reign := shardapi.Reign{History: routes.news.History, Term: routes.news.Term, Leader: routes.leader.id, Voters: len(c.replicas)}
 	q.reign = reign
 	asked := c.send(routes.leader, q, make(chan result, 1))
@@ -29,9 +29,9 @@ func (c *Client) askWitnessed(ctx context.Context, routes *routes, q Read) resul
 	if reply.Code == shardapi.Resend || reply.Code == shardapi.NoLeader {
 		return reply
 	}
-	late := time.NewTimer(witnessWithin)
+	late := time.NewTimer(vouchWithin)
 	defer late.Stop()
-	for missing := reign.Witnesses(); missing > 0; missing-- {
+	for missing := reign.VouchesNeeded(); missing > 0; missing-- {
 		select {
 		case verdict := <-verdicts:
 			if verdict.Code == shardapi.OK {
@@ -44,7 +44,7 @@ func (c *Client) askWitnessed(ctx context.Context, routes *routes, q Read) resul
 	return reply
 }
 
-// worthWitnessing takes the number of linearizable reads under way, this one too.
-func (c *Client) worthWitnessing(routes *routes, reads int64) bool {
-	return reads <= maxWitnessedReads && routes.leader != nil && len(routes.followers) >= len(c.replicas)/2
+// worthVouching takes the number of linearizable reads under way, this one too.
+func (c *Client) worthVouching(routes *routes, reads int64) bool {
+	return reads <= maxVouchedReads && routes.leader != nil && len(routes.followers) >= len(c.replicas)/2
 }

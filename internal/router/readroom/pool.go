@@ -1,0 +1,255 @@
+// Package readroom bounds the router memory that large reads hold, and lets waiting ones in fairly.
+package readroom
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+)
+
+const sweepEvery = 250 * time.Millisecond
+
+// A Pool bounds the memory that large reads hold, and lets waiting ones in by
+// level and flow. Each flow is billed for the bytes that it really read.
+//
+// A read's size is not known when it enters, and reads that all wait to grow
+// would deadlock. So one at a time may leave the account and grow freely: the
+// bound is the capacity plus one response, and a quarter more for flows that hold little.
+type Pool struct {
+	capacity int
+	epoch    time.Time
+
+	mu        sync.Mutex
+	held      int
+	byFlow    map[admission.Flow]int // what each holds
+	entering  *admission.Queue[*Pass]
+	growing   []*Pass // in order of arrival
+	unbounded *Pass
+	sweeping  bool // a timer is set to look for those that have waited too long
+}
+
+// A Pass is the right to hold some bytes. It belongs to one goroutine at a time.
+type Pass struct {
+	pool   *Pool
+	ticket admission.Ticket
+	held   int
+	wanted int // while it waits
+	left   bool
+	wake   chan error
+	then   func(*Pass, error) // in place of wake, until Ask has been answered
+}
+
+// NewPool returns a pool for capacity bytes.
+func NewPool(capacity int) *Pool {
+	return &Pool{capacity: capacity, epoch: time.Now(), byFlow: map[admission.Flow]int{}, entering: admission.NewQueue[*Pass]()}
+}
+
+// Enter waits for room for a read's first step, of up to the given size. It
+// fails with a *RefusedError or the context's error.
+func (pool *Pool) Enter(ctx context.Context, t admission.Ticket, bytes int) (*Pass, error) {
+	pass := &Pass{pool: pool, ticket: t, wanted: bytes, wake: make(chan error, 1)}
+	if err := pool.push(pass); err != nil {
+		return nil, err
+	}
+	if err := pass.wait(ctx); err != nil {
+		pass.Leave()
+		return nil, err
+	}
+	return pass, nil
+}
+
+// Ask is Enter with no goroutine to wait in, since the stacks of a storm of reads would slow every collection.
+// It calls then once: with a pass, on a goroutine of its own, or with a *RefusedError, and then it must not block.
+func (pool *Pool) Ask(t admission.Ticket, bytes int, then func(*Pass, error)) {
+	if err := pool.push(&Pass{pool: pool, ticket: t, wanted: bytes, wake: make(chan error, 1), then: then}); err != nil {
+		then(nil, err)
+	}
+}
+
+func (pool *Pool) push(pass *Pass) error {
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if pass.modestLocked(pass.wanted) {
+		pass.grantLocked()
+		return nil
+	}
+	retryAfter, ok := pool.entering.Push(time.Since(pool.epoch), pass.ticket, pass)
+	pool.admitLocked()
+	switch {
+	case ok:
+	case pool.held < pool.capacity: // so nobody waits, and a refusal would only waste the room
+		pass.grantLocked()
+	default:
+		return &admission.RefusedError{RetryAfter: retryAfter}
+	}
+	return nil
+}
+
+// modestLocked reports whether a pass may have more whatever others hold, since they may be slow to give it back.
+func (pass *Pass) modestLocked(more int) bool {
+	pool := pass.pool
+	return pool.byFlow[pass.ticket.Flow]+more <= pool.capacity/32 && pool.held+more <= pool.capacity+pool.capacity/4
+}
+
+// Empty returns a pass that holds nothing yet.
+func (pool *Pool) Empty(t admission.Ticket) *Pass {
+	return &Pass{pool: pool, ticket: t, wake: make(chan error, 1)}
+}
+
+// TryHold has the pass hold at least so many bytes, unless others have filled the pool. The flow pays either way.
+func (pass *Pass) TryHold(bytes int) bool {
+	pool := pass.pool
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	if bytes > pass.held && pool.unbounded != pass && pool.held-pass.held >= pool.capacity && !pass.modestLocked(bytes-pass.held) {
+		pool.entering.Charge(admission.Ticket{Level: pass.ticket.Level, Flow: pass.ticket.Flow, Cost: bytes - pass.held})
+		return false
+	}
+	pass.holdLocked(max(pass.held, bytes))
+	return true
+}
+
+// TryGrow adds bytes that the read could do without, if the pool has plenty to spare.
+func (pass *Pass) TryGrow(bytes int) bool {
+	pool := pass.pool
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	spare := pool.unbounded == pass || pool.held+bytes <= pool.capacity/2
+	if spare {
+		pass.holdLocked(pass.held + bytes)
+	}
+	return spare
+}
+
+// Grow waits for room for a further step. It fails only with the context's
+// error, after which the pass is good for nothing but Leave.
+func (pass *Pass) Grow(ctx context.Context, bytes int) error {
+	pool := pass.pool
+	pool.mu.Lock()
+	pass.wanted = bytes
+	pool.growing = append(pool.growing, pass)
+	pool.admitLocked()
+	pool.mu.Unlock()
+	return pass.wait(ctx)
+}
+
+// Hold corrects the pass to the bytes that the read really holds, without waiting.
+func (pass *Pass) Hold(bytes int) {
+	pool := pass.pool
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pass.holdLocked(bytes)
+	pool.admitLocked()
+}
+
+// Leave gives the bytes back, and bills the flow for them. A second call does nothing.
+func (pass *Pass) Leave() {
+	pool := pass.pool
+	pool.mu.Lock()
+	defer pool.mu.Unlock()
+	pool.entering.Charge(admission.Ticket{Level: pass.ticket.Level, Flow: pass.ticket.Flow, Cost: pass.held})
+	pass.holdLocked(0)
+	pass.left = true
+	if pool.unbounded == pass {
+		pool.unbounded = nil
+	}
+	pool.admitLocked()
+}
+
+func (pass *Pass) holdLocked(bytes int) {
+	if pass.pool.unbounded != pass {
+		pass.pool.held += bytes - pass.held
+	}
+	byFlow, flow := pass.pool.byFlow, pass.ticket.Flow
+	if byFlow[flow] += bytes - pass.held; byFlow[flow] == 0 {
+		delete(byFlow, flow)
+	}
+	pass.held = bytes
+}
+
+func (pass *Pass) grantLocked() {
+	pass.holdLocked(pass.held + pass.wanted)
+	if then := pass.then; then != nil {
+		pass.then = nil
+		go then(pass, nil)
+	} else {
+		pass.wake <- nil
+	}
+}
+
+func (pass *Pass) wait(ctx context.Context) error {
+	select {
+	case err := <-pass.wake:
+		return err
+	default:
+	}
+	select {
+	case err := <-pass.wake:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// admitLocked serves the reads that have begun before new ones, but keeps half
+// the capacity from them, so that small reads still pass beside huge ones.
+func (pool *Pool) admitLocked() {
+	pool.growing = slices.DeleteFunc(pool.growing, func(pass *Pass) bool {
+		if pass.left {
+			return true
+		}
+		if pass.modestLocked(pass.wanted) {
+			pass.grantLocked()
+			return true
+		}
+		if pool.held+pass.wanted > pool.capacity/2 && pool.unbounded == nil {
+			pool.held -= pass.held
+			pool.unbounded = pass
+		}
+		fits := pool.unbounded == pass || pool.held+pass.wanted <= pool.capacity/2
+		if fits {
+			pass.grantLocked()
+		}
+		return fits
+	})
+	now := time.Since(pool.epoch)
+	for pool.held < pool.capacity {
+		pass, ok := pool.entering.Pop(now)
+		if !ok {
+			break
+		}
+		if !pass.left {
+			pass.grantLocked()
+		}
+	}
+	pool.shedLocked(now)
+}
+
+func (pool *Pool) shedLocked(now time.Duration) {
+	var asked []*Pass
+	pool.entering.Shed(now, func(pass *Pass, retryAfter time.Duration) {
+		if pass.wake <- (&admission.RefusedError{RetryAfter: retryAfter}); pass.then != nil {
+			asked = append(asked, pass)
+		}
+	})
+	if len(asked) > 0 {
+		go func(asked []*Pass) {
+			for _, pass := range asked {
+				pass.then(nil, <-pass.wake)
+			}
+		}(asked)
+	}
+	// With every holder stuck, nothing else would notice that a read has waited too long.
+	if !pool.sweeping && pool.entering.Len() > 0 {
+		pool.sweeping = true
+		time.AfterFunc(sweepEvery, func() {
+			pool.mu.Lock()
+			defer pool.mu.Unlock()
+			pool.sweeping = false
+			pool.admitLocked()
+		})
+	}
+}
