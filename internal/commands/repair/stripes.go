@@ -46,14 +46,9 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 	return Recover(ctx, client, shard, from, true, progress)
 }
 
-// restartStripe gives a stripe a new epoch, even if it is well, unless it has had no directive since its last.
+// restartStripe gives a stripe a new epoch, even if it is well or has only just begun one.
+// The ordering group may have heard of that one, and would then never take the stripe back.
 func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, progress io.Writer) error {
-	awaitsOrder := func() bool {
-		return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder })
-	}
-	if awaitsOrder() {
-		return nil
-	}
 	for _, r := range stripe.Replicas {
 		_ = client.Post(ctx, r.AdminAddress, "/stand-down", nil, nil) // Recover names those that do not answer
 	}
@@ -63,7 +58,7 @@ func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topolog
 	if err := Recover(ctx, client, stripe, "", true, progress); err != nil {
 		return err
 	}
-	if !soon(ctx, awaitsOrder) {
+	if !soon(ctx, func() bool { return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder }) }) {
 		return errors.New("it has not begun a new epoch: try again")
 	}
 	return nil
