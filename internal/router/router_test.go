@@ -9,6 +9,8 @@ import (
 	"math"
 	"net/http"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,6 +19,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -96,4 +99,19 @@ func TestAdmittingAWriteAllocatesNothing(t *testing.T) {
 			t.Errorf("unified %v: %v allocations", p.unified, allocations)
 		}
 	}
+}
+
+func TestOnlyAListThatHasNotBegunIsRefusedForWantOfATurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &shard{pageReads: make(chan struct{})} // no turn ever comes
+		s.flowPages[0] = make(chan struct{}, 1)
+		for op, refused := range map[shardapi.Op]bool{shardapi.OpRange: true, shardapi.OpRangeMore: false, shardapi.OpRangeAhead: false} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			reply, _ := s.ask(ctx, 0, shardclient.Read{Op: op, Bulk: true})
+			if (reply.Code == shardapi.Refused && reply.RetryAfter > 0) != refused || (ctx.Err() == nil) != refused || len(s.flowPages[0]) > 0 {
+				t.Errorf("op %d got %+v, with its context at %v and %d turns kept", op, reply, ctx.Err(), len(s.flowPages[0]))
+			}
+			cancel()
+		}
+	})
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -140,10 +141,16 @@ func (s *shard) answerLatest(ctx context.Context, t admission.Ticket, op shardap
 // ask puts a read to a replica. A serializable one goes to the leader after all if it names a revision that the replica has not reached.
 func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Bulk {
+		var tooLong <-chan time.Time
+		if read.Op == shardapi.OpRange { // refusing a later page would waste the earlier ones
+			tooLong = time.After(admission.MaxWait)
+		}
 		for _, tokens := range []chan struct{}{s.flowPages[int(flow)&(len(s.flowPages)-1)], s.pageReads} {
 			select {
 			case tokens <- struct{}{}:
 				defer func() { <-tokens }()
+			case <-tooLong:
+				return shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter}, nil
 			case <-ctx.Done():
 				return shardapi.Reply{Code: shardapi.NoLeader}, nil
 			}
