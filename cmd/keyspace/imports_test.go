@@ -13,6 +13,12 @@ import (
 // mayImport says which package may import which, whatever their rooms. A package may
 // also import what those may, and its subpackages count as it.
 var mayImport = map[string]string{
+	// Rooms that are only a folder.
+	"wire":     "",
+	"cluster":  "",
+	"commands": "",
+	"testkit":  "",
+
 	// Parts that know nothing of the store.
 	"codec":   "",
 	"packing": "codec",

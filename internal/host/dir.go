@@ -13,6 +13,9 @@
 // A process needs only this directory and its ID, and holds a lock on
 // run/ID.lock for as long as it lives. The kernel says who holds a lock, so no
 // record of a pid can go stale, and it does not matter who started the process.
+//
+// The packages in this folder serve every process on a machine: adminserver and adminapi are the two ends
+// of the admin ports, share divides memory and cores, gctune paces the collector, and build names the build.
 package host
 
 import (

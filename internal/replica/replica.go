@@ -7,6 +7,8 @@
 // One mutex guards the Node and the leader's queue, and is never held across a
 // sync, an apply or a network write. So a stuck disk or state stops neither the
 // ticks nor the heartbeats, and the Node can see the stall and act on it.
+//
+// The packages in this folder are a replica's parts: consensus, proposer, state, wal, disk, leasecopy and faults.
 package replica
 
 import (

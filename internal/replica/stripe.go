@@ -28,7 +28,7 @@ const (
 	settleWithin = time.Second
 )
 
-// A stripe is a replica's dealings with its shard's ordering group. Package state has the protocol.
+// A stripe is the part of a stripe's replica that talks to the ordering group. Package state has the protocol.
 type stripe struct {
 	*core
 	order *shardclient.Client
@@ -36,7 +36,7 @@ type stripe struct {
 	unreported   chan struct{}
 	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
 	compactTo    atomic.Int64  // for the next report, or 0
-	fresh, quick puller        // linearizable, and not
+	fresh, quick puller        // fresh reads linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -90,7 +90,8 @@ func (s *stripe) wrap(entry []byte, b *proposer.Batch) []byte {
 	return s.progress().Wrap(entry, epoch, b.Slots())
 }
 
-// hold takes the place of applying. The batch, if there is one, is answered when its entry runs.
+// hold is what a stripe does with a committed entry: it keeps it until it has revisions.
+// The batch, if there is one, is answered when the entry runs.
 func (s *stripe) hold(entry *raftpb.Entry, b *proposer.Batch, answerer state.Answerer) error {
 	if b != nil && b.Len() > 0 && entry.GetIndex() > s.progress().Held.Index {
 		s.unanswered[entry.GetIndex()] = b.Keep()
@@ -119,7 +120,7 @@ func (a *applier) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
 	}
 }
 
-// A lesson is an answer of the ordering group, on its way to the applier.
+// A lesson carries directives from the ordering group to the applier.
 type lesson struct {
 	shardapi.Directives
 	learnt chan struct{} // closed afterwards, unless it is nil
@@ -131,7 +132,7 @@ func (s *stripe) learn(l *lesson, answerer state.Answerer) error {
 	}
 	store := s.store.Load()
 	if !s.readable.Load() && !store.Stats().Incomplete || store.Progress() == nil {
-		return nil // it may be about to begin an epoch, before which every replica must have done the same
+		return nil // a new epoch may be about to begin, and all replicas must enter it from the same state
 	}
 	if !s.leads() {
 		if err := store.HoldOrdered(l.Directives, s.log.Entries, answerer); err != nil {
@@ -147,7 +148,7 @@ func (s *stripe) leads() bool {
 	return s.role.serving
 }
 
-// reportLoop has the entries that this replica holds ordered, while it leads.
+// reportLoop, while this replica leads, reports its committed entries to the ordering group, which gives them revisions.
 func (s *stripe) reportLoop() {
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 	for s.awaitSignal(s.unreported) {
@@ -178,7 +179,7 @@ func (c *core) awaitSignal(wake <-chan struct{}) bool {
 	}
 }
 
-// A puller asks the ordering group for directives, once for all who have asked since it last began to.
+// A puller asks the ordering group for directives. One request serves all callers that arrived since the last began.
 type puller struct {
 	linearizable bool
 	wake         chan struct{}
@@ -283,7 +284,8 @@ func EmptyState(group *topology.Shard) *state.Store {
 	}
 }
 
-// checkStriping refuses a state that plays another part in its shard than the cluster file says, and forgets the writes that waited for the last.
+// checkStriping refuses a state whose role (plain shard, stripe or ordering group) is not the one in the cluster file.
+// It also forgets the writes that were waiting on the previous state.
 func (c *core) checkStriping(store *state.Store) error {
 	group, p := c.self.Shard, store.Progress()
 	if store.Orders() != len(group.Stripes) || (p != nil) != (group.Whole != nil) || p != nil && p.Stripe != group.Stripe {

@@ -8,6 +8,9 @@
 // is handed to the shard's client there, as the bytes that came in, and is
 // answered from that client's goroutine (write.go). Whatever has to wait gets
 // a goroutine of its own (call.go).
+//
+// The packages in this folder are a router's parts: session, shardclient and stripes reach the shards,
+// fanout serves watches, readroom bounds the memory of reads, and traffic counts requests.
 package router
 
 import (

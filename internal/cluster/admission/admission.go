@@ -29,9 +29,9 @@ const (
 type levelPolicy struct {
 	name  string
 	share int64 // backlogged levels are served in these proportions
-	// A reserved level may use a Grant's reserve, and refuses only what it has no room for.
+	// A reserved level may use a Grant's reserve. It refuses requests only when it is full or they have waited too long.
 	reserved bool
-	// An impatient level takes a backlog that keeps growing for overload.
+	// An impatient level also counts as overloaded when its backlog keeps growing.
 	impatient bool
 }
 
@@ -63,7 +63,7 @@ type Ticket struct {
 	Cost  int
 }
 
-// WorkCost is the fixed work of a request, as the number of bytes that cost as much to handle.
+// WorkCost is the fixed work of handling a request, expressed in bytes.
 const WorkCost = 256
 
 // Cost returns the cost of a request of the given size in bytes.

@@ -8,26 +8,28 @@ import (
 const (
 	leastCredit = 64 << 10
 	mostCredit  = 64 << 20
-	// While its routers hold nothing back, a shard is taken to deliver at least this cost a second, so that a flood finds room.
+	// restingRate is the least delivery rate, in cost a second, that is assumed while no router holds writes back.
+	// It keeps the credit large enough for the start of a flood.
 	restingRate = 100 << 20
-	// leastGrant lets a router with little to send do so without asking.
+	// leastGrant is the smallest credit that a router is given.
 	leastGrant = 16 << 10
 
-	// The delivery rate is taken from so many rounds.
+	// rateRounds is how many rounds the delivery rate is estimated from.
 	rateRounds = 8
 
-	// With group commit a write waits for the sync in progress and then for its own.
-	// So a shard needs twice the round trip that it has when empty, and room to grow.
+	// The target is at least emptyTrips times the round trip of an unloaded shard. With group commit a write
+	// waits for the sync in progress and then for its own, which makes two. The third lets the rate grow.
 	emptyTrips = 3
 
-	// A shard whose routers have held writes back for this long, and for so many rounds, is drained for
-	// at most drainRounds. Nothing else would show what its round trip is without the queue.
+	// Under steady overload every round trip includes queueing. To measure one without it, the leader
+	// drains the shard: it cuts the credit to the minimum for at most drainRounds. It does so
+	// after writes have been held back for both drainEvery and drainEveryRounds.
 	drainEvery       = 2 * time.Second
 	drainEveryRounds = 48
 	drainRounds      = 6
 
-	// This part of the credit is divided by the routers' waiting flows, and the rest by what they have been sending.
-	// So none is left with a router that has no use for it, and busy routers converge on equal shares for their flows.
+	// fairPart of the credit is divided by the number of flows waiting at each router, and the rest by what
+	// each has lately sent. So an idle router holds little, and busy routers converge on equal shares for each flow.
 	fairPart = 0.25
 )
 
@@ -43,33 +45,33 @@ var FirstGrant = Grant{Credit: 256 << 10}
 // Reserve is the further cost that a router may have outstanding, for the items of Queue.PopReserved alone.
 func (g Grant) Reserve() int { return max(g.Credit/2, 128<<10) }
 
-// An Account is one router's standing with a Credit.
+// An Account is what a Credit knows of one router.
 type Account struct {
 	Grant Grant
 
 	open  bool
-	sent  float64 // cost, fading with each round
-	flows int     // that it last said were waiting
+	sent  float64 // the cost that it has sent, decaying with each round
+	flows int     // how many it last reported waiting
 }
 
 // A Credit is the cost that a leader lets all its routers have outstanding: what the shard
 // delivers in a target time. Whatever exceeds it waits in the routers' fair queues, where a
 // quiet tenant can pass it, and not in a socket, the log or the apply loop.
 //
-// A shard that is slower than the target even when empty would be throttled to nothing,
-// so the target is never below a multiple of that round trip.
+// If a shard misses the target even when unloaded, its credit would shrink to nothing.
+// So the target is never below emptyTrips times the unloaded round trip.
 type Credit struct {
 	aim      time.Duration
 	accounts []*Account
 
 	total     float64
 	limit     float64       // cost a second, or 0
-	emptyTrip time.Duration // as routers see it
+	emptyTrip time.Duration // the round trip that routers see when nothing is queued
 	rates     [rateRounds]float64
 	rounds    int
 	freeFor   int           // rounds in a row in which no router held writes back
-	drainFor  int           // rounds
-	emptyAt   time.Duration // when the shard last was, or needed no drain
+	drainFor  int           // rounds left of the current drain
+	emptyAt   time.Duration // when the shard was last seen unloaded, or a drain last began
 
 	// The current round lasts the target time, or a round trip if that is longer.
 	began          time.Duration
@@ -125,7 +127,8 @@ func (c *Credit) Delivered(now time.Duration, cost, requests int) bool {
 		}
 		rate = c.Rate()
 	}
-	// By Little's law, that much was outstanding. The first round of a drain still has the queue in it.
+	// By Little's law, rate times round trip is the cost that was outstanding. If that is near the minimum,
+	// nothing was queued. The first round of a drain does not count, since it still works off the queue.
 	empty := c.reports > 0 && c.drainFor < drainRounds-1 && rate*c.trip().Seconds() <= 2*floor
 	switch {
 	case empty:
@@ -145,8 +148,8 @@ func (c *Credit) Delivered(now time.Duration, cost, requests int) bool {
 // trip is the mean of the round trips reported in this round.
 func (c *Credit) trip() time.Duration { return c.trips / time.Duration(max(c.reports, 1)) }
 
-// sampleEmptyTrip moves the estimate towards this round's. Where trips vary, the longer ones set the pace, so they
-// count for more. So do drains, which are rare.
+// sampleEmptyTrip moves the estimate of the unloaded round trip halfway to this round's. Outside a drain it
+// falls four times more slowly, because where round trips vary, the longer ones limit the rate.
 func (c *Credit) sampleEmptyTrip() {
 	step := min(c.trip(), 4*c.Target()) - c.emptyTrip
 	if step < 0 && c.drainFor == 0 {
@@ -157,7 +160,7 @@ func (c *Credit) sampleEmptyTrip() {
 
 func (c *Credit) resize(floor float64) {
 	target := c.Target()
-	least := c.total * float64(target) / float64(max(c.trip(), target)) // a round that began idle shows too low a rate
+	least := c.total * float64(target) / float64(max(c.trip(), target)) // a round that began idle understates the rate, so shrink only if writes were late
 	if c.freeFor >= rateRounds {
 		least = restingRate * c.aim.Seconds()
 	}
@@ -184,8 +187,8 @@ func (c *Credit) divide() {
 	})
 }
 
-// Rate returns the cost that the shard can deliver in a second. A stall lowers one round's
-// figure and raises the next one's, so it is the third best of the last rounds, or the very last.
+// Rate estimates the cost that the shard can deliver in a second. A stall lowers one round's figure and
+// inflates the next, so Rate takes the third highest of the recent rounds, or the latest if that is higher.
 func (c *Credit) Rate() float64 {
 	sorted := c.rates
 	slices.Sort(sorted[:])

@@ -17,7 +17,8 @@ type flow[T any] struct {
 	start    int64 // the virtual time at which the first waiter may start
 	position int   // in the level's heap, while it has waiters
 
-	// The cost that it has offered and had served, and a weight of 1 for having asked at all. They have faded up to period.
+	// Decaying sums, last brought up to date at period: the cost that the flow has offered, the cost that
+	// it has been served, and a weight that each request resets to 1. The sum of weights counts the active flows.
 	asked, served, weight float64
 	period                time.Duration
 }

@@ -5,7 +5,7 @@ import (
 )
 
 // A tenant's requests fall into flows by kind, so that a flood of one kind does not shed the others.
-// Its deletes are at 1: see Classify.
+// These are offsets to its Flow. Package access adds 1 for deletes.
 const (
 	renewalFlow = 2
 	costlyFlow  = 4
@@ -20,8 +20,8 @@ func (t Ticket) ForRenewal() Ticket {
 	return t
 }
 
-// Costly returns the ticket of a request that its shard has priced at so much more work.
-// It leaves the levels that have room set aside.
+// Costly returns the ticket of a request for which its shard has estimated the given extra work.
+// Such a request is moved out of the reserved levels.
 func (t Ticket) Costly(work int) Ticket {
 	return Ticket{Level: max(t.Level, High), Flow: t.Flow + costlyFlow, Cost: t.Cost + work}
 }

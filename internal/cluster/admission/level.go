@@ -14,28 +14,29 @@ const (
 	MaxCost  = 256 << 20
 	MaxWait  = 3 * time.Second
 
-	// An impatient level is also overloaded once its backlog has grown for so many periods in a row.
-	// That of a closed-loop client stops growing. So is it once so many flows wait, and a good part of them ask again.
+	// An impatient level is also overloaded in two more cases:
+	//   - Its backlog has grown for growingPeriods in a row. A client that waits for its answers cannot cause that.
+	//   - At least crowdFlows flows are waiting, with 1.25 items each on average.
 	growingPeriods = 4
 	crowdFlows     = 1024
 
-	// It stays overloaded until it has refused nothing for this long.
+	// A level stays overloaded for this long after the last sign of overload.
 	overloadMemory = time.Second
 
-	// In an overloaded level, a flow that asks for more than an equal share may queue what it
-	// is served in leastFloodQueue, or longer on a slow shard. What waits floodSlack more is refused then.
+	// In an overloaded level, a flow that asks for more than an equal share is flooding. It may queue only as much as
+	// it is served in leastFloodQueue, or longer on a slow shard. An item that waits floodSlack beyond that is refused.
 	leastFloodQueue = 30 * time.Millisecond
 	floodSlack      = 40 * time.Millisecond
 
-	// Below this many waiting flows, each may have an item waiting.
+	// While fewer flows than this are waiting, even a flooding flow may queue one item.
 	fewFlows = 64
 
 	// A flow within its share may send this cost ahead of all the others.
 	headStart = 8 << 10
-	// A flow may be so many requests over its share by chance.
+	// A flow counts as greedy only when it is this many requests over its share. Less may be chance.
 	slackRequests = 3
 
-	// What was asked and served fades to this part of itself in each period.
+	// The sums of cost asked and served are multiplied by fade once in each period.
 	period = 250 * time.Millisecond
 	fade   = 0.75
 
@@ -78,7 +79,8 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	greedy := excess > slackRequests
 	f.asked += float64(cost)
 
-	// A flow that asks while it waits spends its head start. A new crowd thus falls behind the quiet flows before it is found greedy.
+	// A flow that asks again while it is waiting uses up its head start. So the flows of a new flood
+	// fall behind quiet ones even before they count as greedy.
 	switch {
 	case greedy:
 		l.moveStart(f, l.clock)
@@ -95,7 +97,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
 	switch {
 	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))),
-		full && f.cost*int64(len(l.waiting)) >= l.cost, // it holds an equal part already
+		full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
 		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
 		l.overload(now)
 		return false
@@ -108,8 +110,9 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	return true
 }
 
-// wouldWait reports whether a further item of a flooding flow would wait for more than the given part of memory.
-// In a crowd, one item from each flow is too many, so those that have had their turn in this round go without first.
+// wouldWait reports whether a flooding flow's next item would wait too long. part is the allowed wait, as a fraction
+// of l.memory. With many flows waiting, even one item from each is too many. Those that have
+// already been served in this round are then refused first, at half the backlog.
 func (l *level[T]) wouldWait(f *flow[T], part float64) bool {
 	switch {
 	case f.len() > 0:
@@ -219,7 +222,7 @@ func (l *level[T]) age(now time.Duration) {
 
 func keptAfter(d time.Duration) float64 { return math.Pow(fade, float64(d/period)) }
 
-// memory is the span of steady traffic that a faded sum amounts to.
+// memory returns the length of steady traffic a decaying sum equals. Dividing a sum by it gives a rate.
 func (l *level[T]) memory(now time.Duration) time.Duration {
 	return time.Duration(float64(period)*fade/(1-fade)) + now - l.period
 }

@@ -12,9 +12,9 @@ const (
 // Backlogged levels are served in proportion to their shares, and the flows of
 // a level equally, both by cost. One flow's requests keep their order.
 //
-// A burst, a closed-loop client or a failover builds a backlog that ends by itself, so it
-// waits. Load that does not let up overloads its level. The flows that ask for more than
-// an equal share may then queue only a short delay's worth, and the rest is refused at once.
+// The backlog from a burst, a failover or a client that waits for its answers ends by itself, so it is
+// queued. Sustained excess load marks its level overloaded. Flows that ask for more than an equal
+// share may then queue only a few tens of milliseconds of work, and the rest is refused at once.
 type Queue[T any] struct {
 	levels [Levels]level[T]
 	turn   int64 // the greatest level turn served so far
@@ -23,7 +23,7 @@ type Queue[T any] struct {
 
 	// Grace, where it is longer than the usual limit, is how long an item may wait.
 	Grace time.Duration
-	// RoundTrip is how long the shard takes to answer, and so how much of its work it can ask for at once.
+	// RoundTrip is how long the shard takes to answer. A flooding flow may queue more on a slow shard.
 	RoundTrip time.Duration
 }
 

@@ -15,26 +15,26 @@ import (
 const (
 	budgetRetryHint = 10 * time.Second
 
-	// The last part of a budget is reserved for quiet tenants, and a larger one where floods are expected.
-	// A Budget starts to follow what tenants ask for when the reserve is this near.
+	// The last part of a budget is reserved for quiet tenants. A bulk shard, which expects floods, reserves more.
+	// A Budget starts to track tenants' requests when usage is within followWithin of the reserve.
 	reserve, bulkReserve = 0.1, 0.2
 	followWithin         = 0.1
 
 	// A key with no TTL, or a longer one, is planned for as if it lived this long.
 	longestLifetime = 2 * time.Hour
 
-	// A tenant's rate is the greater of its means over these parts of its keys' lifetime. The short
-	// one finds a flood out early. The long one tells apart tenants that write seldom.
+	// A tenant's rate is the greater of two averages, over these fractions of its keys' lifetime. The short
+	// one detects a flood early. The long one ranks tenants that write seldom.
 	shortSpan, longSpan = 1.0 / 32, 1.0 / 4
 
 	// Each tenant that is let in must leave this part of its claim free, for newcomers and for error.
 	spareClaim = 1.0 / 8
 
-	// The verdicts are renewed this often, and whenever this part of the free space has gone or come.
+	// Which tenants are refused is decided again this often, and whenever the free space has changed by reviewStep.
 	reviewEvery = 250 * time.Millisecond
 	reviewStep  = 1.0 / 16
 
-	// A Budget tells so many tenants apart. Further ones are hashed into sharedClaimants.
+	// A Budget tracks this many tenants separately. Further ones are hashed into sharedClaimants entries.
 	maxClaimants    = 1 << 14
 	sharedClaimants = 1 << 10
 )
@@ -52,11 +52,10 @@ type Growth struct {
 
 // A Budget decides whose writes may grow a shard that is nearly full.
 //
-// Stored bytes cannot be taken back, and a small flood holds no more than a
-// quiet tenant until it is too late. So a tenant is judged by its claim: what
-// it would come to hold if all that it asks for were stored and lived out its
-// TTL, or what it does hold if that is more. Tenants are let in, the quietest
-// first, for as long as the free space covers what they have yet to add.
+// Stored bytes cannot be taken back, so a flood must be refused before it holds much. A tenant is
+// therefore judged by its claim: what it would come to hold if it kept its present rate for its keys' TTL,
+// or what it holds now if that is more. Tenants are admitted, the quietest first, for as long as
+// the free space covers the rest of their claims.
 //
 // The keys of a tenant that is kept out may still grow a little: see overdraft.
 type Budget struct {
@@ -65,7 +64,7 @@ type Budget struct {
 
 	mu            sync.Mutex
 	tenants       map[uint64]*claimant
-	newcomers     claimant // the first put of each tenant, or a flood could take a new name for each key
+	newcomers     claimant // sums every tenant's first put, to catch a flood that uses a new namespace for each key
 	reviewedAt    time.Duration
 	reviewedFree  float64
 	usualLifetime float64 // of the last few hundred puts
@@ -75,7 +74,7 @@ type Budget struct {
 type claimant struct {
 	held        float64
 	short, long float64       // what it would come to hold, at its rate over each span
-	at          time.Duration // when those were right
+	at          time.Duration // when short and long were last decayed
 	askedAt     time.Duration
 	lifetime    float64 // the longest of its keys'
 	refused     bool
@@ -95,7 +94,7 @@ func (b *Budget) Tight(usedBytes int64) bool {
 	return b.bytes-float64(usedBytes) <= b.reserve+followWithin*b.bytes
 }
 
-// LeaseParts divides a budget into the part that TTL leases with no key may take.
+// TTL leases with no key may take one part in LeaseParts of a budget.
 const LeaseParts = 4
 
 // AllowLease says whether a TTL lease may be granted, given the bytes of the leases that have no key.
@@ -108,7 +107,7 @@ func (b *Budget) AllowLease(usedBytes, emptyBytes int64, busy bool) (retryAfter 
 	if busy {
 		most /= 2
 	}
-	if free+b.credit() <= 0 || float64(emptyBytes) >= most && (busy || free > b.reserve) {
+	if free+b.overdrawn() <= 0 || float64(emptyBytes) >= most && (busy || free > b.reserve) {
 		return NoSpaceHint(), false
 	}
 	return 0, true
@@ -117,8 +116,8 @@ func (b *Budget) AllowLease(usedBytes, emptyBytes int64, busy bool) (retryAfter 
 // NoSpaceHint returns the retry hint for a write that there is no room for.
 func NoSpaceHint() time.Duration { return admission.Hint(budgetRetryHint) }
 
-// credit is the overdraft that is not held against those who keep within the budget.
-func (b *Budget) credit() float64 {
+// overdrawn returns the bytes that tenants have overdrawn. They count as free space when other tenants are judged.
+func (b *Budget) overdrawn() float64 {
 	return min(float64(b.overdraft.total.Load()), mostOverdrawn*b.bytes)
 }
 
@@ -146,7 +145,7 @@ func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter
 func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	credited, horizon := free+b.credit(), b.horizon(g.TTL)
+	available, horizon := free+b.overdrawn(), b.horizon(g.TTL)
 	if g.Held == 0 && b.tenants[g.Tenant] == nil {
 		if b.newcomers.ask(now, g, horizon, b.bytes); b.newcomersFlood() {
 			return free > b.reserve/2
@@ -154,15 +153,16 @@ func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
 	}
 	c := b.claimant(g.Tenant)
 	c.ask(now, g, horizon, b.bytes)
-	if now-b.reviewedAt >= reviewEvery || math.Abs(credited-b.reviewedFree) > reviewStep*max(credited, b.bytes/100) {
-		b.review(now, credited)
+	if now-b.reviewedAt >= reviewEvery || math.Abs(available-b.reviewedFree) > reviewStep*max(available, b.bytes/100) {
+		b.review(now, available)
 	}
-	return credited > 0 && (!c.refused || free > b.reserve)
+	return available > 0 && (!c.refused || free > b.reserve)
 }
 
 func (b *Budget) newcomersFlood() bool { return b.newcomers.projected() > b.reserve }
 
-// horizon returns how far ahead to plan for a put: its lifetime, or the flood's if that is shorter, since space frees then.
+// horizon returns how far ahead to plan for a put: its lifetime, or that of most recent puts if that is shorter,
+// since their expiry will free space.
 func (b *Budget) horizon(ttl time.Duration) float64 {
 	const puts = 256
 	lifetime := float64(min(cmp.Or(ttl, longestLifetime), longestLifetime))
@@ -207,12 +207,13 @@ func (b *Budget) review(now time.Duration, free float64) {
 
 func (c *claimant) claim() float64 { return max(c.held, c.projected()) }
 
-// rank goes mostly by rate. A new leader knows no rates yet, and a quiet tenant may hold more than a small flood.
+// rank orders tenants, the quietest first. It goes mostly by rate, since a quiet tenant may hold more than a small
+// flood. What they hold counts a little, since a new leader knows no rates yet.
 func (c *claimant) rank() float64 { return c.projected() + c.held/4 }
 
 func (c *claimant) projected() float64 { return max(c.short, c.long) }
 
-// ask counts a put, stored or not. No claim is over most, so that a flood is soon forgotten.
+// ask counts a put, stored or not. The sums are capped at most, so that they decay soon after a flood ends.
 func (c *claimant) ask(now time.Duration, g Growth, lifetime, most float64) {
 	c.held, c.lifetime, c.askedAt = float64(g.Held), max(c.lifetime, lifetime), now
 	c.fade(now)

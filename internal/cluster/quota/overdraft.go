@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	// A tenant, and then each of its keys, may overdraw by one part in this many of what it had.
+	// A tenant may overdraw by one part in overdraftParts of what it held. After that, so may each of its keys.
 	overdraftParts = 8
 	// Tenants cannot overdraw once the shard is this far over its budget.
 	mostOverdrawn = 0.25
@@ -16,16 +16,16 @@ const (
 	slightGrowth    = 128
 	mostKeyOverdraw = 2 * slightGrowth
 
-	leastKeyBytes = 100 // of the budget
+	leastKeyBytes = 100 // the least that a key counts for in the budget
 )
 
-// An overdraft lets what exists in a full shard carry on and leave: a renewal varies by a few
-// bytes, a status changes, and Kubernetes adds a timestamp to an object before it deletes it.
+// An overdraft lets the keys of a full shard still be updated and deleted, both of which can grow them: a renewal
+// varies by a few bytes, a status changes, and Kubernetes adds a timestamp to an object before it deletes it.
 //
 // A tenant's updates may add a part of what it held. A flood of growing updates can use that
 // up, so each key then has a little room of its own, which no other key can take.
 type overdraft struct {
-	total atomic.Int64 // that tenants held beyond their bases, when each last asked
+	total atomic.Int64 // the sum of the loans' drawn bytes
 	open  atomic.Bool  // there are loans
 
 	mu    sync.Mutex
@@ -52,7 +52,7 @@ func (o *overdraft) draw(g Growth, shared bool) bool {
 	if g.Bytes > slightGrowth {
 		return false
 	}
-	if l.keyLimits == nil || int64(len(l.keyLimits)) > g.Held/leastKeyBytes { // most of them have gone
+	if l.keyLimits == nil || int64(len(l.keyLimits)) > g.Held/leastKeyBytes { // more limits than the tenant can have keys, so start again
 		l.keyLimits = map[uint64]int64{}
 	}
 	key := maphash.Bytes(o.seed, g.Key)

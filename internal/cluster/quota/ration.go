@@ -11,10 +11,10 @@ const (
 	// UsualCost covers the write of any ordinary Lease. Only what a write costs beyond it is rationed.
 	UsualCost = 1<<10 + admission.WorkCost
 
-	// A flow that has asked for no more than this in about the last second does not wait behind those that have.
+	// A flow that has asked for at most this cost in about the last second is modest. It does not wait behind greedy flows.
 	modestRation = 64 << 10
 
-	rationPerSecond = 16 << 20 // of cost, which takes a few hundredths of that second
+	rationPerSecond = 16 << 20 // in cost; a few percent of a shard's time
 	rationBurst     = time.Second / 8
 )
 
@@ -30,12 +30,12 @@ type Ration struct {
 	modest, greedy time.Time // until when each kind of flow has used up its ration
 }
 
-// NewRation returns the equal part of one of several routers.
+// NewRation returns one router's Ration. The given number of routers share the rate equally.
 func NewRation(routers int) *Ration {
 	return &Ration{routers: routers, epoch: time.Now(), asked: tally{span: time.Second}}
 }
 
-// Turn returns how long a write must wait. If that is too long, it gets no turn, and the wait is a hint to retry.
+// Turn returns how long a write must wait. If that is over longest, it reports false and returns a retry hint instead.
 func (r *Ration) Turn(now time.Time, t admission.Ticket, longest time.Duration) (wait time.Duration, ok bool) {
 	excess, busyUntil := float64(t.Cost-UsualCost), &r.greedy
 	if r.asked.addWithin(now.Sub(r.epoch), t.Flow, excess, modestRation) {

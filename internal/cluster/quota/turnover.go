@@ -10,9 +10,10 @@ import (
 
 const (
 	roomTurns = 4
-	// A payer that has written less than this in about the last second is quiet, if that is a small part of what is left.
+	// A payer is quiet if, in about the last second, it has written less than quietBytes and less than
+	// one part in quietParts of Room.Quiet.
 	quietBytes, quietParts = 512 << 10, 32
-	// One that has asked for more TTL leases than this in about ten seconds is busy.
+	// A payer is busy if it has asked for more TTL leases than this in about ten seconds.
 	busyGrants = 100
 )
 
@@ -22,7 +23,8 @@ type Room struct {
 	Quiet int64 // to quiet ones, which is more
 }
 
-// Turnover shares out the space that a write takes for some seconds, whether or not it grows the shard.
+// Turnover shares out the space for history and log. Every write takes some until it is compacted, even one that
+// adds no key. A payer is the flow that a write is billed to.
 //
 // A payer may write, in about a second, roomTurns times the room that is left. So as the room shrinks
 // the heaviest is held back first, and all heavy ones end up alike.
@@ -51,7 +53,7 @@ func (t *Turnover) AsksForLease(now time.Duration, payer admission.Flow) (busy b
 	return !t.granted.addWithin(now, payer, 0, busyGrants)
 }
 
-// A tally is a fading sum for each payer. Payers whose hashes meet share one.
+// A tally keeps a decaying sum for each payer. Payers whose hashes collide share one.
 type tally struct {
 	span time.Duration
 

@@ -4,7 +4,7 @@
 // A Cluster is built from a YAML cluster file (docs/cluster-file.md) in three
 // steps: decode, check and expand the defaults, then place. The result depends
 // on the file alone, so every machine that reads it agrees. A Cluster is safe
-// for concurrent use. Once built it changes only in what Replica.Locate answers.
+// for concurrent use. Once built it changes only in what Replica.Locate answers, and at a split's cutover.
 package topology
 
 import (

@@ -13,20 +13,20 @@ const turnTicks = 2
 
 type election struct {
 	heardLeaderAt int  // or when the term began, if that is later
-	gaveUp        bool // on waiting, since then
+	gaveUp        bool // it has stopped waiting for that leader
 	campaignAt    int
 	abstainUntil  int
 	fruitless     int  // terms begun since a leader was last heard
-	yielded       bool // to another's campaign, in this term
-	withdrawn     bool // from its own last campaign
+	yielded       bool // it has made way for another's campaign in this term
+	withdrawn     bool // it has withdrawn from its own last campaign
 
 	// The last silence that this replica gave up on, though the leader was heard again.
 	falseAlarmTicks, falseAlarmAt int
 
 	electedAt     int
-	quorumSilence int  // a leader's, at the last tick
-	resigned      bool // for want of a quorum, and has heard no leader since
-	quorumHeardAt int  // before that
+	quorumSilence int  // how long this leader had not heard a quorum, at the last tick
+	resigned      bool // it resigned for want of a quorum, and has heard no leader since
+	quorumHeardAt int  // when it last heard a quorum before it resigned
 }
 
 func (n *Node) heardLeader() {
@@ -47,8 +47,8 @@ func (n *Node) ticksToTurn() int {
 	return place * turnTicks * n.timeout / n.minTimeout
 }
 
-// leaderResigned handles a leader that heard no quorum. If we have just missed it
-// too, then nobody failed: the stall was everyone's, and may come again.
+// leaderResigned handles the resignation of a leader that heard no quorum. If this replica had also just
+// timed out on that leader, the stall was shared and may come again, so it raises its timeout.
 func (n *Node) leaderResigned(id uint64) {
 	if e := &n.election; e.gaveUp {
 		n.outlasted(n.now - e.heardLeaderAt)
@@ -100,9 +100,9 @@ func (n *Node) tickFollower() {
 
 // adjustTurn adjusts this replica's turn to another's request for a pre-vote.
 //
-// It makes way for one that would get its vote. Two that campaign together would each
-// grant the other's, and then split the vote. It yields only once, since the other may be
-// unable to reach a quorum. After one with a shorter log, which may need its vote, it goes next.
+// If the other replica would get this one's vote, this one postpones its campaign, since two that campaign
+// together would split the vote. It does so once a term, as the other may be unable to reach a quorum.
+// If the other's log is shorter, it may be unable to win, so this one campaigns next.
 func (n *Node) adjustTurn(m *raftpb.Message) {
 	e, theirs := &n.election, Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
 	if e.yielded || m.GetTerm() <= n.term {
@@ -214,7 +214,8 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	switch {
 	case n.role == raft.StateLeader:
 		n.log.Info("elected leader", "term", n.term)
-		// The votes took a round trip, and a resignation that nobody profited by was in vain.
+		// Raise the timeout to cover the election. If this replica resigned and was elected again, its peers
+		// were alive all along, so cover that silence too.
 		n.outlasted(n.now - e.heardLeaderAt)
 		if e.resigned {
 			n.outlasted(n.now - e.quorumHeardAt)

@@ -10,6 +10,7 @@ import (
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
+// A history (wal.History) identifies a lineage: a shard's life since one founding, restore or recovery.
 // Replicas of different histories are strangers: they exchange reports, and nothing else.
 // A replica that holds data gives it up in only two cases. An operator tells it to, or a
 // majority of the shard's replicas answer that they have a leader in one other history.
@@ -24,7 +25,7 @@ type lineage struct {
 	retired  bool // the log is being sealed or set aside, and the Node waits to be closed
 
 	deafUntil  int // see StandDown
-	strangerAt int // when one was last heard
+	strangerAt int // when a stranger was last heard
 	changedAt  int // when the history or the leader last changed; answers to earlier questions may be out of date
 }
 

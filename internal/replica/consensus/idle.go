@@ -5,9 +5,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// What an idle replica costs is being woken. So a leader that has no writes beats
-// only this often, and says so in its messages. Both ends then count silence from
-// when the next heartbeat is due, which leaves a late one as much time as ever.
+// An idle replica's main cost is waking up. So a leader with no writes sends heartbeats only this often, and
+// says so in its messages. Both ends then count silence from when the next heartbeat is due, so a
+// late heartbeat has the same margin as on a busy shard.
 const idleHeartbeatTicks = 8
 
 // SetIdle tells a leader whether its shard is without writes. On any other replica it does nothing.

@@ -13,16 +13,16 @@ import (
 //   - It is sick, or in a critical shard's way: after the cooldown.
 //   - Another replica is better placed: after spreadFactor cooldowns, or after one if the shard has only just started.
 //
-// The cooldown is how long the successor must have been well under this leader. So leadership does not
-// return to a machine for as long as it is sick. Trouble may also be the load's doing, and go wherever
-// leadership goes, so each handover that waited for the cooldown doubles it for a while.
+// The cooldown is how long the successor must have been healthy under this leader, so leadership does not
+// return to a machine while it is sick. The load itself may be what makes each leader look sick. So that
+// leadership does not then go round and round, each handover that waited for the cooldown doubles it for a while.
 const (
 	cooldownTicks = 40
 	spreadFactor  = 30
 	maxDoublings  = 7
 	calmCooldowns = 2 * spreadFactor // with no handover, after which the doublings are forgotten
 
-	stallTicks = 10 // with nothing applied
+	stallTicks = 10 // a leader that applies nothing for this long has stalled
 
 	// Routers repeat well within this time that they cannot reach a replica.
 	unreachedTicks = 12
@@ -30,10 +30,10 @@ const (
 
 type policy struct {
 	Placement
-	chart          chart // its own
+	chart          chart // of this replica
 	answeringTicks int   // how long large replies have lately held up its state
 
-	followed             bool // another leader, since this start
+	followed             bool // it has followed another leader since it started
 	doublings, doubledAt int
 	handoverTo           uint64
 	handoverAt           int

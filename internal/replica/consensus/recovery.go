@@ -48,7 +48,7 @@ type recovery struct {
 	proofAt   uint64   // the index of such an entry in the log, committed or not, or 0
 	floor     Position // while electing
 	seal      wal.Seal
-	witnessed bool // but sealed, so a keeper must hear of this start first
+	witnessed bool // the witness vouches for the disk; if it is sealed, a keeper must still hear of this start first
 	waiting   string
 
 	reports map[uint64]heardReport // answers to our nonce
@@ -61,7 +61,7 @@ type heardReport struct {
 	at      int
 }
 
-// A plea is a silent peer's start, with our term when we first heard of it.
+// A plea is a silent peer's request to rejoin. It has the nonce of that peer's start, and our term when we first heard it.
 type plea struct {
 	nonce, term uint64
 	heardAt     int
@@ -118,7 +118,7 @@ func (n *Node) report(answers uint64, askedAt int) *Report {
 	if n.knowsItIsNoVoter() {
 		last = Position{} // it could not be elected, so its log must not set the floor
 	}
-	hopeful := r.marking || (r.seal.Keepers != 0 && n.now < n.timeout) // of being proven without a new term
+	hopeful := r.marking || (r.seal.Keepers != 0 && n.now < n.timeout) // it may yet be proven without a new term
 	return &Report{
 		Nonce: r.nonce, Answers: answers, AskedAt: askedAt, Term: n.term, Last: last, Members: n.voters, Origin: n.Origin, Token: n.Token,
 		Silent: r.stage == silent && !hopeful, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader, Led: n.leader != 0,
@@ -214,7 +214,7 @@ func (n *Node) weighReports() {
 	t := n.tally(reports)
 	switch {
 	case r.forced:
-	case r.stage == catchingUp && n.leader != 0: // whose report may be queued behind its entries
+	case r.stage == catchingUp && n.leader != 0: // the leader's report may be queued behind its entries
 		n.waitFor("catching up from " + n.name(n.leader))
 	case t.leader != 0:
 		if r.stage == silent {
@@ -336,7 +336,8 @@ func (n *Node) logReplaced(from uint64) {
 	}
 }
 
-// checkProof must follow the disk jobs for all of the log, so that its own comes after them.
+// checkProof ends the recovery once the proof is committed. Call it only after the disk jobs for the
+// whole log are queued, so that the job which marks the log proven runs after them.
 func (n *Node) checkProof() {
 	r := &n.recovery
 	if r.stage == silent || r.stage == proven || r.marking || r.proofAt == 0 || n.commit < r.proofAt {

@@ -13,13 +13,13 @@ import (
 // a random token from each of them, its keepers, stops taking part, and stores the tokens' sum.
 // At its next start, that disk is current if every keeper still holds its token.
 //
-// So a copy of the sealed disk must be refused once the replica has taken part again. Keepers hold
+// Once the replica has taken part again, an old copy of the sealed disk must be refused. Keepers hold
 // tokens in memory alone, and there are enough of them that any quorum without the replica has one.
-// Each way back in costs the seal at least one token:
+// However the replica rejoins, at least one token becomes unavailable to any later start:
 //
-//   - By the seal, the witness or all replicas' reports: a keeper has answered that start,
+//   - If it rejoins by the seal, the witness or all replicas' reports, a keeper has answered that start,
 //     and tells its token to no other.
-//   - By a welcome: a keeper has followed a newly elected leader, and dropped its tokens then.
+//   - If it rejoins by a welcome, a keeper has followed a newly elected leader, and dropped its tokens then.
 //
 // A change of members could make a quorum with no keeper, so it drops them too.
 // journal/sealing-a-disk.md has the whole argument.
@@ -33,14 +33,14 @@ type sealing struct {
 
 	// While this replica stops.
 	keepers   []uint64
-	tokens    map[uint64]uint64 // nil until it does
+	tokens    map[uint64]uint64 // by keeper; nil until Stop
 	stoppedAt int
 }
 
 type keptToken struct {
 	token   uint64
 	askedBy uint64 // the nonce of the start that was stopping
-	toldTo  uint64 // of the first later start that was heard, or 0
+	toldTo  uint64 // the nonce of the first later start that was heard, or 0
 }
 
 // A SealRequest asks for a token, and comes back with one.

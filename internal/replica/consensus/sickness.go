@@ -2,13 +2,13 @@ package consensus
 
 import "slices"
 
-// A leader judges every voter, itself too, by how long work waits there, against how long it waits on
+// A leader judges every voter, itself too, by comparing how long work waits there with how long it waits on
 // the others. So overload, or a stall that all share, makes nobody sick.
 //
-// Each tick adds to a replica's score what its wait exceeds twice theirs by. A replica that stops
-// is thus sick in about ten ticks, and one that is always a little slow in a second.
+// At each tick, a replica's score rises by its wait minus twice the others' wait and allowedTicks. If that is not positive, the score
+// falls. A replica that stops is thus sick in about ten ticks, and one that is always a little slow in a second.
 const (
-	allowedTicks = 2 // of waiting, even if the others have none
+	allowedTicks = 2 // a wait this short is never held against a replica
 	sickScore    = 40
 	mendPerTick  = 2
 
@@ -35,7 +35,8 @@ type chart struct {
 	illness Illness
 	wellAt  int // since when it has been answering, reached by all routers and not ill
 
-	// The leader had applied this index at markedAt. It is set anew when the replica has too.
+	// The leader had applied index mark at markedAt. Both move on once the replica has applied it too,
+	// so their age shows how far behind it is.
 	mark     uint64
 	markedAt int
 }
@@ -113,19 +114,19 @@ func (n *Node) excessWait(id uint64) int {
 	slices.Sort(peaks)
 	wait, usual := n.chartOf(id).wait, peaks[min(n.quorum()-1, len(peaks))-1]
 	if id == n.id {
-		// Followers' waits are old news, so one of them must also have got further.
+		// Followers' reports may be out of date, so the leader blames itself only if one of them is also ahead of it.
 		if to := n.successor(); to == 0 || n.peers[to].applied <= min(n.applied.Index, n.syncedIndex()) {
 			return 0
 		}
-		// Its disk's wait counts only for as long as the shard was seen to go on without it.
+		// Count the disk's wait only up to the last entry applied: until then the followers were committing without it.
 		wait = max(n.health.disk.age(n.health.appliedAt), n.health.apply.age(n.now))
 		usual = max(usual, n.policy.answeringTicks)
 	}
 	return wait - 2*usual - allowedTicks - n.extraTimeout()
 }
 
-// SetAnswering tells a leader, before each tick, whether its state is at work on large replies. Followers
-// are spared that work and so get ahead, but whichever of them led would get it all again.
+// SetAnswering tells a leader, before each tick, whether its state is building large replies. Followers are spared
+// that work and so get ahead. It is not counted as sickness, since any other leader would have the same work.
 func (n *Node) SetAnswering(answering bool) {
 	if p := &n.policy; answering {
 		p.answeringTicks = max(p.answeringTicks, n.health.apply.age(n.now))

@@ -8,15 +8,15 @@ import (
 // stuckTicks is how long a leader may commit nothing. Even an idle one proposes far more often.
 const stuckTicks = 40
 
-// A headway is the last sign that a leader was getting anywhere.
+// A headway records when a leader last made progress.
 type headway struct {
 	held uint64 // the index that a quorum of logs had reached
 	at   int
 }
 
-// resignIfStuck ends a leadership that commits nothing, without asking why. The next leader,
-// even if it is this replica again, starts afresh with every follower. Only a wait that any
-// other leader would share is excused.
+// resignIfStuck resigns if nothing has committed for stuckTicks, whatever the cause. The next leader, even if it
+// is this replica again, starts afresh with every follower. It does not resign over a delay that any leader
+// would have, such as a majority of slow disks.
 func (n *Node) resignIfStuck() {
 	match, rebuilding := map[uint64]uint64{}, map[uint64]bool{}
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
@@ -30,7 +30,7 @@ func (n *Node) resignIfStuck() {
 			writable++
 		}
 	}
-	applying := n.commit == n.last.Index && len(n.health.apply) > 0 // and a follower that is quicker gets a handover
+	applying := n.commit == n.last.Index && len(n.health.apply) > 0 // slow applying is left to the handover policy
 	switch h := &n.health.headway; {
 	case held != h.held || writable < n.quorum() || applying || len(n.voters) == 1:
 		*h = headway{held, n.now}

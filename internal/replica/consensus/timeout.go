@@ -1,18 +1,18 @@
 package consensus
 
-// A replica's election timeout is the silence after which it takes a leader, or a
-// leader's quorum, to be gone. It is minTimeout where messages are prompt.
-// On starved machines or a congested network that would depose every leader
-// before its first answer came, so it is also twice any recent wait that ended well.
+// A replica's election timeout is the silence after which it takes a leader, or a leader's quorum, to be gone.
+// It is minTimeout where messages are prompt. On starved machines or a congested network that would depose
+// every leader before its first answer came. So it rises to twice any recent silence after which the
+// peers turned out to be alive, and then falls slowly.
 //
-// A wait that ended with another leader, or that only this replica had, teaches
-// nothing: real failures, however frequent, must not slow the next failover.
+// A silence that ended with another leader, or that only this replica saw, does not raise it:
+// real failures, however frequent, must not slow the next failover.
 const (
 	maxTimeoutTicks  = 8 * electionTicks
-	timeoutFadeTicks = 40 // for each tick of timeout
+	timeoutFadeTicks = 40 // the timeout falls by one tick this often
 )
 
-// outlasted notes that peers which were alive all along took so long to be heard.
+// outlasted raises the timeout after a silence of so many ticks from peers that were alive all along.
 func (n *Node) outlasted(ticks int) {
 	if ticks < maxTimeoutTicks { // any longer is an outage
 		n.timeout = max(n.timeout, min(2*ticks, maxTimeoutTicks))
@@ -25,5 +25,5 @@ func (n *Node) fadeTimeout() {
 	}
 }
 
-// extraTimeout is what recent waits have added.
+// extraTimeout returns how far the timeout is above its minimum.
 func (n *Node) extraTimeout() int { return n.timeout - n.minTimeout }

@@ -13,13 +13,13 @@ import (
 // A creditor tells the routers how much they may send, during one reign.
 type creditor struct {
 	credit   *admission.Credit
-	routers  []*Router // that have written
+	routers  []*Router // those that have sent writes
 	follower followerLimit
 	cost     int64 // delivered so far
 
 	// spent is the time that writes have lately spent in each stage, fading.
 	spent      [shardapi.SlowFollower]time.Duration
-	trip, sync time.Duration // the last that a router reported, and that the log took
+	trip, sync time.Duration // the latest round trip that a router reported, and the latest sync of the log
 }
 
 func newCreditor(policy *topology.ClassPolicy) creditor {
@@ -40,18 +40,19 @@ func (k *creditor) received(from *Router, b *Batch) {
 	}
 }
 
-// Forget is for a router whose connection has ended.
+// Forget drops a router whose connection has ended.
 func (p *Proposer) Forget(gone *Router) {
 	p.creditor.routers = slices.DeleteFunc(p.creditor.routers, func(r *Router) bool { return r == gone })
 }
 
-// delivered learns from an entry. A grant that it changes much goes out with that router's next answers.
+// delivered tells the credit of an applied batch. A router whose grant has changed by more than a sixteenth
+// is sent the new one with its next answers.
 func (k *creditor) delivered(b *Batch, now time.Duration) {
 	if b.cost == 0 {
 		return
 	}
 	k.cost += int64(b.cost)
-	k.time(b, now)
+	k.timeStages(b, now)
 	if !k.credit.Delivered(now, b.cost, len(b.writes)) {
 		return
 	}
@@ -68,7 +69,7 @@ func (k *creditor) delivered(b *Batch, now time.Duration) {
 // Synced records how long a write to the log took.
 func (p *Proposer) Synced(took time.Duration) { p.creditor.sync = took }
 
-func (k *creditor) time(b *Batch, now time.Duration) {
+func (k *creditor) timeStages(b *Batch, now time.Duration) {
 	commit := b.committedAt - b.proposedAt
 	disk := min(2*k.sync, commit) // the sync in progress, and then its own
 	for stage, took := range [...]time.Duration{

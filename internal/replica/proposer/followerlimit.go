@@ -44,45 +44,45 @@ type lagSample struct {
 }
 
 // observe takes a sample, and sets the rate.
-func (b *followerLimit) observe(now lagSample) {
-	b.samples = append(slices.DeleteFunc(b.samples, func(s lagSample) bool { return now.at-s.at > rateSpan }), now)
-	if b.samples[0].at == now.at { // this process was paused, and no rate can be had from one moment
-		*b = followerLimit{samples: b.samples}
+func (l *followerLimit) observe(now lagSample) {
+	l.samples = append(slices.DeleteFunc(l.samples, func(s lagSample) bool { return now.at-s.at > rateSpan }), now)
+	if l.samples[0].at == now.at { // this process was paused, and no rate can be had from one moment
+		*l = followerLimit{samples: l.samples}
 	}
-	if b.rate == 0 && !b.engage(now) {
+	if l.rate == 0 && !l.engage(now) {
 		return
 	}
-	_, follower := ratesBetween(b.samples[0], now)
-	least := leastFollowerShare * b.unlimited
+	_, follower := ratesBetween(l.samples[0], now)
+	least := leastFollowerShare * l.unlimited
 	// Acknowledgements come in bursts, so a short span cannot show that a follower is too slow.
-	hopeless := follower < least && now.at-b.samples[0].at >= 2*limitOnLag
+	hopeless := follower < least && now.at-l.samples[0].at >= 2*limitOnLag
 	follower = max(follower, least)
 	lag := float64(now.leader-now.follower) / follower
 	if hopeless || lag < limitOffLag.Seconds() {
-		*b = followerLimit{}
+		*l = followerLimit{}
 		return
 	}
-	b.rate = max(follower*max(1-(lag-heldLag.Seconds())/steerSpan.Seconds(), leastRateShare), leastLimit)
+	l.rate = max(follower*max(1-(lag-heldLag.Seconds())/steerSpan.Seconds(), leastRateShare), leastLimit)
 }
 
 // engage reports whether the follower is behind, and has been quick enough throughout the last limitOnLag.
 // If so, it forgets the samples from before that.
-func (b *followerLimit) engage(now lagSample) bool {
-	after := slices.IndexFunc(b.samples, func(s lagSample) bool { return now.at-s.at < limitOnLag })
+func (l *followerLimit) engage(now lagSample) bool {
+	after := slices.IndexFunc(l.samples, func(s lagSample) bool { return now.at-s.at < limitOnLag })
 	if after == 0 {
 		return false
 	}
-	then, midway := b.samples[after-1], b.samples[(after+len(b.samples))/2]
+	then, midway := l.samples[after-1], l.samples[(after+len(l.samples))/2]
 	if now.follower >= midway.leader || midway == now {
 		return false // as at the start of a flood, when the rates say little
 	}
 	leader, follower := ratesBetween(then, now)
 	_, lately := ratesBetween(midway, now)
-	throughout := b.samples[after].follower > then.follower && min(follower, lately) >= leastFollowerShare*leader
+	throughout := l.samples[after].follower > then.follower && min(follower, lately) >= leastFollowerShare*leader
 	if !throughout || leader <= 0 || float64(now.leader-now.follower) < follower*limitOnLag.Seconds() {
 		return false
 	}
-	b.samples, b.unlimited = slices.Delete(b.samples, 0, after-1), leader
+	l.samples, l.unlimited = slices.Delete(l.samples, 0, after-1), leader
 	return true
 }
 
@@ -92,10 +92,10 @@ func ratesBetween(from, to lagSample) (leader, follower float64) {
 }
 
 // costRate returns the limit in the cost of requests, or 0 if there is none.
-func (b *followerLimit) costRate() float64 {
-	if b.rate == 0 {
+func (l *followerLimit) costRate() float64 {
+	if l.rate == 0 {
 		return 0
 	}
-	first, last := b.samples[0], b.samples[len(b.samples)-1]
-	return b.rate * float64(last.cost-first.cost) / float64(max(last.leader-first.leader, 1))
+	first, last := l.samples[0], l.samples[len(l.samples)-1]
+	return l.rate * float64(last.cost-first.cost) / float64(max(last.leader-first.leader, 1))
 }

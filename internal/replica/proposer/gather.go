@@ -5,9 +5,9 @@ import "time"
 // A commit costs each replica a sync and several wake-ups, however few writes it has. On a quick
 // disk, writes that arrive on their own schedules would get one commit for every two or three.
 //
-// So a batch waits for as many writes as were under way at once during the last one, up to the limits of
-// its class. Callers that wait for their answers then go in step and lose nothing, and a lone one never waits.
-// Any other load raises that number with each batch, until the limits hold it.
+// So a batch waits until it has as many writes as were under way at once during the last batch, within the
+// limits of the shard's class. Callers that wait for their answers then fall into the same batch, and a lone
+// caller never waits. Under any other load the number rises with each batch, up to those limits.
 type gatherer struct{ expected, peak int }
 
 // countWrites notes how many are under way. One counts until it commits, which is before its caller can send the next.

@@ -108,7 +108,7 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, done func(ok bool)) {
 	}
 }
 
-// Vouches is the Node's answer. A leader must also have no write that is not yet in its log.
+// Vouches reports whether this replica confirms the reign r. A leader does so only if all its writes are in its log.
 func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign) bool {
 	return !p.holds() && n.Vouches(r)
 }
@@ -118,13 +118,13 @@ func (p *Proposer) holds() bool { return len(p.queue) > 0 || p.encoding != nil }
 // Idle reports whether no write has come for a while.
 func (p *Proposer) Idle(now time.Duration) bool { return now-p.busyAt > idleAfter }
 
-// Pressure is what the state has to say about the next entry.
+// Pressure is what the state machine contributes to deciding when the next entry is due.
 type Pressure struct {
 	Behind func() bool // it has work of its own that needs entries
 	Unrun  int         // entries that a stripe holds. Its batches grow while they wait to be ordered
 }
 
-// Due reports whether Take may be called. If only time is lacking, wait says how much.
+// Due reports whether Take may be called. If a batch is only waiting to gather writes, wait says for how long.
 func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (due bool, wait time.Duration) {
 	since := now - p.proposedAt
 	switch {

@@ -22,7 +22,7 @@ type ledger struct {
 	ordered shardapi.Mark // the entries through here have their revisions
 	last    int64         // the last revision that it was given
 	heardAt time.Duration
-	// orphaned says that it may have followed directives that this group has lost, so only a new epoch of its own can go on.
+	// orphaned is set if the stripe may have followed directives that this group has lost. It must then begin a new epoch.
 	orphaned bool
 
 	issued uint64
@@ -69,7 +69,7 @@ func (l *ledger) issueChange(d shardapi.Directive) {
 
 func (l *ledger) away(now time.Duration) bool { return l.orphaned || now-l.heardAt > awayAfter }
 
-// usesKeys reports whether an operation needs keys, which an ordering group must not pass off as absent.
+// usesKeys reports whether an operation needs keys. An ordering group has none, and must refuse it instead of finding nothing.
 func usesKeys(op shardapi.Op) bool {
 	switch op {
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange,
@@ -119,8 +119,8 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-// rejoin takes a stripe as it is after an operator has overruled its logs. It may have lost changes
-// that clients have seen, so the whole shard lets go of its history, and they list again.
+// rejoin accepts a stripe whose log an operator has recovered or restored. It may have lost changes that
+// clients have seen, so the whole shard drops its history, which makes them list again.
 func (s *Store) rejoin(l *ledger, r shardapi.Report) {
 	if l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0 { // it is only being founded
 		l.epoch = r.Epoch
@@ -135,7 +135,7 @@ func (s *Store) rejoin(l *ledger, r shardapi.Report) {
 	l.issueChange(reset)
 }
 
-// orphanStripes is for a new epoch of the ordering group itself.
+// orphanStripes marks every stripe orphaned, when the ordering group itself begins a new epoch.
 func (s *Store) orphanStripes() {
 	for i := range s.ledgers {
 		s.ledgers[i].orphaned = s.ledgers[i].orphaned || s.ledgers[i].ordered.Index > 0

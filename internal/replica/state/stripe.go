@@ -147,7 +147,7 @@ func (s *Store) HoldOrdered(d shardapi.Directives, read func(lo, hi, maxBytes ui
 	return nil
 }
 
-// Knows reports whether a stripe that has learnt an answer has all that the shard had when that was given.
+// Knows reports whether a stripe, after Learn(d), has all that the shard had when the ordering group sent d.
 func (p *Progress) Knows(d shardapi.Directives) bool {
 	return p.Epoch == d.Epoch && p.Done >= d.Issued && !d.Owed && p.revision >= d.Revision
 }
@@ -245,7 +245,7 @@ func (s *Store) reach(revision, compacted int64) error {
 	})
 }
 
-// addLeases gives the leases no deadline: the ordering group ends them.
+// addLeases adds TTL leases without deadlines, since the ordering group decides when they end.
 func (s *Store) addLeases(leases []shardapi.LeaseTTL) {
 	for _, l := range leases {
 		s.leases.set(lease{id: l.ID, ttl: l.TTL, deadline: math.MaxInt64})

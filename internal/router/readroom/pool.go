@@ -15,9 +15,9 @@ const sweepEvery = 250 * time.Millisecond
 // A Pool bounds the memory that large reads hold, and lets waiting ones in by
 // level and flow. Each flow is billed for the bytes that it really read.
 //
-// A read's size is not known when it enters, and reads that all wait to grow
-// would deadlock. So one at a time may leave the account and grow freely: the
-// bound is the capacity plus one response, and a quarter more for flows that hold little.
+// A read's size is not known when it enters, and reads that all wait to grow would deadlock. So one read
+// at a time may grow without counting against the capacity. The real bound is thus the capacity plus
+// one response, and a quarter more for flows that hold little.
 type Pool struct {
 	capacity int
 	epoch    time.Time
@@ -88,7 +88,8 @@ func (pool *Pool) push(pass *Pass) error {
 	return nil
 }
 
-// modestLocked reports whether a pass may have more whatever others hold, since they may be slow to give it back.
+// modestLocked reports whether the pass's flow holds so little that it may take more even from a full pool.
+// It should not have to wait for large readers, which may be slow to give memory back.
 func (pass *Pass) modestLocked(more int) bool {
 	pool := pass.pool
 	return pool.byFlow[pass.ticket.Flow]+more <= pool.capacity/32 && pool.held+more <= pool.capacity+pool.capacity/4

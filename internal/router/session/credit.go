@@ -9,7 +9,7 @@ import (
 
 const (
 	demandEvery = 2 * time.Millisecond
-	// A router that is held to a rate may save this much of it up.
+	// A router that is limited to a rate may save up this much time for a burst.
 	rateBurst = 20 * time.Millisecond
 )
 

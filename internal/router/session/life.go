@@ -2,7 +2,8 @@ package session
 
 import "time"
 
-// An attempt may be appended for so long after its caller was last known to wait for it, plus two of the leader's round trips.
+// Each attempt to send a write has a life: the leader may append it only for that long after the caller was last known
+// to be waiting. The life grows with the leader's round trip.
 const (
 	// longLife bounds how late a write can land that was canceled before its deadline.
 	longLife = 500 * time.Millisecond
@@ -14,9 +15,10 @@ const (
 type Presence interface {
 	// EarliestDeadline is the soonest that the caller's own deadline can be.
 	EarliestDeadline() time.Time
-	// Seen returns that time, which holds unless the Caller is then Canceled. It asks again if that is more than stale ago.
+	// Seen returns when the caller was last known to be waiting, and probes it if that is more than stale ago.
+	// Check Caller.Canceled afterwards: the time is valid only if that is false.
 	Seen(now time.Time, stale time.Duration) time.Time
-	// AwaitSeen asks again, and calls then on another goroutine when there is news.
+	// AwaitSeen probes the caller, and calls then on another goroutine when there is news.
 	AwaitSeen(then func())
 }
 
@@ -29,7 +31,7 @@ func (r *roundTrips) add(sentAt, now time.Duration) {
 	}
 }
 
-// usual is the shorter, since one stall or pause, however long, spoils only one of them.
+// usual returns the shorter of the two, since one stall, however long, lengthens only one of them.
 func (r *roundTrips) usual() time.Duration { return min(r.last, r.before) }
 
 // lifeOf returns until when an attempt that is made now may be appended.
@@ -51,7 +53,7 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 	return min(until, surely), until > needed
 }
 
-// park sets a write aside until its caller has been heard from. It holds nothing of the shard's meanwhile.
+// park sets a write aside until its caller has been heard from. Meanwhile it takes no credit.
 func (w *Writer) park(write *Write) {
 	write.progress.parked = true
 	write.Presence.AwaitSeen(func() { w.options.Resume(write) })

@@ -6,7 +6,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-// refusals knows the flows that have been refused since the queue last moved.
+// refusals remembers which flows have been refused since the queue last moved.
 type refusals struct {
 	round  atomic.Uint32
 	before [509]atomic.Uint32 // by flow: one more than the round of its last refusal

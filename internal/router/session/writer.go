@@ -20,12 +20,12 @@ const (
 	// A new leader has this long for the writes that waited for it, before their age counts as overload.
 	backlogGrace = time.Second
 
-	// New writes wait until they are one part in this many of those outstanding, or until
-	// an answer comes. That saves a busy router most system calls, and needs no timer.
-	// A stripe gets a part of the writes, and its answers take two commits, so its share is larger.
+	// Sent writes are buffered until they make up one part in flushParts of the outstanding cost, or an answer
+	// arrives. That saves a busy router most system calls, and needs no timer. A stripe gets fewer
+	// writes, and its answers take two commits, so it buffers a larger part.
 	flushParts, stripeFlushParts = 16, 2
 
-	// More writes than this that come back from waiting for their callers queue again.
+	// At most this many parked writes resume without queueing again.
 	maxReady = 256
 
 	sweepEvery = 25 * time.Millisecond
@@ -124,7 +124,7 @@ func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
 	p := progress{answerBy: now + wait, sendBy: now + wait - margin, packed: packed}
 	if p.surelyWantedUntil = p.sendBy; write.Presence != nil && !write.Deadline.IsZero() {
 		p.surelyWantedUntil = min(p.sendBy, max(write.Presence.EarliestDeadline().Sub(w.options.Epoch), 0)-margin)
-		if p.sendBy-p.surelyWantedUntil <= min(wait/2, longLife) { // giving up that much early costs less than any doubt
+		if p.sendBy-p.surelyWantedUntil <= min(wait/2, longLife) { // giving up a little early is better than an unknown outcome
 			p.sendBy = p.surelyWantedUntil
 		}
 	}
@@ -248,7 +248,7 @@ func (w *Writer) number(write *Write) {
 // attempt queues write on the leader's connection, or ends it if it is too late.
 func (w *Writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
-	until, present := w.lifeOf(write, now) // before Canceled, which it relies on
+	until, present := w.lifeOf(write, now) // must come before the call of Canceled: see Presence.Seen
 	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
 		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
 		return
@@ -347,14 +347,14 @@ func (w *Writer) forget(write *Write) {
 
 func (w *Writer) end(write *Write, reply shardapi.Reply) {
 	if reply.Code == shardapi.NoDictionary {
-		reply.Code = shardapi.Refused // it changed nothing, and would now be packed otherwise
+		reply.Code = shardapi.Refused // it changed nothing, and a retry will be packed anew
 	}
 	write.progress.packed.Recycle()
 	write.progress.packed = nil
 	w.ended = append(w.ended, Ended{write.Caller, reply})
 }
 
-// shed ends a write that the queue has given up on. With no leader, that was not for overload.
+// shed ends a write that has waited too long in the queue. If there is no leader, it reports that instead of overload.
 func (w *Writer) shed(write *Write, retryAfter time.Duration) {
 	code := shardapi.Refused
 	if w.leader == nil {

@@ -44,7 +44,7 @@ func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result 
 	return reply
 }
 
-// worthVouching takes the number of linearizable reads under way, this one too.
+// worthVouching reports whether to ask the followers directly. reads counts the linearizable reads under way, this one too.
 func (c *Client) worthVouching(routes *routes, reads int64) bool {
 	return reads <= maxVouchedReads && routes.leader != nil && len(routes.followers) >= len(c.replicas)/2
 }

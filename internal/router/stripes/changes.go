@@ -23,16 +23,18 @@ import (
 // not asked, and one that is down holds nothing up once its last changes have been read.
 
 const (
-	// A lane has one read under way, and the slowest lane holds up all. So each asks for pagesAhead, within its share of bytesAhead.
-	pagesAhead     = 2
-	bytesAhead     = 32 << 20
-	leastLaneBytes = 128 << 10
-	// Each stripe that has changed costs a request. So a look at the frontier that finds several is followed by this pause for each but one.
-	gathering = 500 * time.Microsecond
-	maxDues   = 1024
+	// A source has one read under way, and the slowest holds up the merge. So each reads ahead by pagesAhead
+	// pages, within its share of bytesAhead.
+	pagesAhead       = 2
+	bytesAhead       = 32 << 20
+	leastSourceBytes = 128 << 10
+	// Each changed stripe costs a request. So when the frontier shows several, the tail pauses this long for each
+	// beyond the first, and the next requests each bring more changes.
+	frontierPause = 500 * time.Microsecond
+	maxDues       = 1024
 	// A tail that has answered goes on reading for this long, for a request that continues it.
 	tailRest    = time.Second
-	mostResting = 2 // of catch-ups
+	mostResting = 2 // resting tails of catch-up reads
 	// A request that does not ask to wait still waits this long for a stripe.
 	longestCatchUp = 5 * time.Second
 )
@@ -48,13 +50,13 @@ type tail struct {
 
 	mu       sync.Mutex
 	frontier shardapi.Frontier // zero until the first is known
-	lanes    []*lane
+	sources  []*source
 }
 
-// A lane is what a tail has of one stripe.
-type lane struct {
+// A source holds the changes that a tail has read from one stripe.
+type source struct {
 	number  int
-	through int64 // events has all from the tail's From through here
+	through int64 // events is complete from the tail's From through this revision
 	events  []event
 	bytes   int
 	dues    []due          // ascending, and each beyond through
@@ -62,7 +64,8 @@ type lane struct {
 	work    signal
 }
 
-// A due says that a stripe has no change after last, through revision.
+// A due comes from the frontier: as of revision, a stripe's latest change was at last. Once a source
+// has read through last, it is complete through revision.
 type due struct{ last, revision int64 }
 
 type event struct {
@@ -88,7 +91,7 @@ func (c *Client) readFrontier(ctx context.Context, q shardclient.Read) (shardapi
 	return f, reply
 }
 
-// readChanges gives one reply, as soon as it has events, even to a request that follows.
+// readChanges returns a single reply as soon as it has events, even if the request has Follow set.
 func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.Reply {
 	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
 	if err != nil {
@@ -145,7 +148,7 @@ func (r *restingTails) put(t *tail) {
 		r.dropLocked(t)
 	})
 	alike := slices.DeleteFunc(slices.Clone(r.tails), func(other *tail) bool { return other.bulk != t.bulk })
-	if len(alike) >= mostResting || len(alike) > 0 && !t.bulk { // there is one feed
+	if len(alike) >= mostResting || len(alike) > 0 && !t.bulk { // a router has one feed, so it needs one such tail
 		r.dropLocked(alike[0])
 	}
 	r.tails = append(r.tails, t)
@@ -169,12 +172,12 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool {
 			return !isOneKey(r.Start, r.End) || topology.StripeOf(r.Start, len(c.stripes)) == number
 		}) {
-			t.lanes = append(t.lanes, &lane{number: number, through: request.From - 1, work: make(signal, 1)})
+			t.sources = append(t.sources, &source{number: number, through: request.From - 1, work: make(signal, 1)})
 		}
 	}
 	request.Wait, request.Follow = 0, false
-	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.lanes), 1), leastLaneBytes)), 1)
-	for _, l := range t.lanes {
+	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.sources), 1), leastSourceBytes)), 1)
+	for _, l := range t.sources {
 		go t.fill(ctx, l, request)
 	}
 	go t.followFrontier(ctx, q.MinRevision)
@@ -191,7 +194,7 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 		changed := 0
 		t.mu.Lock()
 		if f.Revision >= t.frontier.Revision {
-			for _, l := range t.lanes {
+			for _, l := range t.sources {
 				if l.expect(due{f.Last[l.number], f.Revision}); t.frontier.Revision > 0 && f.Last[l.number] > t.frontier.Revision {
 					changed++
 				}
@@ -200,12 +203,12 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 		}
 		t.mu.Unlock()
 		if t.news.send(); changed > 1 {
-			sleep(ctx, time.Duration(changed-1)*gathering)
+			sleep(ctx, time.Duration(changed-1)*frontierPause)
 		}
 	}
 }
 
-func (l *lane) expect(d due) {
+func (l *source) expect(d due) {
 	if n := len(l.dues); n == maxDues || n > 0 && l.dues[n-1].last == d.last {
 		l.dues = l.dues[:n-1]
 	}
@@ -215,14 +218,14 @@ func (l *lane) expect(d due) {
 	}
 }
 
-func (l *lane) reach(through int64) {
+func (l *source) reach(through int64) {
 	for l.through = max(l.through, through); len(l.dues) > 0 && l.dues[0].last <= l.through; l.dues = l.dues[1:] {
 		l.through = max(l.through, l.dues[0].revision)
 	}
 }
 
-// fill reads a stripe whenever it is known to have changed, and its lane has room.
-func (t *tail) fill(ctx context.Context, l *lane, request shardapi.ChangesRequest) {
+// fill reads a stripe whenever it is known to have changed, and its source has room.
+func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequest) {
 	for ctx.Err() == nil {
 		q := shardclient.Read{Op: shardapi.OpChanges, Bulk: t.bulk}
 		t.mu.Lock()
@@ -247,8 +250,8 @@ func (t *tail) fill(ctx context.Context, l *lane, request shardapi.ChangesReques
 	}
 }
 
-// take reports whether the lane can go on.
-func (t *tail) take(l *lane, reply shardapi.Reply) bool {
+// take adds a stripe's reply to its source. It reports false if the reply was a failure.
+func (t *tail) take(l *source, reply shardapi.Reply) bool {
 	var changes shardapi.Changes
 	var events []event
 	if reply.Code == shardapi.OK {
@@ -283,8 +286,8 @@ func parseChanges(body []byte) (changes shardapi.Changes, events []event, err er
 	return changes, events, err
 }
 
-// await answers once there are events, or when the request's wait is over. One that does not follow is also told of
-// revisions that were passed with no event, and one that does not wait is answered on reaching minRevision.
+// await answers once there are events, or when the request's wait is over. A request without Follow is also
+// answered when revisions pass with no event. A request with no wait is answered on reaching minRevision.
 func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRevision int64) shardapi.Reply {
 	wait := request.Wait
 	timeout := time.NewTimer(cmp.Or(wait, longestCatchUp))
@@ -293,7 +296,7 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 		t.mu.Lock()
 		through, lists, size := t.readyLocked()
 		f, failure := t.frontier, t.failureLocked()
-		stuck := slices.ContainsFunc(t.lanes, func(l *lane) bool { return l.failure.Code != shardapi.OK })
+		stuck := slices.ContainsFunc(t.sources, func(l *source) bool { return l.failure.Code != shardapi.OK })
 		t.mu.Unlock()
 		moved := through >= t.request.From && (late || stuck || wait > 0 && !request.Follow)
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
@@ -325,13 +328,13 @@ func compareEvents(a, b *event) int {
 	return bytes.Compare(a.key, b.key)
 }
 
-// readyLocked returns the revision through which every lane has been heard, and each lane's events up to there.
+// readyLocked returns the revision through which every source has been heard, and each source's events up to there.
 func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
 	through = t.frontier.Revision
-	for _, l := range t.lanes {
+	for _, l := range t.sources {
 		through = min(through, l.through)
 	}
-	for _, l := range t.lanes {
+	for _, l := range t.sources {
 		list := l.upTo(through)
 		lists, size = append(lists, list), size+bytesOf(list)
 	}
@@ -367,7 +370,7 @@ func (t *tail) handOut(through int64) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.request.From = max(t.request.From, through+1)
-	for _, l := range t.lanes {
+	for _, l := range t.sources {
 		if taken := l.upTo(through); len(taken) > 0 {
 			if l.events, l.bytes = l.events[len(taken):], l.bytes-bytesOf(taken); len(l.events) == 0 {
 				l.events = nil
@@ -377,7 +380,7 @@ func (t *tail) handOut(through int64) {
 	}
 }
 
-func (l *lane) upTo(revision int64) []event {
+func (l *source) upTo(revision int64) []event {
 	return l.events[:sort.Search(len(l.events), func(i int) bool { return l.events[i].revision > revision })]
 }
 
@@ -386,7 +389,7 @@ func (t *tail) failureLocked() shardapi.Reply {
 	if t.request.From < t.frontier.Kept && t.frontier.Revision > 0 {
 		return shardapi.Reply{Code: shardapi.Compacted, Revision: t.frontier.Revision, Body: codec.AppendInt(nil, t.frontier.Compacted)}
 	}
-	for _, l := range t.lanes {
+	for _, l := range t.sources {
 		if l.failure.Code != shardapi.OK && l.through < t.request.From {
 			return l.failure
 		}

@@ -97,7 +97,7 @@ func (c *Client) View() shardclient.View {
 	return v
 }
 
-// addUpSizes spares View, which every answer needs, a look at every stripe.
+// addUpSizes sums the stripes' sizes in the background, so that View, which every answer calls, need not.
 func (c *Client) addUpSizes() {
 	for sleep(c.ctx, sizesEvery) {
 		var bytes, budget int64
