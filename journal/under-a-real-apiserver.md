@@ -20,7 +20,7 @@ each create waited 3 s for each one before it. etcd behaves the same. A bulk sha
 
 Failing fast moved the problem. etcd holds the 2,048 Event clients for 20 s, and its apiservers are idle. We send them
 straight back, 1,500 a second and in step, and Lease p99 was 141 to 195 ms against etcd's 28 to 405. The table is in
-`docs/kubernetes.md`.
+[earlier-figures.md](earlier-figures.md).
 
 The first guess was the store. The apiservers' own histograms ruled that out. The second was that Events borrow
 every idle seat of priority and fairness, so we tried a level of 12 seats that cannot borrow. On the busy machine:
@@ -37,3 +37,24 @@ process, with the same load and limits. Stock apiservers and etcd have not been 
 is the FlowSchema's is not known.
 
 The FlowSchema has a price: 12 seats at the latency of an overloaded shard carry fewer Events.
+
+## Again, with credit and the leadership policy
+
+`TestPromise -full` is sized for 32 idle cores, and had 16. One run was followed by three pairs with 640632b, of which the last two shared their cores with other tests. **Every run failed**, on both builds.
+
+| Build | Load average after it | Lease p99 in the flood | Without quorum | Updates that succeeded |
+|---|--:|--:|--:|---|
+| The new build, beside three memory benchmarks | 36 | 57 ms | 143 ms | All |
+| 640632b | 47 | 50 ms | 103 ms | All |
+| The new build | 46 | 40 ms | 122 ms | All |
+| 640632b | 228 | 645 ms | 232 ms | All |
+| The new build | 450 | **9.8 s** | 544 ms | **99.2% in the flood; 79 of 1,000 nodes lost**, with a grace of 10 s |
+| 640632b | 525 | 212 ms | 3.4 s | All |
+| The new build | about 300 | 150 ms | 316 ms | All |
+
+In the run that lost nodes, starved routers complained of leaders that were well, and there were 34 handovers for that reason. Many did not complete, and each of those was repeated at once.
+A leader takes no write during a handover, so in `TestFailingHandoversLeaveTimeForWrites` it took none for 724 ticks of 800. It now waits a second after one that failed. That delays the cure
+for a real cut by as much, if the first try fails.
+
+**That is not shown to be the cause.** The lease shard's handovers all fell within nine seconds, its followers' disks were called slow at that time, and the apiservers were starved too. The test was not run again.
+A unified router that has no write for a shard can still complain of its leader, after a second's silence.

@@ -37,6 +37,7 @@ type policy struct {
 	doublings, doubledAt int
 	handoverTo           uint64
 	handoverAt           int
+	retryAt              int // a handover holds writes, so one that failed is not repeated for routers before this
 
 	unreachedUntil [64]int // by ID: what this replica's own routers have said
 }
@@ -65,6 +66,7 @@ func (n *Node) tickPolicy() {
 			n.raft.TransferLeader(n.id) // calls it off
 			n.peers[p.handoverTo].chart.wellAt, p.handoverTo = n.now, 0
 			p.chart.score, p.chart.illness = 0, ""
+			p.retryAt = n.now + cooldownTicks
 		}
 		return
 	}
@@ -74,7 +76,7 @@ func (n *Node) tickPolicy() {
 	switch illness := p.chart.illness; {
 	case illness != "" && n.stalled():
 		n.Handover(0, string(illness))
-	case n.isUnreached(n.id) && n.now-n.election.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
+	case n.isUnreached(n.id) && n.now >= p.retryAt && n.now-n.election.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
 		if to := n.bestOf(n.voters, func(id uint64) bool { return !n.isUnreached(id) && n.peers[id].chart.illness == "" }); to != 0 {
 			n.Handover(to, "routers cannot reach it")
 		}
