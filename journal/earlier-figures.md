@@ -458,3 +458,45 @@ One machine with every replica on a single disk of 125 MiB/s held the gate at 21
 Three machines of two cores each held a lease replica and ten event replicas, and were offered 100,000 events/s for 15 s. In three runs of commit bdadecd
 the write p99 was **39, 41 and 43 ms**, every renewal was stored, and so were 52,000 to 65,000 events/s. At that load the machines' host
 takes a sixth of their time, and even a real-time thread wakes 19 ms late.
+
+## A million agents, and thousands of replicas
+
+100,000 renewals/s and 3,333 node statuses/s for 33 s through three lease routers, with no pods and no flood (b6f9536). The lease and nodes shards shared three
+8-core machines. Every write was stored and delivered.
+
+| | Write p99 | Delivery p99 |
+|---|---|---|
+| Renewals | 15 ms | 18 ms |
+| Node statuses | 367 ms | 463 ms |
+
+[Performance](../docs/performance.md) has the figures for one event shard.
+
+### Thousands of replicas
+
+3,002 idle replicas and 8 routers ran on 25 machines (b6f9536), with 100 to 300 on most.
+
+| What | Figure |
+|---|---|
+| An idle event replica | 0.5 to 0.95% of a core, by machine. 28 to 29 MiB resident, of which 18 MiB is the program, shared by all |
+| `keyspace status` | 0.9 to 1.5 s, and 24 lines |
+| `keyspace top` | 0.2 to 0.5 s, and 14 lines |
+| The same two, with 3,014 replicas and 58 routers on 355 machines (890649d) | 0.8 s and 0.2 s |
+| An idle unified router that is connected to them all, as the first two are | Half a core, and 370 MiB |
+
+These were measured on one busy 32-core machine:
+
+| What | Figure |
+|---|---|
+| An idle replica of any class, in a cluster of 24 (a2b1806) | 0.5 to 0.9% of a core, and 25 MiB |
+| Placing 2,999 replicas on 300 machines (about 0c81935) | 0.3 s |
+| `keyspace status` with TLS, and 2,999 stand-ins for replicas (about 0c81935) | 2.2 s from 2 cores, and 1.1 s from 8 |
+
+With 170 to 200 replicas on two cores, which is more than they can carry even idle, 5 to 13% of them answered so late
+that [`status`](../docs/running.md#status) showed them as down.
+
+## What the sizes in the manual rest on, at 640632b or before
+
+- Pods, nodes and default with 4 million objects, on three machines: 12 GB of memory and 1.5 cores in use on each.
+- Leases and nodes for a million agents: 10 GB of memory in use, and 3.6 cores on the busiest.
+- Ten flooded replicas of about 150 MB each filled a 4 GiB machine.
+- On a one-core virtual machine, 6,000 renewals a second had a p99 of 60 to 145 ms with no flood at all.
