@@ -4,8 +4,6 @@ import (
 	"errors"
 	"flag"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"strings"
 	"sync/atomic"
@@ -129,28 +127,10 @@ func TestManyBigReplies(t *testing.T) {
 
 // slowly returns the address of a relay for one connection, which soon stops passing replies on for a while.
 func slowly(t *testing.T, endpoint string) string {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
-	go func() {
-		client, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		defer client.Close()
-		server, err := net.Dial("tcp", endpoint)
-		if err != nil {
-			return
-		}
-		go func() {
-			_, _ = io.Copy(server, client)
-			_ = server.Close()
-		}()
-		_, _ = io.CopyN(client, server, 1<<10)
+	return harness.StallingRelay(t, endpoint, func() bool {
 		time.Sleep(4 * time.Second)
-		_, _ = io.Copy(client, server)
-	}()
-	return listener.Addr().String()
+		return true
+	})
 }
 
 func peakBytes(t *testing.T, pid int) int {

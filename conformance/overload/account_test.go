@@ -4,8 +4,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"strings"
 	"testing"
 	"time"
@@ -163,30 +161,13 @@ func TestUnreadListsGiveWayToOthers(t *testing.T) {
 
 // stallingRelay returns the address of a relay for one connection, which soon stops passing replies on until resume.
 func stallingRelay(t *testing.T, endpoint string) (address string, resume func()) {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	t.Cleanup(func() { _ = listener.Close() })
 	resumed := make(chan struct{})
-	go func() {
-		client, err := listener.Accept()
-		if err != nil {
-			return
-		}
-		defer client.Close()
-		server, err := net.Dial("tcp", endpoint)
-		if err != nil {
-			return
-		}
-		go func() {
-			_, _ = io.Copy(server, client)
-			_ = server.Close()
-		}()
-		_, _ = io.CopyN(client, server, 1<<10)
+	return harness.StallingRelay(t, endpoint, func() bool {
 		select {
 		case <-resumed:
-			_, _ = io.Copy(client, server)
+			return true
 		case <-t.Context().Done():
+			return false
 		}
-	}()
-	return listener.Addr().String(), func() { close(resumed) }
+	}), func() { close(resumed) }
 }
