@@ -24,6 +24,7 @@ var mayImport = map[string]string{
 	"packing": "codec",
 	"faults":  "",
 	"tlsio":   "",
+	"pause":   "",
 	"rpc":     "tlsio",
 	"trust":   "",
 	"disk":    "faults",
@@ -38,7 +39,7 @@ var mayImport = map[string]string{
 	"traffic":   "access quota",
 	"topology":  "access trust",
 	"netpace":   "topology",
-	"link":      "netpace tlsio",
+	"link":      "netpace pause tlsio",
 
 	// The replica's side and the router's side. A stripe's replica is also a client of its ordering group.
 	"wal":         "codec disk",

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // startTime lets a process that was started just before a status take its lock.
@@ -48,7 +49,7 @@ func (l *Local) WaitReady(ctx context.Context) (adminapi.Status, error) {
 		if status.Ready() {
 			return status, nil
 		}
-		if !sleep(ctx, 50*time.Millisecond) {
+		if !pause.For(ctx, 50*time.Millisecond) {
 			return status, fmt.Errorf("the cluster is not ready, and its logs are in %s: %w", l.dir.path("logs"), ctx.Err())
 		}
 	}
@@ -60,7 +61,7 @@ func (s *site) Locate(ctx context.Context, p topology.Process) (argv []string, p
 		return nil, 0, false
 	}
 	if s.dir.pid(p.ID) == 0 {
-		sleep(ctx, startTime)
+		pause.For(ctx, startTime)
 	}
 	return s.argv(p), s.dir.pid(p.ID), true
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/host/share"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const followPoll = time.Second
@@ -43,7 +44,7 @@ func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower,
 }
 
 func (f *follower) run(ctx context.Context) {
-	for failing := false; sleep(ctx, followPoll); {
+	for failing := false; pause.For(ctx, followPoll); {
 		_, err := f.refresh()
 		if err != nil && !failing {
 			f.log.Warn("cannot follow the cluster file", "error", err)

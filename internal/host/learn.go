@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // A machine can miss changes: it was down, or lost its directory and starts from the file that
@@ -117,7 +118,7 @@ func (c asker) checkAdoption(ctx context.Context, later *topology.Cluster) error
 
 // keepLearning restarts the machine's processes from a later file, if its peers turn out to run one.
 func (l *Local) keepLearning(ctx context.Context) {
-	for said := ""; sleep(ctx, askAgain); {
+	for said := ""; pause.For(ctx, askAgain); {
 		l.mu.Lock()
 		now := l.site
 		l.mu.Unlock()

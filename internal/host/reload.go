@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const configPoll = 500 * time.Millisecond
@@ -19,7 +20,7 @@ const configPoll = 500 * time.Millisecond
 // takes effect by itself. handled is the file's text at the start.
 func (l *Local) followAdmissionRules(ctx context.Context, handled []byte) {
 	taken, _ := topology.ParseAdmission(handled) // none, if the file has gone
-	for previous := handled; sleep(ctx, configPoll); {
+	for previous := handled; pause.For(ctx, configPoll); {
 		text, err := os.ReadFile(l.config)
 		// A file is read twice alike before it counts: half of one could lack a rule that denies.
 		settled := err == nil && bytes.Equal(text, previous)

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -121,7 +122,7 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) 
 		}
 		l.log.Warn("process ended", "id", m.ID, "cause", err, "said", l.dir.lastWords(m.ID))
 		for waiting := true; waiting; waiting = l.dir.pid(m.ID) != 0 { // a copy may have been started by hand
-			if !l.restart || !sleep(ctx, delay) {
+			if !l.restart || !pause.For(ctx, delay) {
 				return
 			}
 		}
@@ -223,16 +224,6 @@ func (w *worker) working() bool {
 	case <-w.done:
 		return false
 	default:
-		return true
-	}
-}
-
-// sleep reports whether the whole time passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
 		return true
 	}
 }

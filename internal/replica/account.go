@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	// History may go this far past its share, for what is compacted and not yet freed. The last of it is for quiet writers.
+	// History may exceed its share by graceBytes, to cover what is compacted and not yet freed.
+	// Only quiet writers may use the last quietGraceBytes of that.
 	graceBytes, quietGraceBytes = 96 << 20, 16 << 20
 
 	// A write's reply holds up the writes behind it, in the state and on the link. A critical shard allows this much, or two of the largest values.
@@ -24,10 +25,10 @@ const (
 	maxKnownTTLs = 1024
 )
 
-// An account decides, before the log, whether the shard can afford a write. It
-// charges for the work, for the bytes that stay, and for the history and log that go again.
+// An account decides, before the log, whether the shard can afford a write. It charges for the
+// write's work, for the bytes that it stores, and for the history and log that it takes until compaction.
 type account struct {
-	rules    *access.Rules // tell renewals, and a tenant's flows, apart
+	rules    *access.Rules // to recognise renewals, and to find the flow that pays for a write
 	budget   atomic.Pointer[sizedBudget]
 	turnover *quota.Turnover
 	disks    disks

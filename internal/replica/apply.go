@@ -26,8 +26,8 @@ const (
 // An applyJob is committed entries, each with the batch that awaits it on the leader that proposed it.
 type applyJob struct {
 	consensus.ApplyJob
-	batches []*proposer.Batch
-	lesson  *lesson // in place of those, in a stripe
+	batches    []*proposer.Batch
+	orderReply *orderReply // only in a stripe, in a job that has nothing else
 }
 
 // An applier is the state's one writer.
@@ -43,7 +43,7 @@ func (c *core) applyLoop() {
 	a, switches := applier{core: c}, faults.For(c.RunDir, c.DataDir)
 	for jobs := range c.applyJobs.batches(c.ctx) {
 		switches.Wait(faults.HangApply)
-		if a.stripe == nil { // whose entries are decoded when they run
+		if a.stripe == nil { // a stripe's entries are decoded when they run
 			a.ahead.expect(jobs)
 		}
 		for _, job := range jobs {
@@ -60,8 +60,8 @@ func (c *core) applyLoop() {
 }
 
 func (a *applier) run(job applyJob) error {
-	if job.lesson != nil {
-		return a.stripe.learn(job.lesson, a.answerHeld)
+	if job.orderReply != nil {
+		return a.stripe.learn(job.orderReply, a.answerHeld)
 	}
 	stamped := job.Restore
 	if job.Restore {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// The end of each disk is set aside for critical shards: this part of it, up to this much.
+	// One part in reservedDiskParts of each disk, up to mostReservedBytes, is kept free for critical shards.
 	reservedDiskParts = 8
 	mostReservedBytes = 512 << 20
 
@@ -25,12 +25,13 @@ const (
 
 // A diskReserve is the free space that one replica must leave on its disk.
 type diskReserve struct {
-	floor int64 // below which its shard refuses busy writers
-	quiet int64 // of its part of the floor, that quiet writers may still take
+	floor int64 // with less than this free, its shard refuses busy writers
+	quiet int64 // how far below the floor quiet writers may take this replica
 	mates int64 // the replicas of its shard that share the disk, itself included
 }
 
-// reserveDisk returns what a replica must leave, and files that keep it from the last of the disk whatever its leader lets in.
+// reserveDisk returns the space that a replica must leave free. Unless the replica is critical, it also
+// wraps files so that its writes fail before the disk is full, whatever its leader admits.
 func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *topology.Cluster) (diskReserve, disk.FS, error) {
 	size, err := disk.Capacity(dir)
 	reserved := min(size/reservedDiskParts, mostReservedBytes)
@@ -50,15 +51,16 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 	return r, disk.Leaving(files, dir, reserved/4, reserved/2), err
 }
 
-// A diskRoom is how a replica stands with its disk.
+// A diskRoom is the space that a replica has left on its disk, in bytes.
 type diskRoom struct {
-	open     int64 // that its log may add, with its reserve and its next snapshot set aside
-	freeable int64 // that a compaction and a snapshot would open to busy writers
-	snapshot int64 // about the size of the next
+	open     int64 // what its log may still add, with its reserve and its next snapshot set aside
+	freeable int64 // what a compaction and a snapshot would free
+	snapshot int64 // about the size of the next snapshot
 }
 
-// forWriters returns the room in which writes are admitted. Busy writers leave the snapshot's size a second
-// time, since one that is being saved counts twice. They see a quarter, since news of a disk comes late.
+// forWriters returns the room in which writes are admitted. For busy writers the snapshot's size is subtracted
+// again, since one that is being saved is counted both as used and as set aside. They are offered
+// only a quarter of the rest, since measurements of the disks arrive late.
 func (r diskRoom) forWriters(reserve diskReserve) quota.Room {
 	return quota.Room{Open: (r.open - r.snapshot) / 4, Quiet: r.open + reserve.quiet}
 }
@@ -80,7 +82,7 @@ func (r diskRoom) append(b []byte) []byte {
 // measureDisk returns the replica's room, and about the size of a snapshot of its keys alone.
 func (c *core) measureDisk() (room diskRoom, keyBytes int64) {
 	stats, sizes := c.store.Load().Stats(), c.log.Sizes()
-	free, _ := c.files.Free(c.DataDir) // a disk that does not say has none
+	free, _ := c.files.Free(c.DataDir) // on an error, assume that nothing is free
 	// A snapshot is no larger than the files that it replaces, unless writes have copied values.
 	replaced := sizes.Snapshot + sizes.SinceSnapshot
 	keyBytes = min(stats.Used(), replaced)
@@ -93,8 +95,8 @@ func (c *core) measureDisk() (room diskRoom, keyBytes int64) {
 	}, keyBytes
 }
 
-// shareDiskRoom tells the other replicas of a disk that is not ample, and reports whether any is known.
-// A replica that is not applying frees nothing, and must not hold the others back.
+// shareDiskRoom tells the other replicas if this one's disk is short of room, and reports whether any replica's is.
+// An unhealthy replica says nothing: it cannot free space, and must not hold the others back.
 func (c *core) shareDiskRoom() (short bool) {
 	room, _ := c.measureDisk()
 	c.mu.Lock()
@@ -141,7 +143,8 @@ func (d *disks) note(from uint64, room diskRoom, now time.Duration) {
 	d.rooms[from] = heardRoom{room, now}
 }
 
-// judge takes the least room for the shard's, except that a minority whose disks are full for good is left to drop out.
+// judge takes the disk with the least room as the shard's limit. It ignores a minority of disks that are
+// full with nothing to free: those replicas drop out, and the shard carries on.
 func (d *disks) judge(now time.Duration, replicas int) (short bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()

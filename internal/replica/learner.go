@@ -12,18 +12,18 @@ const (
 	leastSamples   = 128
 	learnLookEvery = 10 * time.Millisecond // at most
 
-	// Learning takes one part in this many of a core, but the pause after it is no longer than longestLearnPause.
+	// After learning, the learner pauses learnDuty times as long as that took, but at most longestLearnPause.
 	learnDuty         = 200
 	longestLearnPause = time.Minute
 	mostSampleBytes   = 4 << 20
 
-	// Writes that come this many times faster than of late are a flood, which may be of values that no dictionary
-	// suits. It cannot wait for the pause to end, or for a long lesson.
+	// A write rate this many times the recent peak is a flood, whose values may suit no dictionary.
+	// The learner then skips its pause, and learns quickly from a small sample.
 	floodFactor      = 4
 	quickSampleBytes = 256 << 10
 
-	// A new dictionary must save one part in mostDictionaries of what the last one leaves, and one more for each that is held
-	// beyond the first few. Each costs memory in every replica and router until its values have gone.
+	// A dictionary costs memory in every replica and router until its values have gone. So a new one must
+	// shrink values by 1/mostDictionaries, and by as much again for each that is held beyond fewDictionaries.
 	fewDictionaries, mostDictionaries = 4, 32
 )
 
@@ -34,7 +34,7 @@ type learner struct {
 	learned atomic.Pointer[packing.Dictionary] // for the next entry, or nil
 }
 
-// count takes an entry. A large one may be a load, which is many values in one write.
+// count notes a proposed entry. A large one may be a load, with many values in one write, so it counts by its size.
 func (l *learner) count(writes, bytes int) {
 	const usualValueBytes = 2 << 10
 	if l.writes.Add(int64(max(writes, bytes/usualValueBytes))) >= leastSamples {
@@ -45,7 +45,7 @@ func (l *learner) count(writes, bytes int) {
 // learnLoop has the leader add a dictionary whenever a new one would pack the shard's writes better.
 func (c *core) learnLoop() {
 	var lookedAt, dueAt time.Duration
-	var highestRate float64 // of writes, halved at each long lesson
+	var highestRate float64 // of writes; halved whenever a full sample is learned from
 	for l := &c.learner; c.await(time.After(learnLookEvery)); {
 		select {
 		case <-l.wake:
@@ -84,7 +84,7 @@ func betterDictionary(samples []packing.Sample, current *packing.Dictionary, hel
 	newer, older := samples[:len(samples)/4], samples[len(samples)/4:]
 	d, needed := packing.Learn(older), float64(1+max(0, held-fewDictionaries))/mostDictionaries
 	if current == nil {
-		needed = 1.0 / 8 // or routers would try every value for little
+		needed = 1.0 / 8 // the first must save more, since routers then start to pack every value
 	}
 	used := func(d *packing.Dictionary) float64 {
 		return float64(d.PackedSize(newer) + state.KeyOverheadBytes*len(newer))

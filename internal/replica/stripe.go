@@ -120,15 +120,15 @@ func (a *applier) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
 	}
 }
 
-// A lesson carries directives from the ordering group to the applier.
-type lesson struct {
+// An orderReply carries directives from the ordering group to the applier.
+type orderReply struct {
 	shardapi.Directives
-	learnt chan struct{} // closed afterwards, unless it is nil
+	followed chan struct{} // closed afterwards, unless it is nil
 }
 
-func (s *stripe) learn(l *lesson, answerer state.Answerer) error {
-	if l.learnt != nil {
-		defer close(l.learnt)
+func (s *stripe) learn(l *orderReply, answerer state.Answerer) error {
+	if l.followed != nil {
+		defer close(l.followed)
 	}
 	store := s.store.Load()
 	if !s.readable.Load() && !store.Stats().Incomplete || store.Progress() == nil {
@@ -159,7 +159,7 @@ func (s *stripe) reportLoop() {
 		report.Compact = s.compactTo.Swap(0)
 		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
 		if d, err := shardapi.ParseDirectives(reply.Body); reply.Code == shardapi.OK && err == nil {
-			s.applyJobs.put(applyJob{lesson: &lesson{Directives: d}})
+			s.applyJobs.put(applyJob{orderReply: &orderReply{Directives: d}})
 			if n := len(d.List); n > 0 && d.List[n-1].Number < d.Issued {
 				s.quick.next()
 			}
@@ -224,9 +224,9 @@ func (s *stripe) pull(linearizable bool) shardapi.Code {
 		if reply.Code != shardapi.OK || err != nil {
 			return shardapi.Resend
 		}
-		l := &lesson{Directives: d, learnt: make(chan struct{})}
-		s.applyJobs.put(applyJob{lesson: l})
-		if !s.awaitSignal(l.learnt) {
+		l := &orderReply{Directives: d, followed: make(chan struct{})}
+		s.applyJobs.put(applyJob{orderReply: l})
+		if !s.awaitSignal(l.followed) {
 			return shardapi.Resend
 		}
 		switch after := s.progress(); {

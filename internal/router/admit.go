@@ -22,7 +22,7 @@ type claim struct {
 	ticket admission.Ticket
 	start  time.Time
 	detour detour
-	// keepsAlive marks a renewal, or what would be one if its Lease were not so large. No node may die of a ration.
+	// keepsAlive marks a renewal, or what would be one if its Lease were smaller. It is never rationed, so that no node is declared dead for that.
 	keepsAlive bool
 }
 

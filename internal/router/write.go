@@ -19,26 +19,27 @@ type write struct {
 	claim  claim
 	call   *rpc.Call
 	lender *shard // may own a TTL lease that the write names, or is nil
-	// patient says that it is costly, and has not yet waited out a refusal. Its caller would only ask again at once.
-	patient bool
-	header  [headerBytes]byte
-	parts   [2][]byte
+	// mayRetry lets the router wait out one refusal and send the write again. It is set for costly
+	// writes, whose callers would otherwise send all those bytes again at once.
+	mayRetry bool
+	header   [headerBytes]byte
+	parts    [2][]byte
 }
 
-// patientCost is the least for which a write is patient on any shard.
-const patientCost = 64 << 10
+// retryCost is the cost from which a write gets mayRetry on any shard.
+const retryCost = 64 << 10
 
 var writes = sync.Pool{New: func() any { return new(write) }}
 
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
-	w.claim, w.call, w.lender, w.patient = c, call, lender, c.ticket.Cost >= patientCost || c.rationed()
+	w.claim, w.call, w.lender, w.mayRetry = c, call, lender, c.ticket.Cost >= retryCost || c.rationed()
 	w.send(op, body)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
-	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // its keys were paid for
+	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // a small delete is not rationed: the writes of its keys were
 	if s := w.claim.shard; !w.claim.rationed() || clearsUp {
 		s.client.Submit(&w.Write)
 	} else if wait, ok := s.ration.Turn(time.Now(), w.Ticket, w.spareTime()); ok {
@@ -72,11 +73,11 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
 	case reply.Code == shardapi.Underpriced:
-		w.claim.ticket, w.claim.keepsAlive, w.patient = w.claim.ticket.Costly(reply.Work), false, true
+		w.claim.ticket, w.claim.keepsAlive, w.mayRetry = w.claim.ticket.Costly(reply.Work), false, true
 		w.send(w.Op, w.Body)
 		return
-	case reply.Code == shardapi.Refused && w.patient:
-		w.patient = false
+	case reply.Code == shardapi.Refused && w.mayRetry:
+		w.mayRetry = false
 		time.AfterFunc(min(reply.RetryAfter, w.spareTime()), func() { w.send(w.Op, w.Body) })
 		return
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:

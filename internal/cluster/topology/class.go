@@ -8,7 +8,7 @@ type ClassPolicy struct {
 	Rank int
 	// Protected is set for the class that the others give way to, on the disk and on the network.
 	Protected bool
-	// Floods is set for the class whose writes may come without limit, and can be done without.
+	// Floods is set for the class that must expect unlimited writes, and whose data a cluster can do without.
 	// It keeps more of its budget for quiet tenants, and its outages do not fail or hold up an apiserver.
 	Floods bool
 
@@ -29,9 +29,9 @@ type ClassPolicy struct {
 	// A commit costs much the same however few it has, so this trades delay for CPU.
 	GatherFor    time.Duration
 	GatherWrites int
-	// Where a commit takes long, a batch does not wait for one, but goes BatchEvery after the last. With 0 it waits.
+	// BatchEvery lets a batch be proposed this long after the last, without waiting for that one's commit. With 0 it waits.
 	BatchEvery time.Duration
-	// RationsWork keeps costly requests to a small part of the time, where other shards give them all that is idle.
+	// RationsWork limits costly requests to a small part of the shard's time. Other shards let them use all idle time.
 	RationsWork bool
 	// WaitsForFollower holds a leader to the speed of a slow follower that a failover would need.
 	// Other shards' writes matter more than a quick failover, so one bad disk must not slow them.

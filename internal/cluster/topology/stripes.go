@@ -8,7 +8,7 @@ import (
 
 const (
 	maxStripes = 1024
-	// On fewer machines one group stores as much for less CPU, and no more stripes have been measured.
+	// On fewer machines, one Raft group stores as much for less CPU. More than mostDefaultStripes have not been measured.
 	stripesFromMachines, mostDefaultStripes = 5, 60
 )
 

@@ -103,7 +103,7 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 			}
 		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
-		// The clocks only put revisions past those of histories that nobody remembers. The replicas settle on one epoch when they meet.
+		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
 		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), began.Unix(), 0)))
 		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
 		if err == nil && len(parts) > 1 {

@@ -5,8 +5,8 @@ import (
 	"time"
 )
 
-// A bucket holds the tokens for the writes of all the processes on a disk. It is given
-// the time. It lies in shared memory, so it is nothing but atomic words, and it recovers
+// A bucket is the token bucket for the writes of all the processes on a disk. It reads no clock.
+// It lives in shared memory, so it holds only atomic words, and it recovers
 // from a process that dies between two stores or a clock that jumps.
 type bucket struct {
 	estimator
@@ -18,7 +18,7 @@ type bucket struct {
 	lateUntil  atomic.Int64
 
 	windowStart, late, bytes atomic.Int64
-	sparedAt, awaitedAt      atomic.Int64 // when a late sync last ended that no commit had waited for, and that one had
+	sparedAt, awaitedAt      atomic.Int64 // when the last late sync ended that no commit waited for, and the last that one did wait for
 }
 
 const (
@@ -26,7 +26,7 @@ const (
 	bucketLayout = 4
 
 	windowLength = 100 * time.Millisecond
-	// The bucket holds the tokens of so long a time.
+	// Unused tokens accumulate for at most this long.
 	bucketDepth = 50 * time.Millisecond
 
 	// A sync is late if it takes this much more than twice the usual time: nearly all that a renewal may take.
@@ -35,11 +35,12 @@ const (
 	// With no report for this long there is no critical replica to protect. An idle one syncs more often.
 	reportLifetime = 2 * time.Second
 
-	// No honest queue of writers is this long, so the clock has jumped.
+	// A computed wait longer than this means that the clock has jumped.
 	longestWait = 5 * time.Second
 )
 
-// report notes a critical sync that has just ended. Its bytes take their tokens afterwards, but cannot stop the other writers.
+// report notes a critical sync that has just ended. Its bytes take tokens only while the bucket is not far in debt,
+// so that critical writes cannot stop the other writers altogether.
 func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
 	if b.paidAt.Load()-now.UnixNano() < int64(bucketDepth) {
 		b.take(now, bytes)

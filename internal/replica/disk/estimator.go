@@ -6,15 +6,17 @@ import (
 	"time"
 )
 
-// An estimator finds the rate of bytes that a disk bears. It reads no clock. It lies in
+// An estimator finds how many bytes a second a disk can take. It reads no clock. It lives in
 // shared memory, and one process at a time steps it, once in each window.
 //
-// A disk is full when critical syncs spend most of a window being late. Noise does not do that,
-// and one stall, however long, is one window. What the disk delivers over a few full windows
-// in a row is its capacity. The rate drops below that, and climbs back and past it. Each time
-// that the climb fills the disk again, the next takes longer. So a passing fault is soon
-// forgotten, and a lasting cap is tried about once a minute. But trying costs nothing while the
-// critical shards commit without this disk, so a lone sick one is used in full as soon as it is well.
+// A window is full, meaning that the disk was saturated, when critical syncs were late for most of it.
+// What the disk delivers over fullWindows in a row is taken as its capacity. Neither noise nor a
+// single stall can cause that, since a stall of any length ends in one window.
+//
+// The rate then drops below the capacity, and climbs back and past it. Each time that the climb
+// saturates the disk again, the next climb is slower. So a passing fault is soon forgotten, and a
+// lasting limit is probed about once a minute. The climb stays quick while critical shards commit
+// without this disk, since probing then delays nobody.
 type estimator struct {
 	capacity atomic.Int64 // bytes a second; 0 unless the disk has lately been full
 	limit    atomic.Int64 // bytes a second; 0 for topRate
@@ -36,10 +38,10 @@ const (
 	quickestClimb = 500 * time.Millisecond
 	slowestClimb  = 48 * time.Second
 	climbGrowth   = 5
-	// Back at the capacity, the rate leaps in each window, to headroom times what writers use.
+	// Once back at the capacity, the rate is multiplied by leap in each window, up to headroom times what writers use.
 	leap, headroom = 1.5, 3
-	forgetAfter    = 3 * time.Second // of that
-	// Time in which writers leave the rate unused teaches little, and counts for one part in so many.
+	forgetAfter    = 3 * time.Second // the capacity is forgotten this long after the climb has reached it
+	// Time in which writers use under half the rate says little about the disk, so the climb counts only one part in slackParts of it.
 	slackParts = 16
 )
 
@@ -59,7 +61,7 @@ func perSecond(bytes int64, in time.Duration) int64 {
 
 func (e *estimator) rate() int64 { return max(cmp.Or(e.limit.Load(), topRate), leastRate) }
 
-// step reports whether the disk has been full for a reason that a lower rate would not cure.
+// step adjusts the rate after a window. It reports whether syncs were late for a reason that a lower rate would not cure.
 func (e *estimator) step(w window) (blameless bool) {
 	if w.late < time.Duration(scale(int64(w.length), fullShare)) {
 		e.run.Store(0)

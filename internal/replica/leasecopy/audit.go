@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -38,7 +39,7 @@ func (t *tender) auditWhenDue(ctx context.Context) {
 		if _, holdsCopies := t.Standing(); holdsCopies && t.audit(ctx) != nil {
 			t.wantAudit()
 		}
-		sleep(ctx, auditPause)
+		pause.For(ctx, auditPause)
 	}
 }
 

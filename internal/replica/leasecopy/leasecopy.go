@@ -19,6 +19,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -55,7 +56,7 @@ func Run(ctx context.Context, o Options) {
 	if len(o.Cluster.Lenders(o.Shard)) == 0 {
 		return
 	}
-	for sleep(ctx, 2*sweepEvery) {
+	for pause.For(ctx, 2*sweepEvery) {
 		if leads, _ := o.Standing(); leads {
 			tend(ctx, o)
 		}
@@ -89,7 +90,7 @@ func tend(ctx context.Context, o Options) {
 // The look once a minute finds a copy whose adoption was then under way, and a record whose copy was never made.
 func (t *tender) follow(ctx context.Context, lender client) {
 	var audited shardclient.View
-	for looked, unfinished := time.Now(), false; sleep(ctx, sweepEvery); {
+	for looked, unfinished := time.Now(), false; pause.For(ctx, sweepEvery); {
 		leads, holdsCopies := t.Standing()
 		if !leads {
 			return
@@ -166,14 +167,4 @@ func errorOf(op shardapi.Op, reply shardapi.Reply) error {
 		return fmt.Errorf("operation %d failed with code %d", op, reply.Code)
 	}
 	return nil
-}
-
-// sleep returns false if ctx ends first.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
 }

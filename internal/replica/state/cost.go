@@ -88,7 +88,7 @@ type Quote struct {
 	Copied int64 // the bytes that it would store again
 }
 
-// Quote prices a write. For the usual ones it returns nothing, and does not wait for the writer.
+// Quote estimates a write's extra cost. For an ordinary write it returns zeros, without waiting for the store's lock.
 func (s *Store) Quote(r *etcdwire.Request) (q Quote) {
 	for i := range r.Ops {
 		if r.Ops[i].Kind == etcdwire.Put && len(r.Ops) > fewOps {

@@ -41,7 +41,7 @@ type Stats struct {
 	EmptyLeases     int64 // those with no key here
 	Clock           time.Duration
 	Epoch           uint64
-	Owned           *shardapi.Ownership // nil until a leader has said
+	Owned           *shardapi.Ownership // nil until a leader has recorded which keys the shard owns
 	MoveState       shardapi.MoveState
 	Dictionary      packing.ID // the one that values should be packed with, or 0
 }

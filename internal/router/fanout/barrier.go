@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -77,7 +78,7 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 			break
 		}
 		h.dropEndedWaiters()
-		if !sleep(ctx, retryPause) {
+		if !pause.For(ctx, retryPause) {
 			return false
 		}
 	}

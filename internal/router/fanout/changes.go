@@ -6,6 +6,7 @@ import (
 
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -40,10 +41,10 @@ func (h *Hub) readChanges(ctx context.Context, read shardclient.Read, request sh
 		}
 		if ctx.Err() == nil {
 			h.options.Log.Error("cannot read changes for watches", "from", request.From, "error", err)
-			sleep(ctx, tickInterval)
+			pause.For(ctx, tickInterval)
 		}
 	}
-	sleep(ctx, max(retryPause, reply.RetryAfter))
+	pause.For(ctx, max(retryPause, reply.RetryAfter))
 	return changes{}, false
 }
 

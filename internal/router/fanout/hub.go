@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -177,7 +178,7 @@ func (h *Hub) forget(s *stream) {
 }
 
 func (h *Hub) tick(ctx context.Context) {
-	for due := int64(0); sleep(ctx, tickInterval); due = h.options.Source.View().Revision {
+	for due := int64(0); pause.For(ctx, tickInterval); due = h.options.Source.View().Revision {
 		leaderless := h.leaderless()
 		var alarmed []*stream
 		h.mu.Lock()
@@ -222,15 +223,5 @@ func (s signal) serve(ctx context.Context, work func(context.Context) bool) {
 		case <-s:
 		case <-ctx.Done():
 		}
-	}
-}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"slices"
 	"time"
+
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // The feed is one stream, so a flood that makes it late makes every watcher
@@ -19,7 +21,8 @@ const (
 	// maxOvertakers interests share a read. That few let a replica use its index, and pass over the flood.
 	maxOvertakers = 1024
 	overtakePause = 100 * time.Millisecond
-	// When a pass has read maxPassBytes or half a page, the interests that stay quiet are the least that had one part in quietShare of it.
+	// If a pass reads maxPassBytes or half a page, its busiest interests are marked loud and left to the feed.
+	// The others, which together had at most one part in quietShare of the bytes, stay quiet.
 	maxPassBytes = 512 << 10
 	quietShare   = 8
 )
@@ -36,7 +39,7 @@ func (h *Hub) overtake(ctx context.Context) bool {
 		for _, in := range loudest(h.pass(ctx, quiet), min(maxPassBytes, h.pageBytes(maxOvertakers)/2)) {
 			loud[in.interest] = true
 		}
-		if !sleep(ctx, overtakePause) {
+		if !pause.For(ctx, overtakePause) {
 			return false
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -112,10 +113,10 @@ func (s *testShard) setLeader(present bool) {
 	}
 }
 
-func (s *testShard) slowFeed(pause time.Duration) {
+func (s *testShard) slowFeed(gap time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.feedPause = pause
+	s.feedPause = gap
 }
 
 func (s *testShard) takeRequests() []shardapi.ChangesRequest {
@@ -151,9 +152,9 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 			store = s.follower
 		}
 	}
-	var pause time.Duration
+	var gap time.Duration
 	if !read.Linearizable && !read.Bulk {
-		pause = s.feedPause
+		gap = s.feedPause
 	}
 	if !read.Linearizable {
 		s.requests = append(s.requests, request)
@@ -173,10 +174,10 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 			}
 			ended = true
 		}
-		if len(c.Events) > 0 && pause > 0 {
-			sleep(ctx, pause)
+		if len(c.Events) > 0 && gap > 0 {
+			pause.For(ctx, gap)
 		}
-		if !sleep(ctx, delay) || fail && (ended || len(reply.Body)%2 == 0) {
+		if !pause.For(ctx, delay) || fail && (ended || len(reply.Body)%2 == 0) {
 			return shardapi.Reply{Code: shardapi.NoLeader}
 		}
 		if len(reply.Body) > maxReply {

@@ -21,18 +21,18 @@ const (
 	moveChances = 2
 	// A replica that has failed the feed is passed over for shunFor.
 	shunFor = 2 * time.Second
-	// A follower has a change later than the leader, which is worth this much load, in bytes a second.
+	// Changes reach a follower later than the leader, so its machine counts as this much busier, in bytes a second.
 	followerHandicap = 4 << 20
 	// A machine that is meant to lead a bulk shard counts as this much busier, since a flood comes faster than feeds move.
 	floodHandicap = 24 << 20
 )
 
-// A rank puts replicas in order before their load does.
+// A rank orders replicas as sources of a feed. Load only breaks ties.
 type rank int
 
 const (
 	sound  rank = iota
-	busy        // a flood would fill its link before any beacon showed it, or its feed was late
+	busy        // it leads a bulk shard on another machine, or its feed was late
 	behind      // it could not reach a revision that the leader had
 )
 
@@ -100,7 +100,7 @@ func meantToLeadFlood(c *topology.Cluster, m *topology.Machine) bool {
 	return slices.ContainsFunc(c.Shards, func(s *topology.Shard) bool { return s.Class.Policy().Floods && s.Replicas[0].Machine == m })
 }
 
-// pick takes the bytes that feeds have brought so far, and whether this is a chance to even out load.
+// pick chooses the feed's replica. receivedBytes is all that feeds have brought. The feed moves for load's sake only if chance is set.
 func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, chance bool) *replica {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -130,7 +130,7 @@ func (f *feeder) pick(offers []offer, receivedBytes int64, now time.Duration, ch
 	return best
 }
 
-// idlest spares the leader, whose cores the writes need, unless its link has far more room.
+// idlest chooses the replica for a catch-up read. It avoids the leader, whose cores the writes need, unless its link has far more room.
 func (f *feeder) idlest(offers []offer, now time.Duration) *replica {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -166,8 +166,8 @@ func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) 
 	}).from
 }
 
-// judge takes the reply that ended a read of new changes. It is late if the replica, or the path from it,
-// has not reached what the leader's beacon before last told of.
+// judge lowers a replica's rank for a while if its reply shows that it is behind or late. It is late if it
+// has not reached earlierRevision, which the leader announced in its last beacon but one.
 func (f *feeder) judge(from *replica, reply shardapi.Reply, earlierRevision int64, now time.Duration) {
 	failed := lapse{busy, now + shunFor}
 	if reply.Code == shardapi.Resend {

@@ -7,7 +7,7 @@ import (
 )
 
 // A link may fail between a router and the leader while the followers reach both. Raft sees nothing
-// wrong then. So a Client tells the replicas that it hears which ones it does not, and the shard
+// wrong then. So a Client tells the replicas that it can hear which ones it cannot, and the shard
 // moves its leadership to one that every router reaches.
 const (
 	// A leader that has writes sends a beacon well within this time, even if it commits none.
@@ -40,7 +40,7 @@ func (c *Client) complainLocked(now time.Duration) {
 		}
 		silence := now - r.contact.heardAt
 		if latest-r.contact.heardAt < complainEvery || now-latest > leaderSilentAfter {
-			silence = 0 // nobody has been heard lately and well after it, so this process may be too starved to read
+			silence = 0 // silence counts only while another replica is heard; otherwise this process may be too starved to read
 		}
 		if now-k.connectedAt[r.id] > leaderSilentAfter || (r.contact.conn != nil && silence > silentAfter) ||
 			(r.contact.beacon.Serving && min(silence, now-k.unusedAt) > leaderSilentAfter) {

@@ -15,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -188,7 +189,7 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 	for ctx.Err() == nil {
 		f, reply := t.client.readFrontier(ctx, shardclient.Read{MinRevision: wanted})
 		if reply.Code != shardapi.OK {
-			sleep(ctx, retryPause)
+			pause.For(ctx, retryPause)
 			continue
 		}
 		changed := 0
@@ -203,7 +204,7 @@ func (t *tail) followFrontier(ctx context.Context, wanted int64) {
 		}
 		t.mu.Unlock()
 		if t.news.send(); changed > 1 {
-			sleep(ctx, time.Duration(changed-1)*frontierPause)
+			pause.For(ctx, time.Duration(changed-1)*frontierPause)
 		}
 	}
 }
@@ -243,7 +244,7 @@ func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequ
 		}
 		reply := t.client.stripes[l.number].Read(ctx, q)
 		if reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend {
-			sleep(ctx, retryPause)
+			pause.For(ctx, retryPause)
 		} else if !t.take(l, reply) {
 			return
 		}

@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -99,7 +100,7 @@ func (c *Client) View() shardclient.View {
 
 // addUpSizes sums the stripes' sizes in the background, so that View, which every answer calls, need not.
 func (c *Client) addUpSizes() {
-	for sleep(c.ctx, sizesEvery) {
+	for pause.For(c.ctx, sizesEvery) {
 		var bytes, budget int64
 		for _, stripe := range c.stripes {
 			v := stripe.View()
@@ -252,13 +253,3 @@ func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply
 }
 
 var malformed = shardapi.Reply{Code: shardapi.Malformed}
-
-// sleep reports whether d passed before ctx ended.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}

@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -48,7 +49,7 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 			reply.Revision = op.Revision
 			return reply
 		}
-		sleep(ctx, retryPause) // if ctx has ended, the next read says so
+		pause.For(ctx, retryPause) // if ctx has ended, the next read says so
 	}
 }
 

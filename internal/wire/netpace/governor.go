@@ -32,12 +32,12 @@ const (
 	leap      = 0.04
 	leapSteps = 150
 
-	// A hop that falters is soon itself again. So each step regains a part of the way back to most of the former limit.
-	// That falls only by degrees, since a hop may falter several times in a row.
+	// A hop that slows down usually recovers soon. So each step closes the fraction regain of the gap to regainShare of the
+	// former limit. That limit falls to no less than formerKept of itself at a time, since a hop may slow down repeatedly.
 	regain, regainShare = 0.1, 0.88
 	formerKept          = 0.92
 
-	// A queue that outlasts this many steps at the floor is somebody else's.
+	// A queue that remains after this many steps at the lowest rate is caused by other traffic, and is then ignored.
 	foreignSteps = 50
 
 	// A socket that stays this slow and unlimited is left unwatched.

@@ -31,11 +31,6 @@ const (
 	Spare
 )
 
-var held atomic.Int64
-
-// Held returns how many of this process's sockets are being held back.
-func Held() int64 { return held.Load() }
-
 // wakeBytes of traffic start the watching.
 const wakeBytes = 256 << 10
 
@@ -86,8 +81,7 @@ func (p *Pacer) Count(bytes int) {
 func (p *Pacer) watch() error {
 	ticker := time.NewTicker(stepEvery)
 	defer ticker.Stop()
-	g, holding := newGovernor(p.priority), int64(0)
-	defer func() { held.Add(-holding) }()
+	g := newGovernor(p.priority)
 	last, err := inspect(p.socket)
 	for lastAt := time.Now(); err == nil && g.busy(); {
 		<-ticker.C
@@ -101,11 +95,6 @@ func (p *Pacer) watch() error {
 		if g.step(s, sent/elapsed) {
 			err = limitRate(p.socket, g.limit)
 		}
-		held.Add(-holding)
-		if holding = 0; g.limit < burstiness*g.rate {
-			holding = 1
-		}
-		held.Add(holding)
 		last, lastAt = s, now
 	}
 	return err
