@@ -8,7 +8,7 @@ Someone who wrote none of it read the new code for lost data and wrong answers, 
 |---|---|---|
 | Events got stripes by default in any file of five machines with no placement. That includes every file under `keyspace up`, which drops the placement, and a hand-written one with an `id`. Such a cluster of 640632b would have been refused as not fitting its data | `TestOnlyAFileWithNoIDGetsStripesUnasked` failed | Fixed: only a file with no ID gets the default |
 | A read of one key settles timed-out writes in its own stripe alone. kube-apiserver takes the revision for a list from its cache with such a read. So that list can miss a timed-out write which another stripe holds, and which is ordered later. The window is long only while that stripe cannot reach the ordering group. A get of the key, or a list from the store, settles it | By reading | Open. Asking every stripe would make those reads fail with any one of them |
-| `recover` passes over a stripe that has had no directive in its epoch. If the ordering group had committed that stripe's first report just before it was lost, the stripe stays orphaned, and a second `recover` finds nothing to do. It takes a second disaster within milliseconds of a recovery | By reading | Open |
+| `recover` passes over a stripe that has had no directive in its epoch. If the ordering group had committed that stripe's first report just before it was lost, the stripe stays orphaned, and a second `recover` finds nothing to do. It takes a second disaster within milliseconds of a recovery | By reading | Fixed: [see below](#a-second-review) |
 
 No lost write and no wrong answer was found.
 
@@ -62,3 +62,51 @@ so the disk, which other work was using, is the likely cause. The third run was 
 
 The packer and its Huffman code, `sickness.go`, the disk's bucket, `admission` beyond its tests and turnover, `link`, `netpace`, `rolling`, most of `host` and `rpc`, `adminapi`, and the drill.
 Of the Raft library, only its rules for sending votes and for applying unsynced entries were read again. Nothing of grpc-go or clientv3 was. Budgets and disk reserves were read, and not run.
+
+## A second review
+
+Another reader, who also wrote none of the code, covered e28952d to 4e67ff4, and the fixes of the hour before. No lost write and no wrong answer was found.
+
+| Finding | Evidence | State |
+|---|---|---|
+| The orphaned stripe above is real. `recover` succeeded, `status` called the shard healthy, and the stripe's writes timed out | `TestOrderingGroupIsLostJustAfterAStripesRecovery` failed | Fixed: every stripe restarts with its ordering group. `status` still cannot see an orphan, though no way to make one is now known |
+| A list that had its memory waited without limit for a turn at a replica | `TestOnlyAListThatHasNotBegunIsRefusedForWantOfATurn` failed | Fixed: a first page waits 3 s and is then refused. Later pages still wait, so as not to waste the earlier ones. The gain on a starved machine was not measured |
+| No test needed a read's wait for queued writes | Without that rule, 300 seeds of the simulation pass | `TestAReadWaitsForAWriteThatIsNotYetInTheLog` fails without either half of it, and without the same rule in `Vouches`. The line is gone from the sabotage script |
+
+Read, with nothing found: `StandDown` and the rest of the ordering group's recovery, the stripes' read-ahead and resting tails, their serializable lists,
+the restore of partitions, the writer's earliest deadline, and the critical shard's ration. Of the removal of partitions, only the restore and the changed tests were read.
+
+| Changed test | Verdict, by reading |
+|---|---|
+| `harness.TryStatus` | As strict. This build always prints `committing`, so the fallback serves only earlier ones |
+| Partitions' tests, ported to stripes | As strict. What went was their refusals. Paged lists, resumed watches and namespace deletion run on stripes in the Kubernetes workload |
+| `history.valueAt` | As strict. A read of an absent key has no revision to compare |
+| `TestRecoverOfStripesMakesClientsRelist` | Stricter. A refusal became a recovery that is checked, and the loss of all groups is still played |
+| `TestTheLongestLogDoesNotWaitForItsTurn` | The limit is the same, but it no longer covers slow disks. Its rule is still tested, as recorded above |
+| `TestPaceSurvivesClockJumps` | As strict: the same jumps and bounds, on the bucket |
+
+### The long fault suite
+
+One run at 4e67ff4, four tests at a time, on 16 cores that other work shared, at load averages of up to 520. Of its tests 42 passed and two failed. Six were skipped, which need several machines or an earlier build.
+Neither failure was a wrong answer, and neither was fixed:
+
+- `TestIdleShard/bulk` changed its term with no fault. The leader heard no quorum for its timeout. The change from idle to busy was suspected, but the lease had not yet ended,
+  and by the timers it takes a heartbeat that is unanswered for 250 ms. That is likely for processes of low priority on such a machine, and is not proved.
+- `TestIncompleteReplicaIsAskedForThePast` had one put time out, while its shard had a bare quorum and routers reported the disk as the limit. The cause is not known.
+  Six more runs, made to find it, passed, and a probe beside them saw no sync of over 300 ms.
+
+### Two striped tests under starvation
+
+`TestStripedLeadersFailAndNoWriteDoes` and `TestStripedDisksAreRebuilt` had each failed once. Both were brought back, unchanged. Other work used the same cores.
+
+| On two cores | Runs | Result |
+|---|---|---|
+| Two clusters and their clients | 8 | Two failed, together, with about 49,000 timeouts each. Their histories broke no other promise |
+| Four clusters, and six, with their clients | 4 and 6 | Some gave up waiting for a write or for health. The rest were stopped unfinished |
+| Four clusters, and six, with the clients on other cores | 4 and 6 | All passed. Restarted processes may have left the two cores |
+
+**What starves is the test's own process.** It holds every client, sends on a schedule whatever becomes of earlier calls, and gets no more of the cores than any one server.
+Its 10 s deadlines fired after up to 48 s, and writes failed for 45 s before the first fault. In a later run its sockets held up to 450 KB of unread replies while the routers' held nothing.
+So the store was not changed for this. Whether the two first failures had the same cause cannot be known.
+
+Starved routers still move leadership for `routers cannot reach it`: in the two failed runs, mostly in the shard of events, which had no fault. The damper has not ended that.
