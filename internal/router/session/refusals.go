@@ -6,22 +6,33 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-// refusals remembers which flows have been refused since the queue last moved.
+// refusalRounds is how many times the queue may move before a flow's refusal is forgotten.
+const refusalRounds = 32
+
+// refusals guesses whose writes will be refused, without the lock.
 type refusals struct {
-	round  atomic.Uint32
-	before [509]atomic.Uint32 // by flow: one more than the round of its last refusal
+	round atomic.Uint32
+	// One more than the round of the last refusal: of any flow, and by flow. A crowd's flows share the slots.
+	last   atomic.Uint32
+	byFlow [509]atomic.Uint32
 }
 
 func (r *refusals) of(flow admission.Flow) *atomic.Uint32 {
-	return &r.before[uint64(flow)%uint64(len(r.before))]
+	return &r.byFlow[uint64(flow)%uint64(len(r.byFlow))]
 }
 
-func (r *refusals) add(flow admission.Flow) { r.of(flow).Store(r.round.Load() + 1) }
+func (r *refusals) add(flow admission.Flow) {
+	now := r.round.Load() + 1
+	r.last.Store(now)
+	r.of(flow).Store(now)
+}
 
 func (r *refusals) forget() { r.round.Add(1) }
 
 // Refusing reports whether a flow's next write is likely to be refused, and so is not worth
-// packing. Under overload most are. It may be called beside any other method.
+// packing yet. Under overload most are. It may be called beside any other method.
 func (w *Writer) Refusing(flow admission.Flow) bool {
-	return w.refusals.of(flow).Load() == w.refusals.round.Load()+1
+	r := &w.refusals
+	now, refused := r.round.Load()+1, r.of(flow).Load()
+	return r.last.Load() == now && refused != 0 && now-refused < refusalRounds
 }

@@ -36,6 +36,8 @@ type Options struct {
 	NewID    func() uint64 // returns a random number
 	Epoch    time.Time     // the zero of the Writer's clock
 	ToStripe bool
+	// Pack packs a write that SubmitUnpacked took, once it is sent. It may return nil.
+	Pack func(*Write) *Packed
 	// Resume is called on another goroutine once a write that waited to hear from its caller may go on. It must call the Writer's Resume.
 	Resume func(*Write)
 }
@@ -116,12 +118,21 @@ func (w *Writer) Stats(now time.Duration) [admission.Levels]admission.LevelStats
 
 // Submit starts a write. packed is nil for one that goes as it is.
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
+	w.start(write, progress{packed: packed}, now)
+}
+
+// SubmitUnpacked is Submit for a write that is packed only if it is sent.
+func (w *Writer) SubmitUnpacked(write *Write, now time.Duration) {
+	w.start(write, progress{unpacked: true}, now)
+}
+
+func (w *Writer) start(write *Write, p progress, now time.Duration) {
 	wait := MaxWait
 	if !write.Deadline.IsZero() {
 		wait = min(wait, write.Deadline.Sub(w.options.Epoch)-now)
 	}
 	margin := min(wait/10, maxDeadlineMargin)
-	p := progress{answerBy: now + wait, sendBy: now + wait - margin, packed: packed}
+	p.answerBy, p.sendBy = now+wait, now+wait-margin
 	if p.surelyWantedUntil = p.sendBy; write.Presence != nil && !write.Deadline.IsZero() {
 		p.surelyWantedUntil = min(p.sendBy, max(write.Presence.EarliestDeadline().Sub(w.options.Epoch), 0)-margin)
 		if p.sendBy-p.surelyWantedUntil <= min(wait/2, longLife) { // giving up a little early is better than an unknown outcome
@@ -267,6 +278,9 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 			w.openSession(now)
 			return
 		}
+	}
+	if p.unpacked {
+		p.packed, p.unpacked = w.options.Pack(write), false
 	}
 	p.conn, p.term, p.sentAt, p.appendableUntil = w.conn, w.term, now, max(p.appendableUntil, until)
 	w.unflushed += max(1, write.Ticket.Cost)

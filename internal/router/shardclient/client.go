@@ -79,7 +79,7 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Resume: c.resume}, 0)
+	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Pack: c.pack, Resume: c.resume}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})

@@ -13,31 +13,23 @@ import (
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *session.Write) {
 	if c.writer.Refusing(w.Ticket.Flow) {
-		// Answers often take the lock first and make room, so ask again under it.
-		refusing := false
-		c.update(func(now time.Duration) {
-			if refusing = c.writer.Refusing(w.Ticket.Flow); refusing {
-				c.submitLocked(w, nil, now)
-			}
-		})
-		if refusing {
-			return
-		}
+		c.hand(func(now time.Duration) { c.writer.SubmitUnpacked(w, now) })
+		return
 	}
 	packed := c.pack(w)
-	c.update(func(now time.Duration) { c.submitLocked(w, packed, now) })
-}
-
-func (c *Client) submitLocked(w *session.Write, packed *session.Packed, now time.Duration) {
-	c.useLocked(now)
-	c.writer.Submit(w, packed, now)
-	c.tickSoonLocked()
+	c.hand(func(now time.Duration) { c.writer.Submit(w, packed, now) })
 }
 
 func (c *Client) resume(w *session.Write) {
+	c.hand(func(now time.Duration) { c.writer.Resume(w, now) })
+}
+
+// hand runs a step that gives the writer a write.
+func (c *Client) hand(step func(now time.Duration)) {
 	c.update(func(now time.Duration) {
 		c.useLocked(now)
-		c.writer.Resume(w, now)
+		c.complaints.wantedUntil = now + wantedFor
+		step(now)
 		c.tickSoonLocked()
 	})
 }

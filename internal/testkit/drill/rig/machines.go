@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	subnet              = "10.77.0."
+	subnet              = "198.18.0."
 	probePort, etcdPort = 2300, 2379
 )
 
