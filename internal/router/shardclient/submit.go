@@ -28,7 +28,6 @@ func (c *Client) resume(w *session.Write) {
 func (c *Client) hand(step func(now time.Duration)) {
 	c.update(func(now time.Duration) {
 		c.useLocked(now)
-		c.complaints.wantedUntil = now + wantedFor
 		step(now)
 		c.tickSoonLocked()
 	})

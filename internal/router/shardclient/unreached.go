@@ -14,13 +14,10 @@ const (
 	// It is also long enough to dial a replica that has just started.
 	leaderSilentAfter = 350 * time.Millisecond
 	complainEvery     = 100 * time.Millisecond
-	// A Client complains only while it has use for a leader, and for this long afterwards.
-	wantedFor = 10 * time.Second
 )
 
 type complaints struct {
 	tickedAt, sentAt time.Duration
-	wantedUntil      time.Duration
 	unusedAt         time.Duration     // when no write was last waiting
 	connectedAt      [64]time.Duration // by ID, when each replica last had a connection
 }
@@ -50,10 +47,7 @@ func (c *Client) complainLocked(now time.Duration) {
 			unreached |= 1 << r.id
 		}
 	}
-	if c.linearizable.Load() > 0 {
-		k.wantedUntil = now + wantedFor
-	}
-	if unreached == 0 || now >= k.wantedUntil || now-k.sentAt < complainEvery {
+	if unreached == 0 || now-k.sentAt < complainEvery {
 		return
 	}
 	k.sentAt = now
