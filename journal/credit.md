@@ -71,3 +71,17 @@ The credit is now never cut by more than the round trips exceed the target, and 
 | Narrowed client windows, and pacing by class | [The network's queue](keeping-the-network-queue-short.md#priority-by-what-a-socket-carries) |
 | Held refusals | **A loss.** With clients that retry at once, the quiet p99 went from 197 to 512 ms, with refusals at 420 and 465 ms (one run each; both miss their targets). It was a control loop on pings, and no Kubernetes client retries that way. It is in 640632b, as `rpc/server_brake.go` |
 | Routers' low priority beside clients | Not timed apart |
+
+## A very slow network
+
+`TestSlowNetworkKeepsItsLeader`, with round trips of one to two seconds, refused writes in one long run, and then in six copies of six. A log of the grants showed the credit at its floor for
+round after round. A sample could raise the empty round trip to only four times the target, and each round took two seconds, so from 3 ms it was a dozen seconds' climb. The model's slowest
+path was 40 ms. 
+| Tried | Result |
+|---|---|
+| Believe a long trip once two rounds in a row have had it | One copy of six still failed, probably because the credit had already collapsed |
+| That, and a floor of 512 KiB while trips are over 250 ms, with "empty" judged by that floor | Ten of ten passed, but the model of a 50 ms disk went to 575 ms in one seed |
+| The floor alone | Ten of ten passed, but the starved model fell to 37% in one seed, since its rounds no longer counted as empty |
+| The floor alone, over 500 ms and while trips are twice the target. **Kept** | Nine of ten copies passed, run at once beside other tests. The tenth had 144 timeouts and no refusal; we did not find why |
+
+The model's bounds hold for its four standing seeds. With `-seed` 1 to 7, two of those 28 seeds missed one before this change, and three after.

@@ -11,6 +11,10 @@ const (
 	// restingRate is the least delivery rate, in cost a second, that is assumed while no router holds writes back.
 	// It keeps the credit large enough for the start of a flood.
 	restingRate = 100 << 20
+	// While writes take longTrip, and the target has yet to follow, the credit is at least longTripCredit.
+	// Rounds are then too long to win back one that has shrunk.
+	longTrip       = 500 * time.Millisecond
+	longTripCredit = 512 << 10
 	// leastGrant is the smallest credit that a router is given.
 	leastGrant = 16 << 10
 
@@ -160,6 +164,9 @@ func (c *Credit) sampleEmptyTrip() {
 
 func (c *Credit) resize(floor float64) {
 	target := c.Target()
+	if c.trip() >= max(longTrip, 2*target) {
+		floor = max(floor, longTripCredit)
+	}
 	least := c.total * float64(target) / float64(max(c.trip(), target)) // a round that began idle understates the rate, so shrink only if writes were late
 	if c.freeFor >= rateRounds {
 		least = restingRate * c.aim.Seconds()
