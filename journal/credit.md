@@ -82,6 +82,6 @@ path was 40 ms.
 | Believe a long trip once two rounds in a row have had it | One copy of six still failed, probably because the credit had already collapsed |
 | That, and a floor of 512 KiB while trips are over 250 ms, with "empty" judged by that floor | Ten of ten passed, but the model of a 50 ms disk went to 575 ms in one seed |
 | The floor alone | Ten of ten passed, but the starved model fell to 37% in one seed, since its rounds no longer counted as empty |
-| The floor alone, over 500 ms and while trips are twice the target. **Kept** | Nine of ten copies passed, run at once beside other tests. The tenth had 144 timeouts and no refusal; we did not find why |
+| The floor alone, over 500 ms and while trips are twice the target. **Kept** | Nine of ten copies passed, run at once beside other tests. In the tenth, routers took the slow leader for unreachable and moved it, and 144 writes timed out. That is not fixed |
 
 The model's bounds hold for its four standing seeds. With `-seed` 1 to 7, two of those 28 seeds missed one before this change, and three after.
