@@ -25,7 +25,9 @@ var mayImport = map[string]string{
 	"faults":  "",
 	"tlsio":   "",
 	"pause":   "",
-	"rpc":     "tlsio",
+	"netpace": "",
+	"quick":   "",
+	"rpc":     "netpace quick tlsio",
 	"trust":   "",
 	"disk":    "faults",
 
@@ -38,8 +40,7 @@ var mayImport = map[string]string{
 	"readroom":  "admission",
 	"traffic":   "access quota",
 	"topology":  "access trust",
-	"netpace":   "topology",
-	"link":      "netpace pause tlsio",
+	"link":      "netpace pause quick tlsio topology",
 
 	// The replica's side and the router's side. A stripe's replica is also a client of its ordering group.
 	"wal":         "codec disk",

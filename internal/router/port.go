@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/netpace"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -37,8 +38,12 @@ func (r *router) newPort(of *topology.Shard) *port {
 
 // newServer returns a server whose Watch and LeaseKeepAlive streams end with ctx.
 func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted) *rpc.Server {
+	priority := netpace.Spare
+	if p.self.Class.Policy().Protected {
+		priority = netpace.Urgent
+	}
 	server := rpc.NewServer(rpc.ServerOptions{
-		TLS: config, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
+		Priority: priority, TLS: config, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
 	})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },

@@ -33,7 +33,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/readroom"
-	"example.com/keyspace.git/internal/wire/netpace"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -111,9 +110,6 @@ func Run(ctx context.Context, o Options) error {
 	for i, p := range r.self.Ports {
 		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
 		servers = append(servers, server)
-		if !r.self.Class.Policy().Protected {
-			listeners[i] = netpace.Listen(listeners[i], netpace.Spare)
-		}
 		group.Go(func() error { return server.Serve(listeners[i]) })
 		group.Go(func() error {
 			<-ctx.Done()

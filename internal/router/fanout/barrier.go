@@ -30,9 +30,7 @@ type milestone struct {
 
 func (m *milestone) announce() {
 	m.reached.Store(true)
-	for _, s := range m.waiting {
-		s.conn.Wake()
-	}
+	raise(0, m.waiting)
 	m.waiting = nil
 }
 

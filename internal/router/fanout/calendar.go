@@ -2,7 +2,9 @@ package fanout
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 )
@@ -57,8 +59,6 @@ func (c *calendar) run(ctx context.Context, interval time.Duration) {
 		due := c.slots[c.next]
 		c.slots[c.next], c.next = nil, (c.next+1)%calendarSteps
 		c.mu.Unlock()
-		for s := range due {
-			s.raise(notifyDue)
-		}
+		raise(notifyDue, slices.Collect(maps.Keys(due)))
 	}
 }

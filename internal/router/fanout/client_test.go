@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -30,6 +31,9 @@ type testClient struct {
 	responses chan []byte
 	status    error // once ended is closed
 	ended     chan struct{}
+
+	modestBytes atomic.Int64
+	longTurns   atomic.Bool
 }
 
 func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
@@ -59,7 +63,10 @@ func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
-func (c *testClient) Wake() { c.woken.send() }
+func (c *testClient) Wake()            { c.woken.send() }
+func (c *testClient) Claim() bool      { return true }
+func (c *testClient) Serve(time.Time)  { c.Wake() }
+func (c *testClient) ExpectLongTurns() { c.longTurns.Store(true) }
 
 // Post keeps large parts until the test reads them, as a connection may.
 func (c *testClient) Post(parts ...[]byte) (kept bool) {
@@ -75,10 +82,10 @@ func (c *testClient) Post(parts ...[]byte) (kept bool) {
 	return kept
 }
 
-func (c *testClient) Detach(turn func(int), closed func()) {
+func (c *testClient) Detach(turn func(int) int, closed func()) {
 	context.AfterFunc(c.ctx, closed)
 	go c.woken.serve(c.ctx, func(ctx context.Context) bool {
-		turn(c.room)
+		c.modestBytes.Add(int64(turn(c.room)))
 		for ; len(c.posted) > 0; c.posted = c.posted[1:] {
 			select {
 			case c.responses <- bytes.Join(c.posted[0], nil):

@@ -200,3 +200,33 @@ func TestATurnSendsLittleMoreThanItsRoom(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyWhatBringsAWatcherUpToDateIsModest(t *testing.T) {
+	const valueBytes, writes = testRoomBytes, 10
+	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
+		c.watch(prefix("a", 0))
+		for range writes {
+			s.put("a", strings.Repeat("v", valueBytes))
+		}
+		time.Sleep(tickInterval)
+		c.readThrough(2, 1+writes)
+		// The first event may have been sent before there was a second.
+		if modest := c.modestBytes.Load(); modest < valueBytes || modest >= 3*valueBytes {
+			t.Errorf("%d bytes were modest", modest)
+		}
+	})
+}
+
+func TestAStreamOfManyWatchesIsKeptOffTheFeed(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, _ *testShard, c *testClient) {
+		for i := range manyWatchers {
+			if c.longTurns.Load() {
+				t.Fatalf("it is with %d watches", i)
+			}
+			c.watch(prefix("a", 0))
+		}
+		if !c.longTurns.Load() {
+			t.Error("it is not")
+		}
+	})
+}

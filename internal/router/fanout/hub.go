@@ -195,9 +195,7 @@ func (h *Hub) tick(ctx context.Context) {
 			}
 		}
 		h.mu.Unlock()
-		for _, s := range alarmed {
-			s.raise(leaderLost)
-		}
+		raise(leaderLost, alarmed)
 	}
 }
 

@@ -3,6 +3,7 @@ package fanout
 import (
 	"slices"
 	"sync"
+	"time"
 )
 
 // An inbox holds the work that waits for a stream's next turn.
@@ -21,21 +22,50 @@ const (
 	leaderLost
 )
 
-// raise sees that the stream takes a turn. It does not block.
-func (s *stream) raise(a alarm) {
-	s.inbox.Lock()
-	s.inbox.alarms |= a
-	s.inbox.Unlock()
-	s.conn.Wake()
+// Starting a thread for each connection costs more than a few events do. So whoever wakes streams also takes
+// their turns, for up to serveFor. Connections that it has claimed wait while it wakes at most wakeGroup streams.
+const (
+	serveFor  = 1500 * time.Microsecond
+	wakeGroup = 512
+)
+
+// giveTurns gives a turn to each stream that prepare returns for an item. It does not wait for any client.
+func giveTurns[T any](items []T, prepare func(T) *stream) {
+	if len(items) == 0 {
+		return
+	}
+	claimed, deadline := make([]Stream, 0, 32), time.Now().Add(serveFor)
+	for group := range slices.Chunk(items, wakeGroup) {
+		for _, item := range group {
+			if s := prepare(item); s != nil && s.conn.Claim() {
+				claimed = append(claimed, s.conn)
+			}
+		}
+		for _, conn := range claimed {
+			conn.Serve(deadline)
+		}
+		claimed = claimed[:0]
+	}
 }
 
-// wake hands active watchers to their streams. It does not block.
+// raise sees that the streams take a turn.
+func raise(a alarm, streams []*stream) {
+	giveTurns(streams, func(s *stream) *stream {
+		s.inbox.Lock()
+		defer s.inbox.Unlock()
+		s.inbox.alarms |= a
+		return s
+	})
+}
+
+// wake hands active watchers to their streams.
 func wake(watchers []*watcher) {
-	for _, w := range watchers {
+	giveTurns(watchers, func(w *watcher) *stream {
 		if w.stream.inbox.push(w) {
-			w.stream.conn.Wake()
+			return w.stream
 		}
-	}
+		return nil
+	})
 }
 
 // push gives w a turn after those that wait for one, and reports whether none does.

@@ -3,6 +3,7 @@ package fanout
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"pgregory.net/rapid"
@@ -15,7 +16,9 @@ var (
 	shortKeys  = rapid.Map(rapid.SliceOfN(rapid.SampledFrom([]byte{0, 'a', 'b', 0xff}), 1, 3), func(b []byte) string { return string(b) })
 	shortSpans = rapid.Custom(func(t *rapid.T) span {
 		s := span{shortKeys.Draw(t, "start"), shortKeys.Draw(t, "end")}
-		if s.end <= s.start {
+		if rapid.IntRange(0, 3).Draw(t, "kind") == 0 {
+			s.end = s.start + "\x00"
+		} else if s.end <= s.start {
 			s.end = string(etcdwire.PrefixEnd(s.start))
 		}
 		return s
@@ -27,8 +30,12 @@ func (s span) has(key string) bool { return s.start <= key && (s.end == "" || ke
 func TestIndexFindsWhatAScanFinds(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		var x index[interestName]
+		lead := strings.Repeat("k", rapid.SampledFrom([]int{0, maxStemBytes - 2}).Draw(t, "lead"))
 		held := map[interestName]bool{}
 		for _, s := range rapid.SliceOfN(shortSpans, 0, 200).Draw(t, "spans") {
+			if s.start = lead + s.start; s.end != "" {
+				s.end = lead + s.end
+			}
 			name := nameInterest(shardapi.KeyRange{Start: []byte(s.start), End: []byte(s.end)}, rapid.Bool().Draw(t, "prev_kv"))
 			if name.span != s || (x.get(name) != nil) != held[name] {
 				t.Fatalf("%q is named %v, and held: %v", s, name, held[name])
@@ -47,6 +54,7 @@ func TestIndexFindsWhatAScanFinds(t *testing.T) {
 			}
 		}
 		for _, key := range rapid.SliceOfN(shortKeys, 10, 10).Draw(t, "keys") {
+			key = lead + key
 			want := maps.Clone(held)
 			maps.DeleteFunc(want, func(name interestName, _ bool) bool { return !name.has(key) })
 			got := x.find([]byte(key), nil)

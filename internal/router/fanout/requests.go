@@ -172,7 +172,9 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		w.id = s.nextID
 		s.nextID++
 	}
-	s.watchers[w.id] = w
+	if s.watchers[w.id] = w; len(s.watchers) == manyWatchers {
+		s.conn.ExpectLongTurns()
+	}
 	s.use(w.hub).watchers++
 	return w, nil
 }

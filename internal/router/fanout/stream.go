@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -13,12 +14,21 @@ import (
 // maxTurnSteps bounds the watchers that one turn moves, since those with nothing to send use no room.
 const maxTurnSteps = 256
 
+// A turn that sends progress notices visits every watcher of its stream. With manyWatchers, that would hold up the feed.
+const manyWatchers = 1024
+
 // A Stream is the server's side of one Watch call. None of its methods waits.
 type Stream interface {
 	// Detach has turn called after each Wake and each new request, once the client has
 	// room for some bytes. It has closed called when the context has ended.
-	Detach(turn func(roomBytes int), closed func())
+	// A turn returns the bytes that it sent to watchers that then had no more to be sent.
+	Detach(turn func(roomBytes int) (modestBytes int), closed func())
 	Wake()
+	// Claim is Wake, but if it reports true the turn waits for Serve, which may run it until the deadline.
+	Claim() bool
+	Serve(deadline time.Time)
+	// ExpectLongTurns keeps Serve from running any more of them.
+	ExpectLongTurns()
 	TryRecv() (message []byte, ok bool, err error)
 	// Post sends a message, of any size, from within a turn. It reports whether it has kept any large parts.
 	Post(parts ...[]byte) (kept bool)
@@ -64,25 +74,29 @@ type hubUse struct {
 }
 
 // turn does a little of each kind of work, and asks for another if any is left.
-func (s *stream) turn(roomBytes int) {
-	s.mu.Lock()
+func (s *stream) turn(roomBytes int) (modestBytes int) {
+	if !s.mu.TryLock() {
+		return 0 // it is being closed, which can take long
+	}
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
-		return
+		return 0
 	}
 	s.room = roomBytes
 	s.receive()
 	alarms := s.inbox.takeAlarms()
 	if alarms&leaderLost != 0 && s.needsMissingLeader() {
 		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
-		return
+		return 0
 	}
 	for steps := 0; steps < maxTurnSteps && s.room > 0; steps++ {
 		w := s.inbox.pop()
 		if w == nil {
 			break
 		}
-		s.deliver(w)
+		if room := s.room; s.deliver(w).place == parked {
+			modestBytes += room - s.room
+		}
 	}
 	if alarms&notifyDue != 0 {
 		s.notifyIdle()
@@ -92,6 +106,7 @@ func (s *stream) turn(roomBytes int) {
 	if unread || s.inbox.hasReady() {
 		s.conn.Wake()
 	}
+	return modestBytes
 }
 
 // deliver sends the watcher's next response, if it has one and there is room. Live

@@ -25,6 +25,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/wire/netpace"
+	"example.com/keyspace.git/internal/wire/quick"
 )
 
 // A Kind says what a frame holds. Kind 0 is the link's own.
@@ -55,9 +56,9 @@ var (
 
 // A Conn is one framed connection.
 type Conn struct {
-	socket   net.Conn     // the TCP connection
-	quick    *quickSocket // the same, or nil if it is of another kind
-	stream   net.Conn     // socket, or TLS on top of it
+	socket   net.Conn      // the TCP connection
+	quick    *quick.Socket // the same, or nil if it is of another kind
+	stream   net.Conn      // socket, or TLS on top of it
 	remote   bool
 	frames   frameReader
 	packed   frameReader // what is left of the last pack
@@ -83,7 +84,7 @@ type Conn struct {
 // newConn takes a function that puts TLS on a connection, or nil.
 func newConn(socket net.Conn, secure func(net.Conn) net.Conn) *Conn {
 	c := &Conn{socket: socket, stream: socket, remote: netpace.Remote(socket), wake: make(chan struct{}, 1), closed: make(chan struct{})}
-	if c.quick = quicken(socket); c.quick != nil {
+	if c.quick = quick.New(socket); c.quick != nil {
 		c.stream = c.quick
 	}
 	if secure != nil {
@@ -130,10 +131,10 @@ func (c *Conn) flushHere() bool {
 		return false
 	}
 	defer c.writing.Unlock()
-	if time.Since(c.wroteAt) < quietAfter || !c.quick.hurry() || !c.take(mostHurriedBytes) {
+	if time.Since(c.wroteAt) < quietAfter || !c.quick.Hurry() || !c.take(mostHurriedBytes) {
 		return false
 	}
-	return len(c.taken) == 0 || c.writeLocked(c.taken) == nil && c.quick.hurry()
+	return len(c.taken) == 0 || c.writeLocked(c.taken) == nil && c.quick.Hurry()
 }
 
 // take moves pending to taken, unless it is larger than most.
@@ -286,7 +287,7 @@ func (c *Conn) writeLoop() {
 // drainAndWriteLocked waits until the system has taken all that was written before, and these parts.
 func (c *Conn) drainAndWriteLocked(parts ...[]byte) error {
 	if c.quick != nil {
-		if err := c.quick.drain(); err != nil {
+		if err := c.quick.Drain(); err != nil {
 			return c.failWrite(err)
 		}
 	}

@@ -12,6 +12,11 @@ const (
 
 	unlimited = 2e9
 
+	// No cut goes below a floor. A Spare socket's rises by modestRoom times its modest traffic of
+	// the last modestSteps, up to a Steady one's. The surplus lets that traffic grow and catch up.
+	spareFloor, steadyFloor = 2e6, 16e6
+	modestRoom, modestSteps = 1.5, 10
+
 	// A queue counts once it has stood for this many steps. A stall of either machine is shorter.
 	standingSteps = 3
 
@@ -55,14 +60,15 @@ type sample struct {
 
 // A governor chooses the limit for a socket.
 type governor struct {
-	tolerated time.Duration // of queue
-	floor     float64
+	tolerated  time.Duration // of queue
+	leastFloor float64
 
-	limit   float64
-	former  float64                      // the limit before the last runs of cuts
-	rate    float64                      // achieved over the last few steps
-	queues  [standingSteps]time.Duration // the newest first
-	foreign time.Duration                // queue that is there whatever we do
+	limit, floor float64
+	modest       float64                      // the rate of traffic for those who need little
+	former       float64                      // the limit before the last runs of cuts
+	rate         float64                      // achieved over the last few steps
+	queues       [standingSteps]time.Duration // the newest first
+	foreign      time.Duration                // queue that is there whatever we do
 
 	// Counts of steps.
 	sinceCut, calm, floored, slow int
@@ -71,15 +77,18 @@ type governor struct {
 // newGovernor has a Spare socket give way before a Steady one, and further.
 func newGovernor(p Priority) governor {
 	if p == Spare {
-		return governor{tolerated: 2 * time.Millisecond, floor: 2e6, limit: unlimited}
+		return governor{tolerated: 2 * time.Millisecond, leastFloor: spareFloor, limit: unlimited}
 	}
-	return governor{tolerated: 5 * time.Millisecond, floor: 16e6, limit: unlimited}
+	return governor{tolerated: 5 * time.Millisecond, leastFloor: steadyFloor, limit: unlimited}
 }
 
-// step takes a sample and the rate since the one before, and reports whether the limit has changed.
-func (g *governor) step(s sample, rate float64) (changed bool) {
+// step takes a sample and the rates since the one before, and reports whether the limit has changed.
+func (g *governor) step(s sample, rate, modestRate float64) (changed bool) {
 	before := g.limit
 	g.rate += (rate - g.rate) / 4
+	g.modest += (modestRate - g.modest) / modestSteps
+	g.floor = min(g.leastFloor+modestRoom*g.modest, steadyFloor)
+	g.limit = max(g.limit, g.floor)
 	g.sinceCut++
 	if !s.stale {
 		queue := g.queueIn(s)

@@ -30,6 +30,7 @@ type hop struct {
 type flow struct {
 	priority    Priority
 	demand      float64 // 0 for all that it can send
+	modest      bool
 	from, until time.Duration
 
 	governor
@@ -88,7 +89,11 @@ func (h hop) run(paced bool, flows ...flow) (time.Duration, []float64) {
 		for i := range flows {
 			if f := &flows[i]; paced && (now+time.Duration(i)*ms)%stepEvery == 0 {
 				f.stale = f.lately == 0
-				f.step(f.sample, f.lately/stepEvery.Seconds())
+				rate, modestRate := f.lately/stepEvery.Seconds(), 0.0
+				if f.modest {
+					modestRate = rate
+				}
+				f.step(f.sample, rate, modestRate)
 				f.lately = 0
 			}
 		}
@@ -176,6 +181,15 @@ func TestSpareGivesWayToSteady(t *testing.T) {
 	}
 }
 
+// Steady traffic by itself fills the hop, and keeps a longer queue than a Spare socket tolerates.
+func TestModestTrafficIsNotHeldUpOnAFullHop(t *testing.T) {
+	narrow := flow{priority: Spare, demand: 6e6, modest: true}
+	queue, rates := gigabit.run(true, narrow, narrow, flow{priority: Spare}, flow{priority: Spare}, flow{priority: Steady})
+	if t.Logf("queue p99 %v, rates %.0f", queue, rates); min(rates[0], rates[1]) < 0.999*narrow.demand || max(rates[2], rates[3]) > narrow.demand || queue > 12*ms {
+		t.Fail()
+	}
+}
+
 func TestDelayThatIsNotOursCostsLittle(t *testing.T) {
 	for name, h := range map[string]hop{
 		"stalls":           {capacity: 1250e6, roundTrip: ms, stall: 10 * ms},
@@ -191,13 +205,13 @@ func TestDelayThatIsNotOursCostsLittle(t *testing.T) {
 func TestAGovernorRestsOnlyWithoutALimit(t *testing.T) {
 	g := newGovernor(Spare)
 	for range 20 {
-		g.step(sample{inFlight: 1 << 20, roundTrip: 20 * ms, shortest: ms}, 50e6)
+		g.step(sample{inFlight: 1 << 20, roundTrip: 20 * ms, shortest: ms}, 50e6, 0)
 	}
 	if g.limit > 50e6 {
 		t.Fatalf("the limit is %.0f behind a queue", g.limit)
 	}
 	for steps := 0; g.busy(); steps++ {
-		if g.step(sample{stale: true}, 0); steps > 500 {
+		if g.step(sample{stale: true}, 0, 0); steps > 500 {
 			t.Fatal("an idle socket is watched for ever")
 		}
 	}

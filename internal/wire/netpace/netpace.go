@@ -12,6 +12,7 @@
 package netpace
 
 import (
+	"cmp"
 	"net"
 	"sync/atomic"
 	"syscall"
@@ -34,12 +35,17 @@ const (
 // wakeBytes of traffic start the watching.
 const wakeBytes = 256 << 10
 
+// burstTime is how long one write should take a slowed socket.
+const burstTime = 8 * time.Millisecond
+
 // A Pacer paces one socket. A nil Pacer leaves it alone.
 type Pacer struct {
 	socket   syscall.RawConn
 	priority Priority
 	// unwatched counts bytes since the watching last ended. It goes on while they are wakeBytes or more.
 	unwatched atomic.Int64
+	modest    atomic.Int64 // bytes since the last step
+	burst     atomic.Int64
 }
 
 // New returns a Pacer for what is sent on a socket, or nil if that is Urgent or stays on this machine.
@@ -77,11 +83,28 @@ func (p *Pacer) Count(bytes int) {
 	}
 }
 
+// CountModest says that some of the bytes counted are for those who need little, such as a reply or a watcher that
+// they bring up to date. Holding those up would gain nothing, so a socket keeps room for them, as if they were Steady.
+func (p *Pacer) CountModest(bytes int) {
+	if p != nil {
+		p.modest.Add(int64(bytes))
+	}
+}
+
+// Burst returns how much of some bytes to write at once, so that what comes next does not wait long for a slowed socket.
+func (p *Pacer) Burst(bytes int) int {
+	if p == nil {
+		return bytes
+	}
+	return min(bytes, cmp.Or(int(p.burst.Load()), bytes))
+}
+
 // watch returns once the socket is quiet and no longer held back.
 func (p *Pacer) watch() error {
 	ticker := time.NewTicker(stepEvery)
 	defer ticker.Stop()
 	g := newGovernor(p.priority)
+	p.modest.Store(0)
 	last, err := inspect(p.socket)
 	for lastAt := time.Now(); err == nil && g.busy(); {
 		<-ticker.C
@@ -92,36 +115,11 @@ func (p *Pacer) watch() error {
 		now := time.Now()
 		elapsed, sent := now.Sub(lastAt).Seconds(), float64(s.acknowledged-last.acknowledged)
 		s.stale = sent == 0
-		if g.step(s, sent/elapsed) {
+		if g.step(s, sent/elapsed, float64(p.modest.Swap(0))/elapsed) {
+			p.burst.Store(int64(g.limit * burstTime.Seconds()))
 			err = limitRate(p.socket, g.limit)
 		}
 		last, lastAt = s, now
 	}
 	return err
-}
-
-// Listen has the connections that a listener accepts paced.
-func Listen(l net.Listener, priority Priority) net.Listener { return listener{l, priority} }
-
-type listener struct {
-	net.Listener
-	priority Priority
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	socket, err := l.Listener.Accept()
-	if pacer := New(socket, l.priority); pacer != nil {
-		return pacedConn{socket, pacer}, err
-	}
-	return socket, err
-}
-
-type pacedConn struct {
-	net.Conn
-	pacer *Pacer
-}
-
-func (c pacedConn) Write(b []byte) (int, error) {
-	c.pacer.Count(len(b))
-	return c.Conn.Write(b)
 }

@@ -9,18 +9,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// connect returns a paced server's end and a client's. Another loopback address stands for another machine.
-func connect(t *testing.T, priority Priority, from string) (server, client net.Conn) {
+// connect returns a server's end, with its Pacer, and a client's. Another loopback address stands for another machine.
+func connect(t *testing.T, priority Priority, from string) (pacer *Pacer, server, client net.Conn) {
 	t.Helper()
 	l, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	defer l.Close()
 	client, err = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.ParseIP(from)}}).Dial("tcp", l.Addr().String())
 	must(t, err)
-	server, err = Listen(l, priority).Accept()
+	server, err = l.Accept()
 	must(t, err)
 	t.Cleanup(func() { _, _ = server.Close(), client.Close() })
-	return server, client
+	return New(server, priority), server, client
 }
 
 func must(t *testing.T, err error) {
@@ -32,16 +32,15 @@ func must(t *testing.T, err error) {
 
 func TestUrgentAndLocalSocketsAreLeftAlone(t *testing.T) {
 	for priority, from := range map[Priority]string{Urgent: "127.0.0.2", Spare: "127.0.0.1"} {
-		server, _ := connect(t, priority, from)
-		if _, plain := server.(*net.TCPConn); !plain {
+		if pacer, _, _ := connect(t, priority, from); pacer != nil {
 			t.Errorf("a socket of priority %d from %s is paced", priority, from)
 		}
 	}
 }
 
 func TestTheKernelTakesLimitsAndLiftsThem(t *testing.T) {
-	server, _ := connect(t, Spare, "127.0.0.2")
-	socket := server.(pacedConn).pacer.socket
+	pacer, _, _ := connect(t, Spare, "127.0.0.2")
+	socket := pacer.socket
 	for limit, want := range map[float64]uint64{5e6: 5e6, unlimited: 1<<64 - 1} {
 		must(t, limitRate(socket, limit))
 		must(t, socket.Control(func(fd uintptr) {
@@ -54,10 +53,10 @@ func TestTheKernelTakesLimitsAndLiftsThem(t *testing.T) {
 }
 
 func TestWatchingEndsWhenASocketFallsQuiet(t *testing.T) {
-	server, client := connect(t, Spare, "127.0.0.2")
+	pacer, server, client := connect(t, Spare, "127.0.0.2")
 	go func() { _, _ = io.Copy(io.Discard, client) }()
-	pacer := server.(pacedConn).pacer
 	for range 2 {
+		pacer.Count(4 * wakeBytes)
 		_, err := server.Write(make([]byte, 4*wakeBytes))
 		must(t, err)
 		for deadline := time.Now().Add(time.Minute); pacer.unwatched.Load() != 0; time.Sleep(stepEvery) {

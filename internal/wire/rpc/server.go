@@ -14,6 +14,8 @@ import (
 
 	"golang.org/x/net/http2"
 	"golang.org/x/sync/semaphore"
+
+	"example.com/keyspace.git/internal/wire/netpace"
 )
 
 // DefaultMaxRequestBytes is etcd's limit on one gRPC message.
@@ -64,6 +66,8 @@ type ServerOptions struct {
 	HTTP http.Handler
 	// Files counts the open files that connections may take, which servers can share. Nil is no limit.
 	Files *semaphore.Weighted
+	// Priority says when connections give way to other traffic. The zero value is never.
+	Priority netpace.Priority
 	// Log is nil to log nothing.
 	Log *slog.Logger
 }

@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/net/http2"
 
+	"example.com/keyspace.git/internal/wire/netpace"
+	"example.com/keyspace.git/internal/wire/quick"
 	"example.com/keyspace.git/internal/wire/tlsio"
 )
 
@@ -20,6 +22,10 @@ var lastPeerID atomic.Uint64
 
 // serveSocket serves one accepted connection until it ends.
 func (s *Server) serveSocket(socket net.Conn) {
+	pacer := netpace.New(socket, s.options.Priority)
+	if q := quick.New(socket); q != nil {
+		socket = q
+	}
 	closeSocket := func() { _ = socket.Close() }
 	defer context.AfterFunc(s.stopping, closeSocket)()
 	greetTimer := time.AfterFunc(s.limits.handshake, closeSocket)
@@ -32,7 +38,9 @@ func (s *Server) serveSocket(socket net.Conn) {
 	case err != nil:
 		closeSocket()
 	case string(opening) == http2.ClientPreface:
-		s.newConn(conn, socket, peer, greetTimer).serve()
+		c := s.newConn(conn, socket, peer, greetTimer)
+		c.t.pacer = pacer
+		c.serve()
 	case s.options.HTTP != nil:
 		s.serveHTTP1(conn, opening)
 	default:

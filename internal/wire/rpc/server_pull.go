@@ -20,7 +20,7 @@ const (
 
 // puller is the part of a stream that Detach uses.
 type puller struct {
-	turn     func(roomBytes int)
+	turn     func(roomBytes int) (modestBytes int)
 	onClosed func()
 	// wanted says that the stream has asked for a turn, and inTurn that it is having one.
 	wanted, inTurn bool
@@ -31,9 +31,10 @@ type puller struct {
 
 // Detach lets a handler return and leave its stream open until End, so that an idle
 // stream costs no goroutine. The stream then gets a turn: at first, after each Wake, and when TryRecv
-// gains something to report. Turns run on the connection's writer, and must not block.
+// gains something to report. Turns run on the connection's writer, and must not block. Each
+// returns how much of what it posted was for those who need little, and so should not be slowed for the sake of others.
 // closed is called once, on a goroutine of its own, when the stream has closed.
-func (s *Stream) Detach(turn func(roomBytes int), closed func()) {
+func (s *Stream) Detach(turn func(roomBytes int) (modestBytes int), closed func()) {
 	s.t.mu.Lock()
 	defer s.t.unlock()
 	s.pull = &puller{turn: turn, onClosed: closed}
@@ -48,6 +49,23 @@ func (s *Stream) Wake() {
 	defer s.t.unlock()
 	s.wakeLocked()
 }
+
+// Claim is Wake for a caller with many streams to wake. Unless the connection has a writer, the caller becomes
+// that: Claim reports true, and Serve must follow soon. This saves waking a thread for each connection.
+func (s *Stream) Claim() (claimed bool) {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.wakeLocked()
+	claimed, s.t.writing = !s.t.writing, true
+	return claimed
+}
+
+// Serve gives a claimed connection's streams their turns, and writes it. It never waits for the
+// client, and leaves to another goroutine whatever is not begun by the deadline.
+func (s *Stream) Serve(deadline time.Time) { s.t.writeUntil(deadline) }
+
+// ExpectLongTurns keeps the connection's turns, from now on, off the goroutines that call Serve.
+func (s *Stream) ExpectLongTurns() { s.t.longTurns.Store(true) }
 
 func (s *Stream) wakeLocked() {
 	if s.pull != nil {
@@ -131,17 +149,17 @@ func (t *transport) mayPullLocked() bool {
 	return t.pulls.first != nil && t.sendWindow > 0 && !t.overflowsLocked()
 }
 
-// pullLocked gives detached streams their turns. It releases the lock for each.
-func (t *transport) pullLocked() {
-	most := t.outputLimitLocked(pullBytes)
+// pullLocked gives detached streams their turns, until the deadline if there is one. It releases the lock for each.
+func (t *transport) pullLocked(deadline time.Time) {
+	most := t.outputLimitLocked(t.pacer.Burst(pullBytes))
 	full := t.outBytesLocked() + most
-	for n := 0; n < maxPulls && t.outBytesLocked() < full && t.mayPullLocked(); n++ {
+	for n := 0; n < maxPulls && t.outBytesLocked() < full && t.mayPullLocked() && (deadline.IsZero() || time.Until(deadline) > 0); n++ {
 		s := t.pulls.first
 		t.pulls.remove(s)
 		if room := min(s.sendWindowLocked(), t.sendWindow, max(full-t.outBytesLocked(), most/4)); room > 0 {
 			s.pull.wanted, s.pull.inTurn = false, true
 			t.unlock()
-			s.pull.turn(room)
+			t.pacer.CountModest(s.pull.turn(room))
 			t.mu.Lock()
 			s.pull.inTurn = false
 			s.awaitTurnLocked()

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
 	"math/rand/v2"
@@ -22,12 +23,13 @@ func startSprings(t *testing.T, l limits, next func(i uint64) [][]byte) (server 
 	server, posted = newTestServer(t, ServerOptions{}, l), new(atomic.Int64)
 	server.Stream(methodSpring, func(s *Stream) error {
 		var i uint64
-		s.Detach(func(int) {
+		s.Detach(func(int) int {
 			parts := next(i)
 			i++
 			posted.Add(int64(Size(parts)))
 			s.Post(parts...)
 			s.Wake()
+			return 0
 		}, func() { s.End(nil) })
 		return nil
 	})
@@ -41,7 +43,7 @@ func TestDetachedStreamOutlivesItsHandler(t *testing.T) {
 	server := newTestServer(t, ServerOptions{}, defaultLimits)
 	closed := make(chan struct{})
 	server.Stream("/test/Idle", func(s *Stream) error {
-		s.Detach(func(int) {
+		s.Detach(func(int) int {
 			message, ok, err := s.TryRecv()
 			for ; ok; message, ok, err = s.TryRecv() {
 				s.Post(message)
@@ -50,6 +52,7 @@ func TestDetachedStreamOutlivesItsHandler(t *testing.T) {
 			if errors.Is(err, io.EOF) {
 				s.Abort(status.Error(codes.NotFound, "done"))
 			}
+			return 0
 		}, func() {
 			s.End(nil)
 			close(closed)
@@ -153,4 +156,54 @@ func TestUnreadOverflowIsBounded(t *testing.T) {
 	if _, dropped := server.Overflow(); most.Load() > l.overflowBytes || dropped == 0 {
 		t.Errorf("the streams held %d bytes, and %d are counted as ended", most.Load(), dropped)
 	}
+}
+
+// The stream's window is wide open, so it is the socket that fills.
+func TestServingAClientThatDoesNotReadNeitherWaitsNorReorders(t *testing.T) {
+	withAndWithoutTLS(t, func(t *testing.T, config *tls.Config) {
+		const messages, messageBytes = 200, 70_000
+		server, opened := newTestServer(t, ServerOptions{TLS: config}, defaultLimits), make(chan *Stream, 1)
+		var due, posted atomic.Uint64
+		server.Stream(methodSpring, func(s *Stream) error {
+			s.Detach(func(int) int {
+				if posted.Load() < due.Load() {
+					s.Post(randomBytes(posted.Add(1), messageBytes))
+					s.Wake()
+				}
+				return 0
+			}, func() { s.End(nil) })
+			opened <- s
+			return nil
+		})
+		listener := listen()
+		go func() { _ = server.Serve(listener) }()
+		conn := dial(t, listener.Addr().String(), config)
+		client := must(conn.NewStream(t.Context(), methodSpring))
+		client.Widen()
+		stream := await(t, opened)
+		checkEcho(t, conn, nil)
+
+		conn.t.mu.Lock() // which stops its reading
+		served := make(chan struct{})
+		go func() {
+			for range messages {
+				if due.Add(1); stream.Claim() {
+					stream.Serve(time.Now().Add(time.Minute))
+				}
+			}
+			close(served)
+		}()
+		func() {
+			defer conn.t.mu.Unlock()
+			await(t, served)
+		}()
+		if posted.Load() == messages {
+			t.Fatal("the socket never filled")
+		}
+		for i := range uint64(messages) {
+			if !bytes.Equal(must(client.Recv()), randomBytes(i+1, messageBytes)) {
+				t.Fatalf("message %d differs", i)
+			}
+		}
+	})
 }

@@ -12,6 +12,9 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/wire/netpace"
+	"example.com/keyspace.git/internal/wire/quick"
 )
 
 // Fixed by HTTP/2.
@@ -55,7 +58,10 @@ type side interface {
 type transport struct {
 	conn   net.Conn // what is read and written
 	socket net.Conn // conn without TLS, whose Close never waits for the peer
-	side   side
+	// quick is socket, or nil. It is hurried except while the writer's own goroutine writes.
+	quick *quick.Socket
+	pacer *netpace.Pacer
+	side  side
 	// maxMessageBytes limits a received message.
 	maxMessageBytes int
 	// budget bounds memory. It is nil in a client, whose caller decides what it asks for.
@@ -66,7 +72,8 @@ type transport struct {
 	in inbound // the reading goroutine's alone
 	// corked holds the writer back while a batch of frames is being handled,
 	// so that the answers to all of them leave together.
-	corked atomic.Bool
+	corked    atomic.Bool
+	longTurns atomic.Bool // some stream's turn may take too long for writeUntil
 
 	mu      sync.Mutex // released with unlock, never directly
 	err     error      // once set, there are no streams and no new frames
@@ -108,6 +115,7 @@ type transport struct {
 
 func (t *transport) init(conn, socket net.Conn, end side, maxMessageBytes int) {
 	t.conn, t.socket, t.side = conn, socket, end
+	t.quick, _ = socket.(*quick.Socket)
 	t.maxMessageBytes = maxMessageBytes
 	t.startWriter = t.write
 	t.streams = map[uint32]*stream{}

@@ -3,6 +3,7 @@ package rpc
 import (
 	"encoding/binary"
 	"sync"
+	"time"
 
 	"golang.org/x/net/http2"
 )
@@ -62,39 +63,70 @@ func (t *transport) settingsLocked(settings []http2.Setting) {
 
 // write sends output until none is left.
 func (t *transport) write() {
-	for {
-		t.mu.Lock()
-		if t.turns.first != nil && t.mayPullLocked() {
-			t.pullFirst = !t.pullFirst // so that neither kind can keep the connection's window from the other
-		}
-		if t.pullFirst {
-			t.pullLocked()
-			t.takeTurnsLocked()
-		} else {
-			t.takeTurnsLocked()
-			t.pullLocked()
-		}
-		out := t.out
-		t.writingBytes = t.outBytesLocked()
-		t.out, t.writing = nil, out != nil
-		t.outTaken.Signal()
-		t.unlock()
-		if out == nil {
+	t.send(nil, true) // what writeUntil has left
+	for t.writeOnce(time.Time{}) {
+	}
+}
+
+// writeUntil is write for a goroutine that must not wait. It starts another for what the deadline or the socket has no room for.
+func (t *transport) writeUntil(deadline time.Time) {
+	for t.quick != nil && !t.longTurns.Load() && t.quick.Hurry() && time.Until(deadline) > 0 {
+		if !t.writeOnce(deadline) {
 			return
 		}
-		if _, err := t.conn.Write(out.b); err != nil {
-			t.fail(err)
-		}
-		if cap(out.b) <= maxUnreadBytes {
-			out.b = out.b[:0]
-			frameBuffers.Put(out)
-		}
 	}
+	go t.startWriter()
+}
+
+// send writes b, and may wait until the system has taken it and all before it.
+func (t *transport) send(b []byte, wait bool) {
+	var err error
+	if wait && t.quick != nil {
+		defer t.quick.Hurry()
+		err = t.quick.Drain()
+	}
+	if err == nil && len(b) > 0 {
+		_, err = t.conn.Write(b)
+	}
+	if err != nil {
+		t.fail(err)
+	}
+}
+
+// writeOnce gathers output and sends it, waiting only if the deadline is zero. It reports false, and the writer has then ended, if there is none.
+func (t *transport) writeOnce(deadline time.Time) bool {
+	t.mu.Lock()
+	t.pacer.CountModest(t.outBytesLocked())
+	if t.turns.first != nil && t.mayPullLocked() {
+		t.pullFirst = !t.pullFirst // so that neither kind can keep the connection's window from the other
+	}
+	if t.pullFirst {
+		t.pullLocked(deadline)
+		t.takeTurnsLocked()
+	} else {
+		t.takeTurnsLocked()
+		t.pullLocked(deadline)
+	}
+	out := t.out
+	t.writingBytes = t.outBytesLocked()
+	t.out, t.writing = nil, out != nil
+	t.outTaken.Signal()
+	t.unlock()
+	if out == nil {
+		return false
+	}
+	t.pacer.Count(len(out.b))
+	t.send(out.b, deadline.IsZero())
+	if cap(out.b) <= maxUnreadBytes {
+		out.b = out.b[:0]
+		frameBuffers.Put(out)
+	}
+	return true
 }
 
 // takeTurnsLocked lets the queued streams add a frame each, round and round.
 func (t *transport) takeTurnsLocked() {
-	for room := t.outputLimitLocked(turnBytes); room > 0 && t.sendWindow > 0 && t.turns.first != nil; {
+	for room := t.outputLimitLocked(t.pacer.Burst(turnBytes)); room > 0 && t.sendWindow > 0 && t.turns.first != nil; {
 		s := t.turns.first
 		t.turns.remove(s)
 		room -= s.takeTurnLocked()

@@ -1,6 +1,6 @@
 //go:build !linux || race
 
-package link
+package quick
 
 import "syscall"
 
