@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -19,13 +21,20 @@ func (p *process) placement() (placement consensus.Placement) {
 	return placement
 }
 
-// hearUnreached passes on which replicas a router cannot reach.
-func (c *core) hearUnreached(payload []byte) error {
+// hearUnreached passes on which replicas a router cannot reach, or answers its roll call.
+func (c *core) hearUnreached(from *router, payload []byte) error {
 	replicas, err := shardapi.ParseUnreached(payload)
-	if err == nil {
-		c.drive(func(n *consensus.Node) { n.Unreached(consensus.Set(replicas)) })
+	if err != nil {
+		return err
 	}
-	return err
+	c.drive(func(n *consensus.Node) {
+		if replicas == shardapi.RollCall {
+			from.conn.Send(shardapi.FramePresent, shardapi.Present{Slack: time.Duration(n.Status().SlackTicks) * tickEvery}.Append)
+		} else {
+			n.Unreached(consensus.Set(replicas))
+		}
+	})
+	return nil
 }
 
 // sick returns, on a leader, what is slow on each replica that does not keep up.

@@ -60,7 +60,7 @@ type intake struct {
 
 func (in *intake) take(kind link.Kind, payload []byte) error {
 	if kind == shardapi.FrameUnreached {
-		return in.hearUnreached(payload)
+		return in.hearUnreached(in.from, payload)
 	}
 	if kind == shardapi.FrameDemand {
 		demand, err := shardapi.ParseDemand(payload)

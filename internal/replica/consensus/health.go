@@ -47,6 +47,7 @@ type Status struct {
 	Healthy       bool   // readable, and applying new entries
 	ApplyTicks    int    // the age of the oldest unapplied job
 	TimeoutTicks  int    // the silence after which it takes its leader or quorum to be gone
+	SlackTicks    int    // how far slow machines or links have raised that
 	Waiting       string // what keeps it from being proven
 }
 
@@ -55,7 +56,7 @@ func (n *Node) Status() Status {
 	s := Status{
 		History: n.History, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
-		ApplyTicks: n.health.apply.age(n.now), TimeoutTicks: n.timeout, Waiting: n.recovery.waiting,
+		ApplyTicks: n.health.apply.age(n.now), TimeoutTicks: n.timeout, SlackTicks: n.extraTimeout(), Waiting: n.recovery.waiting,
 	}
 	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.timeout
 	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt

@@ -69,10 +69,10 @@ type Client struct {
 	dictionaries dictionaries
 	linearizable atomic.Int64 // reads under way
 
-	mu         sync.Mutex // guards these, and each replica's contact
-	writer     *session.Writer
-	ticking    bool // the housekeeper is on its busy tick
-	complaints complaints
+	mu      sync.Mutex // guards these, and each replica's contact
+	writer  *session.Writer
+	ticking bool // the housekeeper is on its busy tick
+	lookout lookout
 }
 
 // New returns a Client and starts connecting to the shard's replicas.
@@ -191,7 +191,7 @@ func (c *Client) keepHouse() {
 // listen takes beacons and answers from a replica until the connection ends.
 func (c *Client) listen(r *replica, conn *link.Conn) {
 	defer c.update(func(now time.Duration) {
-		r.contact = contact{}
+		r.contact, r.dialedAt = contact{}, now
 		c.chooseRoutesLocked(now)
 	})
 	// Answers that came together take the lock once. In a flood, new writes would
@@ -214,6 +214,13 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				c.chooseRoutesLocked(now)
 				c.writer.Pump(now)
 			})
+		case shardapi.FramePresent:
+			present, err := shardapi.ParsePresent(payload)
+			if err != nil {
+				return
+			}
+			answers = c.takeAnswers(r, conn, answers)
+			c.update(func(now time.Duration) { r.contact.hearPresent(present.Slack, now) })
 		case shardapi.FrameGrant:
 			grant, err := shardapi.ParseGrant(payload)
 			if err != nil {

@@ -50,6 +50,9 @@ func (c *Client) useLocked(now time.Duration) {
 	if !c.rest.resting.Load() || c.ctx.Err() != nil {
 		return
 	}
+	for _, r := range c.replicas {
+		r.dialedAt = now
+	}
 	c.writer.Forgive(now)
 	c.chooseRoutesLocked(now)
 	c.rest.resting.Store(false)

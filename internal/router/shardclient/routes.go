@@ -11,9 +11,10 @@ import (
 
 // A replica is one replica of the shard, as the Client knows it.
 type replica struct {
-	id      uint64
-	place   link.Target
-	contact contact
+	id       uint64
+	place    link.Target
+	contact  contact
+	dialedAt time.Duration // since when it has been dialed, while it has no connection
 
 	reads, bulk readLines
 	feed        readLine
@@ -27,6 +28,7 @@ type contact struct {
 
 	earlierRevision int64 // in the beacon before
 	clock           session.PeerClock
+	attendance      attendance
 }
 
 func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duration) {

@@ -9,50 +9,95 @@ import (
 // A link may fail between a router and the leader while the followers reach both. Raft sees nothing
 // wrong then. So a Client tells the replicas that it can hear which ones it cannot, and the shard
 // moves its leadership to one that every router reaches.
+//
+// Silence alone does not show that: the network may be slow, or either process starved. So an overdue replica
+// only starts a roll call. It is unreached once it has answered nothing while each of the others answered
+// several calls in a row, which takes as much longer as the network and this process are slow. The others also
+// say how much longer than usual they would now wait for a leader, and the Client waits that too.
 const (
-	// A leader that has writes sends a beacon well within this time, even if it commits none.
-	// It is also long enough to dial a replica that has just started.
-	leaderSilentAfter = 350 * time.Millisecond
-	complainEvery     = 100 * time.Millisecond
+	overdueAfter  = 250 * time.Millisecond // for a leader that has writes, or a replica that is being dialed
+	rollCalls     = 4
+	callEvery     = 25 * time.Millisecond
+	complainEvery = 100 * time.Millisecond
 )
 
-type complaints struct {
-	tickedAt, sentAt time.Duration
-	unusedAt         time.Duration     // when no write was last waiting
-	connectedAt      [64]time.Duration // by ID, when each replica last had a connection
+// An attendance is how a replica has answered roll calls on its present connection.
+type attendance struct {
+	calledAt time.Duration
+	awaited  bool
+	answered [rollCalls]time.Duration // when the last calls that it answered were made, oldest first
+	slack    time.Duration
+}
+
+func (c *contact) hearPresent(slack, now time.Duration) {
+	a := &c.attendance
+	copy(a.answered[:], a.answered[1:])
+	a.answered[rollCalls-1], a.awaited, a.slack, c.heardAt = a.calledAt, false, slack, now
+}
+
+// A lookout decides whom to call, and of whom to complain. It reads no clock.
+type lookout struct {
+	unusedAt     time.Duration // when no write was last waiting
+	complainedAt time.Duration
+}
+
+// dueAt returns by when a replica should have been heard again.
+func (l *lookout) dueAt(r *replica) time.Duration {
+	switch k := &r.contact; {
+	case k.conn == nil:
+		return r.dialedAt + overdueAfter
+	case k.beacon.Serving:
+		return min(k.heardAt+silentAfter, max(k.heardAt, l.unusedAt)+overdueAfter)
+	default:
+		return k.heardAt + silentAfter
+	}
+}
+
+// look returns the replicas to call now, and those to complain of now.
+func (l *lookout) look(replicas []*replica, writing bool, now time.Duration) (call, unreached shardapi.Unreached) {
+	if !writing {
+		l.unusedAt = now
+	}
+	for _, missing := range replicas {
+		due := l.dueAt(missing)
+		if now <= due {
+			continue
+		}
+		call |= 1 << missing.id
+		witnessed, doubted := false, false
+		for _, r := range replicas {
+			if a := &r.contact.attendance; r.contact.conn != nil && now <= l.dueAt(r) {
+				if witnessed = true; a.answered[0] <= due || a.answered[rollCalls-1] <= due+a.slack {
+					doubted, call = true, call|1<<r.id
+				}
+			}
+		}
+		if witnessed && !doubted {
+			unreached |= 1 << missing.id
+		}
+	}
+	for _, r := range replicas {
+		if a := &r.contact.attendance; r.contact.conn == nil || a.awaited || now-a.calledAt < callEvery {
+			call &^= 1 << r.id
+		} else if call.Has(r.id) {
+			a.calledAt, a.awaited = now, true
+		}
+	}
+	if unreached == 0 || now-l.complainedAt < complainEvery {
+		return call, 0
+	}
+	l.complainedAt = now
+	return call, unreached
 }
 
 // complainLocked runs at each of the housekeeper's ticks.
 func (c *Client) complainLocked(now time.Duration) {
-	k := &c.complaints
-	awake := now-k.tickedAt < leaderSilentAfter/2 && k.tickedAt != 0 // otherwise news may be waiting, unread
-	if k.tickedAt = now; !awake || !c.writer.HasWork() {
-		k.unusedAt = now
-	}
-	var unreached shardapi.Unreached
-	var latest time.Duration
+	call, unreached := c.lookout.look(c.replicas, c.writer.HasWork(), now)
 	for _, r := range c.replicas {
-		latest = max(latest, r.contact.heardAt)
-	}
-	for _, r := range c.replicas[:min(len(c.replicas), len(k.connectedAt)-1)] {
-		if r.contact.conn != nil || !awake {
-			k.connectedAt[r.id] = now
+		if call.Has(r.id) {
+			r.contact.conn.Send(shardapi.FrameUnreached, shardapi.RollCall.Append)
 		}
-		silence := now - r.contact.heardAt
-		if latest-r.contact.heardAt < complainEvery || now-latest > leaderSilentAfter {
-			silence = 0 // silence counts only while another replica is heard; otherwise this process may be too starved to read
-		}
-		if now-k.connectedAt[r.id] > leaderSilentAfter || (r.contact.conn != nil && silence > silentAfter) ||
-			(r.contact.beacon.Serving && min(silence, now-k.unusedAt) > leaderSilentAfter) {
-			unreached |= 1 << r.id
-		}
-	}
-	if unreached == 0 || now-k.sentAt < complainEvery {
-		return
-	}
-	k.sentAt = now
-	for _, r := range c.replicas {
-		if r.contact.conn != nil && unreached>>r.id&1 == 0 {
+		if unreached != 0 && r.contact.conn != nil && !unreached.Has(r.id) {
 			r.contact.conn.Send(shardapi.FrameUnreached, unreached.Append)
 		}
 	}

@@ -1,12 +1,25 @@
 package shardapi
 
-import "example.com/keyspace.git/internal/wire/codec"
+import (
+	"time"
 
-// FrameUnreached is the kind of link frame that carries an Unreached, on a write connection.
-const FrameUnreached = 32
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// The kinds of link frame, on a write connection, that carry an Unreached to a replica and a Present back.
+const (
+	FrameUnreached = 32
+	FramePresent   = 33
+)
 
 // Unreached holds the replicas that a router does not hear from, each as the bit of its ID.
 type Unreached uint64
+
+// RollCall, the Unreached that names nobody, asks for a Present.
+const RollCall Unreached = 0
+
+// Has reports whether a replica is among them.
+func (u Unreached) Has(id uint64) bool { return u>>id&1 == 1 }
 
 // Append appends the encoding to b.
 func (u Unreached) Append(b []byte) []byte { return codec.AppendUint(b, uint64(u)) }
@@ -15,4 +28,18 @@ func (u Unreached) Append(b []byte) []byte { return codec.AppendUint(b, uint64(u
 func ParseUnreached(b []byte) (Unreached, error) {
 	r := codec.NewReader(b)
 	return Unreached(r.Uint()), r.Err()
+}
+
+// Present answers a RollCall.
+type Present struct {
+	Slack time.Duration // how much longer than on prompt machines the replica would now wait for a silent leader
+}
+
+// Append appends the encoding to b.
+func (p Present) Append(b []byte) []byte { return codec.AppendUint(b, uint64(p.Slack)) }
+
+// ParsePresent decodes what Present.Append wrote.
+func ParsePresent(b []byte) (Present, error) {
+	r := codec.NewReader(b)
+	return Present{time.Duration(r.Uint())}, r.Err()
 }

@@ -1,0 +1,151 @@
+package shardclient
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A scene is a lookout and three replicas, of which the first leads, on a clock of milliseconds.
+type scene struct {
+	lookout
+	replicas []*replica
+	now      time.Duration
+	writing  bool
+	slack    time.Duration
+	delay    func(id uint64) time.Duration // of a frame, one way
+	runs     func() bool                   // whether one of the router's goroutines has a core just now
+	inFlight [4][]frame                    // by replica, to the router
+}
+
+type frame struct {
+	at      time.Duration
+	present bool
+}
+
+func newScene(writing bool) *scene {
+	s := &scene{writing: writing, delay: func(uint64) time.Duration { return 0 }, runs: func() bool { return true }}
+	for id := range uint64(3) {
+		s.replicas = append(s.replicas, &replica{id: id + 1, contact: contact{conn: &link.Conn{}, beacon: shardapi.Beacon{Serving: id == 0}}})
+	}
+	return s
+}
+
+// play returns the first complaint within a span, and how long that took.
+func (s *scene) play(span time.Duration) (shardapi.Unreached, time.Duration) {
+	tick := idleTick
+	if s.writing {
+		tick = busyTick
+	}
+	for began, tickAt := s.now, s.now; s.now < began+span; s.now += time.Millisecond {
+		for _, r := range s.replicas {
+			queue := &s.inFlight[r.id]
+			if (s.now+time.Duration(r.id)*70*time.Millisecond)%(250*time.Millisecond) == 0 || r.id == 1 && s.writing {
+				*queue = append(*queue, frame{at: s.now + s.delay(r.id)})
+			}
+			for runs := s.runs(); runs && len(*queue) > 0 && (*queue)[0].at <= s.now; *queue = (*queue)[1:] {
+				if r.contact.heardAt = s.now; (*queue)[0].present {
+					r.contact.hearPresent(s.slack, s.now)
+				}
+			}
+		}
+		if s.now < tickAt || !s.runs() {
+			continue
+		}
+		tickAt = s.now + tick
+		call, unreached := s.look(s.replicas, s.writing, s.now)
+		if unreached != 0 {
+			return unreached, s.now - began
+		}
+		for _, r := range s.replicas {
+			if call.Has(r.id) {
+				s.inFlight[r.id] = append(s.inFlight[r.id], frame{s.now + s.delay(r.id) + s.delay(r.id), true})
+			}
+		}
+	}
+	return 0, span
+}
+
+// holdUntil keeps back what one replica sends until a time.
+func (s *scene) holdUntil(held uint64, end time.Duration) {
+	s.delay = func(id uint64) time.Duration {
+		if id != held {
+			return 0
+		}
+		return max(end-s.now, 0)
+	}
+}
+
+func TestACutIsReportedAsSoonEachTime(t *testing.T) {
+	for writing, within := range map[bool]time.Duration{true: 350 * time.Millisecond, false: 1500 * time.Millisecond} {
+		s := newScene(writing)
+		for range 5 {
+			s.holdUntil(1, s.now+2*time.Second)
+			if unreached, took := s.play(2 * time.Second); unreached != 1<<1 || took > within {
+				t.Errorf("writing %v: the complaint is of %b, after %v", writing, unreached, took)
+			}
+			for end := s.now + 5*time.Second; s.now < end; {
+				s.play(end - s.now)
+			}
+		}
+	}
+}
+
+func TestAReplicaThatCannotBeDialedIsReported(t *testing.T) {
+	s := newScene(true)
+	s.replicas[1].contact = contact{}
+	if unreached, took := s.play(time.Second); unreached != 1<<2 || took > 350*time.Millisecond {
+		t.Errorf("the complaint is of %b, after %v", unreached, took)
+	}
+}
+
+func TestASlowNetworkIsNoCut(t *testing.T) {
+	for seed := range uint64(20) {
+		s, dice := newScene(seed%2 == 0), rand.New(rand.NewPCG(seed, 0))
+		for least := time.Duration(0); least < 2*time.Second; least += time.Duration(dice.IntN(700)) * time.Millisecond {
+			s.delay = func(uint64) time.Duration { return least + time.Duration(dice.Int64N(int64(least)+1)) }
+			if unreached, _ := s.play(10 * time.Second); unreached != 0 {
+				t.Fatalf("seed %d: with delays of %v and more, it complains of %b", seed, least, unreached)
+			}
+		}
+	}
+}
+
+// Each of the router's goroutines gets a core for a moment, every 0.2 to 0.6 s.
+func TestAStarvedRouterDoesNotComplain(t *testing.T) {
+	for seed := range uint64(20) {
+		s, dice := newScene(seed%2 == 0), rand.New(rand.NewPCG(seed, 0))
+		var turnAt [4]time.Duration
+		var asked time.Duration
+		goroutine := 0
+		s.runs = func() bool {
+			if goroutine++; asked != s.now {
+				goroutine, asked = 0, s.now
+			}
+			if s.now < turnAt[goroutine%4] {
+				return false
+			}
+			turnAt[goroutine%4] = s.now + time.Duration(200+dice.IntN(400))*time.Millisecond
+			return true
+		}
+		if unreached, _ := s.play(time.Minute); unreached != 0 {
+			t.Fatalf("seed %d: at %v it complains of %b", seed, s.now, unreached)
+		}
+	}
+}
+
+func TestALeaderMayStallForAsLongAsItsFollowersWouldWait(t *testing.T) {
+	s := newScene(true)
+	s.slack = time.Second
+	s.holdUntil(1, 1200*time.Millisecond)
+	if unreached, took := s.play(3 * time.Second); unreached != 0 {
+		t.Errorf("it complains after %v", took)
+	}
+	s.holdUntil(1, time.Hour)
+	if unreached, _ := s.play(1400 * time.Millisecond); unreached != 1<<1 {
+		t.Errorf("the complaint is of %b", unreached)
+	}
+}
