@@ -126,7 +126,7 @@ func (p *process) status() Status {
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder = p.AwaitsOrder
 	}
-	if check := c.lastCheck.Load(); check != nil && role.serving {
+	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {
 		s.Differing = check.Differing
 	}
 	switch {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -24,6 +27,8 @@ const (
 	checkWithin = 5 * time.Minute
 	// A compaction that reaches some replicas before they hash, and others after, spoils a try.
 	checkTries = 5
+	// checkShownFor lets a scrape see the check of a replica that does not lead, or no longer does.
+	checkShownFor = 2 * time.Minute
 )
 
 // A Check compares the replicas' keys and history at one revision. POST /check answers one.
@@ -32,6 +37,9 @@ type Check struct {
 	Replicas []Hash `json:"replicas"`
 	// Differing names those whose hash is not the most common, or all that answered if none is.
 	Differing []string `json:"differing,omitempty"`
+	// Rebuilding names the one of them that has set its files aside, to copy the others'.
+	Rebuilding string `json:"rebuilding,omitempty"`
+	ended      time.Duration
 }
 
 // A Hash is one replica's part of a Check.
@@ -78,9 +86,12 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 		}
 		hashing.Wait()
 		if check.judge() {
-			if c.lastCheck.Store(check); len(check.Differing) > 0 {
+			if len(check.Differing) > 0 {
 				c.Log.Error("replicas differ", "revision", check.Revision, "differing", check.Differing)
+				check.Rebuilding = c.rebuildOutvoted(ctx, check)
 			}
+			check.ended = c.now()
+			c.lastCheck.Store(check)
 			return check, nil
 		}
 	}
@@ -105,6 +116,53 @@ func (k *Check) judge() bool {
 		}
 	}
 	return len(compactions) <= 1
+}
+
+// outvoted returns a replica that differs from a majority of its shard. It is "" unless
+// all have been hashed, so that the shard can spare that one's data.
+func (k *Check) outvoted() string {
+	if len(k.Differing) == 0 || 2*len(k.Differing) >= len(k.Replicas) || slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.Problem != "" }) {
+		return ""
+	}
+	return k.Differing[0]
+}
+
+// rebuildOutvoted returns the replica that has given up its data, if any. Each does so only
+// after a check of its own, so a leader asks another for one.
+func (c *core) rebuildOutvoted(ctx context.Context, check *Check) string {
+	odd := c.Cluster.Replica(check.outvoted())
+	if odd == c.self {
+		c.drive((*consensus.Node).Rebuild)
+		return odd.ID
+	}
+	if odd == nil || c.status().Role != RoleLeader {
+		return ""
+	}
+	own, err := c.askCheck(ctx, odd)
+	if err != nil {
+		c.Log.Warn("could not have the replica check itself", "replica", odd.ID, "error", err)
+	}
+	return own.Rebuilding
+}
+
+func (c *core) askCheck(ctx context.Context, r *topology.Replica) (check Check, err error) {
+	target := url.URL{Scheme: "http", Host: r.AdminAddress, Path: "/check"}
+	if c.Trust != nil {
+		target.Scheme = "https"
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), nil)
+	if err != nil {
+		return check, err
+	}
+	response, err := (&http.Transport{TLSClientConfig: c.Trust.ClientTLS(), DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return check, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return check, errors.New(response.Status)
+	}
+	return check, json.NewDecoder(response.Body).Decode(&check)
 }
 
 // askHash puts etcd's HashKV to a replica, this one included, as a router would.

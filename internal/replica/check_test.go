@@ -23,3 +23,21 @@ func TestCheckNamesTheOddOneOut(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyAReplicaThatTheShardCanSpareIsOutvoted(t *testing.T) {
+	for want, shards := range map[string][][]Hash{
+		"b": {{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}}},
+		"": {
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 3}},
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}, {ID: "c", Hash: 2}, {ID: "d", Hash: 3}, {ID: "e", Hash: 4}},
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}, {ID: "c", Hash: 1}, {ID: "d", Hash: 2}, {ID: "e", Problem: "down"}},
+		},
+	} {
+		for _, hashes := range shards {
+			check := Check{Replicas: hashes}
+			if check.judge(); check.outvoted() != want {
+				t.Errorf("%v: %q is outvoted, want %q", hashes, check.outvoted(), want)
+			}
+		}
+	}
+}

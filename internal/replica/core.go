@@ -44,7 +44,6 @@ type core struct {
 	bulkReads      chan struct{}      // a slot for each that is running
 	answeringAt    atomic.Int64       // when the entry being applied last had a large reply, or 0
 	readable       atomic.Bool
-	lastCheck      atomic.Pointer[Check]
 	tickedAt       atomic.Int64
 	compactTo      atomic.Int64 // a revision for the next entry to compact to, or 0
 	learner        learner

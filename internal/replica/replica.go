@@ -71,6 +71,7 @@ type process struct {
 	link     linkLoad
 
 	diskReserve diskReserve
+	lastCheck   atomic.Pointer[Check]
 
 	core    atomic.Pointer[core]   // nil while the log is closed
 	trouble atomic.Pointer[string] // why it is closed

@@ -41,6 +41,9 @@ func checkShard(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 			_, _ = fmt.Fprintf(progress, "%s: hash %08x at revision %d\n", r.ID, r.Hash, check.Revision)
 		}
 	}
+	if check.Rebuilding != "" {
+		_, _ = fmt.Fprintf(progress, "%s has set its files aside, and is copying the others'\n", check.Rebuilding)
+	}
 	if len(check.Differing) > 0 {
 		problems = append(problems, fmt.Errorf("differing from the rest of %s: %s", shard.Name, strings.Join(check.Differing, ", ")))
 	}

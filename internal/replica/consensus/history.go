@@ -12,9 +12,9 @@ import (
 
 // A history (wal.History) identifies a lineage: a shard's life since one founding, restore or recovery.
 // Replicas of different histories are strangers: they exchange reports, and nothing else.
-// A replica that holds data gives it up in only two cases. An operator tells it to, or a
+// A replica that holds data gives it up in only three cases. An operator tells it to, its keys differ from a majority's, or a
 // majority of the shard's replicas answer that they have a leader in one other history.
-// Neither rests on which history looks newer, so a wrong clock cannot cost any data.
+// None rests on which history looks newer, so a wrong clock cannot cost any data.
 
 // forcedTermJump puts a forced replica's term above any that an absent one can hold.
 const forcedTermJump = 1 << 20
@@ -154,6 +154,13 @@ func (n *Node) Yield(epoch uint64) error {
 		n.retire(wal.History{Epoch: epoch}, "an operator chose another replica's log")
 	}
 	return nil
+}
+
+// Rebuild sets this log aside, so that the replica copies its peers' as it would after damage.
+func (n *Node) Rebuild() {
+	if !n.retired {
+		n.retire(n.History, "its keys are not like those of a majority")
+	}
 }
 
 func (n *Node) retire(successor wal.History, why string) {
