@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -150,5 +151,34 @@ func TestCompactionOnTheUnifiedPort(t *testing.T) {
 	get(t, unified, podKey, clientv3.WithRev(kept))
 	if _, err := unified.Compact(within(t), mark); !errors.Is(err, rpctypes.ErrCompacted) {
 		t.Errorf("compacting again: %v", err)
+	}
+}
+
+// Were the put taken, its key would end with a lease that its writer never granted.
+func TestOneIDOnTwoPortsAttachesNoKeyToTheWrongLease(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [pods, {name: events, stripes: 2}]"})
+	unified := cluster.Client("")
+	choose := func(c *clientv3.Client, id clientv3.LeaseID) error {
+		_, err := pb.NewLeaseClient(c.ActiveConnection()).LeaseGrant(within(t), &pb.LeaseGrantRequest{ID: int64(id), TTL: 600})
+		return rpctypes.Error(err)
+	}
+	const id = 7
+	must(t, choose(unified, id))
+	for shard, key := range map[string]string{"pods": podKey, "events": eventKey} {
+		own := cluster.Client(shard)
+		must(t, choose(own, id))
+		if _, err := unified.Put(within(t), key, "", clientv3.WithLease(id)); !errors.Is(err, rpctypes.ErrLeaseExist) || get(t, own, key).Count > 0 {
+			t.Errorf("%s: a put beside the shard's own lease gives %v", shard, err)
+		}
+		_, err := own.Revoke(within(t), id)
+		must(t, err)
+		put(t, unified, key, "makes the copy", clientv3.WithLease(id))
+		put(t, unified, key, "finds the copy", clientv3.WithLease(id))
+		for _, taken := range []clientv3.LeaseID{id, grant(t, unified, 600)} {
+			if err := choose(own, taken); !errors.Is(err, rpctypes.ErrLeaseExist) {
+				t.Errorf("%s: choosing the unified port's %x gives %v", shard, taken, err)
+			}
+		}
 	}
 }

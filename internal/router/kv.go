@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -60,11 +59,11 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 		if err := p.admitWrite(&c, request, spans, len(call.Body())); err != nil {
 			return err
 		}
-		var lender *shard
-		if s != p.home && slices.ContainsFunc(spans, func(s etcdwire.Span) bool { return s.Lease != 0 }) {
-			lender = p.home
+		if s == p.home {
+			submit(call, c, op, call.Body(), nil)
+		} else {
+			p.submitWithCopies(call, c, op, spans)
 		}
-		submit(call, c, op, call.Body(), lender)
 		return nil
 	}
 	read := shardclient.Read{

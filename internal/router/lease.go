@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"math"
 	"math/rand/v2"
 
 	"example.com/keyspace.git/internal/cluster/access"
@@ -11,14 +10,32 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
+// Only the default shard grants IDs that have this mark in their top 16 bits.
+// So no other shard's own lease can be taken for a copy of one.
+const defaultShardsMark, markShift = 0x7b5e, 48
+
+func isDefaultShardsID(id int64) bool { return id>>markShift == defaultShardsMark }
+
+// newLeaseID is random, so that routers and shards need not agree on anything.
+func (s *shard) newLeaseID() int64 {
+	if s.Shard == s.router.cluster.Default() {
+		return defaultShardsMark<<markShift | rand.Int64N(1<<markShift)
+	}
+	return 1 + rand.Int64N(defaultShardsMark<<markShift-1)
+}
+
 func (p *port) leaseGrant(call *rpc.Call) {
 	c, fields, ok := p.admitKeyless(call, access.Lease)
 	if !ok {
 		return
 	}
 	ttl, id := fields[0], fields[1]
-	if id == 0 {
-		id = 1 + rand.Int64N(math.MaxInt64) // random, so that routers and shards need not agree on anything
+	switch {
+	case id == 0:
+		id = p.home.newLeaseID()
+	case isDefaultShardsID(id) && p.home.Shard != p.cluster.Default():
+		c.fail(call, outcome{code: shardapi.LeaseExists})
+		return
 	}
 	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow)), nil)
 }

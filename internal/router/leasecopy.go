@@ -13,12 +13,52 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A TTL lease belongs to the home of the port that granted it. Another shard that
 // the port serves gets a copy when a write there first names the lease. Routers
 // make copies, and end them for a Revoke. Package leasecopy ends all the others.
+
+// submitWithCopies sends a write to another shard than the port's home. A lease that it names is
+// the home's, so the write is refused if the shard has one of its own with that ID.
+func (p *port) submitWithCopies(call *rpc.Call, c claim, op shardapi.Op, spans []etcdwire.Span) {
+	var lender *shard
+	var unmarked []int64
+	for i := range spans {
+		if id := spans[i].Lease; id != 0 {
+			if lender = p.home; !isDefaultShardsID(id) && !slices.Contains(unmarked, id) {
+				unmarked = append(unmarked, id)
+			}
+		}
+	}
+	if len(unmarked) == 0 {
+		submit(call, c, op, call.Body(), lender)
+	} else {
+		c.submitUnlessOwned(call, op, lender, unmarked)
+	}
+}
+
+func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, leases []int64) {
+	if !c.startServing(call) {
+		return
+	}
+	go func() {
+		defer c.stopWaiting()
+		for _, id := range leases {
+			reply := c.shard.readLatest(call.Context(), shardapi.OpLeaseTimeToLive, encodeInts(id))
+			if granted, _ := etcdwire.Int(reply.Body, 4); reply.Code == shardapi.OK && granted > 0 { // a copy has no TTL
+				reply.Code = shardapi.LeaseExists
+			}
+			if reply.Code != shardapi.OK {
+				c.fail(call, outcome{reply.Code, reply.RetryAfter})
+				return
+			}
+		}
+		submit(call, c, op, call.Body(), lender)
+	}()
+}
 
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.
 // The first attempt changed nothing, so whatever fails here, the write is not in doubt.
