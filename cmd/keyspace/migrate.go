@@ -13,24 +13,26 @@ import (
 )
 
 func importCommand() *cobra.Command {
-	return migrateCommand("from", migrate.Import, &cobra.Command{
+	var o migrate.Options
+	cmd := &cobra.Command{
 		Use:   "import --from URLS",
 		Short: "Copy a running etcd into a new cluster, and take over from it",
-	})
+	}
+	cmd.Flags().StringSliceVar(&o.Empty, "empty", nil, "which of events, leases, minions and pods the control plane really has none of")
+	return migrateCommand("from", migrate.Import, &o, cmd)
 }
 
 func exportCommand() *cobra.Command {
-	return migrateCommand("to", migrate.Export, &cobra.Command{
+	return migrateCommand("to", migrate.Export, &migrate.Options{}, &cobra.Command{
 		Use:   "export --to URLS",
 		Short: "Copy the running cluster into an empty etcd, and cut over to it",
 	})
 }
 
-func migrateCommand(direction string, move func(context.Context, migrate.Options) error, cmd *cobra.Command) *cobra.Command {
-	var o migrate.Options
+func migrateCommand(direction string, move func(context.Context, migrate.Options) error, o *migrate.Options, cmd *cobra.Command) *cobra.Command {
 	var overrides []string
 	var files transport.TLSInfo
-	cmd.Args = cobra.NoArgs
+	cmd.Args, cmd.PreRun = cobra.NoArgs, outliveTerminal
 	flags := cmd.Flags()
 	flags.StringSliceVar(&o.Etcds.Endpoints, direction, nil, "the etcd's endpoints, with commas between them")
 	flags.StringArrayVar(&overrides, "override", nil, "`PREFIX=URLS` of keys that are in another etcd; may be repeated")
@@ -59,7 +61,7 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 		if err := client.CheckShards(cmd.Context()); err != nil {
 			return err
 		}
-		return move(cmd.Context(), o)
+		return move(cmd.Context(), *o)
 	})
 }
 

@@ -9,9 +9,10 @@ import (
 
 func restartCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "restart",
-		Short: "Restart, one at a time, the processes whose program has been replaced",
-		Args:  cobra.NoArgs,
+		Use:    "restart",
+		Short:  "Restart, one at a time, the processes whose program has been replaced",
+		PreRun: outliveTerminal,
+		Args:   cobra.NoArgs,
 	}
 	var o change.RestartOptions
 	cmd.Flags().BoolVar(&o.All, "all", false, "restart those that are up to date too")

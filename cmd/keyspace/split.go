@@ -15,9 +15,10 @@ func splitCommand() *cobra.Command {
 	var shard topology.NewShard
 	var noKubernetes bool
 	cmd := &cobra.Command{
-		Use:   "split PREFIX NAME",
-		Short: "Move a prefix from its shard to a new one, while the cluster runs",
-		Args:  exactArgs(2),
+		Use:    "split PREFIX NAME",
+		Short:  "Move a prefix from its shard to a new one, while the cluster runs",
+		PreRun: outliveTerminal,
+		Args:   exactArgs(2),
 	}
 	cmd.Flags().StringVar((*string)(&shard.Class), "class", "", "critical, normal or bulk (default: that of the shard it leaves)")
 	cmd.Flags().IntVar(&shard.Replicas, "replicas", 0, "how many replicas it gets (default as in a cluster file)")

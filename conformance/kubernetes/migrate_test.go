@@ -145,7 +145,7 @@ func TestCutoverAndRollback(t *testing.T) {
 		t.Log(output)
 		must(t, err)
 	}
-	move("import", "--from", before)
+	move("import", "--from", before, "--empty", "pods")
 	plane.restart(onKeyspace...)
 	r.await("on Keyspace")
 	move("export", "--to", after)

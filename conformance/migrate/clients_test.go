@@ -2,7 +2,9 @@ package migrate
 
 import (
 	"context"
+	"os/exec"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -44,6 +46,27 @@ func TestClientsLeftOnEtcdAreNamedAndKeepTheirLeases(t *testing.T) {
 		}
 		if time.Since(began) > harness.Patience {
 			t.Fatalf("with no watcher left: %v\n%s", err, output)
+		}
+	}
+}
+
+// A frozen etcd takes no renewal, so a lost terminal must not leave it so.
+func TestALostTerminalLeavesAStoreInService(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(0)
+	old, args := single(cluster.Dial(nil, endpoint)), []string{"import", "--from", endpoint, "--cut-over"}
+	old.fill(t, 2000, 100)
+
+	unread := exec.Command(cluster.Executable, append(args, "--dir", cluster.Dir)...)
+	must(0, must(unread.StderrPipe())(t).Close())(t)
+	if err := unread.Run(); err == nil || !old.writable(t) {
+		t.Fatalf("with its output closed, the command gave %v, or left etcd fenced", err)
+	}
+	for delay := time.Millisecond; !ours.writable(t); delay = delay * 3 / 2 {
+		output, _ := command{args: args, cue: "Fencing", delay: delay, signal: syscall.SIGHUP}.run(t, cluster)
+		if ours.writable(t) == old.writable(t) || !strings.Contains(output, "Fencing") {
+			t.Fatalf("a hangup after %v left both stores in service, or neither:\n%s", delay, output)
 		}
 	}
 }

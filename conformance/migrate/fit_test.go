@@ -75,3 +75,19 @@ func TestAMoveDoesNotDropTLSUnasked(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
 	refuse(t, cluster, "--insecure", "import", "--from", "https://"+cluster.StartEtcd(0))
 }
+
+func TestAForgottenOverrideStopsTheImport(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	main, ofPods := cluster.StartEtcd(0), cluster.StartEtcd(0)
+	for _, key := range []string{"namespaces/kube-system", "leases/kube-node-lease/a", "minions/a"} {
+		must(cluster.Dial(nil, main).Put(t.Context(), "/registry/"+key, "x"))(t)
+	}
+	must(cluster.Dial(nil, ofPods).Put(t.Context(), "/registry/pods/shop/web", "x"))(t)
+	refuse(t, cluster, "--empty events,pods", "import", "--from", main, "--cut-over")
+	refuse(t, cluster, "--override /registry/pods/=URLS", "import", "--from", main, "--cut-over", "--empty", "events")
+	succeed(t, cluster, "import", "--from", main, "--cut-over", "--empty", "events", "--override", "/registry/pods/="+ofPods)
+	if listed := must(cluster.Client("").Get(t.Context(), "/registry/", clientv3.WithPrefix()))(t); listed.Count != 4 {
+		t.Errorf("the cluster has %v", listed.Kvs)
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -118,4 +119,28 @@ func TestPlaintextStaysOnLoopback(t *testing.T) {
 	f := newFleet(t)
 	write(t, f.ConfigFile, "id: x\nmachines: [{name: a, address: 192.0.2.1}]") // refused before any socket is opened
 	refused(t, f.Cluster, "--insecure", f.args("a")...)
+}
+
+// If some machines followed such an edit and some did not, the replica's two selves could each make a majority.
+func TestAMachineDoesNotMoveAReplicaByItsOwnFile(t *testing.T) {
+	t.Parallel()
+	const key = "/registry/leases/a"
+	f := foundFleet(t)
+	f.add("d")
+	before := f.waitReady()
+	moved, peer := harness.Find(before, "leases-1"), harness.Find(before, "leases-2").Machine
+	original := read(t, f.ConfigFile)
+	write(t, f.ConfigFile, regexp.MustCompile(`leases-1: .*`).ReplaceAllString(original, fmt.Sprint("leases-1: d:", f.Port+150)))
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	f.stop(peer)
+	f.start(peer)
+	if runs := harness.Find(f.statusOn(peer), moved.ID).Machine; runs != moved.Machine {
+		t.Fatalf("%s takes %s to be on %s, while it still votes on %s", peer, moved.ID, runs, moved.Machine)
+	}
+	f.change("apply")
+	after := f.waitReady()
+	if runs := harness.Find(after, moved.ID).Machine; runs != "d" {
+		t.Fatalf("apply left %s on %s", moved.ID, runs)
+	}
+	put(t, f.Dial(nil, after.Endpoints...), key, "1")
 }

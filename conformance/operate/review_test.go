@@ -92,6 +92,9 @@ func TestClientsKeepTheirLastEndpoint(t *testing.T) {
 	// Another client on the same machine knows the new endpoint, which does not help the first.
 	put(t, f.Dial(nil, harness.Shard(f.waitReady(), "leases").Endpoints...), key, "2")
 	refused(t, f.Cluster, "clients on 127.0.0.1 (1) use no endpoint of leases that stays", "drain", homes[1], "--config", f.ConfigFile)
+	resume := f.pauseSupervisors(homes[1])
+	refused(t, f.Cluster, "does not say to whom", "drain", homes[1], "--dry-run", "--config", f.ConfigFile)
+	resume()
 	put(t, client, key, "3")
 	check(t, client.Close())
 	f.change("drain", homes[1])

@@ -172,6 +172,10 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, before *site
 		if err := cmp.Or(l.cluster.CheckMoves(before.cluster), l.checkFits(before)); err != nil {
 			return err
 		}
+		if id := l.cluster.FirstRelocated(before.cluster); id != "" {
+			l.log.Error("the file moves a replica, which only `keyspace apply` can do safely, so this machine runs as it last did", "file", o.Config, "replica", id)
+			l.cluster = before.cluster
+		}
 		fallthrough
 	default:
 		l.cluster = l.cluster.WithGeneration(generation)

@@ -62,3 +62,16 @@ func (c *Cluster) CheckMoves(before *Cluster) error {
 	}
 	return nil
 }
+
+// FirstRelocated names a replica that c has on another machine and at another address than before did, or returns "".
+// Peers know a replica by its address, so while their files differ in that, its old self and its new one can both vote.
+func (c *Cluster) FirstRelocated(before *Cluster) string {
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			if old := before.Replica(r.ID); old != nil && old.Machine.Name != r.Machine.Name && old.Address != r.Address {
+				return r.ID
+			}
+		}
+	}
+	return ""
+}

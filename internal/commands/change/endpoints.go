@@ -102,6 +102,9 @@ func (s *session) checkStranded(ctx context.Context, service *service) error {
 		if service.reachedByName(ctx, l) {
 			continue
 		}
+		if _, known := open[l.address]; !known && s.answers(ctx, l.Router) {
+			return fmt.Errorf("%s still serves %s, and the supervisor on %s does not say to whom: start or restart `keyspace host` there", l.ID, service.name, l.Machine.Name)
+		}
 		for client, count := range open[l.address] {
 			for _, other := range service.staying {
 				count -= open[other.address][client]
@@ -116,6 +119,11 @@ func (s *session) checkStranded(ctx context.Context, service *service) error {
 	}
 	return fmt.Errorf("clients on %s use no endpoint of %s that stays. First give them the endpoints that `keyspace kube-flags` prints now, "+
 		"moving one router at a time; or, if its lane has `names`, point one at a router that will run", nameClients(stranded), service.name)
+}
+
+func (s *session) answers(ctx context.Context, r *topology.Router) bool {
+	_, err := s.client.Report(ctx, r.ID, r.AdminAddress)
+	return err == nil
 }
 
 // reachedByName reports whether a name of l's lane leads on to a router afterwards. An address that is no leaving router's counts, as a load balancer's.

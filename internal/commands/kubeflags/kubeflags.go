@@ -79,13 +79,15 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil
 }
 
-// CheckPrefix refuses to give a shard only a part of a built-in resource.
+// CheckPrefix refuses to give a shard only a part of a resource.
 func CheckPrefix(c *topology.Cluster, shard, prefix string) error {
-	prefix = strings.TrimSuffix(prefix, "/") + "/"
-	for resource := range overridable {
-		if whole := c.EtcdPrefix + resource; prefix != whole && strings.HasPrefix(prefix, whole) {
-			return fmt.Errorf("shard %s holds only a part of %s: kube-apiserver needs each resource in one shard", shard, whole)
-		}
+	keys, ofKubernetes := strings.CutPrefix(strings.TrimSuffix(prefix, "/")+"/", c.EtcdPrefix)
+	segments, depth := strings.SplitAfter(keys, "/"), 1
+	if strings.Contains(segments[0], ".") || segments[0] == "services/" { // a group of custom resources always has a dot
+		depth = 2
+	}
+	if whole := strings.Join(segments[:min(depth, len(segments))], ""); ofKubernetes && whole != keys {
+		return fmt.Errorf("shard %s holds only a part of %s: kube-apiserver needs each resource in one shard", shard, c.EtcdPrefix+whole)
 	}
 	return nil
 }

@@ -31,6 +31,9 @@ func TestFor(t *testing.T) {
 		},
 		{name: "a shard for other clients", shards: "[{name: locks, prefixes: [/locks/]}]", want: "--etcd-servers=default"},
 		{name: "striped resources", shards: "[{name: events, stripes: 2}, {name: pods, stripes: 2}]", want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/pods#pods"},
+		{name: "part of a custom resource", shards: "[{name: eu, prefixes: [/registry/example.com/sales/eu/]}]", err: "only a part of /registry/example.com/sales/"},
+		{name: "part of a resource with no override", shards: "[{name: eu, prefixes: [/registry/cronjobs/eu/]}]", err: "only a part of /registry/cronjobs/"},
+		{name: "whole groups", shards: "[{name: eu, prefixes: [/registry/example.com/, /registry/services/]}]", want: "--etcd-servers=unified"},
 		{name: "part of a resource", shards: "[{name: live, prefixes: [/registry/leases/kube-node-lease/]}]", err: "only a part of /registry/leases/"},
 	} {
 		t.Run(c.name, func(t *testing.T) {

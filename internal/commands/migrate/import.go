@@ -56,6 +56,9 @@ func Import(ctx context.Context, o Options) error {
 			return err
 		}
 	}
+	if err := m.checkNoneLeftOut(ctx, o.Empty); err != nil {
+		return err
+	}
 	if m.Vet, err = m.newVetter(ctx); err != nil {
 		return err
 	}

@@ -29,6 +29,8 @@ type Options struct {
 	CutOver bool
 	// Insecure allows a move from a store with TLS to one without.
 	Insecure bool
+	// Empty names the resources of which an import need find no object.
+	Empty    []string
 	Progress io.Writer
 }
 
@@ -70,7 +72,9 @@ func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInter
 	if c.committed() && !ignoreInterrupt() {
 		return errStillFenced
 	}
-	fmt.Fprintln(o.Progress, "Fencing the source.")
+	if _, err := fmt.Fprintln(o.Progress, "Fencing the source."); err != nil && !c.committed() {
+		return fmt.Errorf("the source was not fenced, since nobody would hear when to move the clients: %w", err)
+	}
 	start := time.Now()
 	keys, err := freeze(ctx, t, c)
 	// From here on an interrupt would leave no store in service, so it is not obeyed.
