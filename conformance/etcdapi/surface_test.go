@@ -73,7 +73,7 @@ func TestTheClientPortServesWhatEtcdsDoes(t *testing.T) {
 			}
 			_ = stream.SendMsg(&emptypb.Empty{}) // RecvMsg reports a failure
 			err = stream.RecvMsg(&emptypb.Empty{})
-			leftOut := service == "etcdserverpb.Auth" || name != "MemberList" && service == "etcdserverpb.Cluster" || name == "Snapshot" || name == "Downgrade"
+			leftOut := service == "etcdserverpb.Auth" || name != "MemberList" && service == "etcdserverpb.Cluster" || name == "Snapshot"
 			if (status.Code(err) == codes.Unimplemented) != leftOut || leftOut && !strings.Contains(err.Error(), "`keyspace ") {
 				t.Errorf("%s/%s: %v", service, name, err)
 			}
@@ -221,8 +221,14 @@ func (s *transcript) maintenance() {
 	s.note("move to the leader", err)
 	_, err = calls.MoveLeader(ctx, &pb.MoveLeaderRequest{TargetID: 404})
 	s.note("move to nobody", err)
-	_, err = calls.Downgrade(ctx, &pb.DowngradeRequest{Action: pb.DowngradeRequest_CANCEL})
-	s.note("cancel a downgrade", err)
+	canceled, err := calls.Downgrade(ctx, &pb.DowngradeRequest{Action: pb.DowngradeRequest_CANCEL})
+	s.note("cancel a downgrade", err, canceled.GetVersion())
+	for _, version := range []string{"", "three", "3", "3.5", "3.7.0", "4.6"} {
+		for _, action := range []pb.DowngradeRequest_DowngradeAction{pb.DowngradeRequest_VALIDATE, pb.DowngradeRequest_ENABLE} {
+			_, err = calls.Downgrade(ctx, &pb.DowngradeRequest{Action: action, Version: version})
+			s.note(fmt.Sprint(action, " a downgrade to ", version), err)
+		}
+	}
 }
 
 func (s *transcript) pages() {

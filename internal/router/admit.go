@@ -80,7 +80,7 @@ func (c *claim) count(code shardapi.Code) {
 		c.record(traffic.OK)
 	case shardapi.Refused:
 		c.record(traffic.Refused)
-	case shardapi.NoSpace:
+	case shardapi.NoSpace, shardapi.AlarmedNoSpace, shardapi.AlarmedCorrupt:
 		c.record(traffic.NoSpace)
 	case shardapi.NoLeader:
 		c.record(traffic.Unavailable)

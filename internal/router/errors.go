@@ -26,6 +26,8 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.Unknown:          status.Convert(rpctypes.ErrGRPCTimeout),
 	shardapi.Refused:          status.Convert(rpctypes.ErrGRPCRequestTooManyRequests),
 	shardapi.NoSpace:          status.Convert(rpctypes.ErrGRPCNoSpace),
+	shardapi.AlarmedNoSpace:   status.Convert(rpctypes.ErrGRPCNoSpace),
+	shardapi.AlarmedCorrupt:   status.Convert(rpctypes.ErrGRPCCorrupt),
 	shardapi.Denied:           status.Convert(rpctypes.ErrGRPCPermissionDenied),
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"maps"
 	"net/http"
@@ -41,6 +42,21 @@ func (p *port) linearizableRead(context.Context) error {
 	return nil
 }
 
+// alarms returns those of the port's shard, as last known if it does not answer at once.
+func (p *port) alarms(ctx context.Context) shardapi.Advisories {
+	if p.home.startGlance() {
+		p.home.glance(ctx)
+	}
+	return p.home.knownAdvisories().Alarms()
+}
+
+func (p *port) noCorruptAlarm(ctx context.Context) error {
+	if p.alarms(ctx).Has(shardapi.CorruptAlarm) {
+		return errors.New("alarm activated: CORRUPT")
+	}
+	return nil
+}
+
 // handleHealth serves etcd's three kinds of probe.
 func (p *port) handleHealth(mux *http.ServeMux) {
 	mux.HandleFunc("GET /health", func(w http.ResponseWriter, r *http.Request) {
@@ -51,16 +67,21 @@ func (p *port) handleHealth(mux *http.ServeMux) {
 		if read(r.Context()) != nil {
 			code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "RAFT NO LEADER"}
 		}
+		for _, advisory := range p.alarms(r.Context()) {
+			if name := alarmOf(advisory).Alarm.String(); !slices.Contains(r.URL.Query()["exclude"], name) {
+				code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "ALARM " + name}
+			}
+		}
 		text, _ := json.Marshal(verdict) // strings always can be
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(code)
 		_, _ = w.Write(text) // with no newline, as scripts compare it whole
 	})
 	handleChecks(mux, "/livez", map[string]check{"serializable_read": p.serializableRead})
-	// A router is no learner, and there is no alarm for corruption. Probes that name those checks must still find them.
+	// A router is no learner, but probes that name that check must still find it.
 	absent := func(context.Context) error { return nil }
 	handleChecks(mux, "/readyz", map[string]check{
-		"serializable_read": p.serializableRead, "linearizable_read": p.linearizableRead, "data_corruption": absent, "non_learner": absent,
+		"serializable_read": p.serializableRead, "linearizable_read": p.linearizableRead, "data_corruption": p.noCorruptAlarm, "non_learner": absent,
 	})
 }
 

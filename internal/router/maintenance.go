@@ -12,7 +12,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -56,29 +55,39 @@ func (p *port) memberList(call *rpc.Call) {
 // status succeeds whatever the shard's state. If it failed as a kube-apiserver
 // started, that apiserver would stop serving consistent lists from its cache.
 func (p *port) status(call *rpc.Call) {
-	if !p.home.client.View().Healthy || !p.home.statusReads.TryAcquire(1) {
+	if !p.home.startGlance() {
 		p.replyStatus(call, 0)
 		return
 	}
-	go func() {
-		defer p.home.statusReads.Release(1)
-		ctx, cancel := context.WithTimeout(call.Context(), statusReadTime)
-		defer cancel()
-		p.replyStatus(call, p.home.readLatest(ctx, shardapi.OpRevision, nil).Revision)
-	}()
+	go func() { p.replyStatus(call, p.home.glance(call.Context())) }()
+}
+
+// startGlance reports whether the shard may be asked how it stands. If so, glance must follow.
+func (s *shard) startGlance() bool { return s.client.View().Healthy && s.statusReads.TryAcquire(1) }
+
+// glance brings the shard's advisories up to date and returns its revision, unless that takes too long.
+func (s *shard) glance(ctx context.Context) (revision int64) {
+	defer s.statusReads.Release(1)
+	ctx, cancel := context.WithTimeout(ctx, statusReadTime)
+	defer cancel()
+	_, revision, _ = s.readAdvisories(ctx)
+	return revision
 }
 
 // replyStatus answers with the given revision, or with the router's last if that is later.
 func (p *port) replyStatus(call *rpc.Call, revision int64) {
-	view := p.home.client.View()
+	view, advisories := p.home.client.View(), p.home.knownAdvisories()
 	s := &pb.StatusResponse{
 		Version: version.Version, StorageVersion: clusterVersion(), DowngradeInfo: &pb.DowngradeInfo{},
 		RaftTerm: view.Term, RaftIndex: view.Index, RaftAppliedIndex: view.Index,
 	}
 	if view.Healthy {
-		s.Leader = p.members()[0].ID // routers are equal, but tools expect one member to lead
+		s.Leader = p.shownLeader(advisories)
 	} else {
 		s.Errors = []string{rpctypes.ErrNoLeader.Error()}
+	}
+	for _, alarm := range advisories.Alarms() {
+		s.Errors = append(s.Errors, alarmOf(alarm).String())
 	}
 	for _, shard := range p.shards {
 		if view := shard.client.View(); p.unified || shard == p.home {
@@ -89,18 +98,6 @@ func (p *port) replyStatus(call *rpc.Call, revision int64) {
 	s.DbSize = max(s.DbSize, 1) // etcdctl divides by it
 	s.DbSizeInUse = s.DbSize
 	p.replyMessage(call, max(revision, p.home.lastRevision()), s)
-}
-
-// alarm lists none: a full shard refuses writes for only as long as it is full.
-func (p *port) alarm(call *rpc.Call) {
-	switch action, ok := etcdwire.Int(call.Body(), 1); {
-	case !ok:
-		reject(call, etcdwire.ErrMalformed)
-	case action == int64(pb.AlarmRequest_ACTIVATE):
-		reject(call, unsupported("raising an alarm"))
-	default:
-		p.replyEmpty(call)
-	}
 }
 
 func (p *port) hashKV(call *rpc.Call) {

@@ -56,7 +56,8 @@ type shard struct {
 	gets      *readroom.Pool // likewise; nil unless the shard rations work
 	ration    *quota.Ration  // nil too
 
-	statusReads *semaphore.Weighted
+	statusReads    *semaphore.Weighted
+	lastAdvisories atomic.Pointer[shardapi.Advisories]
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }

@@ -38,6 +38,8 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over"
 	case slices.ContainsFunc(fences, wholeShard):
 		s.Obstacle, s.Problem = fenced, "`keyspace export` has fenced it, so it takes no write: `keyspace reopen` lifts that"
+	case len(access.MoveState.Advisories.Alarms()) > 0:
+		s.Obstacle, s.Problem = fenced, "a client has raised an alarm, so it refuses writes: `etcdctl alarm disarm` on its port lifts that"
 	case len(fences) > 0:
 		if c.Owner(fences[0].Keys.Start) == shard { // nobody serves them
 			s.Obstacle = fenced

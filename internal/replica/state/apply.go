@@ -166,7 +166,7 @@ const memorySettleTime = 30 * time.Second
 
 func (s *Store) doChores(commands int) {
 	budget := choresPerEntry + choresPerCommand*commands
-	expiring := !s.guard.frozen()
+	expiring := !s.guard.frozen() && !s.guard.Advisories.Has(shardapi.CorruptAlarm)
 	if expiring {
 		s.expireLeases(budget)
 	}
@@ -223,7 +223,12 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	if s.ledgers != nil && usesKeys(c.Op) {
 		return outcome{code: shardapi.AcrossStripes, revision: s.revision}
 	}
+	if code := s.guard.alarmAgainst(c, s.writer.run.request); code != shardapi.OK {
+		return outcome{code: code, revision: s.revision}
+	}
 	switch c.Op {
+	case shardapi.OpAdvise:
+		o.code = s.advise(c.Body)
 	case shardapi.OpReport:
 		o.code = s.takeReport(c.Body)
 	case shardapi.OpDeleteAcross:

@@ -150,6 +150,11 @@ func (rs *restoration) readMoveState(r *codec.Reader) bool {
 			return false
 		}
 	}
+	for _, m := range saved.Advisories {
+		if !g.changeAdvisories(shardapi.AdvisoryChange{Advisory: m, Set: true}) {
+			return false
+		}
+	}
 	return g.loadedRevision <= maxStartRevision
 }
 

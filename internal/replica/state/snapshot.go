@@ -148,7 +148,7 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	for _, e := range p.ended {
 		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
 	}
-	if p.guard.Load != "" || len(p.guard.Fences) > 0 {
+	if p.guard.Load != "" || len(p.guard.Fences)+len(p.guard.Advisories) > 0 {
 		out.record(moveStateRecord, p.guard.loadedRevision)
 		out.block = p.guard.Append(out.block)
 	}

@@ -10,7 +10,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// move takes a step of an import or export in the ordering group, and then in every stripe. Each step may be repeated.
+// move takes a step of an import or export, or changes an advisory, in the ordering group, and then in every stripe. Each step may be repeated.
 func (c *Client) move(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
 	bodyOf := func(int) []byte { return body }
 	switch op {

@@ -33,18 +33,22 @@ func ReadFence(r *codec.Reader) Fence {
 	return Fence{Keys: KeyRange{Start: r.Bytes(), End: r.Bytes()}, Level: FenceLevel(r.Byte())}
 }
 
-// A MoveState is what a move of keys has done to a shard: its load and its fences, which keep clients out.
+// A MoveState is what keeps clients out of a shard: the load and fences of a move of keys, and any alarms.
 type MoveState struct {
-	Load    string // the name of the shard's load, if it has had one
-	Loading bool   // the load has not ended, so the shard serves no client and expires nothing
-	Fences  []Fence
+	Load       string // the name of the shard's load, if it has had one
+	Loading    bool   // the load has not ended, so the shard serves no client and expires nothing
+	Fences     []Fence
+	Advisories Advisories `json:",omitempty"`
 }
 
 // Append appends the state's encoding to b.
 func (m MoveState) Append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, m.Load), m.Loading), uint64(len(m.Fences)))
+	b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, m.Load), m.Loading), uint64(len(m.Fences)+len(m.Advisories)))
 	for _, f := range m.Fences {
 		b = f.Append(b)
+	}
+	for _, advisory := range m.Advisories {
+		b = codec.AppendUint(Fence{Level: advisoryLevel + FenceLevel(advisory.Kind)}.Append(b), advisory.Member)
 	}
 	return b
 }
@@ -53,7 +57,11 @@ func (m MoveState) Append(b []byte) []byte {
 func ReadMoveState(r *codec.Reader) MoveState {
 	m := MoveState{Load: string(r.Bytes()), Loading: r.Bool()}
 	for range r.Count() {
-		m.Fences = append(m.Fences, ReadFence(r))
+		if f := ReadFence(r); f.Level > advisoryLevel {
+			m.Advisories = append(m.Advisories, Advisory{AdvisoryKind(f.Level - advisoryLevel), r.Uint()})
+		} else {
+			m.Fences = append(m.Fences, f)
+		}
 	}
 	return m
 }

@@ -36,6 +36,7 @@ const (
 	OpOwn                          // Ownership: the first, or a part of the present one
 	OpDiscard                      // a KeyRange that the shard does not own: deletes its keys, past any fence
 	OpAddDictionary                // a packing.Dictionary; only a leader adds one
+	OpAdvise                       // AdvisoryChange
 )
 
 // Reads are answered from one replica's memory.
@@ -86,7 +87,9 @@ const (
 	Fenced    // the keys are moving in or out
 	NotEmpty  // the shard holds keys or leases, or another load
 	TooMuchWork
-	NoDictionary // the value was packed with a dictionary that is not open
+	NoDictionary   // the value was packed with a dictionary that is not open
+	AlarmedNoSpace // a client has raised that alarm
+	AlarmedCorrupt
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.
