@@ -2,6 +2,7 @@ package state
 
 import (
 	"bufio"
+	"bytes"
 	"flag"
 	"fmt"
 	"io"
@@ -351,4 +352,31 @@ func BenchmarkScale(b *testing.B) {
 	})
 	memory("tenth-left")
 	settle("tenth-left")
+}
+
+// BenchmarkRestore loads a snapshot of events that have TTL leases, half of them still in history. An op is one key.
+func BenchmarkRestore(b *testing.B) {
+	w := newWorkload(b, 0)
+	create := w.createFor(3600)
+	for i := range *benchKeys {
+		create(i)
+	}
+	w.flush()
+	w.compact(w.Stats().Revision / 2)
+	w.pass(compactionGrace)
+	var saved bytes.Buffer
+	saved.Grow(int(w.Stats().MemoryBytes))
+	snapshot := w.Snapshot()
+	_, err := snapshot.WriteTo(&saved)
+	same(b, "error", err, nil)
+	snapshot.Close()
+	for b.Loop() {
+		restored, err := Restore(bytes.NewReader(saved.Bytes()))
+		same(b, "error", err, nil)
+		b.StopTimer()
+		same(b, "keys", restored.Stats().Keys, int64(*benchKeys))
+		restored.Close()
+		b.StartTimer()
+	}
+	b.ReportMetric(float64(b.Elapsed())/float64(b.N**benchKeys), "ns/op")
 }

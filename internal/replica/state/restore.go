@@ -19,6 +19,9 @@ import (
 func Restore(r io.Reader) (*Store, error) {
 	rs := restoration{store: New()}
 	if err := rs.readAll(r); err != nil {
+		if rs.versions != nil {
+			rs.versions.Close()
+		}
 		rs.store.Close()
 		return nil, fmt.Errorf("restore state: %w", err)
 	}

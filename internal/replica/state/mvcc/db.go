@@ -95,15 +95,11 @@ func (db *DB) Write(kv *etcdwire.KeyValue) { db.Load(kv, kv.Mod) }
 func (db *DB) Load(kv *etcdwire.KeyValue, revision int64) {
 	ref, v := db.versions.add(kv, revision)
 	db.log.push(ref, v)
-	db.install(ref, v)
-}
-
-// install makes v its key's newest version.
-func (db *DB) install(ref arena.Ref, v *Version) {
 	db.index.seek(db.cursor, v.Key())
 	db.installAtCursor(ref, v)
 }
 
+// installAtCursor makes v its key's newest version.
 func (db *DB) installAtCursor(ref arena.Ref, v *Version) {
 	var was, is *Version
 	if e := db.cursor.entry(); e != 0 {

@@ -1,12 +1,7 @@
 package mvcc
 
 import (
-	"bytes"
-	"errors"
-	"slices"
-
 	"example.com/keyspace.git/internal/replica/state/arena"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -71,85 +66,6 @@ func (d *dump) chain(v *Version) int64 {
 		d.yield(v, 0)
 	}
 	return -1
-}
-
-// ErrInconsistent is returned by a Restorer for versions that Dump cannot have yielded.
-var ErrInconsistent = errors.New("versions are inconsistent")
-
-// A Restorer fills an empty DB from a Dump. After an error the DB is fit only for Close.
-type Restorer struct {
-	db                  *DB
-	compacted, revision int64
-	chain               []arena.Ref // the versions so far of the last key
-	ranked              int64       // how many versions had a rank
-}
-
-// NewRestorer returns a Restorer for a Dump with these arguments.
-func NewRestorer(db *DB, compacted, revision int64) *Restorer {
-	return &Restorer{db: db, compacted: compacted, revision: revision}
-}
-
-// maxRank keeps positions within the 32 bits that a Version stores.
-const maxRank = 1 << 31
-
-// Add takes the next version, as its KeyValue, its Mod and its rank.
-func (l *Restorer) Add(kv *etcdwire.KeyValue, mod, rank int64) error {
-	db := l.db
-	if len(kv.Key) == 0 || len(kv.Key) > MaxKeyBytes || mod < 1 || mod > l.revision ||
-		rank < 0 || rank > maxRank || (rank > 0) != (mod >= l.compacted) ||
-		kv.Version == 0 && (rank == 0 || kv.Lease != 0) {
-		return ErrInconsistent
-	}
-	if len(l.chain) > 0 {
-		newer := db.versions.at(l.chain[len(l.chain)-1])
-		switch order := bytes.Compare(kv.Key, newer.Key()); {
-		case order > 0:
-			l.installChain()
-		case order < 0 || !newer.is(logged) || rank > int64(newer.position):
-			return ErrInconsistent
-		}
-	}
-	ref, v := db.versions.add(kv, mod)
-	l.chain = append(l.chain, ref)
-	if rank > 0 {
-		v.position = uint32(rank - 1)
-		v.mark(logged)
-		l.ranked++
-	}
-	return nil
-}
-
-func (l *Restorer) installChain() {
-	for _, ref := range slices.Backward(l.chain) {
-		l.db.install(ref, l.db.versions.at(ref))
-	}
-	l.chain = l.chain[:0]
-}
-
-// Finish rebuilds the log, whose length is known only now.
-func (l *Restorer) Finish() error {
-	db := l.db
-	l.installChain()
-	for db.log.end < l.ranked {
-		db.log.grow()
-	}
-	consistent := db.index.root.each(&db.index, shardapi.KeyRange{}, sieve{unchangedSince: l.compacted}, func(e entry) bool {
-		for ref := e.ref(); ref != 0 && db.versions.at(ref).is(logged); ref = db.versions.at(ref).prev {
-			position := int64(db.versions.at(ref).position)
-			if position >= l.ranked || *db.log.slot(position) != 0 {
-				return false
-			}
-			*db.log.slot(position) = ref
-		}
-		return true
-	})
-	for p := int64(1); consistent && p < l.ranked; p++ {
-		consistent = db.logged(p-1).Mod <= db.logged(p).Mod
-	}
-	if !consistent {
-		return ErrInconsistent
-	}
-	return nil
 }
 
 // Leases yields each lease that a live key has, in no order.

@@ -26,19 +26,28 @@ func (l *changeLog) slot(position int64) *arena.Ref {
 // widen returns the position in the log that has these low bits.
 func (l *changeLog) widen(low uint32) int64 { return l.first + int64(low-uint32(l.first)) }
 
-// grow adds an empty slot.
-func (l *changeLog) grow() {
-	if l.end%chunkLen == 0 {
-		l.chunks = append(l.chunks, l.memory.Alloc(int(unsafe.Sizeof(logChunk{}))))
-	}
-	*l.slot(l.end) = 0
-	l.end++
-}
+func (l *changeLog) newChunk() arena.Ref { return l.memory.Alloc(int(unsafe.Sizeof(logChunk{}))) }
 
 func (l *changeLog) push(ref arena.Ref, v *Version) {
-	l.grow()
-	*l.slot(l.end - 1), v.position = ref, uint32(l.end-1)
+	if l.end%chunkLen == 0 {
+		l.chunks = append(l.chunks, l.newChunk())
+	}
+	*l.slot(l.end), v.position = ref, uint32(l.end)
+	l.end++
 	v.mark(logged)
+}
+
+// reach extends a log that begins at 0 to hold a position, and returns its slot, which is 0 until it is set.
+// It makes no chunk but that one, so a damaged position costs little memory.
+func (l *changeLog) reach(position int64) *arena.Ref {
+	i := int(position / chunkLen)
+	l.chunks = append(l.chunks, make([]arena.Ref, max(0, i+1-len(l.chunks)))...)
+	if l.chunks[i] == 0 {
+		l.chunks[i] = l.newChunk()
+		*(*logChunk)(l.memory.At(l.chunks[i])) = logChunk{}
+	}
+	l.end = max(l.end, position+1)
+	return l.slot(position)
 }
 
 func (l *changeLog) dropFirst(v *Version) {
