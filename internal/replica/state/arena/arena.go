@@ -102,6 +102,9 @@ func (a *Arena) Alloc(size int) Ref {
 		return a.takeRecycled(c)
 	}
 	r := a.allocIn(c)
+	if slotBytes <= mostRecycledBytes {
+		Prefetch(unsafe.Add(a.At(r), slotBytes), uintptr(slotBytes)) // which is likely to be next
+	}
 	c.leastFree = min(c.leastFree, c.touched-c.used)
 	c.unwanted = min(c.unwanted, c.leastFree)
 	return r

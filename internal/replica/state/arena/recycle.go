@@ -1,17 +1,11 @@
 package arena
 
-import (
-	"runtime"
-	"unsafe"
-)
-
 // A busy owner frees a scattered block for each that it allocates. Marking a slot free and finding
 // it again are each a wait for main memory, so Recycle hands it straight to the next Alloc.
 const (
 	mostRecycled      = 2048 // slots of one class
 	mostRecycledBytes = 512  // of one slot; for larger ones, fetching costs more than it saves
-	fetchRecycled     = 16   // slots are brought into the cache together
-	cacheLine         = 64
+	fetchSlotsAhead   = 2
 )
 
 // Recycle is Free for a block that was allocated with this size. But the slot
@@ -27,12 +21,8 @@ func (a *Arena) Recycle(r Ref, size int) {
 
 func (a *Arena) takeRecycled(c *class) Ref {
 	n := len(c.recycled)
-	if n%fetchRecycled == 0 {
-		for _, r := range c.recycled[n-fetchRecycled:] {
-			for end := c.slotBytes; end > 0; end -= cacheLine {
-				runtime.KeepAlive(*(*byte)(unsafe.Add(a.At(r), end-1)))
-			}
-		}
+	if n > fetchSlotsAhead {
+		Prefetch(a.At(c.recycled[n-1-fetchSlotsAhead]), uintptr(c.slotBytes))
 	}
 	r := c.recycled[n-1]
 	c.recycled = c.recycled[:n-1]

@@ -1,56 +1,33 @@
 package mvcc
 
 import (
-	"runtime"
-	"slices"
 	"unsafe"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
 )
 
-// Finding one key among millions is a chain of ten or so reads from main memory,
-// each of which waits for the last. The processor overlaps reads that do not
-// depend on each other, so the writer finds several keys together, a step at a time.
-//
-// It overlaps only what is within a few hundred instructions. So each step has a
-// loop that does nothing but fetch, and then one that computes.
+// Finding one key among millions is a chain of ten or so reads from main memory, each of which
+// waits for the last. So the writer finds several keys together, a step at a time. As soon as
+// one key's step shows what its next will read, that is fetched, while the other keys take theirs.
 
 // AheadKeys is the most keys that SeekAhead takes.
 const AheadKeys = 32
 
-const cacheLine = 64
-
-// keep stops the compiler from dropping a read whose only purpose is to fill the cache.
-func keep[T ~uint8 | ~int16 | ~uint32 | ~int | ~uint64](read T) { runtime.KeepAlive(read) }
-
-// Fetch reads a byte from each cache line of a slice.
+// Fetch starts to bring a slice into the cache.
 func Fetch[T any](items []T) {
-	p, size := unsafe.Pointer(unsafe.SliceData(items)), len(items)*int(unsafe.Sizeof(items[0]))
-	for ; size > 0; size -= cacheLine {
-		keep(*(*byte)(unsafe.Add(p, size-1)))
-	}
 	if len(items) > 0 {
-		keep(*(*byte)(p))
+		arena.Prefetch(unsafe.Pointer(&items[0]), uintptr(len(items))*unsafe.Sizeof(items[0]))
 	}
 }
 
-// fetchHeader reads both ends of a version's header.
-func (vs *versions) fetchHeader(ref arena.Ref) {
-	b := (*[headerBytes]byte)(vs.At(ref))
-	keep(b[0] + b[headerBytes-1])
-}
+func fetch[T any](p *T) { arena.Prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
-// fetch reads a version's header and the start of its key, without waiting for the one to find the other.
+func (vs *versions) fetchHeader(ref arena.Ref) { fetch((*Version)(vs.At(ref))) }
+
+// fetch fetches a version's header and a key of the usual length.
 func (vs *versions) fetch(ref arena.Ref) {
-	const minSlotBytes = headerBytes + 16
-	b := (*[minSlotBytes]byte)(vs.At(ref))
-	keep(b[0] + b[headerBytes/2] + b[minSlotBytes-1])
-}
-
-// fetchKeyRest reads what fetch leaves of a key of the usual length.
-func (v *Version) fetchKeyRest() {
-	key := v.Key()
-	keep(key[len(key)/2] + key[len(key)-1])
+	const usualKeyBytes = 72
+	arena.Prefetch(vs.At(ref), uintptr(headerBytes+leaseBytes+usualKeyBytes))
 }
 
 func (v *Version) fetchData() {
@@ -70,89 +47,71 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		cursors[i].restart(x, key)
 		steps[i] = step{x.root, x.root.bounds.rank(key)}
 	}
-	for depth := 1; steps[0].child().node != nil; depth++ {
+	for steps[0].child().node != nil {
 		for i, at := range steps {
 			steps[i].node = at.child().node
-		}
-		if depth > 1 { // the upper levels stay in the cache
-			fetchBounds(steps)
+			arena.Prefetch(unsafe.Pointer(steps[i].node), unsafe.Offsetof(at.node.room)+48*8)
 		}
 		rankAll(steps, keys)
 	}
 	for i, at := range steps {
 		cursors[i].leaf = x.leafAt(at.child().leaf)
+		arena.Prefetch(unsafe.Pointer(cursors[i].leaf), unsafe.Offsetof(leaf{}.entries))
 	}
-	for i := range cursors {
-		l := cursors[i].leaf
-		keep(fork(l.n) + l.forks[13] + l.forks[29] + l.forks[45])
-	}
-	for i := range cursors {
-		cursors[i].slot = cursors[i].leaf.candidate(keys[i])
-	}
-	var similar [AheadKeys]arena.Ref
 	for i := range cursors {
 		c := &cursors[i]
-		similar[i] = c.leaf.entries[c.slot].ref()
-		keep(x.homes.at(c.leaf.home).above.index)
+		c.slot = c.leaf.candidate(keys[i])
+		Fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
+		fetch(x.homes.at(c.leaf.home))
 	}
-	for _, ref := range similar[:len(keys)] {
-		db.versions.fetch(ref)
-	}
-	for _, ref := range similar[:len(keys)] {
-		db.versions.at(ref).fetchKeyRest()
+	for i := range cursors {
+		c := &cursors[i]
+		db.versions.fetch(c.leaf.entries[c.slot].ref())
 	}
 	for i := range cursors {
 		c := &cursors[i]
 		x.homes.at(c.leaf.home).above = steps[i]
 		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
 	}
-	for i := range cursors {
-		if c := &cursors[i]; !c.found {
-			Fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
-		}
-	}
 }
 
-func fetchBounds(steps []step) {
-	for _, at := range steps {
-		n := at.node
-		heads := &n.room.heads
-		keep(uint64(n.bounds.shared+len(n.children)) + heads[0] + heads[8] + heads[16] + heads[24] + heads[32] + heads[40])
-	}
-	for _, at := range steps {
-		Fetch(at.node.bounds.data[:at.node.bounds.shared])
-	}
-}
-
-// rankAll sets the index of each key's step.
+// rankAll sets the index of each key's step, and fetches the child there.
 func rankAll(steps []step, keys [][]byte) {
 	var ranks [AheadKeys]rankRange
 	var room [AheadKeys]int
 	tied := room[:0]
+	for _, at := range steps {
+		Fetch(at.node.bounds.data[:at.node.bounds.shared])
+	}
 	for i, at := range steps {
 		if ranks[i] = at.node.bounds.narrow(keys[i]); ranks[i].open() {
 			tied = append(tied, i)
+			Fetch(at.node.bounds.ends[ranks[i].low:ranks[i].high])
+		} else {
+			steps[i].choose(ranks[i].low)
 		}
 	}
 	for _, i := range tied {
-		keep(steps[i].node.bounds.ends[ranks[i].middle()])
+		Fetch(steps[i].node.bounds.at(ranks[i].middle()))
 	}
 	for len(tied) > 0 {
-		for _, i := range tied {
-			s, middle := &steps[i].node.bounds, ranks[i].middle()
-			keep(s.data[s.start(middle)] + s.data[s.ends[middle]-1])
-		}
 		round := tied
 		tied = tied[:0]
 		for _, i := range round {
-			if ranks[i] = steps[i].node.bounds.halve(ranks[i], keys[i]); ranks[i].open() {
+			s := &steps[i].node.bounds
+			if ranks[i] = s.halve(ranks[i], keys[i]); ranks[i].open() {
 				tied = append(tied, i)
+				Fetch(s.at(ranks[i].middle()))
+			} else {
+				steps[i].choose(ranks[i].low)
 			}
 		}
 	}
-	for i := range steps {
-		steps[i].index = ranks[i].low
-	}
+}
+
+func (s *step) choose(index int) {
+	s.index = index
+	fetch(s.child())
 }
 
 // Expect says that the writer now turns to key i of the last SeekAhead.
@@ -162,32 +121,33 @@ func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 const fetchForSearch, fetchForRemoval = false, true
 
 // eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
+// Meanwhile it fetches the way up from those that follow, each step of it a few versions before the next.
 func (db *DB) eachAhead(refs []arena.Ref, whole bool, use func(ref arena.Ref, v *Version)) {
+	const lead = 6
 	x := &db.index
-	for group := range slices.Chunk(refs, AheadKeys) {
-		var room [AheadKeys]home
-		homes := room[:len(group)]
-		for _, ref := range group {
-			keep(db.versions.at(ref).home)
+	homeOf := func(i int) *home { return x.homes.at(db.versions.at(refs[i]).home) }
+	for i := -3 * lead; i < len(refs); i++ {
+		if next := uint(i + 3*lead); next < uint(len(refs)) {
+			db.versions.fetch(refs[next])
 		}
-		for i, ref := range group {
-			homes[i] = *x.homes.at(db.versions.at(ref).home)
+		if next := i + 2*lead; uint(next) < uint(len(refs)) {
+			fetch(homeOf(next))
 		}
-		for _, h := range homes {
-			l := x.leafAt(h.leaf)
-			e := &l.entries
-			keep(entry(l.n) + e[0] + e[7] + e[15] + e[23] + e[31])
+		if next := i + lead; uint(next) < uint(len(refs)) {
+			h := homeOf(next)
+			l, n := x.leafAt(h.leaf), h.above.node
 			if whole {
-				keep(l.forks[13] + l.forks[29])
+				arena.Prefetch(unsafe.Pointer(l), 640)
+			} else {
+				fetch(&l.n)
+				Fetch(l.entries[:48])
 			}
+			fetch(&n.above)
+			fetch(&n.room.children[h.above.index])
 		}
-		for _, h := range homes {
-			n := h.above.node
-			keep(len(n.children) + n.above.index + int(n.room.children[h.above.index].leaf))
-		}
-		for _, ref := range group {
-			x.find(db.cursor, ref)
-			use(ref, db.versions.at(ref))
+		if i >= 0 {
+			x.find(db.cursor, refs[i])
+			use(refs[i], db.versions.at(refs[i]))
 		}
 	}
 }

@@ -37,6 +37,8 @@ type Totals struct {
 // retiredHeaderBytes does not follow the real header, since replicas must agree on RetiredBytes whatever their build.
 const retiredHeaderBytes = 64
 
+const cacheLine = 64
+
 // A DB is a multi-version map from keys to values.
 type DB struct {
 	reclaimWaits atomic.Bool     // see Hurry

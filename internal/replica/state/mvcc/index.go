@@ -357,7 +357,8 @@ func (n *node) appendNewest(x *index, refs []arena.Ref, keys shardapi.KeyRange, 
 	for _, ch := range n.children[first:min(last+1, first+enough/leafKeys)] {
 		if ch.node == nil {
 			l := x.leafAt(ch.leaf)
-			keep(entry(l.n) + l.entries[0] + l.entries[7] + l.entries[15] + l.entries[23] + l.entries[31] + l.entries[39])
+			fetch(&l.n)
+			Fetch(l.entries[:48])
 		}
 	}
 	for i := first; i <= last && len(refs) < enough; i++ {

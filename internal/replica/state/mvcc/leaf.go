@@ -131,7 +131,7 @@ func (l *leaf) remove(slot int) {
 func (l *leaf) take(vs *versions, other *leaf, from int) {
 	moving := other.entries[from:other.n]
 	for _, e := range moving {
-		keep(vs.at(e.ref()).home)
+		fetch(&vs.at(e.ref()).home)
 	}
 	for _, e := range moving {
 		vs.at(e.ref()).home = l.home

@@ -55,7 +55,7 @@ func (db *DB) dropOldest(horizon int64) (dropped int) {
 	}
 	for _, ref := range refs {
 		if prev := db.versions.at(ref).prev; prev != 0 {
-			keep(db.versions.at(prev).keyLenAndFlags)
+			db.versions.fetchHeader(prev)
 		}
 	}
 	deletedKeys := gone[:0]

@@ -146,7 +146,7 @@ func (s *sideline) start(do func(placed)) {
 		for batch := range full {
 			for group := range slices.Chunk(batch, AheadKeys) {
 				for _, v := range group {
-					keep(v.valueLen)
+					fetch(v.Version)
 				}
 				for _, v := range group {
 					do(v)

@@ -23,9 +23,6 @@ func (s *sorter) sort(vs *versions, refs []arena.Ref) {
 	for _, ref := range refs {
 		vs.fetch(ref)
 	}
-	for _, ref := range refs {
-		vs.at(ref).fetchKeyRest()
-	}
 	for i, ref := range refs {
 		s.keys, s.words = append(s.keys, vs.at(ref).Key()), append(s.words, uint64(i))
 	}
