@@ -112,7 +112,7 @@ func (s *Store) runStep(first int, quiet bool) {
 	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
 		inGroup := i % mvcc.AheadKeys
 		if inGroup == 0 {
-			s.parseAhead(commands[i:min(i+mvcc.AheadKeys, len(commands))], w.entry.requests[min(first+i, len(w.entry.requests)):])
+			s.parseAhead(w.entry.group(first+i, mvcc.AheadKeys))
 		}
 		x.request = w.parsed[inGroup]
 		s.db.Expect(inGroup)
@@ -128,7 +128,7 @@ func (s *Store) runStep(first int, quiet bool) {
 // parseAhead parses a group of commands, and finds the first key of each.
 func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Request) {
 	w := &s.writer
-	fetchParsed(commands, parsed[:min(len(parsed), len(commands))])
+	fetchParsed(commands, parsed)
 	var keys [mvcc.AheadKeys][]byte
 	for i, c := range commands {
 		r := &w.requests[i]

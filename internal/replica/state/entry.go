@@ -84,6 +84,15 @@ func (d *DecodedEntry) ParseAll() {
 	}
 }
 
+// group returns up to n commands from one on, and the requests of as many of them as ParseAll reached.
+func (d *DecodedEntry) group(from, n int) ([]shardapi.Command, []etcdwire.Request) {
+	return window(d.commands, from, n), window(d.requests, from, n)
+}
+
+func window[T any](items []T, from, n int) []T {
+	return items[min(from, len(items)):min(from+n, len(items))]
+}
+
 // Decode reads an entry.
 func (d *DecodedEntry) Decode(entry []byte) error {
 	d.requests = d.requests[:0]

@@ -26,9 +26,9 @@ const (
 	tolerableWasteBytes = 128 << 10
 	tolerableWasteShare = 8 // one part in this many of what is in use
 
-	// A huge page is resident as a whole, so only a class that is already large
+	// A huge page is resident as a whole, so only a class that has filled some slabs
 	// gets them, and only if its slots leave little of a slab over.
-	hugeAfterSlabs = 8
+	hugeAfterSlabs = 2
 	hugeSlotBytes  = 64 << 10
 )
 

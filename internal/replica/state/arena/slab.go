@@ -3,8 +3,8 @@ package arena
 import "unsafe"
 
 // The first touch of a huge page takes 100 µs, or 7 ms in a virtual machine
-// whose host has taken the memory back. So a large arena keeps some slabs ready:
-// one for this many that it has, up to a limit.
+// whose host has taken the memory back. So an arena that uses them keeps slabs ready:
+// one for this many that it has, up to a limit, and at least one while it grows.
 const (
 	slabsPerReserve = 16
 	maxReserve      = 16
@@ -26,7 +26,7 @@ func (a *Arena) mapSlab(c *class) *slab {
 	}
 	a.slabs[s.id] = s
 	switch {
-	case c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes && a.reserveWanted() > 0:
+	case c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes:
 		s.space, a.bases[s.id] = &a.huge, a.takeReserve()
 	case c.slotBytes <= slabBytes:
 		s.space, a.bases[s.id] = &a.plain, a.plain.take(false)
@@ -46,7 +46,7 @@ func (a *Arena) takeReserve() unsafe.Pointer {
 	if a.reserve == nil {
 		a.reserve = make(chan unsafe.Pointer, maxReserve+1)
 	}
-	for ; a.ordered <= a.reserveWanted(); a.ordered++ {
+	for ; a.ordered <= max(a.reserveWanted(), 1); a.ordered++ {
 		go func(base unsafe.Pointer, reserve chan<- unsafe.Pointer) {
 			makeResident(slabMemory(base))
 			reserve <- base

@@ -22,12 +22,28 @@ func Fetch[T any](items []T) {
 
 func fetch[T any](p *T) { arena.Prefetch(unsafe.Pointer(p), unsafe.Sizeof(*p)) }
 
+// fetchPart is fetch for what is at an offset from p. To take a field's address, Go would read *p to check for nil, and wait.
+func fetchPart[T any](p *T, offset, bytes uintptr) {
+	arena.Prefetch(unsafe.Add(unsafe.Pointer(p), offset), bytes)
+}
+
 func (vs *versions) fetchHeader(ref arena.Ref) { fetch((*Version)(vs.At(ref))) }
 
 // fetch fetches a version's header and a key of the usual length.
 func (vs *versions) fetch(ref arena.Ref) {
 	const usualKeyBytes = 72
 	arena.Prefetch(vs.At(ref), uintptr(headerBytes+leaseBytes+usualKeyBytes))
+}
+
+// fetchSlots fetches what a search or a removal reads, but for the last two forks, which begin another cache line.
+func (l *leaf) fetchSlots() { fetchPart(l, 0, unsafe.Offsetof(l.entries)-8) }
+
+// fetchHeader fetches so many of the node's heads too.
+func (n *node) fetchHeader(heads uintptr) { fetchPart(n, 0, unsafe.Offsetof(n.room)+heads*8) }
+
+func (s step) fetchChild() {
+	const size = unsafe.Sizeof(child{})
+	fetchPart(s.node, unsafe.Offsetof(s.node.room)+unsafe.Offsetof(s.node.room.children)+uintptr(s.index)*size, size)
 }
 
 func (v *Version) fetchData() {
@@ -50,23 +66,24 @@ func (db *DB) SeekAhead(keys [][]byte) {
 	for steps[0].child().node != nil {
 		for i, at := range steps {
 			steps[i].node = at.child().node
-			arena.Prefetch(unsafe.Pointer(steps[i].node), unsafe.Offsetof(at.node.room)+48*8)
+			steps[i].node.fetchHeader(nodeChildren * 3 / 4)
 		}
 		rankAll(steps, keys)
 	}
 	for i, at := range steps {
 		cursors[i].leaf = x.leafAt(at.child().leaf)
-		arena.Prefetch(unsafe.Pointer(cursors[i].leaf), unsafe.Offsetof(leaf{}.entries))
+		cursors[i].leaf.fetchSlots()
 	}
 	for i := range cursors {
 		c := &cursors[i]
 		c.slot = c.leaf.candidate(keys[i])
-		Fetch(c.leaf.entries[c.slot:c.leaf.n]) // which an insertion will move
+		fetch(c.leaf.at(c.slot))
+		fetch(c.leaf.at(min(int(c.leaf.n), leafKeys-1))) // which an insertion will use
 		fetch(x.homes.at(c.leaf.home))
 	}
 	for i := range cursors {
 		c := &cursors[i]
-		db.versions.fetch(c.leaf.entries[c.slot].ref())
+		db.versions.fetch(c.leaf.at(c.slot).ref())
 	}
 	for i := range cursors {
 		c := &cursors[i]
@@ -111,43 +128,41 @@ func rankAll(steps []step, keys [][]byte) {
 
 func (s *step) choose(index int) {
 	s.index = index
-	fetch(s.child())
+	s.fetchChild()
 }
 
 // Expect says that the writer now turns to key i of the last SeekAhead.
 func (db *DB) Expect(i int) { db.cursor = &db.ahead[i] }
 
-// What eachAhead fetches of a leaf.
-const fetchForSearch, fetchForRemoval = false, true
+// What eachAhead's caller does with each key.
+const fetchForSet, fetchForRemoval = false, true
 
-// eachAhead points the cursor at each of some keys' newest versions in turn, and calls use.
-// Meanwhile it fetches the way up from those that follow, each step of it a few versions before the next.
-func (db *DB) eachAhead(refs []arena.Ref, whole bool, use func(ref arena.Ref, v *Version)) {
+// eachAhead points the cursor at each of some keys' newest versions in turn, and calls use. Their headers should
+// have been fetched. It fetches the way up from those that follow, each step of it a few versions before the next.
+func (db *DB) eachAhead(refs []arena.Ref, removal bool, use func(ref arena.Ref, v *Version)) {
 	const lead = 6
 	x := &db.index
-	homeOf := func(i int) *home { return x.homes.at(db.versions.at(refs[i]).home) }
 	for i := -3 * lead; i < len(refs); i++ {
-		if next := uint(i + 3*lead); next < uint(len(refs)) {
+		if next := i + 3*lead; next < len(refs) && !removal {
 			db.versions.fetch(refs[next])
 		}
-		if next := i + 2*lead; uint(next) < uint(len(refs)) {
-			fetch(homeOf(next))
+		if next := i + 2*lead; 0 <= next && next < len(refs) {
+			fetch(x.homes.at(db.versions.at(refs[next]).seat.home()))
 		}
-		if next := i + lead; uint(next) < uint(len(refs)) {
-			h := homeOf(next)
-			l, n := x.leafAt(h.leaf), h.above.node
-			if whole {
-				arena.Prefetch(unsafe.Pointer(l), 640)
+		if next := i + lead; 0 <= next && next < len(refs) {
+			at := db.versions.at(refs[next]).seat
+			if h := x.homes.at(at.home()); removal {
+				x.leafAt(h.leaf).fetchSlots()
 			} else {
-				fetch(&l.n)
-				Fetch(l.entries[:48])
+				fetch(x.leafAt(h.leaf).in(at.cell()))
+				h.above.node.fetchHeader(0)
+				h.above.fetchChild()
 			}
-			fetch(&n.above)
-			fetch(&n.room.children[h.above.index])
 		}
 		if i >= 0 {
-			x.find(db.cursor, refs[i])
-			use(refs[i], db.versions.at(refs[i]))
+			v := db.versions.at(refs[i])
+			x.find(db.cursor, v)
+			use(refs[i], v)
 		}
 	}
 }

@@ -175,7 +175,7 @@ func (db *DB) DeleteLeased(lease, revision int64) int64 {
 func (db *DB) deleteDoomed(revision int64) int64 {
 	const keptCapacity = 1 << 14
 	n := len(db.doomed)
-	db.eachAhead(db.doomed, fetchForSearch, func(_ arena.Ref, v *Version) {
+	db.eachAhead(db.doomed, fetchForSet, func(_ arena.Ref, v *Version) {
 		ref, deletion := db.versions.add(&etcdwire.KeyValue{Key: v.Key(), Mod: revision}, revision)
 		db.log.push(ref, deletion)
 		db.installAtCursor(ref, deletion)

@@ -4,7 +4,7 @@ import "sort"
 
 // A History is the part of a DB that can be read without the index: the versions and the log.
 //
-// A write only adds to it. Of an existing version, a write changes link, home and the
+// A write only adds to it. Of an existing version, a write changes link, seat and the
 // flags, which no Reader of a History uses. Only Reclaim frees, moves or unchains.
 // So a frozen History may be read beside writes, until the next Reclaim.
 type History struct {

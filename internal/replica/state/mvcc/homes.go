@@ -1,10 +1,6 @@
 package mvcc
 
-import (
-	"slices"
-
-	"example.com/keyspace.git/internal/replica/state/arena"
-)
+import "example.com/keyspace.git/internal/replica/state/arena"
 
 // The index can be climbed as well as descended: a key's newest version names
 // the home of its leaf, a home names its node, and a node the one above it. So
@@ -16,6 +12,15 @@ import (
 // A homeID stays the same while its leaf moves in memory.
 type homeID uint32
 
+// A seat is the home of a leaf, and one of its cells.
+type seat uint32
+
+const cellsInSeat = leafKeys + 1
+
+func seatAt(home homeID, cell uint8) seat { return seat(home)*cellsInSeat + seat(cell) }
+func (s seat) home() homeID               { return homeID(s / cellsInSeat) }
+func (s seat) cell() uint8                { return uint8(s % cellsInSeat) }
+
 // A home holds what a leaf cannot, being outside the Go heap.
 type home struct {
 	leaf  arena.Ref
@@ -24,7 +29,7 @@ type home struct {
 
 // homes grows by chunks, so that no write waits for all of them to be copied.
 type homes struct {
-	chunks []*[homesInChunk]home
+	chunks [][]home
 	spare  []homeID
 }
 
@@ -36,7 +41,7 @@ func (hs *homes) used() int { return len(hs.chunks)*homesInChunk - len(hs.spare)
 
 func (hs *homes) add(h home) homeID {
 	if len(hs.spare) == 0 {
-		hs.chunks = append(hs.chunks, new([homesInChunk]home))
+		hs.chunks = append(hs.chunks, make([]home, homesInChunk))
 		for i := range homesInChunk {
 			hs.spare = append(hs.spare, homeID(len(hs.chunks)*homesInChunk-1-i))
 		}
@@ -50,16 +55,15 @@ func (hs *homes) remove(id homeID) {
 	hs.spare, *hs.at(id) = append(hs.spare, id), home{}
 }
 
-// find points c at the key whose newest version is ref.
-func (x *index) find(c *cursor, ref arena.Ref) {
-	v := x.versions.at(ref)
-	c.shape, c.leaf = 0, x.leafAt(x.homes.at(v.home).leaf)
-	c.place = place{slot: slices.Index(c.leaf.entries[:c.leaf.n], entryOf(ref, v)), found: true}
+// find points c at the key whose newest version is v. It does not read the leaf, and so learns no slot.
+func (x *index) find(c *cursor, v *Version) {
+	c.shape, c.home = 0, v.seat.home()
+	c.leaf, c.place = x.leafAt(x.homes.at(c.home).leaf), place{found: true, cell: v.seat.cell()}
 }
 
 // above returns the step that leads to a leaf.
-func (x *index) above(l *leaf) step {
-	h := x.homes.at(l.home)
+func (x *index) above(id homeID) step {
+	h := x.homes.at(id)
 	return h.above.mend(nil, h.leaf)
 }
 
@@ -99,14 +103,4 @@ func (x *index) adopt(n *node) {
 			x.homes.at(x.leafAt(ch.leaf).home).above = step{n, i}
 		}
 	}
-}
-
-// rightmost reports whether the step leads to the index's last keys.
-func (s step) rightmost() bool {
-	for ; s.node != nil; s = s.node.up() {
-		if s.index < len(s.node.children)-1 {
-			return false
-		}
-	}
-	return true
 }

@@ -10,7 +10,10 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-const nodeChildren = 64
+const (
+	nodeChildren = 64
+	smallWidth   = leafKeys / 3 // of a leaf or node that should be joined to another
+)
 
 // An index is a B+tree whose leaves are outside the Go heap. A key stays in it
 // until its deletion is compacted. No leaf is empty unless it is the only one.
@@ -29,9 +32,6 @@ type node struct {
 	bounds   separators // bounds.at(i) is the least key that children[i+1] may hold
 	children []child
 	above    step // has no node in the root; see up
-	// pastCounts remembers how many keys were live here at a few past revisions.
-	// Readers fill it, and it is cleared when the node gains or loses keys to another.
-	pastCounts [8]atomic.Pointer[pastCount]
 
 	// The slices above live here, so that a search touches few pages.
 	room struct {
@@ -39,6 +39,10 @@ type node struct {
 		ends     [nodeChildren]uint32
 		children [nodeChildren]child
 	}
+
+	// pastCounts remembers how many keys were live here at a few past revisions.
+	// Readers fill it, and it is cleared when the node gains or loses keys to another.
+	pastCounts [8]atomic.Pointer[pastCount]
 }
 
 func newNode(children ...child) *node {
@@ -63,13 +67,16 @@ type cursor struct {
 	key           []byte
 	shape         uint64 // the index's when leaf was found, or 0 if that was not by key
 	leaf          *leaf
+	home          homeID // the leaf's
 	edits, splits uint16 // the leaf's, when place was found
 	place
 }
 
 func (c *cursor) restart(x *index, key []byte) { c.key, c.shape = append(c.key[:0], key...), x.shape }
 
-func (c *cursor) arrive(at place) { c.place, c.edits, c.splits = at, c.leaf.edits, c.leaf.splits }
+func (c *cursor) arrive(at place) {
+	c.place, c.home, c.edits, c.splits = at, c.leaf.home, c.leaf.edits, c.leaf.splits
+}
 
 type step struct {
 	node  *node
@@ -83,7 +90,7 @@ func (c *cursor) entry() entry {
 	if !c.found {
 		return 0
 	}
-	return c.leaf.entries[c.slot]
+	return *c.leaf.in(c.cell)
 }
 
 func (x *index) init(vs *versions) {
@@ -96,8 +103,7 @@ func (x *index) leafAt(ref arena.Ref) *leaf { return (*leaf)(x.leaves.At(ref)) }
 
 func (x *index) newLeaf(parent *node) arena.Ref {
 	ref := x.leaves.Alloc(int(unsafe.Sizeof(leaf{})))
-	l := x.leafAt(ref)
-	l.n, l.home = 0, x.homes.add(home{leaf: ref, above: step{node: parent}})
+	x.leafAt(ref).init(x.homes.add(home{leaf: ref, above: step{node: parent}}))
 	x.mostLeaves = max(x.mostLeaves, x.homes.used())
 	return ref
 }
@@ -128,21 +134,19 @@ func (x *index) set(c *cursor, ref arena.Ref, v *Version) {
 		x.seek(c, c.key)
 	}
 	e := entryOf(ref, v)
-	v.home = c.leaf.home
 	gained := int64(e>>63) - int64(c.entry()>>63)
-	for at := x.above(c.leaf); at.node != nil; at = at.node.up() {
+	for at := x.above(c.home); at.node != nil; at = at.node.up() {
 		ch := at.child()
 		ch.changed = max(ch.changed, v.Mod)
 		if gained != 0 {
 			ch.live, ch.resized = ch.live+gained, max(ch.resized, v.Mod)
 		}
 	}
-	if c.found {
-		c.leaf.entries[c.slot] = e
-		return
+	if !c.found {
+		c.found, c.cell = true, c.leaf.insert(c.place)
+		x.edited(c.leaf)
 	}
-	c.leaf.insert(c.place, e)
-	x.edited(c.leaf)
+	*c.leaf.in(c.cell), v.seat = e, seatAt(c.home, c.cell)
 }
 
 // edited tells the cursors in a leaf that their places may be wrong.
@@ -155,14 +159,12 @@ func (x *index) edited(l *leaf) {
 func (x *index) splitLeaf(c *cursor) {
 	c.leaf.splits++
 	x.edited(c.leaf)
-	at, kept := x.above(c.leaf), leafKeys/2
-	if c.slot == leafKeys && at.rightmost() {
-		kept = leafKeys * 7 / 8 // keys are arriving in order, as they do from a snapshot
-	}
-	left := at.child()
-	right := child{leaf: x.newLeaf(at.node), live: countLive(c.leaf.entries[kept:]), changed: left.changed, resized: left.resized}
+	var room [leafKeys]entry
+	at, kept := x.above(c.home), c.leaf.splitAt(c.slot)
+	left, moving := at.child(), c.leaf.inOrder(&room, kept, leafKeys)
+	right := child{leaf: x.newLeaf(at.node), live: countLive(moving), changed: left.changed, resized: left.resized}
 	left.live -= right.live
-	first, depth := c.leaf.entries[kept], c.leaf.forks[kept].depth()
+	first, depth := moving[0], c.leaf.forks[kept].depth()
 	x.leafAt(right.leaf).take(x.versions, c.leaf, kept)
 	bound := x.keyOf(first)[:depth+1]
 
@@ -212,9 +214,11 @@ func (n *node) forgetCounts() {
 
 // remove drops the key at c, which must not be live.
 func (x *index) remove(c *cursor) {
-	c.leaf.remove(c.slot)
-	x.edited(c.leaf)
-	for at := x.above(c.leaf); at.node != nil && x.shrink(at); {
+	c.leaf.remove(c.cell)
+	if x.edited(c.leaf); c.leaf.n > smallWidth {
+		return
+	}
+	for at := x.above(c.home); at.node != nil && x.shrink(at); {
 		at = at.node.up()
 	}
 	if len(x.root.children) == 0 {
@@ -235,12 +239,12 @@ func (x *index) width(ch *child) int {
 
 // shrink drops a child that is empty, or joins a small one to a neighbour that has room. It reports whether it did.
 func (x *index) shrink(at step) bool {
-	const small, joined = leafKeys / 3, leafKeys * 3 / 4
+	const joined = leafKeys * 3 / 4
 	n, i := at.node, at.index
 	switch width := x.width(at.child()); {
 	case width == 0:
 		x.dropChild(n, i)
-	case width > small:
+	case width > smallWidth:
 		return false
 	case i > 0 && width+x.width(&n.children[i-1]) <= joined:
 		x.join(n, i-1)
@@ -282,7 +286,7 @@ func (x *index) dropChild(n *node, i int) {
 
 func (x *index) leafMoved(_, to arena.Ref) {
 	l := x.leafAt(to)
-	x.above(l).child().leaf = to
+	x.above(l.home).child().leaf = to
 	x.homes.at(l.home).leaf = to
 	x.shape++
 }
@@ -306,7 +310,7 @@ func (n *node) within(keys shardapi.KeyRange, i, first, last int) shardapi.KeyRa
 	return keys
 }
 
-func (x *index) entriesIn(ref arena.Ref, keys shardapi.KeyRange) []entry {
+func (x *index) entriesIn(room *[leafKeys]entry, ref arena.Ref, keys shardapi.KeyRange) []entry {
 	l := x.leafAt(ref)
 	from, to := 0, int(l.n)
 	if len(keys.Start) > 0 {
@@ -315,7 +319,7 @@ func (x *index) entriesIn(ref arena.Ref, keys shardapi.KeyRange) []entry {
 	if len(keys.End) > 0 {
 		to = l.search(x.versions, keys.End).slot
 	}
-	return l.entries[from:max(from, to)]
+	return l.inOrder(room, from, max(from, to))
 }
 
 // A sieve says which keys a walk may pass over. The zero sieve passes over none.
@@ -337,10 +341,10 @@ func (n *node) each(x *index, keys shardapi.KeyRange, skip sieve, yield func(ent
 				return false
 			}
 		default:
-			entries := x.entriesIn(ch.leaf, n.within(keys, i, first, last))
-			var live [leafKeys]entry
+			var room [leafKeys]entry
+			entries := x.entriesIn(&room, ch.leaf, n.within(keys, i, first, last))
 			if onlyLive && ch.live < int64(len(entries)) {
-				entries = slices.DeleteFunc(append(live[:0], entries...), func(e entry) bool { return !e.live() })
+				entries = slices.DeleteFunc(entries, func(e entry) bool { return !e.live() })
 			}
 			if !x.eachEntry(entries, yield) {
 				return false
@@ -356,16 +360,15 @@ func (n *node) appendNewest(x *index, refs []arena.Ref, keys shardapi.KeyRange, 
 	first, last := n.overlap(keys)
 	for _, ch := range n.children[first:min(last+1, first+enough/leafKeys)] {
 		if ch.node == nil {
-			l := x.leafAt(ch.leaf)
-			fetch(&l.n)
-			Fetch(l.entries[:48])
+			fetch(x.leafAt(ch.leaf))
 		}
 	}
 	for i := first; i <= last && len(refs) < enough; i++ {
 		if ch := &n.children[i]; ch.node != nil {
 			refs = ch.node.appendNewest(x, refs, n.within(keys, i, first, last), enough)
 		} else {
-			for _, e := range x.entriesIn(ch.leaf, n.within(keys, i, first, last)) {
+			var room [leafKeys]entry
+			for _, e := range x.entriesIn(&room, ch.leaf, n.within(keys, i, first, last)) {
 				refs = append(refs, e.ref())
 			}
 		}

@@ -1,9 +1,11 @@
 package mvcc
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"math/bits"
+	"unsafe"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
 )
@@ -37,20 +39,49 @@ const leafKeys = 63
 
 // A leaf holds no keys. Its forks are a trie of them, laid flat, which narrows a
 // search to one candidate. So a search reads one key, however long the prefixes
-// that keys share, and a key costs 12 bytes.
+// that keys share, and a key costs 13 bytes.
+//
+// A key's slot is its place in the order of keys. Its entry stays in one cell while
+// the slots shift, so a version leads to its entry without a search.
 type leaf struct {
-	n       int16
-	edits   uint16 // changes with each insertion, removal and split
-	splits  uint16 // changes with each split
-	home    homeID
-	forks   [leafKeys]fork // forks[0] means nothing
-	entries [leafKeys]entry
+	n      int16
+	edits  uint16 // changes with each insertion, removal and split
+	splits uint16 // changes with each split
+	// The last insertion was just before slot next. So many in a row have each followed the one before.
+	next, run uint8
+	home      homeID
+	cells     [leafKeys]uint8 // by slot; those from n on are free
+	forks     [leafKeys]fork  // by slot; forks[0] means nothing
+	entries   [leafKeys]entry // by cell
+}
+
+func (l *leaf) init(home homeID) {
+	l.n, l.run, l.home = 0, 0, home
+	for i := range l.cells {
+		l.cells[i] = uint8(i)
+	}
+}
+
+func (l *leaf) at(slot int) *entry { return &l.entries[l.cells[slot]] }
+
+// in is &l.entries[cell] without the check for nil, which would wait for another cache line.
+func (l *leaf) in(cell uint8) *entry {
+	return (*entry)(unsafe.Add(unsafe.Pointer(l), unsafe.Offsetof(l.entries)+uintptr(cell)*unsafe.Sizeof(entry(0))))
+}
+
+// inOrder copies the entries of some slots to room.
+func (l *leaf) inOrder(room *[leafKeys]entry, from, to int) []entry {
+	for i, cell := range l.cells[from:to] {
+		room[i] = l.entries[cell]
+	}
+	return room[:to-from]
 }
 
 // A place is where a key is, or belongs, in a leaf.
 type place struct {
 	slot  int
 	found bool
+	cell  uint8 // if found
 	// If not found, an insertion adds this fork. It is the key's own if the most
 	// similar key is before it. Otherwise it is the next key's.
 	fork    fork
@@ -86,11 +117,11 @@ func (l *leaf) candidate(key []byte) int {
 }
 
 func (l *leaf) locate(vs *versions, key []byte, slot int) place {
-	similar := vs.at(l.entries[slot].ref()).Key()
+	similar := vs.at(l.at(slot).ref()).Key()
 	depth := commonPrefix(key, similar)
 	switch {
 	case depth == len(key) && depth == len(similar):
-		return place{slot: slot, found: true}
+		return place{slot: slot, found: true, cell: l.cells[slot]}
 	case depth == len(key) || depth < len(similar) && key[depth] < similar[depth]:
 		for slot > 0 && l.forks[slot].depth() > depth {
 			slot--
@@ -106,43 +137,60 @@ func (l *leaf) locate(vs *versions, key []byte, slot int) place {
 	}
 }
 
-func (l *leaf) insert(at place, e entry) {
+// insert makes room for a key, and returns its cell.
+func (l *leaf) insert(at place) (cell uint8) {
+	cell = l.cells[l.n]
 	copy(l.forks[at.slot+1:], l.forks[at.slot:l.n])
-	copy(l.entries[at.slot+1:], l.entries[at.slot:l.n])
+	copy(l.cells[at.slot+1:], l.cells[at.slot:l.n])
 	l.n++
-	l.entries[at.slot] = e
+	l.cells[at.slot] = cell
 	if at.ownFork {
 		l.forks[at.slot] = at.fork
 	} else {
 		l.forks[at.slot+1] = at.fork
 	}
+	if at.slot != int(l.next) {
+		l.run = 0
+	}
+	l.next, l.run = uint8(at.slot+1), min(l.run+1, leafKeys)
+	return cell
 }
 
-func (l *leaf) remove(slot int) {
+func (l *leaf) remove(cell uint8) {
+	slot := bytes.IndexByte(l.cells[:l.n], cell)
 	if slot+1 < int(l.n) && l.forks[slot].depth() < l.forks[slot+1].depth() {
 		l.forks[slot+1] = l.forks[slot]
 	}
 	copy(l.forks[slot:], l.forks[slot+1:l.n])
-	copy(l.entries[slot:], l.entries[slot+1:l.n])
+	copy(l.cells[slot:], l.cells[slot+1:l.n])
 	l.n--
+	l.cells[l.n] = cell
+}
+
+// splitAt returns how many keys a full leaf keeps, if another is to go in a slot. Where keys
+// arrive in order, as an object's events and a snapshot's keys do, it leaves few behind them.
+func (l *leaf) splitAt(slot int) int {
+	if slot == int(l.next) && l.run >= leafKeys/3 {
+		return max(leafKeys/2, min(slot, leafKeys*7/8))
+	}
+	return leafKeys / 2
 }
 
 // take moves the entries of other, from a slot on, to the end of l.
 func (l *leaf) take(vs *versions, other *leaf, from int) {
-	moving := other.entries[from:other.n]
+	var room [leafKeys]entry
+	moving, seam := other.inOrder(&room, from, int(other.n)), int(l.n)
 	for _, e := range moving {
-		fetch(&vs.at(e.ref()).home)
+		vs.fetchHeader(e.ref())
 	}
-	for _, e := range moving {
-		vs.at(e.ref()).home = l.home
-	}
-	seam := l.n
 	copy(l.forks[seam:], other.forks[from:other.n])
-	l.n += int16(copy(l.entries[seam:], other.entries[from:other.n]))
-	other.n = int16(from)
-	if 0 < seam && seam < l.n {
-		key := vs.at(l.entries[seam].ref()).Key()
-		l.forks[seam] = forkAt(key, commonPrefix(key, vs.at(l.entries[seam-1].ref()).Key()))
+	for i, e := range moving {
+		*l.at(seam + i), vs.at(e.ref()).seat = e, seatAt(l.home, l.cells[seam+i])
+	}
+	l.n, other.n, other.run = int16(seam+len(moving)), int16(from), 0
+	if 0 < seam && len(moving) > 0 {
+		key := vs.at(moving[0].ref()).Key()
+		l.forks[seam] = forkAt(key, commonPrefix(key, vs.at(l.at(seam-1).ref()).Key()))
 	}
 }
 

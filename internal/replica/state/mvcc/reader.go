@@ -226,7 +226,8 @@ func (r *Reader) countChild(ch *child, keys shardapi.KeyRange, view View) (total
 	case ch.node != nil:
 		return r.countIn(ch.node, keys, view)
 	}
-	entries := r.db.index.entriesIn(ch.leaf, keys)
+	var room [leafKeys]entry
+	entries := r.db.index.entriesIn(&room, ch.leaf, keys)
 	if current {
 		return countLive(entries), true
 	}

@@ -101,7 +101,7 @@ func (db *DB) free(ref arena.Ref) {
 	db.versions.Recycle(ref, size)
 }
 
-func (db *DB) versionMoved(from, to arena.Ref) {
+func (db *DB) versionMoved(_, to arena.Ref) {
 	v := db.versions.at(to)
 	if v.is(logged) {
 		*db.log.slot(db.log.widen(v.position)) = to
@@ -113,6 +113,6 @@ func (db *DB) versionMoved(from, to arena.Ref) {
 	if v.Lease() != 0 {
 		(*db.leased[v.Lease()])[v.link] = to
 	}
-	db.index.find(db.cursor, from)
-	db.cursor.leaf.entries[db.cursor.slot] = entryOf(to, v)
+	db.index.find(db.cursor, v)
+	*db.cursor.leaf.in(db.cursor.cell) = entryOf(to, v)
 }

@@ -99,7 +99,7 @@ func (l *Restorer) installChain() {
 			db.chain(l.chain[i+1].ref, l.chain[i+1].Version, v.Version)
 		}
 		db.index.set(c, v.ref, v.Version)
-		if c.found = true; v.is(logged) {
+		if v.is(logged) {
 			l.logged.add(v)
 		}
 		if i > 0 || v.Deleted() {

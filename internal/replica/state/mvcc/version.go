@@ -28,7 +28,7 @@ type Version struct {
 	// skip is the distance in the log back to the key's last version before this
 	// one's span of skipSpan positions, or 0. It shortens walks down a hot key's chain.
 	skip uint32
-	home homeID // of the leaf that holds its key, until it is replaced
+	seat seat // of its key in the index, until it is replaced
 }
 
 // An extension holds what most versions do without. One that needs only a lease has only that.
