@@ -51,7 +51,7 @@ type shard struct {
 	flowPages [256]chan struct{} // the same for each flow, by its hash
 	lists     *readroom.Pool
 	readers   *readers
-	renewals  quota.Renewals
+	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
 	gets      *readroom.Pool // likewise; nil unless the shard rations work
 	ration    *quota.Ration  // nil too
@@ -69,7 +69,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewPool(rationedGets)
 		s.ration = quota.NewRation(r.laneSize())
 	}
-	s.statusReads = semaphore.NewWeighted(maxStatusReads)
+	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}

@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -51,7 +52,13 @@ func (w *write) send(op shardapi.Op, body []byte) {
 
 // rationed reports whether a write must take its turn at its shard's ration.
 func (c *claim) rationed() bool {
-	return c.shard.ration != nil && c.ticket.Cost > quota.UsualCost && !c.keepsAlive
+	return c.shard.ration != nil && c.ticket.Cost > quota.UsualCost && !c.regular
+}
+
+// succeeded reads that field of a TxnResponse.
+func succeeded(response []byte) bool {
+	value, _ := etcdwire.Int(response, 2)
+	return value != 0
 }
 
 // spareTime returns how long the write may wait here.
@@ -70,10 +77,13 @@ func (w *write) Done(reply shardapi.Reply) {
 	switch {
 	case reply.Code == shardapi.OK:
 		w.claim.count(shardapi.OK)
+		if w.claim.renews && !w.claim.regular && succeeded(reply.Body) {
+			w.claim.shard.renewals.Succeeded(w.claim.start, w.claim.key)
+		}
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
 	case reply.Code == shardapi.Underpriced:
-		w.claim.ticket, w.claim.keepsAlive, w.mayRetry = w.claim.ticket.Costly(reply.Work), false, true
+		w.claim.ticket, w.claim.regular, w.mayRetry = w.claim.ticket.Costly(reply.Work), false, true
 		w.send(w.Op, w.Body)
 		return
 	case reply.Code == shardapi.Refused && w.mayRetry:

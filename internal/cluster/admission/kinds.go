@@ -9,14 +9,17 @@ import (
 const (
 	renewalFlow = 2
 	costlyFlow  = 4
+	regularFlow = 8
 )
 
 // RenewalBytes bounds the request of a renewal.
 const RenewalBytes = 2 << 10
 
-// ForRenewal returns the ticket of a small update of a critical key that exists.
-func (t Ticket) ForRenewal() Ticket {
-	t.Flow += renewalFlow
+// ForRenewal returns the ticket of a small update of a critical key. Those of keys that renew regularly have a flow to themselves.
+func (t Ticket) ForRenewal(regular bool) Ticket {
+	if t.Flow += renewalFlow; regular {
+		t.Flow += regularFlow
+	}
 	return t
 }
 

@@ -2,31 +2,73 @@ package quota
 
 import (
 	"hash/maphash"
+	"maps"
 	"sync"
 	"time"
 )
 
-// Renewals lets each key have one renewal a second. Further swaps of it go with its tenant's other
-// writes, so that an agent in a tight loop does not shed the other nodes' renewals. It is safe for concurrent use.
+const (
+	// A key is regular while its swaps come between leastInterval and regularMemory apart. A node renews every
+	// ten seconds, through any of the routers.
+	leastInterval = 5 * time.Second
+	regularMemory = 5 * time.Minute
+	// maxRegulars bounds the regular keys, and with leastInterval what they can ask of a shard together.
+	maxRegulars = 1 << 17
+)
+
+// Renewals tells the swaps that keep nodes alive from a flood that looks the same. It is safe for concurrent use.
+//
+// Each key has one renewal a second, which stops an agent in a tight loop. That does not stop a flood over many keys.
+// So a key whose renewal has succeeded becomes a regular if there is room, and no newer key can take its place.
 type Renewals struct {
-	mu    sync.Mutex
 	seed  maphash.Seed
-	since time.Time
-	seen  map[uint64]struct{}
+	epoch time.Time
+
+	mu            sync.Mutex
+	seen          map[uint64]struct{}
+	regulars      map[uint64]time.Duration // when each last asked
+	second, swept time.Duration            // when those two last forgot any
 }
 
-// Due reports whether this is the key's first renewal in the present second.
-func (r *Renewals) Due(now time.Time, key []byte) bool {
+// NewRenewals returns a Renewals that knows no key.
+func NewRenewals(now time.Time) *Renewals {
+	return &Renewals{seed: maphash.MakeSeed(), epoch: now, seen: map[uint64]struct{}{}, regulars: map[uint64]time.Duration{}}
+}
+
+// Ask notes a swap of a key. It reports whether that is the key's first in the present second, and whether the key is a regular.
+func (r *Renewals) Ask(now time.Time, key []byte) (due, regular bool) {
+	hash, at := maphash.Bytes(r.seed, key), now.Sub(r.epoch)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.seen == nil {
-		r.seed, r.seen = maphash.MakeSeed(), map[uint64]struct{}{}
-	}
-	if now.Sub(r.since) >= time.Second {
-		r.since = now
-		clear(r.seen)
+	r.forgetLocked(at)
+	last, known := r.regulars[hash]
+	if regular = known && at-last >= leastInterval; regular {
+		r.regulars[hash] = at
+	} else if known {
+		delete(r.regulars, hash)
 	}
 	before := len(r.seen)
-	r.seen[maphash.Bytes(r.seed, key)] = struct{}{}
-	return len(r.seen) > before
+	r.seen[hash] = struct{}{}
+	return len(r.seen) > before, regular
+}
+
+// Succeeded notes that a swap that was asked for then has changed its key.
+func (r *Renewals) Succeeded(asked time.Time, key []byte) {
+	hash := maphash.Bytes(r.seed, key)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if len(r.regulars) < maxRegulars {
+		r.regulars[hash] = asked.Sub(r.epoch)
+	}
+}
+
+func (r *Renewals) forgetLocked(now time.Duration) {
+	if now-r.second >= time.Second {
+		r.second = now
+		clear(r.seen)
+	}
+	if now-r.swept >= regularMemory/4 {
+		r.swept = now
+		maps.DeleteFunc(r.regulars, func(_ uint64, last time.Duration) bool { return now-last > regularMemory })
+	}
 }

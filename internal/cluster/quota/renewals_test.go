@@ -1,23 +1,78 @@
 package quota
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
 
 func TestEachKeyHasOneRenewalASecond(t *testing.T) {
-	var r Renewals
-	due, start := 0, time.Now()
+	renewals, start := 0, time.Now()
+	r := NewRenewals(start)
 	for i := range 10_000 {
 		now := start.Add(time.Duration(i) * time.Millisecond)
-		if r.Due(now, []byte("hot")) {
-			due++
+		if due, _ := r.Ask(now, []byte("hot")); due {
+			renewals++
 		}
-		if i%1000 == 0 && !r.Due(now, []byte("calm")) {
+		if i%1000 > 0 {
+			continue
+		}
+		if due, _ := r.Ask(now, []byte("calm")); !due {
 			t.Fatalf("a calm key's renewal at %d ms is not one", i)
 		}
 	}
-	if due != 10 {
-		t.Errorf("a hot key had %d renewals in ten seconds", due)
+	if renewals != 10 {
+		t.Errorf("a hot key had %d renewals in ten seconds", renewals)
+	}
+}
+
+// renew asks as a router does, and reports whether the key was a regular.
+func renew(r *Renewals, now time.Time, key []byte, succeeds bool) bool {
+	due, regular := r.Ask(now, key)
+	if due && !regular && succeeds {
+		r.Succeeded(now, key)
+	}
+	return regular
+}
+
+func TestNodesStayRegularsBesideAFlood(t *testing.T) {
+	const floodRate, seconds, nodeEvery = 50_000, 30, 100
+	for name, flood := range map[string]struct {
+		keys        int
+		succeeds    bool
+		mostRegular int // a second
+	}{
+		"hasty":   {50_000, true, floodRate / 50},
+		"failing": {1 << 30, false, 0},
+		"vast":    {400_000, true, maxRegulars / int(leastInterval/time.Second)},
+	} {
+		start, random, regulars := time.Now(), rand.New(rand.NewPCG(1, 2)), 0
+		r := NewRenewals(start)
+		for i := range floodRate * seconds {
+			now, round := start.Add(time.Duration(i)*time.Second/floodRate), i/(10*floodRate)
+			if i%nodeEvery == 0 && renew(r, now, fmt.Append(nil, "node", i%(10*floodRate)), true) != (round > 0) {
+				t.Fatalf("%s: a node's standing is wrong in round %d", name, round)
+			}
+			if round > 0 && renew(r, now, fmt.Append(nil, random.IntN(flood.keys)), flood.succeeds) {
+				regulars++
+			}
+		}
+		if regulars > flood.mostRegular*(seconds-10) || len(r.regulars) > maxRegulars {
+			t.Errorf("%s: %d of the flood's swaps were a regular's, and there are %d regulars", name, regulars, len(r.regulars))
+		}
+	}
+}
+
+func TestRegularsThatFallSilentMakeRoom(t *testing.T) {
+	now := time.Now()
+	r := NewRenewals(now)
+	for i := range maxRegulars {
+		renew(r, now, fmt.Append(nil, i), true)
+	}
+	for end := now.Add(2 * regularMemory); !renew(r, now, []byte("joins"), true); now = now.Add(10 * time.Second) {
+		if now.After(end) {
+			t.Fatal("a new node never became a regular")
+		}
 	}
 }

@@ -1,6 +1,7 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"encoding/hex"
@@ -34,6 +35,7 @@ type Flood struct {
 	Kind     objects.Kind
 	// Tenant begins the names of its namespaces. It must not begin another Flood's, nor be "app" or "node".
 	Tenant     string
+	Root       string // what precedes Tenant in its keys, unless that is the plan's prefix for Resource
 	Namespaces int
 	Skew       float64       // Zipf's exponent over the namespaces; 0 for equal shares
 	TTL        time.Duration // 0 for keys without a TTL lease
@@ -72,7 +74,7 @@ func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
 	for i := range f.Namespaces {
 		total += math.Pow(float64(i+1), -f.Skew)
 		f.shares = append(f.shares, total)
-		f.prefixes = append(f.prefixes, env.Plan.NamespacePrefix(f.Resource, fmt.Sprintf("%s%05d", f.Tenant, i)))
+		f.prefixes = append(f.prefixes, fmt.Sprintf("%s%05d/", f.prefix(), i))
 	}
 	for i := range f.shares {
 		f.shares[i] /= total
@@ -91,6 +93,9 @@ func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
 	}
 	return f.watch(ctx)
 }
+
+// prefix selects all of the flood's keys.
+func (f *Flood) prefix() string { return cmp.Or(f.Root, f.env.Plan.Prefix(f.Resource)) + f.Tenant }
 
 // Stored returns the number of creates acknowledged so far. A schedule's Rate may call it.
 func (f *Flood) Stored() int64 { return f.stored.Load() }

@@ -22,7 +22,7 @@ func (f *Flood) watch(ctx context.Context) error {
 		response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(f.prefixes[0]), Limit: 1})
 		return response.GetHeader().GetRevision(), err
 	}
-	f.watcher = &client.Watch{Pool: f.pool, Prefix: f.env.Plan.Prefix(f.Resource) + f.Tenant, Recorder: f.recorder, Busy: true, List: present, Handle: func(c *client.Change) {
+	f.watcher = &client.Watch{Pool: f.pool, Prefix: f.prefix(), Recorder: f.recorder, Busy: true, List: present, Handle: func(c *client.Change) {
 		if ctx.Err() == nil { // afterwards, Settle is deleting the keys
 			f.changed(ctx, c)
 		}
@@ -97,7 +97,7 @@ func (f *Flood) Settle(ctx context.Context) {
 
 func (f *Flood) countOwn(ctx context.Context) (total int64, err error) {
 	if f.Writers <= 1 {
-		return f.pool.Count(ctx, f.env.Plan.Prefix(f.Resource)+f.Tenant)
+		return f.pool.Count(ctx, f.prefix())
 	}
 	for namespace := range f.prefixes {
 		n, err := f.pool.Count(ctx, string(f.appendOwnPrefix(nil, namespace)))

@@ -101,7 +101,7 @@ func costlyLoads() (scenarios []Scenario) {
 	} {
 		scenarios = append(scenarios, load.scenario())
 	}
-	return append(scenarios, sharedConnections(), eventUpdates())
+	return append(scenarios, sharedConnections(), falseRenewals(), eventUpdates())
 }
 
 func size(p *plan.Plan) float64 { return float64(p.Nodes) / plan.FullNodes }
@@ -190,6 +190,22 @@ func sharedConnections() Scenario {
 			part := leasePart()
 			part.Actors = append(part.Actors, updateFlood(p, plan.Leases, objects.Lease(), 100_000, 20_000))
 			return []Part{part}
+		},
+	}
+}
+
+func falseRenewals() Scenario {
+	return Scenario{
+		Name: CostlyPrefix + "swaps", About: "300,000 updates/s of 250,000 small leases beside the nodes', each of which looks like a renewal",
+		Judge: judgeCostly,
+		Shape: func(p *plan.Plan) {
+			shapeCostly(p)
+			p.Calm += plan.RenewInterval // so that every node has renewed
+		},
+		Parts: func(p *plan.Plan) []Part {
+			flood := updateFlood(p, plan.Leases, objects.Lease(), 300_000, 250_000)
+			flood.Root = p.BesideNodeLeases() + "."
+			return []Part{leasePart(), {"offender", []actor.Actor{flood}}}
 		},
 	}
 }
