@@ -3,7 +3,7 @@
 // A request has a Ticket: a priority level, a flow within the level, and a cost. A router holds writes in a
 // Queue, which shares a shard out between levels and flows, and sends them while the leader's Credit allows.
 //
-// Both take the time as an input, have no goroutines, and need the caller's lock.
+// Both take the time as an input, have no goroutines, and need the caller's lock, except for Queue.Bars.
 package admission
 
 import (

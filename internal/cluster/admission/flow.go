@@ -11,6 +11,8 @@ type waiter[T any] struct {
 
 // A flow is one tenant's backlog and its standing in a level.
 type flow[T any] struct {
+	bar bar
+
 	waiters  []waiter[T] // those before head have left
 	head     int
 	cost     int64 // of the waiters

@@ -61,6 +61,8 @@ type level[T any] struct {
 	turn    int64 // the level's own start time among the levels
 
 	overloadedUntil time.Duration
+	bars            bars
+	spread          hints // of the bars' ends
 
 	period         time.Duration // when the current one began
 	served, weight float64       // the sums of the flows'
@@ -73,6 +75,7 @@ type level[T any] struct {
 func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Duration) bool {
 	l.age(now)
 	f := l.flow(t.Flow)
+	f.asked += float64(f.bar.asked.Swap(0))
 	cost := int64(t.Cost)
 	l.weight, f.weight = l.weight+1-f.weight, 1
 	excess := (f.asked - l.served/l.weight) / float64(cost) // requests over an equal share
@@ -96,8 +99,12 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
 	switch {
-	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))),
-		full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
+	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))):
+		if l.overload(now); greedy {
+			l.bars.set(&f.bar, now+l.barTime(now, cost, floodQueue))
+		}
+		return false
+	case full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
 		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
 		l.overload(now)
 		return false
@@ -124,6 +131,16 @@ func (l *level[T]) wouldWait(f *flow[T], part float64) bool {
 	default:
 		return float64(l.cost) > l.served*part
 	}
+}
+
+// barTime is short enough that a refused flow asks again before it could be served: a third of
+// its queue or, in a crowd, about half the time between its turns.
+func (l *level[T]) barTime(now time.Duration, cost int64, floodQueue time.Duration) time.Duration {
+	if len(l.waiting) < fewFlows {
+		return floodQueue / 3
+	}
+	between := float64(l.memory(now)) * float64(cost) * l.weight / max(l.served, 1)
+	return max(floodQueue/3, l.spread.around(time.Duration(min(between/2, float64(period)))))
 }
 
 func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overloadMemory }
@@ -243,7 +260,7 @@ func (l *level[T]) flow(id Flow) *flow[T] {
 		f = l.flows[id]
 	}
 	if f == nil {
-		f = &flow[T]{start: math.MinInt64, period: l.period}
+		f = &flow[T]{bar: bar{flow: id}, start: math.MinInt64, period: l.period}
 		l.flows[id] = f
 	}
 	l.fade(f)

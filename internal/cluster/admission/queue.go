@@ -38,6 +38,9 @@ func NewQueue[T any]() *Queue[T] {
 
 // Push adds an item, or refuses it in constant time and says when to try again.
 func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Duration, ok bool) {
+	if retryAfter, barred := q.Bars(now, t); barred {
+		return retryAfter, false
+	}
 	l := &q.levels[t.Level]
 	if l.items == 0 {
 		l.turn = max(l.turn, q.turn)
@@ -46,6 +49,14 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 		return q.hints.around(retryHint), false
 	}
 	return 0, true
+}
+
+// Bars refuses a request if Push has just refused its flow as flooding. It alone needs no lock.
+func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, barred bool) {
+	if !q.levels[t.Level].bars.refuse(now, t) {
+		return 0, false
+	}
+	return q.hints.around(retryHint), true
 }
 
 // floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.

@@ -288,3 +288,16 @@ func BenchmarkQueue(b *testing.B) {
 		})
 	}
 }
+
+func TestMostOfAFloodIsRefusedWithoutTheLock(t *testing.T) {
+	for _, flows := range []int{1, 200, 10_000} {
+		heavy := &source{level: Bulk, flows: flows, cost: eventCost, rate: 200_000}
+		s := newSimulation(13, 20_000*eventCost, heavy)
+		s.run(2 * time.Second)
+		s.resetCounts()
+		s.run(2 * time.Second)
+		if heavy.barred < heavy.refused*3/4 || heavy.totalCost() < 0.99*2*s.capacity {
+			t.Errorf("%d flows: %d of %d refusals were by a bar, and %d were served", flows, heavy.barred, heavy.refused, len(heavy.waits))
+		}
+	}
+}

@@ -21,6 +21,7 @@ type source struct {
 
 	next       float64 // seconds
 	refused    int
+	barred     int // of those
 	servedCost map[Flow]int
 	waits      []time.Duration // of those served
 	refusals   []time.Duration // waits of those refused
@@ -51,7 +52,7 @@ func newSimulation(seed uint64, capacity float64, sources ...*source) *simulatio
 
 func (s *simulation) resetCounts() {
 	for _, from := range s.sources {
-		from.refused, from.waits, from.refusals, from.servedCost = 0, nil, nil, map[Flow]int{}
+		from.refused, from.barred, from.waits, from.refusals, from.servedCost = 0, 0, nil, nil, map[Flow]int{}
 	}
 }
 
@@ -81,7 +82,11 @@ func (s *simulation) advance(d time.Duration, stalled bool) {
 
 func (s *simulation) send(index int, from *source) {
 	flow := Flow(index+1)<<32 | Flow(s.random.IntN(from.flows))
-	if _, ok := s.queue.Push(s.now, Ticket{from.level, flow, from.cost}, request{from, flow, s.now}); !ok {
+	ticket := Ticket{from.level, flow, from.cost}
+	if _, barred := s.queue.Bars(s.now, ticket); barred {
+		from.barred++
+		from.answer(false)
+	} else if _, ok := s.queue.Push(s.now, ticket, request{from, flow, s.now}); !ok {
 		from.answer(false)
 	}
 }

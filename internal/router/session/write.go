@@ -55,9 +55,8 @@ type progress struct {
 
 	roundTrip time.Duration // of its last attempt
 
-	unpacked bool // it has yet to be packed
-	parked   bool // it has had its turn in the queue, and then waited to hear from its caller
-	inDoubt  bool // an earlier attempt was given up without an answer
+	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
+	inDoubt bool // an earlier attempt was given up without an answer
 }
 
 // command returns a numbered write as it is sent.

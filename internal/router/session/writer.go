@@ -36,16 +36,12 @@ type Options struct {
 	NewID    func() uint64 // returns a random number
 	Epoch    time.Time     // the zero of the Writer's clock
 	ToStripe bool
-	// Pack packs a write that SubmitUnpacked took, once it is sent. It may return nil.
-	Pack func(*Write) *Packed
 	// Resume is called on another goroutine once a write that waited to hear from its caller may go on. It must call the Writer's Resume.
 	Resume func(*Write)
 }
 
 // A Writer sends one router's writes to one Raft group.
 type Writer struct {
-	refusals refusals
-
 	options Options
 	queue   *admission.Queue[*Write]
 	ended   []Ended // outcomes that callers have yet to be told of
@@ -116,17 +112,14 @@ func (w *Writer) Stats(now time.Duration) [admission.Levels]admission.LevelStats
 	return stats
 }
 
+// Bars refuses most writes of a flood, before they are packed or submitted. It alone needs no lock.
+func (w *Writer) Bars(t admission.Ticket, now time.Duration) (retryAfter time.Duration, barred bool) {
+	return w.queue.Bars(now, t)
+}
+
 // Submit starts a write. packed is nil for one that goes as it is.
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
-	w.start(write, progress{packed: packed}, now)
-}
-
-// SubmitUnpacked is Submit for a write that is packed only if it is sent.
-func (w *Writer) SubmitUnpacked(write *Write, now time.Duration) {
-	w.start(write, progress{unpacked: true}, now)
-}
-
-func (w *Writer) start(write *Write, p progress, now time.Duration) {
+	p := progress{packed: packed}
 	wait := MaxWait
 	if !write.Deadline.IsZero() {
 		wait = min(wait, write.Deadline.Sub(w.options.Epoch)-now)
@@ -152,7 +145,6 @@ func (w *Writer) Resume(write *Write, now time.Duration) {
 	if write.progress.parked && len(w.ready) < maxReady {
 		w.ready = append(w.ready, write)
 	} else if retryAfter, ok := w.queue.Push(now, write.Ticket, write); !ok {
-		w.refusals.add(write.Ticket.Flow)
 		w.end(write, shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
 		return
 	}
@@ -191,7 +183,6 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 
 // Pump sends as many queued writes as the credit allows.
 func (w *Writer) Pump(now time.Duration) {
-	w.refusals.forget()
 	w.fill(now)
 	w.flush(now)
 }
@@ -278,9 +269,6 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 			w.openSession(now)
 			return
 		}
-	}
-	if p.unpacked {
-		p.packed, p.unpacked = w.options.Pack(write), false
 	}
 	p.conn, p.term, p.sentAt, p.appendableUntil = w.conn, w.term, now, max(p.appendableUntil, until)
 	w.unflushed += max(1, write.Ticket.Cost)

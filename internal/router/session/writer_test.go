@@ -117,23 +117,3 @@ func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 		}
 	}
 }
-
-func TestOnlyTheWritesThatAreSentArePacked(t *testing.T) {
-	packs := 0
-	w := NewWriter(Options{Pack: func(*Write) *Packed { packs++; return nil }}, 0)
-	w.session = 1
-	w.Follow(leaderOnPaper(), 0, 0)
-	const flood, quiet = 1, 2
-	for len(w.ended) == 0 {
-		w.SubmitUnpacked(&Write{Ticket: admission.Ticket{Level: admission.Bulk, Flow: flood, Cost: 1000}, Caller: patientCaller{}}, 0)
-	}
-	if packs == 0 || packs != len(w.numbered) {
-		t.Errorf("%d writes were sent, and %d packed", len(w.numbered), packs)
-	}
-	if !w.Refusing(flood) || w.Refusing(quiet) {
-		t.Errorf("refusing the flood: %v, and the quiet flow: %v", w.Refusing(flood), w.Refusing(quiet))
-	}
-	if w.Pump(0); w.Refusing(flood) {
-		t.Error("the flood is taken for refused after the queue has moved")
-	}
-}

@@ -67,6 +67,7 @@ type Client struct {
 	feeder   feeder
 
 	dictionaries dictionaries
+	inbox        inbox
 	linearizable atomic.Int64 // reads under way
 
 	mu      sync.Mutex // guards these, and each replica's contact
@@ -79,7 +80,7 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Pack: c.pack, Resume: c.resume}, 0)
+	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Resume: c.resume}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
@@ -146,8 +147,12 @@ func (c *Client) hello(r *replica, purpose link.Purpose) link.Hello {
 
 // update runs change under the lock, then tells callers of the writes that it ended.
 func (c *Client) update(change func(now time.Duration)) {
-	var few [4]session.Ended
 	c.mu.Lock()
+	c.updateAndUnlock(change)
+}
+
+func (c *Client) updateAndUnlock(change func(now time.Duration)) {
+	var few [4]session.Ended
 	change(c.now())
 	done := c.writer.TakeEnded(few[:0])
 	c.mu.Unlock()

@@ -12,23 +12,17 @@ import (
 
 // Submit starts a write. It never blocks, and may call Done before it returns.
 func (c *Client) Submit(w *session.Write) {
-	if c.writer.Refusing(w.Ticket.Flow) {
-		c.hand(func(now time.Duration) { c.writer.SubmitUnpacked(w, now) })
-		return
+	if retryAfter, barred := c.writer.Bars(w.Ticket, c.now()); barred {
+		w.Caller.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter})
+	} else {
+		c.post(submission{w, c.pack(w)})
 	}
-	packed := c.pack(w)
-	c.hand(func(now time.Duration) { c.writer.Submit(w, packed, now) })
 }
 
 func (c *Client) resume(w *session.Write) {
-	c.hand(func(now time.Duration) { c.writer.Resume(w, now) })
-}
-
-// hand runs a step that gives the writer a write.
-func (c *Client) hand(step func(now time.Duration)) {
 	c.update(func(now time.Duration) {
 		c.useLocked(now)
-		step(now)
+		c.writer.Resume(w, now)
 		c.tickSoonLocked()
 	})
 }

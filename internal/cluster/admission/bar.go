@@ -1,0 +1,46 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// Nine in ten requests of a flood are refused. If each needed the queue's lock, a router would read less than the
+// flood sends, and quiet tenants would wait behind it in the sockets. So when a level refuses a flooding flow,
+// it bars the flow until it may have room again, and any goroutine can see that.
+
+const barSlots = 65521 // a prime
+
+// A bar is the part of a flow that may be used without the lock.
+type bar struct {
+	flow  Flow
+	until atomic.Int64 // a time.Duration
+	asked atomic.Int64 // the cost that it has refused since the level last looked
+}
+
+// bars finds the bar of a flow that was lately refused. Of two that share a slot, it finds the later.
+type bars struct {
+	slots atomic.Pointer[[barSlots]atomic.Pointer[bar]] // nil until the first is set
+}
+
+func (s *bars) set(b *bar, until time.Duration) {
+	if s.slots.Load() == nil {
+		s.slots.Store(new([barSlots]atomic.Pointer[bar]))
+	}
+	b.until.Store(int64(until))
+	s.slots.Load()[b.flow%barSlots].Store(b)
+}
+
+// refuse reports whether a request's flow is barred, and counts the request if so.
+func (s *bars) refuse(now time.Duration, t Ticket) bool {
+	slots := s.slots.Load()
+	if slots == nil {
+		return false
+	}
+	b := slots[t.Flow%barSlots].Load()
+	if b == nil || b.flow != t.Flow || int64(now) >= b.until.Load() {
+		return false
+	}
+	b.asked.Add(int64(t.Cost))
+	return true
+}
