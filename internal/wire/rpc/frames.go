@@ -188,6 +188,8 @@ func (t *transport) handleDataLocked(h http2.FrameHeader, payload []byte) error 
 	s, err := t.streamLocked(h.StreamID)
 	if s != nil {
 		s.receiveLocked(data, len(payload), endStream)
+	} else if err == nil && h.StreamID > t.highestResetID {
+		t.wordsFrameLocked(http2.FrameRSTStream, h.StreamID, uint32(http2.ErrCodeStreamClosed))
 	}
 	if err == nil && len(data) == 0 && !endStream {
 		return t.countChatterLocked()

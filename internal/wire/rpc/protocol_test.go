@@ -252,6 +252,32 @@ func TestResetCallsCountUntilAnswered(t *testing.T) {
 	c.expectReply(id, nil)
 }
 
+func TestAStreamPastTheAdvertisedLimitIsReset(t *testing.T) {
+	l := defaultLimits
+	l.streamsPerConn = 1
+	server := startServer(t, ServerOptions{}, l)
+	c := dialRaw(t, server.address)
+	c.call(1, methodHold, nil)
+	c.call(3, methodEcho, nil)
+	if f := readUntil(c, func(*http2.RSTStreamFrame) bool { return true }); f.StreamID != 3 || f.ErrCode != http2.ErrCodeRefusedStream {
+		t.Errorf("got %v", f)
+	}
+	(<-server.held).Reply()
+	c.expectReply(1, nil)
+}
+
+func TestDataOnAClosedStreamIsAnErrorUnlessItCrossedAReset(t *testing.T) {
+	c := dialRaw(t, startServer(t, ServerOptions{}, defaultLimits).address)
+	c.call(1, "/no/such", nil)
+	c.expectStatus(1, codes.Unimplemented)
+	c.call(3, methodEcho, nil)
+	c.expectReply(3, nil)
+	do(c.WriteData(1, true, []byte("late")), c.WriteData(3, true, []byte("wrong")))
+	if f := readUntil(c, func(f *http2.RSTStreamFrame) bool { return f.ErrCode == http2.ErrCodeStreamClosed }); f.StreamID != 3 {
+		t.Errorf("got %v", f)
+	}
+}
+
 func TestGreedyClientIsRefusedAndOthersAreNot(t *testing.T) {
 	l := defaultLimits
 	l.heldBytes = 1 << 20

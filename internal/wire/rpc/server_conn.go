@@ -91,7 +91,7 @@ func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error 
 		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeProtocol))
 		return nil
 	}
-	if t.draining {
+	if t.draining || len(t.streams) >= c.server.limits.streamsPerConn {
 		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeRefusedStream))
 		return nil
 	}

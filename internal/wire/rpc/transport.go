@@ -82,6 +82,8 @@ type transport struct {
 	lastStreamID uint32
 	// lastAcceptedID is the highest that this end has acted on; 0 in a client.
 	lastAcceptedID uint32
+	// highestResetID is the highest that this end has reset. Frames of streams up to it may have crossed a reset.
+	highestResetID uint32
 	// draining connections open no streams, and close when the last one ends.
 	draining, closing bool
 	// due lists the streams whose callbacks the holder of mu must run.

@@ -47,6 +47,9 @@ func (t *transport) frameLocked(kind http2.FrameType, flags http2.Flags, id uint
 
 // wordsFrameLocked adds a WINDOW_UPDATE, RST_STREAM or GOAWAY frame.
 func (t *transport) wordsFrameLocked(kind http2.FrameType, id uint32, words ...uint32) {
+	if kind == http2.FrameRSTStream {
+		t.highestResetID = max(t.highestResetID, id)
+	}
 	out := t.frameLocked(kind, 0, id, 4*len(words))
 	for _, word := range words {
 		out.b = binary.BigEndian.AppendUint32(out.b, word)
