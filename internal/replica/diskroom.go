@@ -109,7 +109,7 @@ func (c *core) shareDiskRoom() (short bool) {
 		}
 	}
 	c.mu.Unlock()
-	return c.account.disks.judge(c.now(), len(c.self.Shard.Replicas))
+	return c.account.disks.judge(c.now(), len(c.self.Shard.Replicas)) || !room.ample()
 }
 
 func (c *core) hearDiskRoom(from uint64, payload []byte) {
