@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/commands/kubeflags"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func kubeFlagsCommand() *cobra.Command {
@@ -19,13 +20,7 @@ func kubeFlagsCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&unified, "unified", false, "use the unified port alone, instead of a port for each shard")
 	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
-	where := addClusterFlags(cmd)
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
-		client, err := where.open()
-		if err != nil {
-			return err
-		}
-		defer client.Close()
+	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		if cmd.Flags().Changed("machine") && client.Cluster.Machine(machine) == nil {
 			return fmt.Errorf("the cluster has no machine named %q", machine)
 		}
@@ -38,6 +33,5 @@ func kubeFlagsCommand() *cobra.Command {
 		}
 		_, err = fmt.Fprintln(cmd.OutOrStdout(), strings.Join(flags, "\n"))
 		return err
-	}
-	return cmd
+	})
 }

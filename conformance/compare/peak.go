@@ -16,9 +16,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/encoding/protowire"
-	"google.golang.org/protobuf/proto"
 
+	drill "example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 )
@@ -164,8 +164,8 @@ func swapFlatOut(s *store, f *fixture, conns []*rpc.Conn, l loop, length time.Du
 	time.AfterFunc(length, func() { stop.Store(true) })
 	running.Add(inFlight)
 	for _, w := range swappers {
-		w.halfway = start.Add(length / 2)
-		w.start()
+		w.halfway, w.done = start.Add(length/2), w.answered
+		w.swap()
 	}
 	running.Wait()
 	elapsed := time.Since(start)
@@ -203,13 +203,6 @@ type swapper struct {
 	began     time.Time
 	request   []byte
 
-	// txn is made of the fields after it, which each swap fills in.
-	txn      pb.TxnRequest
-	compare  pb.Compare
-	revision pb.Compare_ModRevision
-	put      pb.PutRequest
-	get      pb.RangeRequest
-
 	latencies []time.Duration
 	halfway   time.Time
 	late      int // stored writes that began after halfway
@@ -217,45 +210,40 @@ type swapper struct {
 	err       error
 }
 
-// start prepares kube-apiserver's update (if the key's revision is as expected, put, else get) and sends the first.
-func (w *swapper) start() {
-	w.done = w.answered
-	w.compare.Target, w.compare.TargetUnion = pb.Compare_MOD, &w.revision
-	w.txn.Compare = []*pb.Compare{&w.compare}
-	w.txn.Success = []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &w.put}}}
-	w.txn.Failure = []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &w.get}}}
-	w.swap()
+// Append makes the swapper the drill.Values of its own writes.
+func (w *swapper) Append(b, _ []byte, _ objects.Stamp) []byte {
+	return append(b, w.value(w.nextValue)...)
 }
 
 func (w *swapper) swap() {
 	w.key, w.began = w.pick(), time.Now()
 	w.nextValue++
-
-	w.compare.Key, w.revision.ModRevision = w.key.name, w.key.revision
-	w.put.Key, w.put.Value = w.key.name, append(w.put.Value[:0], w.value(w.nextValue)...)
-	w.put.Lease, w.get.Key = w.key.lease, w.key.name
-	w.txn.Failure = w.txn.Failure[:min(w.key.revision, 1)] // a create asks for nothing if it fails
-	method, request := pb.KV_Txn_FullMethodName, proto.Message(&w.txn)
+	method := pb.KV_Txn_FullMethodName
 	if w.blind {
-		method, request = pb.KV_Put_FullMethodName, &w.put
+		method, w.request = pb.KV_Put_FullMethodName, appendPut(w.request[:0], w.key.name, w.value(w.nextValue))
+	} else {
+		write := drill.Write{Key: w.key.name, Expected: w.key.revision, Values: w, Lease: w.key.lease, Read: w.key.revision != 0}
+		w.request = write.AppendTxn(w.request[:0])
 	}
-	w.request, w.err = proto.MarshalOptions{}.MarshalAppend(w.request[:0], request)
-	if w.err != nil {
-		w.stopped()
-	} else if !w.conn.Go(method, w.request, callTimeout, w.done) {
+	if !w.conn.Go(method, w.request, callTimeout, w.done) {
 		w.err = errors.Join(errors.New("could not send"), w.conn.Err())
 		w.stopped()
 	}
 }
 
+func appendPut(b, key []byte, value string) []byte {
+	return append(etcdwire.AppendLength(etcdwire.AppendBytes(b, 1, key), 2, len(value)), value...)
+}
+
+// answered leaves no garbage, since this program's collector would show in the latencies that it measures.
 func (w *swapper) answered(reply []byte, st *status.Status) {
-	revision, succeeded := readReply(reply)
-	switch {
+	answer := drill.ReadAnswer(reply, st, false)
+	switch revision := answer.Revision; {
 	case st.Message() == rpctypes.ErrTooManyRequests.Error(): // etcd gives it more than one code
 		w.refused++
 	case st != nil:
 		w.err = st.Err()
-	case !w.blind && !succeeded || revision <= w.key.revision:
+	case answer.Malformed || !w.blind && !answer.Succeeded || revision <= w.key.revision:
 		w.err = fmt.Errorf("%w: swap of %s at revision %d: %x", errWrong, w.key.name, w.key.revision, reply)
 	default:
 		w.key.revision, w.key.value = revision, w.nextValue
@@ -269,19 +257,6 @@ func (w *swapper) answered(reply []byte, st *status.Status) {
 	} else {
 		w.swap()
 	}
-}
-
-// readReply reads a TxnResponse or a PutResponse, and gives revision 0 for a malformed one. It
-// leaves no garbage, since this program's collector would show in the latencies that it measures.
-func readReply(reply []byte) (revision int64, succeeded bool) {
-	field, _, n := protowire.ConsumeTag(reply)
-	branch, ok := etcdwire.Int(reply, 2)
-	if !ok || field != 1 {
-		return 0, false
-	}
-	header, _ := protowire.ConsumeBytes(reply[n:])
-	revision, _ = etcdwire.Int(header, 3)
-	return revision, branch != 0
 }
 
 // readBack checks that the store holds each key's last acknowledged write, and nothing else.

@@ -9,13 +9,13 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/status"
 
-	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/testkit/drill/actor"
 	"example.com/keyspace.git/internal/wire/rpc"
 )
 
 const (
-	nodes      = 60_000
-	renewEvery = 10 * time.Second / nodes
+	nodes       = 60_000
+	renewalRate = nodes / 10
 )
 
 // renewals are how the nodes' liveness leases fared.
@@ -27,31 +27,30 @@ type renewals struct {
 
 // renew writes the nodes' leases on a fixed schedule, and times each from when it was due.
 func renew(ctx context.Context, f *fixture, conns []*rpc.Conn, length time.Duration) renewals {
-	latencies := make([]time.Duration, max(1, length/renewEvery)) // 0 for a failure
-	var calls sync.WaitGroup
-	start := time.Now()
-	for i := 0; i < len(latencies) && ctx.Err() == nil; i++ {
-		due := start.Add(time.Duration(i) * renewEvery)
-		time.Sleep(time.Until(due))
-		key := fmt.Appendf(nil, "/registry/leases/kube-node-lease/node-%d", i%nodes)
-		put := etcdwire.AppendBytes(etcdwire.AppendBytes(nil, 1, key), 2, []byte(f.value(i)))
-		calls.Add(1)
-		if !conns[i%len(conns)].Go(pb.KV_Put_FullMethodName, put, callTimeout, func(_ []byte, st *status.Status) {
-			if st == nil {
-				latencies[i] = time.Since(due)
-			}
-			calls.Done()
-		}) {
-			calls.Done()
-		}
-	}
-	calls.Wait()
+	var latencies []time.Duration // of those that have ended; callTimeout for a failure
 	var r renewals
-	for i, took := range latencies {
-		if took == 0 {
-			r.failed, latencies[i] = r.failed+1, callTimeout
+	var calls sync.WaitGroup
+	var mu sync.Mutex
+	end := func(due time.Time, ok bool) {
+		mu.Lock()
+		defer mu.Unlock()
+		if ok {
+			latencies = append(latencies, time.Since(due))
+		} else {
+			r.failed, latencies = r.failed+1, append(latencies, callTimeout)
 		}
+		calls.Done()
 	}
-	r.perSecond, r.p99 = float64(len(latencies)-r.failed)/length.Seconds(), quantile(latencies, 0.99)
+	sent := 0
+	actor.Steady(0, length, renewalRate).Run(ctx, time.Now(), func(requests int64, _ time.Duration) { calls.Add(int(requests)) }, func(due time.Time) {
+		put := appendPut(nil, fmt.Appendf(nil, "/registry/leases/kube-node-lease/node-%d", sent%nodes), f.value(sent))
+		if !conns[sent%len(conns)].Go(pb.KV_Put_FullMethodName, put, callTimeout, func(_ []byte, st *status.Status) { end(due, st == nil) }) {
+			end(due, false)
+		}
+		sent++
+	})
+	if calls.Wait(); sent > 0 {
+		r.perSecond, r.p99 = float64(sent-r.failed)/length.Seconds(), quantile(latencies, 0.99)
+	}
 	return r
 }

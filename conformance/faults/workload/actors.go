@@ -12,6 +12,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -49,7 +50,7 @@ func (r *Run) startActors() {
 func (r *Run) every(interval time.Duration, act func(n int)) {
 	start := time.Now()
 	r.actors.Go(func() {
-		for n := 0; sleep(r.stopping, time.Until(start.Add(time.Duration(n)*interval))); n++ {
+		for n := 0; pause.For(r.stopping, time.Until(start.Add(time.Duration(n)*interval))); n++ {
 			r.actors.Go(func() { act(n) })
 		}
 	})
@@ -71,7 +72,7 @@ func (r *Run) look(n int) {
 func (r *Run) contend(client *clientv3.Client, dice *rand.Rand) {
 	kinds := []history.Kind{history.Get, history.Get, history.Get, history.List, history.Put, history.Swap, history.Swap, history.Delete}
 	known := map[string]int64{}
-	for sleep(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
+	for pause.For(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
 		op := history.Op{Kind: kinds[dice.IntN(len(kinds))], Key: r.contended()}
 		if op.Kind != history.List {
 			op.Key += fmt.Sprint(dice.IntN(contendedKeys))
@@ -132,7 +133,7 @@ func (r *Run) writeInHaste(n int) {
 	if op.InDoubt() {
 		read := history.Op{Kind: []history.Kind{history.Get, history.Get, history.List}[n%3], Key: op.Key}
 		r.insist(r.pinned[n/len(r.pinned)%len(r.pinned)], read)
-		if sleep(r.ended, op.Returned+history.LongestDoubt-r.Now()) {
+		if pause.For(r.ended, op.Returned+history.LongestDoubt-r.Now()) {
 			r.insist(r.any, read)
 		}
 	}
@@ -155,7 +156,7 @@ func (r *Run) holdLease(n int) {
 	lease.Renewals = append(lease.Renewals, grant)
 	r.do(r.any, history.Op{Kind: history.Put, Key: lease.Key, Hasty: true}, clientv3.WithLease(id))
 	// Some keep-alives come early, and some just as the lease ends.
-	for left := n % 4; left > 0 && sleep(r.stopping, lease.TTL*time.Duration(1+n%5)/5); left-- {
+	for left := n % 4; left > 0 && pause.For(r.stopping, lease.TTL*time.Duration(1+n%5)/5); left-- {
 		renewal, err := r.call(r.ended, timeout, func(ctx context.Context) error {
 			_, err := r.any.KeepAliveOnce(ctx, id)
 			return err
@@ -176,7 +177,7 @@ func (r *Run) holdLease(n int) {
 		})
 		r.do(r.any, history.Op{Kind: history.Get, Key: lease.Key})
 	}
-	for looks := patience / (50 * time.Millisecond); looks > 0 && sleep(r.ended, 50*time.Millisecond); looks-- {
+	for looks := patience / (50 * time.Millisecond); looks > 0 && pause.For(r.ended, 50*time.Millisecond); looks-- {
 		if read, ok := r.insist(r.any, history.Op{Kind: history.Get, Key: lease.Key}); !ok || len(read.Saw) == 0 {
 			break
 		}

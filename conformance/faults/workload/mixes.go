@@ -11,6 +11,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // A Mix is a kind of load. The store takes other paths when calls are few, or replies large.
@@ -89,7 +90,7 @@ func (r *Run) Copy(ctx context.Context, client *clientv3.Client) ([]history.Vers
 
 func (r *Run) writeInBursts(client *clientv3.Client, dice *rand.Rand) {
 	const cycle, burst = 3 * time.Second, time.Second
-	for sleep(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
+	for pause.For(r.stopping, time.Duration(dice.IntN(20))*time.Millisecond) {
 		if r.Now()%cycle < burst {
 			r.do(client, history.Op{Kind: history.Put, Key: fmt.Sprint(r.contended(), dice.IntN(contendedKeys))})
 		}
@@ -97,7 +98,7 @@ func (r *Run) writeInBursts(client *clientv3.Client, dice *rand.Rand) {
 }
 
 func (r *Run) readAlone(client *clientv3.Client, longestPause time.Duration, dice *rand.Rand) {
-	for sleep(r.stopping, time.Duration(dice.Int64N(int64(longestPause)))) {
+	for pause.For(r.stopping, time.Duration(dice.Int64N(int64(longestPause)))) {
 		op := history.Op{Kind: history.Get, Key: fmt.Sprint(r.contended(), dice.IntN(contendedKeys))}
 		if dice.IntN(4) == 0 {
 			op = history.Op{Kind: history.List, Key: r.contended()}
@@ -118,7 +119,7 @@ type listing struct {
 // listAll lists in one reply, as a stream, and in pages. Some lists are of the
 // past, and some are read so slowly that a compaction overtakes them.
 func (r *Run) listAll(client *clientv3.Client, dice *rand.Rand) {
-	for sleep(r.stopping, 200*time.Millisecond) {
+	for pause.For(r.stopping, 200*time.Millisecond) {
 		l := &listing{Op: history.Op{Kind: history.List, Key: r.Prefix}, run: r, client: client}
 		if dice.IntN(3) == 0 {
 			l.Stale, l.Revision = true, max(r.first, r.slowestWatch()-dice.Int64N(int64(2*r.Renewals)))

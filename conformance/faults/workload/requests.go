@@ -16,6 +16,7 @@ import (
 
 	"example.com/keyspace.git/conformance/faults/history"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // call times a request, and judges its error as docs/etcd-api.md says to.
@@ -134,7 +135,7 @@ func (r *Run) do(client *clientv3.Client, op history.Op, options ...clientv3.OpO
 func (r *Run) insist(client *clientv3.Client, op history.Op) (history.Op, bool) {
 	for deadline := time.Now().Add(patience); ; {
 		done := r.do(client, op)
-		if ok := done.Outcome == history.Answered; ok || time.Now().After(deadline) || !sleep(r.ended, 200*time.Millisecond) {
+		if ok := done.Outcome == history.Answered; ok || time.Now().After(deadline) || !pause.For(r.ended, 200*time.Millisecond) {
 			return done, ok
 		}
 	}

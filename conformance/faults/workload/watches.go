@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"example.com/keyspace.git/conformance/faults/history"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // watch records a watch of a key or prefix, by default the whole one, until it or ctx ends, and tells reached of its progress.
@@ -65,7 +66,7 @@ func (r *Run) watchWhole(router int) {
 // roam opens short watches on one router after another, and asks each for its
 // progress. Most resume the last; others begin at the present, or in the past, which may have been compacted.
 func (r *Run) roam(dice *rand.Rand) {
-	for next := r.first; sleep(r.stopping, 100*time.Millisecond); {
+	for next := r.first; pause.For(r.stopping, 100*time.Millisecond); {
 		from := next
 		switch dice.IntN(5) {
 		case 0:

@@ -155,13 +155,3 @@ func (r *Run) slowestWatch() int64 {
 	}
 	return slices.Min(revisions)
 }
-
-// sleep reports whether ctx outlasted d.
-func sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-ctx.Done():
-		return false
-	case <-time.After(d):
-		return true
-	}
-}

@@ -8,8 +8,8 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/keyspace.git/internal/host"
-	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // meterStore records, each second of the run, the CPU and memory of the store's
@@ -22,7 +22,7 @@ func meterStore(ctx context.Context, o Options, s *score) {
 		if len(pids) == 0 { // at first, and after one has ended
 			pids = storeProcesses(ctx, o)
 		}
-		if !client.Sleep(ctx, time.Until(s.stage.Start.Add(time.Duration(second)*time.Second))) {
+		if !pause.For(ctx, time.Until(s.stage.Start.Add(time.Duration(second)*time.Second))) {
 			return
 		}
 		sample := s.stage.Recorder.Take()

@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/ledger"
 	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -81,7 +82,7 @@ func (a *audit) delivered(c *client.Change, stamp objects.Stamp) {
 // drain waits until every write has been answered or has timed out.
 func (a *audit) drain(ctx context.Context) {
 	for a.inFlight.Load() > 0 {
-		if !client.Sleep(ctx, auditInterval) {
+		if !pause.For(ctx, auditInterval) {
 			return
 		}
 	}
@@ -97,7 +98,7 @@ func (a *audit) settle(ctx context.Context, watchOf func(tag uint32) *client.Wat
 		if waiting < fewest {
 			moved, fewest = time.Now(), waiting
 		}
-		if waiting == 0 || time.Since(moved) > standstillLimit || time.Since(began) > catchUpLimit || !client.Sleep(ctx, auditInterval) {
+		if waiting == 0 || time.Since(moved) > standstillLimit || time.Since(began) > catchUpLimit || !pause.For(ctx, auditInterval) {
 			a.recorder.Count(record.Undelivered, waiting)
 			for _, revision := range gaps {
 				a.recorder.Wrong("%s: a watch passed over the write acknowledged at revision %d", a.name, revision)

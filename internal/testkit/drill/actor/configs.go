@@ -12,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // The flows of ConfigWatches. The first is an agent's creation of all its watches.
@@ -56,7 +57,7 @@ func (a *Ballast) Prepare(ctx context.Context, env *Env) (err error) {
 			if answer.Outcome == record.Stored { // a failed comparison means that an earlier attempt ran
 				return nil
 			}
-			if time.Since(began) > createLimit || !client.Sleep(ctx, createPause) {
+			if time.Since(began) > createLimit || !pause.For(ctx, createPause) {
 				return fmt.Errorf("create %s: %s", w.Key, answer.Why)
 			}
 		}
@@ -141,7 +142,7 @@ func (a *ConfigWatches) Run(ctx context.Context) {
 			awaited.Add(int64(p.Nodes))
 		}
 	})
-	for deadline := time.Now().Add(standstillLimit); awaited.Load() > 0 && time.Now().Before(deadline) && client.Sleep(ctx, auditInterval); {
+	for deadline := time.Now().Add(standstillLimit); awaited.Load() > 0 && time.Now().Before(deadline) && pause.For(ctx, auditInterval); {
 	}
 	recorder.Count(record.Undelivered, max(0, awaited.Load()))
 }

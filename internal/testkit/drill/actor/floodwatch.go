@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // watch opens one watch of the whole flood.
@@ -124,7 +125,7 @@ func (f *Flood) settleOthers(ctx context.Context) {
 	}
 	keys, revision, whole := f.seen.at(w.Reached())
 	for deadline := time.Now().Add(standstillLimit); revision < present.Header.Revision && keys != present.Count; keys, revision, whole = f.seen.at(w.Reached()) {
-		if time.Now().After(deadline) || !client.Sleep(ctx, auditInterval) {
+		if time.Now().After(deadline) || !pause.For(ctx, auditInterval) {
 			f.recorder.Count(record.Undelivered, max(1, present.Count-keys))
 			return
 		}

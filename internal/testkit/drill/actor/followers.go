@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // What Followers count.
@@ -119,7 +120,7 @@ func (f *follower) begin(ctx context.Context) {
 	due := f.env.Start.Add(f.From)
 	f.flow.Offer(1, time.Since(due))
 	err := f.watch.Start(ctx)
-	for err != nil && time.Since(due) < startLimit && client.Sleep(ctx, createPause) {
+	for err != nil && time.Since(due) < startLimit && pause.For(ctx, createPause) {
 		f.env.Recorder.Count(ListsBegunAgain, 1)
 		err = f.watch.Start(ctx)
 	}
@@ -199,7 +200,7 @@ func (f *follower) handle(c *client.Change) {
 // finish waits for the watch to reach a revision, and compares what it has seen with the store.
 func (f *follower) finish(ctx context.Context, revision int64, deadline time.Time) {
 	for f.watch.Reached() < revision {
-		if time.Now().After(deadline) || !client.Sleep(ctx, auditInterval) {
+		if time.Now().After(deadline) || !pause.For(ctx, auditInterval) {
 			f.env.Recorder.Count(record.Undelivered, 1)
 			return
 		}

@@ -14,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // The flows of Lister.
@@ -72,7 +73,7 @@ func (a *Lister) Run(ctx context.Context) {
 			}
 			page.answer = a.page(ctx, CurrentPages, page.request)
 		}
-		client.Sleep(ctx, time.Second)
+		pause.For(ctx, time.Second)
 		for _, page := range pages {
 			page.request.Revision = page.answer.GetHeader().GetRevision()
 			if again := a.page(ctx, PastPages, page.request); page.answer != nil && again != nil && !samePage(page.answer, again) {

@@ -5,8 +5,8 @@ import (
 	"context"
 	"time"
 
-	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -33,14 +33,13 @@ func Steady(from, to time.Duration, rate float64) Schedule {
 	return Schedule{From: from, To: to, Rate: func(time.Duration) float64 { return rate }}
 }
 
-// Pace calls send for each request as it falls due, and returns at the
-// schedule's end. It counts the request as offered; send must see that it is
-// finished. One that the generator is too late for is finished as unsent.
-func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func(due time.Time)) {
+// Run calls send for each request as it falls due, and returns after the last. Requests that fall due
+// together are first announced to batch, with how late the first of them is.
+func (s Schedule) Run(ctx context.Context, start time.Time, batch func(requests int64, late time.Duration), send func(due time.Time)) {
 	next := float64(s.From) // nanoseconds, with the fractions that a high rate needs
 	var rate float64
 	for next < float64(s.To) && ctx.Err() == nil {
-		now := time.Since(e.Start)
+		now := time.Since(start)
 		if wait := time.Duration(next) - now; wait > 0 {
 			if rate > floodRate {
 				wait = max(wait, floodNap)
@@ -55,21 +54,32 @@ func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func
 		}
 		interval := float64(time.Second) / rate
 		due := min(batchRequests, 1+int64((float64(min(now, s.To-1))-next)/interval))
-		late := now - time.Duration(next)
-		flow.Offer(due, late)
+		batch(due, now-time.Duration(next))
 		for range due {
-			if at := e.Start.Add(time.Duration(next)); late < cmp.Or(e.tooLate, tooLate) {
-				send(at)
-			} else {
-				flow.Finish(at, record.Unsent, "the generator was too late")
-			}
+			send(start.Add(time.Duration(next)))
 			next += interval
 		}
 	}
+}
+
+// Pace runs a schedule and returns at its end. It counts each request as offered; send
+// must see that it is finished. One that the generator is too late for is finished as unsent.
+func (e *Env) Pace(ctx context.Context, s Schedule, flow *record.Flow, send func(due time.Time)) {
+	var inTime bool
+	s.Run(ctx, e.Start, func(requests int64, late time.Duration) {
+		flow.Offer(requests, late)
+		inTime = late < cmp.Or(e.tooLate, tooLate)
+	}, func(due time.Time) {
+		if inTime {
+			send(due)
+		} else {
+			flow.Finish(due, record.Unsent, "the generator was too late")
+		}
+	})
 	e.SleepUntil(ctx, s.To)
 }
 
 // SleepUntil waits for a time since the start of the run, and returns false if ctx ends first.
 func (e *Env) SleepUntil(ctx context.Context, at time.Duration) bool {
-	return client.Sleep(ctx, time.Until(e.Start.Add(at)))
+	return pause.For(ctx, time.Until(e.Start.Add(at)))
 }

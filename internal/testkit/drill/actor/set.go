@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -88,7 +89,7 @@ func (s *Set) create(ctx context.Context, i int) error {
 		if a.Succeeded {
 			return nil
 		}
-		if time.Since(began) > createLimit || !client.Sleep(ctx, createPause) {
+		if time.Since(began) > createLimit || !pause.For(ctx, createPause) {
 			return fmt.Errorf("create %s: %s", s.objects[i].key, a.Why)
 		}
 	}

@@ -15,7 +15,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 
-	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // A quirk is something that the test's store does to one write in quirkEvery, once it is armed.
@@ -157,7 +157,7 @@ func (s *store) Watch(stream pb.Watch_WatchServer) error {
 	}
 	create := request.GetCreateRequest()
 	err = stream.Send(&pb.WatchResponse{Created: true})
-	for next, sent := create.StartRevision, 0; err == nil && client.Sleep(stream.Context(), 5*time.Millisecond); {
+	for next, sent := create.StartRevision, 0; err == nil && pause.For(stream.Context(), 5*time.Millisecond); {
 		s.mu.Lock()
 		events, armed := s.history[next-2:], s.quirk
 		s.mu.Unlock()

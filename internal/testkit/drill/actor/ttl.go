@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // kube-apiserver shares one TTL lease among this many writes, for at most this long.
@@ -76,7 +77,7 @@ func (l *ttlLeases) renew(ctx context.Context) {
 
 // keepFresh replaces the lease from time to time until ctx ends, however few the writes.
 func (l *ttlLeases) keepFresh(ctx context.Context) {
-	for client.Sleep(ctx, min(longestReuse, l.ttl/4)) {
+	for pause.For(ctx, min(longestReuse, l.ttl/4)) {
 		l.renew(ctx)
 	}
 }

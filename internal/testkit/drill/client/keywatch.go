@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -15,11 +14,7 @@ import (
 // index of the key that was watched, until the stream or ctx ends. It does not resume.
 // The stream then has no goroutine: waking 60,000 in one process costs more than the store spends on them.
 func (p *Pool) WatchKeys(ctx context.Context, keys []string, each func(key int, e *mvccpb.Event)) error {
-	conn := p.conn()
-	if conn == nil {
-		return errors.New(noConnection)
-	}
-	stream, err := conn.NewStream(ctx, pb.Watch_Watch_FullMethodName)
+	stream, err := p.newStream(ctx, pb.Watch_Watch_FullMethodName)
 	if err != nil {
 		return err
 	}

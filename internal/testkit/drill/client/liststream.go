@@ -21,11 +21,7 @@ func (p *Pool) ListStream(ctx context.Context, prefix string, each func(key, val
 	if err != nil {
 		return err
 	}
-	conn := p.conn()
-	if conn == nil {
-		return errors.New(noConnection)
-	}
-	stream, err := conn.NewStream(ctx, pb.KV_RangeStream_FullMethodName)
+	stream, err := p.newStream(ctx, pb.KV_RangeStream_FullMethodName)
 	if err != nil {
 		return err
 	}

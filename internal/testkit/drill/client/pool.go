@@ -9,6 +9,7 @@ package client
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/rpc"
 )
 
@@ -83,7 +85,7 @@ func DialOnce(ctx context.Context, endpoint string, config *tls.Config) (*Pool, 
 }
 
 func keepOpen(ctx context.Context, slot *atomic.Pointer[rpc.Conn], dial func() error) {
-	for Sleep(ctx, redialPause) {
+	for pause.For(ctx, redialPause) {
 		if conn := slot.Load(); conn != nil && conn.Err() != nil {
 			slot.Store(nil)
 			time.AfterFunc(callTimeout, conn.Close) // a server that is going away still finishes its calls
@@ -131,9 +133,9 @@ func (p *Pool) call(ctx context.Context, method string, request proto.Message, r
 		return err
 	}
 	began := time.Now()
-	for pause := 10 * time.Millisecond; ; pause = min(2*pause, longestPause) {
+	for wait := 10 * time.Millisecond; ; wait = min(2*wait, longestPause) {
 		err := p.callOnce(ctx, method, body, read)
-		if st := status.Convert(err); st.Code() != codes.Unavailable && !refusal(st) || time.Since(began) > giveUpRetries || !Sleep(ctx, pause) {
+		if st := status.Convert(err); st.Code() != codes.Unavailable && !refusal(st) || time.Since(began) > giveUpRetries || !pause.For(ctx, wait) {
 			return err
 		}
 	}
@@ -167,12 +169,11 @@ func (p *Pool) callOnce(ctx context.Context, method string, body []byte, read fu
 	}
 }
 
-// Sleep waits for d, and returns false at once if ctx ends first.
-func Sleep(ctx context.Context, d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
+// newStream opens a stream on the next connection.
+func (p *Pool) newStream(ctx context.Context, method string) (*rpc.ClientStream, error) {
+	conn := p.conn()
+	if conn == nil {
+		return nil, errors.New(noConnection)
 	}
+	return conn.NewStream(ctx, method)
 }

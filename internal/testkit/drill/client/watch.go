@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/ledger"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/rpc"
 )
 
@@ -107,11 +108,7 @@ func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
 	if err != nil {
 		return nil, err
 	}
-	conn := w.Pool.conn()
-	if conn == nil {
-		return nil, errors.New(noConnection)
-	}
-	stream, err := conn.NewStream(ctx, pb.Watch_Watch_FullMethodName)
+	stream, err := w.Pool.newStream(ctx, pb.Watch_Watch_FullMethodName)
 	if err != nil {
 		return nil, err
 	}
@@ -139,13 +136,13 @@ func (w *Watch) run(ctx context.Context, stream *rpc.ClientStream) {
 		if broken {
 			w.Recorder.Count(record.WatchBreaks, 1)
 		}
-		for pause := firstResumePause; err != nil; pause = min(pause+pause/4, longestResumePause) {
+		for wait := firstResumePause; err != nil; wait = min(wait+wait/4, longestResumePause) {
 			if w.Pool.conn() == nil {
-				pause = longestResumePause // clientv3 would be waiting for a connection
+				wait = longestResumePause // clientv3 would be waiting for a connection
 			}
 			if errors.Is(err, errCompacted) && w.list(ctx) == nil {
 				w.Recorder.Count(record.Relists, 1)
-			} else if !Sleep(ctx, pause) {
+			} else if !pause.For(ctx, wait) {
 				return
 			}
 			stream, err = w.open(ctx)

@@ -18,11 +18,16 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
 
+// Values append a key's value, as an objects.Maker does.
+type Values interface {
+	Append(b, key []byte, stamp objects.Stamp) []byte
+}
+
 // A Write is one of kube-apiserver's three transactions: create, update or delete.
 type Write struct {
 	Key      []byte
-	Expected int64          // the key's mod_revision; 0 to create it
-	Values   *objects.Maker // nil to delete the key
+	Expected int64  // the key's mod_revision; 0 to create it
+	Values   Values // nil to delete the key
 	Stamp    objects.Stamp
 	Lease    int64
 	Read     bool // read the key if the comparison fails, as all but a create do
@@ -45,10 +50,10 @@ var bodies = sync.Pool{New: func() any { return new([]byte) }}
 // Write sends w and calls done exactly once, maybe before it returns. w.Key may be reused on return.
 func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) {
 	body := bodies.Get().(*[]byte)
-	*body = w.appendTxn((*body)[:0])
+	*body = w.AppendTxn((*body)[:0])
 	read, conn := w.Read, p.connFor(w.Turn)
 	sent := conn != nil && conn.Go(pb.KV_Txn_FullMethodName, *body, timeout, func(reply []byte, st *status.Status) {
-		done(readAnswer(reply, st, read))
+		done(ReadAnswer(reply, st, read))
 	})
 	bodies.Put(body)
 	if !sent {
@@ -56,8 +61,8 @@ func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) {
 	}
 }
 
-// appendTxn encodes a TxnRequest by hand: the generated code would cost more than the rest of the generator.
-func (w *Write) appendTxn(b []byte) []byte {
+// AppendTxn encodes a TxnRequest by hand: the generated code would cost more than the rest of the generator.
+func (w *Write) AppendTxn(b []byte) []byte {
 	const (
 		compare, success, failure        = 1, 2, 3 // TxnRequest
 		target, comparedKey, modRevision = 2, 3, 6 // Compare
@@ -88,7 +93,8 @@ func (w *Write) appendTxn(b []byte) []byte {
 	return b
 }
 
-func readAnswer(reply []byte, st *status.Status, read bool) Answer {
+// ReadAnswer reads the reply to a Write. Unless read is set and the comparison has failed, it leaves no garbage.
+func ReadAnswer(reply []byte, st *status.Status, read bool) Answer {
 	const succeededField = 2
 	if st != nil {
 		return Answer{Outcome: OutcomeOf(st), Why: st.Message()}

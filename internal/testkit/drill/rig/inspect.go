@@ -14,7 +14,7 @@ import (
 
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/drill/actor"
-	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // inspect asks the store's processes for their profiles over the middle of the flood, and at its end for their status and metrics.
@@ -22,10 +22,10 @@ func (r *rig) inspect(ctx context.Context, start time.Time) error {
 	if r.Etcd != "" {
 		return nil
 	}
-	if seconds := max(1, int(r.Plan.Flood.Seconds())-3); r.Profile && client.Sleep(ctx, time.Until(start.Add(r.Plan.Calm+2*time.Second))) {
+	if seconds := max(1, int(r.Plan.Flood.Seconds())-3); r.Profile && pause.For(ctx, time.Until(start.Add(r.Plan.Calm+2*time.Second))) {
 		r.keepPages(ctx, fmt.Sprint("/debug/pprof/profile?seconds=", seconds), ".pprof")
 	}
-	if !client.Sleep(ctx, time.Until(start.Add(r.Plan.FloodEnd()))) {
+	if !pause.For(ctx, time.Until(start.Add(r.Plan.FloodEnd()))) {
 		return nil
 	}
 	if r.Keep != "" {

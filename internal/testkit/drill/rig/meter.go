@@ -13,8 +13,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
-	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // Observe implements drill.Site.
@@ -26,7 +26,7 @@ func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int,
 	}
 	group.Go(func() error {
 		m := meter{machines: r.machines(), totals: map[string]float64{}}
-		for second := 0; second <= int(r.Plan.Length()/time.Second) && client.Sleep(ctx, time.Until(start.Add(time.Duration(second)*time.Second))); second++ {
+		for second := 0; second <= int(r.Plan.Length()/time.Second) && pause.For(ctx, time.Until(start.Add(time.Duration(second)*time.Second))); second++ {
 			sample, err := m.read()
 			if err != nil {
 				return fmt.Errorf("measure the machines: %w", err)
@@ -41,7 +41,7 @@ func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int,
 }
 
 func (r *rig) cutOffLeaseLeader(ctx context.Context, start time.Time) error {
-	client.Sleep(ctx, time.Until(start.Add(r.Plan.Calm)))
+	pause.For(ctx, time.Until(start.Add(r.Plan.Calm)))
 	status, err := r.describe(ctx)
 	if err != nil {
 		return err
@@ -54,7 +54,7 @@ func (r *rig) cutOffLeaseLeader(ctx context.Context, start time.Time) error {
 	if err != nil {
 		return err
 	}
-	client.Sleep(ctx, time.Until(start.Add(r.Plan.FloodEnd())))
+	pause.For(ctx, time.Until(start.Add(r.Plan.FloodEnd())))
 	return heal()
 }
 

@@ -16,9 +16,9 @@ import (
 
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/share"
-	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/scenario"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const startLimit = 30 * time.Second
@@ -142,7 +142,7 @@ func (r *rig) await(ctx context.Context, ready func() error) error {
 		if err == nil {
 			return nil
 		}
-		if time.Since(began) > startLimit || !client.Sleep(ctx, 50*time.Millisecond) {
+		if time.Since(began) > startLimit || !pause.For(ctx, 50*time.Millisecond) {
 			log, _ := os.ReadFile(r.logPath(r.stores[0], "store")) // it only adds to the error
 			return fmt.Errorf("%w; %s said %.1000q", err, r.stores[0].name, log)
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"example.com/keyspace.git/internal/host"
-	"example.com/keyspace.git/internal/testkit/drill/client"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // The counts of countReplicaMemory.
@@ -55,7 +55,7 @@ func countResidentGrowth(ctx context.Context, s *Stage, count string, w window) 
 		return total
 	}
 	before, peak := resident(), int64(0)
-	for err == nil && time.Since(s.Start) < w.to-time.Second && client.Sleep(ctx, statusPeriod) {
+	for err == nil && time.Since(s.Start) < w.to-time.Second && pause.For(ctx, statusPeriod) {
 		peak = max(peak, resident())
 	}
 	s.Recorder.Count(count, peak-before)

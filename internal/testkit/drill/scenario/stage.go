@@ -12,10 +12,10 @@ import (
 
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/testkit/drill/report"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 var errUnsound = errors.New("the drill empties a replica's disk only while all the shard's replicas are sound")
@@ -41,7 +41,7 @@ type Process struct {
 
 // DescribeAt waits for a time since the start, and describes the cluster.
 func (s *Stage) DescribeAt(ctx context.Context, at time.Duration) (adminapi.Status, error) {
-	if !client.Sleep(ctx, time.Until(s.Start.Add(at))) {
+	if !pause.For(ctx, time.Until(s.Start.Add(at))) {
 		return adminapi.Status{}, ctx.Err()
 	}
 	return host.Describe(ctx, s.Dir)
@@ -97,7 +97,7 @@ func (s *Stage) Pause(ctx context.Context, d time.Duration, processes ...Process
 	defer s.Mark("paused " + names(processes))()
 	err := signal(syscall.SIGSTOP, processes)
 	if err == nil {
-		client.Sleep(ctx, d)
+		pause.For(ctx, d)
 	}
 	return errors.Join(err, signal(syscall.SIGCONT, processes))
 }

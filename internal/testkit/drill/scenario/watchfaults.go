@@ -13,10 +13,10 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/testkit/drill/report"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -99,7 +99,7 @@ func removeSlowly(ctx context.Context, dir string) error {
 	files, _ := os.ReadDir(dir) // RemoveAll meets any error again
 	for _, file := range files {
 		if info, err := file.Info(); err == nil {
-			for size := info.Size() - stepBytes; size > -stepBytes && client.Sleep(ctx, stepPause); size -= stepBytes {
+			for size := info.Size() - stepBytes; size > -stepBytes && pause.For(ctx, stepPause); size -= stepBytes {
 				_ = os.Truncate(filepath.Join(dir, file.Name()), max(size, 0))
 			}
 		}
@@ -169,7 +169,7 @@ func routersRestarted() act {
 			err = s.Kill(pods...)
 			for _, router := range others {
 				err = errors.Join(err, s.Stop(router))
-				if !client.Sleep(ctx, (w.to-w.from)/time.Duration(len(others)+1)) {
+				if !pause.For(ctx, (w.to-w.from)/time.Duration(len(others)+1)) {
 					break
 				}
 			}
