@@ -68,13 +68,23 @@ func (q *Queue[T]) Pop(now time.Duration) (T, bool) { return q.pop(now, false) }
 // PopReserved is Pop for the levels that may use a Grant's reserve. That comes on top of their shares.
 func (q *Queue[T]) PopReserved(now time.Duration) (T, bool) { return q.pop(now, true) }
 
-func (q *Queue[T]) pop(now time.Duration, reserve bool) (item T, ok bool) {
-	var next *level[T]
+// NextIsQuiet reports whether Pop would return an item of a flow that has lately had less than its share.
+func (q *Queue[T]) NextIsQuiet() bool {
+	l := q.nextLevel(false)
+	return l != nil && l.waiting[0].start < l.clock
+}
+
+func (q *Queue[T]) nextLevel(reserve bool) (next *level[T]) {
 	for i := range q.levels {
 		if l := &q.levels[i]; l.items > 0 && (l.reserved || !reserve) && (next == nil || l.turn < next.turn) {
 			next = l
 		}
 	}
+	return next
+}
+
+func (q *Queue[T]) pop(now time.Duration, reserve bool) (item T, ok bool) {
+	next := q.nextLevel(reserve)
 	if next == nil {
 		return item, false
 	}

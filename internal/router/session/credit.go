@@ -11,6 +11,9 @@ const (
 	demandEvery = 2 * time.Millisecond
 	// A router that is limited to a rate may save up this much time for a burst.
 	rateBurst = 20 * time.Millisecond
+	// Credit comes back an entry at a time, so a write that waits for it misses an entry.
+	// Quiet flows may send this cost without waiting, and as much again whenever there has been room.
+	quietCredit = 32 << 10
 )
 
 // credit is a router's side of flow control with one leader: what it may send, and what it has to report.
@@ -19,6 +22,8 @@ type credit struct {
 	slowest shardapi.Stage
 	// paidUntil is when the grant's rate has covered all that was sent.
 	paidUntil time.Duration
+	// overtaken is the cost that quiet flows have sent since there was last room.
+	overtaken int
 
 	trips    time.Duration // the sum of those since the last demand
 	answers  int
@@ -30,7 +35,7 @@ func newCredit() credit { return credit{grant: admission.FirstGrant} }
 // room reports whether any write may be sent, and whether one of a reserved level may.
 func (c *credit) room(outstanding int, now time.Duration) (ordinary, reserved bool) {
 	ordinary = (outstanding == 0 || outstanding < c.grant.Credit) && (c.grant.Rate == 0 || c.paidUntil <= now)
-	return ordinary, outstanding < c.grant.Credit+c.grant.Reserve()
+	return ordinary, outstanding < c.grant.Credit+c.grant.Reserve()+c.overtaken
 }
 
 func (c *credit) spend(cost int, now time.Duration) {

@@ -63,6 +63,7 @@ type Writer struct {
 	floor       uint64
 	outstanding int  // the cost of numbered
 	unflushed   int  // the cost of the attempts that conn has not been told to write
+	urgent      bool // one of those has overtaken
 	unsent      bool // some of numbered have no attempt under way
 
 	credit  credit
@@ -152,7 +153,7 @@ func (w *Writer) Resume(write *Write, now time.Duration) {
 	if w.options.ToStripe {
 		parts = stripeFlushParts
 	}
-	if w.fill(now); w.unflushed*parts >= w.outstanding {
+	if w.fill(now); w.urgent || w.unflushed*parts >= w.outstanding {
 		w.flush(now)
 	}
 }
@@ -190,7 +191,7 @@ func (w *Writer) Pump(now time.Duration) {
 func (w *Writer) flush(now time.Duration) {
 	if w.unflushed > 0 {
 		w.credit.demand(w.conn, w.queue.Flows(), now)
-		w.unflushed = 0
+		w.unflushed, w.urgent = 0, false
 		w.conn.Flush()
 	}
 }
@@ -211,14 +212,26 @@ func (w *Writer) fill(now time.Duration) {
 }
 
 func (w *Writer) next(now time.Duration) (write *Write, ok bool) {
-	switch ordinary, reserved := w.credit.room(w.outstanding, now); {
+	ordinary, reserved := w.credit.room(w.outstanding, now)
+	if ordinary {
+		w.credit.overtaken = 0
+	}
+	switch {
 	case ordinary && len(w.ready) > 0:
 		write, w.ready = w.ready[0], w.ready[1:]
 		return write, true
 	case ordinary:
 		return w.queue.Pop(now)
+	case w.credit.overtaken < quietCredit && w.queue.NextIsQuiet():
+		write, _ = w.queue.Pop(now)
+		w.credit.overtaken += write.Ticket.Cost
+		w.urgent = true
+		return write, true
 	case reserved:
-		return w.queue.PopReserved(now)
+		if write, ok = w.queue.PopReserved(now); ok {
+			w.credit.overtaken = 0
+		}
+		return write, ok
 	default:
 		return nil, false
 	}

@@ -117,3 +117,42 @@ func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 		}
 	}
 }
+
+type countingConn struct {
+	deafConn
+	flushes int
+}
+
+func (c *countingConn) Flush() { c.flushes++ }
+
+func TestQuietFlowsAloneGoAheadOfTheCreditAndNotFar(t *testing.T) {
+	const cost, flood = 1000, 0
+	w, conn := NewWriter(Options{}, 0), new(countingConn)
+	w.session = 1
+	w.Follow(Leader{Conn: conn, Term: 1, Clock: new(PeerClock)}, 0, 0)
+	sends := func(flow admission.Flow) bool {
+		outstanding, flushes := w.outstanding, conn.flushes
+		w.Submit(&Write{Ticket: admission.Ticket{Level: admission.Bulk, Flow: flow, Cost: cost}, Caller: patientCaller{}}, nil, 0)
+		return w.outstanding > outstanding && conn.flushes > flushes
+	}
+	for range 1000 {
+		sends(flood)
+	}
+	quiet := admission.Flow(flood)
+	for round := range 3 {
+		full, overtook := w.outstanding, 0
+		if sends(flood) || full > admission.FirstGrant.Credit+cost {
+			t.Fatalf("round %d: the flood has %d outstanding", round, w.outstanding)
+		}
+		for quiet++; sends(quiet); quiet++ {
+			overtook += cost
+		}
+		if overtook < quietCredit || overtook > quietCredit+cost {
+			t.Errorf("round %d: quiet flows sent %d at once", round, overtook)
+		}
+		for range 100 {
+			w.Answered(conn, shardapi.WriteAnswer{Seq: w.floor, Term: 1}, 0)
+		}
+		w.Pump(0)
+	}
+}
