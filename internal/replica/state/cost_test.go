@@ -2,6 +2,7 @@ package state
 
 import (
 	"fmt"
+	"runtime"
 	"slices"
 	"testing"
 
@@ -114,5 +115,24 @@ func TestHoldersAreTheLargestTenants(t *testing.T) {
 			t.Errorf("of %d tenants and %d bytes: %v", tenants, s.Stats().Used(), largest)
 		}
 		s.restore(s.save(s.Snapshot()))
+	}
+}
+
+func TestALargeRevisionsEventsAreNotCopiedAsTheyGrow(t *testing.T) {
+	const keys = 50_000
+	s := newShard(t)
+	s.grant(1, 10, shardapi.OK)
+	var puts []shardapi.Command
+	for i := range keys {
+		puts = append(puts, putCommand(fmt.Sprintf("%0100d", i), nil, 1))
+	}
+	s.apply(puts...)
+	revoked := s.do(shardapi.OpLeaseRevoke, encode(&pb.LeaseRevokeRequest{ID: 1}), shardapi.OK).Revision
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	size := len(s.Read(shardapi.OpChanges, allChanges(revoked), nil).Body)
+	runtime.ReadMemStats(&after)
+	if allocated := int(after.TotalAlloc - before.TotalAlloc); allocated > 3*size || len(s.events(revoked)) != keys {
+		t.Errorf("%d bytes were allocated for %d of events", allocated, size)
 	}
 }

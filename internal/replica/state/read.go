@@ -132,7 +132,14 @@ func (x *execution) pause() {
 // makeRoom spares a large reply its growth in steps. The runtime cannot interrupt such a copy, and a collection would stop all else for it.
 func (x *execution) makeRoom() {
 	if x.expected > max(mvcc.StepBytes, int64(cap(x.out))) {
-		x.unlocked(func() { x.out = append(make([]byte, 0, x.expected+x.expected/16+2*mvcc.StepBytes), x.out...) })
+		x.unlocked(func() { x.reserve(x.expected) })
+	}
+}
+
+// reserve makes the output hold about so many more bytes without growing. The lock should not be held.
+func (x *execution) reserve(bytes int64) {
+	if bytes > int64(cap(x.out)-len(x.out)) {
+		x.out = append(make([]byte, 0, int64(len(x.out))+bytes+bytes/16+2*mvcc.StepBytes), x.out...)
 	}
 }
 
@@ -264,17 +271,23 @@ func (x *execution) readChanges(body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
+// A revision's events are never split. Once it has had manyEvents, room is made for the rest.
+const manyEvents = 4096
+
 // appendEvents ends before a revision whose events are too large, and reports
 // false if that is the first that was asked for.
 func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
-	var revision int64                   // of the last event
+	var revision, events int64           // of the last event, and how many that has had
 	size, revisionStart := 0, len(x.out) // the size is what the events will have once unpacked
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
 		if size > MaxResponseBytes {
 			return false
 		}
 		if v.Mod != revision {
-			revision, revisionStart = v.Mod, len(x.out)
+			revision, events, revisionStart = v.Mod, 0, len(x.out)
+		}
+		if events++; events == manyEvents {
+			x.reserve(min(int64(len(x.out)-revisionStart)*x.reader.Changed(revision)/manyEvents, MaxResponseBytes))
 		}
 		start, kv := len(x.out), v.KeyValue()
 		size += x.fitToAsker(&x.plain[0], &kv)

@@ -2,6 +2,7 @@ package fanout
 
 import (
 	"math"
+	"slices"
 	"sort"
 	"sync/atomic"
 	"unsafe"
@@ -40,9 +41,10 @@ func newPage(reply shardapi.Reply, events []byte) (p *page, keys [][]byte, err e
 		if e, rest, err = etcdwire.NextEvent(rest); err != nil {
 			return nil, nil, err
 		}
-		if keys == nil {
-			guess := min(len(events)/len(e.Raw), 1<<14) + 1
-			keys, p.marks = make([][]byte, 0, guess), make([]mark, 0, guess)
+		if len(keys) == cap(keys) {
+			// The events so far tell how many are left, though the first alone may be far off.
+			guess := min(len(rest)*(len(keys)+1)/(len(events)-len(rest)), (len(keys)+1)<<14) + 2
+			keys, p.marks = slices.Grow(keys, guess), slices.Grow(p.marks, guess)
 		}
 		keys = append(keys, e.Key)
 		p.marks = append(p.marks, mark{e.Revision, uint32(len(events) - len(rest)), e.Deleted, len(e.PrevKV) > 0})

@@ -65,6 +65,11 @@ func (r *Reader) Changes(ranges []shardapi.KeyRange, from, last int64, yield fun
 	return last
 }
 
+// Changed returns how many keys a revision has changed.
+func (r *Reader) Changed(revision int64) int64 {
+	return r.history.positionOf(revision+1) - r.history.positionOf(revision)
+}
+
 func contains(ranges []shardapi.KeyRange, key []byte) bool {
 	i := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].Start, key) > 0 })
 	return i > 0 && (len(ranges[i-1].End) == 0 || bytes.Compare(key, ranges[i-1].End) < 0)
