@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
@@ -67,7 +68,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans)}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
 		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewPool(rationedGets)
-		s.ration = quota.NewRation(r.laneSize())
+		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
 	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
 	for i := range s.flowPages {

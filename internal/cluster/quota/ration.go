@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -27,12 +28,13 @@ type Ration struct {
 	asked   tally
 
 	mu             sync.Mutex
+	random         *rand.Rand
 	modest, greedy time.Time // until when each kind of flow has used up its ration
 }
 
 // NewRation returns one router's Ration. The given number of routers share the rate equally.
-func NewRation(routers int) *Ration {
-	return &Ration{routers: routers, epoch: time.Now(), asked: tally{span: time.Second}}
+func NewRation(routers int, seed uint64) *Ration {
+	return &Ration{routers: routers, epoch: time.Now(), asked: tally{span: time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // Turn returns how long a write must wait. If that is over longest, it reports false and returns a retry hint instead.
@@ -49,6 +51,7 @@ func (r *Ration) Turn(now time.Time, t admission.Ticket, longest time.Duration) 
 	if wait = max(busyUntil.Sub(now), 0); wait > max(min(longest, admission.MaxWait), 0) {
 		return admission.Hint(time.Second), false
 	}
-	*busyUntil = busyUntil.Add(time.Duration(excess * float64(r.routers) / rationPerSecond * float64(time.Second)))
+	// Turns vary in length. Routers that a flood reached together would otherwise send their writes together ever after.
+	*busyUntil = busyUntil.Add(time.Duration(excess * float64(r.routers) / rationPerSecond * float64(time.Second) * (0.5 + r.random.Float64())))
 	return wait, true
 }

@@ -1,30 +1,41 @@
 package quota
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-func TestRationSpacesOutCostlyWrites(t *testing.T) {
-	r, start, turns := NewRation(2), time.Now(), []time.Duration{}
-	for now := time.Duration(0); now < time.Minute; now += time.Millisecond {
-		if wait, ok := r.Turn(start.Add(now), admission.Ticket{Cost: UsualCost + 2*rationPerSecond}, time.Hour); ok {
-			if turns = append(turns, now+wait); wait > admission.MaxWait {
-				t.Fatalf("a write waits %v", wait)
+func TestRoutersShareTheRationAndKeepOutOfStep(t *testing.T) {
+	const length, each = time.Minute, 100 * time.Millisecond // the work of a write
+	routers, start, turns := []*Ration{NewRation(2, 1), NewRation(2, 2)}, time.Now(), []time.Duration{}
+	for now := time.Duration(0); now < length; now += time.Millisecond {
+		for _, r := range routers {
+			if wait, ok := r.Turn(start.Add(now), admission.Ticket{Cost: UsualCost + rationPerSecond/10}, time.Hour); ok {
+				if turns = append(turns, now+wait); wait > admission.MaxWait {
+					t.Fatalf("a write waits %v", wait)
+				}
 			}
 		}
 	}
-	if len(turns) != 16 || turns[15]-turns[1] != 14*4*time.Second {
-		t.Errorf("writes of four seconds' work went at %v", turns)
+	slices.Sort(turns)
+	together := 0
+	for i := range len(turns) - 1 {
+		if turns[i+1]-turns[i] < each/10 {
+			together++
+		}
+	}
+	if want := int((length + admission.MaxWait) / each); len(turns) < want*9/10 || len(turns) > want*11/10 || together > want/10 {
+		t.Errorf("%d writes went, of about %d, and %d of them together", len(turns), want, together)
 	}
 }
 
 func TestRationLetsAModestFlowPassAFlood(t *testing.T) {
 	const cost = UsualCost + 8<<10
 	for _, floodFlows := range []int{1, 10_000} {
-		r, start, passed := NewRation(1), time.Now(), 0
+		r, start, passed := NewRation(1, 1), time.Now(), 0
 		for i := range 100_000 { // in ten seconds
 			now := start.Add(time.Duration(i) * 100 * time.Microsecond)
 			if _, ok := r.Turn(now, admission.Ticket{Flow: admission.Flow(1 + i%floodFlows), Cost: cost}, time.Hour); ok {
