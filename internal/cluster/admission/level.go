@@ -99,14 +99,12 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 	}
 	flooding := excess > 1 && (f.len() > 0 || f.start >= l.clock) && now < l.overloadedUntil && !l.reserved
 	switch {
-	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))):
+	case flooding && (full || l.wouldWait(f, float64(floodQueue)/float64(l.memory(now)))),
+		full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
+		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
 		if l.overload(now); greedy {
 			l.bars.set(&f.bar, now+l.barTime(now, cost, floodQueue))
 		}
-		return false
-	case full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
-		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
-		l.overload(now)
 		return false
 	}
 	if f.push(waiter[T]{item: item, cost: cost, since: now, flooded: flooding}); f.len() == 1 {
@@ -136,11 +134,12 @@ func (l *level[T]) wouldWait(f *flow[T], part float64) bool {
 // barTime is short enough that a refused flow asks again before it could be served: a third of
 // its queue or, in a crowd, about half the time between its turns.
 func (l *level[T]) barTime(now time.Duration, cost int64, floodQueue time.Duration) time.Duration {
+	least := min(floodQueue/3, period)
 	if len(l.waiting) < fewFlows {
-		return floodQueue / 3
+		return least
 	}
 	between := float64(l.memory(now)) * float64(cost) * l.weight / max(l.served, 1)
-	return max(floodQueue/3, l.spread.around(time.Duration(min(between/2, float64(period)))))
+	return max(least, l.spread.around(time.Duration(min(between/2, float64(period)))))
 }
 
 func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overloadMemory }
