@@ -60,6 +60,9 @@ func (s *Store) Apply(entry []byte, answer func(i int, r shardapi.Reply)) error 
 func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.Reply)) error {
 	w, commands := &s.writer, entry.commands
 	w.entry = entry
+	for i := -fetchLead; i < mvcc.AheadKeys; i++ {
+		entry.fetch(i)
+	}
 	for done := 0; done < len(commands); done += len(w.replies) {
 		if !s.write(func() { s.runStep(done, answer == nil) }) {
 			return ErrClosed
@@ -112,8 +115,9 @@ func (s *Store) runStep(first int, quiet bool) {
 	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
 		inGroup := i % mvcc.AheadKeys
 		if inGroup == 0 {
-			s.parseAhead(w.entry.group(first+i, mvcc.AheadKeys))
+			s.parseAhead(first + i)
 		}
+		w.entry.fetch(first + i + mvcc.AheadKeys)
 		x.request = w.parsed[inGroup]
 		s.db.Expect(inGroup)
 		start, written := len(x.out), s.db.Written()
@@ -125,18 +129,13 @@ func (s *Store) runStep(first int, quiet bool) {
 	}
 }
 
-// parseAhead parses a group of commands, and finds the first key of each.
-func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Request) {
+// parseAhead parses the group of commands that begins with this one, and finds the first key of each.
+func (s *Store) parseAhead(first int) {
 	w := &s.writer
-	fetchParsed(commands, parsed)
 	var keys [mvcc.AheadKeys][]byte
-	for i, c := range commands {
-		r := &w.requests[i]
-		if i < len(parsed) && len(parsed[i].Ops) > 0 {
-			r = &parsed[i]
-		} else if !isKeyValueWrite(c.Op) || r.ParseCommand(&commands[i]) != nil {
-			r = nil
-		}
+	n := min(len(keys), len(w.entry.commands)-first)
+	for i := range n {
+		r := w.entry.request(first+i, &w.requests[i])
 		if w.parsed[i] = r; r != nil {
 			keys[i] = r.Ops[0].Key
 			if len(r.Compares) > 0 {
@@ -144,21 +143,7 @@ func (s *Store) parseAhead(commands []shardapi.Command, parsed []etcdwire.Reques
 			}
 		}
 	}
-	s.db.SeekAhead(keys[:len(commands)])
-}
-
-// fetchParsed brings over what another core has decoded, all at once rather than as each part is wanted.
-func fetchParsed(commands []shardapi.Command, parsed []etcdwire.Request) {
-	const mostBytes = 1024
-	mvcc.Fetch(commands)
-	mvcc.Fetch(parsed)
-	for i := range parsed {
-		mvcc.Fetch(parsed[i].Ops)
-		mvcc.Fetch(parsed[i].Compares)
-	}
-	for _, c := range commands[:len(parsed)] {
-		mvcc.Fetch(c.Body[:min(len(c.Body), mostBytes)])
-	}
+	s.db.SeekAhead(keys[:n])
 }
 
 // memorySettleTime is how long spare memory is kept in case it is needed again.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/klauspost/compress/s2"
 
+	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -84,13 +85,37 @@ func (d *DecodedEntry) ParseAll() {
 	}
 }
 
-// group returns up to n commands from one on, and the requests of as many of them as ParseAll reached.
-func (d *DecodedEntry) group(from, n int) ([]shardapi.Command, []etcdwire.Request) {
-	return window(d.commands, from, n), window(d.requests, from, n)
+// request returns what ParseAll made of a command, or else parses it into room. It returns nil unless that is a valid key-value write.
+func (d *DecodedEntry) request(i int, room *etcdwire.Request) *etcdwire.Request {
+	if i < len(d.requests) && len(d.requests[i].Ops) > 0 {
+		return &d.requests[i]
+	}
+	if c := &d.commands[i]; !isKeyValueWrite(c.Op) || room.ParseCommand(c) != nil {
+		return nil
+	}
+	return room
 }
 
-func window[T any](items []T, from, n int) []T {
-	return items[min(from, len(items)):min(from+n, len(items))]
+const fetchLead = 8
+
+// fetch starts to bring a command into the cache, which it has left while it awaited its commit, or is in
+// another core's. What points to its parts must have come first, so it also fetches that of a later one.
+func (d *DecodedEntry) fetch(i int) {
+	const mostBytes = 512
+	if later := i + fetchLead; later < len(d.requests) {
+		mvcc.Fetch(d.commands[later : later+1])
+		mvcc.Fetch(d.requests[later : later+1])
+	}
+	if i < 0 || i >= len(d.commands) {
+		return
+	}
+	c := &d.commands[i]
+	mvcc.Fetch(c.Body[:min(len(c.Body), mostBytes)])
+	mvcc.Fetch(c.Packed[:min(len(c.Packed), mostBytes)])
+	if i < len(d.requests) {
+		mvcc.Fetch(d.requests[i].Ops)
+		mvcc.Fetch(d.requests[i].Compares)
+	}
 }
 
 // Decode reads an entry.

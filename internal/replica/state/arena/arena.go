@@ -66,9 +66,10 @@ type Arena struct {
 
 	plain, huge space
 
-	reserve     chan unsafe.Pointer // slabs that are ready for use
-	reserveUsed bool                // since the last Settle
-	ordered     int                 // those in reserve, or being made ready
+	reserve       chan unsafe.Pointer // slabs that are ready for use
+	reserveWanted int
+	reserveUsed   bool // since the last Settle
+	ordered       int  // those in reserve, or being made ready
 
 	emptying *slab
 	wasteful []*class // classes that are past the tolerable waste

@@ -2,12 +2,12 @@ package arena
 
 import "unsafe"
 
-// The first touch of a huge page takes 100 µs, or 7 ms in a virtual machine
-// whose host has taken the memory back. So an arena that uses them keeps slabs ready:
-// one for this many that it has, up to a limit, and at least one while it grows.
+// The first touch of a huge page takes 100 µs, or 7 ms in a virtual machine whose host has taken the memory
+// back. So an arena keeps slabs ready: one for each time that it has had to wait for one, up to a limit.
 const (
+	maxReserve = 16
+	// One that is giving slabs back keeps one ready for this many that it has.
 	slabsPerReserve = 16
-	maxReserve      = 16
 )
 
 func (c *class) mappedBytes() uintptr {
@@ -37,16 +37,15 @@ func (a *Arena) mapSlab(c *class) *slab {
 	return s
 }
 
-func (a *Arena) reserveWanted() int {
-	return min((len(a.slabs)-len(a.spareIDs))/slabsPerReserve, maxReserve)
-}
-
 // takeReserve returns a slab that is resident, and orders its replacement.
 func (a *Arena) takeReserve() unsafe.Pointer {
 	if a.reserve == nil {
 		a.reserve = make(chan unsafe.Pointer, maxReserve+1)
 	}
-	for ; a.ordered <= max(a.reserveWanted(), 1); a.ordered++ {
+	if len(a.reserve) == 0 {
+		a.reserveWanted = min(a.reserveWanted+1, maxReserve)
+	}
+	for ; a.ordered <= a.reserveWanted; a.ordered++ {
 		go func(base unsafe.Pointer, reserve chan<- unsafe.Pointer) {
 			makeResident(slabMemory(base))
 			reserve <- base
@@ -69,10 +68,11 @@ func (a *Arena) unmapSlab(s *slab) {
 	a.resident -= int64(s.touched * c.slotBytes)
 	c.touched -= s.touched
 	c.slabs--
-	a.trimReserve(a.reserveWanted())
+	a.trimReserve((len(a.slabs) - len(a.spareIDs)) / slabsPerReserve)
 }
 
 func (a *Arena) trimReserve(keep int) {
+	a.reserveWanted = min(a.reserveWanted, keep)
 	for ; a.ordered > keep; a.ordered-- {
 		a.huge.release(<-a.reserve)
 	}

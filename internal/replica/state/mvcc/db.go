@@ -17,7 +17,6 @@
 package mvcc
 
 import (
-	"bytes"
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
@@ -48,9 +47,9 @@ type DB struct {
 	History
 
 	index   index
-	leased  map[int64]*[]arena.Ref // each lease's live versions, in no order; never an empty list
-	trimmed int64                  // see Reclaim
-	cursor  *cursor                // the writer's, which is one of ahead
+	leased  map[int64]*members // never an empty list
+	trimmed int64              // see Reclaim
+	cursor  *cursor            // the writer's, which is one of ahead
 	ahead   [AheadKeys]cursor
 	doomed  []arena.Ref
 	sorter  sorter
@@ -59,7 +58,7 @@ type DB struct {
 
 // New returns an empty DB, which calls changed whenever a key's live version does. Either may be nil, but not both.
 func New(changed func(old, now *Version)) *DB {
-	db := &DB{leased: map[int64]*[]arena.Ref{}, changed: changed}
+	db := &DB{leased: map[int64]*members{}, changed: changed}
 	db.index.init(&db.versions)
 	db.Expect(0)
 	return db
@@ -164,10 +163,8 @@ func (db *DB) DeleteRange(keys shardapi.KeyRange, revision int64) int64 {
 
 // DeleteLeased deletes the keys of a lease, in order, and returns their number.
 func (db *DB) DeleteLeased(lease, revision int64) int64 {
-	if members := db.leased[lease]; members != nil {
-		db.doomed = append(db.doomed, *members...)
-		delete(db.leased, lease)
-	}
+	db.doomed = db.leased[lease].appendTo(db.doomed)
+	delete(db.leased, lease)
 	db.sorter.sort(&db.versions, db.doomed)
 	return db.deleteDoomed(revision)
 }
@@ -184,48 +181,4 @@ func (db *DB) deleteDoomed(revision int64) int64 {
 		db.doomed, db.sorter = nil, sorter{}
 	}
 	return int64(n)
-}
-
-// HasKeys reports whether any live key has the lease.
-func (db *DB) HasKeys(lease int64) bool { return db.leased[lease] != nil }
-
-// LeasesInUse returns the number of leases that have a live key.
-func (db *DB) LeasesInUse() int64 { return int64(len(db.leased)) }
-
-// LeasedKeys returns copies of a lease's keys, in no order, unless it has more than most.
-func (db *DB) LeasedKeys(lease int64, most int) (keys [][]byte, ok bool) {
-	members := db.leased[lease]
-	if members == nil || len(*members) > most {
-		return nil, members == nil
-	}
-	for _, ref := range *members {
-		keys = append(keys, bytes.Clone(db.versions.at(ref).Key()))
-	}
-	return keys, true
-}
-
-func (db *DB) attach(ref arena.Ref, v *Version) {
-	if v.Lease() == 0 {
-		return
-	}
-	members := db.leased[v.Lease()]
-	if members == nil {
-		members = new([]arena.Ref)
-		db.leased[v.Lease()] = members
-	}
-	v.link = uint32(len(*members))
-	*members = append(*members, ref)
-}
-
-func (db *DB) detach(v *Version) {
-	members := db.leased[v.Lease()]
-	if members == nil {
-		return // it has no lease, or one whose keys are all going
-	}
-	last := len(*members) - 1
-	moved := (*members)[last]
-	(*members)[v.link], db.versions.at(moved).link = moved, v.link
-	if *members = (*members)[:last]; last == 0 {
-		delete(db.leased, v.Lease())
-	}
 }

@@ -67,12 +67,3 @@ func (d *dump) chain(v *Version) int64 {
 	}
 	return -1
 }
-
-// Leases yields each lease that a live key has, in no order.
-func (db *DB) Leases(yield func(lease int64) bool) {
-	for lease := range db.leased {
-		if !yield(lease) {
-			return
-		}
-	}
-}

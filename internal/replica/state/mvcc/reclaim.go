@@ -111,7 +111,7 @@ func (db *DB) versionMoved(_, to arena.Ref) {
 		return
 	}
 	if v.Lease() != 0 {
-		(*db.leased[v.Lease()])[v.link] = to
+		db.leased[v.Lease()].refs[v.link] = to
 	}
 	db.index.find(db.cursor, v)
 	*db.cursor.leaf.in(db.cursor.cell) = entryOf(to, v)

@@ -1,0 +1,85 @@
+package mvcc
+
+import (
+	"bytes"
+
+	"example.com/keyspace.git/internal/replica/state/arena"
+)
+
+// members lists a lease's live versions, in no order. One that leaves makes a gap, which the next
+// to come fills. Moving another into it would wait for main memory twice, to find it and to tell it.
+type members struct {
+	refs    []arena.Ref
+	live    uint32
+	lastGap uint32 // if there is any; each gap holds gapBit and the index of the one before it
+}
+
+const gapBit arena.Ref = 1 << 63
+
+// appendTo may be called on nil.
+func (m *members) appendTo(refs []arena.Ref) []arena.Ref {
+	if m != nil {
+		for _, ref := range m.refs {
+			if ref&gapBit == 0 {
+				refs = append(refs, ref)
+			}
+		}
+	}
+	return refs
+}
+
+func (db *DB) attach(ref arena.Ref, v *Version) {
+	if v.Lease() == 0 {
+		return
+	}
+	m := db.leased[v.Lease()]
+	if m == nil {
+		m = new(members)
+		db.leased[v.Lease()] = m
+	}
+	if int(m.live) < len(m.refs) {
+		v.link, m.lastGap = m.lastGap, uint32(m.refs[m.lastGap])
+		m.refs[v.link] = ref
+	} else {
+		v.link, m.refs = m.live, append(m.refs, ref)
+	}
+	m.live++
+}
+
+func (db *DB) detach(v *Version) {
+	m := db.leased[v.Lease()]
+	if m == nil {
+		return // it has no lease, or one whose keys are all going
+	}
+	m.refs[v.link], m.lastGap = gapBit|arena.Ref(m.lastGap), v.link
+	if m.live--; m.live == 0 {
+		delete(db.leased, v.Lease())
+	}
+}
+
+// HasKeys reports whether any live key has the lease.
+func (db *DB) HasKeys(lease int64) bool { return db.leased[lease] != nil }
+
+// LeasesInUse returns the number of leases that have a live key.
+func (db *DB) LeasesInUse() int64 { return int64(len(db.leased)) }
+
+// Leases yields each lease that a live key has, in no order.
+func (db *DB) Leases(yield func(lease int64) bool) {
+	for lease := range db.leased {
+		if !yield(lease) {
+			return
+		}
+	}
+}
+
+// LeasedKeys returns copies of a lease's keys, in no order, unless it has more than most.
+func (db *DB) LeasedKeys(lease int64, most int) (keys [][]byte, ok bool) {
+	m := db.leased[lease]
+	if m != nil && int(m.live) > most {
+		return nil, false
+	}
+	for _, ref := range m.appendTo(nil) {
+		keys = append(keys, bytes.Clone(db.versions.at(ref).Key()))
+	}
+	return keys, true
+}
