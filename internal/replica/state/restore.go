@@ -18,8 +18,9 @@ import (
 // Restore returns the store whose snapshot r holds. It reads no further than the snapshot's end.
 func Restore(r io.Reader) (*Store, error) {
 	rs := restoration{store: New()}
+	rs.blocks.Start(rs.addVersions)
 	if err := rs.readAll(r); err != nil {
-		if rs.versions != nil {
+		if rs.blocks.Finish(); rs.versions != nil {
 			rs.versions.Close()
 		}
 		rs.store.Close()
@@ -30,50 +31,79 @@ func Restore(r io.Reader) (*Store, error) {
 	return rs.store, nil
 }
 
-// A restoration fills a store that nobody else can see yet.
+// A restoration fills a store that nobody else can see yet. It reads one block while another goroutine copies the versions of the last.
 type restoration struct {
-	store    *Store
-	format   byte
-	lean     bool
-	kind     byte // of the last record
-	session  *session
-	versions *mvcc.Restorer
+	store   *Store
+	format  byte
+	lean    bool
+	kind    byte // of the last record
+	session *session
+	blocks  mvcc.Relay[savedBlock]
+
+	// Once there is a version, these belong to that goroutine until it has finished.
+	versions     *mvcc.Restorer
+	inconsistent bool
+}
+
+type savedBlock struct {
+	bytes    []byte
+	versions []savedVersion // which point into bytes
+}
+
+type savedVersion struct {
+	etcdwire.KeyValue
+	mod, rank int64
+}
+
+func (rs *restoration) addVersions(b *savedBlock) {
+	for i := range b.versions {
+		v := &b.versions[i]
+		rs.inconsistent = rs.inconsistent || rs.versions.Add(&v.KeyValue, v.mod, v.rank) != nil
+	}
+	b.versions = b.versions[:0]
 }
 
 func (rs *restoration) readAll(r io.Reader) error {
-	block := make([]byte, len(snapshotMagic)+1)
-	if _, err := io.ReadFull(r, block); err != nil {
+	start := make([]byte, len(snapshotMagic)+1)
+	if _, err := io.ReadFull(r, start); err != nil {
 		return err
 	}
-	if string(block[:len(snapshotMagic)]) != snapshotMagic {
+	if string(start[:len(snapshotMagic)]) != snapshotMagic {
 		return fmt.Errorf("%w: not a snapshot", ErrCorrupt)
 	}
-	if rs.format = block[len(snapshotMagic)]; rs.format < firstFormat || rs.format > currentFormat {
+	if rs.format = start[len(snapshotMagic)]; rs.format < firstFormat || rs.format > currentFormat {
 		return fmt.Errorf("snapshot has format %d, and this build reads only formats %d to %d", rs.format, firstFormat, currentFormat)
 	}
 	if rs.lean = rs.format == firstLeanFormat; rs.format > firstLeanFormat {
-		if _, err := io.ReadFull(r, block[:1]); err != nil {
+		if _, err := io.ReadFull(r, start[:1]); err != nil {
 			return err
 		}
-		rs.lean = block[0] == 1
+		rs.lean = start[0] == 1
 	}
-	for rs.kind != endRecord {
-		block = block[:blockLengthBytes]
-		if _, err := io.ReadFull(r, block); err != nil {
+	for {
+		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord {
 			return err
 		}
-		size := int(binary.LittleEndian.Uint32(block))
-		if size > maxBlockBytes {
-			return fmt.Errorf("%w: block of %d bytes", ErrCorrupt, size)
-		}
-		block = slices.Grow(block[:0], size)[:size]
-		if _, err := io.ReadFull(r, block); err != nil {
-			return err
-		}
-		for fields := codec.NewReader(block); fields.Len() > 0; {
-			if !rs.readRecord(&fields) || fields.Err() != nil {
-				return fmt.Errorf("%w: bad record of kind %d", ErrCorrupt, rs.kind)
-			}
+		rs.blocks.Pass()
+	}
+}
+
+func (rs *restoration) readBlock(r io.Reader, b *savedBlock) error {
+	var length [blockLengthBytes]byte
+	if _, err := io.ReadFull(r, length[:]); err != nil {
+		return err
+	}
+	size := int(binary.LittleEndian.Uint32(length[:]))
+	if size > maxBlockBytes {
+		return fmt.Errorf("%w: block of %d bytes", ErrCorrupt, size)
+	}
+	b.bytes = slices.Grow(b.bytes[:0], size)[:size]
+	if _, err := io.ReadFull(r, b.bytes); err != nil {
+		return err
+	}
+	for fields := codec.NewReader(b.bytes); fields.Len() > 0; {
+		if !rs.readRecord(&fields) || fields.Err() != nil {
+			return fmt.Errorf("%w: bad record of kind %d", ErrCorrupt, rs.kind)
 		}
 	}
 	return nil
@@ -174,12 +204,14 @@ func (rs *restoration) readVersion(r *codec.Reader) bool {
 			return false
 		}
 	}
-	return rs.versions.Add(&kv, mod, rank) == nil
+	b := rs.blocks.Batch
+	b.versions = append(b.versions, savedVersion{kv, mod, rank})
+	return true
 }
 
 func (rs *restoration) finish() bool {
 	s := rs.store
-	if rs.versions.Finish() != nil {
+	if rs.blocks.Finish(); rs.inconsistent || rs.versions.Finish() != nil {
 		return false
 	}
 	s.db.RetiredBytes = s.timeline.retired

@@ -1,7 +1,7 @@
 // Package state is the replicated state of one shard: keys and their history,
 // TTL leases, sessions and the shard's clock, with etcd's semantics.
 //
-// It is deterministic. It has no goroutines, reads no clock and does no I/O, and
+// It is deterministic. It reads no clock and does no I/O, no result depends on its goroutines, and
 // two stores that have applied the same entries give the same replies, whatever
 // snapshots were taken or restored and whatever reads ran in between.
 //

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"bytes"
 	"cmp"
 	"hash/maphash"
 	"maps"
@@ -39,6 +40,8 @@ type tenants struct {
 	total     int64
 	untilName int64 // the growth after which a name is next noted
 	dice      rand.PCG
+	last      []byte // the tenant of the last key, unless that was empty
+	lastHash  uint64
 
 	mu    sync.Mutex
 	bytes map[uint64]int64 // never 0
@@ -57,6 +60,15 @@ func (t *tenants) init() {
 
 func (t *tenants) of(key []byte) uint64 { return maphash.Bytes(t.seed, etcdwire.Tenant(key)) }
 
+// ofNext is of for the writer. A flood's keys, a lease's and a snapshot's come in runs of one tenant.
+func (t *tenants) ofNext(key []byte) uint64 {
+	if name, ok := bytes.CutPrefix(key, t.last); !ok || len(t.last) == 0 || bytes.IndexByte(name, '/') >= 0 {
+		t.last = append(t.last[:0], etcdwire.Tenant(key)...)
+		t.lastHash = maphash.Bytes(t.seed, t.last)
+	}
+	return t.lastHash
+}
+
 func heldBytes(v *mvcc.Version) int64 {
 	if v == nil {
 		return 0
@@ -74,7 +86,7 @@ func (t *tenants) note(old, now *mvcc.Version) {
 		return
 	}
 	key := cmp.Or(old, now).Key()
-	tenant := t.of(key)
+	tenant := t.ofNext(key)
 	if last := len(t.pending) - 1; last >= 0 && t.pending[last].tenant == tenant {
 		t.pending[last].delta += delta
 	} else if t.pending = append(t.pending, resize{tenant, delta}); len(t.pending) == maxPending {

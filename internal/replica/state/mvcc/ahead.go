@@ -89,6 +89,17 @@ func (db *DB) SeekAhead(keys [][]byte) {
 		c := &cursors[i]
 		x.homes.at(c.leaf.home).above = steps[i]
 		c.arrive(c.leaf.locate(&db.versions, keys[i], c.slot))
+		if e := c.entry(); e.live() {
+			db.fetchForUpdate(db.versions.at(e.ref()))
+		}
+	}
+}
+
+// fetchForUpdate fetches what is read of a version when it is replaced.
+func (db *DB) fetchForUpdate(v *Version) {
+	fetch(unsafe.SliceData(v.Value()))
+	if lease := v.Lease(); lease != 0 {
+		fetch(db.leased[lease])
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"slices"
-	"sync"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -53,8 +52,8 @@ func NewRestorer(db *DB, compacted, revision int64) *Restorer {
 
 // Close waits for the Restorer's goroutines.
 func (l *Restorer) Close() {
-	l.live.finish()
-	l.logged.finish()
+	l.live.Finish()
+	l.logged.Finish()
 }
 
 // maxRank keeps positions within the 32 bits that a Version stores.
@@ -121,6 +120,7 @@ func (l *Restorer) Finish() error {
 		return ErrInconsistent
 	}
 	for p := int64(1); p < l.ranked; p++ {
+		l.db.versions.fetchHeader(*l.db.log.slot(min(p+AheadKeys, l.ranked-1)))
 		if l.db.logged(p-1).Mod > l.db.logged(p).Mod {
 			return ErrInconsistent
 		}
@@ -129,47 +129,21 @@ func (l *Restorer) Finish() error {
 }
 
 // A sideline does something to versions on another goroutine, in the order in which they are added.
-type sideline struct {
-	batch      []placed
-	full, free chan []placed
-	working    sync.WaitGroup
-}
+type sideline struct{ Relay[[]placed] }
 
 func (s *sideline) start(do func(placed)) {
-	const batches = 4
-	full, free := make(chan []placed, batches), make(chan []placed, batches)
-	for range batches - 1 {
-		free <- nil
-	}
-	s.full, s.free = full, free
-	s.working.Go(func() {
-		for batch := range full {
-			for group := range slices.Chunk(batch, AheadKeys) {
-				for _, v := range group {
-					fetch(v.Version)
-				}
-				for _, v := range group {
-					do(v)
-				}
-			}
-			free <- batch[:0]
+	s.Start(func(batch *[]placed) {
+		for i, v := range *batch {
+			fetch((*batch)[min(i+AheadKeys/4, len(*batch)-1)].Version)
+			do(v)
 		}
+		*batch = (*batch)[:0]
 	})
 }
 
 func (s *sideline) add(v placed) {
 	const batchVersions = 4096
-	if s.batch = append(s.batch, v); len(s.batch) == batchVersions {
-		s.full <- s.batch
-		s.batch = <-s.free
-	}
-}
-
-func (s *sideline) finish() {
-	if s.full != nil {
-		s.full <- s.batch
-		close(s.full)
-		s.full = nil
-		s.working.Wait()
+	if *s.Batch = append(*s.Batch, v); len(*s.Batch) == batchVersions {
+		s.Pass()
 	}
 }
