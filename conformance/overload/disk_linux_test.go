@@ -18,11 +18,9 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 )
 
-var diskMiB = flag.Int("disk-mib", 600, "TestUpdatesCannotFillTheDisk: the size of the disk, which is in memory")
+var diskMiB = flag.Int("disk-mib", 600, "the size of the small disk, which is in memory")
 
-// The flood's log, in three copies, comes to twice the size of the disk.
-func TestUpdatesCannotFillTheDisk(t *testing.T) {
-	const writers, valueBytes = 32, 64 << 10
+func startOnSmallDisk(t *testing.T) *harness.Cluster {
 	c := harness.New(t, harness.Options{Config: "shards: [leases, events, default]"})
 	data := filepath.Join(c.Dir, "data")
 	check(t, os.MkdirAll(data, 0o700))
@@ -32,7 +30,21 @@ func TestUpdatesCannotFillTheDisk(t *testing.T) {
 	}
 	c.Spawn(append(append(onSmallDisk, c.Executable), c.UpArgs()...)...)
 	c.WaitReady()
+	return c
+}
 
+func expectDiskNeverFull(t *testing.T, c *harness.Cluster) {
+	for _, p := range harness.Processes(c.WaitReady()) {
+		if log := c.Log(p.ID); strings.Contains(log, "no space left") {
+			t.Errorf("%s found the disk full:\n%s", p.ID, log)
+		}
+	}
+}
+
+// The flood's log, in three copies, comes to twice the size of the disk.
+func TestUpdatesCannotFillTheDisk(t *testing.T) {
+	const writers, valueBytes = 32, 64 << 10
+	c := startOnSmallDisk(t)
 	events, leases := c.Client("events"), c.Client("leases")
 	var stored atomic.Int64
 	var flood errgroup.Group
@@ -63,9 +75,37 @@ func TestUpdatesCannotFillTheDisk(t *testing.T) {
 		}
 	}
 	check(t, <-done)
-	for _, p := range harness.Processes(c.WaitReady()) {
-		if log := c.Log(p.ID); strings.Contains(log, "no space left") {
-			t.Errorf("%s found the disk full:\n%s", p.ID, log)
-		}
+	expectDiskNeverFull(t, c)
+}
+
+func TestSwapsThatLookLikeRenewalsCannotFillTheDisk(t *testing.T) {
+	const writers, valueBytes, nodeInterval = 256, 1500, 5100 * time.Millisecond
+	c := startOnSmallDisk(t)
+	leases, node := c.Client("leases"), c.Dial(nil, c.Endpoints("leases")[0])
+	renewed := mustSwap(t, node, nodeLeases+"n", mustSwap(t, node, nodeLeases+"n", 0, 400), 400)
+	var stored atomic.Int64
+	var flood errgroup.Group
+	for writer := range writers {
+		flood.Go(func() error {
+			for revision := int64(0); stored.Load() < int64(*diskMiB)<<20*2/5; {
+				r, err := swap(t, leases, fmt.Sprint(nodeLeases, writer), revision, valueBytes)
+				switch {
+				case err == nil:
+					revision = r.Header.Revision
+					stored.Add(valueBytes)
+				case !errors.Is(err, rpctypes.ErrTooManyRequests):
+					return err
+				}
+			}
+			return nil
+		})
 	}
+	done := make(chan error, 1)
+	go func() { done <- flood.Wait() }()
+	for len(done) == 0 {
+		time.Sleep(nodeInterval)
+		renewed = mustSwap(t, node, nodeLeases+"n", renewed, 400)
+	}
+	check(t, <-done)
+	expectDiskNeverFull(t, c)
 }

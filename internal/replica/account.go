@@ -97,6 +97,9 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 			}
 		}
 	}
+	if w.Regular {
+		return shardapi.Reply{}
+	}
 	return in.affordTurnover(stats, firstPut, int64(len(w.Command.Body)+len(w.Command.Packed))+quote.Copied)
 }
 
@@ -112,9 +115,8 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 	}
 	payer, _ := in.account.rules.Classify("", 0, verb, key, 0)
 	if admission.IsRenewal(payer, &in.request, int(bytes)) {
-		return shardapi.Reply{}
-	}
-	if bytes >= shardapi.CostlyWork {
+		payer, room = payer.ForRenewal(false), room.ForRenewals(in.account.disks.shard().forWriters(in.diskReserve))
+	} else if bytes >= shardapi.CostlyWork {
 		payer = payer.Costly(0)
 	}
 	retryAfter, ok := in.account.turnover.Allow(in.now(), payer.Flow, bytes, room)

@@ -59,8 +59,10 @@ type Flow uint64
 // A Ticket is all that admission knows of a request.
 type Ticket struct {
 	Level Level
-	Flow  Flow
-	Cost  int
+	// Regular marks the renewal of a key that renews as a node does.
+	Regular bool
+	Flow    Flow
+	Cost    int
 }
 
 // WorkCost is the fixed work of handling a request, expressed in bytes.

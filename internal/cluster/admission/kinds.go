@@ -17,7 +17,7 @@ const RenewalBytes = 2 << 10
 
 // ForRenewal returns the ticket of a small update of a critical key. Those of keys that renew regularly have a flow to themselves.
 func (t Ticket) ForRenewal(regular bool) Ticket {
-	if t.Flow += renewalFlow; regular {
+	if t.Flow, t.Regular = t.Flow+renewalFlow, regular; regular {
 		t.Flow += regularFlow
 	}
 	return t

@@ -279,7 +279,7 @@ func BenchmarkQueue(b *testing.B) {
 			q := NewQueue[int]()
 			for i := 0; b.Loop(); i++ {
 				now := time.Duration(i) * time.Microsecond
-				q.Push(now, Ticket{Bulk, Flow(i * 7919 % flows), eventCost}, i)
+				q.Push(now, Ticket{Level: Bulk, Flow: Flow(i * 7919 % flows), Cost: eventCost}, i)
 				if i%10 == 0 {
 					q.Pop(now)
 					q.Shed(now, func(int, time.Duration) {})

@@ -82,7 +82,7 @@ func (s *simulation) advance(d time.Duration, stalled bool) {
 
 func (s *simulation) send(index int, from *source) {
 	flow := Flow(index+1)<<32 | Flow(s.random.IntN(from.flows))
-	ticket := Ticket{from.level, flow, from.cost}
+	ticket := Ticket{Level: from.level, Flow: flow, Cost: from.cost}
 	if _, barred := s.queue.Bars(s.now, ticket); barred {
 		from.barred++
 		from.answer(false)

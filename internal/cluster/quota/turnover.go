@@ -13,6 +13,9 @@ const (
 	// A payer is quiet if, in about the last second, it has written less than quietBytes and less than
 	// one part in quietParts of Room.Quiet.
 	quietBytes, quietParts = 512 << 10, 32
+	// However little room is open, renewals that are not regular may write renewalBytes a second, which is twice
+	// what 60,000 nodes do. On a disk that is nearly full they get one part in renewalParts of what is left.
+	renewalBytes, renewalParts = 8 << 20, 16
 	// A payer is busy if it has asked for more TTL leases than this in about ten seconds.
 	busyGrants = 100
 )
@@ -37,6 +40,13 @@ func NewTurnover() *Turnover {
 
 // Ample reports whether no writer could run short, so that none need ask.
 func (r Room) Ample() bool { return r.Open > 1<<30 }
+
+// ForRenewals returns the room for renewals that may be a flood's, or those of nodes that a router has yet to know.
+// disk is the room on the disk alone.
+func (r Room) ForRenewals(disk Room) Room {
+	r.Open = max(r.Open, min(renewalBytes, disk.Quiet/renewalParts)/roomTurns)
+	return r
+}
 
 // Allow says whether a payer may write so many bytes, and counts them if so.
 func (t *Turnover) Allow(now time.Duration, payer admission.Flow, bytes int64, room Room) (retryAfter time.Duration, ok bool) {

@@ -291,6 +291,7 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 		AppendBy: w.leader.at(until),
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
+		Regular:  write.Ticket.Regular,
 		Command:  write.command(w.floor),
 	}.Append)
 }

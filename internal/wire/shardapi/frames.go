@@ -28,12 +28,16 @@ type WriteRequest struct {
 	Cost     int  // against the router's credit
 	InDoubt  bool // an earlier attempt may have been appended
 	Command  Command
+	Regular  bool // it is the renewal of a key that renews as a node does
 }
 
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
-	return w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt))
+	if b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt)); w.Regular {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 // ParseWriteRequest decodes what WriteRequest.Append wrote.
@@ -41,6 +45,7 @@ func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
 	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int())}
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
+	w.Regular = r.Len() > 0 && r.Bool()
 	return w, r.Err()
 }
 
