@@ -17,6 +17,10 @@ const (
 
 	rationPerSecond = 16 << 20 // in cost; a few percent of a shard's time
 	rationBurst     = time.Second / 8
+
+	// A write of twice the cost holds up twice as many renewals, each twice as long. So its turn is longer
+	// by its own length for each surchargeCost, up to mostSurcharge times.
+	surchargeCost, mostSurcharge = 1 << 20, 2
 )
 
 // A Ration spaces out the costly writes of a critical shard. A fair queue would let them have all the time
@@ -51,7 +55,8 @@ func (r *Ration) Turn(now time.Time, t admission.Ticket, longest time.Duration) 
 	if wait = max(busyUntil.Sub(now), 0); wait > max(min(longest, admission.MaxWait), 0) {
 		return admission.Hint(time.Second), false
 	}
+	seconds := excess * (1 + min(excess/surchargeCost, mostSurcharge)) * float64(r.routers) / rationPerSecond
 	// Turns vary in length. Routers that a flood reached together would otherwise send their writes together ever after.
-	*busyUntil = busyUntil.Add(time.Duration(excess * float64(r.routers) / rationPerSecond * float64(time.Second) * (0.5 + r.random.Float64())))
+	*busyUntil = busyUntil.Add(time.Duration(seconds * (0.5 + r.random.Float64()) * float64(time.Second)))
 	return wait, true
 }

@@ -9,11 +9,11 @@ import (
 )
 
 func TestRoutersShareTheRationAndKeepOutOfStep(t *testing.T) {
-	const length, each = time.Minute, 100 * time.Millisecond // the work of a write
+	const length, each = time.Minute, time.Second / 8 // a write of 1 MiB counts twice
 	routers, start, turns := []*Ration{NewRation(2, 1), NewRation(2, 2)}, time.Now(), []time.Duration{}
 	for now := time.Duration(0); now < length; now += time.Millisecond {
 		for _, r := range routers {
-			if wait, ok := r.Turn(start.Add(now), admission.Ticket{Cost: UsualCost + rationPerSecond/10}, time.Hour); ok {
+			if wait, ok := r.Turn(start.Add(now), admission.Ticket{Cost: UsualCost + 1<<20}, time.Hour); ok {
 				if turns = append(turns, now+wait); wait > admission.MaxWait {
 					t.Fatalf("a write waits %v", wait)
 				}
