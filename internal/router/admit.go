@@ -22,9 +22,9 @@ type claim struct {
 	ticket admission.Ticket
 	start  time.Time
 	detour detour
-	// renews marks a renewal, or what would be one if its Lease were smaller. regular says that its key renews
-	// as a node does. It is then never rationed, so that no node is declared dead for its Lease's size.
-	renews, regular bool
+	// renews marks a renewal, or what would be one if its Lease were smaller. keepsAlive says that its key
+	// may be a node's. It is then never rationed, so that no node is declared dead for its Lease's size.
+	renews, keepsAlive bool
 }
 
 // admit classifies a routed request of the given size. Every request that
@@ -55,12 +55,14 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwir
 
 // admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.
 func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.Span, size int) error {
+	var regular bool
 	if c.ticket.Level == admission.Critical && size < shardapi.CostlyWork && request.Swaps() {
-		c.renews, c.regular = c.shard.renewals.Ask(c.start, c.key)
+		c.renews, regular = c.shard.renewals.Ask(c.start, c.key)
+		c.keepsAlive = regular || c.renews && c.shard.renewals.Learning(c.start)
 	}
 	renewal := c.renews && admission.IsRenewal(c.ticket, request, size)
 	if renewal {
-		c.ticket = c.ticket.ForRenewal(c.regular)
+		c.ticket = c.ticket.ForRenewal(regular)
 	} else if c.ticket.Level <= admission.Critical && size >= shardapi.CostlyWork {
 		c.ticket = c.ticket.Costly(0)
 	}

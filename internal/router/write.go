@@ -52,7 +52,7 @@ func (w *write) send(op shardapi.Op, body []byte) {
 
 // rationed reports whether a write must take its turn at its shard's ration.
 func (c *claim) rationed() bool {
-	return c.shard.ration != nil && c.ticket.Cost > quota.UsualCost && !c.regular
+	return c.shard.ration != nil && c.ticket.Cost > quota.UsualCost && !c.keepsAlive
 }
 
 // succeeded reads that field of a TxnResponse.
@@ -77,13 +77,13 @@ func (w *write) Done(reply shardapi.Reply) {
 	switch {
 	case reply.Code == shardapi.OK:
 		w.claim.count(shardapi.OK)
-		if w.claim.renews && !w.claim.regular && succeeded(reply.Body) {
+		if w.claim.renews && !w.claim.ticket.Regular && succeeded(reply.Body) {
 			w.claim.shard.renewals.Succeeded(w.claim.start, w.claim.key)
 		}
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
 		w.call.Reply(w.parts[:]...)
 	case reply.Code == shardapi.Underpriced:
-		w.claim.ticket, w.claim.regular, w.mayRetry = w.claim.ticket.Costly(reply.Work), false, true
+		w.claim.ticket, w.claim.keepsAlive, w.mayRetry = w.claim.ticket.Costly(reply.Work), false, true
 		w.send(w.Op, w.Body)
 		return
 	case reply.Code == shardapi.Refused && w.mayRetry:

@@ -12,6 +12,8 @@ const (
 	// ten seconds, through any of the routers.
 	leastInterval = 5 * time.Second
 	regularMemory = 5 * time.Minute
+	// By learnedAfter most nodes have renewed through each router.
+	learnedAfter = 2 * time.Minute
 	// maxRegulars bounds the regular keys, and with leastInterval what they can ask of a shard together.
 	maxRegulars = 1 << 17
 )
@@ -61,6 +63,9 @@ func (r *Renewals) Succeeded(asked time.Time, key []byte) {
 		r.regulars[hash] = asked.Sub(r.epoch)
 	}
 }
+
+// Learning reports whether many nodes may have yet to become regulars.
+func (r *Renewals) Learning(now time.Time) bool { return now.Sub(r.epoch) < learnedAfter }
 
 func (r *Renewals) forgetLocked(now time.Duration) {
 	if now-r.second >= time.Second {
