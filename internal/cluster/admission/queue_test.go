@@ -243,7 +243,7 @@ func TestEveryItemLeavesOnceAndInOrder(t *testing.T) {
 		}
 		t.Repeat(map[string]func(*rapid.T){
 			"push": func(t *rapid.T) {
-				ticket := Ticket{Level(rapid.IntRange(3, 4).Draw(t, "level")), Flow(rapid.IntRange(0, 4).Draw(t, "flow")), 1 << rapid.IntRange(0, 26).Draw(t, "cost")}
+				ticket := Ticket{Level: Level(rapid.IntRange(3, 4).Draw(t, "level")), Flow: Flow(rapid.IntRange(0, 4).Draw(t, "flow")), Cost: 1 << rapid.IntRange(0, 26).Draw(t, "cost")}
 				for range rapid.IntRange(1, 20).Draw(t, "items") {
 					serial++
 					if _, ok := q.Push(now, ticket, serial); ok {
