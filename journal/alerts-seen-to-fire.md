@@ -17,4 +17,14 @@ renamed afterwards, when it began to count each key's overhead.
 
 When apiservers lose their endpoints nothing fails at the store, so no alert fired for 3.5 minutes. The new one compares the rate with the last hour's median, and counts a
 missing series as zero, since moved routers start with none. With Prometheus and 500 nodes renewing for three minutes, it fired between 16 and 21 s after the clients were paused.
-BackupOld was pending until a backup, and then cleared. ReplicasDiffer and CertificateExpiring evaluated without error, and were not made to fire.
+
+## The last four
+
+Prometheus 2.42 scraped three TLS machines on loopback, with the shipped rules unchanged and the configuration cut from the manual. One run each.
+
+| Alert | Cause | Fired |
+|---|---|---|
+| ReplicasDiffer | One replica was founded with another value, and `keyspace check` was run | Within 12 s, though the replica had been rebuilt by then |
+| CertificateExpiring | One machine was given a certificate for 20 days, with no restart | Within 20 s |
+| MachineSick | One lease replica's syncs took 1 s longer | Pending after 50 s, and firing when we looked 3 minutes later. It named the machine |
+| BackupOld | No backup was ever taken | BACKUP |

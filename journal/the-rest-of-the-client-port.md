@@ -26,14 +26,30 @@ come only with etcd's server module, which the program does not link, so the sev
 
 ## h2spec
 
-h2spec 2.2.1, strict, against `/version` on a plaintext port: 116 of 146 before, and 142 after. Nearly all the failures were header
-blocks that RFC 9113 calls malformed, which were served. The four that are left are meant:
+h2spec 2.2.1, strict, against `/version` on a plaintext port: 116 of 146 at first, and 145 now. etcd 3.7.4 passes 110. Nearly all the failures were header
+blocks that RFC 9113 calls malformed, which were served.
 
-| Case | Why |
+| Case | What we did |
 |---|---|
-| An invalid preface | It is taken for HTTP/1, and gets a 400 |
-| DATA on a closed stream, two cases | It is dropped. To tell who closed a stream we would have to remember every stream, and RFC 9113 allows this |
-| More streams than the limit | Past it a call gets `too many requests`, which etcd's clients know, and not a reset |
+| DATA on a closed stream, two cases | We had thought that telling who closed a stream meant remembering every stream. The highest one that we have reset is enough: data above it cannot have crossed a reset of ours |
+| More open streams than the limit | Now `REFUSED_STREAM`, as the RFC demands. Calls that were reset and still run get `too many requests`, since their client is within the limit |
+| An invalid preface | Left. The port also serves HTTP/1, so `INVALID CONNECTION PREFACE` is a bad request line, and gets a 400 before the connection closes. h2spec reads that as a frame |
+
+## Alarms, MoveLeader and Downgrade
+
+These only named alternatives. Tools freeze an etcd with an alarm (our own `import` does), and scripts move the leader and then check that it moved.
+
+| Where an alarm could live | Verdict |
+|---|---|
+| In each router, like a cap | The next write, through another router, would pass |
+| As the export's fence | One kind and no member, and `reopen` would lift it |
+| In the shard's state, beside the fences | Chosen. It is encoded as a fence with a new level, so a shard that never had one writes the same snapshots |
+
+Ten steps of raising and disarming, with 16 calls and probes after each, give etcd's answers on a shard's port, a striped one and the unified one.
+A client that any rule keeps from writing cannot raise one, or the alarm would be a way round the rule.
+
+MoveLeader could have moved the Raft leader, but members are routers, and placement would move it back in 30 s. It changes the member that Status names, which is all that a
+client of etcd can see of it. A Downgrade to 3.6 stays refused: success would tell an operator that etcd 3.6 can open these files.
 
 ## Apiservers
 
@@ -51,6 +67,19 @@ it had lost nothing. A mark in the data directory goes with the disk, so it has 
 An exec probe would have parsed the cluster file and asked every process of the cluster, in a new process each time. So the host
 answers on loopback, as etcd does under kubeadm.
 
-No container engine was at hand. We ran the static program as process 1 in a read-only root with nothing else in it, killed the whole
-namespace, and started it again: it was ready both times, and kept its witness. kubeadm 1.34.3 validates the example, and its dry run puts
-the flags into the apiserver's manifest.
+kubeadm 1.34.3 validates the example, and its dry run puts the flags into the apiserver's manifest.
+
+buildah 1.28 built the container file unchanged, to 35 MB. With no registry at hand, `golang:1.26` was an image that we made from the local toolchain. A kubelet sets sysctls and moves
+processes between cgroups, so it ran in an emulated machine with no network: kubelet 1.34.3, containerd 1.6.20 and runc 1.1.5, with the manifest unchanged and TLS. The other two machines were plain processes there.
+
+| Step | The kubelet saw |
+|---|---|
+| First start, with its peers not yet up | Started, and not ready. Ready once they came |
+| The supervisor is killed while one peer is down | One restart, then ready, and the key was there. So the witness outlived the container |
+| No quorum for 95 s | Not ready, and no restart |
+| The supervisor is stopped with SIGSTOP | Restarted by the liveness probe after 3 minutes |
+| The manifest is removed and put back | Ready, and the key was there |
+| The same, with its directory deleted | Ready, from its peers, and it took a write |
+| The machine is reset | Ready, and the key was there |
+
+Nothing in the image or the manifest had to change. `kubeadm init` itself has not run, for want of the control plane's images.
