@@ -19,6 +19,9 @@ whether someone with default settings could get a wrong answer, lose data or los
 and a replica gives up its data only on its own evidence. It waits until all were hashed, since with another one down its log may be the second copy of a write.
 A leader that rebuilds itself would have taken the alert with it, so the last check now outlives the log.
 
+`TestRecoverOfStripes…` then failed once, for an older reason: a stripe's follower took its new epoch between the leader's choice of a revision and the hash, and `check` called that a fault.
+It now spoils that try alone, as any other compaction does.
+
 **The hand-moved replica.** Refusing to start was the first plan. But an interrupted `apply` leaves exactly such a file, and a power cut would then keep every machine down.
 Our first test passed no fix and failed all the same: on loopback the plan gave the replica its old address again, which is the one safe case.
 

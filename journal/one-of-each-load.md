@@ -15,5 +15,5 @@ What stays apart:
 - **The comparison's closed loops** find a peak and a lone caller's latency, which an open loop cannot. Its timed calls use clientv3 too, as a user's would.
 - **The short pacing loops of the fault tests and of `TestPromise`** wake at other times than the drill's schedule. Sharing it would change those tests' timing, for a few lines.
 
-`duplicates` listed 109 pairs. About 75 are import blocks, and most others are lists of constants, flags or protobuf fields. Two were true twins: the streams above, and
+`duplicates` listed 109 pairs. 88 take in an import block, and most others are lists of constants, flags or protobuf fields. Two were true twins: the streams above, and
 `kube-flags`' copy of `onCluster`.

@@ -26,7 +26,7 @@ const (
 	checkEvery  = 30 * time.Minute // on average
 	checkWithin = 5 * time.Minute
 	// A compaction that reaches some replicas before they hash, and others after, spoils a try.
-	checkTries = 5
+	checkTries, checkAgainAfter = 5, 100 * time.Millisecond
 	// checkShownFor lets a scrape see the check of a replica that does not lead, or no longer does.
 	checkShownFor = 2 * time.Minute
 )
@@ -48,7 +48,10 @@ type Hash struct {
 	Hash      uint32 `json:"hash"`
 	Problem   string `json:"problem,omitempty"` // why there is no hash
 	compacted int64
+	overtaken bool
 }
+
+var errOvertaken = errors.New("it has compacted past the revision")
 
 func (c *core) checkLoop() {
 	for c.await(time.After(checkEvery/2 + rand.N(checkEvery))) {
@@ -80,7 +83,7 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 				response, err := c.askHash(ctx, r, check.Revision)
 				check.Replicas[i] = Hash{ID: r.ID, Hash: response.GetHash(), compacted: response.GetCompactRevision()}
 				if err != nil {
-					check.Replicas[i].Problem = err.Error()
+					check.Replicas[i].Problem, check.Replicas[i].overtaken = err.Error(), errors.Is(err, errOvertaken)
 				}
 			})
 		}
@@ -94,6 +97,7 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 			c.lastCheck.Store(check)
 			return check, nil
 		}
+		c.await(time.After(checkAgainAfter))
 	}
 	return nil, errors.New("the shard kept compacting while its replicas were hashed")
 }
@@ -115,7 +119,7 @@ func (k *Check) judge() bool {
 			}
 		}
 	}
-	return len(compactions) <= 1
+	return len(compactions) <= 1 && !slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.overtaken })
 }
 
 // outvoted returns a replica that differs from a majority of its shard. It is "" unless
@@ -186,8 +190,10 @@ func (c *core) askHash(ctx context.Context, r *topology.Replica, revision int64)
 		case code == shardapi.OK:
 			response := &etcdserverpb.HashKVResponse{}
 			return response, proto.Unmarshal(answer.Reply.Body, response)
+		case code == shardapi.Compacted:
+			return nil, errOvertaken
 		case code != shardapi.Resend:
-			return nil, fmt.Errorf("it no longer holds revision %d", revision)
+			return nil, fmt.Errorf("it cannot hash revision %d: code %d", revision, code)
 		}
 	}
 	return nil, fmt.Errorf("it has not reached revision %d", revision)

@@ -15,6 +15,7 @@ func TestCheckNamesTheOddOneOut(t *testing.T) {
 		"one differs":      {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}}, []string{"b"}, true},
 		"a tie":            {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Problem: "down"}}, []string{"a", "b"}, true},
 		"one is down":      {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Problem: "down"}}, nil, true},
+		"one compacted it": {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Problem: "compacted", overtaken: true}}, nil, false},
 		"compacted midway": {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 1, compacted: 9}}, nil, false},
 	} {
 		check := Check{Replicas: c.hashes}
