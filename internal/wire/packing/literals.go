@@ -15,11 +15,15 @@ const (
 	codeMask    = 1<<maxCodeBits - 1
 )
 
-// A code has an entry of bits<<8 | length for each symbol, and of symbol<<8 | length for all bits that may follow.
+// A code has an entry of bits<<8 | length for each symbol, and a pair for all bits that may follow.
 type code struct {
-	of     [symbols]uint32
-	symbol [1 << maxCodeBits]uint16
+	of    [symbols]uint32
+	pairs [1 << maxCodeBits]pair
 }
+
+// A pair is the one or two symbols that some bits hold whole, as count<<24 | second<<16 | first<<8 | length.
+// Each lookup waits for the one before, so taking two symbols at once nearly halves the time.
+type pair uint32
 
 // newCode reports false unless the lengths are those of a complete code.
 func newCode(lengths [symbols]byte) (*code, bool) {
@@ -32,9 +36,15 @@ func newCode(lengths [symbols]byte) (*code, bool) {
 			reversed := int(bits.Reverse16(uint16(next)) >> (16 - length))
 			c.of[symbol] = uint32(reversed<<8 | length)
 			for i := reversed; i <= codeMask; i += 1 << length {
-				c.symbol[i] = uint16(symbol<<8 | length)
+				c.pairs[i] = pair(1<<24 | symbol<<8 | length)
 			}
 			next, coded = next+1, coded+1
+		}
+	}
+	for i := codeMask; i >= 0; i-- { // downwards, so that second is still single
+		first := c.pairs[i]
+		if second := c.pairs[i>>(first&63)]; first&63+second&63 <= maxCodeBits {
+			c.pairs[i] = first + 1<<24 + second&0xff00<<8 + second&63
 		}
 	}
 	return c, coded == symbols && next == 2<<maxCodeBits
@@ -99,41 +109,50 @@ func (c *code) decode(literals, b []byte) (rest []byte, ok bool) {
 		return nil, false
 	}
 	half := len(literals) / 2
-	done, firstAt, secondAt := c.decodeBoth(literals[:half], literals[half:], first, second)
-	firstAt = c.decodeRest(literals[done:half], first, firstAt)
-	secondAt = c.decodeRest(literals[half+done:], second, secondAt)
+	firstDone, secondDone, firstAt, secondAt := c.decodeBoth(literals[:half], literals[half:], first, second)
+	firstAt = c.decodeRest(literals[firstDone:half], first, firstAt)
+	secondAt = c.decodeRest(literals[half+secondDone:], second, secondAt)
 	return second[secondBytes:], int(firstAt+7)/8 == firstBytes && int(secondAt+7)/8 == secondBytes
 }
 
-// decodeBoth decodes both halves for as long as it can read whole words. It returns the bit that it has come to in each.
-func (c *code) decodeBoth(outA, outB, a, b []byte) (done int, atA, atB uint) {
-	for ; done+4 <= len(outA) && int(atA/8)+8 <= len(a) && int(atB/8)+8 <= len(b); done += 4 {
-		// No symbol reaches the top bit, which tells afterwards how many were used.
-		x, y := load64(a, int(atA/8))>>(atA%8)|1<<63, load64(b, int(atB/8))>>(atB%8)|1<<63
-		toA, toB := (*[4]byte)(outA[done:]), (*[4]byte)(outB[done:])
-		x, y = c.next(&toA[0], x), c.next(&toB[0], y)
-		x, y = c.next(&toA[1], x), c.next(&toB[1], y)
-		x, y = c.next(&toA[2], x), c.next(&toB[2], y)
-		x, y = c.next(&toA[3], x), c.next(&toB[3], y)
-		atA, atB = atA+uint(bits.LeadingZeros64(x)), atB+uint(bits.LeadingZeros64(y))
+// decodeBoth decodes both halves for as long as it can read and write whole words. It returns the symbol and the bit that it has come to in each.
+func (c *code) decodeBoth(outA, outB, a, b []byte) (doneA, doneB int, atA, atB uint) {
+	for doneA+8 <= len(outA) && doneB+8 <= len(outB) && int(atA/8)+8 <= len(a) && int(atB/8)+8 <= len(b) {
+		x, y := load64(a, int(atA/8))>>(atA%8), load64(b, int(atB/8))>>(atB%8)
+		toA, toB := (*[8]byte)(outA[doneA:]), (*[8]byte)(outB[doneB:])
+		var sumA, sumB pair // of which only the counts and the lengths mean anything
+		x, sumA = c.next(toA, x, sumA)
+		y, sumB = c.next(toB, y, sumB)
+		x, sumA = c.next(toA, x, sumA)
+		y, sumB = c.next(toB, y, sumB)
+		x, sumA = c.next(toA, x, sumA)
+		y, sumB = c.next(toB, y, sumB)
+		_, sumA = c.next(toA, x, sumA)
+		_, sumB = c.next(toB, y, sumB)
+		doneA, doneB, atA, atB = doneA+int(sumA>>24), doneB+int(sumB>>24), atA+uint(sumA&63), atB+uint(sumB&63)
 	}
-	return done, atA, atB
+	return doneA, doneB, atA, atB
 }
 
-func (c *code) next(to *byte, word uint64) uint64 {
-	e := c.symbol[word&codeMask]
-	*to = byte(e >> 8)
-	return word >> (e & 63)
+// next decodes a pair, and writes it after those that sum has counted.
+func (c *code) next(to *[8]byte, word uint64, sum pair) (uint64, pair) {
+	p := c.pairs[word&codeMask]
+	binary.LittleEndian.PutUint16(to[min(sum>>24, 6):], uint16(p>>8))
+	return word >> (p & 63), sum + p&^0xffff00
 }
 
 func (c *code) decodeRest(out, b []byte, at uint) uint {
 	for i := range out {
-		var word uint
-		for j := at / 8; j < min(at/8+3, uint(len(b))); j++ {
-			word |= uint(b[j]) << (8 * (j - at/8))
+		var word uint32
+		if from := int(at / 8); from+4 <= len(b) {
+			word = load32(b, from)
+		} else {
+			for j := from; j < len(b); j++ {
+				word |= uint32(b[j]) << (8 * (j - from))
+			}
 		}
-		e := c.symbol[word>>(at%8)&codeMask]
-		out[i], at = byte(e>>8), at+uint(e&63)
+		out[i] = byte(c.pairs[word>>(at%8)&codeMask] >> 8)
+		at += uint(c.of[out[i]] & 63)
 	}
 	return at
 }
