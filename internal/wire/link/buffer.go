@@ -30,9 +30,12 @@ func newBuffer(size int) *Buffer {
 	return &Buffer{make([]byte, steps<<shift), pool}
 }
 
+// minRoomBytes takes in the pages of a moderate feed, whose garbage would otherwise set the pace of a router's collections.
+const minRoomBytes = 2 << 10
+
 // Room returns an empty slice with room for so many bytes, and the Buffer that it is in or nil.
 func Room(size int) ([]byte, *Buffer) {
-	if size < largeFrameBytes || size > maxBufferBytes {
+	if size < minRoomBytes || size > maxBufferBytes {
 		return make([]byte, 0, size), nil
 	}
 	b := newBuffer(size)
