@@ -46,8 +46,9 @@ var mayImport = map[string]string{
 	"wal":         "codec disk",
 	"consensus":   "shardapi wal",
 	"state":       "etcdwire",
-	"replica":     "proposer shardclient state topology traffic",
+	"replica":     "proposer relay shardclient state topology traffic",
 	"proposer":    "consensus link topology",
+	"relay":       "",
 	"session":     "link topology",
 	"shardclient": "session",
 	"stripes":     "shardclient",
@@ -80,7 +81,7 @@ var mayImport = map[string]string{
 }
 
 // replayable packages take time and I/O as inputs, so that a seed replays them.
-var replayable = []string{"admission", "consensus", "proposer", "session", "state"}
+var replayable = []string{"admission", "consensus", "proposer", "relay", "session", "state"}
 
 func allowed(from, to string) bool {
 	return from == to || slices.ContainsFunc(strings.Fields(mayImport[from]), func(next string) bool { return allowed(next, to) })

@@ -13,6 +13,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
+	"example.com/keyspace.git/internal/replica/relay"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/link"
@@ -57,6 +58,7 @@ type core struct {
 	ticks    *metronome
 	role     role
 	proposer proposals
+	relays   relay.Planner
 	routers  map[*router]struct{}
 }
 
@@ -262,7 +264,7 @@ func (o outputs) Apply(job consensus.ApplyJob) {
 
 func (o outputs) Send(to uint64, m consensus.Message) {
 	if p := o.peers[to]; p != nil && p.conn != nil && !o.proposer.Supersedes(to, m.Raft) {
-		p.conn.Send(frameMessage, m.Append)
+		o.sendLocked(p, m)
 	}
 }
 

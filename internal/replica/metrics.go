@@ -12,6 +12,7 @@ import (
 type metrics struct {
 	sync, commit prometheus.Histogram
 	changesSent  prometheus.Counter
+	relayed      prometheus.Counter
 }
 
 func (p *process) registerMetrics(diskRate func() int64) metrics {
@@ -59,6 +60,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	gauge("link_sent_bytes_per_second", "What this machine sends, for all its processes. Feeds move to where it is least.", func() int64 { return p.link.sentPerSecond(p.now()) })
 	return metrics{
 		changesSent: factory.NewCounter(prometheus.CounterOpts{Name: "changes_sent_bytes_total", Help: "Changes sent to routers for their watches."}),
+		relayed:     factory.NewCounter(prometheus.CounterOpts{Name: "relayed_entries_total", Help: "Entries that this leader had one follower pass on to another."}),
 		sync:        histogram("log_write_seconds", "Time to write and sync a group of log entries, pacing included."),
 		commit:      histogram("commit_seconds", "Time from a batch of writes reaching the leader to its answers."),
 	}

@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/relay"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/netpace"
 )
@@ -22,6 +23,8 @@ const (
 	frameChunk
 	frameReceipt
 	frameDiskRoom
+	frameRelay   // an append to pass on, without its entries
+	frameRelayed // an append that is passed on
 )
 
 const chunkBytes = 256 << 10
@@ -97,6 +100,7 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 		}
 	})
 	defer c.ahead.readAhead(from, 0, 0, 0)
+	var carrier relay.Carrier
 	for wasBehind := false; ; {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -106,12 +110,18 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 			c.hearDiskRoom(from, payload)
 			continue
 		}
+		if kind == frameRelay {
+			c.passOn(&carrier, payload)
+			continue
+		}
 		m, err := consensus.ParseMessage(payload)
-		if err != nil || m.From != from {
+		if err != nil || m.From != from && kind != frameRelayed {
 			return
 		}
+		carrier.Received(m.Raft)
 		var lo, hi uint64
 		c.drive(func(n *consensus.Node) {
+			c.relays.Heard(m.Raft, c.now())
 			n.Step(m)
 			lo, hi = n.Unsent(from)
 		})
