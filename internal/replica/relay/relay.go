@@ -15,7 +15,7 @@ const (
 	// leastBytes of entries in one append are worth a longer way.
 	leastBytes = 16 << 10
 
-	// A follower that has not acknowledged an append within lateAfter may be the reason, or behind one that is.
+	// A follower that has entries to acknowledge, and acknowledges none for lateAfter, has stopped or is behind one that has.
 	// It neither relays nor is relayed to until it has been on time for lateFor.
 	lateAfter = 100 * time.Millisecond
 	lateFor   = time.Second
@@ -32,13 +32,10 @@ type Planner struct {
 }
 
 type follower struct {
-	via         uint64 // the follower that relayed its last append, or 0
-	sent, acked uint64 // log indexes
-
-	// It has owed an acknowledgement of index owed since owedAt, unless acked is as high.
-	owed      uint64
-	owedAt    time.Duration
-	lateUntil time.Duration
+	via         uint64        // the follower that relayed its last append, or 0
+	sent, acked uint64        // log indexes
+	movedAt     time.Duration // when it last acknowledged more, or had nothing to acknowledge
+	lateUntil   time.Duration
 }
 
 // A span names the entries of an append. Within a term, an index is only ever one entry.
@@ -79,28 +76,22 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, usable func(id uin
 		p.direct, p.directTo = s, m.GetTo()
 	}
 	to.via, to.sent = via, s.after+uint64(s.count)
-	to.expect(now)
 	return via
 }
 
 // Heard takes a message from a follower.
 func (p *Planner) Heard(m *raftpb.Message, now time.Duration) {
-	if from := p.followers[m.GetFrom()]; from != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == p.term && !m.GetReject() {
+	from := p.followers[m.GetFrom()]
+	if from != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == p.term && !m.GetReject() && m.GetIndex() > from.acked {
 		from.onTime(now)
-		from.acked = max(from.acked, m.GetIndex())
-		from.expect(now)
-	}
-}
-
-// expect starts the wait for what has been sent, unless an earlier one is still running.
-func (f *follower) expect(now time.Duration) {
-	if f.acked >= f.owed {
-		f.owed, f.owedAt = f.sent, now
+		from.acked, from.movedAt = m.GetIndex(), now
 	}
 }
 
 func (f *follower) onTime(now time.Duration) bool {
-	if f.acked < f.owed && now-f.owedAt > lateAfter {
+	if f.acked >= f.sent {
+		f.movedAt = now
+	} else if now-f.movedAt > lateAfter {
 		f.lateUntil = now + lateFor
 	}
 	return now >= f.lateUntil
