@@ -90,13 +90,20 @@ func NewCredit(aim time.Duration) *Credit {
 	return &Credit{aim: aim, total: restingRate * aim.Seconds(), freeFor: rateRounds}
 }
 
-// Received records cost that a router has sent.
-func (c *Credit) Received(from *Account, cost int) {
-	if from.sent += float64(cost); !from.open {
-		from.open = true
-		c.accounts = append(c.accounts, from)
+// Received records cost that a router has sent, and reports whether its account has a new grant.
+func (c *Credit) Received(from *Account, cost int) bool {
+	if from.sent += float64(cost); from.open {
+		return false
 	}
+	from.open = true
+	if c.accounts = append(c.accounts, from); c.resting() {
+		c.grant(from, 0)
+	}
+	return c.resting()
 }
+
+// resting reports whether no router has held writes back for a while.
+func (c *Credit) resting() bool { return c.freeFor >= rateRounds }
 
 // Report records how many flows a router is holding back, and how long its writes have taken since its last report, or 0.
 func (c *Credit) Report(from *Account, flows int, trip time.Duration) {
@@ -138,7 +145,7 @@ func (c *Credit) Delivered(now time.Duration, cost, requests int) bool {
 	case empty:
 		c.sampleEmptyTrip()
 		c.drainFor, c.emptyAt = 0, now
-	case c.freeFor >= rateRounds:
+	case c.resting():
 		c.emptyAt = now
 	case now-c.emptyAt >= max(drainEvery, drainEveryRounds*target):
 		c.drainFor, c.emptyAt = drainRounds, now
@@ -168,7 +175,7 @@ func (c *Credit) resize(floor float64) {
 		floor = max(floor, longTripCredit)
 	}
 	least := c.total * float64(target) / float64(max(c.trip(), target)) // a round that began idle understates the rate, so shrink only if writes were late
-	if c.freeFor >= rateRounds {
+	if c.resting() {
 		least = restingRate * c.aim.Seconds()
 	}
 	if c.total = min(max(c.Rate()*target.Seconds(), least, floor), mostCredit); c.drainFor > 0 {
@@ -183,15 +190,22 @@ func (c *Credit) divide() {
 		sent, weight = sent+a.sent, weight+float64(max(a.flows, 1))
 	}
 	c.accounts = slices.DeleteFunc(c.accounts, func(a *Account) bool {
-		part := (1-fairPart)*a.sent/max(sent, 1) + fairPart*float64(max(a.flows, 1))/weight
-		a.Grant = Grant{Credit: max(int(part*c.total), leastGrant)}
-		if c.limit > 0 {
-			a.Grant.Rate = max(int(part*c.limit), leastGrant)
-		}
+		c.grant(a, (1-fairPart)*a.sent/max(sent, 1)+fairPart*float64(max(a.flows, 1))/weight)
 		a.sent *= fade
 		a.open = a.sent >= 1
 		return !a.open
 	})
+}
+
+// grant gives a router a part of the whole. While the shard rests that is at least an equal part,
+// since what a router sent then does not say what it will send in a flood.
+func (c *Credit) grant(to *Account, part float64) {
+	if c.resting() {
+		part = max(part, 1/float64(len(c.accounts)))
+	}
+	if to.Grant = (Grant{Credit: max(int(part*c.total), leastGrant)}); c.limit > 0 {
+		to.Grant.Rate = max(int(part*c.limit), leastGrant)
+	}
 }
 
 // Rate estimates the cost that the shard can deliver in a second. A stall lowers one round's figure and

@@ -212,3 +212,17 @@ func TestAFloodFindsTheCreditOfARestingShard(t *testing.T) {
 		t.Errorf("with writes well within the target, the credit went from %d to %d", resting, c.Total())
 	}
 }
+
+func TestARouterThatWasIdleBeginsAFloodWithAnEqualPart(t *testing.T) {
+	c, busy, idle := NewCredit(20*ms), new(Account), new(Account)
+	if c.Received(busy, modelCost); !c.Received(idle, 1) || idle.Grant.Credit != c.Total()/2 {
+		t.Fatalf("its first grant is %d of %d", idle.Grant.Credit, c.Total())
+	}
+	for now := 50 * ms; now <= time.Second; now += 50 * ms {
+		c.Received(busy, modelCost)
+		c.Delivered(now, modelCost, 1)
+	}
+	if idle.Grant.Credit < c.Total()/2 {
+		t.Errorf("it was left with %d of %d", idle.Grant.Credit, c.Total())
+	}
+}

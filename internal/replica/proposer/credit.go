@@ -31,7 +31,9 @@ func (k *creditor) received(from *Router, b *Batch) {
 		from.credit, from.account, from.granted = k.credit, admission.Account{}, shardapi.Grant{}
 		k.routers = append(k.routers, from)
 	}
-	k.credit.Received(&from.account, b.cost)
+	if k.credit.Received(&from.account, b.cost) {
+		k.tell(from)
+	}
 	if b.hasDemand {
 		k.credit.Report(&from.account, b.demand.Flows, b.demand.RoundTrip)
 		if b.demand.RoundTrip > 0 {
@@ -45,8 +47,7 @@ func (p *Proposer) Forget(gone *Router) {
 	p.creditor.routers = slices.DeleteFunc(p.creditor.routers, func(r *Router) bool { return r == gone })
 }
 
-// delivered tells the credit of an applied batch. A router whose grant has changed by more than a sixteenth
-// is sent the new one with its next answers.
+// delivered tells the credit of an applied batch.
 func (k *creditor) delivered(b *Batch, now time.Duration) {
 	if b.cost == 0 {
 		return
@@ -56,13 +57,17 @@ func (k *creditor) delivered(b *Batch, now time.Duration) {
 	if !k.credit.Delivered(now, b.cost, len(b.writes)) {
 		return
 	}
-	near := func(a, b int) bool { return 16*max(a-b, b-a) <= b }
-	slowest := k.slowest()
 	for _, r := range k.routers {
-		if g, old := r.account.Grant, r.granted; !near(g.Credit, old.Credit) || !near(g.Rate, old.Rate) || slowest != old.Slowest {
-			r.granted = shardapi.Grant{Credit: g.Credit, Rate: g.Rate, Slowest: slowest}
-			r.Conn.Queue(shardapi.FrameGrant, r.granted.Append)
-		}
+		k.tell(r)
+	}
+}
+
+// tell sends a router its grant with its next answers, if that has changed by more than a sixteenth.
+func (k *creditor) tell(r *Router) {
+	near := func(a, b int) bool { return 16*max(a-b, b-a) <= b }
+	if g, old, slowest := r.account.Grant, r.granted, k.slowest(); !near(g.Credit, old.Credit) || !near(g.Rate, old.Rate) || slowest != old.Slowest {
+		r.granted = shardapi.Grant{Credit: g.Credit, Rate: g.Rate, Slowest: slowest}
+		r.Conn.Queue(shardapi.FrameGrant, r.granted.Append)
 	}
 }
 
