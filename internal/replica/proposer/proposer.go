@@ -17,11 +17,12 @@ import (
 )
 
 const (
-	// A batch is proposed, once it has gathered, while fewer than eagerEntries are unapplied. Past
-	// that it grows until it is full, so batches follow the load.
-	eagerEntries   = 2
-	maxEntries     = 64
-	fullBatchBytes = 256 << 10
+	// A batch is proposed, once it has gathered, while fewer than eagerEntries are unapplied. Past that it grows
+	// until its bytes cost more than a commit does. An entry passes a dozen stages whole, so large ones must overlap.
+	eagerEntries    = 2
+	largeBatchBytes = 64 << 10
+	maxEntries      = 64
+	fullBatchBytes  = 256 << 10
 
 	// Routers' credit keeps the queue far shorter than this.
 	maxQueuedBatches = 256
@@ -136,8 +137,8 @@ func (p *Proposer) Due(n *consensus.Node, state Pressure, now time.Duration) (du
 		return true, 0
 	}
 	eager := p.unapplied+state.Unrun < eagerEntries || p.unapplied < eagerEntries && since >= probeEvery
-	overdue := p.policy.BatchEvery > 0 && since >= p.policy.BatchEvery && p.unapplied < maxEntries/4
-	if !eager && !overdue {
+	overdue := p.policy.BatchEvery > 0 && since >= p.policy.BatchEvery || len(p.queue[0].commands) >= largeBatchBytes
+	if !eager && (!overdue || p.unapplied >= maxEntries/4) {
 		return false, 0
 	}
 	wait = p.gathering(now)
