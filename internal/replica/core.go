@@ -41,6 +41,7 @@ type core struct {
 
 	diskJobs       *mailbox[consensus.DiskJob]
 	applyJobs      *mailbox[applyJob]
+	relayJobs      *mailbox[relayJob]
 	snapshotOrders chan snapshotOrder // for the applier
 	bulkReads      chan struct{}      // a slot for each that is running
 	answeringAt    atomic.Int64       // when the entry being applied last had a large reply, or 0
@@ -73,7 +74,7 @@ type role struct {
 func newCore(p *process, log *wal.Log) (*core, error) {
 	c := &core{
 		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
-		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](),
+		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](), relayJobs: newMailbox[relayJob](),
 		snapshotOrders: make(chan snapshotOrder), bulkReads: make(chan struct{}, bulkReaders()),
 	}
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
@@ -105,7 +106,7 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
-	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop} {
+	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop} {
 		c.spawn(loop)
 	}
 	if c.stripe != nil {

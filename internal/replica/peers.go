@@ -11,7 +11,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/replica/relay"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/netpace"
 )
@@ -23,7 +22,7 @@ const (
 	frameChunk
 	frameReceipt
 	frameDiskRoom
-	frameRelay   // an append to pass on, without its entries
+	frameRelay   // an append to pass on, without its entries' data
 	frameRelayed // an append that is passed on
 )
 
@@ -100,7 +99,7 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 		}
 	})
 	defer c.ahead.readAhead(from, 0, 0, 0)
-	var carrier relay.Carrier
+	var toRelay []consensus.Message
 	for wasBehind := false; ; {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -110,19 +109,19 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 			c.hearDiskRoom(from, payload)
 			continue
 		}
-		if kind == frameRelay {
-			c.passOn(&carrier, payload)
-			continue
-		}
 		m, err := consensus.ParseMessage(payload)
 		if err != nil || m.From != from && kind != frameRelayed {
 			return
 		}
-		carrier.Received(m.Raft)
 		var lo, hi uint64
 		c.drive(func(n *consensus.Node) {
-			c.relays.Heard(m.Raft, c.now())
-			n.Step(m)
+			if kind == frameRelay {
+				toRelay = append(toRelay, m)
+			} else {
+				c.relays.Heard(m.Raft, c.now())
+				n.Step(m)
+			}
+			toRelay = c.passOnLocked(toRelay)
 			lo, hi = n.Unsent(from)
 		})
 		if wasBehind || lo < hi {

@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"math"
+
+	"go.etcd.io/raft/v3/raftpb"
+
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/relay"
-	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/link"
 )
 
 // sendLocked sends a message to a peer, by way of another if that spares this machine's link.
@@ -17,25 +21,44 @@ func (c *core) sendLocked(to *peer, m consensus.Message) {
 		to.conn.Send(frameMessage, m.Append)
 		return
 	}
-	var count int
-	m.Raft, count = relay.Strip(m.Raft)
-	c.metrics.relayed.Add(float64(count))
-	c.peers[via].conn.Send(frameRelay, func(b []byte) []byte { return m.Append(codec.AppendUint(b, uint64(count))) })
+	m.Raft = relay.Strip(m.Raft)
+	c.metrics.relayed.Add(float64(len(m.Raft.GetEntries())))
+	c.peers[via].conn.Send(frameRelay, m.Append)
 }
 
-// passOn sends a leader's append to the follower that it is for.
-func (c *core) passOn(carrier *relay.Carrier, payload []byte) {
-	r := codec.NewReader(payload)
-	count := int(r.Uint())
-	m, err := consensus.ParseMessage(r.Rest())
-	to := c.peers[m.Raft.GetTo()]
-	if err != nil || to == nil || !carrier.Fill(m.Raft, count) {
-		return
+// A relayJob is a leader's stripped append, and the last of its entries: those that are not in the log yet.
+type relayJob struct {
+	consensus.Message
+	to       *link.Conn
+	unsynced []*raftpb.Entry
+}
+
+// passOnLocked starts to relay appends, in order, and returns those whose entries have yet to arrive.
+func (c *core) passOnLocked(appends []consensus.Message) []consensus.Message {
+	for ; len(appends) > 0; appends = appends[1:] {
+		m := appends[0]
+		unsynced, arrived := c.node.Unsynced(m.Raft.GetIndex()+1, relay.Last(m.Raft)+1)
+		if !arrived {
+			break
+		}
+		if to := c.peers[m.Raft.GetTo()]; to != nil && to.conn != nil && m.History == c.node.History {
+			c.relayJobs.put(relayJob{m, to.conn, unsynced})
+		}
 	}
-	c.mu.Lock()
-	conn := to.conn
-	c.mu.Unlock()
-	if conn != nil {
-		conn.Send(frameRelayed, m.Append)
+	return appends
+}
+
+// relayLoop may read the disk, which must not hold up this replica's own appends. What it cannot fill in is lost, and Raft sends it again.
+func (c *core) relayLoop() {
+	for jobs := range c.relayJobs.batches(c.ctx) {
+		for _, job := range jobs {
+			var synced []*raftpb.Entry
+			if lo, hi := job.Raft.GetIndex()+1, relay.Last(job.Raft)+1-uint64(len(job.unsynced)); lo < hi {
+				synced, _ = c.log.Entries(lo, hi, math.MaxUint64)
+			}
+			if relay.Fill(job.Raft, append(synced, job.unsynced...)) {
+				job.to.Send(frameRelayed, job.Append)
+			}
+		}
 	}
 }

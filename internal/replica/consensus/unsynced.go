@@ -55,6 +55,12 @@ func (u *unsynced) synced(last *raftpb.Entry) {
 // syncedIndex returns where the log on disk ends.
 func (n *Node) syncedIndex() uint64 { return n.last.Index - uint64(len(n.unsynced.entries)) }
 
+// Unsynced returns those of the entries [lo, hi) that are not on disk yet. It reports false if the log ends before hi.
+func (n *Node) Unsynced(lo, hi uint64) ([]*raftpb.Entry, bool) {
+	u := &n.unsynced
+	return slices.Clone(u.entries[u.before(lo):u.before(hi)]), hi <= n.last.Index+1
+}
+
 // applyUnsynced hands out the committed entries that wait only for this leader's disk. A change of members waits for the library.
 func (n *Node) applyUnsynced() {
 	u := &n.unsynced

@@ -6,6 +6,7 @@
 package relay
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -24,64 +25,65 @@ const (
 // A Planner chooses the way for each of a leader's appends. The zero Planner is ready to use.
 type Planner struct {
 	term      uint64
-	followers map[uint64]*follower
-
-	// The last append with entries that went straight to a follower.
-	direct   span
-	directTo uint64
+	followers []*follower
 }
 
 type follower struct {
-	via         uint64        // the follower that relayed its last append, or 0
+	id          uint64
+	via         *follower     // what relayed its last append, or nil
 	sent, acked uint64        // log indexes
 	movedAt     time.Duration // when it last acknowledged more, or had nothing to acknowledge
 	lateUntil   time.Duration
 }
 
-// A span names the entries of an append. Within a term, an index is only ever one entry.
-type span struct {
-	term, after uint64
-	count       int
+func (p *Planner) find(id uint64) *follower {
+	if i := slices.IndexFunc(p.followers, func(f *follower) bool { return f.id == id }); i >= 0 {
+		return p.followers[i]
+	}
+	return nil
 }
 
-func spanOf(m *raftpb.Message) span { return span{m.GetTerm(), m.GetIndex(), len(m.GetEntries())} }
-
-// Route returns the follower through which a message should go, or 0. usable says whether a follower can relay.
-func (p *Planner) Route(m *raftpb.Message, now time.Duration, usable func(id uint64) bool) (via uint64) {
+// Route returns the follower through which a message should go, or 0. reachable says whether the leader can send to one.
+func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id uint64) bool) uint64 {
 	if m.GetType() != raftpb.MsgApp {
 		return 0
 	}
 	if m.GetTerm() != p.term {
-		*p = Planner{term: m.GetTerm(), followers: map[uint64]*follower{}}
+		*p = Planner{term: m.GetTerm()}
 	}
-	to, s := p.followers[m.GetTo()], spanOf(m)
+	to := p.find(m.GetTo())
 	if to == nil {
-		to = new(follower)
-		p.followers[m.GetTo()] = to
+		to = &follower{id: m.GetTo()}
+		p.followers = append(p.followers, to)
 	}
-	// An append that overtook a relayed one would be rejected, so a small one goes the same way.
-	follows := to.via != 0 && to.acked < to.sent
+	able := func(f *follower, sent uint64) bool {
+		return f != to && f.via == nil && f.sent >= sent && f.onTime(now) && reachable(f.id)
+	}
+	large, last := dataBytes(m) >= leastBytes, Last(m)
 	switch {
-	case s.count == 0 && follows:
-		via = to.via
-	case s == p.direct && p.directTo != m.GetTo() && (follows || dataBytes(m) >= leastBytes):
-		via = p.directTo
+	case !to.onTime(now):
+		to.via = nil
+	case to.via != nil && (large || to.acked < to.sent) && able(to.via, m.GetIndex()):
+		// It keeps its way even for a small append, which would be rejected if it overtook a large one.
+	default:
+		to.via = nil
+		if i := slices.IndexFunc(p.followers, func(f *follower) bool { return large && able(f, last) && !p.relays(f) }); i >= 0 {
+			to.via = p.followers[i]
+		}
 	}
-	if !to.onTime(now) || via != 0 && !(p.followers[via].onTime(now) && usable(via)) {
-		via = 0
+	if to.sent = last; to.via == nil {
+		return 0
 	}
-	if via != 0 {
-		p.direct = span{} // a follower passes each append on only once
-	} else if s.count > 0 {
-		p.direct, p.directTo = s, m.GetTo()
-	}
-	to.via, to.sent = via, s.after+uint64(s.count)
-	return via
+	return to.via.id
+}
+
+func (p *Planner) relays(f *follower) bool {
+	return slices.ContainsFunc(p.followers, func(other *follower) bool { return other.via == f })
 }
 
 // Heard takes a message from a follower.
 func (p *Planner) Heard(m *raftpb.Message, now time.Duration) {
-	from := p.followers[m.GetFrom()]
+	from := p.find(m.GetFrom())
 	if from != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == p.term && !m.GetReject() && m.GetIndex() > from.acked {
 		from.onTime(now)
 		from.acked, from.movedAt = m.GetIndex(), now
@@ -104,32 +106,29 @@ func dataBytes(m *raftpb.Message) (n int) {
 	return n
 }
 
-// Strip returns an append without its entries, which the follower that relays it already has, and how many those were.
-func Strip(m *raftpb.Message) (stripped *raftpb.Message, count int) {
-	return &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}, len(m.GetEntries())
-}
+// Last returns the index at which an append ends.
+func Last(m *raftpb.Message) uint64 { return m.GetIndex() + uint64(len(m.GetEntries())) }
 
-// A Carrier is a follower's side: it remembers the last entries that came over one connection from the leader.
-type Carrier struct {
-	span    span
-	entries []*raftpb.Entry
-}
-
-// Received takes a message that was sent to this replica.
-func (c *Carrier) Received(m *raftpb.Message) {
-	if m.GetType() == raftpb.MsgApp && len(m.GetEntries()) > 0 {
-		c.span, c.entries = spanOf(m), m.GetEntries()
+// Strip returns an append whose entries are only their terms. The follower that relays it has the rest.
+func Strip(m *raftpb.Message) *raftpb.Message {
+	stripped := &raftpb.Message{Type: m.Type, To: m.To, From: m.From, Term: m.Term, LogTerm: m.LogTerm, Index: m.Index, Commit: m.Commit}
+	for _, e := range m.GetEntries() {
+		stripped.Entries = append(stripped.Entries, &raftpb.Entry{Term: e.Term})
 	}
+	return stripped
 }
 
-// Fill undoes Strip. It reports false if the entries are not the last that were received, and the append is then lost.
-func (c *Carrier) Fill(m *raftpb.Message, count int) bool {
-	if count == 0 {
-		return true
-	}
-	if c.span != (span{m.GetTerm(), m.GetIndex(), count}) {
+// Fill undoes Strip with a follower's entries. It reports false unless each has the index and the term
+// that was meant, which within a lineage makes it the same entry.
+func Fill(m *raftpb.Message, own []*raftpb.Entry) bool {
+	if len(own) != len(m.GetEntries()) {
 		return false
 	}
-	m.Entries = c.entries
+	for i, e := range own {
+		if e.GetIndex() != m.GetIndex()+1+uint64(i) || e.GetTerm() != m.GetEntries()[i].GetTerm() {
+			return false
+		}
+	}
+	m.Entries = own
 	return true
 }

@@ -66,11 +66,21 @@ func TestNoFollowerSendsAnAppendTwice(t *testing.T) {
 	newLeader(2, 3, 4, 5).send(t, large, 0, 2, 0, 4)
 }
 
-func TestAFollowerThatLacksTheEntriesDoesNotRelay(t *testing.T) {
+func TestTheFollowerThatIsAheadRelaysToOneThatCatchesUp(t *testing.T) {
 	l := newLeader(2, 3)
-	l.Route(appendTo(2, 1, 3, leastBytes), 0, nil)
-	if via := l.Route(appendTo(3, 1, 7, leastBytes), 0, nil); via != 0 {
-		t.Errorf("went through %d", via)
+	for _, step := range []struct{ to, after, via uint64 }{
+		{2, 3, 0},
+		{3, 7, 0}, // 2 lacks it
+		{2, 4, 3},
+		{2, 7, 3},
+		{2, 8, 3}, // 3 is about to get it
+		{3, 8, 0},
+		{2, 10, 0}, // 3 has fallen behind
+		{3, 9, 2},
+	} {
+		if via := l.Route(appendTo(step.to, 1, step.after, leastBytes), 0, func(uint64) bool { return true }); via != step.via {
+			t.Fatalf("%+v went through %d", step, via)
+		}
 	}
 }
 
@@ -102,23 +112,20 @@ func TestAFollowerWithoutAConnectionDoesNotRelay(t *testing.T) {
 	l.send(t, nil, 0, 0)
 }
 
-func TestACarrierFillsInOnlyTheEntriesThatWereMeant(t *testing.T) {
-	var c Carrier
-	c.Received(appendTo(2, 5, 10, 1, 2))
-	c.Received(appendTo(2, 5, 12))
+func TestOnlyTheEntriesThatWereMeantAreFilledIn(t *testing.T) {
+	meant := appendTo(3, 5, 10, 1, 2)
 	for _, try := range []struct {
-		m    *raftpb.Message
+		own  *raftpb.Message
 		want bool
 	}{
-		{appendTo(3, 5, 10, 1, 2), true},
-		{appendTo(3, 5, 12), true},
-		{appendTo(3, 6, 10, 1, 2), false},
-		{appendTo(3, 5, 11, 1, 2), false},
-		{appendTo(3, 5, 10, 1), false},
+		{appendTo(2, 5, 10, 1, 2), true},
+		{appendTo(2, 4, 10, 1, 2), false},
+		{appendTo(2, 5, 11, 1, 2), false},
+		{appendTo(2, 5, 10, 1), false},
 	} {
-		m, count := Strip(try.m)
-		if len(m.GetEntries()) > 0 || c.Fill(m, count) != try.want || try.want && !proto.Equal(m, try.m) {
-			t.Errorf("%v became %v", try.m, m)
+		m := Strip(meant)
+		if dataBytes(m) > 0 || Fill(m, try.own.GetEntries()) != try.want || try.want && !proto.Equal(m, meant) {
+			t.Errorf("with %v it became %v", try.own, m)
 		}
 	}
 }
