@@ -14,7 +14,7 @@ import (
 // Stripes need no relay, since their leaders are spread.
 func (c *core) sendLocked(to *peer, m consensus.Message) {
 	var via uint64
-	if c.self.Shard.Class.Policy().Floods && c.stripe == nil && to.conn.Remote() {
+	if c.self.Shard.Class.Policy().Floods && c.stripe == nil {
 		via = c.relays.Route(m.Raft, c.now(), func(id uint64) bool { return c.peers[id].conn != nil })
 	}
 	if via == 0 {
