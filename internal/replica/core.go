@@ -54,13 +54,14 @@ type core struct {
 	fail    context.CancelCauseFunc
 	workers sync.WaitGroup
 
-	mu       sync.Mutex // guards all below
-	node     *consensus.Node
-	ticks    *metronome
-	role     role
-	proposer proposals
-	relays   relay.Planner
-	routers  map[*router]struct{}
+	mu          sync.Mutex // guards all below
+	node        *consensus.Node
+	ticks       *metronome
+	role        role
+	proposer    proposals
+	relays      relay.Planner
+	relaysUntil time.Duration // until when beacons say that this follower relays
+	routers     map[*router]struct{}
 }
 
 // A role is what routers must hear of at once.

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"math"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -43,9 +44,18 @@ func (c *core) passOnLocked(appends []consensus.Message) []consensus.Message {
 		}
 		if to := c.peers[m.Raft.GetTo()]; to != nil && to.conn != nil && m.History == c.node.History {
 			c.relayJobs.put(relayJob{m, to.conn, unsynced})
+			c.announceRelayingLocked()
 		}
 	}
 	return appends
+}
+
+// announceRelayingLocked has routers take their feeds elsewhere, before those fill this machine's link.
+func (c *core) announceRelayingLocked() {
+	now, until := c.now(), c.relaysUntil
+	if c.relaysUntil = now + time.Second; now >= until {
+		c.sendBeaconsLocked(true)
+	}
 }
 
 // relayLoop may read the disk, which must not hold up this replica's own appends. What it cannot fill in is lost, and Raft sends it again.

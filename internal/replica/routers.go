@@ -124,7 +124,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 	status, stats := c.node.Status(), c.store.Load().Stats()
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
-		Serving: c.role.serving, Readable: c.role.readable, Healthy: c.role.healthy,
+		Serving: c.role.serving, Readable: c.role.readable, Healthy: c.role.healthy, Relays: now < c.relaysUntil,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary,
 	}

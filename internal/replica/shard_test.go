@@ -40,13 +40,20 @@ type testShard struct {
 }
 
 type testReplica struct {
-	admin *http.ServeMux
-	stop  func()
+	admin   *http.ServeMux
+	metrics *prometheus.Registry
+	stop    func()
 }
 
 func startShard(t *testing.T, budget int64) *testShard {
 	t.Helper()
+	return startShardOfClass(t, budget, topology.Normal)
+}
+
+func startShardOfClass(t *testing.T, budget int64, class topology.Class) *testShard {
+	t.Helper()
 	s := &testShard{t: t, cluster: topology.Default(2379), dir: t.TempDir(), budget: budget, running: map[*topology.Replica]*testReplica{}}
+	s.cluster.Default().Class = class
 	for _, r := range s.replicas() {
 		r.Address = freeAddress(t)
 		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))
@@ -131,20 +138,20 @@ func (s *testShard) logger(name string) *slog.Logger {
 
 func (s *testShard) start(r *topology.Replica) {
 	ctx, cancel := context.WithCancel(context.Background())
-	admin, stopped := http.NewServeMux(), make(chan struct{})
+	admin, metrics, stopped := http.NewServeMux(), prometheus.NewRegistry(), make(chan struct{})
 	dataDir, runDir := s.dataDir(r), s.dir
 	go func() {
 		defer close(stopped)
 		err := replica.Run(ctx, replica.Options{
 			Cluster: s.cluster, ID: r.ID, DataDir: dataDir, RunDir: runDir,
 			Share: func() replica.Share { return replica.Share{BudgetBytes: s.budget, HistoryBytes: 1 << 20} },
-			Log:   s.logger(r.ID), Admin: admin, Metrics: prometheus.NewRegistry(),
+			Log:   s.logger(r.ID), Admin: admin, Metrics: metrics,
 		})
 		if err != nil {
 			s.t.Error(err)
 		}
 	}()
-	s.running[r] = &testReplica{admin: admin, stop: func() { cancel(); <-stopped }}
+	s.running[r] = &testReplica{admin: admin, metrics: metrics, stop: func() { cancel(); <-stopped }}
 }
 
 func (s *testShard) stop(r *topology.Replica) {

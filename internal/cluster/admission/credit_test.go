@@ -193,6 +193,18 @@ func TestWaitsForACoreDoNotTakeTheCredit(t *testing.T) {
 	})
 }
 
+func TestStallsLengthenTheTargetAndAQueueDoesNot(t *testing.T) {
+	eachSeed(t, 20*ms, ms, 200_000, func(t *testing.T, p *pipeline) {
+		plain := *p
+		p.credit, p.routers = NewCredit(20*ms, 80*ms), []*modelRouter{{grant: FirstGrant, flows: 1}, {grant: FirstGrant, flows: 1}}
+		p.run(2 * time.Second)
+		p.expect(t, "with no stalls", 5*time.Second, 0.95, 22*ms)
+		p.stall, plain.stall = 30*ms, 30*ms
+		usedWithout, _ := plain.run(200 * time.Second)
+		p.expect(t, "with stalls", 200*time.Second, usedWithout+0.03, 80*ms)
+	})
+}
+
 func TestCreditShrinksSoonWhenCapacityCollapses(t *testing.T) {
 	eachSeed(t, 15*ms, ms/5, 400_000, func(t *testing.T, p *pipeline) {
 		p.run(3 * time.Second)

@@ -31,16 +31,18 @@ const (
 type rank int
 
 const (
-	sound  rank = iota
-	busy        // it leads a bulk shard on another machine, or its feed was late
-	behind      // it could not reach a revision that the leader had
+	sound    rank = iota
+	busy          // it leads a bulk shard on another machine, or its feed was late
+	relaying      // it sends the log too, and the follower that it sends it to would fall behind
+	behind        // it could not reach a revision that the leader had
 )
 
 // An offer is a replica that can send changes.
 type offer struct {
 	from          *replica
-	leads, nearby bool  // nearby is on the router's own machine
-	leadsFlood    bool  // it leads a bulk shard
+	leads, nearby bool // nearby is on the router's own machine
+	leadsFlood    bool // it leads a bulk shard
+	relays        bool
 	sentPerSecond int64 // by its machine, with any floodHandicap
 }
 
@@ -90,7 +92,7 @@ func (c *Client) offers(r *routes) (offers []offer) {
 		}
 		offers = append(offers, offer{
 			from: o, leads: o == r.leader, nearby: !o.contact.conn.Remote(),
-			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, sentPerSecond: sent,
+			leadsFlood: o == r.leader && c.options.Shard.Class.Policy().Floods, relays: o.contact.beacon.Relays, sentPerSecond: sent,
 		})
 	}
 	return offers
@@ -152,6 +154,8 @@ func (f *feeder) bestLocked(offers []offer, now time.Duration, load func(offer) 
 		r := sound
 		if o.leadsFlood && !o.nearby {
 			r = busy
+		} else if o.relays && !o.nearby {
+			r = relaying
 		}
 		if failed := f.lapses[o.from]; now < failed.until {
 			r = max(r, failed.rank)

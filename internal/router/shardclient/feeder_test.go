@@ -20,10 +20,11 @@ func TestTheFeedersChoice(t *testing.T) {
 		change func([]offer)
 		want   uint64
 	}{
-		"the leader while links are idle":             {func([]offer) {}, 1},
-		"the idlest machine":                          {func(o []offer) { o[0].sentPerSecond, o[1].sentPerSecond = 60e6, 30e6 }, 3},
-		"not a flood's leader, even before the flood": {func(o []offer) { o[0].leadsFlood, o[1].sentPerSecond, o[2].sentPerSecond = true, 30e6, 60e6 }, 2},
-		"its own machine, however busy":               {func(o []offer) { o[2].nearby, o[2].leadsFlood, o[2].sentPerSecond = true, true, 100e6 }, 3},
+		"the leader while links are idle":                        {func([]offer) {}, 1},
+		"the idlest machine":                                     {func(o []offer) { o[0].sentPerSecond, o[1].sentPerSecond = 60e6, 30e6 }, 3},
+		"not a flood's leader, even before the flood":            {func(o []offer) { o[0].leadsFlood, o[1].sentPerSecond, o[2].sentPerSecond = true, 30e6, 60e6 }, 2},
+		"not a follower that relays, even before its load shows": {func(o []offer) { o[0].leadsFlood, o[1].relays, o[2].sentPerSecond = true, true, 60e6 }, 3},
+		"its own machine, however busy":                          {func(o []offer) { o[2].nearby, o[2].leadsFlood, o[2].sentPerSecond = true, true, 100e6 }, 3},
 		"the leader if all are on its machine": {func(o []offer) {
 			for i := range o {
 				o[i].nearby, o[i].leadsFlood, o[i].sentPerSecond = true, true, int64(3-i)*30e6

@@ -3,6 +3,7 @@ package shardclient
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -120,60 +121,58 @@ func (c *Client) dictionariesFor(q Read) (held heldDictionaries) {
 	return held
 }
 
-// A client that lists page by page waits for each to be unpacked, so a large one is shared among a few cores.
-const leastStretchBytes, mostStretches = 24 << 10, 4
-
-// unpackPage returns the stretches unpacked, and then tail.
-func unpackPage(stretches []etcdwire.Stretch, tail []byte, set packing.Set) ([]byte, *link.Buffer, error) {
-	size := 0
-	for _, s := range stretches {
-		size += s.PlainSize
-	}
-	body, buffer := link.Room(size + len(tail))
-	var others errgroup.Group
-	start := stretches[0].PlainSize
-	for _, s := range stretches[1:] {
-		room := body[start : start : start+s.PlainSize]
-		others.Go(func() error {
-			_, err := etcdwire.UnpackKeyValues(room, s.KVs, set)
-			return err
-		})
-		start += s.PlainSize
-	}
-	_, err := etcdwire.UnpackKeyValues(body[:0:stretches[0].PlainSize], stretches[0].KVs, set)
-	err = errors.Join(err, others.Wait())
-	return append(body[:size], tail...), buffer, err
-}
+// A large reply is shared among a few cores. A client that lists page by page waits for each to be unpacked.
+// A feed's pages grow only when one core cannot keep up.
+const leastKeysBytes, leastEventsBytes, mostStretches = 24 << 10, 256 << 10, 4
 
 // unpack returns a copy of a reply with its values plain, or false if there is nothing to unpack.
 func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool) {
 	if len(set) == 0 || reply.Code != shardapi.OK {
 		return result{}, false
 	}
-	r := result{Reply: reply}
-	var err error
+	var head, tail []byte
+	var stretches []etcdwire.Stretch
+	unpackStretch := etcdwire.UnpackKeyValues
 	switch {
 	case op == shardapi.OpChanges:
 		changes, _ := shardapi.ParseChanges(reply.Body) // its reader reports a bad one
-		size, packed := etcdwire.UnpackedEventsSize(changes.Events)
-		if !packed {
-			return result{}, false
-		}
-		head := reply.Body[:len(reply.Body)-len(changes.Events)]
-		r.Body, r.buffer = link.Room(len(head) + size)
-		r.Body, err = etcdwire.UnpackEvents(append(r.Body, head...), changes.Events, set)
+		head, unpackStretch = reply.Body[:len(reply.Body)-len(changes.Events)], etcdwire.UnpackEvents
+		stretches = etcdwire.CutEvents(changes.Events, min(1+len(changes.Events)/leastEventsBytes, mostStretches))
 	case op.AnswersWithPage():
 		page, _ := shardapi.ParsePage(reply.Body)
-		stretches := etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastStretchBytes, mostStretches))
-		if stretches == nil {
-			return result{}, false
-		}
-		r.Body, r.buffer, err = unpackPage(stretches, reply.Body[len(page.KVs):], set)
-	default:
+		stretches, tail = etcdwire.CutKeyValues(page.KVs, min(1+len(page.KVs)/leastKeysBytes, mostStretches)), reply.Body[len(page.KVs):]
+	}
+	if stretches == nil {
 		return result{}, false
 	}
-	if err != nil {
+
+	size := len(head)
+	for _, s := range stretches {
+		size += s.PlainSize
+	}
+	total := size
+	body, buffer := link.Room(total + len(tail))
+	body = append(body, head...)
+	var others errgroup.Group
+	var err error
+	for i, s := range slices.Backward(stretches) {
+		room := body[size-s.PlainSize : size-s.PlainSize : size]
+		fill := func() error {
+			filled, err := unpackStretch(room, s.Elements, set)
+			if err == nil && len(filled) != cap(room) {
+				return packing.ErrCorrupt
+			}
+			return err
+		}
+		if size -= s.PlainSize; i > 0 {
+			others.Go(fill)
+		} else {
+			err = fill()
+		}
+	}
+	if errors.Join(err, others.Wait()) != nil {
 		return failure(shardapi.Malformed), true
 	}
-	return r, true
+	reply.Body = append(body[:total], tail...)
+	return result{Reply: reply, buffer: buffer}, true
 }

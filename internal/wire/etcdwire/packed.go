@@ -87,26 +87,36 @@ func (kv *KeyValue) AppendPlain(b []byte, field byte, dictionaries packing.Set) 
 	return AppendInt(b, 6, kv.Lease), err
 }
 
-// A Stretch is some of a RangeResponse's kvs.
+// A Stretch is some of a RangeResponse's kvs, or of a WatchResponse's events.
 type Stretch struct {
-	KVs       []byte
+	Elements  []byte
 	PlainSize int
 }
 
-// CutKeyValues cuts a RangeResponse's kvs into at most so many stretches of about equal size. It returns none unless a value is packed.
-func CutKeyValues(kvs []byte, most int) (stretches []Stretch) {
-	var kv KeyValue
-	packed, each, rest, size := false, len(kvs)/most+1, kvs, 0
-	for f := (fields{rest: kvs}); f.next() && kv.Parse(f.data) == nil; {
-		size, packed = size+kv.PlainFieldSize(), packed || kv.Packed
+// cut makes at most so many stretches of about equal size. It returns none unless something is packed.
+// An element that measure cannot parse is left for the unpacking to report.
+func cut(elements []byte, most int, measure func(element []byte) (plainSize int, packed bool)) (stretches []Stretch) {
+	anyPacked, each, rest, size := false, len(elements)/most+1, elements, 0
+	for f := (fields{rest: elements}); f.next(); {
+		plainSize, packed := measure(f.data)
+		size, anyPacked = size+plainSize, anyPacked || packed
 		if length := len(rest) - len(f.rest); length >= each {
 			stretches, rest, size = append(stretches, Stretch{rest[:length], size}), f.rest, 0
 		}
 	}
-	if !packed {
+	if !anyPacked {
 		return nil
 	}
 	return append(stretches, Stretch{rest, size})
+}
+
+// CutKeyValues cuts a RangeResponse's kvs into at most so many stretches, or none if no value is packed.
+func CutKeyValues(kvs []byte, most int) []Stretch {
+	var kv KeyValue
+	return cut(kvs, most, func(element []byte) (int, bool) {
+		_ = kv.Parse(element)
+		return kv.PlainFieldSize(), kv.Packed
+	})
 }
 
 // UnpackKeyValues appends a RangeResponse's kvs, with every value plain.
@@ -172,14 +182,15 @@ func (e *parsedEvent) parse(b []byte) (err error) {
 	return err
 }
 
-// UnpackedEventsSize returns at least the size of a WatchResponse's events once unpacked, and whether any value is packed.
-func UnpackedEventsSize(events []byte) (size int, packed bool) {
+// CutEvents is CutKeyValues for a WatchResponse's events.
+func CutEvents(events []byte, most int) []Stretch {
 	var e parsedEvent
-	for f := (fields{rest: events}); f.next() && e.parse(f.data) == nil; {
-		size += sizeBytes(sizeInt(1) + e.plainSize())
-		packed = packed || e.kv.Packed || e.prev.Packed || e.edits != nil
-	}
-	return size, packed
+	return cut(events, most, func(element []byte) (int, bool) {
+		_ = e.parse(element)
+		var room [16]byte
+		size := e.plainSize()
+		return len(beginEvent(room[:0], e.kv.Version == 0, size)) + size, e.kv.Packed || e.prev.Packed || e.edits != nil
+	})
 }
 
 // UnpackEvents appends a WatchResponse's events, with every value plain.

@@ -60,22 +60,24 @@ func TestUnpackedRepliesAreAsIfNeverPacked(t *testing.T) {
 			lastPlain, lastMixed = nil, nil
 		}
 	}
-	for most := 1; most < 50; most++ {
-		var got []byte
-		stretches := CutKeyValues(mixedKVs, most)
-		for _, s := range stretches {
-			plain, err := UnpackKeyValues(nil, s.KVs, set)
-			if got = append(got, plain...); err != nil || len(plain) != s.PlainSize {
-				t.Errorf("a stretch has %d bytes, foretold as %d: %v", len(plain), s.PlainSize, err)
+	for _, kind := range []struct {
+		cut          func([]byte, int) []Stretch
+		unpack       func(b, elements []byte, set packing.Set) ([]byte, error)
+		mixed, plain []byte
+	}{{CutKeyValues, UnpackKeyValues, mixedKVs, plainKVs}, {CutEvents, UnpackEvents, mixedEvents, plainEvents}} {
+		for most := 1; most < 50; most++ {
+			var got []byte
+			stretches := kind.cut(kind.mixed, most)
+			for _, s := range stretches {
+				plain, err := kind.unpack(nil, s.Elements, set)
+				if got = append(got, plain...); err != nil || len(plain) != s.PlainSize {
+					t.Errorf("a stretch has %d bytes, foretold as %d: %v", len(plain), s.PlainSize, err)
+				}
+			}
+			if len(stretches) > most || !bytes.Equal(got, kind.plain) {
+				t.Errorf("%d stretches of at most %d have %d bytes, for %d", len(stretches), most, len(got), len(kind.plain))
 			}
 		}
-		if len(stretches) > most || !bytes.Equal(got, plainKVs) {
-			t.Errorf("%d stretches of at most %d have %d bytes, for %d", len(stretches), most, len(got), len(plainKVs))
-		}
-	}
-	size, packed := UnpackedEventsSize(mixedEvents)
-	if got, err := UnpackEvents(nil, mixedEvents, set); err != nil || !packed || size < len(got) || !bytes.Equal(got, plainEvents) {
-		t.Errorf("events: %d bytes, foretold as %d, for %d: %v", len(got), size, len(plainEvents), err)
 	}
 	if _, err := UnpackEvents(nil, mixedEvents, nil); err == nil {
 		t.Error("events were unpacked without their dictionary")

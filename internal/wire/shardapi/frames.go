@@ -141,6 +141,7 @@ type Beacon struct {
 	Serving            bool          // it leads in Term, and takes writes and linearizable reads
 	Readable           bool          // it takes other reads
 	Healthy            bool          // it is applying new entries
+	Relays             bool          // it is passing the log on to another follower, so its link has little room
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
 	Bytes, BudgetBytes int64
@@ -152,7 +153,7 @@ type Beacon struct {
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendUint(b, uint64(n.Dictionary))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
-	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy)
+	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.Relays)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
 	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, n.Revision), n.Bytes), n.BudgetBytes)
 }
@@ -163,7 +164,7 @@ func ParseBeacon(b []byte) (Beacon, error) {
 	n := Beacon{
 		Dictionary: packing.ID(r.Uint()),
 		History:    r.Uint(), Term: r.Uint(), Index: r.Uint(),
-		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(),
+		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), Relays: r.Bool(),
 		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
 	}
