@@ -1,15 +1,18 @@
 package etcdapi
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc/codes"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -94,9 +97,11 @@ func TestAnAlarmStopsExpiryAndOutlivesARestore(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: config})
 	pods := cluster.Client("pods")
 	put(t, pods, podKey, "", clientv3.WithLease(grant(t, pods, 4)))
+	unified := cluster.Client("")
+	put(t, unified, podKey+"-on-a-copy", "", clientv3.WithLease(grant(t, unified, 4)))
 	_, err := changeAlarm(t, pods, pb.AlarmRequest_ACTIVATE, pb.AlarmType_CORRUPT, 1)
 	must(t, err)
-	put(t, cluster.Client(""), defaultKey, "another shard goes on")
+	put(t, unified, defaultKey, "another shard goes on")
 	expectWords(t, harness.Shard(cluster.Status(), "pods").Problem, "etcdctl alarm disarm")
 	time.Sleep(5 * time.Second)
 
@@ -107,12 +112,57 @@ func TestAnAlarmStopsExpiryAndOutlivesARestore(t *testing.T) {
 	restored.Launch()
 	restored.WaitFor("pods to commit", func(s adminapi.Status) bool { return harness.Shard(s, "pods").Committing })
 	pods = restored.Client("pods")
-	if _, err := pods.Delete(within(t), podKey); rpctypes.Error(err) != rpctypes.ErrCorrupt || get(t, pods, podKey).Count != 1 { //nolint:errorlint // etcd's errors are values
-		t.Fatalf("the key has expired, or its delete gives %v", err)
+	if _, err := pods.Delete(within(t), podKey); rpctypes.Error(err) != rpctypes.ErrCorrupt || get(t, pods, podKey, clientv3.WithPrefix()).Count != 2 { //nolint:errorlint // etcd's errors are values
+		t.Fatalf("a key has expired, or a delete gives %v", err)
 	}
 	_, err = pods.AlarmDisarm(within(t), &clientv3.AlarmMember{})
 	must(t, err)
-	eventually(t, "the key to expire", func() bool { return get(t, pods, podKey).Count == 0 })
+	eventually(t, "the keys to expire", func() bool { return get(t, pods, podKey, clientv3.WithPrefix()).Count == 0 })
+}
+
+func TestAnAlarmFreezesWritersThroughALeaderChange(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2}]"})
+	client := cluster.Client("events")
+	var stop atomic.Bool
+	var stored, refused atomic.Int64
+	var writers errgroup.Group
+	for writer := range 16 {
+		writers.Go(func() error {
+			for n := 0; !stop.Load(); n++ {
+				switch _, err := client.Put(t.Context(), fmt.Sprint(eventKey, "/", writer, "/", n), ""); {
+				case err == nil:
+					stored.Add(1)
+				case errors.Is(err, rpctypes.ErrNoSpace):
+					refused.Add(1)
+				default:
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	await := func(count *atomic.Int64) {
+		from := count.Load()
+		eventually(t, "more writes", func() bool { return count.Load() > from+200 })
+	}
+	keys := func() int64 { return get(t, client, eventKey, clientv3.WithPrefix(), clientv3.WithCountOnly()).Count }
+	await(&stored)
+	_, err := changeAlarm(t, client, pb.AlarmRequest_ACTIVATE, pb.AlarmType_NOSPACE, 1)
+	must(t, err)
+	frozen := keys()
+	stripes := harness.Shard(cluster.Status(), "events").Replicas
+	cluster.Kill(stripes[slices.IndexFunc(stripes, func(r adminapi.ReplicaStatus) bool { return r.Role == "leader" })].ID)
+	if await(&refused); keys() != frozen {
+		t.Errorf("the shard went from %d keys to %d under an alarm", frozen, keys())
+	}
+	_, err = client.AlarmDisarm(within(t), &clientv3.AlarmMember{})
+	must(t, err)
+	await(&stored)
+	stop.Store(true)
+	if must(t, writers.Wait()); keys() != stored.Load() {
+		t.Errorf("%d writes were acknowledged, and %d are stored", stored.Load(), keys())
+	}
 }
 
 func TestMoveLeaderIsSeenByEveryMember(t *testing.T) {

@@ -170,7 +170,9 @@ func (c *Client) Submit(w *session.Write) {
 // Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.
 func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
 	switch op {
-	case shardapi.OpAdvise, shardapi.OpFence, shardapi.OpBeginLoad, shardapi.OpLoad, shardapi.OpEndLoad:
+	case shardapi.OpAdvise:
+		return c.advise(ctx, body, ticket)
+	case shardapi.OpFence, shardapi.OpBeginLoad, shardapi.OpLoad, shardapi.OpEndLoad:
 		return c.move(ctx, op, body, ticket)
 	default:
 		return shardclient.Await(ctx, c.Submit, op, body, ticket)

@@ -10,7 +10,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// move takes a step of an import or export, or changes an advisory, in the ordering group, and then in every stripe. Each step may be repeated.
+// move takes a step of an import or export in the ordering group, and then in every stripe. Each step may be repeated.
 func (c *Client) move(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
 	bodyOf := func(int) []byte { return body }
 	switch op {
@@ -33,6 +33,20 @@ func (c *Client) move(ctx context.Context, op shardapi.Op, body []byte, ticket a
 		return c.stripes[number].Do(ctx, op, bodyOf(number), ticket)
 	})
 	return outcome
+}
+
+// advise has the ordering group, whose advisories are the ones listed, get one first and lose it last.
+func (c *Client) advise(ctx context.Context, body []byte, ticket admission.Ticket) shardapi.Reply {
+	if change, err := shardapi.ParseAdvisoryChange(body); err != nil || change.Set {
+		return c.move(ctx, shardapi.OpAdvise, body, ticket)
+	}
+	_, outcome := c.askAll(ctx, func(ctx context.Context, number int) shardapi.Reply {
+		return c.stripes[number].Do(ctx, shardapi.OpAdvise, body, ticket)
+	})
+	if outcome.Code != shardapi.OK {
+		return outcome
+	}
+	return c.order.Do(ctx, shardapi.OpAdvise, body, ticket)
 }
 
 // checkEmpty keeps a load that some stripe would refuse from closing the others to clients.
