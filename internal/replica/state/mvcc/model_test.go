@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -314,5 +315,47 @@ func TestRepackingASmallIndexKeepsItsKeys(t *testing.T) {
 	r.Reset(db)
 	if n := r.Count(shardapi.KeyRange{}, At(keys+2)); n != 101 || db.Latest([]byte("/pods/000099")) == nil || db.index.mostLeaves > 4 {
 		t.Errorf("%d keys are left, and there have been %d leaves since the repack", n, db.index.mostLeaves)
+	}
+}
+
+func TestHowFullLeavesAre(t *testing.T) {
+	const keys = 60_000
+	for _, c := range []struct {
+		name  string
+		key   func(i int) []byte
+		least int
+	}{
+		{"each object's in order", func(i int) []byte { return fmt.Appendf(nil, "/pod-%02d.%06d", i%40, i) }, leafKeys * 4 / 5},
+		{"pairs in order, each before the last", func(i int) []byte { return fmt.Appendf(nil, "/%06d.%d", keys-i/2, i%2) }, leafKeys / 3},
+		{"runs in order, each before the last", func(i int) []byte { return fmt.Appendf(nil, "/%06d.%02d", keys-i/24, i%24) }, leafKeys / 3},
+	} {
+		db := filled(t, 1000)
+		for i := range keys {
+			db.Write(&etcdwire.KeyValue{Key: c.key(i), Mod: int64(1001 + i), Version: 1})
+		}
+		if mean := int(db.Keys) / db.index.homes.used(); mean < c.least {
+			t.Errorf("%s: a leaf has %d keys, want at least %d", c.name, mean, c.least)
+		}
+	}
+}
+
+func TestRestorerRefusesRanksThatMakeNoLog(t *testing.T) {
+	type version struct{ mod, rank int64 }
+	for name, versions := range map[string][]version{
+		"a gap":            {{1, 1}, {3, 3}},
+		"a distant rank":   {{1, 1}, {2, maxRank}},
+		"a repeat and gap": {{1, 1}, {1, 1}, {3, 3}},
+		"falling":          {{2, 1}, {1, 2}},
+	} {
+		db := filled(t, 0)
+		restorer := NewRestorer(db, 1, 3)
+		for i, v := range versions {
+			if err := restorer.Add(&etcdwire.KeyValue{Key: []byte{byte(i)}, Mod: v.mod, Create: v.mod, Version: 1}, v.mod, v.rank); err != nil {
+				t.Fatal(err)
+			}
+		}
+		if err := restorer.Finish(); !errors.Is(err, ErrInconsistent) || db.MemoryBytes() > 1<<20 {
+			t.Errorf("%s: got %v, with %d bytes of memory", name, err, db.MemoryBytes())
+		}
 	}
 }
