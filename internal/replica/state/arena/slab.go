@@ -25,9 +25,13 @@ func (a *Arena) mapSlab(c *class) *slab {
 		}
 	}
 	a.slabs[s.id] = s
+	var ready unsafe.Pointer
+	if c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes {
+		ready = a.takeReserve()
+	}
 	switch {
-	case c.slabs >= hugeAfterSlabs && c.slotBytes <= hugeSlotBytes:
-		s.space, a.bases[s.id] = &a.huge, a.takeReserve()
+	case ready != nil:
+		s.space, a.bases[s.id] = &a.huge, ready
 	case c.slotBytes <= slabBytes:
 		s.space, a.bases[s.id] = &a.plain, a.plain.take(false)
 	default:
@@ -37,23 +41,25 @@ func (a *Arena) mapSlab(c *class) *slab {
 	return s
 }
 
-// takeReserve returns a slab that is resident, and orders its replacement.
-func (a *Arena) takeReserve() unsafe.Pointer {
+// takeReserve returns a slab that is resident, and orders its replacement. It returns nil if none
+// had been ordered: an arena that grows so slowly does better with small faults than with one long wait.
+func (a *Arena) takeReserve() (base unsafe.Pointer) {
 	if a.reserve == nil {
-		a.reserve = make(chan unsafe.Pointer, maxReserve+1)
+		a.reserve = make(chan unsafe.Pointer, maxReserve)
 	}
 	if len(a.reserve) == 0 {
 		a.reserveWanted = min(a.reserveWanted+1, maxReserve)
 	}
-	for ; a.ordered <= a.reserveWanted; a.ordered++ {
+	if a.reserveUsed = true; a.ordered > 0 {
+		a.ordered, base = a.ordered-1, <-a.reserve
+	}
+	for ; a.ordered < a.reserveWanted; a.ordered++ {
 		go func(base unsafe.Pointer, reserve chan<- unsafe.Pointer) {
 			makeResident(slabMemory(base))
 			reserve <- base
 		}(a.huge.take(true), a.reserve)
 	}
-	a.ordered--
-	a.reserveUsed = true
-	return <-a.reserve
+	return base
 }
 
 func (a *Arena) unmapSlab(s *slab) {
