@@ -23,7 +23,7 @@ run of it had 10,000 callers that waited for their answers. Reading what a renew
 Nothing in one request tells a node from a flood with many keys. Only having been there first does. Three rules keep the table useful:
 
 - A key enters when its swap *succeeds*, so swaps of keys that do not exist take no place.
-- It leaves if it asks again within 5 s. So 131,072 keys can ask for 26,000 renewals a second at most, and a hasty flood keeps freeing places.
+- It leaves if it asks again within 5 s, though not for a retry in the same second. So 131,072 keys can ask for 26,000 renewals a second at most, and a hasty flood keeps freeing places.
 - A renewal that is not a regular's keeps the old renewals' flow and the exemption from caps. Otherwise `cap kube-node-lease --rate 0` would keep a node from ever succeeding, and so from ever becoming regular.
 
 The leader needs the verdict too. A table of its own would be empty after each failover, so the router sends it, as a last byte that an earlier build ignores.

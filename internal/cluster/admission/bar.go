@@ -6,7 +6,7 @@ import (
 )
 
 // Nine in ten requests of a flood are refused. If each needed the queue's lock, a router would read less than the
-// flood sends, and quiet tenants would wait behind it in the sockets. So when a level refuses a flooding flow,
+// flood sends, and quiet tenants would wait behind it in the sockets. So when a level refuses a greedy flow,
 // it bars the flow until it may have room again, and any goroutine can see that.
 
 const barSlots = 65521 // a prime
@@ -20,7 +20,7 @@ type bar struct {
 
 // bars finds the bar of a flow that was lately refused. Of two that share a slot, it finds the later.
 type bars struct {
-	slots atomic.Pointer[[barSlots]atomic.Pointer[bar]] // nil until the first is set
+	slots atomic.Pointer[[barSlots]atomic.Pointer[bar]] // nil while there are none
 }
 
 func (s *bars) set(b *bar, until time.Duration) {
@@ -30,6 +30,9 @@ func (s *bars) set(b *bar, until time.Duration) {
 	b.until.Store(int64(until))
 	s.slots.Load()[b.flow%barSlots].Store(b)
 }
+
+// lift ends all bars, and lets go of their flows.
+func (s *bars) lift() { s.slots.Store(nil) }
 
 // refuse reports whether a request's flow is barred, and counts the request if so.
 func (s *bars) refuse(now time.Duration, t Ticket) bool {

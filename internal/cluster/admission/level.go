@@ -75,7 +75,6 @@ type level[T any] struct {
 func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Duration) bool {
 	l.age(now)
 	f := l.flow(t.Flow)
-	f.asked += float64(f.bar.asked.Swap(0))
 	cost := int64(t.Cost)
 	l.weight, f.weight = l.weight+1-f.weight, 1
 	excess := (f.asked - l.served/l.weight) / float64(cost) // requests over an equal share
@@ -233,6 +232,9 @@ func (l *level[T]) age(now time.Duration) {
 				delete(l.flows, id)
 			}
 		}
+		if now >= l.overloadedUntil {
+			l.bars.lift()
+		}
 	}
 }
 
@@ -262,6 +264,7 @@ func (l *level[T]) flow(id Flow) *flow[T] {
 		f = &flow[T]{bar: bar{flow: id}, start: math.MinInt64, period: l.period}
 		l.flows[id] = f
 	}
+	f.asked += float64(f.bar.asked.Swap(0))
 	l.fade(f)
 	return f
 }

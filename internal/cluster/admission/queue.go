@@ -51,7 +51,7 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 	return 0, true
 }
 
-// Bars refuses a request if Push has just refused its flow as flooding. It alone needs no lock.
+// Bars refuses a request if Push has just refused its flow for asking too much. It alone needs no lock.
 func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, barred bool) {
 	if !q.levels[t.Level].bars.refuse(now, t) {
 		return 0, false

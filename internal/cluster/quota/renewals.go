@@ -43,15 +43,16 @@ func (r *Renewals) Ask(now time.Time, key []byte) (due, regular bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.forgetLocked(at)
+	before := len(r.seen)
+	r.seen[hash] = struct{}{}
+	due = len(r.seen) > before
 	last, known := r.regulars[hash]
 	if regular = known && at-last >= leastInterval; regular {
 		r.regulars[hash] = at
-	} else if known {
+	} else if known && due { // a kubelet that fails tries again at once, and keeps its place
 		delete(r.regulars, hash)
 	}
-	before := len(r.seen)
-	r.seen[hash] = struct{}{}
-	return len(r.seen) > before, regular
+	return due, regular
 }
 
 // Succeeded notes that a swap that was asked for then has changed its key.

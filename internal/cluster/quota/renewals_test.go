@@ -64,6 +64,18 @@ func TestNodesStayRegularsBesideAFlood(t *testing.T) {
 	}
 }
 
+func TestRetriesAtOnceCostANodeNothing(t *testing.T) {
+	now, key := time.Now(), []byte("node")
+	r := NewRenewals(now)
+	renew(r, now, key, true)
+	for range 5 {
+		renew(r, now.Add(10*time.Second), key, false)
+	}
+	if !renew(r, now.Add(20*time.Second), key, true) {
+		t.Error("the node is no longer a regular")
+	}
+}
+
 func TestRegularsThatFallSilentMakeRoom(t *testing.T) {
 	now := time.Now()
 	r := NewRenewals(now)
