@@ -18,7 +18,9 @@ const (
 	steerSpan      = 2 * time.Second
 	leastRateShare = 0.75
 
-	// A follower that manages less than this share of the unlimited rate is left behind.
+	// The limit goes on only for a follower that manages worthWaitingShare of the unlimited rate, and leaves it behind below
+	// leastFollowerShare. With one share for both, it would go on and off for a follower near that, and help nobody.
+	worthWaitingShare  = 1.0 / 3
 	leastFollowerShare = 0.25
 	// Below this many bytes a second a follower's rate shows only that there is little to do.
 	leastLimit = 1 << 20
@@ -78,7 +80,7 @@ func (l *followerLimit) engage(now lagSample) bool {
 	}
 	leader, follower := ratesBetween(then, now)
 	_, lately := ratesBetween(midway, now)
-	throughout := l.samples[after].follower > then.follower && min(follower, lately) >= leastFollowerShare*leader
+	throughout := l.samples[after].follower > then.follower && min(follower, lately) >= worthWaitingShare*leader
 	if !throughout || leader <= 0 || float64(now.leader-now.follower) < follower*limitOnLag.Seconds() {
 		return false
 	}

@@ -50,11 +50,29 @@ func TestFollowerLimitKeepsASlowFollowerNear(t *testing.T) {
 }
 
 func TestFollowerLimitIgnoresAFollowerThatIsQuickOrHopeless(t *testing.T) {
-	for _, rate := range []float64{0, 1, 10, 60, 200} {
+	for _, rate := range []float64{0, 1, 10, 14, 15, 16, 60, 200} {
 		var m floodModel
 		m.run(100)
 		if _, worst := m.run(rate); worst < 59 {
 			t.Errorf("a follower of %v MiB/s held the leader to %.1f", rate, worst)
+		}
+	}
+}
+
+// A disk that has just been capped still has a burst to spend.
+func TestFollowerLimitIgnoresAFollowerThatSlowsToHopeless(t *testing.T) {
+	const step, leaderBytes = 50 * time.Millisecond, 3 << 20
+	var l followerLimit
+	var s lagSample
+	for ; s.at < 10*time.Second; l.observe(s) {
+		followerBytes := int64(leaderBytes / 8)
+		if s.at < 3*time.Second {
+			followerBytes = leaderBytes
+		} else if s.at < 3700*time.Millisecond {
+			followerBytes = leaderBytes * 3 / 10
+		}
+		if s = (lagSample{s.at + step, s.leader + leaderBytes, s.follower + followerBytes, s.cost + leaderBytes}); l.rate != 0 {
+			t.Fatalf("at %v the leader is held to %.0f MiB/s", s.at, l.rate/mib)
 		}
 	}
 }
