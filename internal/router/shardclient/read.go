@@ -79,8 +79,9 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		}
 		if target != nil {
 			reply := c.ask(ctx, target, routes, q, offload || changes)
-			if changes && (!q.Bulk || reply.Code == shardapi.Resend) {
-				c.feeder.judge(target, reply.Reply, c.routes.Load().earlierRevision, c.now())
+			// Every follower is unhealthy for a moment in a new term. Shunning them for that would put all feeds on the leader's link.
+			if now := c.routes.Load(); changes && (!q.Bulk || reply.Code == shardapi.Resend) && now.replaced == routes.replaced {
+				c.feeder.judge(target, reply.Reply, now.earlierRevision, c.now())
 			}
 			if reply.Code != shardapi.Resend {
 				return reply
