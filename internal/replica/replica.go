@@ -168,8 +168,8 @@ func (p *process) standing() (leads, holdsCopies bool) {
 func (p *process) now() time.Duration { return time.Since(p.started) }
 
 func (p *process) keepOpen(ctx context.Context) error {
-	for {
-		log, err := wal.Open(wal.Options{FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log})
+	for first := true; ; first = false {
+		log, err := wal.Open(wal.Options{FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first})
 		if _, diskFailed := errors.AsType[syscall.Errno](err); err != nil && !diskFailed {
 			return err // the files are not ours to use, and waiting will not change that
 		}

@@ -63,3 +63,21 @@ func savedLean(dir string) bool {
 	snapshot, _ := os.ReadFile(names[len(names)-1])
 	return bytes.Contains(snapshot, []byte("keyspace state\n\x03\x01"))
 }
+
+// A start checks the snapshot only as it loads it.
+func TestReplicaRebuildsAfterFindingItsSnapshotDamaged(t *testing.T) {
+	s := startShard(t, 8<<20)
+	s.put("key", []byte("value"))
+	damaged := s.leader()
+	s.stop(damaged)
+	names, _ := filepath.Glob(filepath.Join(s.dataDir(damaged), "*.snap"))
+	snapshot, err := os.ReadFile(names[0])
+	s.must(err)
+	snapshot[len(snapshot)-10]++
+	s.must(os.WriteFile(names[0], snapshot, 0o600))
+	s.start(damaged)
+	s.awaitReady(damaged)
+	if old, _ := filepath.Glob(filepath.Join(s.dataDir(damaged), "*.old")); len(old) == 0 || string(s.get("key").GetKvs()[0].GetValue()) != "value" {
+		t.Errorf("it set aside %v", old)
+	}
+}

@@ -25,6 +25,9 @@ type Options struct {
 	Log          *slog.Logger // default: silent
 	SegmentBytes int64        // the size at which a segment ends; default 64 MiB
 	CacheBytes   int64        // of recent entries kept in memory; default 32 MiB
+	// WillReadSnapshot spares Open its pass over the snapshot, for a caller that begins with ReadSnapshot.
+	// If that finds damage, open the log again without this.
+	WillReadSnapshot bool
 }
 
 // claim makes and locks a replica's directory.
@@ -80,7 +83,7 @@ func Open(o Options) (*Log, error) {
 	l.view.cache.limit = cmp.Or(o.CacheBytes, 32<<20)
 	l.view.readers = map[uint64]int{}
 	if err = binary.Read(cmp.Or(o.Rand, rand.Reader), binary.LittleEndian, &l.run); err == nil {
-		err = l.recover()
+		err = l.recover(!o.WillReadSnapshot)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", o.Dir, err), l.release())
@@ -90,12 +93,12 @@ func Open(o Options) (*Log, error) {
 
 var errNoSegments = errors.New("the data directory holds no log")
 
-func (l *Log) recover() error {
+func (l *Log) recover(wholeSnapshot bool) error {
 	seen, err := l.witness.Load()
 	if err != nil {
 		return err
 	}
-	h, m, err := l.load(seen)
+	h, m, err := l.load(seen, wholeSnapshot)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errNoSegments) {
 		l.log.Error("starting with an empty log, to be rebuilt from peers", "dir", l.dir.path, "cause", err)
 		l.view.whyLost = err.Error()
@@ -103,7 +106,7 @@ func (l *Log) recover() error {
 			return err
 		}
 		seen = Testimony{}
-		h, m, err = l.load(seen)
+		h, m, err = l.load(seen, wholeSnapshot)
 	}
 	if err != nil {
 		return err
@@ -128,7 +131,7 @@ func (l *Log) recover() error {
 }
 
 // load reads and checks all that the newest manifest names, and changes no file.
-func (l *Log) load(seen Testimony) (history, manifest, error) {
+func (l *Log) load(seen Testimony, wholeSnapshot bool) (history, manifest, error) {
 	numbers, err := l.dir.numbers(segmentSuffix)
 	if err != nil || len(numbers) == 0 {
 		return nil, manifest{}, cmp.Or(err, errNoSegments)
@@ -146,7 +149,7 @@ func (l *Log) load(seen Testimony) (history, manifest, error) {
 	}
 	var snapshot snapshotFile
 	if m.snapshot.index != 0 {
-		if snapshot, err = l.dir.verifySnapshot(m.snapshot); err != nil {
+		if snapshot, err = l.dir.verifySnapshot(m.snapshot, wholeSnapshot); err != nil {
 			return nil, m, err
 		}
 	}

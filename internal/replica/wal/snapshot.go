@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -38,7 +37,7 @@ func (d directory) writeSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, wri
 }
 
 // openSnapshot opens the snapshot that a manifest names.
-func (d directory) openSnapshot(id entryID) (*blockReader, io.Closer, error) {
+func (d directory) openSnapshot(id entryID) (*blockReader, *onceReader, error) {
 	path := d.file(id.index, snapshotSuffix)
 	f, err := d.fs.Open(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -46,23 +45,28 @@ func (d directory) openSnapshot(id entryID) (*blockReader, io.Closer, error) {
 	} else if err != nil {
 		return nil, nil, err
 	}
-	blocks, err := newBlockReader(io.NewSectionReader(f, 0, math.MaxInt64), path, d.id)
+	r := &onceReader{file: f}
+	blocks, err := newBlockReader(r, path, d.id)
 	if err == nil && idOf(blocks.meta) != id {
 		err = corrupt(path, headerBytes, "the file holds another snapshot")
 	}
 	if err != nil {
-		return nil, nil, errors.Join(err, f.Close())
+		return nil, nil, errors.Join(err, r.Close())
 	}
-	return blocks, f, nil
+	return blocks, r, nil
 }
 
-func (d directory) verifySnapshot(id entryID) (snapshotFile, error) {
+// verifySnapshot checks a snapshot as far as its metadata, or the whole of it.
+func (d directory) verifySnapshot(id entryID, whole bool) (snapshotFile, error) {
 	blocks, f, err := d.openSnapshot(id)
 	if err != nil {
 		return snapshotFile{}, err
 	}
-	err = errors.Join(blocks.file().drain(io.Discard), f.Close())
-	return snapshotFile{blocks.meta, blocks.offset}, err
+	size, err := f.file.Size()
+	if err == nil && whole {
+		err = blocks.file().drain(io.Discard)
+	}
+	return snapshotFile{blocks.meta, size}, errors.Join(err, f.Close())
 }
 
 // SaveSnapshot stores what writeState writes as the state at an index of the
