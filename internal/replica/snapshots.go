@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 const (
@@ -18,6 +19,11 @@ const (
 
 	// longLogBytes take several seconds to replay.
 	longLogBytes = 2 << 30
+
+	// A byte of log takes about replayCost times as long to replay as a byte of snapshot takes to load.
+	replayCost = 4
+	// A log that grows by less than this in a second leaves the disk room for snapshots that only shorten a restart.
+	calmLogBytes = 4 << 20
 
 	// A lean snapshot frees no log until its history has been compacted. It is for a shard that has much history, and not for long.
 	leanHistoryAge = 30 * time.Second
@@ -55,14 +61,43 @@ func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.
 func (c *core) snapshotLoop() {
 	ticker := time.NewTicker(snapshotCheckEvery)
 	defer ticker.Stop()
+	growth := logGrowth{at: c.now(), bytes: c.log.Sizes().SinceSnapshot}
 	for c.await(ticker.C) {
-		if c.readable.Load() && c.snapshotDue() {
+		sizes := c.log.Sizes()
+		growth.observe(sizes.SinceSnapshot, c.diskPace.Saturated(), c.now())
+		if c.readable.Load() && (c.snapshotDue() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
 			if err := c.saveSnapshot(); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
 				c.await(time.After(snapshotRetryAfter))
 			}
 		}
 	}
+}
+
+// A logGrowth is how quickly a log has lately grown. It follows a rise at once, and a fall over some seconds, so that a pause in a flood is no calm.
+type logGrowth struct {
+	at        time.Duration
+	bytes     int64
+	perSecond float64
+}
+
+// observe takes the log's size. On a saturated disk, which may be what keeps the log from growing, it assumes a flood.
+func (g *logGrowth) observe(bytes int64, saturated bool, now time.Duration) {
+	const fade, flood = 0.75, 16 * calmLogBytes
+	if saturated {
+		g.perSecond = flood
+	}
+	if bytes >= g.bytes { // otherwise a snapshot has taken their place
+		g.perSecond = max(float64(bytes-g.bytes)/max(now-g.at, snapshotCheckEvery).Seconds(), fade*g.perSecond)
+	}
+	g.at, g.bytes = now, bytes
+}
+
+func (g *logGrowth) calm() bool { return g.perSecond < calmLogBytes }
+
+// slowToReplay reports whether a restart would spend longer on the log than on the snapshot.
+func slowToReplay(sizes wal.Sizes, leastBytes int64) bool {
+	return sizes.SinceSnapshot > max(leastBytes, sizes.Snapshot/replayCost)
 }
 
 // diskAllowance is the size that the files may reach before a snapshot is due.

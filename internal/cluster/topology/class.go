@@ -20,6 +20,11 @@ type ClassPolicy struct {
 	KeysWeight, HistoryWeight float64
 	// HistoryTakesSpare lets history use what the keys leave of the budget. A long list, and the watch that follows it, need that.
 	HistoryTakesSpare bool
+	// History is how long superseded versions are kept by default. The usual time is twice kube-apiserver's compaction interval.
+	// Renewals would fill that with sixty versions of each Lease, and a restart must load them all before it takes one more.
+	History time.Duration
+	// ReplayBytes of log are replayed quickly enough that a snapshot is not worth saving for a restart's sake.
+	ReplayBytes int64
 	// DiskLeft is how many times a disk's reserve its log leaves free.
 	DiskLeft float64
 
@@ -57,6 +62,7 @@ var classPolicies = map[Class]*ClassPolicy{
 	Critical: {
 		Rank: 0, Protected: true,
 		Nice: 0, MaxProcs: 4, KeysWeight: 3, HistoryWeight: 1.5, DiskLeft: 0.5,
+		History: time.Minute, ReplayBytes: 48 << 20,
 		WriteDelay: 3 * time.Millisecond, GatherFor: 1250 * time.Microsecond, GatherWrites: 16, BatchEvery: 2 * time.Millisecond,
 		RationsWork: true, InflightBytes: 1 << 20,
 		HastyElections: true, ElectionWait: 6 * time.Second, QuorumWait: 3 * time.Second,
@@ -65,6 +71,7 @@ var classPolicies = map[Class]*ClassPolicy{
 	Normal: {
 		Rank: 1,
 		Nice: 5, MaxProcs: 8, KeysWeight: 9, HistoryWeight: 1.5, HistoryTakesSpare: true, DiskLeft: 1,
+		History: 10 * time.Minute, ReplayBytes: 128 << 20,
 		WriteDelay: 15 * time.Millisecond, GatherFor: 2 * time.Millisecond, GatherWrites: 16,
 		InflightBytes: 16 << 20,
 		ElectionWait:  6 * time.Second, QuorumWait: 3 * time.Second,
@@ -73,6 +80,7 @@ var classPolicies = map[Class]*ClassPolicy{
 	Bulk: {
 		Rank: 2, Floods: true,
 		Nice: 10, MaxProcs: 8, KeysWeight: 34, HistoryWeight: 2, DiskLeft: 2,
+		History: 10 * time.Minute, ReplayBytes: 128 << 20,
 		WriteDelay: 20 * time.Millisecond, StalledWriteDelay: 80 * time.Millisecond, GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
 		WaitsForFollower: true, InflightBytes: 16 << 20,
 		HastyElections: true, ElectionWait: 3 * time.Second, QuorumWait: time.Second,

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	defaultShard   = "default"
-	defaultHistory = 10 * time.Minute // twice kube-apiserver's compaction interval
-	maxReplicas    = 7
+	defaultShard = "default"
+	maxReplicas  = 7
 )
 
 // standardShards is the default layout. A shard with one of these names takes
@@ -40,7 +39,7 @@ func (e shardEntry) withDefaults(etcdPrefix string) shardEntry {
 		e.Prefixes = []string{etcdPrefix + resource}
 	}
 	e.Class = cmp.Or(e.Class, Normal)
-	e.History = cmp.Or(e.History, defaultHistory)
+	e.History = cmp.Or(e.History, cmp.Or(e.Class.Policy(), Normal.Policy()).History) // a class that does not exist is reported later
 	e.Prefixes = slices.Clone(e.Prefixes)
 	for i, prefix := range e.Prefixes {
 		e.Prefixes[i] = strings.TrimSuffix(prefix, "/") + "/"

@@ -61,6 +61,9 @@ func OpenPace(o Options) (Pace, error) {
 // Rate returns the bytes a second to which the disk is paced, or 0 while it is not.
 func (p Pace) Rate() int64 { return p.bucket.allowed(time.Now()) }
 
+// Saturated reports whether the disk has lately been given more than it could take.
+func (p Pace) Saturated() bool { return p.bucket.capacity.Load() > 0 }
+
 // Synced says of a log's write whether its entries had been committed without it.
 func (p Pace) Synced(took time.Duration, spared bool) {
 	switch {
