@@ -90,7 +90,11 @@ func (s *separators) insert(i int, key []byte) {
 	for j := i; j < len(s.ends); j++ {
 		s.ends[j] += uint32(len(key))
 	}
-	s.setHeads()
+	if 0 < i && i < len(s.heads) { // so the prefix is still shared
+		s.heads = slices.Insert(s.heads, i, head(key[s.shared:]))
+	} else {
+		s.setHeads()
+	}
 }
 
 func (s *separators) remove(i int) {
