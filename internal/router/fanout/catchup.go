@@ -53,7 +53,7 @@ func (l *loan) lend(w *watcher) bool {
 // catchUp serves a round of lagging watchers with one read. It reports false if there are none.
 func (h *Hub) catchUp(ctx context.Context) bool {
 	r, served := h.beginRound()
-	wake(served)
+	wake(served, 0)
 	if len(r.watchers) > 0 {
 		h.readRound(ctx, r)
 	}
@@ -73,7 +73,7 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 		h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
 		return
 	}
-	wake(h.endRound(r, c, loans))
+	wake(h.endRound(r, c, loans), 0)
 }
 
 // readLoans reads one page of the changes to exactly these interests, from a replica that has

@@ -22,5 +22,5 @@
 // I/O or while a stream is woken. Pages are immutable, so streams encode and send
 // from them with no lock. A stream has no goroutine and builds nothing ahead: its
 // connection gives it a turn when the client has room, and says how much.
-// stream.inbox is all that its turns and the hubs share.
+// stream.inbox is all that its turns and the hubs share. A turn may run on the goroutine that woke the stream.
 package fanout

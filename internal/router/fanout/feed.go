@@ -18,6 +18,8 @@ const (
 	idleAfter = 10 * time.Millisecond
 	// narrowLimit is the most interests for which the cover is worked out afresh when some have gone.
 	narrowLimit = 4096
+	// A page of floodEvents is a flood's, which can keep the feed's goroutine busy. Others then send it.
+	floodEvents = 128
 )
 
 type feedState struct {
@@ -136,7 +138,7 @@ func (h *Hub) poll(ctx context.Context) bool {
 	}
 	c, ok := h.readChanges(ctx, read, request)
 
-	h.update(p, func() (woken []*watcher) {
+	h.update(p, c, func() (woken []*watcher) {
 		if c.tooLarge && p.waits {
 			p.hurried = true // the replica moved on as it waited, so ask again to learn which revision it was
 		} else if ok {
@@ -151,7 +153,7 @@ func (h *Hub) poll(ctx context.Context) bool {
 // takePartial dispatches a page that is not the poll's last.
 func (h *Hub) takePartial(p *poll, reply shardapi.Reply, recycle func()) {
 	c, err := parseChanges(reply, 0)
-	h.update(p, func() []*watcher {
+	h.update(p, c, func() []*watcher {
 		if err == nil {
 			c.page.recycle = recycle
 			return h.advanceLocked(p, c)
@@ -163,7 +165,7 @@ func (h *Hub) takePartial(p *poll, reply shardapi.Reply, recycle func()) {
 }
 
 // update runs change under the lock if p is still in flight, and wakes all who can then go on.
-func (h *Hub) update(p *poll, change func() (woken []*watcher)) {
+func (h *Hub) update(p *poll, c changes, change func() (woken []*watcher)) {
 	var woken []*watcher
 	h.mu.Lock()
 	if h.feed.inFlight == p {
@@ -171,7 +173,11 @@ func (h *Hub) update(p *poll, change func() (woken []*watcher)) {
 	}
 	fed := h.takeFedLocked()
 	h.mu.Unlock()
-	wake(woken)
+	if len(c.keys) < floodEvents {
+		wake(woken, serveFor)
+	} else {
+		wake(woken, 0)
+	}
 	announceFed(fed)
 }
 

@@ -22,19 +22,20 @@ const (
 	leaderLost
 )
 
-// Starting a thread for each connection costs more than a few events do. So whoever wakes streams also takes
+// Starting a thread for each connection costs more than a few events do. So whoever wakes streams may also take
 // their turns, for up to serveFor. Connections that it has claimed wait while it wakes at most wakeGroup streams.
 const (
 	serveFor  = 1500 * time.Microsecond
 	wakeGroup = 512
 )
 
-// giveTurns gives a turn to each stream that prepare returns for an item. It does not wait for any client.
-func giveTurns[T any](items []T, prepare func(T) *stream) {
+// giveTurns gives a turn to each stream that prepare returns for an item, and leaves to other goroutines
+// those that it has no time for. It does not wait for any client.
+func giveTurns[T any](items []T, spare time.Duration, prepare func(T) *stream) {
 	if len(items) == 0 {
 		return
 	}
-	claimed, deadline := make([]Stream, 0, 32), time.Now().Add(serveFor)
+	claimed, deadline := make([]Stream, 0, 32), time.Now().Add(spare)
 	for group := range slices.Chunk(items, wakeGroup) {
 		for _, item := range group {
 			if s := prepare(item); s != nil && s.conn.Claim() {
@@ -50,7 +51,7 @@ func giveTurns[T any](items []T, prepare func(T) *stream) {
 
 // raise sees that the streams take a turn.
 func raise(a alarm, streams []*stream) {
-	giveTurns(streams, func(s *stream) *stream {
+	giveTurns(streams, serveFor, func(s *stream) *stream {
 		s.inbox.Lock()
 		defer s.inbox.Unlock()
 		s.inbox.alarms |= a
@@ -59,8 +60,8 @@ func raise(a alarm, streams []*stream) {
 }
 
 // wake hands active watchers to their streams.
-func wake(watchers []*watcher) {
-	giveTurns(watchers, func(w *watcher) *stream {
+func wake(watchers []*watcher, spare time.Duration) {
+	giveTurns(watchers, spare, func(w *watcher) *stream {
 		if w.stream.inbox.push(w) {
 			return w.stream
 		}

@@ -79,7 +79,7 @@ func (h *Hub) pass(ctx context.Context, interests []*interest) (loads []load) {
 				loads = append(loads, load{in, l.size()})
 			}
 		}
-		wake(h.lendToParked(c, loans))
+		wake(h.lendToParked(c, loans), 0)
 	}
 	return loads
 }

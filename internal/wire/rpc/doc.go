@@ -21,7 +21,8 @@
 // on their stream, and streams take turns a frame at a time. So neither a large
 // reply nor a stream whose reader has stopped holds up the rest of a connection.
 //
-// A detached stream queues nothing ahead: the writer asks it for a message.
+// A detached stream queues nothing ahead: the writer asks it for a message. Whoever
+// wakes many such streams may be their connections' writer for a moment (Claim).
 //
 // One mutex guards a connection and all its streams, and methods that need it
 // end in Locked. Users' callbacks fall due under it and run after it is released.
