@@ -30,7 +30,9 @@ type milestone struct {
 
 func (m *milestone) announce() {
 	m.reached.Store(true)
-	raise(0, m.waiting)
+	for _, s := range m.waiting {
+		s.conn.Wake()
+	}
 	m.waiting = nil
 }
 

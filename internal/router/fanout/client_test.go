@@ -33,7 +33,7 @@ type testClient struct {
 	ended     chan struct{}
 
 	modestBytes atomic.Int64
-	longTurns   atomic.Bool
+	declined    atomic.Int64
 }
 
 func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
@@ -63,10 +63,9 @@ func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
 
-func (c *testClient) Wake()            { c.woken.send() }
-func (c *testClient) Claim() bool      { return true }
-func (c *testClient) Serve(time.Time)  { c.Wake() }
-func (c *testClient) ExpectLongTurns() { c.longTurns.Store(true) }
+func (c *testClient) Wake()           { c.woken.send() }
+func (c *testClient) Claim() bool     { return true }
+func (c *testClient) Serve(time.Time) { c.Wake() }
 
 // Post keeps large parts until the test reads them, as a connection may.
 func (c *testClient) Post(parts ...[]byte) (kept bool) {
@@ -82,10 +81,16 @@ func (c *testClient) Post(parts ...[]byte) (kept bool) {
 	return kept
 }
 
-func (c *testClient) Detach(turn func(int) int, closed func()) {
+// Detach hurries every turn at first.
+func (c *testClient) Detach(turn func(int, bool) (int, bool), closed func()) {
 	context.AfterFunc(c.ctx, closed)
 	go c.woken.serve(c.ctx, func(ctx context.Context) bool {
-		c.modestBytes.Add(int64(turn(c.room)))
+		modestBytes, declined := turn(c.room, true)
+		if declined {
+			c.declined.Add(1)
+			modestBytes, _ = turn(c.room, false)
+		}
+		c.modestBytes.Add(int64(modestBytes))
 		for ; len(c.posted) > 0; c.posted = c.posted[1:] {
 			select {
 			case c.responses <- bytes.Join(c.posted[0], nil):

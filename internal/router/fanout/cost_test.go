@@ -217,16 +217,24 @@ func TestOnlyWhatBringsAWatcherUpToDateIsModest(t *testing.T) {
 	})
 }
 
-func TestAStreamOfManyWatchesIsKeptOffTheFeed(t *testing.T) {
-	withShard(t, Options{}, func(t *testing.T, _ *testShard, c *testClient) {
-		for i := range manyWatchers {
-			if c.longTurns.Load() {
-				t.Fatalf("it is with %d watches", i)
-			}
-			c.watch(prefix("a", 0))
+func TestLongTurnsAreKeptOffTheFeed(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, s *testShard, c *testClient) {
+		declines := func(do func()) bool {
+			before := c.declined.Load()
+			do()
+			time.Sleep(tickInterval)
+			return c.declined.Load() > before
 		}
-		if !c.longTurns.Load() {
-			t.Error("it is not")
+		create, deliver := func() { c.watch(prefix("a", 0)) }, func() { s.put("a", "v") }
+		if !declines(create) || declines(deliver) {
+			t.Fatal("a creation should be declined, and an event not")
+		}
+		c.next()
+		for range manyWatchers {
+			c.watch(prefix("b", 0))
+		}
+		if time.Sleep(tickInterval); !declines(deliver) {
+			t.Error("a stream of many watches was hurried")
 		}
 	})
 }

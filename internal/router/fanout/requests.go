@@ -172,9 +172,7 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		w.id = s.nextID
 		s.nextID++
 	}
-	if s.watchers[w.id] = w; len(s.watchers) == manyWatchers {
-		s.conn.ExpectLongTurns()
-	}
+	s.watchers[w.id] = w
 	s.use(w.hub).watchers++
 	return w, nil
 }

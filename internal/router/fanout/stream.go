@@ -14,21 +14,19 @@ import (
 // maxTurnSteps bounds the watchers that one turn moves, since those with nothing to send use no room.
 const maxTurnSteps = 256
 
-// A turn that sends progress notices visits every watcher of its stream. With manyWatchers, that would hold up the feed.
+// A turn that sends progress notices visits every watcher of its stream. With manyWatchers, that is too long for a hurried one.
 const manyWatchers = 1024
 
 // A Stream is the server's side of one Watch call. None of its methods waits.
 type Stream interface {
 	// Detach has turn called after each Wake and each new request, once the client has
 	// room for some bytes. It has closed called when the context has ended.
-	// A turn returns the bytes that it sent to watchers that then had no more to be sent.
-	Detach(turn func(roomBytes int) (modestBytes int), closed func())
+	// A turn returns the bytes that it sent to watchers that then had no more to be sent. One that is hurried may decline.
+	Detach(turn func(roomBytes int, hurried bool) (modestBytes int, declined bool), closed func())
 	Wake()
-	// Claim is Wake, but if it reports true the turn waits for Serve, which may run it until the deadline.
+	// Claim is Wake, but if it reports true the turn waits for Serve, which may hurry it, until the deadline.
 	Claim() bool
 	Serve(deadline time.Time)
-	// ExpectLongTurns keeps Serve from running any more of them.
-	ExpectLongTurns()
 	TryRecv() (message []byte, ok bool, err error)
 	// Post sends a message, of any size, from within a turn. It reports whether it has kept any large parts.
 	Post(parts ...[]byte) (kept bool)
@@ -74,20 +72,23 @@ type hubUse struct {
 }
 
 // turn does a little of each kind of work, and asks for another if any is left.
-func (s *stream) turn(roomBytes int) (modestBytes int) {
+func (s *stream) turn(roomBytes int, hurried bool) (modestBytes int, declined bool) {
 	if !s.mu.TryLock() {
-		return 0 // it is being closed, which can take long
+		return 0, false // it is being closed, which can take long
 	}
 	defer s.mu.Unlock()
 	if s.ctx.Err() != nil {
-		return 0
+		return 0, false
 	}
 	s.room = roomBytes
-	s.receive()
+	// A hurried turn holds up the feed, and a request may wait at the hub's turnstile behind a crowd.
+	if s.receive(); hurried && (len(s.requests) > 0 || len(s.watchers) >= manyWatchers) {
+		return 0, true
+	}
 	alarms := s.inbox.takeAlarms()
 	if alarms&leaderLost != 0 && s.needsMissingLeader() {
 		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
-		return 0
+		return 0, false
 	}
 	for steps := 0; steps < maxTurnSteps && s.room > 0; steps++ {
 		w := s.inbox.pop()
@@ -106,7 +107,7 @@ func (s *stream) turn(roomBytes int) (modestBytes int) {
 	if unread || s.inbox.hasReady() {
 		s.conn.Wake()
 	}
-	return modestBytes
+	return modestBytes, false
 }
 
 // deliver sends the watcher's next response, if it has one and there is room. Live

@@ -18,9 +18,14 @@ const (
 	sharedBytes = 128 << 10
 )
 
+// A Turn lets a detached stream post about roomBytes. It must not block. It returns how much of what it posted was for those who
+// need little, and so should not be slowed for the sake of others. A hurried one runs within Serve, and may
+// decline if it could take long. The stream then gets another, on a goroutine of the connection's own.
+type Turn = func(roomBytes int, hurried bool) (modestBytes int, declined bool)
+
 // puller is the part of a stream that Detach uses.
 type puller struct {
-	turn     func(roomBytes int) (modestBytes int)
+	turn     Turn
 	onClosed func()
 	// wanted says that the stream has asked for a turn, and inTurn that it is having one.
 	wanted, inTurn bool
@@ -31,10 +36,9 @@ type puller struct {
 
 // Detach lets a handler return and leave its stream open until End, so that an idle
 // stream costs no goroutine. The stream then gets a turn: at first, after each Wake, and when TryRecv
-// gains something to report. Turns run on the connection's writer, and must not block. Each
-// returns how much of what it posted was for those who need little, and so should not be slowed for the sake of others.
+// gains something to report.
 // closed is called once, on a goroutine of its own, when the stream has closed.
-func (s *Stream) Detach(turn func(roomBytes int) (modestBytes int), closed func()) {
+func (s *Stream) Detach(turn Turn, closed func()) {
 	s.t.mu.Lock()
 	defer s.t.unlock()
 	s.pull = &puller{turn: turn, onClosed: closed}
@@ -63,9 +67,6 @@ func (s *Stream) Claim() (claimed bool) {
 // Serve gives a claimed connection's streams their turns, and writes it. It never waits for the
 // client, and leaves to another goroutine whatever is not begun by the deadline.
 func (s *Stream) Serve(deadline time.Time) { s.t.writeUntil(deadline) }
-
-// ExpectLongTurns keeps the connection's turns, from now on, off the goroutines that call Serve.
-func (s *Stream) ExpectLongTurns() { s.t.longTurns.Store(true) }
 
 func (s *Stream) wakeLocked() {
 	if s.pull != nil {
@@ -153,15 +154,16 @@ func (t *transport) mayPullLocked() bool {
 func (t *transport) pullLocked(deadline time.Time) {
 	most := t.outputLimitLocked(t.pacer.Burst(pullBytes))
 	full := t.outBytesLocked() + most
-	for n := 0; n < maxPulls && t.outBytesLocked() < full && t.mayPullLocked() && (deadline.IsZero() || time.Until(deadline) > 0); n++ {
+	for n := 0; n < maxPulls && t.outBytesLocked() < full && t.mayPullLocked() && (deadline.IsZero() || t.mayHurry(deadline)); n++ {
 		s := t.pulls.first
 		t.pulls.remove(s)
 		if room := min(s.sendWindowLocked(), t.sendWindow, max(full-t.outBytesLocked(), most/4)); room > 0 {
 			s.pull.wanted, s.pull.inTurn = false, true
 			t.unlock()
-			t.pacer.CountModest(s.pull.turn(room))
+			modestBytes, declined := s.pull.turn(room, !deadline.IsZero())
+			t.pacer.CountModest(modestBytes)
 			t.mu.Lock()
-			s.pull.inTurn = false
+			s.pull.wanted, s.pull.inTurn, t.declined = s.pull.wanted || declined, false, declined
 			s.awaitTurnLocked()
 		}
 	}

@@ -23,13 +23,13 @@ func startSprings(t *testing.T, l limits, next func(i uint64) [][]byte) (server 
 	server, posted = newTestServer(t, ServerOptions{}, l), new(atomic.Int64)
 	server.Stream(methodSpring, func(s *Stream) error {
 		var i uint64
-		s.Detach(func(int) int {
+		s.Detach(func(int, bool) (int, bool) {
 			parts := next(i)
 			i++
 			posted.Add(int64(Size(parts)))
 			s.Post(parts...)
 			s.Wake()
-			return 0
+			return 0, false
 		}, func() { s.End(nil) })
 		return nil
 	})
@@ -43,7 +43,7 @@ func TestDetachedStreamOutlivesItsHandler(t *testing.T) {
 	server := newTestServer(t, ServerOptions{}, defaultLimits)
 	closed := make(chan struct{})
 	server.Stream("/test/Idle", func(s *Stream) error {
-		s.Detach(func(int) int {
+		s.Detach(func(int, bool) (int, bool) {
 			message, ok, err := s.TryRecv()
 			for ; ok; message, ok, err = s.TryRecv() {
 				s.Post(message)
@@ -52,7 +52,7 @@ func TestDetachedStreamOutlivesItsHandler(t *testing.T) {
 			if errors.Is(err, io.EOF) {
 				s.Abort(status.Error(codes.NotFound, "done"))
 			}
-			return 0
+			return 0, false
 		}, func() {
 			s.End(nil)
 			close(closed)
@@ -165,12 +165,15 @@ func TestServingAClientThatDoesNotReadNeitherWaitsNorReorders(t *testing.T) {
 		server, opened := newTestServer(t, ServerOptions{TLS: config}, defaultLimits), make(chan *Stream, 1)
 		var due, posted atomic.Uint64
 		server.Stream(methodSpring, func(s *Stream) error {
-			s.Detach(func(int) int {
+			s.Detach(func(_ int, hurried bool) (int, bool) {
+				if hurried && posted.Load()%5 == 4 {
+					return 0, true
+				}
 				if posted.Load() < due.Load() {
 					s.Post(randomBytes(posted.Add(1), messageBytes))
 					s.Wake()
 				}
-				return 0
+				return 0, false
 			}, func() { s.End(nil) })
 			opened <- s
 			return nil

@@ -72,8 +72,7 @@ type transport struct {
 	in inbound // the reading goroutine's alone
 	// corked holds the writer back while a batch of frames is being handled,
 	// so that the answers to all of them leave together.
-	corked    atomic.Bool
-	longTurns atomic.Bool // some stream's turn may take too long for writeUntil
+	corked atomic.Bool
 
 	mu      sync.Mutex // released with unlock, never directly
 	err     error      // once set, there are no streams and no new frames
@@ -92,6 +91,8 @@ type transport struct {
 	out      *frameBuffer // nil if empty
 	outTaken sync.Cond
 	writing  bool
+	// declined says that a stream has declined a hurried turn. It is the writer's alone.
+	declined bool
 	// writingBytes is the size of the write under way.
 	writingBytes int
 	encoder      *hpack.Encoder

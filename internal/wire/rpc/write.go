@@ -66,6 +66,7 @@ func (t *transport) settingsLocked(settings []http2.Setting) {
 
 // write sends output until none is left.
 func (t *transport) write() {
+	t.declined = false
 	t.send(nil, true) // what writeUntil has left
 	for t.writeOnce(time.Time{}) {
 	}
@@ -73,13 +74,15 @@ func (t *transport) write() {
 
 // writeUntil is write for a goroutine that must not wait. It starts another for what the deadline or the socket has no room for.
 func (t *transport) writeUntil(deadline time.Time) {
-	for t.quick != nil && !t.longTurns.Load() && t.quick.Hurry() && time.Until(deadline) > 0 {
+	for t.quick != nil && t.mayHurry(deadline) && t.quick.Hurry() {
 		if !t.writeOnce(deadline) {
 			return
 		}
 	}
 	go t.startWriter()
 }
+
+func (t *transport) mayHurry(deadline time.Time) bool { return !t.declined && time.Until(deadline) > 0 }
 
 // send writes b, and may wait until the system has taken it and all before it.
 func (t *transport) send(b []byte, wait bool) {
