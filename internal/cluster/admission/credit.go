@@ -195,22 +195,12 @@ func (c *Credit) resize(floor float64) {
 
 // divide makes each account's grant, and closes those that have fallen silent.
 func (c *Credit) divide() {
-	var heldSent, heldFlows, used, weight float64
+	var sent, weight float64
 	for _, a := range c.accounts {
-		if a.flows > 0 {
-			heldSent, heldFlows = heldSent+a.sent, heldFlows+float64(a.flows)
-		}
-	}
-	// A router that holds writes back has sent only what it was let. So it counts as having sent as much
-	// for each flow as all such routers, or twice what it has if that is less.
-	use := func(a *Account) float64 {
-		return max(a.sent, min(2*a.sent, heldSent*float64(a.flows)/max(heldFlows, 1)))
-	}
-	for _, a := range c.accounts {
-		used, weight = used+use(a), weight+float64(max(a.flows, 1))
+		sent, weight = sent+a.sent, weight+float64(max(a.flows, 1))
 	}
 	c.accounts = slices.DeleteFunc(c.accounts, func(a *Account) bool {
-		c.grant(a, (1-fairPart)*use(a)/max(used, 1)+fairPart*float64(max(a.flows, 1))/weight)
+		c.grant(a, (1-fairPart)*a.sent/max(sent, 1)+fairPart*float64(max(a.flows, 1))/weight)
 		a.sent *= fade
 		a.open = a.sent >= 1
 		return !a.open

@@ -257,15 +257,3 @@ func TestARouterThatWasIdleBeginsAFloodWithAnEqualPart(t *testing.T) {
 		t.Errorf("it was left with %d of %d", idle.Grant.Credit, c.Total())
 	}
 }
-
-func TestARouterThatJoinsAFloodSoonDrawsLevel(t *testing.T) {
-	eachSeed(t, 20*ms, ms, 150_000, func(t *testing.T, p *pipeline) {
-		p.routers = p.routers[:1]
-		p.run(time.Second)
-		late := &modelRouter{grant: FirstGrant, flows: 1}
-		p.routers = append(p.routers, late)
-		if p.run(130 * ms); late.grant.Credit < p.credit.Total()/3 {
-			t.Errorf("it has %d of %d", late.grant.Credit, p.credit.Total())
-		}
-	})
-}
