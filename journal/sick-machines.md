@@ -108,3 +108,32 @@ changed its leader two and five times, by handovers at least 29 s apart.
 Three 4-core virtual machines were offered 120,000 events/s, or † three of 8 cores 150,000, and `faultcheck` measured the gaps. After a loss of
 all power, a shard is down until its quickest replica has loaded its snapshot and replayed the log since, so that time grows with both.
 A leader that woke from a pause of 3 s caught up within 4 s. After one kill of three, the shard stored under a third of the flood for 17 s, while the killed replica replayed its log.
+
+## At the full flood
+
+Three 8-core stores, two 8-core clients with their routers, and one machine for the renewals: 150,000 events/s and 6,000 renewals/s, a new cluster for each run, and each cap for 15 s. The figures leave out a cap's first second.
+No run had a wrong answer or an undelivered write.
+
+| Capped | Share of the flood stored | Lease p99, ms |
+|---|---|---|
+| The event leader's disk, to 10 MiB/s | 98, 100, 99% | 15, 17, 13 |
+| The lease leader's | 97, 95, 96% | 24, 39, 14 |
+| The third machine's | 100, 100, 100% | 24, 12, 16 |
+| Every disk, to 20 MiB/s | 23, 26, 25% | 65, 69, 72 |
+
+**The conflict with the failover test was mostly the load's.** At 55,000/s a disk of 10 MiB/s takes over a quarter of the flood and is waited for. At the full flood it takes a sixth, and is not. Between those the trade-off stands, and no threshold removes it:
+a failover needs the third replica's acknowledgement, which Raft gives only at the end of its whole backlog. The way out is a replica that acknowledges the log's tail without holding its middle. That changes what a vote and a lost disk mean, so it was not built.
+
+Two faults showed on the way.
+
+- **The limit went on and off.** A run whose renewals had failed to start left the capped follower 24% of the flood. The limit engaged at a quarter and let go at a quarter, every 2.5 s, which cost a third of the flood and made no failover quicker. In another run
+  it did so once, as the cap began. Our first fix asked that the follower had been behind for the whole second measured, which does nothing for a lasting 24%. It now engages at a third and lets go at a quarter, and `TestSlowFollowerDoesNotDelayAFailover` passed 12 of 12, in 0.8 to 1.0 s.
+- **A new term sent every feed to the leader for 2 s.** Followers are unhealthy for a moment then, and the router held that against them.
+
+A paused event leader left gaps of 245, 252 and 254 ms. Three runs of an earlier build that day gave 232, 336 and 646 ms, the last two while another store's syncs took 8 to 180 ms.
+
+**An emptied replica**, with the stores' links held to 125 MB/s, was 320 to 420 MB behind and caught up in 7.5, 7.5 and 9.0 s, while 94 to 98% of the flood was stored. It gained 46 to 55 MB/s, which is 52 to 68% of what its link had spare, so **the target of 80% is missed**.
+It applied about 350,000 events a second, which is also the speed of a replay, so its applier may be the limit. Before one follower relayed to the other, the leader's link was the limit, and the gain was 64 to 77% of what that had spare.
+
+**Not solved.** When a cap on every disk is lifted, the bucket can go on holding the flood to it: one run began at 22,000 events/s, 20 s after the last one's cap had ended. And about half of the later runs had two stalls of 30 to 200 ms
+in the renewals' first four seconds, before any fault, during which nothing reached the leader. Builds from before and after they began both showed them, so we suspect that machine's fresh memory. One run's p99 over its whole length was 132 ms for it.
