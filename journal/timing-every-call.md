@@ -117,3 +117,29 @@ and a power cut to all would end its lease early.
 Nine runs each of the old and new code, in turn, gave 790 to 1,800 µs for a lone put before and 1,010 to 1,720 after, so no loss was established. The first put of a fresh
 cluster sometimes took half a second there, in etcd too. `compare` times one store minutes after the other, so such drift goes straight into its ratios. Running both at once would fix that,
 but each store's cleaning up would then slow the other.
+
+## Third round: two leads that came to nothing
+
+**Many readers of pod pages.** [An earlier trial](one-account.md) suggested that a client decodes faster if replies come one after another. Three clusters ran side by side, on 8 cores with 8 for the client, and took turns of a second:
+
+| Frames that go to one reply until it is sent | Pages a second |
+|---|---|
+| None: a frame each, as now | 728, 691, 931, 925, 673 |
+| Three in four | 752, 860, 865, 771, 673 |
+| All | 654, 812, 905, 716, 711 |
+
+There is no gain, and it made a small reply wait longer, and an honest slow reader look like a stalled one. It was never committed. The client's cores are the limit for both stores.
+
+**Creating a watch** without a goroutine at the replica saved too little to see, and could have held a connection's gets behind its slow reads. The read itself stays, so a creation costs a get and what clientv3 adds.
+
+**Events in pages of 500** had been 7 to 20% slower than in 640632b. Four builds listed 50,000 events in turn, 15 times each, on busy cores. `BenchmarkEventPages` is that list.
+
+| | Least, ms | Median |
+|---|--:|--:|
+| 640632b | 315 | 389 |
+| bf0414c | 342 | 423 |
+| With [quicker unpacking](who-writes-a-watchers-socket.md) | 340 | 421 |
+| That, with a page unpacked on one core | 361 | 433 |
+
+That is 8%, and so was bf0414c's in this form: the change is within the noise. Two runs by themselves gave 17% and none.
+Reading a list's next page before it is asked for would hide the store's whole part. It needs a cache with a bound and a check for compaction, and was not built.
