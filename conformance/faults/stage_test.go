@@ -79,6 +79,9 @@ type stage struct {
 func newStage(t testing.TB, l layout) *stage {
 	l.shard, l.replicas, l.rate = cmp.Or(l.shard, "leases"), cmp.Or(l.replicas, 3), cmp.Or(l.rate, *rate)
 	config := fmt.Sprintf("shards: [{name: leases, replicas: %d, stripes: %d}, events, {name: default, replicas: 1}]", l.replicas, max(l.stripes, 1))
+	if l.shard == "events" && l.replicas != 3 {
+		config = fmt.Sprintf("shards: [leases, {name: events, replicas: %d}, {name: default, replicas: 1}]", l.replicas)
+	}
 	s := &stage{
 		Cluster: harness.Start(t, harness.Options{Config: config, Faults: !l.plain, Args: []string{"--no-restart", "--watch-progress-interval", "200ms"}}),
 		layout:  l, t: t, routers: []string{l.shard + "-a", l.shard + "-b"}, pids: map[string]int{}, dice: rand.New(rand.NewPCG(*seed, uint64(l.replicas))),
