@@ -4,6 +4,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -17,15 +18,15 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// foundDiffering restarts a cluster's default shard with one key, whose value is wrong in one replica.
-func foundDiffering(t *testing.T, c *harness.Cluster, odd string) {
+// foundDiffering restarts a cluster's default shard with one key, whose value is wrong in some replicas.
+func foundDiffering(t *testing.T, c *harness.Cluster, odd ...string) {
 	replicas := harness.Shard(c.Status(), "default").Replicas
 	c.Stop()
 	layout, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
 	check(t, err)
 	for _, r := range replicas {
 		request := &pb.PutRequest{Key: []byte("key"), Value: []byte("right")}
-		if r.ID == odd {
+		if slices.Contains(odd, r.ID) {
 			request.Value = []byte("wrong")
 		}
 		body, err := proto.Marshal(request)
@@ -65,4 +66,14 @@ func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 			finish()
 		})
 	}
+}
+
+// A leader that differs passes that on with a snapshot. A follower that rebuilt before it would only copy it again.
+func TestALeaderThatDiffersIsRebuiltBeforeAFollower(t *testing.T) {
+	t.Parallel()
+	const follower, leader = "default-2", "default-4"
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n"})
+	foundDiffering(t, c, follower, leader)
+	run(t, c, "move-leader", leader, "--dir", c.Dir)
+	refused(t, c, leader+" has set its files aside", "check", "default", "--dir", c.Dir)
 }

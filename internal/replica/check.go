@@ -124,17 +124,18 @@ func (k *Check) judge() bool {
 
 // outvoted returns a replica that differs from a majority of its shard. It is "" unless
 // all have been hashed, so that the shard can spare that one's data.
-func (k *Check) outvoted() string {
+// The one that checked comes first: if it leads, any other would only copy its keys.
+func (k *Check) outvoted(checker string) string {
 	if len(k.Differing) == 0 || 2*len(k.Differing) >= len(k.Replicas) || slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.Problem != "" }) {
 		return ""
 	}
-	return k.Differing[0]
+	return k.Differing[max(0, slices.Index(k.Differing, checker))]
 }
 
 // rebuildOutvoted returns the replica that has given up its data, if any. Each does so only
 // after a check of its own, so a leader asks another for one.
 func (c *core) rebuildOutvoted(ctx context.Context, check *Check) string {
-	odd := c.Cluster.Replica(check.outvoted())
+	odd := c.Cluster.Replica(check.outvoted(c.self.ID))
 	if odd == c.self {
 		c.drive((*consensus.Node).Rebuild)
 		return odd.ID

@@ -36,8 +36,8 @@ func TestOnlyAReplicaThatTheShardCanSpareIsOutvoted(t *testing.T) {
 	} {
 		for _, hashes := range shards {
 			check := Check{Replicas: hashes}
-			if check.judge(); check.outvoted() != want {
-				t.Errorf("%v: %q is outvoted, want %q", hashes, check.outvoted(), want)
+			if check.judge(); check.outvoted("a") != want {
+				t.Errorf("%v: %q is outvoted, want %q", hashes, check.outvoted("a"), want)
 			}
 		}
 	}
