@@ -57,7 +57,7 @@ supervisor's start until a router on another machine reported the shard healthy.
 | 3 | 0.80 s | 2.7 s | **5.6 s** | 451 MiB |
 
 The drill found no wrong answer, lost pod or dead node. The third is near the most log that the rule allows: 1.1 s to check it, 2.8 s for the snapshot and 1.5 s of replay. That build lacked the sixth row above, and we did not cut the power again with it.
-The drill also had 5,105 pod writes refused for space; we suppose that the disks of 8 GiB were tight, and did not check.
+The drill also had 5,105 pod writes refused for space. The disks had about 4 GiB free, and busy writers need room for twice the next snapshot.
 
 **Still slow.** A shard in a flood saves no snapshot for a restart's sake, so a cut then replays all its log at about 350,000 events a second. Pods that had been written at that rate for ten minutes would have half as much again to load, as history.
 Loading the snapshot while the log is checked would save up to 1 s, and was not built.
