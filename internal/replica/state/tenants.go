@@ -40,7 +40,7 @@ type tenants struct {
 	total     int64
 	untilName int64 // the growth after which a name is next noted
 	dice      rand.PCG
-	last      []byte // the tenant of the last key, unless that was empty
+	last      []byte // the tenant of the last key
 	lastHash  uint64
 
 	mu    sync.Mutex
