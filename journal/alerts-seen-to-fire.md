@@ -27,3 +27,4 @@ Prometheus 2.42 scraped three TLS machines on loopback, with the shipped rules u
 | ReplicasDiffer | One replica was founded with another value, and `keyspace check` was run | Within 12 s, though the replica had been rebuilt by then |
 | CertificateExpiring | One machine was given a certificate for 20 days, with no restart | Within 20 s |
 | MachineSick | One lease replica's syncs took 1 s longer | Pending after 50 s, and firing when we looked 3 minutes later. It named the machine |
+| BackupOld | No backup was ever taken | After its hour of waiting. It cleared within 15 s of a backup |
