@@ -102,7 +102,7 @@ func (l *level[T]) push(now time.Duration, t Ticket, item T, floodQueue time.Dur
 		full && f.cost*int64(len(l.waiting)) >= l.cost, // the level is full, and this flow has at least an equal part of it
 		l.items >= 2*maxItems || l.cost >= 2*MaxCost:
 		if l.overload(now); greedy {
-			l.bars.set(&f.bar, now+l.barTime(now, cost, floodQueue))
+			l.bars.set(&f.bar, now+l.barTime(now, f, cost, floodQueue))
 		}
 		return false
 	}
@@ -130,15 +130,18 @@ func (l *level[T]) wouldWait(f *flow[T], part float64) bool {
 	}
 }
 
-// barTime is short enough that a refused flow asks again before it could be served: a third of
-// its queue or, in a crowd, about half the time between its turns.
-func (l *level[T]) barTime(now time.Duration, cost int64, floodQueue time.Duration) time.Duration {
-	least := min(floodQueue/3, period)
-	if len(l.waiting) < fewFlows {
-		return least
+// barTime is short enough that a refused flow asks again before it could be served: a third of its queue or, in
+// a crowd, about half the time between its turns. Among fewer flows, one with nothing queued would lose its turn.
+func (l *level[T]) barTime(now time.Duration, f *flow[T], cost int64, floodQueue time.Duration) time.Duration {
+	switch {
+	case l.weight >= crowdFlows:
+		between := float64(l.memory(now)) * float64(cost) * l.weight / max(l.served, 1)
+		return l.spread.around(time.Duration(min(between/2, float64(period))))
+	case f.len() > 0:
+		return min(floodQueue/3, period)
+	default:
+		return 0
 	}
-	between := float64(l.memory(now)) * float64(cost) * l.weight / max(l.served, 1)
-	return max(least, l.spread.around(time.Duration(min(between/2, float64(period)))))
 }
 
 func (l *level[T]) overload(now time.Duration) { l.overloadedUntil = now + overloadMemory }

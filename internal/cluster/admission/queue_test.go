@@ -301,3 +301,17 @@ func TestMostOfAFloodIsRefusedWithoutTheLock(t *testing.T) {
 		}
 	}
 }
+
+func TestABarCostsAFlowOfLargeRequestsLittleOfItsShare(t *testing.T) {
+	const flows = 200
+	many := &source{level: Bulk, flows: flows, cost: eventCost, rate: 200_000}
+	large := &source{level: Bulk, flows: 1, cost: 7 * eventCost, rate: 750}
+	s := newSimulation(14, 25_000*eventCost, many, large)
+	s.batchEvery = 5 * ms
+	s.run(2 * time.Second)
+	s.resetCounts()
+	s.run(3 * time.Second)
+	if share := large.totalCost() / (many.totalCost() / flows); share < 0.85 {
+		t.Errorf("it got %.2f of a share", share)
+	}
+}
