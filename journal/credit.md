@@ -85,3 +85,32 @@ path was 40 ms.
 | The floor alone, over 500 ms and while trips are twice the target. **Kept** | Nine of ten copies passed, run at once beside other tests. In the tenth, routers took the slow leader for unreachable and moved it, and 144 writes timed out. That is not fixed |
 
 The model's bounds hold for its four standing seeds. With `-seed` 1 to 7, two of those 28 seeds missed one before this change, and three after.
+
+## A shard that was half idle, and refused half the flood
+
+On a host that withheld two cores, the rig stored 70,000 to 130,000 of 150,000 events/s with no link full and no store over two thirds busy. A log of every round showed why.
+Credit is the rate times 20 ms. An entry passes a dozen stages whole, and with only two entries under way a write also waited 7 to 40 ms to be proposed. On slow cores the round trip reached the
+target with nothing queued at any bottleneck, and so the credit stopped growing.
+
+Two changes, switched by the environment in one build. Each cell lists three seeds, of 4 s each, on a quiet machine. [Relaying](relaying-the-log.md) was in its second version, whose trap gives the three low peaks.
+
+| | Routers on the stores, thousands stored a second | 330,000/s offered |
+|---|---|---|
+| Neither | 121, 137, 138 | 316, 189, 159 |
+| **The target allows for stalls**: 12 ms more than the usual round trip exceeds the quickest, up to 80 ms | 136, 136, 140 | 319, 315, 189 |
+| **Batches of 64 KiB overlap**, and no longer wait for one of two entries to be applied | 130, 109, 137 | 317, 315, 316 |
+| Both | 145, 127, 138 | 319, 319, 317 |
+
+The first column cannot tell them apart: those stores are out of cores. In the model, where each of three stages stops for a sixth of its time, the first change takes the rate from 71 to 79% of capacity at stops of 30 ms,
+for a delay of 49 ms in place of 30, and changes nothing without stops. We first guessed that stalls were the whole cause. The model's small gain is what sent us to look at the batches.
+We have no clean A/B on a noisy host, since its noise changes from one run to the next by more than the effect.
+
+### The first second, again
+
+A router that had sent nothing started with 256 KiB beside its neighbour's 2 MiB, and since credit is divided mostly by use, took 150 ms to draw level. Its writes were the p99.
+A resting shard now gives each router at least an equal part, from its first write. The first second's p99 was 86 to 119 ms before, and 47 to 99 after (six runs and twelve, with the routers' lock and the index changed between them).
+
+| Also tried | Result |
+|---|---|
+| Twice the resting credit | First second 57 to 68 ms against 56 to 98 (six runs each), but the quiet tenant's p99 in those two seconds rose from about 30 to 42 ms, and a surge into a narrow link would queue twice as long. Not kept |
+| Count a router that holds writes back as having sent up to twice as much (d7a28f9) | In the model a late router had 39% of the credit after 130 ms, against 24%. The rig's host was too noisy to show anything, and one seed of the starved model passed its bound of 500 ms. Reverted |
