@@ -173,6 +173,7 @@ func unpack(op shardapi.Op, reply shardapi.Reply, set packing.Set) (result, bool
 	if errors.Join(err, others.Wait()) != nil {
 		return failure(shardapi.Malformed), true
 	}
-	reply.Body = append(body[:total], tail...)
+	body = append(body[:total], tail...)
+	reply.Body = body
 	return result{Reply: reply, buffer: buffer}, true
 }
