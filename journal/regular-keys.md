@@ -7,7 +7,7 @@ run of it had 10,000 callers that waited for their answers. Reading what a renew
 
 | A renewal is exempt from | So a flood can | Seen |
 |---|---|---|
-| Its tenant's flow | Fill the critical level, which then refuses the flow that holds most: the renewals' own | BEFORE |
+| Its tenant's flow | Fill the critical level, which then refuses the flow that holds most: the renewals' own | In the new `costly-swaps`, 14,300 of the flood's 36,000 renewals were refused, and the p99 was 754 ms. Afterwards none was, in each of eight runs |
 | The limits on history and disk | Fill the lease shard's disk | 75,000 swaps a second took 968 of 1,000 MiB in 20 s. In the test that we then wrote, the shard lost its leader in 12 s |
 | The ration, up to 16 KiB | Send the watcher of all leases 15 KB twice for each key and second | Not run. Plain puts of that size once put it 3.7 s behind |
 

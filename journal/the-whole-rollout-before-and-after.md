@@ -28,7 +28,7 @@ Ending the collapse moved the loss to the pod watchers, who share a slowed conne
 
 - **A crowd.** `overload-crowd` had a refusal p99 of 2 ms on 640632b, at 223,000 sent a second. It was 1,655 ms with the new queue, 594 ms once a crowd was refused on arrival, and 1,036 ms
   once refused writes were no longer packed, each one run at 290,000 to 400,000 a second. On another machine that last step took it from 73 ms at 208,000 a second to 10 ms at 292,000.
-  So packing was one cause, and we have not found the other. The scenario sends ten times what the shard stores, so the faster build is also offered more.
+  So packing was one cause, and [the writer's lock](refusing-without-the-lock.md) proved to be the other. The scenario sends ten times what the shard stores, so the faster build is also offered more.
 - **Starved routers move leaders.** At a load average of 450, routers with no lease traffic complained that they could not reach the lease leader. We let only routers that had
   used a shard in the last 10 s complain (4154303). An independent check found within minutes that an idle router cut from the leader then failed all reads for good, since they fail too quickly
   to count as use. It is reverted, and `TestAnIdleRouterCutFromTheLeaderIsServed` holds the case.
