@@ -105,6 +105,9 @@ The first column cannot tell them apart: those stores are out of cores. In the m
 for a delay of 49 ms in place of 30, and changes nothing without stops. We first guessed that stalls were the whole cause. The model's small gain is what sent us to look at the batches.
 We have no clean A/B on a noisy host, since its noise changes from one run to the next by more than the effect.
 
+**The allowance for stalls (dd9852a) was removed.** Where a shard is really short of cores, waiting for one *is* the queue. In `overload`, in two alternating pairs, it doubled the quiet
+tenant's p99 (194 and 151 ms against 85 and 78) and stored less (50,000 and 43,000 against 55,000 and 49,000). Only the model ever showed a gain. The overlap stays.
+
 ### The first second, again
 
 A router that had sent nothing started with 256 KiB beside its neighbour's 2 MiB, and since credit is divided mostly by use, took 150 ms to draw level. Its writes were the p99.

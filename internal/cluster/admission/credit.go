@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"cmp"
 	"slices"
 	"time"
 )
@@ -25,10 +24,6 @@ const (
 	// The target is at least emptyTrips times the round trip of an unloaded shard. With group commit a write
 	// waits for the sync in progress and then for its own, which makes two. The third lets the rate grow.
 	emptyTrips = 3
-
-	// A write that meets no stall shows the queue that stands at the bottleneck. The rest of the usual round trip is spent
-	// waiting for cores and the like, and is no sign of overload. So the target allows standingPart of the aim beyond that.
-	standingPart = 0.6
 
 	// Under steady overload every round trip includes queueing. To measure one without it, the leader
 	// drains the shard: it cuts the credit to the minimum for at most drainRounds. It does so
@@ -70,33 +65,29 @@ type Account struct {
 // If a shard misses the target even when unloaded, its credit would shrink to nothing.
 // So the target is never below emptyTrips times the unloaded round trip.
 type Credit struct {
-	aim, most time.Duration
-	accounts  []*Account
+	aim      time.Duration
+	accounts []*Account
 
-	total           float64
-	limit           float64       // cost a second, or 0
-	emptyTrip       time.Duration // the round trip that routers see when nothing is queued
-	rates           [rateRounds]float64
-	usual, quickest [rateRounds]time.Duration // of the same rounds' trips
-	stalls          time.Duration             // by which the usual trip exceeds the quickest
-	rounds          int
-	freeFor         int           // rounds in a row in which no router held writes back
-	drainFor        int           // rounds left of the current drain
-	emptyAt         time.Duration // when the shard was last seen unloaded, or a drain last began
+	total     float64
+	limit     float64       // cost a second, or 0
+	emptyTrip time.Duration // the round trip that routers see when nothing is queued
+	rates     [rateRounds]float64
+	rounds    int
+	freeFor   int           // rounds in a row in which no router held writes back
+	drainFor  int           // rounds left of the current drain
+	emptyAt   time.Duration // when the shard was last seen unloaded, or a drain last began
 
 	// The current round lasts the target time, or a round trip if that is longer.
 	began          time.Duration
 	cost, requests int
 	held           bool
 	trips          time.Duration // the sum of those reported
-	quickestTrip   time.Duration
 	reports        int
 }
 
 // NewCredit returns the credit of a new leader, which aims for writes to take the given time under overload.
-// Where they wait for something other than each other, it lets them take up to most.
-func NewCredit(aim, most time.Duration) *Credit {
-	return &Credit{aim: aim, most: most, total: restingRate * aim.Seconds(), freeFor: rateRounds}
+func NewCredit(aim time.Duration) *Credit {
+	return &Credit{aim: aim, total: restingRate * aim.Seconds(), freeFor: rateRounds}
 }
 
 // Received records cost that a router has sent, and reports whether its account has a new grant.
@@ -118,7 +109,7 @@ func (c *Credit) resting() bool { return c.freeFor >= rateRounds }
 func (c *Credit) Report(from *Account, flows int, trip time.Duration) {
 	from.flows, c.held = flows, c.held || flows > 0
 	if trip > 0 {
-		c.trips, c.reports, c.quickestTrip = c.trips+trip, c.reports+1, min(trip, cmp.Or(c.quickestTrip, trip))
+		c.trips, c.reports = c.trips+trip, c.reports+1
 	}
 }
 
@@ -142,11 +133,10 @@ func (c *Credit) Delivered(now time.Duration, cost, requests int) bool {
 		c.drainFor--
 	} else {
 		for range min(max(elapsed/target/2, 1), 3) { // a long round counts as several
-			i := c.rounds % rateRounds
-			c.rates[i], c.usual[i], c.quickest[i] = rate, c.trip(), cmp.Or(c.quickestTrip, c.most)
+			c.rates[c.rounds%rateRounds] = rate
 			c.rounds++
 		}
-		rate, c.stalls = c.Rate(), sorted(c.usual)[rateRounds/2]-sorted(c.quickest)[1]
+		rate = c.Rate()
 	}
 	// By Little's law, rate times round trip is the cost that was outstanding. If that is near the minimum,
 	// nothing was queued. The first round of a drain does not count, since it still works off the queue.
@@ -162,7 +152,7 @@ func (c *Credit) Delivered(now time.Duration, cost, requests int) bool {
 	}
 	c.resize(floor)
 	c.divide()
-	c.began, c.cost, c.requests, c.held, c.trips, c.reports, c.quickestTrip = now, 0, 0, false, 0, 0, 0
+	c.began, c.cost, c.requests, c.held, c.trips, c.reports = now, 0, 0, false, 0, 0
 	return true
 }
 
@@ -221,18 +211,13 @@ func (c *Credit) grant(to *Account, part float64) {
 // Rate estimates the cost that the shard can deliver in a second. A stall lowers one round's figure and
 // inflates the next, so Rate takes the third highest of the recent rounds, or the latest if that is higher.
 func (c *Credit) Rate() float64 {
-	return max(sorted(c.rates)[rateRounds-3], c.rates[(c.rounds+rateRounds-1)%rateRounds])
-}
-
-func sorted[T cmp.Ordered](rounds [rateRounds]T) [rateRounds]T {
-	slices.Sort(rounds[:])
-	return rounds
+	sorted := c.rates
+	slices.Sort(sorted[:])
+	return max(sorted[rateRounds-3], c.rates[(c.rounds+rateRounds-1)%rateRounds])
 }
 
 // Target returns how long writes may take under overload.
-func (c *Credit) Target() time.Duration {
-	return max(c.aim, emptyTrips*c.emptyTrip, min(time.Duration(standingPart*float64(c.aim))+c.stalls, c.most))
-}
+func (c *Credit) Target() time.Duration { return max(c.aim, emptyTrips*c.emptyTrip) }
 
 // Total returns the cost that the routers may have outstanding.
 func (c *Credit) Total() int { return int(c.total) }

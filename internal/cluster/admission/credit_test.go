@@ -12,12 +12,10 @@ type pipeline struct {
 	credit  *Credit
 	random  *rand.Rand
 	routers []*modelRouter
-	network time.Duration    // each way
-	sync    time.Duration    // mean; each varies by half, and one in a hundred takes ten times as long
-	starved time.Duration    // mean of a wait for a core, which hits a third of the syncs
-	speed   float64          // cost applied a second
-	stall   time.Duration    // mean of the stops of each of three stages, which take a sixth of its time
-	stopped [3]time.Duration // until when
+	network time.Duration // each way
+	sync    time.Duration // mean; each varies by half, and one in a hundred takes ten times as long
+	starved time.Duration // mean of a wait for a core, which hits a third of the syncs
+	speed   float64       // cost applied a second
 
 	now, syncedAt, appliedAt                       time.Duration
 	arriving, waiting, syncing, applying, answered []batch
@@ -55,13 +53,12 @@ func due(batches *[]batch, now time.Duration, handle func(batch)) {
 func (p *pipeline) run(d time.Duration) (used float64, latency time.Duration) {
 	var cost, costTime float64
 	for end := p.now + d; p.now < end; p.now += tick {
-		p.stopStages()
 		due(&p.applying, p.now, func(b batch) {
 			p.credit.Delivered(p.now, b.cost, b.cost/modelCost)
 			b.until, b.grant = p.now+p.network, b.from.account.Grant
 			p.answered = append(p.answered, b)
 		})
-		due(&p.answered, p.runs(0), func(b batch) {
+		due(&p.answered, p.now, func(b batch) {
 			r := b.from
 			r.outstanding, r.delivered, r.trip = r.outstanding-b.cost, r.delivered+b.cost, p.now-b.since
 			if b.grant != (Grant{}) {
@@ -77,32 +74,16 @@ func (p *pipeline) run(d time.Duration) (used float64, latency time.Duration) {
 				p.arriving = append(p.arriving, b)
 			}
 		}
-		due(&p.arriving, p.runs(1), func(b batch) {
+		due(&p.arriving, p.now, func(b batch) {
 			p.credit.Received(&b.from.account, b.cost)
 			p.credit.Report(&b.from.account, b.from.flows, b.trip)
 			p.waiting = append(p.waiting, b)
 		})
-		if p.runs(2) >= p.syncedAt {
+		if p.now >= p.syncedAt {
 			p.startSync()
 		}
 	}
 	return cost / d.Seconds() / p.speed, time.Duration(costTime / cost)
-}
-
-func (p *pipeline) stopStages() {
-	for i, until := range p.stopped {
-		if p.stall > 0 && p.now >= until && p.random.Int64N(int64(5*p.stall/tick)) == 0 {
-			p.stopped[i] = p.now + time.Duration(p.random.ExpFloat64()*float64(p.stall))
-		}
-	}
-}
-
-// runs returns the time as a stage sees it: none, while it is stopped.
-func (p *pipeline) runs(stage int) time.Duration {
-	if p.now < p.stopped[stage] {
-		return -1
-	}
-	return p.now
 }
 
 func (p *pipeline) startSync() {
@@ -129,7 +110,7 @@ func eachSeed(t *testing.T, aim, sync time.Duration, writesPerSecond float64, te
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
 			test(t, &pipeline{
-				credit: NewCredit(aim, 0), random: rand.New(rand.NewPCG(seed, *simulationSeed)), network: tick, sync: sync, speed: writesPerSecond * modelCost,
+				credit: NewCredit(aim), random: rand.New(rand.NewPCG(seed, *simulationSeed)), network: tick, sync: sync, speed: writesPerSecond * modelCost,
 				routers: []*modelRouter{{grant: FirstGrant, flows: 1}, {grant: FirstGrant, flows: 1}},
 			})
 		})
@@ -193,18 +174,6 @@ func TestWaitsForACoreDoNotTakeTheCredit(t *testing.T) {
 	})
 }
 
-func TestStallsLengthenTheTargetAndAQueueDoesNot(t *testing.T) {
-	eachSeed(t, 20*ms, ms, 200_000, func(t *testing.T, p *pipeline) {
-		plain := *p
-		p.credit, p.routers = NewCredit(20*ms, 80*ms), []*modelRouter{{grant: FirstGrant, flows: 1}, {grant: FirstGrant, flows: 1}}
-		p.run(2 * time.Second)
-		p.expect(t, "with no stalls", 5*time.Second, 0.95, 22*ms)
-		p.stall, plain.stall = 30*ms, 30*ms
-		usedWithout, _ := plain.run(200 * time.Second)
-		p.expect(t, "with stalls", 200*time.Second, usedWithout+0.03, 80*ms)
-	})
-}
-
 func TestCreditShrinksSoonWhenCapacityCollapses(t *testing.T) {
 	eachSeed(t, 15*ms, ms/5, 400_000, func(t *testing.T, p *pipeline) {
 		p.run(3 * time.Second)
@@ -229,7 +198,7 @@ func TestRoutersShareByTheirWaitingFlows(t *testing.T) {
 }
 
 func TestAFloodFindsTheCreditOfARestingShard(t *testing.T) {
-	c, router := NewCredit(20*ms, 0), new(Account)
+	c, router := NewCredit(20*ms), new(Account)
 	write := func(now time.Duration, requests, heldFlows int) {
 		c.Received(router, requests*modelCost)
 		c.Report(router, heldFlows, 10*ms)
@@ -245,7 +214,7 @@ func TestAFloodFindsTheCreditOfARestingShard(t *testing.T) {
 }
 
 func TestARouterThatWasIdleBeginsAFloodWithAnEqualPart(t *testing.T) {
-	c, busy, idle := NewCredit(20*ms, 0), new(Account), new(Account)
+	c, busy, idle := NewCredit(20*ms), new(Account), new(Account)
 	if c.Received(busy, modelCost); !c.Received(idle, 1) || idle.Grant.Credit != c.Total()/2 {
 		t.Fatalf("its first grant is %d of %d", idle.Grant.Credit, c.Total())
 	}

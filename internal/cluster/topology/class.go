@@ -29,8 +29,7 @@ type ClassPolicy struct {
 	DiskLeft float64
 
 	// WriteDelay is how long a leader lets writes take under overload. What would take longer waits in the routers.
-	// StalledWriteDelay, if it is longer, is the most on machines whose processes often wait for cores.
-	WriteDelay, StalledWriteDelay time.Duration
+	WriteDelay time.Duration
 	// A leader lets writes gather for up to GatherFor after its last entry, unless it has GatherWrites.
 	// A commit costs much the same however few it has, so this trades delay for CPU.
 	GatherFor    time.Duration
@@ -81,7 +80,7 @@ var classPolicies = map[Class]*ClassPolicy{
 		Rank: 2, Floods: true,
 		Nice: 10, MaxProcs: 8, KeysWeight: 34, HistoryWeight: 2, DiskLeft: 2,
 		History: 10 * time.Minute, ReplayBytes: 128 << 20,
-		WriteDelay: 20 * time.Millisecond, StalledWriteDelay: 80 * time.Millisecond, GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
+		WriteDelay: 20 * time.Millisecond, GatherFor: 4 * time.Millisecond, GatherWrites: 1024,
 		WaitsForFollower: true, InflightBytes: 16 << 20,
 		HastyElections: true, ElectionWait: 3 * time.Second, QuorumWait: time.Second,
 	},

@@ -23,7 +23,7 @@ type creditor struct {
 }
 
 func newCreditor(policy *topology.ClassPolicy) creditor {
-	return creditor{credit: admission.NewCredit(policy.WriteDelay, policy.StalledWriteDelay)}
+	return creditor{credit: admission.NewCredit(policy.WriteDelay)}
 }
 
 func (k *creditor) received(from *Router, b *Batch) {
