@@ -49,4 +49,4 @@ Serving feeds is 2 to 9% of a replica, so we left that alone.
 
 **A doubt.** In those runs pod writes had a p99 of 29 to 101 ms with the new sockets, median 57 of 17 runs, and 40 to 57 in three of bf0414c and 34 to 46 in four with ordinary system calls. Other runs of bf0414c had 79 to 161, on a busier machine.
 In the one run that we took apart, the whole tail was one second, in which both routers collected garbage. The pacer made no cut. We could not tell on that machine whether a collection hurts more while the monitor sleeps.
-If a quiet machine shows that it does, announce writes over 32 KiB, which costs a sixth more CPU in the benchmark.
+Announcing writes over 32 KiB costs a sixth more CPU in the benchmark, and showed no gain here: 87, 56 and 56 ms against 105, 44 and 68, in turn, with two cores a store.
