@@ -11,6 +11,7 @@ type group struct {
 	class      Class
 	replicas   bool
 	whole      *Shard // if the replicas are a stripe's
+	orders     int    // the stripes whose ordering group it is
 	candidates []*Machine
 	members    []member
 }
@@ -40,6 +41,10 @@ type placer struct {
 
 // machinesPerCritical makes a cluster roomy: bulk shards then lose a tenth of the machines at most.
 const machinesPerCritical = 10
+
+// The leader of an ordering group hears of every commit of every stripe. From this many stripes on,
+// a roomy cluster gives each of its replicas a machine too.
+const stripesForOwnMachines = 32
 
 func (b *builder) place() error {
 	pins, err := b.readPins()
@@ -100,6 +105,9 @@ func (p *placer) put(g *group, index int, machine *Machine) {
 	*g.members[index].machine = machine
 	t := p.on[machine]
 	t.classes[g.class]++
+	if p.roomy && g.orders >= stripesForOwnMachines {
+		t.replicas += p.evenShare // so that it counts as full
+	}
 	switch {
 	case !g.replicas:
 		t.routers++

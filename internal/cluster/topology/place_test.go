@@ -181,3 +181,23 @@ func TestEditsMoveOnlyWhatTheyName(t *testing.T) {
 		release()
 	}
 }
+
+func TestTheOrderingGroupOfManyStripesHasMachinesToItself(t *testing.T) {
+	for _, size := range []struct {
+		machines int
+		alone    bool
+	}{{20, false}, {50, true}, {80, true}} {
+		c, stripesOn := mustParse(t, machines(size.machines, 1)), map[*Machine]int{}
+		events := c.Shards[slices.IndexFunc(c.Shards, func(s *Shard) bool { return s.Name == "events" })]
+		for _, stripe := range events.Stripes {
+			for _, r := range stripe.Replicas {
+				stripesOn[r.Machine]++
+			}
+		}
+		for _, r := range events.Replicas {
+			if alone := stripesOn[r.Machine] == 0; alone != size.alone {
+				t.Errorf("on %d machines, %s shares one with %d replicas of stripes", size.machines, r.ID, stripesOn[r.Machine])
+			}
+		}
+	}
+}

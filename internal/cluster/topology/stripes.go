@@ -57,6 +57,7 @@ func stripeName(whole *Shard, i int) string { return fmt.Sprintf("%s-s%d", whole
 
 // addStripes makes whole the ordering group of so many stripes, unless that is one.
 func (b *builder) addStripes(at path, whole *Shard, stripes int, machines []*Machine) error {
+	b.groups[len(b.groups)-1].orders = stripes
 	for i := 0; stripes > 1 && i < stripes; i++ {
 		stripe := &Shard{
 			Name: stripeName(whole, i), Class: whole.Class, Prefixes: whole.Prefixes, HistoryAge: whole.HistoryAge,
