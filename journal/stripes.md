@@ -73,3 +73,21 @@ which sent each namespace to its own port, and namespaces chosen to spread evenl
 ## What the simulation covered
 
 1,500 seeds passed, with 94,249 writes, 3,363 emptied disks and 3,116 disks put back from old copies, among the stripes and the ordering group.
+
+## A million a second, and a flood that outlasts its TTL
+
+| 80 two-core stores, 75 stripes, 1,040,000/s offered for 30 s | Stored a second | Write p99 |
+|---|---|---|
+| As planned then: the ordering group's replicas each beside two of stripes | 734,000 | 2.0 to 2.5 s |
+| Those stripes moved off by hand | 1,012,000 | 0.8 to 1.4 s |
+| The planner does that itself (5e81e40). Three of the 16 reports were too large to fetch | 825,626 for the other 13, which is as much for each | 1.07 s |
+
+In the first run the stores that we sampled were up to 60% idle, while the machine of the ordering group's leader had 3% left. That run was also the first on those machines, whose memory was
+cold, so we cannot give the whole gain to placement. Alone on its machine the leader still left only 11%, so we expect about 85 stripes of two-core machines to be the most.
+
+On nine stores, letting batches gather for 8 or 12 ms in place of 4 stored 130,000 and 133,000 against 129,000 (one run each). Writes already took 90 ms there, so batches were large anyway. Not kept.
+
+The earlier 15-minute run used a TTL of ten *seconds*, which says nothing about memory. With ten minutes, on 26 machines of 4 cores, all 135 million events were stored and delivered inside the lease gate.
+Memory rose for ten minutes and was then flat. That build still had the [allowance for stalls](credit.md).
+
+The runs that the manual had before: 9 stores with a power cut, 130,500/s at a lease p99 of 52 ms; 60 stores, 497,000 of 504,000 and 889,000 of 1,008,000, the latter with delivery 18 s late.

@@ -32,3 +32,27 @@ Ending the collapse moved the loss to the pod watchers, who share a slowed conne
 - **Starved routers move leaders.** At a load average of 450, routers with no lease traffic complained that they could not reach the lease leader. We let only routers that had
   used a shard in the last 10 s complain (4154303). An independent check found within minutes that an idle router cut from the leader then failed all reads for good, since they fail too quickly
   to count as use. It is reverted, and `TestAnIdleRouterCutFromTheLeaderIsServed` holds the case.
+
+## After the relay
+
+5e81e40 and 640632b took turns on one machine, with seeds 200 to 202. The host withheld 3.9 cores in the new build's first run of 20 s, and under 0.3 in the others of that row.
+
+| | 640632b | 5e81e40 |
+|---|---|---|
+| The whole rollout: stored/s, thousands | 128, 150, 109 | 150, 150, 150 |
+| Write p99; delivery p99, ms | 668, 76, 565; 1,860, 158, 791 | 77, 24, 19; 114, 48, 34 |
+| Quiet p99; lease p99, ms | 582, 50, 420; 13.5, 10.0, 9.0 | 35, 18, 17; 14.9, 7.9, 7.6 |
+| Events and leases for 10 s: store cores | 6.8, 6.7, 6.5 | 4.5, 4.4, 4.5 |
+| Of which lease replicas | 2.2, 2.2, 2.1 | 1.6, 1.5, 1.6 |
+| Events routers' cores | 2.7, 2.7, 2.8 | 3.5, 3.2, 3.3 |
+| A store's memory at the end, GB | 2.0 to 2.1 | 1.1 to 1.2 |
+| Write p99, ms | 25, 17, 31 | **46, 49, 39** |
+
+The last row is a loss. It is the flood's first second (49 to 67 ms against 24 to 56), in which values go plain and a dictionary is learned. Later seconds are alike.
+
+**Routers on the stores** stay short of cores: 10.2 of 12 were busy at 135,000/s, and the busiest store had 3.8 of 4. A profile of the events router is flat: packing 18%, system calls 21%,
+and nothing else over 6%. With the allowance for stalls that layout stored 132,000 to 139,000, and without it 122,000 to 132,000, on different machines. So it may have gained there what it lost elsewhere.
+
+**The lease replicas** cost about 1 ms of the leader's CPU and 0.5 ms of each follower's for each commit, over half in the kernel. Only fewer commits would halve that, at the price of the p99. We left them.
+
+**Both machines' routers.** Narrow pod watchers are back under 0.12 s, from 5 to 7 s. The watcher of all events pays: it got 83,000 to 123,000 a second, against 115,000 to 146,000.

@@ -31,3 +31,22 @@ Seeds 504 and 505 were added for that reason and for the new build's bad run, wi
   sent 83, 91 and 76 MB/s, where the probe had got 142, 123 and 96 out of it.
 - The probe lasts 1.5 s, half a minute before the flood, and the same link gave 41 to 75 MB/s from one run to another. The roofline is no more exact than that.
 - During seeds 501 to 503, [the fault check](checking-separate-machines.md) was running on seven other virtual machines, which may have shared hosts with these.
+
+## With the relay
+
+[Relaying](relaying-the-log.md) changes the roofline to the slowest of four links, each crossed once. Every run on one set of six machines, in order:
+
+| Build | Slowest link, MB/s | Stored a second | Write p99, ms |
+|---|---|---|---|
+| About 0a0716a, probing the stores' links only | 48, 56, and one not read | 135,000, 142,000, 119,000 | 186, 148, 188 |
+| The same build as the last of those | 40, for one of two | 122,000, and one whose output was cut | 172 |
+| 5a4e83f, the manual's table | 38, 36, 49 | 127,000, 84,000, 91,000 | 147, 244, 185 |
+| The same with a log of each round | 38 | 84,000 | 249 |
+| bf0414c, before the relay | 42 | 93,000, with 949,000 more unsent | 3,539; delivery 23 s |
+
+One more run started out of step, by a fault of our script, and we lost the output of another. All these builds but bf0414c had the [allowance for stalls](credit.md), which has since gone, so
+**the manual's table is not from the final code**. Twenty-nine more virtual machines began a flood of their own after the second run, and may be why the later ones are lower. We did not prove it.
+In the slow runs a write took 45 to 60 ms, of which 12 were at the leader. So the time went between the flood's client and the stores, where the probe also found the slowest link.
+The single client is the weak point of this method: it sends the whole flood and takes it all back through one tunnel.
+
+The manual's earlier table, from 0544bf8, had 141,137, 147,218, 65,919, 133,433 and 131,080 on other machines, whose slower links carried 41 to 67 MB/s each while two were in use.
