@@ -117,3 +117,21 @@ A resting shard now gives each router at least an equal part, from its first wri
 |---|---|
 | Twice the resting credit | First second 57 to 68 ms against 56 to 98 (six runs each), but the quiet tenant's p99 in those two seconds rose from about 30 to 42 ms, and a surge into a narrow link would queue twice as long. Not kept |
 | Count a router that holds writes back as having sent up to twice as much (d7a28f9) | In the model a late router had 39% of the credit after 130 ms, against 24%. The rig's host was too noisy to show anything, and one seed of the starved model passed its bound of 500 ms. Reverted |
+
+### What the overlap may cost a shard that has one core
+
+On the final code `overload` stored 63, 81 and 82% of its capacity, and `overload-crowd` 63, 74 and 66%. On bf0414c they had stored 98 and 83% (one run each), and with the allowance for stalls 96% (on 16 cores).
+We tried to find the cause with runs of 8 s, which turned out too short to reach the overload, and gave only the capacity:
+
+| Build | Capacity, thousands a second |
+|---|---|
+| Final | 21, 29, 35 |
+| Without the relay | 26, 42, 40 |
+| Without the overlap | 38, 47, 46 |
+| bf0414c, which has neither | 21, 29, 43 |
+
+More and smaller commits would cost a starved core most, so the overlap is the suspect. But the last row is as low as the first, so this is **not settled**. Next: full-length runs, with batches that overlap
+only while the applier is idle.
+
+The manual's table before these runs, on 16 busy cores with the allowance, as stored share, refusal p99 and quiet p99: `overload` 96%, 86 ms, 213 ms; `overload-shares` 95%, 61, 195; `overload-crowd` 96%, 631, 770;
+`overload-retry` 81%, 762, 930. The second and the last were not run again.
