@@ -111,7 +111,7 @@ tenant's p99 (194 and 151 ms against 85 and 78) and stored less (50,000 and 43,0
 ### The first second, again
 
 A router that had sent nothing started with 256 KiB beside its neighbour's 2 MiB, and since credit is divided mostly by use, took 150 ms to draw level. Its writes were the p99.
-A resting shard now gives each router at least an equal part, from its first write. The first second's p99 was 86 to 119 ms before, and 47 to 99 after (six runs and twelve, with the routers' lock and the index changed between them).
+A resting shard now gives each router at least an equal part, from its first write. The first second's p99 was 86 to 119 ms before, and 47 to 99 after (five quiet runs and twelve, with the routers' lock and the index changed between them).
 
 | Also tried | Result |
 |---|---|
