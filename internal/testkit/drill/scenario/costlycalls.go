@@ -12,11 +12,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 
 	"example.com/keyspace.git/internal/testkit/drill/actor"
 	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // The requests of the costly loads.
@@ -68,10 +70,16 @@ func repeatRange(request *pb.RangeRequest) call {
 }
 
 // storeValues puts n values of a size, and tells stored of each one's revision if that is not nil.
+// A small machine may ask for some to be sent later.
 func storeValues(p *plan.Plan, n, bytes int, key func(i int) []byte, stored func(i int, revision int64)) setup {
+	const tries = 10
 	return func(ctx context.Context, s actor.Store) error {
 		return actor.Each(n, 8, func(i int) error {
-			put, err := s.Put(ctx, &pb.PutRequest{Key: key(i), Value: noise(p, -1-i, bytes)})
+			request := &pb.PutRequest{Key: key(i), Value: noise(p, -1-i, bytes)}
+			put, err := s.Put(ctx, request)
+			for try := 1; try < tries && errors.Is(rpctypes.Error(err), rpctypes.ErrTooManyRequests) && pause.For(ctx, time.Second); try++ {
+				put, err = s.Put(ctx, request)
+			}
 			if err != nil {
 				return fmt.Errorf("put %s: %w", key(i), err)
 			}
