@@ -76,6 +76,7 @@ var mayImport = map[string]string{
 	"drill":       "host purge rpc",
 
 	// For tests.
+	"knownbug":   "",
 	"randomreq":  "",
 	"simulation": "proposer session state",
 }
@@ -140,7 +141,7 @@ func TestReplayablePackagesReadNoClockAndDrawNoDice(t *testing.T) {
 func TestTheProgramLinksNoEtcdServerAndNoTestCode(t *testing.T) {
 	for path := range strings.FieldsSeq(goList(t, "-deps", ".")) {
 		name, internal := internalName(path)
-		if strings.HasPrefix(path, "go.etcd.io/etcd/server/") || internal && (name == "simulation" || name == "randomreq") {
+		if strings.HasPrefix(path, "go.etcd.io/etcd/server/") || internal && (name == "simulation" || name == "randomreq" || name == "knownbug") {
 			t.Errorf("the program links %s", path)
 		}
 	}
