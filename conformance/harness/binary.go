@@ -34,15 +34,21 @@ func Binary(t testing.TB, faults bool) string {
 	return name
 }
 
-// build keeps the program in the checkout's bin, where the go command leaves
-// it alone while it is current. The lock is for test packages that run at once.
+// build relies on the go command to leave the program alone while it is current.
 func build(tags string) (string, error) {
+	return makeProgram(tags, func(root, name string) error {
+		return runIn(root, "go", "build", "-buildvcs=false", "-tags", tags, "-o", name, "./cmd/keyspace")
+	})
+}
+
+// makeProgram has compile put a program in a folder of the checkout's bin. The lock is for test packages that run at once.
+func makeProgram(folder string, compile func(root, name string) error) (string, error) {
 	out, err := exec.Command("go", "list", "-m", "-f", "{{.Dir}}", "example.com/keyspace.git").Output()
 	if err != nil {
 		return "", fmt.Errorf("find the keyspace module: %w", err)
 	}
 	root := strings.TrimSpace(string(out))
-	dir := filepath.Join(root, "bin", "test", tags)
+	dir := filepath.Join(root, "bin", "test", folder)
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return "", err
 	}
@@ -55,10 +61,14 @@ func build(tags string) (string, error) {
 		return "", err
 	}
 	name := filepath.Join(dir, "keyspace")
-	cmd := exec.Command("go", "build", "-buildvcs=false", "-tags", tags, "-o", name, "./cmd/keyspace")
-	cmd.Dir = root
+	return name, compile(root, name)
+}
+
+func runIn(dir, program string, args ...string) error {
+	cmd := exec.Command(program, args...)
+	cmd.Dir = dir
 	if out, err := cmd.CombinedOutput(); err != nil {
-		return "", fmt.Errorf("build keyspace: %w\n%s", err, out)
+		return fmt.Errorf("build keyspace: %w\n%s", err, out)
 	}
-	return name, nil
+	return nil
 }
