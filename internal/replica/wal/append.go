@@ -99,8 +99,14 @@ var buffers = sync.Pool{New: func() any { return new(sectorBuffer) }}
 // store does a write's I/O, and returns its entries' slots and its size.
 func (l *Log) store(c change) ([]slot, int64, error) {
 	t := &l.tail
+	if t.version < formatVersion && (len(c.entries) > 0 || c.install) {
+		// An older build would replay these by its own rules. It reads the newest segment first, and refuses this version.
+		if err := l.syncHeader(formatVersion); err != nil {
+			return nil, 0, err
+		}
+	}
 	if c.endsSegment {
-		if err := l.dir.createSegment(t.nextWrite+1, nil); err != nil {
+		if err := l.dir.createSegment(t.nextWrite+1, t.version, nil); err != nil {
 			return nil, 0, err
 		}
 	}
@@ -130,6 +136,16 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 		return slots, size, l.moveTail(t.nextWrite, headerBytes)
 	}
 	return slots, size, nil
+}
+
+// syncHeader writes the header of the tail's segment, and syncs that file.
+func (l *Log) syncHeader(version uint64) error {
+	t := &l.tail
+	t.version = version
+	if _, err := t.file.WriteAt(encodeHeader(segmentMagic, t.version, l.dir.id), 0); err != nil {
+		return err
+	}
+	return t.file.Sync()
 }
 
 // blankAhead returns how many zeros should follow a write that lengthens its file.

@@ -24,7 +24,7 @@ func encodeSnapshot(w io.Writer, id Identity, meta *raftpb.SnapshotMetadata, wri
 	if err != nil {
 		return err
 	}
-	if _, err := w.Write(encodeHeader(snapshotMagic, formatVersion, id.anyReplica())); err != nil {
+	if _, err := w.Write(encodeHeader(snapshotMagic, snapshotVersion, id.anyReplica())); err != nil {
 		return err
 	}
 	b := &blockWriter{w: w}
@@ -97,7 +97,7 @@ func newBlockReader(r io.Reader, path string, id Identity) (*blockReader, error)
 	if err := b.fill(b.preamble); err != nil {
 		return nil, err
 	}
-	if err := checkHeader(path, b.preamble, snapshotMagic, id.anyReplica()); err != nil {
+	if _, err := checkHeader(path, b.preamble, snapshotMagic, id.anyReplica()); err != nil {
 		return nil, err
 	}
 	block, err := b.next()

@@ -34,9 +34,12 @@ func (id Identity) String() string {
 func (id Identity) anyReplica() Identity { return Identity{Cluster: id.Cluster, Shard: id.Shard} }
 
 const (
-	formatVersion = 2
-	headerBytes   = disk.SectorBytes
-	maxNameBytes  = 400 // of cluster and shard together, so that a header holds them
+	// formatVersion is that of segments. Raise it when entries gain a meaning, so that older builds refuse them.
+	formatVersion   = 3
+	snapshotVersion = 2 // the state inside has a version of its own
+
+	headerBytes  = disk.SectorBytes
+	maxNameBytes = 400 // of cluster and shard together, so that a header holds them
 
 	segmentMagic  = "KSPC-LOG"
 	snapshotMagic = "KSPC-SNP"
@@ -57,21 +60,22 @@ func encodeHeader(magic string, version uint64, id Identity) []byte {
 	return b
 }
 
-// checkHeader returns ErrCorrupt for a damaged header, and another error for
-// a sound one that is not ours to read.
-func checkHeader(path string, b []byte, magic string, want Identity) error {
+// checkHeader returns a file's format version. The error is ErrCorrupt for a
+// damaged header, and another for a sound one that is not ours to read.
+func checkHeader(path string, b []byte, magic string, want Identity) (uint64, error) {
 	if len(b) < headerBytes || binary.LittleEndian.Uint32(b) != crc32.Checksum(b[4:headerBytes], castagnoli) ||
 		string(b[4:4+len(magic)]) != magic {
-		return corrupt(path, 0, "bad file header")
+		return 0, corrupt(path, 0, "bad file header")
 	}
 	r := codec.NewReader(b[4+len(magic) : headerBytes])
-	if version := r.Uint(); version == 0 || version > formatVersion {
-		return fmt.Errorf("%s has format version %d, and this build reads versions up to %d", path, version, formatVersion)
+	version := r.Uint()
+	if version == 0 || version > formatVersion {
+		return 0, fmt.Errorf("%s has format version %d, and this build reads versions up to %d", path, version, formatVersion)
 	}
 	if got := (Identity{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), Replica: r.Uint()}); got != want {
-		return fmt.Errorf("%s belongs to %v, not to %v", path, got, want)
+		return 0, fmt.Errorf("%s belongs to %v, not to %v", path, got, want)
 	}
-	return nil
+	return version, nil
 }
 
 // A directory is where one replica's files are.

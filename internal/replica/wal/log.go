@@ -34,6 +34,7 @@ type Log struct {
 		size      int64 // of the file; blank from offset on
 		nextWrite uint64
 		commit    uint64 // in the last write
+		version   uint64 // of the segment's format
 	}
 
 	// view is what has been synced, apart from the commit index, and is never

@@ -188,6 +188,7 @@ func (h history) against(seen Testimony) verdict {
 // The last write may be in the page cache alone: its process died before the
 // sync, or the sync failed, after which the kernel counts the pages as clean.
 // Writing the same bytes again covers both, and is harmless if it tears.
+// So it is with the newest header, which changes when its version does.
 func (l *Log) resume(h history) error {
 	written, last := h.lastWritten(), h[len(h)-1]
 	if last.tail != tailBlank {
@@ -216,7 +217,7 @@ func (l *Log) resume(h history) error {
 	if err := l.tail.file.Truncate(last.end); err != nil {
 		return err
 	}
-	return l.tail.file.Sync()
+	return l.syncHeader(last.version)
 }
 
 // removeUnused deletes what an interrupted snapshot, truncation or new segment left.

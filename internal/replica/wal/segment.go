@@ -13,9 +13,9 @@ import (
 const segmentTemp = 0
 
 // createSegment publishes a segment that holds the given sectors.
-func (d directory) createSegment(number uint64, sectors []byte) error {
+func (d directory) createSegment(number, version uint64, sectors []byte) error {
 	return d.publish(segmentTemp, d.file(number, segmentSuffix), disk.Foreground, func(f disk.File) error {
-		_, err := f.WriteAt(append(encodeHeader(segmentMagic, formatVersion, d.id), sectors...), 0)
+		_, err := f.WriteAt(append(encodeHeader(segmentMagic, version, d.id), sectors...), 0)
 		return err
 	})
 }
@@ -25,7 +25,7 @@ func (d directory) createLog(m manifest) error {
 	var buf sectorBuffer
 	encodeRecord(&buf, m, nil, m.firstWrite, headerBytes, nil)
 	buf.finish(m.firstWrite, headerBytes)
-	return d.createSegment(m.firstWrite, buf.sectors)
+	return d.createSegment(m.firstWrite, formatVersion, buf.sectors)
 }
 
 // A tail is what follows a segment's complete writes, from harmless to fatal.
@@ -41,6 +41,7 @@ const (
 // A scan is the content of one segment.
 type scan struct {
 	number    uint64
+	version   uint64
 	records   []record // of the writes from number on
 	lastStart int64    // the last complete write is at [lastStart, end)
 	end       int64
@@ -66,10 +67,10 @@ func (d directory) scanSegment(number uint64, buf *[]byte) (*scan, error) {
 	if err = errors.Join(err, f.Close()); err != nil {
 		return nil, err
 	}
-	if err := checkHeader(path, *buf, segmentMagic, d.id); err != nil {
+	s := &scan{number: number, end: headerBytes}
+	if s.version, err = checkHeader(path, *buf, segmentMagic, d.id); err != nil {
 		return nil, err
 	}
-	s := &scan{number: number, end: headerBytes}
 	var payload []byte
 	for {
 		end, complete := findWriteEnd(*buf, s.end, s.nextWrite())
