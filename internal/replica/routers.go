@@ -72,7 +72,7 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		return err
 	}
 	if refusal := in.check(w); refusal.Code != shardapi.OK {
-		in.from.Answer(w.Command.Seq, w.Term, refusal)
+		in.from.Refuse(&w, refusal)
 		in.refused = true
 		return nil
 	}

@@ -154,7 +154,7 @@ func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.R
 			case <-tooLong:
 				return shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter}, nil
 			case <-ctx.Done():
-				return shardapi.Reply{Code: shardapi.NoLeader}, nil
+				return shardapi.Reply{Code: shardapi.Unknown}, nil
 			}
 		}
 	}

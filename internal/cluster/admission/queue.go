@@ -46,7 +46,7 @@ func (q *Queue[T]) Push(now time.Duration, t Ticket, item T) (retryAfter time.Du
 		l.turn = max(l.turn, q.turn)
 	}
 	if !l.push(now, t, item, q.floodQueue()) {
-		return q.hints.around(retryHint), false
+		return q.RetryHint(), false
 	}
 	return 0, true
 }
@@ -56,8 +56,11 @@ func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, 
 	if !q.levels[t.Level].bars.refuse(now, t) {
 		return 0, false
 	}
-	return q.hints.around(retryHint), true
+	return q.RetryHint(), true
 }
+
+// RetryHint returns a time after which to try a refused request again.
+func (q *Queue[T]) RetryHint() time.Duration { return q.hints.around(retryHint) }
 
 // floodQueue is long enough that a flooding flow has items waiting whenever the shard makes room.
 func (q *Queue[T]) floodQueue() time.Duration { return max(leastFloodQueue, q.RoundTrip*3/2) }
@@ -106,7 +109,7 @@ func (q *Queue[T]) Shed(now time.Duration, refuse func(item T, retryAfter time.D
 	}
 	q.shedAt = now
 	for i := range q.levels {
-		q.levels[i].shed(now, max(MaxWait, q.Grace), q.floodQueue(), func(item T) { refuse(item, q.hints.around(retryHint)) })
+		q.levels[i].shed(now, max(MaxWait, q.Grace), q.floodQueue(), func(item T) { refuse(item, q.RetryHint()) })
 	}
 }
 

@@ -26,3 +26,8 @@ type Router struct {
 func (r *Router) Answer(seq, term uint64, reply shardapi.Reply) {
 	r.Conn.Queue(shardapi.FrameWriteAnswer, shardapi.WriteAnswer{Seq: seq, Term: term, Reply: reply}.Append)
 }
+
+// Refuse is Answer for an attempt that the replica's checks keep out of the log.
+func (r *Router) Refuse(w *shardapi.WriteRequest, refusal shardapi.Reply) {
+	r.Conn.Queue(shardapi.FrameWriteAnswer, shardapi.WriteAnswer{Seq: w.Command.Seq, Term: w.Term, BeforeLog: true, Reply: refusal}.Append)
+}

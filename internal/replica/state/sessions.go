@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	sessionIdleLimit = 10 * time.Minute
+	sessionIdleLimit = shardapi.SessionIdleLimit
 	maxSessions      = 1 << 14 // beyond this, opening one forgets the one that has been idle longest
 	maxOutcomes      = 1 << 20 // of one session; beyond this its floor rises by itself
 )

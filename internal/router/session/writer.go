@@ -29,6 +29,9 @@ const (
 	maxReady = 256
 
 	sweepEvery = 25 * time.Millisecond
+
+	// A session is left well before the state forgets it, since only a session that is kept can tell the outcome of a write in doubt.
+	leaveSessionAfter = shardapi.SessionIdleLimit / 2
 )
 
 // Options configure a Writer.
@@ -55,7 +58,8 @@ type Writer struct {
 	trips        roundTrips
 	failFast     bool // the grace without a leader is over, or the Writer is closed
 
-	session uint64 // 0 until one is open
+	session uint64        // 0 until one is open
+	usedAt  time.Duration // the state has seen the session since then
 	opening *Write
 
 	// numbered[i] has number floor+i, and is nil once ended. numbered[0] is never nil.
@@ -201,6 +205,9 @@ func (w *Writer) fill(now time.Duration) {
 	if w.leader == nil || !w.Waiting() {
 		return
 	}
+	if now-w.usedAt > leaveSessionAfter {
+		w.session = 0
+	}
 	if w.session == 0 {
 		w.openSession(now)
 		return
@@ -302,7 +309,11 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	if write == nil {
 		return
 	}
-	p, code := &write.progress, a.Reply.Code
+	p := &write.progress
+	if a.BeforeLog && p.inDoubt {
+		a.Reply = shardapi.Reply{Code: shardapi.Refused} // its code might pass for the log's outcome, which another attempt may have had
+	}
+	code := a.Reply.Code
 	if code.DidNotRun() && (p.conn != conn || p.term != a.Term) {
 		return // says nothing about the attempt that is under way
 	}
@@ -321,6 +332,9 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	}
 	if write == w.opening && code == shardapi.OK {
 		w.session = p.session
+	}
+	if p.session == w.session && !a.BeforeLog && !code.DidNotRun() {
+		w.usedAt = now
 	}
 	w.finish(write, a.Reply, now)
 }
@@ -365,18 +379,25 @@ func (w *Writer) end(write *Write, reply shardapi.Reply) {
 	if reply.Code == shardapi.NoDictionary {
 		reply.Code = shardapi.Refused // it changed nothing, and a retry will be packed anew
 	}
+	if reply.Code == shardapi.Refused && reply.RetryAfter == 0 {
+		reply.RetryAfter = w.queue.RetryHint()
+	}
 	write.progress.packed.Recycle()
 	write.progress.packed = nil
 	w.ended = append(w.ended, Ended{write.Caller, reply})
 }
 
-// shed ends a write that has waited too long in the queue. If there is no leader, it reports that instead of overload.
+// shed ends a write that has waited too long in the queue.
 func (w *Writer) shed(write *Write, retryAfter time.Duration) {
-	code := shardapi.Refused
+	w.end(write, shardapi.Reply{Code: w.refusal(), RetryAfter: retryAfter})
+}
+
+// refusal is the code for a write whose time has run out. If there is no leader, it reports that instead of overload.
+func (w *Writer) refusal() shardapi.Code {
 	if w.leader == nil {
-		code = shardapi.NoLeader
+		return shardapi.NoLeader
 	}
-	w.end(write, shardapi.Reply{Code: code, RetryAfter: retryAfter})
+	return shardapi.Refused
 }
 
 // sweep times out numbered writes, and sends those that have no attempt under way.
@@ -387,7 +408,7 @@ func (w *Writer) sweep(now time.Duration) {
 		switch {
 		case write == nil:
 		case now >= write.progress.answerBy || w.failFast:
-			w.finish(write, shardapi.Reply{Code: shardapi.NoLeader}, now)
+			w.finish(write, shardapi.Reply{Code: w.refusal()}, now)
 		case write.progress.conn == nil && w.leader != nil:
 			w.attempt(write, now)
 		}

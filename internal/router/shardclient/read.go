@@ -33,8 +33,8 @@ type Read struct {
 }
 
 // Read waits for the answer to a read, moving it to another replica when need
-// be. It returns NoLeader if ctx ends or if no replica can answer in time. The
-// caller owns the reply's body.
+// be. It returns NoLeader if no replica can answer in time, and Unknown if ctx
+// ends while there is a leader. The caller owns the reply's body.
 func (c *Client) Read(ctx context.Context, q Read) shardapi.Reply { return c.read(ctx, q).Reply }
 
 // Borrow is Read for a caller that will recycle the buffer that the body is in, if there is one.
@@ -50,6 +50,14 @@ type result struct {
 }
 
 func failure(code shardapi.Code) result { return result{Reply: shardapi.Reply{Code: code}} }
+
+// abandoned is the result of a read whose caller's time has run out.
+func (c *Client) abandoned() result {
+	if c.routes.Load().leader == nil {
+		return failure(shardapi.NoLeader)
+	}
+	return failure(shardapi.Unknown)
+}
 
 func (c *Client) read(ctx context.Context, q Read) result {
 	if c.options.RestAfter > 0 {
@@ -94,7 +102,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 		case <-routes.replaced:
 		case <-time.After(readRetryEvery):
 		case <-ctx.Done():
-			return failure(shardapi.NoLeader)
+			return c.abandoned()
 		case <-c.ctx.Done():
 			return failure(shardapi.NoLeader)
 		}
@@ -145,7 +153,7 @@ func (c *Client) await(ctx context.Context, asked question, routes *routes, q Re
 		case reply := <-asked.answer:
 			return reply
 		case <-ctx.Done():
-			return failure(shardapi.NoLeader)
+			return c.abandoned()
 		case <-routes.replaced:
 			routes = c.routes.Load()
 			if target != routes.primary(q) && (!offload || !slices.Contains(routes.followers, target)) {

@@ -26,7 +26,7 @@ func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result 
 		defer c.send(f, Read{Op: shardapi.OpVouch, reign: reign}, verdicts).forget()
 	}
 	reply := c.await(ctx, asked, routes, q, false)
-	if reply.Code == shardapi.Resend || reply.Code == shardapi.NoLeader {
+	if reply.Code == shardapi.Resend || reply.Code == shardapi.NoLeader || reply.Code == shardapi.Unknown {
 		return reply
 	}
 	late := time.NewTimer(vouchWithin)

@@ -20,6 +20,9 @@ type Command struct {
 	Packed []byte
 }
 
+// SessionIdleLimit is how long the state keeps a session that has no commands.
+const SessionIdleLimit = 10 * time.Minute
+
 // hasPacked is set in the byte of a command's Op if Packed follows its body.
 const hasPacked = 0x80
 

@@ -52,18 +52,20 @@ func ParseWriteRequest(b []byte) (WriteRequest, error) {
 // A WriteAnswer answers the attempt that was made for Seq in Term.
 type WriteAnswer struct {
 	Seq, Term uint64
+	// BeforeLog says that a replica's checks refused this attempt. Whatever its code, that says nothing of any other attempt.
+	BeforeLog bool
 	Reply     Reply
 }
 
 // Append appends the answer's encoding to b.
 func (a WriteAnswer) Append(b []byte) []byte {
-	return a.Reply.Append(codec.AppendUint(codec.AppendUint(b, a.Seq), a.Term))
+	return a.Reply.Append(codec.AppendBool(codec.AppendUint(codec.AppendUint(b, a.Seq), a.Term), a.BeforeLog))
 }
 
 // ParseWriteAnswer decodes what WriteAnswer.Append wrote.
 func ParseWriteAnswer(b []byte) (WriteAnswer, error) {
 	r := codec.NewReader(b)
-	a := WriteAnswer{Seq: r.Uint(), Term: r.Uint(), Reply: ReadReply(&r)}
+	a := WriteAnswer{Seq: r.Uint(), Term: r.Uint(), BeforeLog: r.Bool(), Reply: ReadReply(&r)}
 	return a, r.Err()
 }
 

@@ -1,0 +1,82 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A recordingConn keeps the attempts that it is given.
+type recordingConn struct {
+	deafConn
+	attempts []shardapi.WriteRequest
+}
+
+func (c *recordingConn) Queue(kind link.Kind, payload func([]byte) []byte) {
+	if kind == shardapi.FrameWrite {
+		attempt, _ := shardapi.ParseWriteRequest(payload(nil))
+		c.attempts = append(c.attempts, attempt)
+	}
+}
+
+func (c *recordingConn) last() shardapi.WriteRequest { return c.attempts[len(c.attempts)-1] }
+
+// lead has w follow a new leader.
+func lead(w *Writer, term uint64, now time.Duration) *recordingConn {
+	conn := new(recordingConn)
+	w.Follow(Leader{Conn: conn, Term: term, Clock: new(PeerClock)}, now, quorumGrace)
+	return conn
+}
+
+// answer answers the last attempt from the log.
+func (c *recordingConn) answer(w *Writer, code shardapi.Code, now time.Duration) {
+	w.Answered(c, shardapi.WriteAnswer{Seq: c.last().Command.Seq, Term: c.last().Term, Reply: shardapi.Reply{Code: code}}, now)
+	w.Pump(now)
+}
+
+func aPut(caller Caller) *Write {
+	return &Write{Op: shardapi.OpPut, Ticket: admission.Ticket{Level: admission.Normal, Cost: 1}, Caller: caller}
+}
+
+func TestADeposedLeadersRefusalIsNoOutcome(t *testing.T) {
+	for _, followsItAgain := range []bool{false, true} {
+		w := NewWriter(Options{}, 0)
+		w.session = 1
+		old := lead(w, 1, 0)
+		w.Submit(aPut(patientCaller{}), nil, 0)
+		next := lead(w, 2, 0)
+		if followsItAgain {
+			w.Follow(Leader{Conn: old, Term: 1, Clock: new(PeerClock)}, 0, quorumGrace)
+		}
+		w.Answered(old, shardapi.WriteAnswer{Seq: 1, Term: 1, BeforeLog: true, Reply: shardapi.Reply{Code: shardapi.ResponseTooLarge}}, 0)
+		next.answer(w, shardapi.OK, 0)
+		if len(w.ended) != 1 || w.ended[0].Reply.Code != shardapi.OK {
+			t.Errorf("a write that was applied ended as %+v", w.ended)
+		}
+	}
+}
+
+func TestAnIdleWriterOpensANewSessionBeforeItWrites(t *testing.T) {
+	ids := uint64(0)
+	w := NewWriter(Options{NewID: func() uint64 { ids += 2; return ids }}, 0)
+	conn := lead(w, 1, 0)
+	sessionAt := func(now time.Duration) uint64 {
+		if w.Submit(aPut(patientCaller{}), nil, now); conn.last().Command.Op == shardapi.OpOpenSession {
+			conn.answer(w, shardapi.OK, now)
+		}
+		conn.answer(w, shardapi.OK, now)
+		return conn.last().Command.Session
+	}
+	first, now := sessionAt(0), time.Duration(0)
+	for now < 2*shardapi.SessionIdleLimit {
+		if now += time.Minute; sessionAt(now) != first {
+			t.Fatalf("a session that was in use was left after %v", now)
+		}
+	}
+	if sessionAt(now+shardapi.SessionIdleLimit) == first {
+		t.Error("a write went out in a session that the state has forgotten")
+	}
+}
