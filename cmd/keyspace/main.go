@@ -17,7 +17,7 @@ import (
 
 func main() {
 	// The first signal cancels the command's context. A command that has not
-	// ended by the second one is ended by it.
+	// ended by the second one is ended by it, unless it has asked to outliveTerminal.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop)
 	if err := rootCommand().ExecuteContext(ctx); err != nil {

@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"os"
 	"os/signal"
 	"syscall"
 
@@ -23,12 +25,15 @@ func onCluster(cmd *cobra.Command, run func(client *adminapi.Client, args []stri
 	return cmd
 }
 
-// outliveTerminal is the PreRun of a command that has steps which it must not die in. Losing the terminal,
-// as when ssh drops, then interrupts it as one Ctrl-C does, and a closed output does not kill it.
+// outliveTerminal is the PreRun of a command that has steps which it must not die in. Ctrl-C, however often it is
+// pressed, or losing the terminal, as when ssh drops, then only asks it to stop, and a closed output does not kill it.
 func outliveTerminal(cmd *cobra.Command, _ []string) {
 	signal.Ignore(syscall.SIGPIPE)
+	stops := []os.Signal{os.Interrupt, syscall.SIGTERM}
 	if !signal.Ignored(syscall.SIGHUP) { // as under nohup
-		ctx, _ := signal.NotifyContext(cmd.Context(), syscall.SIGHUP) // for good, since a shell passes the signal on again
-		cmd.SetContext(ctx)
+		stops = append(stops, syscall.SIGHUP)
 	}
+	ctx, _ := signal.NotifyContext(cmd.Context(), stops...) // for good
+	context.AfterFunc(ctx, func() { cmd.PrintErrln("stopping as soon as that is safe") })
+	cmd.SetContext(ctx)
 }

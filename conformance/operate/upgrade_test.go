@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"cmp"
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
@@ -21,26 +20,49 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 )
 
-var (
-	oldProgram  = flag.String("old-program", "", "TestUpgradeAcrossAProtocolChange: a released build to start from")
-	upgradeLoad = flag.Int("upgrade-writers", 2, "TestUpgradeAcrossAProtocolChange: clients for each shard")
-)
+var upgradeLoad = flag.Int("upgrade-writers", 2, "TestUpgradeAcrossAProtocolChange: clients for each shard")
 
-// buildOlderProtocol builds this checkout as if it spoke the protocol before its own.
-func buildOlderProtocol(t *testing.T, program string) {
-	dir, err := exec.Command("go", "list", "-f", "{{.Dir}}", "example.com/keyspace.git/internal/wire/link").Output()
-	check(t, err)
-	source, scratch := filepath.Join(strings.TrimSpace(string(dir)), "hello.go"), t.TempDir()
-	changed, overlay := filepath.Join(scratch, "hello.go"), filepath.Join(scratch, "overlay.json")
-	write(t, changed, strings.Replace(read(t, source), fmt.Sprint("const Version = ", link.Version), fmt.Sprint("const Version = ", link.Version-1), 1))
-	text, err := json.Marshal(map[string]any{"Replace": map[string]string{source: changed}})
-	check(t, err)
-	write(t, overlay, string(text))
-	build := exec.Command("go", "build", "-buildvcs=false", "-overlay", overlay, "-o", program, "./cmd/keyspace")
-	build.Dir = filepath.Join("..", "..")
-	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("%v\n%s", err, out)
+// An upgrade is a cluster of an earlier release, whose machines each have a program file of their own.
+type upgrade struct {
+	*fleet
+	programs string
+}
+
+var upgraded = []string{"a", "b", "c"}
+
+func startUpgrade(t *testing.T, old string) upgrade {
+	u := upgrade{newFleet(t), t.TempDir()}
+	u.edit(small, "")
+	current := u.Executable
+	u.Executable = old
+	run(t, u.Cluster, "plan", u.ConfigFile)
+	u.install(old, upgraded...)
+	for _, name := range upgraded {
+		u.Executable = filepath.Join(u.programs, name)
+		u.start(name, "--init")
 	}
+	u.Executable = current
+	u.waitReady()
+	return u
+}
+
+func (u upgrade) install(program string, machines ...string) {
+	for _, machine := range machines {
+		name := filepath.Join(u.programs, machine)
+		check(u.t, exec.Command("cp", program, name+".new").Run())
+		check(u.t, os.Rename(name+".new", name))
+	}
+}
+
+// startTogether returns `restart --together` once it has printed a line with that prefix.
+func (u upgrade) startTogether(prefix string) *exec.Cmd {
+	command := exec.CommandContext(u.t.Context(), u.Executable, "restart", "--together", "--config", u.ConfigFile)
+	out, err := command.StdoutPipe()
+	check(u.t, err)
+	check(u.t, command.Start())
+	for lines := bufio.NewScanner(out); lines.Scan() && !strings.HasPrefix(lines.Text(), prefix); {
+	}
+	return command
 }
 
 // A raiser raises one key by compare-and-swap through an outage, while a watch follows it.
@@ -92,28 +114,14 @@ func (r *raiser) run(t *testing.T, stop context.Context) {
 
 func TestUpgradeAcrossAProtocolChange(t *testing.T) {
 	t.Parallel()
-	f := newFleet(t)
-	f.edit(small, "")
-	programs, old := t.TempDir(), *oldProgram
-	if old == "" {
-		old = filepath.Join(programs, "old")
-		buildOlderProtocol(t, old)
+	for _, release := range []string{harness.FirstRelease, harness.SecondRelease} {
+		t.Run(release, func(t *testing.T) { upgradeUnderLoad(t, harness.Release(t, release)) })
 	}
-	current, machines := f.Executable, []string{"a", "b", "c"}
-	install := func(program, machine string) string {
-		name := filepath.Join(programs, machine)
-		check(t, exec.Command("cp", program, name+".new").Run())
-		check(t, os.Rename(name+".new", name))
-		return name
-	}
-	f.Executable = old
-	run(t, f.Cluster, "plan", f.ConfigFile)
-	for _, name := range machines {
-		f.Executable = install(old, name)
-		f.start(name, "--init")
-	}
-	f.Executable = current
-	before := f.waitReady()
+}
+
+func upgradeUnderLoad(t *testing.T, old string) {
+	f := startUpgrade(t, old)
+	current, machines, before := f.Executable, upgraded, f.waitReady()
 	pids := func() (all []int) {
 		for _, name := range machines {
 			for _, p := range harness.Processes(f.statusOn(name)) {
@@ -152,21 +160,15 @@ func TestUpgradeAcrossAProtocolChange(t *testing.T) {
 	}
 	progress(5)
 
-	install(current, "a")
+	f.install(current, "a")
 	refused(t, f.Cluster, "the same program on every machine", "restart", "--together", "--config", f.ConfigFile)
-	install(current, "b")
-	install(current, "c")
+	f.install(current, "b", "c")
 	refused(t, f.Cluster, "keyspace restart --together", "restart", "--config", f.ConfigFile)
 	refused(t, f.Cluster, "keyspace restart --together", "apply", "--config", f.ConfigFile)
 	if now := fmt.Sprint(pids()); now != running {
 		t.Fatalf("a command that was refused has changed the pids from %s to %s", running, now)
 	}
-	interrupted := exec.Command(current, "restart", "--together", "--config", f.ConfigFile)
-	out, err := interrupted.StdoutPipe()
-	check(t, err)
-	check(t, interrupted.Start())
-	for lines := bufio.NewScanner(out); lines.Scan() && !strings.HasPrefix(lines.Text(), "restarting leases-3"); {
-	}
+	interrupted := f.startTogether("restarting leases-3")
 	_, _ = interrupted.Process.Kill(), interrupted.Wait()
 	f.waitUntil("status to say how to go on, unless the command outran the kill", func() bool {
 		return interrupted.ProcessState.Success() || strings.Contains(run(t, f.Cluster, "status", "--config", f.ConfigFile), "keyspace restart --together")
@@ -180,7 +182,7 @@ func TestUpgradeAcrossAProtocolChange(t *testing.T) {
 	}
 	for _, name := range machines {
 		f.stop(name)
-		f.Executable = filepath.Join(programs, name)
+		f.Executable = filepath.Join(f.programs, name)
 		f.start(name)
 		f.waitUntil(name+" to be back", func() bool { return f.statusOn(name).Ready() })
 	}
@@ -199,8 +201,6 @@ func TestUpgradeAcrossAProtocolChange(t *testing.T) {
 	t.Log("the longest gaps between one client's writes:", gaps)
 	run(t, f.Cluster, "check", "--config", f.ConfigFile)
 
-	for _, name := range machines {
-		install(old, name)
-	}
+	f.install(old, machines...)
 	refused(t, f.Cluster, "put the newer program back", "restart", "--together", "--config", f.ConfigFile)
 }

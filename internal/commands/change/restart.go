@@ -141,12 +141,20 @@ func checkSpare(shard adminapi.ShardStatus, id string, members map[string]string
 
 // restart returns once the new process answers at a path.
 func (s *session) restart(ctx context.Context, id string, machine *topology.Machine, admin, path string) error {
-	s.say("restarting %s on %s", id, machine.Name)
-	if err := s.tell(ctx, s.supervisor(machine.Name), "/restart?id="+url.QueryEscape(id), nil); err != nil {
+	if err := s.tellToRestart(ctx, id, machine); err != nil {
 		return err
 	}
 	if err := s.await(ctx, safeTimeout, func() error { return s.ask(ctx, admin, path, nil) }); err != nil {
 		return fmt.Errorf("%s has not come back, and nothing else was touched; see logs/%[1]s.stderr on %s: %w", id, machine.Name, err)
+	}
+	return nil
+}
+
+// tellToRestart returns once the old process has ended.
+func (s *session) tellToRestart(ctx context.Context, id string, machine *topology.Machine) error {
+	s.say("restarting %s on %s", id, machine.Name)
+	if err := s.tell(ctx, s.supervisor(machine.Name), "/restart?id="+url.QueryEscape(id), nil); err != nil {
+		return fmt.Errorf("%s did not restart %s: %w", machine.Name, id, err)
 	}
 	return nil
 }

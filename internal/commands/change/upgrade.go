@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net/url"
 	"slices"
 	"sync"
 	"time"
@@ -16,7 +15,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/host/build"
-	"example.com/keyspace.git/internal/replica"
 )
 
 // A process is a replica or a router, and what it has said of itself.
@@ -52,7 +50,7 @@ func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 			return c, fmt.Errorf("nothing was stopped, since on %s %s", name, r.BadProgram)
 		case r.Build.Protocol > 0:
 			installed[name] = r.Installed
-		case r.OldProgram: // it is too old to look, so this program is taken to be the one
+		case r.OldProgram: // it is too old to look, so this program is taken to be the one until it has been tried
 			installed[name] = cmp.Or(installed[name], build.This())
 		default:
 			installed[name] = cmp.Or(installed[name], r.Build)
@@ -138,31 +136,25 @@ func (s *session) restartTogether(ctx context.Context) error {
 		}
 		return c.checkMajorities(s.cluster)
 	})
-	if err = cmp.Or(refusal, err); err != nil || len(behind) == 0 {
+	switch err = cmp.Or(refusal, err); {
+	case err != nil:
 		return err
+	case len(behind) == 0 && c.installed.Protocol < build.This().Protocol:
+		return fmt.Errorf("this command is %s, but the machines have %s: install it on every machine", build.This().Name(), c.installed.Name())
+	case len(behind) == 0:
+		return nil
 	}
-	if len(behind) == len(c.processes) {
-		if behind, err = s.tryOnOne(ctx, behind, c.installed); err != nil {
-			return err
-		}
+	if err := s.tryInstalled(ctx, c); err != nil {
+		return fmt.Errorf("the upgrade has not begun: %w", err)
 	}
+	behind, _ = c.behind() // less those that were tried
 	// From here on an interruption would only leave the cluster down for longer.
-	began, steady := time.Now(), context.WithoutCancel(ctx)
-	var failures error
-	for _, class := range []topology.Class{topology.Critical, topology.Normal, topology.Bulk} {
-		for turn := range turns {
-			failures = errors.Join(failures, s.restartAtOnce(steady, slices.DeleteFunc(slices.Clone(behind), func(p *process) bool {
-				return p.Class != class || s.turnOf(p) != turn
-			})))
-		}
-	}
-	if failures != nil {
-		return fmt.Errorf("run the command again for the rest: %w", failures)
+	began := time.Now()
+	if err := s.restartByMachine(context.WithoutCancel(ctx), behind); err != nil {
+		return fmt.Errorf("run the command again for the rest: %w", err)
 	}
 	return s.awaitUpgraded(ctx, behind, c.installed, began)
 }
-
-const turns = 3
 
 // turnOf orders the processes of one class. Routers go before replicas, which can then still answer the calls in
 // progress. A busy router takes over a second to stop, so those that are mainly for other classes go before the class's own.
@@ -176,35 +168,6 @@ func (s *session) turnOf(p *process) int {
 	return 0
 }
 
-// tryOnOne restarts a follower that its shard can spare, to see that the new program reads the data. It returns the other processes.
-func (s *session) tryOnOne(ctx context.Context, all []*process, want build.Info) ([]*process, error) {
-	for _, p := range slices.SortedStableFunc(slices.Values(all), func(a, b *process) int { return byImportance(b.Class, a.Class) }) {
-		if p.Shard == nil || len(p.Shard.Replicas) == 1 {
-			continue
-		}
-		shard := s.client.DescribeShard(ctx, p.Shard)
-		own := func(r adminapi.ReplicaStatus) bool { return r.ID == p.ID && r.Role == replica.RoleFollower }
-		if !slices.ContainsFunc(shard.Replicas, own) || checkSpare(shard, p.ID, p.report.Peers) != nil {
-			continue
-		}
-		if err := s.restart(ctx, p.ID, p.Machine, p.AdminAddress, "/status"); err != nil {
-			return nil, err
-		}
-		err := s.await(ctx, logTimeout, func() error {
-			var status replica.Status
-			if err := s.ask(ctx, p.AdminAddress, "/status", &status); err != nil || status.LogClosed {
-				return cmp.Or(err, errors.New(status.Waiting))
-			}
-			return s.checkRuns(ctx, p, want)
-		})
-		if err != nil {
-			return nil, fmt.Errorf("%s does not work with the new program, and nothing else was touched: %w", p.ID, err)
-		}
-		return slices.DeleteFunc(all, func(other *process) bool { return other == p }), nil
-	}
-	return all, nil
-}
-
 func (s *session) checkRuns(ctx context.Context, p *process, want build.Info) error {
 	report, err := s.client.Report(ctx, p.ID, p.AdminAddress)
 	if err == nil && report.Build.Protocol != want.Protocol {
@@ -213,19 +176,24 @@ func (s *session) checkRuns(ctx context.Context, p *process, want build.Info) er
 	return err
 }
 
-// restartAtOnce returns when the old processes have ended.
-func (s *session) restartAtOnce(ctx context.Context, processes []*process) error {
-	errs := make([]error, len(processes))
-	var telling sync.WaitGroup
-	for i, p := range processes {
-		s.say("restarting %s on %s", p.ID, p.Machine.Name)
-		telling.Go(func() {
-			ctx, cancel := context.WithTimeout(ctx, queuedTimeout)
-			defer cancel()
-			errs[i] = s.client.Post(ctx, s.supervisor(p.Machine.Name), "/restart?id="+url.QueryEscape(p.ID), nil, nil)
+// restartByMachine returns when the old processes have ended. Each machine goes from
+// critical to bulk at its own pace, so one that hangs holds up no other.
+func (s *session) restartByMachine(ctx context.Context, processes []*process) error {
+	processes = slices.SortedStableFunc(slices.Values(processes), func(a, b *process) int {
+		return cmp.Or(byImportance(a.Class, b.Class), cmp.Compare(s.turnOf(a), s.turnOf(b)))
+	})
+	errs := make([]error, len(s.cluster.Machines))
+	var restarting sync.WaitGroup
+	for i, m := range s.cluster.Machines {
+		restarting.Go(func() {
+			for _, p := range processes {
+				if p.Machine == m && errs[i] == nil {
+					errs[i] = s.tellToRestart(ctx, p.ID, m)
+				}
+			}
 		})
 	}
-	telling.Wait()
+	restarting.Wait()
 	return errors.Join(errs...)
 }
 
