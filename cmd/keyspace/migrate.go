@@ -58,11 +58,21 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 				return err
 			}
 		}
-		if err := client.CheckShards(cmd.Context()); err != nil {
-			return err
-		}
-		return move(cmd.Context(), *o)
+		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return move(ctx, *o) })
 	})
+}
+
+// onAllShards calls do while no other command changes the cluster, if the client's file has all its shards.
+func onAllShards(ctx context.Context, client *adminapi.Client, do func(context.Context) error) error {
+	lock, err := client.Lock(ctx, client.Cluster, client.Cluster.Machines)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if err := client.CheckShards(ctx); err != nil {
+		return err
+	}
+	return do(lock.Guard(ctx))
 }
 
 func reopenCommand() *cobra.Command {
@@ -72,9 +82,6 @@ func reopenCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 	}
 	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
-		if err := client.CheckShards(cmd.Context()); err != nil {
-			return err
-		}
-		return migrate.Reopen(cmd.Context(), client.Cluster, client.Trust)
+		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return migrate.Reopen(ctx, client.Cluster, client.Trust) })
 	})
 }

@@ -36,7 +36,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("POST /tidy", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
 	routes.Handle("POST /backed-up", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.writeFile(l.dir.path(backupMark), nil) }))
-	routes.HandleFunc("POST /lock", l.holdLock)
+	routes.Handle("POST /lock", &l.changing)
 	for _, name := range l.Machines {
 		machine := l.cluster.Machine(name)
 		store, err := trust.Open(machine.TLS)
@@ -134,15 +134,4 @@ func (l *Local) restartProcess(r *http.Request) (any, error) {
 	l.stopInOrder(chosen)
 	l.startMissing()
 	return nil, nil
-}
-
-func (l *Local) holdLock(w http.ResponseWriter, r *http.Request) {
-	if !l.changing.CompareAndSwap(false, true) {
-		http.Error(w, "another command is changing the cluster", http.StatusConflict)
-		return
-	}
-	defer l.changing.Store(false)
-	if http.NewResponseController(w).Flush() == nil {
-		<-r.Context().Done()
-	}
 }

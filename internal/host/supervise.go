@@ -38,7 +38,7 @@ type Local struct {
 	whole   bool // the whole cluster runs here, so its layout is fixed
 	unsure  bool // too few peers have said that the cluster file is current
 
-	changing atomic.Bool // an operator's command holds the cluster's lock here
+	changing commandLock // an operator's command holds the cluster's lock here
 	tasks    sync.WaitGroup
 
 	// mu is held across each whole start, stop or change. It guards site.cluster and the fields below.

@@ -30,11 +30,18 @@ const stepBytes = 256 << 10
 // step to progress. It holds every write that was acknowledged before it began.
 // An unfinished backup in dir is replaced; a finished one is an error.
 func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir string, progress io.Writer) error {
-	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
-		return fmt.Errorf("%s holds a backup already: name a new directory", dir)
-	}
 	if err := files.MakeDir(dir); err != nil {
 		return err
+	}
+	lock, err := files.Lock(dir)
+	if errors.Is(err, disk.ErrLocked) {
+		return fmt.Errorf("%s is in use, as by another backup: name a new directory", dir)
+	} else if err != nil {
+		return err
+	}
+	defer func() { _ = lock.Close() }()
+	if _, err := os.Stat(filepath.Join(dir, manifestFile)); err == nil {
+		return fmt.Errorf("%s holds a backup already: name a new directory", dir)
 	}
 	if err := checkOnlyOurs(files, dir); err != nil {
 		return err

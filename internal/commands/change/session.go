@@ -12,10 +12,8 @@ package change
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"time"
 
@@ -44,7 +42,7 @@ const (
 type session struct {
 	client *adminapi.Client
 	out    io.Writer
-	lock   io.Closer
+	lock   *adminapi.Lock // await and tell fail once it is lost
 	// cluster is the newest file, and running has the one that each supervisor that answered runs.
 	cluster *topology.Cluster
 	running map[string]*topology.Cluster
@@ -59,40 +57,26 @@ func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*sessio
 	if err := s.survey(ctx, client.Cluster.Machines); err != nil {
 		return nil, err
 	}
-	var err error
-	if s.lock, err = s.takeLock(ctx); err != nil {
-		return nil, err
-	}
-	// Look again: now nobody else is changing it, and it may have machines that the caller's file lacks.
+	// It may have machines that the caller's file lacks.
 	machines := slices.Clone(client.Cluster.Machines)
 	for _, m := range s.cluster.Machines {
 		if client.Cluster.Machine(m.Name) == nil {
 			machines = append(machines, m)
 		}
 	}
+	var err error
+	if s.lock, err = client.Lock(ctx, s.cluster, machines); err != nil {
+		return nil, err
+	}
+	// Look again: now nobody else is changing it.
 	if err = s.survey(ctx, machines); err == nil {
 		err = s.checkNewestIsReal(ctx)
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.lock.Close())
+		s.lock.Close()
+		return nil, err
 	}
 	return s, nil
-}
-
-// takeLock uses the first machine that answers, in an order that all commands share.
-func (s *session) takeLock(ctx context.Context) (lock io.Closer, err error) {
-	for _, m := range s.cluster.Machines {
-		if s.running[m.Name] == nil {
-			continue
-		}
-		// A command that was just interrupted may not have been missed yet.
-		err = s.await(ctx, 2*time.Second, func() (err error) {
-			lock, err = s.client.Do(ctx, http.MethodPost, s.supervisor(m.Name), "/lock", nil)
-			return err
-		})
-		break
-	}
-	return lock, err
 }
 
 func (s *session) supervisor(machine string) string {
@@ -106,7 +90,10 @@ func (s *session) await(ctx context.Context, timeout time.Duration, check func()
 	for start, reported := time.Now(), time.Now(); ; {
 		err := check()
 		if ctx.Err() != nil {
-			return fmt.Errorf("interrupted; run the command again to go on: %w", ctx.Err())
+			return fmt.Errorf("interrupted; run the command again to go on: %w", context.Cause(ctx))
+		}
+		if lost := s.lock.Err(); lost != nil {
+			return lost
 		}
 		if err == nil || time.Since(start) > timeout {
 			return err
@@ -126,6 +113,9 @@ func (s *session) ask(ctx context.Context, address, path string, reply any) erro
 }
 
 func (s *session) tell(ctx context.Context, address, path string, request any) error {
+	if lost := s.lock.Err(); lost != nil {
+		return lost
+	}
 	ctx, cancel := context.WithTimeout(ctx, tellTimeout)
 	defer cancel()
 	return s.client.Post(ctx, address, path, request, nil)

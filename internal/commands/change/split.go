@@ -24,6 +24,7 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 		return err
 	}
 	defer s.lock.Close()
+	ctx, steady := s.lock.Guard(ctx), s.lock.Guard(context.WithoutCancel(ctx))
 	if err := s.checkOneProtocol(ctx); err != nil {
 		return err
 	}
@@ -35,7 +36,7 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 		if err := s.restartRoutersOf(ctx, shard); err != nil {
 			return err
 		}
-		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, s.announceCutover) }); err != nil {
+		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, steady, s.announceCutover) }); err != nil {
 			return err
 		}
 		time.Sleep(reconnectTime) // a small copy ends before clients have found the last router again

@@ -66,9 +66,9 @@ func (m *Mover) Close() {
 }
 
 // Move copies the keys, and returns with them fenced off in the old shard
-// and served by the new one. Clients wait until routers are told, so announce,
-// which tells them, runs to its end even if ctx does not.
-func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) error {
+// and served by the new one. Clients wait until routers are told, so the cutover and
+// announce, which tells them, run under steady, which ends only if another command may be at work.
+func (m *Mover) Move(ctx, steady context.Context, announce func(context.Context) error) error {
 	if _, err := m.target.Do(ctx, shardapi.OpBeginLoad, []byte(loadName)); err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) 
 		if fenced, err := m.fenced(ctx); !fenced {
 			return cmp.Or(err, errors.New("both shards serve the keys, so one must have been restored: move them by hand"))
 		}
-		return announce(context.WithoutCancel(ctx))
+		return announce(steady)
 	}
 	// An earlier attempt may have stopped with the fence up.
 	if err := m.fence(ctx, shardapi.Open); err != nil {
@@ -94,11 +94,11 @@ func (m *Mover) Move(ctx context.Context, announce func(context.Context) error) 
 	if err := copier.CloseIn(ctx, shortRound); err != nil && !errors.Is(err, livecopy.ErrOutpaced) {
 		return fmt.Errorf("nothing has moved; run the command again to go on: %w", err)
 	}
-	ctx, began := context.WithoutCancel(ctx), time.Now()
-	if err := m.cutOver(ctx, copier); err != nil {
+	began := time.Now()
+	if err := m.cutOver(steady, copier); err != nil {
 		return fmt.Errorf("the keys are out of reach until the command is run again: %w", err)
 	}
-	if err := announce(ctx); err != nil {
+	if err := announce(steady); err != nil {
 		return err
 	}
 	m.say("%s has the keys, after a pause of %v", m.target.Name, time.Since(began).Round(time.Millisecond))

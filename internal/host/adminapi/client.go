@@ -112,9 +112,15 @@ func (c *Client) send(ctx context.Context, method, address, path string, body io
 	if response.StatusCode/100 != 2 {
 		defer response.Body.Close()
 		text, _ := io.ReadAll(io.LimitReader(response.Body, 1024)) // as much as arrived
-		return nil, fmt.Errorf("%s%s: %s: %s", address, path, response.Status, strings.TrimSpace(string(text)))
+		return nil, &refusal{fmt.Errorf("%s%s: %s: %s", address, path, response.Status, strings.TrimSpace(string(text))), response.StatusCode}
 	}
 	return response, nil
+}
+
+// A refusal is an answer with another status than success.
+type refusal struct {
+	error
+	status int
 }
 
 // Get decodes the JSON at a path into reply, unless that is nil.

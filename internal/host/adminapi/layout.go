@@ -7,13 +7,41 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
 )
 
-const supervisorTimeout = 2 * time.Second
+const (
+	supervisorTimeout = 2 * time.Second
+	leaderTimeout     = 10 * time.Second
+)
 
-// CheckShards fails if a command on all of the client's shards could miss keys which have left
-// the default one, or find them twice. It asks that shard's machines, which hear of a split before any key moves.
+// CheckShards fails if a command on all of the client's shards could miss keys which have left one of them, or find them twice.
 func (c *Client) CheckShards(ctx context.Context) error {
+	if err := c.checkRunningFiles(ctx); err != nil {
+		return err
+	}
+	for _, shard := range c.Cluster.Served() {
+		if shard.Split == topology.Copying {
+			return fmt.Errorf("this cluster file is from the middle of the split of %s: finish that, and use cluster.yaml from a machine's directory", shard.Name)
+		}
+		access, err := c.leadersAccess(ctx, shard)
+		if err != nil {
+			return err
+		}
+		if access.Owned != nil && !access.Owned.Includes(c.Cluster.Ownership(shard)) {
+			return fmt.Errorf("%s: %s", shard.Name, staleFile)
+		}
+		for _, f := range access.MoveState.Fences {
+			if !wholeShard(f) {
+				return errors.New(fenceProblem(c.Cluster, shard, f))
+			}
+		}
+	}
+	return nil
+}
+
+// checkRunningFiles asks the default shard's machines, which hear of a split before any key moves.
+func (c *Client) checkRunningFiles(ctx context.Context) error {
 	for _, r := range c.Cluster.Default().Replicas {
 		var file ClusterFile
 		asking, cancel := context.WithTimeout(ctx, supervisorTimeout)
@@ -35,13 +63,20 @@ func (c *Client) CheckShards(ctx context.Context) error {
 			}
 		}
 	}
-	for _, shard := range c.Cluster.Shards {
-		if shard.Split != topology.SplitOff {
-			continue
+	return nil
+}
+
+// leadersAccess waits for a shard to have a leader.
+func (c *Client) leadersAccess(ctx context.Context, shard *topology.Shard) (replica.Access, error) {
+	for began := time.Now(); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
+		for _, r := range c.Patient().DescribeShard(ctx, shard).Replicas {
+			if r.Role == replica.RoleLeader {
+				return r.access, nil
+			}
 		}
-		if problem := c.Patient().DescribeShard(ctx, shard.From).Problem; problem == unfinishedSplit(shard) {
-			return errors.New(problem)
+		if time.Since(began) > leaderTimeout {
+			return replica.Access{}, fmt.Errorf("%s has no leader: see `keyspace status`", shard.Name)
 		}
 	}
-	return nil
+	return replica.Access{}, context.Cause(ctx)
 }

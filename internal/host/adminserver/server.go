@@ -2,6 +2,7 @@
 package adminserver
 
 import (
+	"context"
 	"crypto/tls"
 	"encoding/json"
 	"errors"
@@ -56,7 +57,9 @@ func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux
 
 // Serve starts an admin server.
 func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Logger) (*http.Server, error) {
-	listener, err := net.Listen("tcp", address)
+	// A command whose machine has died keeps the cluster's lock until its connections are given up.
+	config := net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: time.Second, Count: 10}}
+	listener, err := config.Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err
 	}
