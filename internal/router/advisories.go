@@ -38,8 +38,15 @@ func (s *shard) knownAdvisories() shardapi.Advisories {
 	return nil
 }
 
+// errPartlyChanged is the failure of a change that takes several writes. It is no refusal, since some of them may stand.
+var errPartlyChanged = outcome{code: shardapi.Unknown}
+
 func (s *shard) advise(ctx context.Context, change shardapi.AdvisoryChange) error {
-	return errorOf(s.client.Do(ctx, shardapi.OpAdvise, change.Append(nil), housekeeping()))
+	err := errorOf(s.client.Do(ctx, shardapi.OpAdvise, change.Append(nil), housekeeping()))
+	if err != nil && len(s.Stripes) > 0 {
+		return errPartlyChanged
+	}
+	return err
 }
 
 // serveAdvisories has work answer a call, given the home shard's advisories. One that changes them
@@ -109,18 +116,24 @@ func (p *port) changeAlarm(ctx context.Context, change shardapi.AdvisoryChange) 
 		}
 	}
 	var others errgroup.Group
+	alone := true
 	for of, s := range p.shards {
 		if s != p.home && p.serves(of) {
+			alone = false
 			others.Go(func() error { return s.advise(ctx, change) })
 		}
 	}
 	if others.Wait() != nil {
-		return outcome{code: shardapi.Unknown} // it has changed in some
+		return errPartlyChanged
 	}
 	if change.Set {
 		return nil
 	}
-	return p.home.advise(ctx, change)
+	err := p.home.advise(ctx, change)
+	if err != nil && !alone {
+		return errPartlyChanged
+	}
+	return err
 }
 
 // shownLeader returns the member that a MoveLeader last named, or else the first.

@@ -7,6 +7,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -24,6 +25,9 @@ type renewal struct {
 	answer []byte
 	err    error
 }
+
+// Tie is that of the stream.
+func (r *renewal) Tie() presence.Tie { return r.stream.Tie() }
 
 // Canceled reports whether the client has given up.
 func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }

@@ -9,6 +9,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -39,7 +40,7 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
-	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Presence: w.call, Ticket: w.claim.ticket, Caller: w}
+	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Ticket: w.claim.ticket, Caller: w}
 	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // a small delete is not rationed: the writes of its keys were
 	if s := w.claim.shard; !w.claim.rationed() || clearsUp {
 		s.client.Submit(&w.Write)
@@ -68,6 +69,9 @@ func (w *write) spareTime() time.Duration {
 	}
 	return math.MaxInt64
 }
+
+// Tie is that of the call.
+func (w *write) Tie() presence.Tie { return w.call.Tie() }
 
 // Canceled reports whether the client has given up.
 func (w *write) Canceled() bool { return w.call.Canceled() }

@@ -11,17 +11,6 @@ const (
 	shortLife = 10 * time.Millisecond
 )
 
-// A Presence tells when a caller at the far end of a connection was last known to be waiting. *rpc.Call is one.
-type Presence interface {
-	// EarliestDeadline is the soonest that the caller's own deadline can be.
-	EarliestDeadline() time.Time
-	// Seen returns when the caller was last known to be waiting, and probes it if that is more than stale ago.
-	// Check Caller.Canceled afterwards: the time is valid only if that is false.
-	Seen(now time.Time, stale time.Duration) time.Time
-	// AwaitSeen probes the caller, and calls then on another goroutine when there is news.
-	AwaitSeen(then func())
-}
-
 // roundTrips are the times that the leader took to answer two attempts, one sent after the other was answered.
 type roundTrips struct{ last, before, answeredAt time.Duration }
 
@@ -40,7 +29,7 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 	p := &write.progress
 	trip := max(w.trips.usual(), p.roundTrip)
 	life := max(longLife, 2*trip)
-	if write.Presence == nil {
+	if p.tie.Line == nil {
 		return min(p.sendBy, now+life), true
 	}
 	needed, surely := now+trip, p.surelyWantedUntil
@@ -48,7 +37,7 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 		life, surely = shortLife+2*trip, p.sendBy
 	}
 	at := w.options.Epoch.Add(now)
-	age := min(at.Sub(write.Presence.Seen(at, life/4)), life)
+	age := min(at.Sub(p.tie.Line.Seen(at, life/4)), life)
 	until = now - age + life
 	return min(until, surely), until > needed
 }
@@ -56,5 +45,5 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 // park sets a write aside until its caller has been heard from. Meanwhile it takes no credit.
 func (w *Writer) park(write *Write) {
 	write.progress.parked = true
-	write.Presence.AwaitSeen(func() { w.options.Resume(write) })
+	write.progress.tie.Line.AwaitSeen(func() { w.options.Resume(write) })
 }

@@ -5,13 +5,13 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A presentCaller answers every ping at once, up to its deadline and for all the router knows beyond.
-type presentCaller struct{ earliestDeadline time.Time }
+type presentCaller struct{}
 
-func (c presentCaller) EarliestDeadline() time.Time                 { return c.earliestDeadline }
 func (presentCaller) Seen(now time.Time, _ time.Duration) time.Time { return now }
 func (presentCaller) AwaitSeen(func())                              {}
 
@@ -23,8 +23,8 @@ func TestAWriteOfABusyConnectionNeverOutlivesItsDeadline(t *testing.T) {
 	leader := leaderOnPaper()
 	w.Follow(leader, sent, 0)
 	write := &Write{
-		Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{},
-		Deadline: epoch.Add(sent + sincePing + timeout), Presence: presentCaller{epoch.Add(sent + timeout)},
+		Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{presence.Tie{Line: presentCaller{}, EarliestDeadline: epoch.Add(sent + timeout)}},
+		Deadline: epoch.Add(sent + sincePing + timeout),
 	}
 	now := sent + sincePing
 	for w.Submit(write, nil, now); len(w.ended) == 0; w.Tick(now) {

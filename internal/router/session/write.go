@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -19,6 +20,8 @@ const (
 
 // A Caller waits for a write.
 type Caller interface {
+	// Tie says whose the write is.
+	Tie() presence.Tie
 	// Canceled reports whether the caller has gone. Such a write is not sent again.
 	Canceled() bool
 	// Done is called exactly once, and must not block. The reply's body is valid during the call only.
@@ -31,7 +34,6 @@ type Write struct {
 	Op       shardapi.Op
 	Body     []byte
 	Deadline time.Time // zero for none
-	Presence Presence  // nil for a caller in this process
 	Ticket   admission.Ticket
 	Caller   Caller
 
@@ -40,6 +42,7 @@ type Write struct {
 
 // progress is how far a Write has got. Times are on the Writer's clock.
 type progress struct {
+	tie              presence.Tie
 	sendBy, answerBy time.Duration
 	// surelyWantedUntil is sendBy for the earliest deadline that the caller can have.
 	surelyWantedUntil time.Duration

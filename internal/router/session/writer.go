@@ -124,15 +124,15 @@ func (w *Writer) Bars(t admission.Ticket, now time.Duration) (retryAfter time.Du
 
 // Submit starts a write. packed is nil for one that goes as it is.
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
-	p := progress{packed: packed}
+	p := progress{tie: write.Caller.Tie(), packed: packed}
 	wait := MaxWait
 	if !write.Deadline.IsZero() {
 		wait = min(wait, write.Deadline.Sub(w.options.Epoch)-now)
 	}
 	margin := min(wait/10, maxDeadlineMargin)
 	p.answerBy, p.sendBy = now+wait, now+wait-margin
-	if p.surelyWantedUntil = p.sendBy; write.Presence != nil && !write.Deadline.IsZero() {
-		p.surelyWantedUntil = min(p.sendBy, max(write.Presence.EarliestDeadline().Sub(w.options.Epoch), 0)-margin)
+	if p.surelyWantedUntil = p.sendBy; !p.tie.EarliestDeadline.IsZero() {
+		p.surelyWantedUntil = min(p.sendBy, max(p.tie.EarliestDeadline.Sub(w.options.Epoch), 0)-margin)
 		if p.sendBy-p.surelyWantedUntil <= min(wait/2, longLife) { // giving up a little early is better than an unknown outcome
 			p.sendBy = p.surelyWantedUntil
 		}
@@ -270,7 +270,7 @@ func (w *Writer) number(write *Write) {
 // attempt queues write on the leader's connection, or ends it if it is too late.
 func (w *Writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
-	until, present := w.lifeOf(write, now) // must come before the call of Canceled: see Presence.Seen
+	until, present := w.lifeOf(write, now) // must come before the call of Canceled: see Line.Seen
 	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
 		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
 		return

@@ -6,6 +6,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -16,8 +17,9 @@ type deafConn struct{}
 func (deafConn) Queue(link.Kind, func([]byte) []byte) {}
 func (deafConn) Flush()                               {}
 
-type patientCaller struct{}
+type patientCaller struct{ tie presence.Tie }
 
+func (c patientCaller) Tie() presence.Tie { return c.tie }
 func (patientCaller) Canceled() bool      { return false }
 func (patientCaller) Done(shardapi.Reply) {}
 
@@ -89,7 +91,6 @@ type farCaller struct {
 	awaited int
 }
 
-func (*farCaller) EarliestDeadline() time.Time               { return time.Time{} }
 func (f *farCaller) Seen(time.Time, time.Duration) time.Time { return f.seen }
 func (f *farCaller) AwaitSeen(func())                        { f.awaited++ }
 
@@ -109,8 +110,8 @@ func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 			w.trips.add(0, now)
 		}
 		caller := &farCaller{seen: w.options.Epoch.Add(c.seen)}
-		write := &Write{Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{}, Presence: caller}
-		write.progress = progress{sendBy: now + MaxWait, answerBy: now + MaxWait, surelyWantedUntil: c.surely}
+		write := &Write{Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{}}
+		write.progress = progress{tie: presence.Tie{Line: caller}, sendBy: now + MaxWait, answerBy: now + MaxWait, surelyWantedUntil: c.surely}
 		w.Resume(write, now)
 		if got, parked := write.progress.appendableUntil, caller.awaited == 1 && !w.HasWork(); got != c.want || parked != (c.want == 0) {
 			t.Errorf("%s: it may be appended until %v, want %v; parked: %v", name, got, c.want, parked)

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -37,14 +38,14 @@ func (c *Client) tickSoonLocked() {
 	}
 }
 
-// Do submits a write and waits for its outcome. If ctx ends first, that is Unknown.
+// Do submits a write and waits for its outcome. If ctx ends first, that is Unknown. The write has the Tie of ctx.
 func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
 	return Await(ctx, c.Submit, op, body, ticket)
 }
 
 // Await is Do for any way to submit a write.
 func Await(ctx context.Context, submit func(*session.Write), op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
-	caller := waitingCaller{gone: ctx.Done(), reply: make(chan shardapi.Reply, 1)}
+	caller := waitingCaller{tie: presence.Of(ctx), gone: ctx.Done(), reply: make(chan shardapi.Reply, 1)}
 	deadline, _ := ctx.Deadline()
 	submit(&session.Write{Op: op, Body: bytes.Clone(body), Deadline: deadline, Ticket: ticket, Caller: caller})
 	select {
@@ -59,9 +60,12 @@ func Await(ctx context.Context, submit func(*session.Write), op shardapi.Op, bod
 }
 
 type waitingCaller struct {
+	tie   presence.Tie
 	gone  <-chan struct{}
 	reply chan shardapi.Reply
 }
+
+func (w waitingCaller) Tie() presence.Tie { return w.tie }
 
 func (w waitingCaller) Canceled() bool {
 	select {

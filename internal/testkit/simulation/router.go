@@ -7,6 +7,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -142,5 +143,6 @@ func (r *router) finish() {
 
 type caller func(shardapi.Reply)
 
+func (caller) Tie() presence.Tie           { return presence.Tie{} }
 func (caller) Canceled() bool              { return false }
 func (c caller) Done(reply shardapi.Reply) { c(reply) }

@@ -56,7 +56,7 @@ func (c *Call) Canceled() bool {
 }
 
 // Context ends when the client gives up, its deadline passes or the answer has
-// been sent. It is made on first use, and may outlive the Call.
+// been sent. It is made on first use, carries the call's Tie, and may outlive the Call.
 func (c *Call) Context() context.Context {
 	c.t.mu.Lock()
 	defer c.t.unlock()

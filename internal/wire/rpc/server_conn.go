@@ -9,6 +9,8 @@ import (
 	"golang.org/x/net/http2"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/wire/presence"
 )
 
 // statusNotRead is Unavailable, never a refusal, because the call has run.
@@ -30,7 +32,7 @@ type serverConn struct {
 	watchingOverflow bool // likewise for dropStalledOverflow
 	usual            usualResponses
 
-	presence presence
+	pings pings
 }
 
 func (s *Server) newConn(conn, socket net.Conn, peer Peer, greetTimer *time.Timer) *serverConn {
@@ -53,7 +55,7 @@ func (c *serverConn) serve() {
 	}
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	c.presence.wakeLocked()
+	c.pings.wakeLocked()
 }
 
 // giveNotice asks the client to open no more streams, and still serves those that cross the notice on their way.
@@ -135,7 +137,7 @@ func (c *serverConn) laterHeadersLocked(s *stream, h *headers, endStream bool) e
 
 // admitLocked finds a request's handler, or the reason to refuse it.
 func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal *status.Status) {
-	r = request{conn: c, requiresLeader: h.requiresLeader}
+	r = request{conn: c, tie: presence.Tie{Line: c}, requiresLeader: h.requiresLeader}
 	found, known := c.server.handlers[h.path]
 	switch {
 	case !h.isGRPC || h.method != "POST":
@@ -151,7 +153,7 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		if !ok {
 			refusal = status.Newf(codes.Internal, "malformed grpc-timeout %.200q", h.timeout)
 		}
-		r.deadline, r.earliestDeadline = c.t.in.now.Add(timeout), c.presence.sentAfter.Add(timeout)
+		r.deadline, r.tie.EarliestDeadline = c.t.in.now.Add(timeout), c.pings.sentAfter.Add(timeout)
 	}
 	return r, found, refusal
 }
@@ -162,10 +164,10 @@ func (c *serverConn) fullLocked() bool {
 
 // request is what unary and streaming calls learn from their headers.
 type request struct {
-	conn             *serverConn
-	deadline         time.Time
-	earliestDeadline time.Time
-	requiresLeader   bool
+	conn           *serverConn
+	deadline       time.Time
+	tie            presence.Tie
+	requiresLeader bool
 }
 
 // Peer returns the connection that the call came on.
@@ -178,10 +180,11 @@ func (r *request) RequiresLeader() bool { return r.requiresLeader }
 func (r *request) Deadline() time.Time { return r.deadline }
 
 func (r *request) newContext() (context.Context, context.CancelFunc) {
+	tied := presence.With(context.Background(), r.tie)
 	if r.deadline.IsZero() {
-		return context.WithCancel(context.Background())
+		return context.WithCancel(tied)
 	}
-	return context.WithDeadline(context.Background(), r.deadline)
+	return context.WithDeadline(tied, r.deadline)
 }
 
 // retireLocked gives back what a closed stream held, once its handler is done.

@@ -5,36 +5,37 @@ import (
 	"time"
 
 	"golang.org/x/net/http2"
+
+	"example.com/keyspace.git/internal/wire/presence"
 )
 
-// presence is what a server knows of when its client was last there.
+// pings is what a server knows of when its client was last there.
 //
 // A request may have spent any time in a socket, behind a cut or a pause, and its timeout does not say when it began.
 // Pings bound that with no common clock. A request that follows a ping's acknowledgement was sent after
 // that ping, and a client that gave up before the ping reached it has said so ahead of the acknowledgement.
 // A connection is pinged only when a handler asks, so one that is idle or only reads costs nothing.
-type presence struct {
+type pings struct {
 	seenAt  atomic.Pointer[time.Time]
 	pinging atomic.Bool // changed under the transport's lock, which guards the rest
 
-	pings     uint32
+	sent      uint32
 	pingedAt  time.Time
 	sentAfter time.Time     // when the last acknowledged ping left
 	roundTrip time.Duration // of that ping
 	waiting   []func()
 }
 
-// EarliestDeadline returns the soonest that the client's own deadline can be, where Deadline is the latest.
-func (r *request) EarliestDeadline() time.Time { return r.earliestDeadline }
+// Tie returns what the call's writes must carry.
+func (r *request) Tie() presence.Tie { return r.tie }
 
 // Seen returns a time at which the client had not given up, to within its round trip, unless Canceled
 // reports true afterwards. If that time is more than stale ago, it also pings the client.
-func (r *request) Seen(now time.Time, stale time.Duration) (at time.Time) {
-	c := r.conn
-	if seen := c.presence.seenAt.Load(); seen != nil {
+func (c *serverConn) Seen(now time.Time, stale time.Duration) (at time.Time) {
+	if seen := c.pings.seenAt.Load(); seen != nil {
 		at = *seen
 	}
-	if now.Sub(at) > stale && !c.presence.pinging.Load() {
+	if now.Sub(at) > stale && !c.pings.pinging.Load() {
 		c.t.mu.Lock()
 		c.pingLocked()
 		c.t.unlock()
@@ -43,27 +44,26 @@ func (r *request) Seen(now time.Time, stale time.Duration) (at time.Time) {
 }
 
 // AwaitSeen pings the client, and calls then on another goroutine once it has answered or the connection has ended.
-func (r *request) AwaitSeen(then func()) {
-	c := r.conn
+func (c *serverConn) AwaitSeen(then func()) {
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	c.presence.waiting = append(c.presence.waiting, then)
+	c.pings.waiting = append(c.pings.waiting, then)
 	if c.pingLocked(); c.t.err != nil {
-		c.presence.wakeLocked()
+		c.pings.wakeLocked()
 	}
 }
 
 func (c *serverConn) pingLocked() {
-	if p := &c.presence; c.t.err == nil && !p.pinging.Swap(true) {
-		p.pings++
+	if p := &c.pings; c.t.err == nil && !p.pinging.Swap(true) {
+		p.sent++
 		p.pingedAt = time.Now()
-		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.pings)
+		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.sent)
 	}
 }
 
 func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
-	p := &c.presence
-	if !p.pinging.Load() || payload != uint64(p.pings) {
+	p := &c.pings
+	if !p.pinging.Load() || payload != uint64(p.sent) {
 		return false
 	}
 	// An acknowledgement can wait in a socket too, so it is allowed only twice the time that the one before took.
@@ -75,7 +75,7 @@ func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
 	return true
 }
 
-func (p *presence) wakeLocked() {
+func (p *pings) wakeLocked() {
 	if waiting := p.waiting; len(waiting) > 0 {
 		p.waiting = nil
 		go func() {

@@ -1,0 +1,150 @@
+package etcdapi
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"net"
+	"sync"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+// A heldLine carries one connection to a router, and can hold back what the client sends.
+type heldLine struct {
+	mu      sync.Mutex
+	router  net.Conn
+	holding bool
+	held    bytes.Buffer
+}
+
+func dialHeld(t *testing.T, cluster *harness.Cluster, endpoint string) (*clientv3.Client, *heldLine) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	l := new(heldLine)
+	l.router, err = net.Dial("tcp", endpoint)
+	must(t, err)
+	go func() {
+		defer l.router.Close()
+		if client, err := listener.Accept(); err == nil {
+			go func() { _, _ = io.Copy(client, l.router) }()
+			_, _ = io.Copy(l, client)
+		}
+	}()
+	return cluster.Dial(nil, listener.Addr().String()), l
+}
+
+func (l *heldLine) Write(b []byte) (int, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.holding {
+		return l.held.Write(b)
+	}
+	return l.router.Write(b)
+}
+
+// hold begins or goes on to hold, and returns how many bytes it has.
+func (l *heldLine) hold() int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.holding = true
+	return l.held.Len()
+}
+
+// pass lets the first n bytes go, and the rest a while later.
+func (l *heldLine) pass(n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	_, _ = l.router.Write(l.held.Next(n))
+	time.Sleep(200 * time.Millisecond)
+	_, _ = l.held.WriteTo(l.router)
+	l.holding = false
+}
+
+// giveUp makes a call that stays on the line, cancels it, and returns the size of what came before the cancel.
+func (l *heldLine) giveUp(t *testing.T, call func(context.Context)) (request int) {
+	l.hold()
+	ctx, cancel := context.WithCancel(t.Context())
+	var calling sync.WaitGroup
+	calling.Go(func() { call(ctx) })
+	time.Sleep(50 * time.Millisecond)
+	request = l.hold()
+	cancel()
+	calling.Wait()
+	return request
+}
+
+// A writingCall readies one kind of call that writes, and a linearizable read that shows whether it has been applied.
+type writingCall func(t *testing.T, c, elsewhere *clientv3.Client) (call func(context.Context), applied func() bool)
+
+var writingCalls = map[string]writingCall{
+	"put": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		key := fmt.Sprint(defaultKey, t.Name())
+		return func(ctx context.Context) { _, _ = c.Put(ctx, key, "") }, func() bool { return get(t, elsewhere, key).Count > 0 }
+	},
+	"revoke": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		key, id := fmt.Sprint(defaultKey, t.Name()), grant(t, c, 600)
+		put(t, c, key, "", clientv3.WithLease(id))
+		return func(ctx context.Context) { _, _ = c.Revoke(ctx, id) }, func() bool { return get(t, elsewhere, key).Count == 0 }
+	},
+	"compact": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		older, revision := put(t, c, defaultKey, ""), put(t, c, defaultKey, "")
+		return func(ctx context.Context) { _, _ = c.Compact(ctx, revision) }, func() bool {
+			_, err := elsewhere.Get(within(t), defaultKey, clientv3.WithRev(older))
+			return err != nil
+		}
+	},
+	"keep-alive": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		id := grant(t, c, 600)
+		time.Sleep(3 * time.Second)
+		return func(ctx context.Context) { _, _ = c.KeepAliveOnce(ctx, id) }, func() bool {
+			left, err := elsewhere.TimeToLive(within(t), id)
+			must(t, err)
+			return left.TTL > 597
+		}
+	},
+	"alarm": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		t.Cleanup(func() { _, _ = elsewhere.AlarmDisarm(context.Background(), &clientv3.AlarmMember{}) })
+		raise := &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: 1}
+		return func(ctx context.Context) { _, _ = pb.NewMaintenanceClient(c.ActiveConnection()).Alarm(ctx, raise) }, func() bool {
+			list, err := elsewhere.AlarmList(within(t))
+			must(t, err)
+			return len(list.Alarms) > 0
+		}
+	},
+}
+
+// settleEachCall gives up each kind of call on its way, reads that much later, and then lets the request arrive well ahead of its cancel.
+func settleEachCall(t *testing.T, readAfter time.Duration) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [pods, default]"})
+	endpoints := cluster.Endpoints("")
+	elsewhere := cluster.Dial(nil, endpoints[1])
+	for name, ready := range writingCalls {
+		t.Run(name, func(t *testing.T) {
+			client, line := dialHeld(t, cluster, endpoints[0])
+			call, applied := ready(t, client, elsewhere)
+			put(t, client, defaultKey, "") // so that the router has just heard from the client
+			request := line.giveUp(t, call)
+			time.Sleep(readAfter)
+			if applied() {
+				t.Fatal("it was applied before it arrived")
+			}
+			if line.pass(request); applied() {
+				t.Error("it was applied after a read had missed it")
+			}
+			if call(within(t)); !applied() {
+				t.Error("the same call is not applied when its client waits")
+			}
+		})
+	}
+}
+
+func TestNoCallThatWasGivenUpLongAgoIsApplied(t *testing.T) { settleEachCall(t, time.Second) }
