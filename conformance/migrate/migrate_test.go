@@ -62,7 +62,7 @@ func moveThereAndBack(t *testing.T, layout string) {
 	last := must(old.main.Get(t.Context(), "any"))(t).Header.Revision
 	watch := ours.main.Watch(t.Context(), "/registry/leases/", clientv3.WithPrefix(), clientv3.WithRev(last+1))
 	must(ours.main.Put(t.Context(), "/registry/leases/ns/new", "x"))(t)
-	if reply := <-watch; reply.Err() != nil || reply.Events[0].Kv.ModRevision != last+1 {
+	if reply := <-watch; reply.Err() != nil || reply.Events[0].Kv.ModRevision != last+2 {
 		t.Fatalf("a watch from etcd's last revision, %d, got %+v", last, reply)
 	}
 	if output := succeed(t, cluster, append(importing, "--cut-over")...); !strings.Contains(output, "complete") {

@@ -46,6 +46,8 @@ type Copier struct {
 
 	sources map[Store]*source
 	held    sync.Map // LeaseUse to a func() error that calls Hold once
+	// unequal has the Route of each key that the comparison found to differ, until a change of that key explains it.
+	unequal sync.Map
 }
 
 // A source is a store that is being followed.
@@ -72,24 +74,38 @@ func (c *Copier) Prepare(ctx context.Context, fail func(error)) error {
 	if err := c.CatchUp(ctx); err != nil {
 		return err
 	}
-	return c.compare(ctx, "verified", func(_ context.Context, r Route, changes []KeyValue) error {
-		if len(changes) > 0 {
-			return fmt.Errorf("the key %q differs between %v and %v: is something else writing to the latter?", changes[0].Key, r.From, r.To)
+	return c.verify(ctx)
+}
+
+// verify compares every key. The source has moved on meanwhile, so a key may differ if it is among the changes since.
+func (c *Copier) verify(ctx context.Context) error {
+	err := c.compare(ctx, "verified", func(_ context.Context, r Route, changes []KeyValue) error {
+		for _, kv := range changes {
+			c.unequal.Store(string(kv.Key), r)
 		}
 		return nil
 	})
+	if err == nil {
+		err = c.CatchUp(ctx)
+	}
+	if err != nil {
+		return err
+	}
+	for key, r := range c.unequal.Range {
+		return fmt.Errorf("the key %q differs between %v and %v: is something else writing to the latter?", key, r.(Route).From, r.(Route).To)
+	}
+	return nil
 }
 
 // Copied returns the revision of a source that the targets have reached.
 func (c *Copier) Copied(from Store) int64 { return c.sources[from].copied }
 
-// compare reads every key of both sides, the source's at the revision that the
-// target should have, and calls mend with the changes that the target lacks.
+// compare reads every key of both sides, and calls mend with the changes that the target lacks.
 func (c *Copier) compare(ctx context.Context, verb string, mend func(context.Context, Route, []KeyValue) error) error {
 	var read, reports atomic.Int64
 	began := time.Now()
 	err := Each(ctx, parallelLists, c.Routes, func(ctx context.Context, r Route) error {
-		return r.From.Pages(ctx, r.Keys, c.Copied(r.From), func(covered shardapi.KeyRange, page []KeyValue) error {
+		return r.From.Pages(ctx, r.Keys, func(covered shardapi.KeyRange, page []KeyValue) error {
 			if err := c.admit(ctx, r, page); err != nil { // a key that an earlier run has copied needs this too
 				return err
 			}
@@ -111,7 +127,7 @@ func (c *Copier) compare(ctx context.Context, verb string, mend func(context.Con
 
 // differences returns the changes that would make the target's keys in a range those of page.
 func (c *Copier) differences(ctx context.Context, r Route, keys shardapi.KeyRange, page []KeyValue) (changes []KeyValue, err error) {
-	err = r.To.Pages(ctx, keys, 0, func(_ shardapi.KeyRange, copies []KeyValue) error {
+	err = r.To.Pages(ctx, keys, func(_ shardapi.KeyRange, copies []KeyValue) error {
 		for i := range copies {
 			copied := &copies[i]
 			for len(page) > 0 && string(page[0].Key) < string(copied.Key) {
@@ -204,7 +220,7 @@ func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 func (c *Copier) CatchUp(ctx context.Context) error {
 	return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
 		now, err := from.Revision(ctx)
-		for s := c.sources[from]; err == nil && s.copied < now; {
+		if s := c.sources[from]; err == nil && s.copied < now {
 			var latest map[string]KeyValue
 			if latest, s.copied, err = s.changes(ctx, now); err == nil {
 				err = c.apply(ctx, from, latest)
@@ -218,6 +234,7 @@ func (c *Copier) apply(ctx context.Context, from Store, latest map[string]KeyVal
 	byTarget := map[Store][]KeyValue{}
 	for _, kv := range latest {
 		if owner, to := c.Owners(kv.Key); owner == from {
+			c.unequal.Delete(string(kv.Key))
 			byTarget[to] = append(byTarget[to], kv)
 		}
 	}
@@ -235,7 +252,7 @@ func (c *Copier) apply(ctx context.Context, from Store, latest map[string]KeyVal
 func (c *Copier) CheckStill(ctx context.Context) error {
 	return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
 		now, err := from.Revision(ctx)
-		for s := c.sources[from]; err == nil && s.copied < now; {
+		if s := c.sources[from]; err == nil && s.copied < now {
 			var latest map[string]KeyValue
 			if latest, s.copied, err = s.changes(ctx, now); len(latest) > 0 {
 				return fmt.Errorf("%v took a write in spite of its fence", from)

@@ -1,7 +1,7 @@
 // Package livecopy copies keys from stores that are in use to stores that are not yet. An import, an export and a split all use it.
 //
-// It copies the keys at one revision, applies the changes since, and compares every key at a
-// second revision. Its caller then fences the source, has the last changes applied, and opens the target.
+// It follows the source's changes, copies the keys as it finds them, applies those changes, and compares every key.
+// It reads no old revision, so a pass may outlast the source's history. Its caller then fences the source, has the last changes applied, and opens the target.
 // It keeps no record of its own: a copy that is repeated compares again, and writes only what differs.
 package livecopy
 
@@ -22,17 +22,17 @@ type KeyValue = etcdwire.KeyValue
 // A Store is one order of revisions: an etcd cluster or a shard. Its errors name it.
 type Store interface {
 	Revision(ctx context.Context) (int64, error)
-	// Pages lists a range at a revision, or at 0 as it is now. Each page comes with the range that it covers.
-	Pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []KeyValue) error) error
-	// Follow returns the source of the changes after a revision. If it works in
-	// the background, it does so until ctx ends, and calls fail if it cannot go on.
+	// Pages lists a range, each page as it is when it is read. Each page comes with the range that it covers.
+	Pages(ctx context.Context, keys shardapi.KeyRange, use func(shardapi.KeyRange, []KeyValue) error) error
+	// Follow returns the source of the changes after a revision. It works in
+	// the background until ctx ends, and may call fail if it cannot go on.
 	Follow(ctx context.Context, after int64, fail func(error)) Changes
 	// Write takes at most MaxBatchKeys distinct keys, of about MaxBatchBytes.
 	Write(ctx context.Context, batch []KeyValue) error
 }
 
 // Changes returns the latest state of each key that has changed since its last call, and the revision that
-// this brings a copy to. That may be past wanted, or short of it if there was too much for one call.
+// this brings a copy to. That may be past wanted.
 type Changes func(ctx context.Context, wanted int64) (latest map[string]KeyValue, through int64, err error)
 
 // These fit a Txn of an etcd with default settings.
@@ -49,8 +49,8 @@ const (
 )
 
 var (
-	// ErrOvertaken is returned when a source no longer has the revision that is being copied.
-	ErrOvertaken = errors.New("it was compacted past the revision that was being read: repeat the command, which keeps what has been copied")
+	// ErrOvertaken is returned when a source no longer has the changes that are being followed.
+	ErrOvertaken = errors.New("it was compacted past the changes that were being followed: repeat the command, which keeps what has been copied")
 	// ErrNoLease is returned for a TTL lease that has ended.
 	ErrNoLease = errors.New("the lease has ended")
 	// ErrOutpaced is returned when rounds of catching up do not get short.

@@ -6,11 +6,14 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -21,8 +24,8 @@ const (
 	retryEvery = 50 * time.Millisecond
 
 	changesPageBytes = 4 << 20
-	// maxChangesBytes of changes are gathered before any is applied, so that a key that changes often is written once.
-	maxChangesBytes = 64 << 20
+	// followEvery is well within the shortest history that a shard keeps.
+	followEvery = 250 * time.Millisecond
 )
 
 // A Shard is a Store. It reads past fences, and writes only while the shard is loading.
@@ -31,6 +34,8 @@ type Shard struct {
 	Client stripes.Shard
 	// Followed are the keys whose changes Follow returns, or nil for all.
 	Followed []shardapi.KeyRange
+
+	run uint64 // see TakeOver
 }
 
 // Connect reaches a shard as a router does. The caller closes its Client.
@@ -45,6 +50,7 @@ var shardErrors = map[shardapi.Code]error{
 	shardapi.LeaseNotFound: ErrNoLease,
 	shardapi.NotEmpty:      errors.New("it is not empty"),
 	shardapi.Fenced:        errors.New("it is fenced, or no longer loading"),
+	shardapi.Superseded:    errors.New("another run has taken over, or this one took so long that its fence was lifted"),
 	shardapi.Refused:       errors.New("it is overloaded: repeat the command to go on"),
 	shardapi.Unknown:       errors.New("a write was not answered: repeat the command to go on"),
 	shardapi.NoLeader: errors.New("no leader answers: see `keyspace status`, and repeat the command to go on; " +
@@ -66,9 +72,9 @@ func (s *Shard) Do(ctx context.Context, op shardapi.Op, body []byte) (shardapi.R
 	})
 }
 
-// Read is linearizable, unless q has a MinRevision.
+// Read is linearizable.
 func (s *Shard) Read(ctx context.Context, q shardclient.Read) (shardapi.Reply, error) {
-	q.Linearizable = q.MinRevision == 0
+	q.Linearizable = true
 	return s.persist(ctx, q.Op, func() shardapi.Reply { return s.Client.Read(ctx, q) })
 }
 
@@ -107,7 +113,7 @@ func (s *Shard) Revision(ctx context.Context) (int64, error) {
 
 // Page reads the first page of a range.
 func (s *Shard) Page(ctx context.Context, request etcdwire.Op) (page shardapi.Page, kvs []KeyValue, err error) {
-	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpMoveRange, Body: etcdwire.EncodeRange(request), MinRevision: request.Revision, Bulk: true})
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpMoveRange, Body: etcdwire.EncodeRange(request), Bulk: true})
 	if err == nil {
 		page, err = shardapi.ParsePage(reply.Body)
 	}
@@ -118,9 +124,9 @@ func (s *Shard) Page(ctx context.Context, request etcdwire.Op) (page shardapi.Pa
 }
 
 // Pages implements Store.
-func (s *Shard) Pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []KeyValue) error) error {
+func (s *Shard) Pages(ctx context.Context, keys shardapi.KeyRange, use func(shardapi.KeyRange, []KeyValue) error) error {
 	for {
-		page, kvs, err := s.Page(ctx, etcdwire.Op{Key: keys.Start, End: RangeEnd(keys), Revision: revision})
+		page, kvs, err := s.Page(ctx, etcdwire.Op{Key: keys.Start, End: RangeEnd(keys)})
 		if err != nil {
 			return err
 		}
@@ -134,30 +140,47 @@ func (s *Shard) Pages(ctx context.Context, keys shardapi.KeyRange, revision int6
 	}
 }
 
-// Follow implements Store. A shard serves its history quickly, so changes are fetched only when they are wanted.
-func (s *Shard) Follow(_ context.Context, after int64, _ func(error)) Changes {
+// Follow implements Store. What fails in the background is tried again, and reported, when the changes are wanted.
+func (s *Shard) Follow(ctx context.Context, after int64, _ func(error)) Changes {
 	ranges := s.Followed
 	if ranges == nil {
 		ranges = []shardapi.KeyRange{{}}
 	}
-	return func(ctx context.Context, wanted int64) (map[string]KeyValue, int64, error) {
-		latest := map[string]KeyValue{}
-		for fetched := 0; after < wanted && fetched < maxChangesBytes; {
+	f, turn := NewFollower(after), semaphore.NewWeighted(1)
+	fetch := func(ctx context.Context, wanted int64) error {
+		if turn.Acquire(ctx, 1) != nil {
+			return context.Cause(ctx)
+		}
+		defer turn.Release(1)
+		for after < wanted {
 			request := shardapi.ChangesRequest{From: after + 1, Ranges: ranges, MaxBytes: changesPageBytes}
 			reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), Bulk: true})
 			if err != nil {
-				return nil, 0, err
+				return err
 			}
 			changes, through, err := etcdwire.ParseChanges(reply.Body)
+			if err == nil {
+				after = max(after, through)
+				err = f.Add(changes, after)
+			}
 			if err != nil {
-				return nil, 0, fmt.Errorf("%v: %w", s, err)
+				return fmt.Errorf("%v: %w", s, err)
 			}
-			for _, kv := range changes {
-				latest[string(kv.Key)] = kv
-			}
-			after, fetched = max(after, through), fetched+len(reply.Body)
 		}
-		return latest, after, nil
+		return nil
+	}
+	go func() {
+		for pause.For(ctx, followEvery) {
+			if now, err := s.Revision(ctx); err != nil || fetch(ctx, now) != nil {
+				return
+			}
+		}
+	}()
+	return func(ctx context.Context, wanted int64) (map[string]KeyValue, int64, error) {
+		if err := fetch(ctx, wanted); err != nil {
+			return nil, 0, err
+		}
+		return f.Take(ctx, wanted)
 	}
 }
 
@@ -167,8 +190,7 @@ func (s *Shard) Write(ctx context.Context, batch []KeyValue) error {
 	for i := range batch {
 		load.KVs = batch[i].Append(load.KVs, 2)
 	}
-	_, err := s.Do(ctx, shardapi.OpLoad, load.Append(nil))
-	return err
+	return s.Step(ctx, shardapi.Step{Op: shardapi.OpLoad, Body: load.Append(nil)})
 }
 
 // Borrow gives s a copy of a lender's TTL lease, as a first write through the unified port would.

@@ -53,14 +53,20 @@ func (c Etcds) urls(endpoints []string) (urls []string) {
 	return urls
 }
 
-func (c Etcds) encrypted() bool {
-	return !slices.ContainsFunc(c.urls(c.Endpoints), func(url string) bool { return !strings.HasPrefix(url, "https://") })
+// encryption reports whether any endpoint has TLS, and whether any has none.
+func (c Etcds) encryption() (some, notAll bool) {
+	for _, url := range c.urls(slices.Concat(append(slices.Collect(maps.Values(c.Overrides)), c.Endpoints)...)) {
+		secure := strings.HasPrefix(url, "https://") || strings.HasPrefix(url, "unixs://")
+		some, notAll = some || secure, notAll || !secure
+	}
+	return some, notAll
 }
 
 // An etcd is one etcd cluster.
 type etcd struct {
 	*clientv3.Client
-	id uint64
+	id   uint64
+	mark int64 // in an export, the revision at which this run wrote exportMark
 }
 
 type etcdSide struct {
@@ -89,7 +95,7 @@ func connectEtcds(ctx context.Context, config Etcds) (*etcdSide, error) {
 // connect returns the etcd at these endpoints, which may be one that it already knows.
 func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.Config) (*etcd, error) {
 	for _, known := range s.all {
-		if slices.Equal(known.Endpoints(), endpoints) { // two clusters with the same settings may have the same ID
+		if slices.ContainsFunc(endpoints, func(at string) bool { return slices.Contains(known.Endpoints(), at) }) { // two clusters with the same settings may have the same ID
 			return known, nil
 		}
 	}
@@ -127,6 +133,15 @@ func (s *etcdSide) close() {
 	for _, e := range s.all {
 		_ = e.Close() // nothing is in flight
 	}
+}
+
+// name says which etcd holds what.
+func (s *etcdSide) name() string {
+	ids := map[string]string{}
+	for prefix, e := range s.byPrefix {
+		ids[prefix] = fmt.Sprintf("%x", e.id)
+	}
+	return fmt.Sprintf("etcd %x with overrides %q", s.all[0].id, ids)
 }
 
 func (s *etcdSide) owner(key []byte) part {
@@ -191,10 +206,14 @@ func fromEtcd(kv *mvccpb.KeyValue) keyValue {
 }
 
 // Pages asks for large pages, because etcd counts the rest of the range for each.
-func (e *etcd) Pages(ctx context.Context, keys shardapi.KeyRange, revision int64, use func(shardapi.KeyRange, []keyValue) error) error {
+func (e *etcd) Pages(ctx context.Context, keys shardapi.KeyRange, use func(shardapi.KeyRange, []keyValue) error) error {
 	const pageBytes, firstLimit, maxLimit = 32 << 20, 100, 20_000
 	for limit := int64(firstLimit); ; {
-		reply, err := e.get(ctx, string(keys.Start), clientv3.WithRange(string(livecopy.RangeEnd(keys))), clientv3.WithRev(revision), clientv3.WithLimit(limit))
+		reply, err := e.get(ctx, string(keys.Start), clientv3.WithRange(string(livecopy.RangeEnd(keys))), clientv3.WithLimit(limit))
+		if status.Code(err) == codes.ResourceExhausted && limit > firstLimit { // large values have followed small ones
+			limit = firstLimit
+			continue
+		}
 		if err != nil {
 			return err
 		}
@@ -213,11 +232,11 @@ func (e *etcd) Pages(ctx context.Context, keys shardapi.KeyRange, revision int64
 	}
 }
 
-// Follow gathers changes from the start. See follower.
+// Follow implements livecopy.Store.
 func (e *etcd) Follow(ctx context.Context, after int64, fail func(error)) livecopy.Changes {
-	f := newFollower(after)
-	go func() { fail(e.watch(ctx, after, f.add)) }()
-	return f.take
+	f := livecopy.NewFollower(after)
+	go func() { fail(e.watch(ctx, after, f.Add)) }()
+	return f.Take
 }
 
 // watch watches all keys. Every revision then has an event, which shows both
@@ -250,6 +269,25 @@ func (e *etcd) Write(ctx context.Context, batch []keyValue) error {
 			ops[i] = clientv3.OpPut(string(kv.Key), string(kv.Value), clientv3.WithLease(clientv3.LeaseID(kv.Lease)))
 		}
 	}
-	_, err := call(ctx, e, func(ctx context.Context) (*clientv3.TxnResponse, error) { return e.Txn(ctx).Then(ops...).Commit() })
+	_, err := e.commit(ctx, markIsAt(e.mark), ops...)
 	return err
+}
+
+func markIsAt(revision int64) clientv3.Cmp {
+	return clientv3.Compare(clientv3.ModRevision(exportMark), "=", revision)
+}
+
+// commit makes a Txn, and returns its revision. etcd may run a request long after
+// its client has left, so each has a condition that a later run or the cutover ends.
+func (e *etcd) commit(ctx context.Context, condition clientv3.Cmp, ops ...clientv3.Op) (int64, error) {
+	reply, err := call(ctx, e, func(ctx context.Context) (*clientv3.TxnResponse, error) {
+		return e.Txn(ctx).If(condition).Then(ops...).Commit()
+	})
+	if err != nil {
+		return 0, err
+	}
+	if !reply.Succeeded {
+		return 0, e.named(errors.New("something else has written to it: another run, or this one if it names one etcd by two lists of endpoints"))
+	}
+	return reply.Header.Revision, nil
 }

@@ -1,20 +1,17 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // revisionLead is how far ahead of every shard a target etcd must start. etcd's
@@ -29,12 +26,14 @@ type exporter struct {
 	etcds      *etcdSide
 	cutOver    bool            // by an earlier run, after which the fence is never lifted
 	keepAlives context.Context // ends with the run
+	granted    sync.Map        // an etcdLease to its *grant
+	lasting    map[int64]bool  // the IDs of the leases that the fenced cluster has
 }
 
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
 // and get revisions above any that they have had.
 func Export(ctx context.Context, o Options) error {
-	if o.Trust != nil && !o.Etcds.encrypted() && !o.Insecure {
+	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")
 	}
 	etcds, err := connectEtcds(ctx, o.Etcds)
@@ -47,19 +46,28 @@ func Export(ctx context.Context, o Options) error {
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx}
 	m.Hold = m.holdLease
 
-	if m.cutOver, err = m.isCutOver(ctx); err != nil {
+	if _, err := shards.takeOver(ctx); err != nil {
 		return err
 	}
+	earlier, err := shards.exported(ctx)
+	if err != nil {
+		return err
+	}
+	m.cutOver = earlier.closed > 0
 	// An earlier run may have died in its freeze.
 	if err := m.unfence(ctx); err != nil {
 		return err
 	}
-	switch inUse, err := m.findEtcdInUse(ctx); {
+	inUse, err := m.readMarks(ctx)
+	if err == nil && m.cutOver {
+		err = m.checkSameEtcds(ctx, earlier.to)
+	}
+	switch {
 	case err != nil:
 		return err
-	case inUse != nil && m.cutOver:
+	case inUse != nil && earlier.closed == len(shards.all):
 		fmt.Fprintf(o.Progress, "An export has already fenced the cluster, and %v holds keys. Nothing was copied.\n", inUse)
-		return m.open(ctx)
+		return m.removeMarks(ctx)
 	case inUse != nil:
 		return fmt.Errorf("%v holds keys, and an export needs an empty one", inUse)
 	}
@@ -69,31 +77,52 @@ func Export(ctx context.Context, o Options) error {
 	return run(ctx, o, m.transfer, m)
 }
 
-// Reopen lifts the fence that an export has left around a cluster.
-func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) error {
-	shards := connectShards(cluster, store)
-	defer shards.close()
-	return shards.fenceAll(ctx, shardapi.Open)
+// An exportState is what exports have left in the shards.
+type exportState struct {
+	fenced []*shard
+	closed int      // of those, by a cutover
+	to     handover // of that cutover
 }
 
-func (m *exporter) isCutOver(ctx context.Context) (cutOver bool, err error) {
-	for _, s := range m.shards.all {
-		move, err := s.MoveState(ctx)
+func (s *shardSide) exported(ctx context.Context) (found exportState, err error) {
+	for _, each := range s.all {
+		move, err := each.MoveState(ctx)
 		if err != nil {
-			return false, err
+			return found, err
 		}
 		if move.Loading {
-			return false, fmt.Errorf("%v is still loading", s)
+			return found, fmt.Errorf("%v is still loading", each)
 		}
-		cutOver = cutOver || slices.ContainsFunc(move.Fences, func(f shardapi.Fence) bool {
-			return f.Level == shardapi.NoAccess && len(f.Keys.Start)+len(f.Keys.End) == 0
-		})
+		i := slices.IndexFunc(move.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 })
+		if i < 0 {
+			continue
+		}
+		if found.fenced = append(found.fenced, each); move.Fences[i].Level == shardapi.NoAccess {
+			found.closed++
+			if err := found.to.read(each, move); err != nil {
+				return found, err
+			}
+		}
 	}
-	return cutOver, nil
+	return found, nil
 }
 
-// findEtcdInUse returns a target that holds keys which are not this cluster's unfinished copy, or nil.
-func (m *exporter) findEtcdInUse(ctx context.Context) (*etcd, error) {
+// checkSameEtcds refuses other etcds than a cutover was to. They would lack the keys, or issue the same revisions again.
+func (m *exporter) checkSameEtcds(ctx context.Context, cutover handover) error {
+	now, err := m.etcds.handover(ctx)
+	if err != nil || cutover.Etcds == "" {
+		return err
+	}
+	reached := func(now, then int64) bool { return now >= then }
+	if now.Etcds != cutover.Etcds || !slices.EqualFunc(now.Revisions, cutover.Revisions, reached) {
+		return fmt.Errorf("the cluster has cut over to another etcd, %s at revision %v: to export it again, stop that etcd and run `keyspace reopen` first",
+			cutover.Etcds, cutover.Revisions)
+	}
+	return nil
+}
+
+// readMarks notes each target's mark. It returns a target that holds keys which are not this cluster's unfinished copy, or nil.
+func (m *exporter) readMarks(ctx context.Context) (inUse *etcd, err error) {
 	for _, e := range m.etcds.all {
 		keys, err := e.count(ctx, allKeys)
 		if err != nil {
@@ -103,19 +132,27 @@ func (m *exporter) findEtcdInUse(ctx context.Context) (*etcd, error) {
 		if err != nil {
 			return nil, err
 		}
-		if keys > 0 && (len(mark.Kvs) == 0 || string(mark.Kvs[0].Value) != m.shards.cluster.ID) {
-			return e, nil
+		if slices.ContainsFunc(mark.Kvs, func(kv *mvccpb.KeyValue) bool { return string(kv.Value) == m.cluster.ID }) {
+			e.mark = mark.Kvs[0].ModRevision
+		} else if keys > 0 {
+			inUse = e
 		}
 	}
-	return nil, nil
+	return inUse, nil
 }
 
+// claimEtcds writes each mark anew, which ends the writes of every earlier run.
 func (m *exporter) claimEtcds(ctx context.Context) error {
 	if err := m.checkLead(ctx, revisionLead/2); err != nil {
 		return err
 	}
-	return each(ctx, m.etcds.all, func(ctx context.Context, e *etcd) error {
-		return e.Write(ctx, []keyValue{{Key: []byte(exportMark), Value: []byte(m.shards.cluster.ID), Version: 1}})
+	return each(ctx, m.etcds.all, func(ctx context.Context, e *etcd) (err error) {
+		asFound := markIsAt(e.mark)
+		if e.mark == 0 { // it has no mark after a cutover either
+			asFound = clientv3.Compare(clientv3.CreateRevision("\x00").WithRange("\x00"), "=", 0)
+		}
+		e.mark, err = e.commit(ctx, asFound, clientv3.OpPut(exportMark, m.cluster.ID))
+		return err
 	})
 }
 
@@ -147,96 +184,51 @@ func (m *exporter) checkLead(ctx context.Context, lead int64) error {
 	return nil
 }
 
-// holdLease grants a lease its whole TTL, and renews it until the run ends. So
-// it ends late by less than its TTL, as after any of etcd's own elections.
-func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
-	var left pb.LeaseTimeToLiveResponse
-	from := use.From.(*shard).planned
-	for _, s := range append([]*topology.Shard{from}, m.shards.cluster.Lenders(from)...) { // the first may hold only a copy
-		if left.GrantedTTL == 0 {
-			if err := m.shards.of[s].ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID}, &left); err != nil {
-				return err
-			}
-		}
-	}
-	const endedTTL = 60 // for a lease that has just ended, whose keys' deletions are on their way
-	e := use.To.(*etcd)
-	_, err := call(ctx, e, func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
-		reply, err := clientv3.RetryLeaseClient(e.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: use.ID, TTL: cmp.Or(left.GrantedTTL, endedTTL)})
-		return reply, rpctypes.Error(err)
-	})
-	if err != nil && !errors.Is(err, rpctypes.ErrLeaseExist) {
-		return err
-	}
-	_, err = e.KeepAlive(m.keepAlives, clientv3.LeaseID(use.ID)) // the client drops answers that nobody reads
-	return e.named(err)
-}
-
-// settle brings over the leases that have no keys, which go to the main etcd.
-func (m *exporter) settle(ctx context.Context) error {
-	withKeys := map[livecopy.LeaseUse]bool{}
-	for _, use := range m.Held() {
-		withKeys[livecopy.LeaseUse{From: use.From, ID: use.ID}] = true
-	}
-	err := each(ctx, m.shards.all, func(ctx context.Context, s *shard) error {
-		var listed pb.LeaseLeasesResponse
-		if err := s.ask(ctx, shardapi.OpLeaseLeases, &pb.LeaseLeasesRequest{}, &listed); err != nil {
-			return err
-		}
-		return each(ctx, listed.Leases, func(ctx context.Context, l *pb.LeaseStatus) error {
-			if withKeys[livecopy.LeaseUse{From: s, ID: l.ID}] {
-				return nil
-			}
-			return m.HoldOnce(ctx, livecopy.LeaseUse{From: s, To: m.etcds.all[0], ID: l.ID})
-		})
-	})
-	if err != nil {
-		return err
-	}
-	return errors.Join(m.renewLeases(ctx), m.checkLead(ctx, 0))
-}
-
-// renewLeases makes each lease outlast any renewal that the cluster confirmed before its fence.
-func (m *exporter) renewLeases(ctx context.Context) error {
-	return each(ctx, m.Held(), func(ctx context.Context, use livecopy.LeaseUse) error {
-		e := use.To.(*etcd)
-		_, err := e.KeepAliveOnce(ctx, clientv3.LeaseID(use.ID))
-		return e.named(err)
-	})
-}
-
-func (s *shardSide) fenceAll(ctx context.Context, level shardapi.FenceLevel) error {
-	return all(s.all, func(each *shard) error {
-		_, err := each.Do(ctx, shardapi.OpFence, shardapi.Fence{Level: level}.Append(nil))
-		return err
-	})
+func fenceStep(level shardapi.FenceLevel) shardapi.Step {
+	return shardapi.Step{Op: shardapi.OpFence, Body: shardapi.Fence{Level: level}.Append(nil)}
 }
 
 func (m *exporter) committed() bool { return m.cutOver }
 
 func (m *exporter) fence(ctx context.Context) error {
 	if m.cutOver {
-		return m.shards.fenceAll(ctx, shardapi.NoAccess)
+		return m.close(ctx)
 	}
-	return m.shards.fenceAll(ctx, shardapi.NoWrites)
+	step := fenceStep(shardapi.NoWrites)
+	step.Lapse = livecopy.FenceLapse
+	return m.shards.stepAll(ctx, step)
 }
 
 func (m *exporter) unfence(ctx context.Context) error {
 	if m.cutOver {
 		return nil
 	}
-	return m.shards.fenceAll(ctx, shardapi.Open)
+	return m.shards.stepAll(ctx, fenceStep(shardapi.Open))
 }
 
-// open stops the cluster's reads too, which would now go stale, and removes this cluster's marks.
-func (m *exporter) open(ctx context.Context) error {
-	if err := m.shards.fenceAll(ctx, shardapi.NoAccess); err != nil {
+// close fences the cluster for good, and stops its reads too, which would now go stale. A shard whose fence has lapsed refuses.
+func (m *exporter) close(ctx context.Context) error {
+	to, err := m.etcds.handover(ctx)
+	if err != nil {
 		return err
 	}
-	return all(m.etcds.all, func(e *etcd) error {
-		_, err := call(ctx, e, func(ctx context.Context) (*clientv3.TxnResponse, error) {
-			return e.Txn(ctx).If(clientv3.Compare(clientv3.Value(exportMark), "=", m.shards.cluster.ID)).Then(clientv3.OpDelete(exportMark)).Commit()
-		})
+	step := fenceStep(shardapi.NoAccess)
+	step.Outcome = to.String()
+	return m.shards.stepAll(ctx, step)
+}
+
+func (m *exporter) open(ctx context.Context) error {
+	if err := m.close(ctx); err != nil {
 		return err
+	}
+	return m.removeMarks(ctx)
+}
+
+func (m *exporter) removeMarks(ctx context.Context) error {
+	return all(m.etcds.all, func(e *etcd) error {
+		if e.mark == 0 {
+			return nil
+		}
+		return e.Write(ctx, []keyValue{{Key: []byte(exportMark)}})
 	})
 }

@@ -6,9 +6,6 @@ import (
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -20,17 +17,17 @@ type importer struct {
 	etcds  *etcdSide
 	shards *shardSide
 	config Etcds
-	name   string // of the shards' load; it says which etcd holds what
-	alarm  uint64 // the member ID in the alarms that this cluster raises
+	name   string // of the shards' load
+	run    uint64 // this one's number, or the last one's if this has nothing to write
 
 	watching bool      // the import has a watcher of its own on each etcd
 	left     []clients // of each etcd, as last counted
 }
 
 // Import copies the etcds into a new cluster. Keys keep their revisions,
-// versions and leases, and each shard opens at the revision of its etcd.
+// versions and leases, and each shard opens just past the revision of its etcd.
 func Import(ctx context.Context, o Options) error {
-	if o.Etcds.encrypted() && o.Trust == nil && !o.Insecure {
+	if encrypted, _ := o.Etcds.encryption(); encrypted && o.Trust == nil && !o.Insecure {
 		return errors.New("etcd has TLS and the cluster has none, so anyone who reached it could read every Secret: give the cluster TLS, or add --insecure")
 	}
 	etcds, err := connectEtcds(ctx, o.Etcds)
@@ -40,18 +37,18 @@ func Import(ctx context.Context, o Options) error {
 	defer etcds.close()
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
-	m := &importer{etcds: etcds, shards: shards, config: o.Etcds, name: loadName(etcds), alarm: o.Cluster.EtcdID()}
+	m := &importer{etcds: etcds, shards: shards, config: o.Etcds, name: etcds.name()}
 	m.transfer = newTransfer(o.Cluster, etcds, shards, livecopy.SameInAll, o.Progress)
 	m.Hold = m.holdLease
 
-	begun, opened, err := m.survey(ctx)
+	found, err := m.takeOver(ctx)
 	switch {
 	case err != nil:
 		return err
-	case opened > 0:
-		return m.finishEarlierRun(ctx, o, opened)
-	case begun == len(shards.all):
-		// An earlier run may have died in its freeze. No shard is open, so etcd can go back to work.
+	case found.opened > 0:
+		return m.finishEarlierRun(ctx, o, found)
+	case found.loading == len(shards.all):
+		// An earlier run may have died in its freeze. No shard is open, and that run can open none, so etcd can go back to work.
 		if err := m.unfence(ctx); err != nil {
 			return err
 		}
@@ -59,12 +56,14 @@ func Import(ctx context.Context, o Options) error {
 	if err := m.checkNoneLeftOut(ctx, o.Empty); err != nil {
 		return err
 	}
+	if err := m.checkLeases(ctx); err != nil {
+		return err
+	}
 	if m.Vet, err = m.newVetter(ctx); err != nil {
 		return err
 	}
 	err = each(ctx, shards.all, func(ctx context.Context, s *shard) error {
-		_, err := s.Do(ctx, shardapi.OpBeginLoad, []byte(m.name))
-		return err
+		return s.Step(ctx, shardapi.Step{Op: shardapi.OpBeginLoad, Body: []byte(m.name)})
 	})
 	if err != nil {
 		return err
@@ -77,66 +76,80 @@ func Import(ctx context.Context, o Options) error {
 	return nil
 }
 
-func loadName(etcds *etcdSide) string {
-	ids := map[string]string{}
-	for prefix, e := range etcds.byPrefix {
-		ids[prefix] = fmt.Sprintf("%x", e.id)
-	}
-	return fmt.Sprintf("etcd %x with overrides %q", etcds.all[0].id, ids)
+// A survey is how far earlier runs have come.
+type survey struct {
+	// A shard is loading from the start of this import until all of it serves, and opened once any of it may.
+	loading, opened int
+	run             uint64
+	cutover         handover
 }
 
-// survey counts the shards that have begun and ended this import. It fails, before
-// any shard is closed to clients, if one of them holds anything else.
-func (m *importer) survey(ctx context.Context) (begun, opened int, err error) {
+// takeOver supersedes earlier runs, unless they have left nothing to do, and returns what they did.
+func (m *importer) takeOver(ctx context.Context) (found survey, err error) {
+	if found, err = m.survey(ctx); err != nil || found.opened > 0 && found.loading == 0 {
+		m.run = found.run
+		return found, err
+	}
+	if m.run, err = m.shards.takeOver(ctx); err != nil {
+		return found, err
+	}
+	return m.survey(ctx)
+}
+
+// survey fails, before any shard is closed to clients, if one of them holds anything but this import.
+func (m *importer) survey(ctx context.Context) (found survey, err error) {
 	for _, e := range m.etcds.all {
 		if e.id == m.shards.cluster.EtcdID() {
-			return 0, 0, fmt.Errorf("%v is this Keyspace cluster itself", e)
+			return found, fmt.Errorf("%v is this Keyspace cluster itself", e)
 		}
 	}
 	for _, s := range m.shards.all {
 		move, err := s.MoveState(ctx)
-		switch {
+		switch found.run = max(found.run, move.Run.Number); {
 		case err != nil:
-			return 0, 0, err
-		case move.Load == m.name && move.Loading:
-			begun++
 		case move.Load == m.name:
-			opened++
-		case move.Loading:
-			return 0, 0, fmt.Errorf("%v is loading from another source, %s: start again with a new cluster", s, move.Load)
-		default:
-			if err := s.requireEmpty(ctx); err != nil {
-				return 0, 0, err
+			if move.Loading {
+				found.loading++
 			}
+			if !move.Loading || move.Opening {
+				found.opened++
+				err = found.cutover.read(s, move)
+			}
+		case move.Loading:
+			err = fmt.Errorf("%v is loading from another source, %s: start again with a new cluster", s, move.Load)
+		default:
+			err = s.requireEmpty(ctx)
+		}
+		if err != nil {
+			return found, err
 		}
 	}
-	return begun, opened, nil
+	return found, nil
 }
 
 func (s *shard) requireEmpty(ctx context.Context) error {
-	var leases pb.LeaseLeasesResponse
+	var leases map[int64]shardapi.OwnLease
 	keys, err := s.count(ctx, allKeys)
 	if err == nil {
-		err = s.ask(ctx, shardapi.OpLeaseLeases, &pb.LeaseLeasesRequest{}, &leases)
+		leases, err = s.ownLeases(ctx)
 	}
-	if err == nil && keys+int64(len(leases.Leases)) > 0 {
-		err = fmt.Errorf("%v holds %d keys and %d leases, and an import needs a new cluster", s, keys, len(leases.Leases))
+	if err == nil && keys+int64(len(leases)) > 0 {
+		err = fmt.Errorf("%v holds %d keys and %d leases, and an import needs a new cluster", s, keys, len(leases))
 	}
 	return err
 }
 
 // finishEarlierRun opens the remaining shards. All had their keys before the first was opened.
-func (m *importer) finishEarlierRun(ctx context.Context, o Options, opened int) error {
-	if opened < len(m.shards.all) {
-		for _, e := range m.etcds.all {
-			if fenced, err := m.isFenced(ctx, e); err != nil || !fenced {
-				return errors.Join(err, fmt.Errorf("some shards are open, but %v is not known to be fenced: start again with a new cluster", e))
-			}
-		}
+func (m *importer) finishEarlierRun(ctx context.Context, o Options, found survey) error {
+	cutover, err := m.checkUnchanged(ctx, found.cutover)
+	if err != nil {
+		return err
+	}
+	if found.loading > 0 {
 		if err := m.settle(ctx); err != nil { // the closed shards' leases have been running down
 			return err
 		}
-		if err := m.open(ctx); err != nil {
+		if err := m.openAt(ctx, cutover); err != nil {
 			return err
 		}
 	}
@@ -148,51 +161,47 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, opened int) 
 	return nil
 }
 
-// setAlarm uses etcd's CORRUPT alarm, the only one that stops deletes and expiry
-// as well as puts. It is replicated, survives restarts, and leaves reads alone.
-func (m *importer) setAlarm(ctx context.Context, action pb.AlarmRequest_AlarmAction) error {
-	return all(m.etcds.all, func(e *etcd) error {
-		_, err := call(ctx, e, func(ctx context.Context) (*pb.AlarmResponse, error) {
-			return clientv3.RetryMaintenanceClient(e.Client, e.ActiveConnection()).
-				Alarm(ctx, &pb.AlarmRequest{Action: action, MemberID: m.alarm, Alarm: pb.AlarmType_CORRUPT})
-		})
-		return err
-	})
+// checkUnchanged fails unless the etcds are fenced, and stand where they did at a cutover. It returns where that is.
+func (m *importer) checkUnchanged(ctx context.Context, cutover handover) (handover, error) {
+	const advice = "so the cluster may lack its writes. To import it, start again with a new cluster"
+	for _, e := range m.etcds.all {
+		switch alarms, err := m.alarms(ctx, e); {
+		case err != nil:
+			return cutover, err
+		case len(alarms) == 0:
+			return cutover, fmt.Errorf("an import has opened this cluster, but %v is not fenced, %s", e, advice)
+		}
+	}
+	now, err := m.etcds.handover(ctx)
+	if err == nil && cutover.Etcds != "" && !slices.Equal(now.Revisions, cutover.Revisions) {
+		err = fmt.Errorf("etcd is at revision %v, and was at %v at the cutover, %s", now.Revisions, cutover.Revisions, advice)
+	}
+	return now, err
 }
 
 // committed is false, since a run that finds a shard open has no cutover to make.
 func (m *importer) committed() bool { return false }
 
-func (m *importer) fence(ctx context.Context) error {
-	return m.setAlarm(ctx, pb.AlarmRequest_ACTIVATE)
-}
-
-func (m *importer) unfence(ctx context.Context) error {
-	return m.setAlarm(ctx, pb.AlarmRequest_DEACTIVATE)
-}
-
-func (m *importer) isFenced(ctx context.Context, e *etcd) (bool, error) {
-	reply, err := call(ctx, e, e.AlarmList)
-	return err == nil && slices.ContainsFunc(reply.Alarms, func(a *pb.AlarmMember) bool { return a.MemberID == m.alarm }), err
-}
-
 func (m *importer) open(ctx context.Context) error {
-	revisions := map[livecopy.Store]int64{}
+	cutover := handover{Etcds: m.name}
 	for _, e := range m.etcds.all {
-		revision, err := e.Revision(ctx)
-		if err != nil {
-			return err
-		}
-		for _, r := range m.Routes {
-			if r.From == e {
-				revisions[r.To] = max(revisions[r.To], revision)
-			}
-		}
+		cutover.Revisions = append(cutover.Revisions, m.Copied(e))
+	}
+	return m.openAt(ctx, cutover)
+}
+
+// openAt opens each shard one revision past its etcd's last. A watch may start
+// where its shard opens, and there is no event to give for etcd's last change.
+func (m *importer) openAt(ctx context.Context, cutover handover) error {
+	revisions := map[livecopy.Store]int64{}
+	for _, r := range m.Routes {
+		revisions[r.To] = max(revisions[r.To], cutover.Revisions[slices.Index(m.etcds.all, r.From.(*etcd))]+1)
 	}
 	err := all(m.shards.all, func(s *shard) error {
-		_, err := s.Do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, revisions[s]))
-		return err
+		return s.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Outcome: cutover.String(), Body: codec.AppendInt(nil, revisions[s])})
 	})
-	// A second run that began just before the first shard opened may have lifted the fence.
-	return errors.Join(err, m.fence(ctx))
+	if err == nil {
+		_, err = m.checkUnchanged(ctx, cutover)
+	}
+	return err
 }

@@ -2,11 +2,12 @@ package migrate
 
 import (
 	"context"
-	"maps"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
@@ -29,8 +30,7 @@ func (m *importer) keeper(use livecopy.LeaseUse) *shard {
 func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	keeper, holder := m.keeper(use), use.To.(*shard)
 	if keeper == holder {
-		_, err := keeper.Do(ctx, shardapi.OpLoad, shardapi.Load{Leases: []shardapi.LoadedLease{{ID: use.ID, TTL: 1}}}.Append(nil))
-		return err
+		return keeper.loadLeases(ctx, []shardapi.LoadedLease{{ID: use.ID, TTL: 1}})
 	}
 	if err := m.HoldOnce(ctx, livecopy.LeaseUse{From: use.From, To: keeper, ID: use.ID}); err != nil {
 		return err
@@ -38,10 +38,44 @@ func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	return holder.Borrow(ctx, keeper.Shard, use.ID)
 }
 
+func (s *shard) loadLeases(ctx context.Context, leases []shardapi.LoadedLease) error {
+	for batch := range slices.Chunk(leases, 10_000) {
+		if err := s.Step(ctx, shardapi.Step{Op: shardapi.OpLoad, Body: shardapi.Load{Leases: batch}.Append(nil)}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *importer) checkLeases(ctx context.Context) error {
+	if len(m.etcds.all) == 1 {
+		return nil
+	}
+	owners := map[clientv3.LeaseID]*etcd{}
+	for _, e := range m.etcds.all {
+		listed, err := e.currentLeases(ctx)
+		if err != nil {
+			return err
+		}
+		for _, l := range listed {
+			if other := owners[l.ID]; other != nil {
+				return fmt.Errorf("%v and %v both have a lease %x, and the cluster would take the two for one: "+
+					"if they are one etcd, name it by the same endpoints, and otherwise revoke one of the leases", other, e, l.ID)
+			}
+			owners[l.ID] = e
+		}
+	}
+	return nil
+}
+
 // settle gives every lease, with keys or not, its time in each shard that is still loading.
+// Any other lease there has ended in etcd since it was copied, and is left no time, whatever an earlier run gave it.
 func (m *importer) settle(ctx context.Context) error {
+	if err := m.checkLeases(ctx); err != nil {
+		return err
+	}
 	m.countClients(ctx)
-	loads := map[*shard][]shardapi.LoadedLease{}
+	loads, lasting := map[*shard][]shardapi.LoadedLease{}, map[livecopy.LeaseUse]bool{}
 	for i, e := range m.etcds.all {
 		leases, err := e.timedLeases(ctx, m.left[i].mayRenew())
 		if err != nil {
@@ -50,18 +84,44 @@ func (m *importer) settle(ctx context.Context) error {
 		for _, s := range m.targetsOf(e) {
 			loads[s] = append(loads[s], leases...)
 		}
+		for _, l := range leases {
+			lasting[livecopy.LeaseUse{From: e, ID: l.ID}] = true
+		}
 	}
-	return each(ctx, slices.Collect(maps.Keys(loads)), func(ctx context.Context, s *shard) error {
-		if move, err := s.MoveState(ctx); err != nil || !move.Loading {
+	ended := slices.DeleteFunc(m.Held(), func(use livecopy.LeaseUse) bool { return lasting[livecopy.LeaseUse{From: use.From, ID: use.ID}] })
+	if err := each(ctx, ended, requireNoKeys); err != nil {
+		return err
+	}
+	return each(ctx, m.shards.all, func(ctx context.Context, s *shard) error {
+		if move, err := s.MoveState(ctx); err != nil || !move.Loading || move.Opening {
 			return err
 		}
-		for leases := range slices.Chunk(loads[s], 10_000) {
-			if _, err := s.Do(ctx, shardapi.OpLoad, shardapi.Load{Leases: leases}.Append(nil)); err != nil {
-				return err
-			}
+		others, err := s.ownLeases(ctx)
+		if err != nil {
+			return err
 		}
-		return nil
+		leases := loads[s]
+		for _, l := range leases {
+			delete(others, l.ID)
+		}
+		for id := range others {
+			leases = append(leases, shardapi.LoadedLease{ID: id, TTL: 1})
+		}
+		return s.loadLeases(ctx, leases)
 	})
+}
+
+// dropEndedLeases has nothing to do: they have no time, and expire as their shard opens.
+func (m *importer) dropEndedLeases(context.Context) error { return nil }
+
+// requireNoKeys is for a lease that etcd does not have. A key that still names it would last for ever there, and not a moment here.
+func requireNoKeys(ctx context.Context, use livecopy.LeaseUse) error {
+	var left pb.LeaseTimeToLiveResponse
+	err := use.To.(*shard).ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID, Keys: true}, &left)
+	if err == nil && len(left.Keys) > 0 {
+		err = fmt.Errorf("the key %q has the lease %x, which %v does not have: delete the key there, or put it again", left.Keys[0], use.ID, use.From)
+	}
+	return err
 }
 
 // targetsOf returns the shards that may be the keeper of an etcd's leases.

@@ -8,15 +8,12 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-const (
-	// The source is fenced once a round of catching up takes less than this, and not before.
-	shortRound = 500 * time.Millisecond
-	// A freeze that lasts this long is given up, well before Kubernetes takes a node for dead.
-	maxFreeze = 20 * time.Second
-)
+// The source is fenced once a round of catching up takes less than this, and not before.
+const shortRound = 500 * time.Millisecond
 
 var errStillFenced = errors.New("an earlier run has fenced the source for good; repeat the command to open the target")
 
@@ -38,11 +35,15 @@ type Options struct {
 type cutover interface {
 	// committed reports whether an earlier run has fenced the source for good.
 	committed() bool
+	// checkLeases refuses leases that the target could not keep as the source does. settle does so again.
+	checkLeases(ctx context.Context) error
 	// fence stops the source's writes, and unfence undoes that.
 	fence(ctx context.Context) error
 	unfence(ctx context.Context) error
-	// settle does the last work of the freeze that can still be undone.
+	// settle gives the source's leases their time in the target.
 	settle(ctx context.Context) error
+	// dropEndedLeases ends the target's other leases, once the keys have been counted.
+	dropEndedLeases(ctx context.Context) error
 	// open commits the move. Once it has been tried, the source stays fenced.
 	open(ctx context.Context) error
 }
@@ -53,6 +54,9 @@ func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
 	ignoreInterrupt := context.AfterFunc(interrupt, func() { stop(context.Cause(interrupt)) })
 	defer ignoreInterrupt()
 	err := t.Prepare(ctx, stop)
+	if err == nil {
+		err = c.checkLeases(ctx)
+	}
 	if err == nil && o.CutOver {
 		err = cutOver(ctx, o, t, c, ignoreInterrupt)
 	} else if err == nil {
@@ -89,7 +93,7 @@ func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInter
 		return fmt.Errorf("the cutover was called off, and the source is as it was: %w", err)
 	}
 	if err := c.open(ctx); err != nil {
-		return fmt.Errorf("the copy is complete and the source is fenced; repeat the command to open the target: %w", err)
+		return fmt.Errorf("the cutover has begun and did not end; move no client, and repeat the command: %w", err)
 	}
 	fmt.Fprintf(o.Progress, "Moved %d keys. Writes were frozen for %v. Point the clients at the target now.\n",
 		keys, time.Since(start).Round(time.Millisecond))
@@ -97,7 +101,7 @@ func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInter
 }
 
 func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error) {
-	deadline, tooLong := time.Now().Add(maxFreeze), fmt.Errorf("the freeze reached %v", maxFreeze)
+	deadline, tooLong := time.Now().Add(livecopy.MaxFreeze), fmt.Errorf("the freeze reached %v", livecopy.MaxFreeze)
 	ctx, cancel := context.WithDeadlineCause(ctx, deadline, tooLong)
 	defer cancel()
 	// A fence whose call was interrupted could go up after the call that lifts it.
@@ -111,5 +115,8 @@ func freeze(ctx context.Context, t *transfer, c cutover) (keys int64, err error)
 			return 0, err
 		}
 	}
-	return t.verifyFrozen(ctx)
+	if keys, err = t.verifyFrozen(ctx); err != nil {
+		return 0, err
+	}
+	return keys, c.dropEndedLeases(ctx)
 }

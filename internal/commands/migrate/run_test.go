@@ -53,14 +53,14 @@ func (m *memory) count(_ context.Context, keys shardapi.KeyRange) (int64, error)
 	return int64(len(m.list(keys))), nil
 }
 
-func (m *memory) Pages(_ context.Context, keys shardapi.KeyRange, _ int64, use func(shardapi.KeyRange, []keyValue) error) error {
+func (m *memory) Pages(_ context.Context, keys shardapi.KeyRange, use func(shardapi.KeyRange, []keyValue) error) error {
 	return use(keys, m.list(keys))
 }
 
 func (m *memory) Follow(_ context.Context, after int64, _ func(error)) livecopy.Changes {
-	f := newFollower(after)
-	m.deliver <- f.add
-	return f.take
+	f := livecopy.NewFollower(after)
+	m.deliver <- f.Add
+	return f.Take
 }
 
 func between(from, to *memory) *transfer {
@@ -89,6 +89,9 @@ type script struct {
 }
 
 func (s *script) committed() bool { return s.final }
+
+func (*script) checkLeases(context.Context) error     { return nil }
+func (*script) dropEndedLeases(context.Context) error { return nil }
 
 func (s *script) step(name string) error {
 	if s.steps = append(s.steps, name); s.hooks[name] != nil {

@@ -41,6 +41,20 @@ func (s *shardSide) close() {
 	}
 }
 
+// takeOver begins a run, after which no earlier one can write to a shard, fence it or open it.
+func (s *shardSide) takeOver(ctx context.Context) (run uint64, err error) {
+	var shards []*livecopy.Shard
+	for _, each := range s.all {
+		shards = append(shards, each.Shard)
+	}
+	return livecopy.TakeOver(ctx, shards...)
+}
+
+// stepAll takes a step in every shard, whatever becomes of it in the others.
+func (s *shardSide) stepAll(ctx context.Context, step shardapi.Step) error {
+	return all(s.all, func(each *shard) error { return each.Step(ctx, step) })
+}
+
 func (s *shardSide) home() *shard { return s.of[s.cluster.Default()] }
 
 func (s *shardSide) owner(key []byte) part { return s.of[s.cluster.Owner(key)] }
@@ -63,6 +77,14 @@ func (s *shard) ask(ctx context.Context, op shardapi.Op, request, response proto
 		return err
 	}
 	return proto.Unmarshal(reply.Body, response)
+}
+
+func (s *shard) ownLeases(ctx context.Context) (map[int64]shardapi.OwnLease, error) {
+	reply, err := s.Read(ctx, shardclient.Read{Op: shardapi.OpOwnLeases})
+	if err != nil {
+		return nil, err
+	}
+	return shardapi.ParseOwnLeases(reply.Body)
 }
 
 func (s *shard) count(ctx context.Context, keys shardapi.KeyRange) (int64, error) {

@@ -5,7 +5,7 @@
 // are counted. Only then does the target open, so there are never two stores that take
 // the clients' writes.
 //
-// All progress is kept in the two stores. One run at a time may work on a pair of them.
+// All progress is kept in the two stores. Each run supersedes the earlier ones there, and its writes hold only until the next does so.
 package migrate
 
 import (

@@ -86,6 +86,7 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 func (s *Store) write(change func()) bool {
 	return s.change(func() {
 		s.clock = max(s.clock, s.writer.entry.clock)
+		s.guard.lapse(s.clock)
 		change()
 	}) == nil
 }
@@ -234,6 +235,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.own(c.Body)
 	case shardapi.OpDiscard:
 		o.code = s.discard(c.Body)
+	case shardapi.OpStep:
+		o.code = s.step(c.Body)
 	case shardapi.OpBeginLoad:
 		o.code = s.beginLoad(string(c.Body))
 	case shardapi.OpLoad:

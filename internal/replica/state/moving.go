@@ -161,3 +161,12 @@ func (s *Store) endLoad(body []byte) shardapi.Code {
 	}
 	return shardapi.OK
 }
+
+func (x *execution) listOwnLeases() {
+	x.eachLease(math.MinInt64, func(l lease) bool {
+		if !l.isCopy() {
+			x.out = shardapi.OwnLease{ID: l.id, TTL: l.ttl, Loaded: l.serial == 0}.Append(x.out)
+		}
+		return true
+	})
+}

@@ -172,6 +172,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.timeToLive(body)
 	case shardapi.OpLeaseLeases:
 		return x.listLeases()
+	case shardapi.OpOwnLeases:
+		x.listOwnLeases()
+		return shardapi.OK
 	case shardapi.OpEndedLeases:
 		x.out = x.store.leases.appendOrphans(x.out, string(body))
 		return shardapi.OK

@@ -157,6 +157,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
 	case moveStateRecord:
 		return rs.readMoveState(r)
+	case runRecord:
+		s.guard.Run = shardapi.ReadRun(r)
 	case ownershipRecord:
 		return s.own(r.Bytes()) == shardapi.OK
 	case openDictionaryRecord:
@@ -176,7 +178,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 func (rs *restoration) readMoveState(r *codec.Reader) bool {
 	g := &rs.store.guard
 	g.loadedRevision = r.Int()
-	saved := shardapi.ReadMoveState(r)
+	saved := shardapi.ReadGates(r)
 	g.Load, g.Loading = saved.Load, saved.Loading
 	for _, f := range saved.Fences {
 		if !g.setFence(f) {

@@ -27,7 +27,7 @@ const (
 	snapshotMagic   = "keyspace state\n"
 	firstFormat     = 1
 	firstLeanFormat = 2
-	currentFormat   = 3
+	currentFormat   = 4
 
 	blockLengthBytes = 4
 	blockBytes       = mvcc.StepBytes
@@ -52,6 +52,7 @@ const (
 	dictionaryRecord // of any other, before the first version that needs it
 	packedVersionRecord
 	packedLoadedVersionRecord
+	runRecord // left out if there is none; since format 4
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -62,7 +63,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case moveStateRecord, ownershipRecord, openDictionaryRecord:
+	case moveStateRecord, runRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -150,7 +151,11 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	}
 	if p.guard.Load != "" || len(p.guard.Fences)+len(p.guard.Advisories) > 0 {
 		out.record(moveStateRecord, p.guard.loadedRevision)
-		out.block = p.guard.Append(out.block)
+		out.block = p.guard.AppendGates(out.block)
+	}
+	if p.guard.Run != (shardapi.Run{}) {
+		out.record(runRecord)
+		out.block = p.guard.Run.Append(out.block)
 	}
 	for _, d := range p.open {
 		out.record(openDictionaryRecord)

@@ -68,14 +68,14 @@ var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 
 // pack returns nil for a write that goes as it is.
 func (c *Client) pack(w *session.Write) *session.Packed {
-	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpLoad || len(w.Body) < packing.MinValueBytes {
+	if w.Op != shardapi.OpPut && w.Op != shardapi.OpTxn && w.Op != shardapi.OpStep || len(w.Body) < packing.MinValueBytes {
 		return nil
 	}
 	_, d := c.currentDictionaries()
 	if d == nil {
 		return nil
 	}
-	if w.Op == shardapi.OpLoad {
+	if w.Op == shardapi.OpStep {
 		return packLoad(d, w.Body)
 	}
 	request := parsers.Get().(*etcdwire.Request)
@@ -97,12 +97,17 @@ func (c *Client) pack(w *session.Write) *session.Packed {
 
 // packLoad leaves each value in its place in the body.
 func packLoad(d *packing.Dictionary, body []byte) *session.Packed {
-	load, err := shardapi.ParseLoad(body)
+	step, err := shardapi.ParseStep(body)
+	if err != nil || step.Op != shardapi.OpLoad {
+		return nil
+	}
+	load, err := shardapi.ParseLoad(step.Body)
 	kvs, kvsErr := etcdwire.ParseKeyValues(load.KVs)
 	if err != nil || kvsErr != nil {
 		return nil
 	}
-	p := &session.Packed{Body: shardapi.Load{Leases: load.Leases}.Append(nil)}
+	step.Body = shardapi.Load{Leases: load.Leases}.Append(nil)
+	p := &session.Packed{Body: step.Append(nil)}
 	var value []byte
 	for _, kv := range kvs {
 		if value, kv.Packed = d.Pack(value[:0], kv.Key, kv.Value); kv.Packed {

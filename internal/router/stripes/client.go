@@ -172,8 +172,8 @@ func (c *Client) Do(ctx context.Context, op shardapi.Op, body []byte, ticket adm
 	switch op {
 	case shardapi.OpAdvise:
 		return c.advise(ctx, body, ticket)
-	case shardapi.OpFence, shardapi.OpBeginLoad, shardapi.OpLoad, shardapi.OpEndLoad:
-		return c.move(ctx, op, body, ticket)
+	case shardapi.OpStep:
+		return c.step(ctx, body, ticket)
 	default:
 		return shardclient.Await(ctx, c.Submit, op, body, ticket)
 	}

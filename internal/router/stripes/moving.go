@@ -10,22 +10,32 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// move takes a step of an import or export in the ordering group, and then in every stripe. Each step may be repeated.
-func (c *Client) move(ctx context.Context, op shardapi.Op, body []byte, ticket admission.Ticket) shardapi.Reply {
+// step takes a step of an import or export. Each may be repeated.
+func (c *Client) step(ctx context.Context, body []byte, ticket admission.Ticket) shardapi.Reply {
+	step, err := shardapi.ParseStep(body)
+	if err != nil {
+		return malformed
+	}
 	bodyOf := func(int) []byte { return body }
-	switch op {
+	switch step.Op {
 	case shardapi.OpBeginLoad:
-		if reply := c.checkEmpty(ctx, string(body)); reply.Code != shardapi.OK {
+		if reply := c.checkEmpty(ctx, string(step.Body)); reply.Code != shardapi.OK {
 			return reply
 		}
 	case shardapi.OpLoad:
-		leases, parts, err := c.divideLoad(body)
+		leases, parts, err := c.divideLoad(step.Body)
 		if err != nil {
 			return malformed
 		}
-		body, bodyOf = leases, func(number int) []byte { return parts[number] }
+		step.Body = nil
+		body, bodyOf = append(step.Append(nil), leases...), func(number int) []byte { return append(step.Append(nil), parts[number]...) }
 	default:
 	}
+	return c.doEverywhere(ctx, shardapi.OpStep, body, bodyOf, ticket)
+}
+
+// doEverywhere makes a write in the ordering group, and then in every stripe.
+func (c *Client) doEverywhere(ctx context.Context, op shardapi.Op, body []byte, bodyOf func(stripe int) []byte, ticket admission.Ticket) shardapi.Reply {
 	if reply := c.order.Do(ctx, op, body, ticket); reply.Code != shardapi.OK {
 		return reply
 	}
@@ -38,7 +48,7 @@ func (c *Client) move(ctx context.Context, op shardapi.Op, body []byte, ticket a
 // advise has the ordering group, whose advisories are the ones listed, get one first and lose it last.
 func (c *Client) advise(ctx context.Context, body []byte, ticket admission.Ticket) shardapi.Reply {
 	if change, err := shardapi.ParseAdvisoryChange(body); err != nil || change.Set {
-		return c.move(ctx, shardapi.OpAdvise, body, ticket)
+		return c.doEverywhere(ctx, shardapi.OpAdvise, body, func(int) []byte { return body }, ticket)
 	}
 	_, outcome := c.askAll(ctx, func(ctx context.Context, number int) shardapi.Reply {
 		return c.stripes[number].Do(ctx, shardapi.OpAdvise, body, ticket)
@@ -79,16 +89,28 @@ func (c *Client) divideLoad(body []byte) (leases []byte, parts [][]byte, err err
 	return shardapi.Load{Leases: load.Leases}.Append(nil), parts, err
 }
 
-// moveState is the ordering group's, except that a load lasts until it has ended in every stripe.
+// moveState is the ordering group's, except that a load lasts until it has ended in every stripe, and the run is the latest of any.
 func (c *Client) moveState(ctx context.Context, q shardclient.Read) shardapi.Reply {
 	replies, outcome := c.readAll(ctx, q)
 	if outcome.Code != shardapi.OK {
 		return outcome
 	}
-	for _, reply := range replies {
-		if move, err := shardapi.ParseMoveState(reply.Body); err != nil || move.Loading {
-			return reply
-		}
+	if outcome = c.order.Read(ctx, q); outcome.Code != shardapi.OK {
+		return outcome
 	}
-	return c.order.Read(ctx, q)
+	move, err := shardapi.ParseMoveState(outcome.Body)
+	if err != nil {
+		return malformed
+	}
+	ended := !move.Loading
+	for _, reply := range replies {
+		stripe, err := shardapi.ParseMoveState(reply.Body)
+		if err != nil {
+			return malformed
+		}
+		move.Loading, move.Run.Number = move.Loading || stripe.Loading, max(move.Run.Number, stripe.Run.Number)
+	}
+	move.Opening = ended && move.Loading
+	outcome.Body = move.Append(nil)
+	return outcome
 }

@@ -39,10 +39,18 @@ type MoveState struct {
 	Loading    bool   // the load has not ended, so the shard serves no client and expires nothing
 	Fences     []Fence
 	Advisories Advisories `json:",omitempty"`
+	Run        Run        `json:"-"`
+	// Opening says that a striped shard's load has ended in its ordering group, and not yet in every stripe.
+	Opening bool `json:"-"`
 }
 
-// Append appends the state's encoding to b.
+// Append appends the reply to OpMoveState.
 func (m MoveState) Append(b []byte) []byte {
+	return codec.AppendBool(m.Run.Append(m.AppendGates(b)), m.Opening)
+}
+
+// AppendGates appends the load, fences and advisories to b.
+func (m MoveState) AppendGates(b []byte) []byte {
 	b = codec.AppendUint(codec.AppendBool(codec.AppendBytes(b, m.Load), m.Loading), uint64(len(m.Fences)+len(m.Advisories)))
 	for _, f := range m.Fences {
 		b = f.Append(b)
@@ -53,8 +61,8 @@ func (m MoveState) Append(b []byte) []byte {
 	return b
 }
 
-// ReadMoveState reads what MoveState.Append wrote.
-func ReadMoveState(r *codec.Reader) MoveState {
+// ReadGates reads what MoveState.AppendGates wrote.
+func ReadGates(r *codec.Reader) MoveState {
 	m := MoveState{Load: string(r.Bytes()), Loading: r.Bool()}
 	for range r.Count() {
 		if f := ReadFence(r); f.Level > advisoryLevel {
@@ -69,7 +77,8 @@ func ReadMoveState(r *codec.Reader) MoveState {
 // ParseMoveState decodes the reply to OpMoveState.
 func ParseMoveState(b []byte) (MoveState, error) {
 	r := codec.NewReader(b)
-	m := ReadMoveState(&r)
+	m := ReadGates(&r)
+	m.Run, m.Opening = ReadRun(&r), r.Bool()
 	return m, r.Err()
 }
 
@@ -105,4 +114,25 @@ func ParseLoad(b []byte) (Load, error) {
 	}
 	l.KVs = r.Rest()
 	return l, r.Err()
+}
+
+// An OwnLease is a TTL lease that a shard times.
+type OwnLease struct {
+	ID, TTL int64
+	Loaded  bool // it came in a load, and was not granted here
+}
+
+// Append appends the lease's encoding to b.
+func (l OwnLease) Append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL), l.Loaded)
+}
+
+// ParseOwnLeases decodes the reply to OpOwnLeases, by ID.
+func ParseOwnLeases(b []byte) (map[int64]OwnLease, error) {
+	r, leases := codec.NewReader(b), map[int64]OwnLease{}
+	for r.Len() > 0 {
+		l := OwnLease{ID: r.Int(), TTL: r.Int(), Loaded: r.Bool()}
+		leases[l.ID] = l
+	}
+	return leases, r.Err()
 }

@@ -37,6 +37,8 @@ const (
 	OpDiscard                      // a KeyRange that the shard does not own: deletes its keys, past any fence
 	OpAddDictionary                // a packing.Dictionary; only a leader adds one
 	OpAdvise                       // AdvisoryChange
+	OpStep                         // Step
+	OpLeap                         // Leap; only in a Step
 )
 
 // Reads are answered from one replica's memory.
@@ -58,6 +60,7 @@ const (
 	OpRangeAhead                     // as OpRangeMore, but like OpRange it fills in Page.Ahead
 	OpVouch                          // no body either way; OK if the replica vouches for ReadRequest.Reign, or else Resend
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
+	OpOwnLeases                      // no body; replies with an OwnLease for each lease that the shard times
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
@@ -90,6 +93,7 @@ const (
 	NoDictionary   // the value was packed with a dictionary that is not open
 	AlarmedNoSpace // a client has raised that alarm
 	AlarmedCorrupt
+	Superseded // a later run has taken the move over, or the run's fence has lapsed
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

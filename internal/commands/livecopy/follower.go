@@ -1,4 +1,4 @@
-package migrate
+package livecopy
 
 import (
 	"bytes"
@@ -12,22 +12,23 @@ const maxPendingBytes = 8 << 30
 
 var errTooManyChanges = errors.New("8 GiB of it changed during one pass over its keys: try again when it is less busy")
 
-// A follower keeps the latest change to each key of an etcd, from the moment
-// that the copy begins. Fetching them afterwards would race its
-// compaction, and etcd serves old events more slowly than it takes new writes.
-type follower struct {
+// A Follower keeps the latest change to each key of a source, from the moment
+// that the copy begins. Fetching them afterwards would race its compaction.
+type Follower struct {
 	mu       sync.Mutex
-	pending  map[string]keyValue
+	pending  map[string]KeyValue
 	bytes    int
 	through  int64
 	advanced chan struct{} // holds a token when through has risen
 }
 
-func newFollower(revision int64) *follower {
-	return &follower{pending: map[string]keyValue{}, through: revision, advanced: make(chan struct{}, 1)}
+// NewFollower returns a Follower of the changes after a revision.
+func NewFollower(revision int64) *Follower {
+	return &Follower{pending: map[string]KeyValue{}, through: revision, advanced: make(chan struct{}, 1)}
 }
 
-func (f *follower) add(changes []keyValue, through int64) error {
+// Add takes the next changes, which are all that there are through a revision.
+func (f *Follower) Add(changes []KeyValue, through int64) error {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, kv := range changes {
@@ -47,13 +48,13 @@ func (f *follower) add(changes []keyValue, through int64) error {
 	return nil
 }
 
-// take waits until the follower has reached a revision, and hands over all that
+// Take is a Changes. It waits until the follower has reached a revision, and hands over all that
 // it has, with the revision that this brings a copy to.
-func (f *follower) take(ctx context.Context, revision int64) (changes map[string]keyValue, through int64, err error) {
+func (f *Follower) Take(ctx context.Context, revision int64) (changes map[string]KeyValue, through int64, err error) {
 	for {
 		f.mu.Lock()
 		if through = f.through; through >= revision {
-			changes, f.pending, f.bytes = f.pending, map[string]keyValue{}, 0
+			changes, f.pending, f.bytes = f.pending, map[string]KeyValue{}, 0
 			f.mu.Unlock()
 			return changes, through, nil
 		}

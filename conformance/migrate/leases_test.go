@@ -1,0 +1,118 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+// leased puts keys with a new lease of a chosen ID.
+func leased(t *testing.T, client *clientv3.Client, id clientv3.LeaseID, ttl int64, keys ...string) {
+	t.Helper()
+	must(clientv3.RetryLeaseClient(client).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: int64(id), TTL: ttl}))(t)
+	for _, key := range keys {
+		must(client.Put(t.Context(), key, "x", clientv3.WithLease(id)))(t)
+	}
+}
+
+func expectLease(t *testing.T, client *clientv3.Client, id clientv3.LeaseID, ttl int64) {
+	t.Helper()
+	if left := must(client.TimeToLive(t.Context(), id, clientv3.WithAttachedKeys()))(t); left.GrantedTTL != ttl || len(left.Keys) != 1 {
+		t.Errorf("lease %d has a TTL of %d and the keys %q, want %d and one key", id, left.GrantedTTL, left.Keys, ttl)
+	}
+}
+
+func expectEnded(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
+	t.Helper()
+	if _, err := client.KeepAliveOnce(t.Context(), id); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("a keep-alive of lease %d, which was revoked, gives %v", id, err)
+	}
+}
+
+func TestAnExportRefusesTwoLeasesWithOneID(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	endpoint, home, leases := cluster.StartEtcd(bump), cluster.Client("default"), cluster.Client("leases")
+	leased(t, home, 1, 600, "/a")
+	leased(t, leases, 1, 600, "/registry/leases/ns/b")
+	if output, err := (command{args: []string{"export", "--to", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
+		!strings.Contains(output, "each have a lease 1") || strings.Contains(output, "Fencing") {
+		t.Fatalf("got %v\n%s", err, output)
+	}
+	must(home.Revoke(t.Context(), 1))(t)
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	expectLease(t, cluster.Dial(nil, endpoint), 1, 600)
+}
+
+func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	leased(t, ours, 1, 600, "/ends")
+	leased(t, ours, 2, 300, "/grows")
+	leased(t, ours, 3, 600, "/stays")
+	succeed(t, cluster, "export", "--to", endpoint)
+	must(ours.Revoke(t.Context(), 1))(t)
+	must(ours.Revoke(t.Context(), 2))(t)
+	leased(t, ours, 2, 3600, "/grows")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	expectEnded(t, fresh, 1)
+	expectLease(t, fresh, 2, 3600)
+	expectLease(t, fresh, 3, 600)
+}
+
+func TestAnImportRevivesNoLease(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	endpoint := cluster.StartEtcd(0)
+	old := cluster.Dial(nil, endpoint)
+	leased(t, old, 1, 600, "/registry/leases/ns/ends")
+	leased(t, old, 2, 600, "/registry/leases/ns/stays")
+	failing, _ := failInFreeze(t, cluster, endpoint)
+	refuse(t, cluster, "called off", "import", "--from", failing, "--cut-over")
+	must(old.Revoke(t.Context(), 1))(t)
+	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	expectEnded(t, cluster.Client(""), 1)
+	expectLease(t, cluster.Client(""), 2, 600)
+}
+
+func TestAnImportRefusesTwoLeasesWithOneID(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
+	leased(t, cluster.Dial(nil, main), 1, 3600, "/a")
+	leased(t, cluster.Dial(nil, second), 1, 300, events+"ns/b")
+	refuse(t, cluster, "both have a lease 1", "import", "--from", main, "--override", events+"="+second, "--cut-over")
+	alias := relay(t, cluster, main, func(ctx context.Context, c etcdCall) (proto.Message, error) { return c.send(ctx) })
+	refuse(t, cluster, "if they are one etcd", "import", "--from", main, "--override", "/registry/leases/="+alias, "--cut-over")
+	must(cluster.Dial(nil, second).Revoke(t.Context(), 1))(t)
+	succeed(t, cluster, "import", "--from", main, "--override", events+"="+second, "--cut-over")
+	expectLease(t, cluster.Client("default"), 1, 3600)
+}
+
+func TestAKeyWhoseLeaseEtcdLacksStopsTheImport(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	endpoint := cluster.StartEtcd(0)
+	old := cluster.Dial(nil, endpoint)
+	leased(t, old, 1, 600, "/registry/leases/ns/a")
+	forgetful := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		reply, err := c.send(ctx)
+		if c.is("LeaseLeases") {
+			reply = &pb.LeaseLeasesResponse{Header: as(reply, new(pb.LeaseLeasesResponse)).Header}
+		}
+		return reply, err
+	})
+	refuse(t, cluster, `"/registry/leases/ns/a" has the lease 1`, "import", "--from", forgetful, "--cut-over")
+	must(old.Put(t.Context(), "/registry/leases/ns/a", "x"))(t)
+	succeed(t, cluster, "import", "--from", forgetful, "--cut-over")
+}

@@ -1,0 +1,70 @@
+package migrate
+
+import (
+	"context"
+	"testing"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+const pod = "/registry/pods/ns/a"
+
+var podLayouts = map[string]string{"whole": "shards: [pods]", "striped": "shards: [{name: pods, stripes: 2}]"}
+
+// firstHeard returns the first answer to a watch of pod from a revision, given that it is then put.
+func firstHeard(t *testing.T, client *clientv3.Client, from int64) clientv3.WatchResponse {
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+	defer cancel()
+	watch := client.Watch(ctx, pod, clientv3.WithRev(from))
+	must(client.Put(ctx, pod, "later"))(t)
+	return <-watch
+}
+
+func TestAWatchOfEtcdsLastChangeIsToldThatItIsGone(t *testing.T) {
+	t.Parallel()
+	for name, layout := range podLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.Start(t, harness.Options{Config: layout})
+			endpoint := cluster.StartEtcd(bump)
+			old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
+			must(old.Put(t.Context(), pod, "x"))(t)
+			last := must(old.Delete(t.Context(), pod))(t).Header.Revision
+			succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+			if heard := firstHeard(t, ours, last); heard.CompactRevision == 0 {
+				t.Errorf("a watch from the deletion at %d heard %v", last, heard.Events)
+			}
+			if heard := firstHeard(t, ours, last+1); len(heard.Events) == 0 {
+				t.Errorf("a watcher that was up to date got the error %v", heard.Err())
+			}
+		})
+	}
+}
+
+func TestReopenGoesPastEtcdsRevisions(t *testing.T) {
+	t.Parallel()
+	for name, bump := range map[string]int64{"whole": bump, "striped": 3 << 60} { // the second is beyond any restore's
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.Start(t, harness.Options{Config: podLayouts[name]})
+			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+			must(ours.Put(t.Context(), pod, "x"))(t)
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+			seen := must(cluster.Dial(nil, endpoint).Put(t.Context(), pod, "y"))(t).Header.Revision
+			succeed(t, cluster, "reopen")
+			now := must(ours.Get(t.Context(), pod))(t)
+			if now.Header.Revision <= seen || string(now.Kvs[0].Value) != "x" {
+				t.Fatalf("a client has seen revision %d, and the cluster has %v at %d", seen, now.Kvs, now.Header.Revision)
+			}
+			if heard := firstHeard(t, ours, seen+1); heard.CompactRevision == 0 {
+				t.Errorf("a watch from etcd's revision heard %v", heard.Events)
+			}
+			succeed(t, cluster, "reopen")
+			if heard := firstHeard(t, ours, now.Header.Revision+1); len(heard.Events) == 0 {
+				t.Errorf("after a second reopen, a watch from a new list got the error %v", heard.Err())
+			}
+		})
+	}
+}

@@ -1,0 +1,195 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// An etcdLease is a lease in one target.
+type etcdLease struct {
+	in *etcd
+	id int64
+}
+
+// A grant is made once in a run.
+type grant struct {
+	ttl  int64 // the cluster's then, or 0 if the lease had ended
+	make func() error
+}
+
+// timers returns the shards that may time the lease of a key in s, which may hold only a copy.
+func (m *exporter) timers(s *shard) []*shard {
+	timers := []*shard{s}
+	for _, lender := range m.cluster.Lenders(s.planned) {
+		timers = append(timers, m.shards.of[lender])
+	}
+	return timers
+}
+
+func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
+	var left pb.LeaseTimeToLiveResponse
+	for _, s := range m.timers(use.From.(*shard)) {
+		if left.GrantedTTL == 0 {
+			if err := s.ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID}, &left); err != nil {
+				return err
+			}
+		}
+	}
+	_, err := m.grantOnce(ctx, etcdLease{use.To.(*etcd), use.ID}, left.GrantedTTL)
+	return err
+}
+
+// grantOnce grants a lease its whole TTL, and renews it until the run ends. So it ends late
+// by less than its TTL, as after any of etcd's own elections. It returns the TTL of this run's first call.
+func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (int64, error) {
+	first, _ := m.granted.LoadOrStore(l, &grant{ttl, sync.OnceValue(func() error {
+		if err := l.grant(ctx, ttl); err != nil {
+			return err
+		}
+		_, err := l.in.KeepAlive(m.keepAlives, clientv3.LeaseID(l.id)) // the client drops answers that nobody reads
+		return l.in.named(err)
+	})})
+	return first.(*grant).ttl, first.(*grant).make()
+}
+
+// grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
+func (l etcdLease) grant(ctx context.Context, ttl int64) error {
+	const endedTTL = 60 // for a lease that has just ended, whose keys' deletions are on their way
+	create := func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
+		reply, err := clientv3.RetryLeaseClient(l.in.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: cmp.Or(ttl, endedTTL)})
+		return reply, rpctypes.Error(err)
+	}
+	if _, err := call(ctx, l.in, create); !errors.Is(err, rpctypes.ErrLeaseExist) {
+		return err
+	}
+	old, err := call(ctx, l.in, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
+		return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
+	})
+	switch {
+	case errors.Is(err, rpctypes.ErrLeaseNotFound):
+	case err != nil || ttl == 0 || old.TTL == ttl:
+		return err
+	}
+	if err := l.revoke(ctx); err != nil {
+		return err
+	}
+	_, err = call(ctx, l.in, create)
+	return err
+}
+
+// revoke is the one write that can delete keys and takes no condition, so it is never sent twice.
+func (l etcdLease) revoke(ctx context.Context) error {
+	_, err := call(ctx, l.in, func(ctx context.Context) (*pb.LeaseRevokeResponse, error) {
+		reply, err := pb.NewLeaseClient(l.in.ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.id})
+		return reply, rpctypes.Error(err)
+	})
+	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		return nil
+	}
+	return err
+}
+
+// A shardLease is a lease with the shard that times it.
+type shardLease struct {
+	shardapi.OwnLease
+	of *shard
+}
+
+// wantedLeases returns the lease that each ID must stand for in each target: in those that have had its keys, or else in the main one.
+func (m *exporter) wantedLeases(ctx context.Context) (map[etcdLease]shardLease, error) {
+	owned := map[*shard]map[int64]shardapi.OwnLease{}
+	for _, s := range m.shards.all {
+		leases, err := s.ownLeases(ctx)
+		if owned[s] = leases; err != nil {
+			return nil, err
+		}
+	}
+	wanted, withKeys := map[etcdLease]shardLease{}, map[livecopy.LeaseUse]bool{}
+	var clash error
+	want := func(e *etcd, l shardLease) {
+		// An import gives a lease of an override to each shard that has some of its keys, and those are one lease again.
+		if other, ok := wanted[etcdLease{e, l.ID}]; ok && other.of != l.of && (!l.Loaded || l.OwnLease != other.OwnLease) {
+			clash = fmt.Errorf("%v and %v each have a lease %x, and %v would take the two for one: revoke one of them", other.of, l.of, l.ID, e)
+		}
+		wanted[etcdLease{e, l.ID}] = l
+	}
+	for _, use := range m.Held() {
+		withKeys[livecopy.LeaseUse{From: use.From, ID: use.ID}] = true
+		for _, s := range m.timers(use.From.(*shard)) {
+			if l, ok := owned[s][use.ID]; ok {
+				want(use.To.(*etcd), shardLease{l, s})
+				break
+			}
+		}
+	}
+	for s, leases := range owned {
+		for id, l := range leases {
+			if !withKeys[livecopy.LeaseUse{From: s, ID: id}] {
+				want(m.etcds.all[0], shardLease{l, s})
+			}
+		}
+	}
+	return wanted, clash
+}
+
+// checkLeases also grants the leases that have no keys, so that the freeze need not.
+func (m *exporter) checkLeases(ctx context.Context) error {
+	_, err := m.grantAll(ctx)
+	return err
+}
+
+func (m *exporter) grantAll(ctx context.Context) ([]etcdLease, error) {
+	wanted, err := m.wantedLeases(ctx)
+	if err != nil {
+		return nil, err
+	}
+	leases := slices.Collect(maps.Keys(wanted))
+	return leases, each(ctx, leases, func(ctx context.Context, l etcdLease) error {
+		ttl, err := m.grantOnce(ctx, l, wanted[l].TTL)
+		if err == nil && ttl != wanted[l].TTL {
+			err = fmt.Errorf("%v: the lease %x has been granted anew since it was copied: repeat the command", wanted[l].of, l.id)
+		}
+		return err
+	})
+}
+
+// settle makes each lease outlast any renewal that the cluster confirmed before its fence.
+func (m *exporter) settle(ctx context.Context) error {
+	leases, err := m.grantAll(ctx)
+	if err != nil {
+		return err
+	}
+	m.lasting = map[int64]bool{}
+	for _, l := range leases {
+		m.lasting[l.id] = true
+	}
+	err = each(ctx, leases, func(ctx context.Context, l etcdLease) error {
+		_, err := l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
+		return l.in.named(err)
+	})
+	return errors.Join(err, m.checkLead(ctx, 0))
+}
+
+// dropEndedLeases also deletes the keys that a shard was about to delete, since their lease had ended in another.
+func (m *exporter) dropEndedLeases(ctx context.Context) error {
+	return each(ctx, m.etcds.all, func(ctx context.Context, e *etcd) error {
+		listed, err := e.currentLeases(ctx)
+		if err != nil {
+			return err
+		}
+		ended := slices.DeleteFunc(listed, func(l clientv3.LeaseStatus) bool { return m.lasting[int64(l.ID)] })
+		return each(ctx, ended, func(ctx context.Context, l clientv3.LeaseStatus) error { return etcdLease{e, int64(l.ID)}.revoke(ctx) })
+	})
+}

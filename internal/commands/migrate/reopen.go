@@ -1,0 +1,33 @@
+package migrate
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+// Reopen lifts the fence that an export has left around a cluster. After a cutover clients
+// may have seen etcd's revisions, so every shard goes past those before any opens.
+func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) error {
+	shards := connectShards(cluster, store)
+	defer shards.close()
+	if _, err := shards.exported(ctx); err != nil { // before an import is disturbed
+		return err
+	}
+	if _, err := shards.takeOver(ctx); err != nil {
+		return err
+	}
+	found, err := shards.exported(ctx)
+	if err == nil && found.closed > 0 {
+		leap := shardapi.Leap{Epoch: uint64(time.Now().Unix()), Past: slices.Max(append(found.to.Revisions, 0))}
+		err = all(found.fenced, func(s *shard) error { return s.Step(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: leap.Append(nil)}) })
+	}
+	if err != nil {
+		return err
+	}
+	return shards.stepAll(ctx, fenceStep(shardapi.Open))
+}

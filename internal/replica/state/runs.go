@@ -1,0 +1,70 @@
+package state
+
+import (
+	"math"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// step makes a write of a move, unless a later run has made one. So the shard's log decides which run is the current one.
+func (s *Store) step(body []byte) (code shardapi.Code) {
+	step, err := shardapi.ParseStep(body)
+	run := &s.guard.Run
+	switch {
+	case err != nil || step.Lapse < 0:
+		return shardapi.Malformed
+	case step.Run < run.Number:
+		return shardapi.Superseded
+	}
+	switch step.Op {
+	case 0:
+	case shardapi.OpFence:
+		code = s.fence(step.Body)
+	case shardapi.OpBeginLoad:
+		code = s.beginLoad(string(step.Body))
+	case shardapi.OpLoad:
+		code = s.load(step.Body)
+	case shardapi.OpEndLoad:
+		code = s.endLoad(step.Body)
+	case shardapi.OpLeap:
+		code = s.leap(step.Body)
+	default:
+		code = shardapi.Malformed
+	}
+	if code != shardapi.OK {
+		return code
+	}
+	if run.Number = step.Run; step.Outcome != "" {
+		run.Outcome = step.Outcome
+	}
+	if step.Op == shardapi.OpFence {
+		if run.LapsesAt = 0; step.Lapse > 0 {
+			run.LapsesAt = s.clock + min(step.Lapse, math.MaxInt64-s.clock)
+		}
+	}
+	return shardapi.OK
+}
+
+// lapse lifts fences that their run has not confirmed in time. That run is superseded in the same instant, so it can no longer cut over.
+func (g *guard) lapse(now time.Duration) {
+	if g.Run.LapsesAt != 0 && now >= g.Run.LapsesAt {
+		g.Fences, g.Run.LapsesAt = nil, 0
+		g.Run.Number++
+	}
+}
+
+// leapGap is for a store that began beyond the present epoch. It is little in time, so that a later restore begins higher still.
+const leapGap = 64 << epochShift
+
+// leap goes to where a restore would begin now.
+func (s *Store) leap(body []byte) shardapi.Code {
+	l, err := shardapi.ParseLeap(body)
+	if err != nil || l.Epoch > maxEpoch || l.Past > maxStartRevision {
+		return shardapi.Malformed
+	}
+	if s.stripe == nil { // a stripe follows its ordering group there
+		s.restartAt(max(int64(l.Epoch)<<epochShift, max(l.Past, s.revision)+leapGap))
+	}
+	return shardapi.OK
+}
