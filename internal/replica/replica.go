@@ -90,6 +90,9 @@ func Run(ctx context.Context, o Options) error {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
+	if err := wal.TakeOver(identity(o.Cluster, p.self), p.self.Address, o.DataDir); err != nil {
+		return fmt.Errorf("note which directory runs: %w", err)
+	}
 	go p.accept(listener)
 	if o.Beside != nil {
 		go o.Beside(ctx, p.standing)

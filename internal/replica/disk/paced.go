@@ -9,15 +9,30 @@ import (
 // A pacedFS makes one replica's writes take tokens from a bucket, or set its rate.
 type pacedFS struct {
 	FS
-	bucket   *bucket
+	meter    meter
+	bucket   *bucket // takes a critical log's reports
 	critical bool
 	bulk     bool
 	logLead  time.Duration // how long before they are due the log's bytes may go
 }
 
+// A meter says how much may be written at once, and when.
+type meter interface {
+	stepBytes(now time.Time) int
+	take(now time.Time, bytes int) time.Duration
+}
+
+// InSteps returns files that are written in steps as ForReplica's are, but of the given sizes and with no waits.
+func InSteps(files FS, stepBytes func() int) FS { return &pacedFS{FS: files, meter: steps(stepBytes)} }
+
+type steps func() int
+
+func (s steps) stepBytes(time.Time) int         { return s() }
+func (steps) take(time.Time, int) time.Duration { return 0 }
+
 func newPacedFS(files FS, p *bucket, o Options) *pacedFS {
 	// A lead puts a log ahead of snapshots, and a normal shard ahead of a bulk one.
-	fs := &pacedFS{FS: files, bucket: p, critical: o.Critical, bulk: o.Bulk, logLead: 12 * time.Millisecond}
+	fs := &pacedFS{FS: files, meter: p, bucket: p, critical: o.Critical, bulk: o.Bulk, logLead: 12 * time.Millisecond}
 	if o.Bulk {
 		fs.logLead = 4 * time.Millisecond
 	}
@@ -43,11 +58,11 @@ func (p *pacedFS) Open(path string) (File, error) {
 func (p *pacedFS) wrap(f File, use Use) File {
 	switch {
 	case use == Background:
-		return &pacedFile{File: f, bucket: p.bucket, uncaches: p.bulk}
+		return &pacedFile{File: f, meter: p.meter, uncaches: p.bulk}
 	case p.critical:
 		return &timedFile{File: f, bucket: p.bucket}
 	default:
-		return &pacedFile{File: f, bucket: p.bucket, lead: p.logLead, uncaches: p.bulk}
+		return &pacedFile{File: f, meter: p.meter, lead: p.logLead, uncaches: p.bulk}
 	}
 }
 
@@ -62,7 +77,7 @@ func (p *pacedFS) Remove(path string) error {
 	}
 	size, err := f.Size()
 	for err == nil && size > freedPerStep {
-		time.Sleep(p.bucket.take(time.Now(), p.bucket.stepBytes(time.Now())))
+		time.Sleep(p.meter.take(time.Now(), p.meter.stepBytes(time.Now())))
 		began := time.Now()
 		size -= freedPerStep
 		if err = f.Truncate(size); err == nil {
@@ -77,6 +92,8 @@ func (p *pacedFS) Remove(path string) error {
 	return f.Close()
 }
 
+const pageBytes = 4096 // which the disk is sent whole
+
 // A timedFile never waits. It reports how long its syncs take.
 type timedFile struct {
 	File
@@ -85,7 +102,6 @@ type timedFile struct {
 }
 
 func (f *timedFile) WriteAt(b []byte, offset int64) (int, error) {
-	const pageBytes = 4096 // which the disk is sent whole
 	f.unsynced.Add((offset%pageBytes + int64(len(b)) + pageBytes - 1) / pageBytes * pageBytes)
 	return f.File.WriteAt(b, offset)
 }
@@ -100,7 +116,7 @@ func (f *timedFile) Sync() error {
 // that the page cache never holds a backlog to drop on the disk at once.
 type pacedFile struct {
 	File
-	bucket             *bucket
+	meter              meter
 	lead               time.Duration
 	unpushed, unsynced atomic.Int64
 
@@ -119,7 +135,7 @@ const mostUnsyncedBytes = 4 << 20
 func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 	written := 0
 	for written < len(b) {
-		step := f.bucket.stepBytes(time.Now())
+		step := f.meter.stepBytes(time.Now())
 		room := step - int(f.unpushed.Load())
 		if room <= 0 {
 			if err := f.endStep(); err != nil {
@@ -127,8 +143,10 @@ func (f *pacedFile) WriteAt(b []byte, offset int64) (int, error) {
 			}
 			room = step
 		}
+		// A power cut between two pieces must leave no part of a sector, so each ends with a page.
+		room += int(-(offset + int64(written+room)) & (pageBytes - 1))
 		piece := b[written:min(len(b), written+room)]
-		time.Sleep(f.bucket.take(time.Now(), len(piece)) - f.lead)
+		time.Sleep(f.meter.take(time.Now(), len(piece)) - f.lead)
 		n, err := f.File.WriteAt(piece, offset+int64(written))
 		written += n
 		f.end.Store(offset + int64(written))

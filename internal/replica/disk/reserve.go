@@ -15,6 +15,7 @@ func Capacity(dir string) (int64, error) {
 
 // Leaving returns files whose writes fail, as on a full disk, rather than leave less than so many
 // bytes free where dir is. Snapshots should leave more than logs, since giving one up frees its space.
+// A write that adds at most a sector to its file passes: with those a log opens, votes and frees its segments.
 func Leaving(files FS, dir string, foreground, background int64) FS {
 	return &reservedFS{FS: files, dir: dir, leave: [2]int64{Foreground: foreground, Background: background}}
 }
@@ -54,7 +55,7 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 	if r := f.fs; r.unchecked.Add(-int64(len(b))) < 0 {
 		free, err := r.Free(r.dir)
 		if err == nil && free-int64(len(b)) < r.leave[f.use] {
-			err = &fs.PathError{Op: "write into the space kept for critical shards", Path: f.path, Err: syscall.ENOSPC}
+			err = f.checkGrowth(offset + int64(len(b)))
 		}
 		if err != nil {
 			return 0, err
@@ -62,4 +63,11 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 		r.unchecked.Store(min(checkEveryBytes, free-int64(len(b))-r.leave[Background]))
 	}
 	return f.File.WriteAt(b, offset)
+}
+
+func (f reservedFile) checkGrowth(end int64) error {
+	if size, err := f.Size(); err != nil || end <= size+SectorBytes {
+		return err
+	}
+	return &fs.PathError{Op: "write into the space kept for critical shards", Path: f.path, Err: syscall.ENOSPC}
 }

@@ -116,7 +116,7 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 	slots := encodeRecord(buf, c.manifest, c.entries, t.segment, t.offset, make([]slot, 0, len(c.entries)))
 	buf.finish(t.nextWrite, t.offset)
 	size := int64(len(buf.sectors))
-	if t.offset+size > t.size && !c.endsSegment {
+	if t.offset+size > t.size && len(c.entries) > 0 && !c.endsSegment {
 		buf.sectors = append(buf.sectors, make([]byte, blankAhead(t.offset, size))...)
 	}
 	if _, err := t.file.WriteAt(buf.sectors, t.offset); err != nil {
@@ -148,15 +148,16 @@ func (l *Log) syncHeader(version uint64) error {
 	return t.file.Sync()
 }
 
-// blankAhead returns how many zeros should follow a write that lengthens its file.
+// blankAhead returns how many zeros should follow a write of entries that lengthens its file.
 //
 // Syncing a longer file commits the file system's journal, which every shard on
 // the disk shares. Overwriting does not, so small writes lay down room for the
-// next ones. For large writes that would only double the bytes.
+// next ones. For large writes that would only double the bytes, so they leave
+// one sector, in which a log on a full disk can still record that it gives up segments.
 func blankAhead(offset, writeBytes int64) int64 {
 	const smallWriteBytes, mostBytes = 16 << 10, 256 << 10
 	if writeBytes > smallWriteBytes {
-		return 0
+		return sectorBytes
 	}
 	return min(offset, mostBytes)
 }

@@ -46,6 +46,9 @@
 // at the very end. It leaves what an older copy of the directory would hold,
 // and only the Witness or the replica's peers can tell.
 //
+// The builds of versions 1 and 2 could also leave the first part of a sector,
+// where they paused in a large write. That is a tear too; see judgeTail.
+//
 // # Snapshots
 //
 // After its header a snapshot is a series of blocks:

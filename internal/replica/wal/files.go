@@ -139,23 +139,3 @@ func (d directory) publish(temp uint64, path string, use disk.Use, fill func(dis
 	}
 	return d.fs.SyncDir(d.path)
 }
-
-// setAside renames all but one segment out of the way, in place of the files
-// that were set aside before.
-func (d directory) setAside(keepSegment uint64) error {
-	for _, suffix := range []string{segmentSuffix, snapshotSuffix} {
-		if err := d.removeWhere(suffix+asideSuffix, func(uint64) bool { return true }); err != nil {
-			return err
-		}
-		numbers, err := d.numbers(suffix)
-		for _, number := range numbers {
-			if err == nil && (suffix != segmentSuffix || number != keepSegment) {
-				err = d.fs.Rename(d.file(number, suffix), d.file(number, suffix+asideSuffix))
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	return d.fs.SyncDir(d.path)
-}

@@ -105,7 +105,7 @@ func (l *Log) amend(edit func(*change)) error {
 	return l.write(c)
 }
 
-// Discard sets every file aside, so that the next Open finds an empty log that
+// Discard has the next Open set every file aside, and find an empty log that
 // is Lost, in the given history. This Log must then be closed.
 func (l *Log) Discard(h History) error {
 	l.tail.Lock()

@@ -98,6 +98,9 @@ func (l *Log) recover(wholeSnapshot bool) error {
 	if err != nil {
 		return err
 	}
+	if _, err := l.dir.survey(); err != nil {
+		return err
+	}
 	h, m, err := l.load(seen, wholeSnapshot)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, errNoSegments) {
 		l.log.Error("starting with an empty log, to be rebuilt from peers", "dir", l.dir.path, "cause", err)
@@ -114,10 +117,10 @@ func (l *Log) recover(wholeSnapshot bool) error {
 	if err := l.resume(h); err != nil {
 		return err
 	}
-	if err := l.removeUnused(h, m); err != nil {
+	verdict := h.against(seen)
+	if err := l.clearUnused(m.lost || verdict == behind); err != nil {
 		return err
 	}
-	verdict := h.against(seen)
 	if verdict == behind && !m.lost {
 		l.view.whyLost = fmt.Sprintf("the log ends at offset %d of %s, without write %d, which this machine saw synced",
 			l.tail.offset, l.dir.file(l.tail.segment, segmentSuffix), seen.Write)
@@ -220,22 +223,8 @@ func (l *Log) resume(h history) error {
 	return l.syncHeader(last.version)
 }
 
-// removeUnused deletes what an interrupted snapshot, truncation or new segment left.
-func (l *Log) removeUnused(h history, m manifest) error {
-	err := errors.Join(
-		l.dir.removeWhere(tempSuffix, func(uint64) bool { return true }),
-		l.dir.removeWhere(snapshotSuffix, func(index uint64) bool { return index != m.snapshot.index }),
-		l.dir.removeWhere(segmentSuffix, func(n uint64) bool { return n < h[0].number || n > h[len(h)-1].number }),
-	)
-	if err != nil {
-		return err
-	}
-	// A removed segment that came back after a power cut would pass for the newest.
-	return l.dir.fs.SyncDir(l.dir.path)
-}
-
 // startAfresh replaces the log with an empty one that is Lost. The new segment
-// comes first and takes the highest number, so that the switch is atomic.
+// takes the highest number, so that the switch is atomic. Opening it sets the other files aside.
 func (l *Log) startAfresh(h History) error {
 	numbers, err := l.dir.numbers(segmentSuffix)
 	if err != nil {
@@ -250,8 +239,5 @@ func (l *Log) startAfresh(h History) error {
 	if err := l.dir.createLog(m); err != nil {
 		return err
 	}
-	if err := l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run}); err != nil || len(numbers) == 0 {
-		return err
-	}
-	return l.dir.setAside(m.firstWrite)
+	return l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run})
 }

@@ -37,6 +37,13 @@ func parseSector(b []byte, fileOffset int64) (sectorHeader, bool) {
 
 func isBlank(b []byte) bool { return bytes.HasPrefix(b, blankSector[:]) }
 
+// isCut reports whether b starts with what could be the first part of a sector of a write, followed by zeros or nothing.
+func isCut(b []byte, write uint64) bool {
+	part := bytes.TrimRight(b[:min(len(b), sectorBytes)], "\x00")
+	number := part[min(len(part), 4):min(len(part), 12)]
+	return len(part) < sectorBytes && bytes.HasPrefix(binary.LittleEndian.AppendUint64(nil, write), number)
+}
+
 // appendPayloads appends the payloads of whole sectors to b.
 func appendPayloads(b, sectors []byte) []byte {
 	for at := 0; at < len(sectors); at += sectorBytes {

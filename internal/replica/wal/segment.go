@@ -75,7 +75,7 @@ func (d directory) scanSegment(number uint64, buf *[]byte) (*scan, error) {
 	for {
 		end, complete := findWriteEnd(*buf, s.end, s.nextWrite())
 		if !complete {
-			s.tail = judgeTail(*buf, s.end, s.nextWrite())
+			s.tail = judgeTail(*buf, s.end, s.nextWrite(), s.version)
 			return s, nil
 		}
 		payload = appendPayloads(payload[:0], (*buf)[s.end:end])
@@ -103,19 +103,31 @@ func findWriteEnd(file []byte, start int64, write uint64) (int64, bool) {
 }
 
 // judgeTail says what is at start, where the given write is not complete.
-func judgeTail(file []byte, start int64, write uint64) tail {
+func judgeTail(file []byte, start int64, write, version uint64) tail {
 	verdict := tailBlank
 	reach := start                   // the write, and the start of the one after it, lie at or below this
 	firstGarbled := int64(len(file)) // none so far
+	firstCut := firstGarbled
 	for at := start; at < int64(len(file)); at += sectorBytes {
 		switch h, ok := parseSector(file[at:], at); {
 		case ok && h.write > write:
 			return tailHole
 		case ok && h.write == write:
 			verdict, reach = tailTorn, max(reach, at+(int64(h.left)+1)*sectorBytes)
-		case !isBlank(file[at:]):
+		case isBlank(file[at:]):
+		case !isCut(file[at:], write):
 			firstGarbled = min(firstGarbled, at)
+		default:
+			firstCut = min(firstCut, at)
 		}
+	}
+	// A sector that stops short may be a spoilt one of a whole write. It cannot be if the write's last sector is
+	// missing. Otherwise it is taken for a tear only where the builds of formats 1 and 2 cut their writes.
+	const leastStepBytes = 64 << 10
+	lastAt := max(reach-sectorBytes, start)
+	unfinished := lastAt+sectorBytes > int64(len(file)) || isBlank(file[lastAt:])
+	if !unfinished && (version > 2 || firstCut < start+leastStepBytes) {
+		firstGarbled = min(firstGarbled, firstCut)
 	}
 	if firstGarbled <= reach && firstGarbled < int64(len(file)) {
 		return tailGarbled

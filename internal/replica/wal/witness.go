@@ -61,7 +61,7 @@ func RemoveMachineWitness(id Identity, dir string) error {
 	if err != nil {
 		return err
 	}
-	return os.RemoveAll(path) // which, unlike Remove, lets it be gone already
+	return errors.Join(removeNotes(id, path), os.RemoveAll(path)) // RemoveAll, unlike Remove, lets it be gone already
 }
 
 func witnessPath(id Identity, dir string) (string, error) {

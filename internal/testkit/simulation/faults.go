@@ -35,6 +35,7 @@ var faultKinds = []faultKind{
 	{"crash during a disk operation", (*plan).crashMidway},
 	{"failed disk operation", func(p *plan, m *machine) { m.fuse, m.blow = 1+p.rand.IntN(8), func() {} }},
 	{"full disk", func(p *plan, m *machine) { p.hold(&m.diskFull) }},
+	{"crowded disk", func(p *plan, m *machine) { p.hold(&m.diskCrowded) }},
 	{"stalled disk", func(p *plan, m *machine) { p.hold(&m.diskStalled) }},
 	{"slow disk", func(p *plan, m *machine) { p.hold(&m.diskSlow) }},
 	{"stalled apply", func(p *plan, m *machine) { p.hold(&m.applyStalled) }},

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"io"
 	"math/rand/v2"
 	"syscall"
@@ -38,11 +39,11 @@ type machine struct {
 	syncTakes   time.Duration
 
 	// The faults in force.
-	paused, diskStalled, applyStalled, diskSlow, diskFull int
-	fuse                                                  int                          // disk operations until blow, if positive
-	blow                                                  func()                       // runs in place of that operation, which fails
-	loses                                                 func(consensus.Message) bool // of those that it sends; may be nil
-	diskFailed                                            bool                         // since the process started
+	paused, diskStalled, applyStalled, diskSlow, diskFull, diskCrowded int
+	fuse                                                               int                          // disk operations until blow, if positive
+	blow                                                               func()                       // runs in place of that operation, which fails
+	loses                                                              func(consensus.Message) bool // of those that it sends; may be nil
+	diskFailed                                                         bool                         // since the process started
 }
 
 func newMachine(w *world, id uint64) *machine {
@@ -69,6 +70,28 @@ func (m *machine) mount(d *disk.Mem) {
 		}
 		return nil
 	})
+}
+
+// files returns the disk as a replica has it: paced, in steps of any size, and with a reserve.
+func (m *machine) files() disk.FS {
+	paced := disk.InSteps(crowdableDisk{m.disk, m}, func() int { return 1 + m.rand.IntN(2*disk.SectorBytes) })
+	return disk.Leaving(paced, dataDir, reservedBytes, reservedBytes)
+}
+
+const reservedBytes = 1 << 30
+
+// A crowdableDisk has a little more free than the reserve, and during a fault nothing.
+type crowdableDisk struct {
+	*disk.Mem
+	machine *machine
+}
+
+func (d crowdableDisk) Free(string) (int64, error) {
+	if d.machine.diskCrowded > 0 {
+		d.machine.diskFailed = true
+		return 0, nil
+	}
+	return reservedBytes + 1<<20, nil
 }
 
 func (m *machine) identity() wal.Identity {
@@ -108,10 +131,13 @@ func (m *machine) startAfter(delay time.Duration) {
 func (m *machine) start() {
 	m.diskFailed, m.clockOffset = false, m.between(0, time.Hour)
 	log, err := wal.Open(wal.Options{
-		FS: m.disk, Dir: dataDir, Identity: m.identity(), Witness: m.witness, Log: m.trace.With("replica", m.id),
+		FS: m.files(), Dir: dataDir, Identity: m.identity(), Witness: m.witness, Log: m.trace.With("replica", m.id),
 		Rand:         rand.NewChaCha8([32]byte{byte(m.starts), byte(m.starts >> 8)}),
 		SegmentBytes: pick(m.world, int64(4<<10), 32<<10), CacheBytes: pick(m.world, int64(100), 1<<20),
 	})
+	if errors.Is(err, syscall.ENOSPC) && m.diskFull == 0 && !m.amnesiac && !m.newcomer {
+		violated("replica %d cannot open a sound log on a crowded disk: %w", m.id, err)
+	}
 	if err != nil {
 		m.fail(err)
 		return
