@@ -35,6 +35,8 @@ type Status struct {
 	LogClosed bool `json:"log_closed,omitempty"`
 	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
+	// Disowned says that the ordering group refused the last report of a stripe's leader.
+	Disowned bool `json:"disowned,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
 	// Sick says, on a leader, what is slow on each replica that does not keep up.
@@ -124,7 +126,7 @@ func (p *process) status() Status {
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
 	s.Access = c.access(stats)
 	if p := c.store.Load().Progress(); p != nil {
-		s.AwaitsOrder = p.AwaitsOrder
+		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
 	}
 	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {
 		s.Differing = check.Differing

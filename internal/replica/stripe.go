@@ -36,6 +36,7 @@ type stripe struct {
 	unreported   chan struct{}
 	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
 	compactTo    atomic.Int64  // for the next report, or 0
+	disowned     atomic.Bool   // the ordering group refused the last report
 	fresh, quick puller        // fresh reads linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
@@ -158,6 +159,10 @@ func (s *stripe) reportLoop() {
 		}
 		report.Compact = s.compactTo.Swap(0)
 		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
+		if store := s.store.Load(); reply.Code == shardapi.ClaimWanted && store.Progress() != nil {
+			reply = s.order.Do(s.ctx, shardapi.OpReport, store.Claim().Append(nil), ticket)
+		}
+		s.disowned.Store(reply.Code == shardapi.StripeAway)
 		if d, err := shardapi.ParseDirectives(reply.Body); reply.Code == shardapi.OK && err == nil {
 			s.applyJobs.put(applyJob{orderReply: &orderReply{Directives: d}})
 			if n := len(d.List); n > 0 && d.List[n-1].Number < d.Issued {

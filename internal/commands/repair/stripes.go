@@ -24,7 +24,12 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 		return fmt.Errorf("%s is striped: to keep a stripe's replica with --from, name that stripe, such as --shard %s", shard.Name, shard.Stripes[0].Name)
 	}
 	ifDown := func(stripe *topology.Shard, progress io.Writer) error {
-		if leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Healthy }) {
+		switch disowned := leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Disowned && !s.AwaitsOrder }); {
+		case disowned && acceptLoss:
+			return restartStripe(ctx, client, stripe, progress)
+		case disowned:
+			return fmt.Errorf("%w: its ordering group has lost track of it: to restart it from its most current log, repeat with --accept-data-loss", errUnconfirmed)
+		case leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Healthy }):
 			return nil
 		}
 		return Recover(ctx, client, stripe, "", acceptLoss, progress)
@@ -43,7 +48,15 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 	}); err != nil {
 		return err
 	}
-	return Recover(ctx, client, shard, from, true, progress)
+	if err := Recover(ctx, client, shard, from, true, progress); err != nil {
+		return err
+	}
+	return eachStripe(shard, progress, func(stripe *topology.Shard, _ io.Writer) error {
+		if !soon(ctx, func() bool { return leads(ctx, client, stripe, func(s *replica.Status) bool { return !s.AwaitsOrder }) }) {
+			return errors.New("it has not rejoined its ordering group, which waits for every stripe: see `keyspace status`")
+		}
+		return nil
+	})
 }
 
 // restartStripe gives a stripe a new epoch, even if it is well or has only just begun one.

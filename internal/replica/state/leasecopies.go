@@ -171,5 +171,5 @@ func (s *Store) endCopies(copies []shardapi.LeaseCopy) (ended int64) {
 }
 
 func (l lease) is(c shardapi.LeaseCopy) bool {
-	return l.isCopy() && l.id == c.ID && l.serial == c.Serial
+	return l.isCopy() && l.id == c.ID && (l.serial == c.Serial || l.serial == unknownSerial)
 }

@@ -192,6 +192,9 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	}
 	x.out = etcdwire.AppendInt(x.out, 2, id)
 	l, ok := x.store.leases.get(id)
+	if x.store.hasOrphans() {
+		return shardapi.Resend // its stripes may know better
+	}
 	if !ok {
 		x.out = etcdwire.AppendInt(x.out, 3, -1)
 		return shardapi.OK

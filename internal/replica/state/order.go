@@ -11,7 +11,7 @@ import (
 )
 
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
-// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side.
+// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, and rejoin.go for recoveries.
 
 // A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
 const awayAfter = 1500 * time.Millisecond
@@ -24,6 +24,7 @@ type ledger struct {
 	heardAt time.Duration
 	// orphaned is set if the stripe may have followed directives that this group has lost. It must then begin a new epoch.
 	orphaned bool
+	claimed  *shardapi.Report // with which it waits for other orphans to rejoin; never changed
 
 	issued uint64
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it
@@ -63,11 +64,13 @@ func (l *ledger) issue(d shardapi.Directive) {
 
 // issueChange issues a directive that may change keys at its revision.
 func (l *ledger) issueChange(d shardapi.Directive) {
-	l.last = d.Revision
+	l.last, d.Through = d.Revision, l.ordered
 	l.issue(d)
 }
 
-func (l *ledger) away(now time.Duration) bool { return l.orphaned || now-l.heardAt > awayAfter }
+func (l *ledger) away(now time.Duration) bool {
+	return l.orphaned || l.claimed != nil || now-l.heardAt > awayAfter
+}
 
 // usesKeys reports whether an operation needs keys. An ordering group has none, and must refuse it instead of finding nothing.
 func usesKeys(op shardapi.Op) bool {
@@ -95,7 +98,9 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	case l == nil:
 		return shardapi.Malformed
 	case r.Epoch > l.epoch:
-		s.rejoin(l, r)
+		if code := s.takeClaim(l, r); code != shardapi.OK {
+			return code
+		}
 	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
 		return shardapi.StripeAway
 	}
@@ -107,39 +112,22 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	if r.Compact > max(s.compacted, 0) && r.Compact <= s.revision {
 		s.compactTo(r.Compact)
 	}
-	if r.Held.Index > l.ordered.Index {
-		l.issue(shardapi.Directive{Kind: shardapi.RunEntries, Revision: s.revision, Compacted: s.compacted, Through: r.Held})
-		if slots := r.Held.Slots - l.ordered.Slots; slots > 0 {
-			s.revision += slots - 1
-			s.advance()
-			l.last = s.revision
-		}
-		l.ordered = r.Held
-	}
+	s.order(l, r.Held)
 	return shardapi.OK
 }
 
-// rejoin accepts a stripe whose log an operator has recovered or restored. It may have lost changes that
-// clients have seen, so the whole shard drops its history, which makes them list again.
-func (s *Store) rejoin(l *ledger, r shardapi.Report) {
-	if l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0 { // it is only being founded
-		l.epoch = r.Epoch
+// order gives revisions to those of a stripe's entries, up to a mark, that have none.
+func (s *Store) order(l *ledger, through shardapi.Mark) {
+	if through.Index <= l.ordered.Index {
 		return
 	}
-	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done}
-	s.restartAt(s.revision + 1<<epochShift)
-	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision}
-	for each := range s.leases.byID.Scan {
-		reset.Leases = append(reset.Leases, shardapi.LeaseTTL{ID: each.id, TTL: each.ttl})
+	l.issue(shardapi.Directive{Kind: shardapi.RunEntries, Revision: s.revision, Compacted: s.compacted, Through: through})
+	if slots := through.Slots - l.ordered.Slots; slots > 0 {
+		s.revision += slots - 1
+		s.advance()
+		l.last = s.revision
 	}
-	l.issueChange(reset)
-}
-
-// orphanStripes marks every stripe orphaned, when the ordering group itself begins a new epoch.
-func (s *Store) orphanStripes() {
-	for i := range s.ledgers {
-		s.ledgers[i].orphaned = s.ledgers[i].orphaned || s.ledgers[i].ordered.Index > 0
-	}
+	l.ordered = through
 }
 
 func (s *Store) payOwed(l *ledger) {

@@ -24,6 +24,7 @@ const stripeEntry byte = 0x40
 // A stripe is the part of a Store that only a stripe has. It is the writer's, apart from progress.
 type stripe struct {
 	stripeRecords
+	hindsight
 	progress atomic.Pointer[Progress]
 }
 
@@ -48,7 +49,9 @@ type Progress struct {
 	AwaitsOrder bool          // it has begun an epoch, and has had no directive since
 	Outdated    chan struct{} // closed when there is a newer one
 	revision    int64
-	unlogged    []shardapi.Directive
+	hindsight
+	waiting  []heldEntry
+	unlogged []shardapi.Directive
 }
 
 // An Answerer returns Apply's answer function for the entry with an index, or nil, and what to call once that entry has run.
@@ -75,7 +78,7 @@ func (s *Store) publishProgress() {
 	old := st.progress.Swap(&Progress{
 		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged},
 		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), revision: s.revision, unlogged: st.unlogged,
+		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, waiting: st.waiting, unlogged: st.unlogged,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -194,6 +197,7 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 		switch d.Kind {
 		case shardapi.DeleteKeys:
 			s.db.DeleteRange(d.Keys, d.Revision)
+			s.stripe.rememberDelete(*d)
 		case shardapi.EndLease:
 			s.dropLease(d.Leases[0].ID, d.Revision)
 		default:
@@ -229,6 +233,7 @@ func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
 	if st.ran != d.Through {
 		return fmt.Errorf("%w: directive %d is for other entries than this stripe's", ErrCorrupt, d.Number)
 	}
+	st.informed = s.revision
 	return nil
 }
 

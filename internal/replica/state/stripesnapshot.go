@@ -19,9 +19,10 @@ const (
 	directiveRecord // of the last ledger, or else of the stripe
 	owedEndRecord   // of the last ledger
 	owedLeaseRecord // of the last ledger
+	claimRecord     // of the last ledger; since format 4
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= owedLeaseRecord }
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= claimRecord }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -63,6 +64,10 @@ func (p striping) write(out *blockWriter) {
 		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
 			out.record(owedLeaseRecord, id, l.owedLeases[id])
 		}
+		if l.claimed != nil {
+			out.record(claimRecord)
+			out.block = codec.AppendBytes(out.block, l.claimed.Append(nil))
+		}
 	}
 }
 
@@ -103,6 +108,10 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		}
 		id := r.Int()
 		l.owedLeases[id] = r.Int()
+	case claimRecord:
+		report, err := shardapi.ParseReport(r.Bytes())
+		l.claimed = &report
+		return err == nil && report.Claim != nil
 	default:
 		return false
 	}

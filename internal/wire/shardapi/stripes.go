@@ -18,6 +18,7 @@ const (
 const (
 	StripeAway    Code = iota + 40 // a stripe that the request needs has stopped reporting
 	AcrossStripes                  // the request needs the keys of several stripes
+	ClaimWanted                    // the report is of a new epoch, and must have a Claim
 )
 
 // A Mark is a place in a stripe's log.
@@ -42,18 +43,52 @@ type Report struct {
 	// Done directives have been carried out by the replica that reports, and Logged ones are in the stripe's own log.
 	Done, Logged uint64
 	Compact      int64 // a revision that the stripe needs the shard compacted to, or 0
+	Claim        *Claim
+	// Unclaimed is set in the reports of earlier builds, whose stripes rejoined without a Claim.
+	Unclaimed bool
+}
+
+// A Claim is what a stripe that has begun an epoch knows of the one before.
+type Claim struct {
+	Revision int64
+	Informed int64  // it has heard of every grant and end of a lease through this revision, which may be 0
+	Waiting  []Mark // of the entries that earlier leaders have left unrun
+	Leases   []LeaseTTL
+	Deletes  []Directive // its latest range deletes
 }
 
 // Append appends the report's encoding to b.
 func (p Report) Append(b []byte) []byte {
 	b = p.Ran.Append(p.Held.Append(codec.AppendUint(codec.AppendInt(b, int64(p.Stripe)), p.Epoch)))
-	return codec.AppendInt(codec.AppendUint(codec.AppendUint(b, p.Done), p.Logged), p.Compact)
+	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, p.Done), p.Logged), p.Compact)
+	if p.Unclaimed {
+		return b
+	}
+	if b = codec.AppendBool(b, p.Claim != nil); p.Claim == nil {
+		return b
+	}
+	b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), uint64(len(p.Claim.Waiting)))
+	for _, m := range p.Claim.Waiting {
+		b = m.Append(b)
+	}
+	return AppendDirectives(appendLeaseTTLs(b, p.Claim.Leases), p.Claim.Deletes)
 }
 
 // ParseReport decodes what Report.Append wrote.
 func ParseReport(b []byte) (Report, error) {
 	r := codec.NewReader(b)
 	p := Report{Stripe: int(r.Int()), Epoch: r.Uint(), Held: ReadMark(&r), Ran: ReadMark(&r), Done: r.Uint(), Logged: r.Uint(), Compact: r.Int()}
+	if p.Unclaimed = r.Len() == 0; !p.Unclaimed && r.Bool() {
+		p.Claim = &Claim{Revision: r.Int(), Informed: r.Int()}
+		for range r.Count() {
+			p.Claim.Waiting = append(p.Claim.Waiting, ReadMark(&r))
+		}
+		p.Claim.Leases = readLeaseTTLs(&r)
+		var ok bool
+		if p.Claim.Deletes, ok = ReadDirectives(&r); !ok {
+			return p, codec.ErrMalformed
+		}
+	}
 	return p, r.Err()
 }
 
@@ -76,7 +111,7 @@ type Directive struct {
 	Kind      DirectiveKind
 	Revision  int64
 	Compacted int64 // the shard's compaction revision, with RunEntries
-	Through   Mark
+	Through   Mark  // with a change, the last entry that runs before it
 	Keys      KeyRange
 	Leases    []LeaseTTL
 }
@@ -84,24 +119,33 @@ type Directive struct {
 // A LeaseTTL names a TTL lease, and gives its TTL in seconds.
 type LeaseTTL struct{ ID, TTL int64 }
 
+func appendLeaseTTLs(b []byte, leases []LeaseTTL) []byte {
+	b = codec.AppendUint(b, uint64(len(leases)))
+	for _, l := range leases {
+		b = codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL)
+	}
+	return b
+}
+
+func readLeaseTTLs(r *codec.Reader) (leases []LeaseTTL) {
+	for range r.Count() {
+		leases = append(leases, LeaseTTL{ID: r.Int(), TTL: r.Int()})
+	}
+	return leases
+}
+
 // Append appends the directive's encoding to b.
 func (d *Directive) Append(b []byte) []byte {
 	b = codec.AppendInt(append(codec.AppendUint(b, d.Number), byte(d.Kind)), d.Revision)
 	b = d.Through.Append(codec.AppendInt(b, d.Compacted))
-	b = codec.AppendUint(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), uint64(len(d.Leases)))
-	for _, l := range d.Leases {
-		b = codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL)
-	}
-	return b
+	return appendLeaseTTLs(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases)
 }
 
 // ReadDirective reads what Directive.Append wrote, and reports whether it is well formed. The result shares no memory with r.
 func ReadDirective(r *codec.Reader) (Directive, bool) {
 	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte()), Revision: r.Int(), Compacted: r.Int(), Through: ReadMark(r)}
 	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
-	for range r.Count() {
-		d.Leases = append(d.Leases, LeaseTTL{ID: r.Int(), TTL: r.Int()})
-	}
+	d.Leases = readLeaseTTLs(r)
 	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease || len(d.Leases) == 1)
 }
 

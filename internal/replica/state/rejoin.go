@@ -1,0 +1,241 @@
+package state
+
+import (
+	"cmp"
+	"maps"
+	"math"
+	"slices"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A stripe that an operator has recovered begins an epoch, and must rejoin its ordering group. Either may hold what the
+// other has lost. The ordering group has directives that the stripe's log lacks, and issues them again. After a recovery of
+// the ordering group itself, the stripes know of later leases and range deletes, so it hears them all before it takes any back.
+
+// unknownSerial is that of a copy which only the stripes remembered. It passes for any grant with its ID, until an audit has the true one.
+const unknownSerial = math.MaxUint64
+
+// hindsight is what a replica of a stripe has seen since it loaded its snapshot, and needs only for a Claim.
+type hindsight struct {
+	informed    int64
+	deletes     []shardapi.Directive // only appended to and cut at the front, so it may be shared
+	deleteBytes int
+}
+
+func (h *hindsight) rememberDelete(d shardapi.Directive) {
+	size := func(d shardapi.Directive) int { return 64 + len(d.Keys.Start) + len(d.Keys.End) }
+	h.deletes, h.deleteBytes = append(h.deletes, d), h.deleteBytes+size(d)
+	for len(h.deletes) > 1 && h.deleteBytes > shardapi.PageBytes {
+		h.deletes, h.deleteBytes = h.deletes[1:], h.deleteBytes-size(h.deletes[0])
+	}
+}
+
+// Claim returns the report with which a stripe rejoins. A stripe's log must first have all that it has done, or its replicas would start from different states.
+func (s *Store) Claim() shardapi.Report {
+	p := s.Progress()
+	r := p.Report
+	if r.Done > r.Logged {
+		return r
+	}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Deletes: p.deletes}
+	for _, e := range p.waiting {
+		if e.mark.Term < r.Held.Term {
+			r.Claim.Waiting = append(r.Claim.Waiting, e.mark)
+		}
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	r.Claim.Leases = s.leaseTTLs()
+	return r
+}
+
+func (s *Store) leaseTTLs() (all []shardapi.LeaseTTL) {
+	for l := range s.leases.byID.Scan {
+		all = append(all, shardapi.LeaseTTL{ID: l.id, TTL: l.ttl})
+	}
+	return all
+}
+
+// orphanStripes marks every stripe orphaned, when the ordering group itself begins a new epoch.
+func (s *Store) orphanStripes() {
+	for i := range s.ledgers {
+		l := &s.ledgers[i]
+		l.orphaned, l.claimed = l.orphaned || l.ordered.Index > 0, nil
+	}
+}
+
+func (s *Store) hasOrphans() bool {
+	return slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned })
+}
+
+// MayLackLease reports whether a command names a lease that an ordering group does not have, and may yet hear of from its stripes.
+func (s *Store) MayLackLease(c *shardapi.Command) bool {
+	var named []shardapi.LeaseCopy
+	switch c.Op {
+	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
+		id, _ := leaseIDOf(c)
+		named = []shardapi.LeaseCopy{{ID: id}}
+	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy:
+		named, _ = shardapi.ParseLeaseCopies(c.Body)
+	default:
+		return false
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return s.hasOrphans() && slices.ContainsFunc(named, func(c shardapi.LeaseCopy) bool { return !s.leaseExists(c.ID) })
+}
+
+// takeClaim deals with a report from a later epoch than the ledger's. If the result is OK, the ledger is in that epoch.
+func (s *Store) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
+	switch {
+	case l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0: // it is only being founded
+		l.epoch = r.Epoch
+		return shardapi.OK
+	case r.Unclaimed:
+		*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done}
+		s.restartAt(s.revision + 1<<epochShift)
+		s.resetLeasesOf(l)
+		return shardapi.OK
+	case l.claimed != nil && l.claimed.Epoch >= r.Epoch:
+		return shardapi.StripeAway
+	case r.Claim == nil:
+		return shardapi.ClaimWanted
+	case l.ordered.Index == 0 && !l.orphaned: // the group's log ends before any stripe's first report
+		for i := range s.ledgers {
+			s.ledgers[i].orphaned = s.ledgers[i].orphaned || s.ledgers[i].ordered.Index == 0
+		}
+	}
+	l.claimed = &r
+	if slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned && l.claimed == nil }) {
+		return shardapi.StripeAway
+	}
+	s.rejoinClaimants()
+	return shardapi.OK
+}
+
+// rejoinClaimants takes stripes back. They may have lost changes that clients have seen, so the whole shard drops its history, which makes clients list again.
+func (s *Store) rejoinClaimants() {
+	var claimants []*ledger
+	var epoch uint64
+	deletes := map[int64]shardapi.Directive{}
+	for i := range s.ledgers {
+		if l := &s.ledgers[i]; l.claimed != nil {
+			claimants, epoch = append(claimants, l), max(epoch, l.claimed.Epoch)
+			s.revision = max(s.revision, l.claimed.Claim.Revision)
+			for _, d := range l.claimed.Claim.Deletes {
+				deletes[d.Revision] = d
+			}
+		}
+	}
+	s.learnLeases(claimants)
+	for _, l := range claimants {
+		known := max(l.last, l.claimed.Claim.Revision)
+		s.reissue(l)
+		for _, revision := range slices.Sorted(maps.Keys(deletes)) {
+			if revision > known { // only other stripes remember it
+				s.issueAnew(l, deletes[revision])
+			}
+		}
+	}
+	// A watch that is current waits for the next revision. To jump further than the epoch would take a later restore's revisions.
+	s.restartAt(max(s.revision+2, int64(min(epoch, maxEpoch))<<epochShift))
+	for _, l := range claimants {
+		s.resetLeasesOf(l)
+	}
+}
+
+func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
+	s.advance()
+	change.Revision = s.revision
+	l.issueChange(change)
+}
+
+func (s *Store) resetLeasesOf(l *ledger) {
+	l.issueChange(shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision, Leases: s.leaseTTLs()})
+}
+
+// overtaken reports whether the claimant has followed directives that the ledger has lost.
+func (l *ledger) overtaken() bool {
+	return l.orphaned && (l.claimed.Done > l.issued || l.claimed.Ran.Term > l.ordered.Term)
+}
+
+// learnLeases brings the group's leases up to what its stripes know. To end a lease deletes keys, so that
+// takes proof: the best informed stripe lacks it, and every stripe that has it stopped before that one did.
+func (s *Store) learnLeases(claimants []*ledger) {
+	witnesses := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return !l.overtaken() })
+	if len(witnesses) == 0 {
+		return
+	}
+	best := slices.MaxFunc(witnesses, func(a, b *ledger) int { return cmp.Compare(a.claimed.Claim.Informed, b.claimed.Claim.Informed) })
+	lives := map[int64]bool{}
+	for id := range best.owedLeases {
+		lives[id] = true
+	}
+	granted := map[int64]int64{}
+	for _, l := range witnesses {
+		claim, ended := l.claimed.Claim, map[int64]bool{}
+		for _, id := range l.owedEnds {
+			ended[id] = true
+		}
+		for _, held := range claim.Leases {
+			if l != best && claim.Revision < best.claimed.Claim.Informed {
+				break
+			}
+			if lives[held.ID] = true; !ended[held.ID] {
+				granted[held.ID] = held.TTL
+			}
+		}
+	}
+	for _, l := range s.leases.byID.Items() {
+		if !lives[l.id] {
+			s.endLease(l)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(granted)) {
+		switch ttl := granted[id]; {
+		case s.leaseExists(id):
+		case ttl == 0:
+			s.leases.set(lease{id: id, serial: unknownSerial})
+		default:
+			s.leases.lastSerial++
+			s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl}, s.clock)
+		}
+	}
+}
+
+// reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
+func (s *Store) reissue(l *ledger) {
+	old, r := *l, l.claimed
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock}
+	if old.overtaken() {
+		return
+	}
+	// The stripe may lack an entry that a directive names, so its own marks are used.
+	waiting := r.Claim.Waiting
+	runThrough := func(m shardapi.Mark) {
+		through := l.ordered
+		for ; len(waiting) > 0 && waiting[0].Index <= m.Index && waiting[0].Term <= m.Term; waiting = waiting[1:] {
+			through = waiting[0]
+		}
+		s.order(l, through)
+	}
+	if r.Done+uint64(len(old.queue)) < old.issued { // only its lost replicas had the next few, which may have added leases
+		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
+	}
+	for _, d := range old.queue {
+		if d.Number <= r.Done {
+			continue
+		}
+		runThrough(d.Through)
+		switch {
+		case d.Kind == shardapi.AddLeases:
+			l.issue(d)
+		case d.Kind != shardapi.RunEntries && d.Revision > r.Claim.Revision:
+			s.issueAnew(l, d)
+		}
+	}
+	runThrough(old.ordered)
+	l.owedEnds, l.owedLeases = old.owedEnds, old.owedLeases
+	s.payOwed(l)
+}
