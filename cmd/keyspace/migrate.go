@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+	"os/exec"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -12,6 +14,9 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
+// standByFlag is how an import starts the process that stands by during its freeze.
+const standByFlag = "stand-by"
+
 func importCommand() *cobra.Command {
 	var o migrate.Options
 	cmd := &cobra.Command{
@@ -19,6 +24,12 @@ func importCommand() *cobra.Command {
 		Short: "Copy a running etcd into a new cluster, and take over from it",
 	}
 	cmd.Flags().StringSliceVar(&o.Empty, "empty", nil, "which of events, leases, minions and pods the control plane really has none of")
+	cmd.Flags().Uint64(standByFlag, 0, "only lift this alarm, unless standard input has a byte before it ends")
+	_ = cmd.Flags().MarkHidden(standByFlag) // it exists
+	o.StandBy = func(alarm uint64) *exec.Cmd {
+		self, _ := os.Executable() // without it, the command fails to start
+		return exec.Command(self, append([]string{fmt.Sprintf("--%s=%d", standByFlag, alarm)}, os.Args[1:]...)...)
+	}
 	return migrateCommand("from", migrate.Import, &o, cmd)
 }
 
@@ -57,6 +68,9 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 			if o.Etcds.TLS, err = files.ClientConfig(); err != nil {
 				return err
 			}
+		}
+		if alarm, _ := flags.GetUint64(standByFlag); alarm != 0 { // an export has no such flag
+			return migrate.StandBy(cmd.Context(), o.Etcds, alarm, cmd.InOrStdin())
 		}
 		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return move(ctx, *o) })
 	})

@@ -3,10 +3,13 @@ package migrate
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -63,4 +66,44 @@ func TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService(t *testing.T) 
 	if exported := single(cluster.Dial(nil, endpoint)).contents(t); len(exported) != len(prefixes) {
 		t.Errorf("etcd has %v", exported)
 	}
+}
+
+func TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	endpoint := cluster.StartEtcd(0)
+	old, ours := single(cluster.Dial(nil, endpoint)), single(cluster.Client(""))
+	killAt(t, cluster, endpoint, func(c etcdCall) bool { return c.is("LeaseLeases") && !old.writable(t) }, "import", "--from")
+	if awaitWrite(t, old, "/elsewhere/a"); ours.writable(t) {
+		t.Fatal("both stores take writes")
+	}
+	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	time.Sleep(2 * time.Second) // the first run's fence is still being lifted, again and again
+	if old.writable(t) || len(ours.contents(t)) != 1 {
+		t.Errorf("etcd is not fenced, or the cluster has %v", ours.contents(t))
+	}
+}
+
+func TestAFenceThatGoesUpAfterItsCallOffIsLifted(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	endpoint := cluster.StartEtcd(0)
+	var fence recording
+	var asleep atomic.Bool // the member that has the request
+	member := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		switch {
+		case c.is("Alarm") && as(c.request, new(pb.AlarmRequest)).Action == pb.AlarmRequest_ACTIVATE:
+			fence.add(c)
+			asleep.Store(true)
+			return nil, rpctypes.ErrGRPCTimeout
+		case c.is("Range") && asleep.Load():
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+		return c.send(ctx)
+	})
+	refuse(t, cluster, "called off", "import", "--from", member, "--cut-over")
+	time.Sleep(12 * time.Second) // longer than a member that answers is watched
+	fence.replay(t)
+	asleep.Store(false)
+	awaitWrite(t, single(cluster.Dial(nil, endpoint)), "/a")
 }

@@ -53,9 +53,14 @@ func (c Etcds) urls(endpoints []string) (urls []string) {
 	return urls
 }
 
+// lists returns the endpoints of each etcd.
+func (c Etcds) lists() [][]string {
+	return append(slices.Collect(maps.Values(c.Overrides)), c.Endpoints)
+}
+
 // encryption reports whether any endpoint has TLS, and whether any has none.
 func (c Etcds) encryption() (some, notAll bool) {
-	for _, url := range c.urls(slices.Concat(append(slices.Collect(maps.Values(c.Overrides)), c.Endpoints)...)) {
+	for _, url := range c.urls(slices.Concat(c.lists()...)) {
 		secure := strings.HasPrefix(url, "https://") || strings.HasPrefix(url, "unixs://")
 		some, notAll = some || secure, notAll || !secure
 	}
@@ -99,6 +104,22 @@ func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.
 			return known, nil
 		}
 	}
+	e, err := dial(endpoints, config)
+	if err != nil {
+		return nil, err
+	}
+	limited, cancel := context.WithTimeout(ctx, connectLimit)
+	defer cancel()
+	reply, err := e.Get(limited, exportMark)
+	if err != nil {
+		return nil, errors.Join(e.named(fmt.Errorf("cannot read from it: %w", cmp.Or(e.whyUnreachable(ctx), err))), e.Close())
+	}
+	e.id = reply.Header.ClusterId
+	s.all = append(s.all, e)
+	return e, nil
+}
+
+func dial(endpoints []string, config *tls.Config) (*etcd, error) {
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: endpoints, TLS: config, Logger: zap.NewNop(), MaxCallSendMsgSize: 16 << 20,
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 20 * time.Second,
@@ -106,16 +127,7 @@ func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.
 	if err != nil {
 		return nil, fmt.Errorf("etcd %q: %w", endpoints, err)
 	}
-	e := &etcd{Client: client}
-	limited, cancel := context.WithTimeout(ctx, connectLimit)
-	defer cancel()
-	reply, err := client.Get(limited, exportMark)
-	if err != nil {
-		return nil, errors.Join(e.named(fmt.Errorf("cannot read from it: %w", cmp.Or(e.whyUnreachable(ctx), err))), client.Close())
-	}
-	e.id = reply.Header.ClusterId
-	s.all = append(s.all, e)
-	return e, nil
+	return &etcd{Client: client}, nil
 }
 
 // whyUnreachable returns the connection's own error, if it has one. clientv3 waits through those, and reports only its deadline.

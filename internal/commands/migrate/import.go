@@ -14,11 +14,14 @@ import (
 // An importer moves keys from etcd into a cluster that has none.
 type importer struct {
 	*transfer
-	etcds  *etcdSide
-	shards *shardSide
-	config Etcds
-	name   string // of the shards' load
-	run    uint64 // this one's number, or the last one's if this has nothing to write
+	etcds   *etcdSide
+	shards  *shardSide
+	options Options
+	name    string // of the shards' load
+	run     uint64 // this one's number, or the last one's if this has nothing to write
+
+	standBy *standBy // from just before the fence
+	inDoubt bool     // some etcd did not say that it had raised the fence
 
 	watching bool      // the import has a watcher of its own on each etcd
 	left     []clients // of each etcd, as last counted
@@ -37,7 +40,7 @@ func Import(ctx context.Context, o Options) error {
 	defer etcds.close()
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
-	m := &importer{etcds: etcds, shards: shards, config: o.Etcds, name: etcds.name()}
+	m := &importer{etcds: etcds, shards: shards, options: o, name: etcds.name()}
 	m.transfer = newTransfer(o.Cluster, etcds, shards, livecopy.SameInAll, o.Progress)
 	m.Hold = m.holdLease
 
@@ -183,6 +186,7 @@ func (m *importer) checkUnchanged(ctx context.Context, cutover handover) (handov
 func (m *importer) committed() bool { return false }
 
 func (m *importer) open(ctx context.Context) error {
+	m.standBy.dismiss()
 	cutover := handover{Etcds: m.name}
 	for _, e := range m.etcds.all {
 		cutover.Revisions = append(cutover.Revisions, m.Copied(e))

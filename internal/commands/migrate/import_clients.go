@@ -30,7 +30,7 @@ func (c clients) mayRenew() bool { return c.renewals > 0 || c.unseen != nil }
 func (m *importer) countClients(ctx context.Context) {
 	m.left = nil
 	for _, e := range m.etcds.all {
-		c := e.clients(ctx, m.config)
+		c := e.clients(ctx, m.options.Etcds)
 		if m.watching {
 			c.watchers--
 		}

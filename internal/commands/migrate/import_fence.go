@@ -50,15 +50,24 @@ func (m *importer) alarms(ctx context.Context, e *etcd) (ids []uint64, err error
 	return ids, err
 }
 
-func (m *importer) fence(ctx context.Context) error {
-	return all(m.etcds.all, func(e *etcd) error {
-		_, err := e.alarm(ctx, pb.AlarmRequest_ACTIVATE, m.cluster.EtcdID()+m.run)
+func (m *importer) fence(ctx context.Context) (err error) {
+	alarm := m.cluster.EtcdID() + m.run
+	if m.standBy, err = startStandBy(m.options.StandBy(alarm)); err != nil {
+		return err
+	}
+	err = all(m.etcds.all, func(e *etcd) error {
+		_, err := e.alarm(ctx, pb.AlarmRequest_ACTIVATE, alarm)
 		return e.named(err)
 	})
+	if err != nil {
+		m.Say("the fence may still go up: process %d stays behind to lift it, until every member has answered", m.standBy.pid)
+		m.inDoubt = true
+	}
+	return err
 }
 
 func (m *importer) unfence(ctx context.Context) error {
-	return all(m.etcds.all, func(e *etcd) error {
+	err := all(m.etcds.all, func(e *etcd) error {
 		ids, err := m.alarms(ctx, e)
 		if err != nil {
 			return err
@@ -68,4 +77,8 @@ func (m *importer) unfence(ctx context.Context) error {
 			return err
 		})
 	})
+	if err == nil && m.standBy != nil && !m.inDoubt {
+		m.standBy.dismiss()
+	}
+	return err
 }

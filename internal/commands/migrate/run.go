@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os/exec"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -27,7 +28,9 @@ type Options struct {
 	// Insecure allows a move from a store with TLS to one without.
 	Insecure bool
 	// Empty names the resources of which an import need find no object.
-	Empty    []string
+	Empty []string
+	// StandBy returns a command that calls StandBy for an import, with its standard input.
+	StandBy  func(alarm uint64) *exec.Cmd
 	Progress io.Writer
 }
 
