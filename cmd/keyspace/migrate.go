@@ -23,7 +23,7 @@ func importCommand() *cobra.Command {
 		Use:   "import --from URLS",
 		Short: "Copy a running etcd into a new cluster, and take over from it",
 	}
-	cmd.Flags().StringSliceVar(&o.Empty, "empty", nil, "which of events, leases, minions and pods the control plane really has none of")
+	cmd.Flags().StringSliceVar(&o.Empty, "empty", nil, "resources that the command misses, and that the control plane really has none of")
 	cmd.Flags().Uint64(standByFlag, 0, "only lift this alarm, unless standard input has a byte before it ends")
 	_ = cmd.Flags().MarkHidden(standByFlag) // it exists
 	o.StandBy = func(alarm uint64) *exec.Cmd {

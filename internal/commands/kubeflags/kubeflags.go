@@ -13,6 +13,7 @@ import (
 
 // overridable names, as "group/resource", the built-in resources that are worth a shard, by their keys under the etcd prefix.
 // Any other, and every custom resource, reaches its shard through the unified port.
+// So do Services, since their override also takes the allocations of addresses and ports, under ranges/.
 var overridable = map[string]string{
 	"events/":             "/events",
 	"leases/":             "coordination.k8s.io/leases",
@@ -20,7 +21,6 @@ var overridable = map[string]string{
 	"minions/":            "/nodes",
 	"configmaps/":         "/configmaps",
 	"secrets/":            "/secrets",
-	"services/specs/":     "/services",
 	"services/endpoints/": "/endpoints",
 	"endpointslices/":     "discovery.k8s.io/endpointslices",
 	"deployments/":        "apps/deployments",
@@ -46,7 +46,7 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 		}
 		return scheme + strings.Join(endpoints, separator+scheme)
 	}
-	rest := c.Default() // nil, for the unified port, once a shard cannot be reached otherwise
+	rest := c.Owner([]byte(c.EtcdPrefix)) // nil, for the unified port, once a shard cannot be reached otherwise
 	if unifiedOnly || len(c.Endpoints(rest)) == 0 {
 		rest = nil
 	}

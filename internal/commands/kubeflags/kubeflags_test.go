@@ -29,6 +29,11 @@ func TestFor(t *testing.T) {
 			name: "a custom resource", shards: "[pods, {name: sales, prefixes: [/registry/example.com/sales/]}]",
 			want: "--etcd-servers=unified --etcd-servers-overrides=/pods#pods",
 		},
+		{name: "Services", shards: "[{name: services, prefixes: [/registry/services/specs/]}]", want: "--etcd-servers=unified"},
+		{
+			name: "a shard around the prefix", prefix: "/clusters/a", shards: "[pods, {name: clusters, prefixes: [/clusters/]}]",
+			want: "--etcd-servers=clusters --etcd-servers-overrides=/pods#pods",
+		},
 		{name: "a shard for other clients", shards: "[{name: locks, prefixes: [/locks/]}]", want: "--etcd-servers=default"},
 		{name: "striped resources", shards: "[{name: events, stripes: 2}, {name: pods, stripes: 2}]", want: "--etcd-servers=default --etcd-servers-overrides=/events#events,/pods#pods"},
 		{name: "part of a custom resource", shards: "[{name: eu, prefixes: [/registry/example.com/sales/eu/]}]", err: "only a part of /registry/example.com/sales/"},

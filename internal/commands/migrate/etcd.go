@@ -166,6 +166,11 @@ func (s *etcdSide) owner(key []byte) part {
 	return owner
 }
 
+// overrides reports whether an override names the etcd for a prefix.
+func (s *etcdSide) overrides(prefix string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Keys(s.byPrefix)), func(named string) bool { return strings.HasPrefix(prefix, named) })
+}
+
 func (s *etcdSide) bounds() (bounds [][]byte) {
 	for prefix := range s.byPrefix {
 		bounds = append(bounds, []byte(prefix), []byte(clientv3.GetPrefixRangeEnd(prefix)))

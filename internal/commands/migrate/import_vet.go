@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -32,22 +33,45 @@ func (m *importer) holds(ctx context.Context, beginning string) (bool, error) {
 	return n > 0, err
 }
 
-// oftenOverridden are the resources that large clusters keep in etcds of their own, as their keys name them.
-var oftenOverridden = []string{"events", "leases", "minions", "pods"}
+// signs are keys that show a control plane to have other resources too, which are named as in their keys.
+var signs = []struct {
+	key       string
+	resources []string
+}{
+	{"namespaces/kube-system", []string{"events", "leases", "minions", "pods"}},
+	// What every kube-apiserver creates as it starts.
+	{"apiregistration.k8s.io/apiservices/", []string{"configmaps", "flowschemas", "priorityclasses", "prioritylevelconfigurations", "services/specs"}},
+	// What a cluster in use has.
+	{"leases/kube-system/kube-controller-manager", []string{"deployments", "endpointslices", "replicasets", "secrets", "serviceaccounts", "services/endpoints"}},
+}
 
-// checkNoneLeftOut refuses a control plane that lacks one of those, since an etcd has then probably not been named.
+// checkNoneLeftOut refuses a control plane whose apiservers use an etcd that has not been named, or probably do.
 func (m *importer) checkNoneLeftOut(ctx context.Context, empty []string) error {
-	if found, err := m.holds(ctx, "namespaces/kube-system"); !found {
+	overridden, err := m.overriddenResources(ctx)
+	if err != nil {
 		return err
 	}
+	for _, resource := range overridden {
+		prefix := m.cluster.EtcdPrefix + resource + "/"
+		if !m.etcds.overrides(prefix) && !slices.Contains(empty, resource) {
+			return fmt.Errorf("a kube-apiserver's pod has %s in its --etcd-servers-overrides: add --override %s=URLS. If there really are none, add --empty %[1]s", resource, prefix)
+		}
+	}
 	var missing []string
-	for _, resource := range oftenOverridden {
-		found, err := m.holds(ctx, resource+"/")
+	for _, sign := range signs {
+		expected, err := m.holds(ctx, sign.key)
 		if err != nil {
 			return err
 		}
-		if !found && !slices.Contains(empty, resource) {
-			missing = append(missing, resource)
+		for _, resource := range sign.resources {
+			if !expected || slices.Contains(empty, resource) {
+				continue
+			}
+			if found, err := m.holds(ctx, resource+"/"); err != nil {
+				return err
+			} else if !found {
+				missing = append(missing, resource)
+			}
 		}
 	}
 	if len(missing) == 0 {
@@ -55,6 +79,29 @@ func (m *importer) checkNoneLeftOut(ctx context.Context, empty []string) error {
 	}
 	return fmt.Errorf("etcd holds a control plane with no %s. If the apiservers have --etcd-servers-overrides, add --override %s%s/=URLS for each. If there really are none, add --empty %[1]s",
 		strings.Join(missing, ","), m.cluster.EtcdPrefix, missing[0])
+}
+
+// An item of --etcd-servers-overrides is "group/resource#URLS". It is plain text in a pod, be that JSON or protobuf.
+var overrideItem = regexp.MustCompile(`/([a-z0-9]+)#[a-z]+://`)
+
+// keyNames are for the resources whose keys do not have their name.
+var keyNames = map[string]string{
+	"nodes": "minions", "services": "services/specs", "endpoints": "services/endpoints", "ingresses": "ingress", "replicationcontrollers": "controllers",
+}
+
+// overriddenResources reads the apiservers' flags, if they run as pods.
+func (m *importer) overriddenResources(ctx context.Context) (resources []string, err error) {
+	start := m.cluster.EtcdPrefix + "pods/kube-system/kube-apiserver"
+	err = m.etcds.owner([]byte(start)).Pages(ctx, shardapi.KeyRange{Start: []byte(start), End: etcdwire.PrefixEnd(start)}, func(_ shardapi.KeyRange, pods []keyValue) error {
+		for _, pod := range pods {
+			_, flags, _ := bytes.Cut(pod.Value, []byte("--etcd-servers-overrides"))
+			for _, item := range overrideItem.FindAllSubmatch(flags, -1) {
+				resources = append(resources, cmp.Or(keyNames[string(item[1])], string(item[1])))
+			}
+		}
+		return nil
+	})
+	return resources, err
 }
 
 // checkPrefix is for etcds that have no control plane under the cluster's etcd prefix.

@@ -1,0 +1,63 @@
+package migrate
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// startControlPlane returns an etcd with these keys under /registry/, beside those that any control plane has.
+func startControlPlane(t *testing.T, cluster *harness.Cluster, values map[string]string) (endpoint string) {
+	endpoint = cluster.StartEtcd(0)
+	client := cluster.Dial(nil, endpoint)
+	for _, key := range []string{"namespaces/kube-system", "leases/kube-node-lease/a", "minions/a", "events/shop/a", "pods/shop/a"} {
+		values[key] = "x"
+	}
+	for key, value := range values {
+		must(client.Put(t.Context(), "/registry/"+key, value))(t)
+	}
+	return endpoint
+}
+
+func TestAnOverrideInAnApiserversPodMustBeNamed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	other := cluster.StartEtcd(0)
+	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/cronjobs/shop/a", "x"))(t)
+	main := startControlPlane(t, cluster, map[string]string{
+		"pods/kube-system/kube-apiserver-a": "\x1a\x63--etcd-servers-overrides=batch/cronjobs#https://a:2379;https://b:2379,networking.k8s.io/ingresses#https://a:2379\x1a",
+		"cronjobs/shop/old":                 "from before the override",
+	})
+	importing := []string{"import", "--from", main, "--cut-over"}
+	refuse(t, cluster, "--override /registry/cronjobs/=URLS", importing...)
+	importing = append(importing, "--override", "/registry/cronjobs/="+other)
+	refuse(t, cluster, "--override /registry/ingress/=URLS", importing...)
+	succeed(t, cluster, append(importing, "--empty", "ingress")...)
+	if must(cluster.Client("").Get(t.Context(), "/registry/cronjobs/shop/a"))(t).Count != 1 {
+		t.Error("the CronJob was left behind")
+	}
+}
+
+func TestAClusterInUseMustHaveItsUsualResources(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: small})
+	values := map[string]string{"apiregistration.k8s.io/apiservices/v1.": "x", "leases/kube-system/kube-controller-manager": "x"}
+	for _, resource := range []string{
+		"flowschemas", "priorityclasses", "prioritylevelconfigurations", "services/specs",
+		"deployments", "endpointslices", "replicasets", "serviceaccounts", "services/endpoints",
+	} {
+		values[resource+"/a"] = "x"
+	}
+	importing := []string{"import", "--from", startControlPlane(t, cluster, values)}
+	refuse(t, cluster, "--empty configmaps,secrets\n", importing...)
+	succeed(t, cluster, append(importing, "--empty", "configmaps,secrets")...)
+
+	// This etcd is also that of apiservers which are no pods, and which keep their CronJobs in another.
+	var unnoticed error
+	if _, err := (command{args: append(importing, "--empty", "configmaps,secrets", "--cut-over")}).run(t, cluster); err == nil {
+		unnoticed = errors.New("the import cut over with no CronJobs")
+	}
+	knownbug.Shows(t, "an import cannot notice every forgotten override", unnoticed)
+}
