@@ -55,7 +55,7 @@ func TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService(t *testing.T) 
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [leases, {name: events, stripes: 2}]"})
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
-	killAt(t, cluster, endpoint, func(c etcdCall) bool { return c.is("LeaseLeases") }, "export", "--to")
+	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !ours.writable(t) }, "export", "--to")
 	if ours.writable(t) {
 		t.Fatal("the command was not killed in its freeze")
 	}
@@ -73,7 +73,7 @@ func TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: small})
 	endpoint := cluster.StartEtcd(0)
 	old, ours := single(cluster.Dial(nil, endpoint)), single(cluster.Client(""))
-	killAt(t, cluster, endpoint, func(c etcdCall) bool { return c.is("LeaseLeases") && !old.writable(t) }, "import", "--from")
+	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !old.writable(t) }, "import", "--from")
 	if awaitWrite(t, old, "/elsewhere/a"); ours.writable(t) {
 		t.Fatal("both stores take writes")
 	}

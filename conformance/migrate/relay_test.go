@@ -8,6 +8,7 @@ import (
 	"sync"
 	"testing"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/emptypb"
@@ -97,3 +98,6 @@ func (r *recording) replay(t *testing.T) {
 		must(c.send(t.Context()))(t)
 	}
 }
+
+// isCount reports whether a call counts keys, as the last step of a freeze does.
+func isCount(c etcdCall) bool { return c.is("Range") && as(c.request, new(pb.RangeRequest)).CountOnly }

@@ -85,7 +85,7 @@ func failInFreeze(t *testing.T, cluster *harness.Cluster, endpoint string) (stri
 			fenced.Store(true)
 		case c.is("Alarm") && as(c.request, new(pb.AlarmRequest)).Action == pb.AlarmRequest_DEACTIVATE:
 			disarms.add(c)
-		case c.is("Range") && as(c.request, new(pb.RangeRequest)).CountOnly && fenced.Load():
+		case isCount(c) && fenced.Load():
 			return nil, errors.New("no count")
 		}
 		return c.send(ctx)
