@@ -154,11 +154,14 @@ func TestReplaceAMachineThatComesBack(t *testing.T) {
 	f.add("d")
 	onA := f.statusOn("a")
 	f.signalMachine(onA, "a", syscall.SIGSTOP)
-	wake := sync.OnceFunc(func() { f.signalMachine(onA, "a", syscall.SIGCONT) })
-	defer wake()
+	defer f.hosts["a"].Signal(syscall.SIGCONT)
 	f.change("replace-machine", "a", "d")
 	f.waitReady()
-	wake()
+	for _, p := range harness.Processes(onA) { // not yet its supervisor, which would stop them
+		if p.PID != 0 {
+			check(t, syscall.Kill(p.PID, syscall.SIGCONT))
+		}
+	}
 	f.waitUntil("the old replicas to be refused", func() bool {
 		logs, _ := filepath.Glob(filepath.Join(f.Dir, "a", "logs", "leases-?.log"))
 		return strings.Contains(read(t, logs[0]), "in the cluster file of")

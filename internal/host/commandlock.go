@@ -41,3 +41,9 @@ func (c *commandLock) release() {
 	defer c.mu.Unlock()
 	c.holds--
 }
+
+func (c *commandLock) held() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.holds > 0
+}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strconv"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -21,8 +22,9 @@ const maxClusterFileBytes = 16 << 20
 
 // serveControl starts the supervisor's admin server, through which a running cluster is changed:
 //
-//	GET  /cluster     the cluster file that this machine runs
+//	GET  /cluster     the cluster file that this machine runs; with ?after=, only if it is later than that generation
 //	POST /cluster     stop what a new file takes away, save it, and start what it adds
+//	POST /offer       consider a file that another machine runs
 //	POST /restart?id= stop one process and start it again
 //	POST /tidy        delete the files of replicas that have left
 //	GET  /connections who is connected to the routers here
@@ -32,6 +34,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes := http.NewServeMux()
 	routes.Handle("GET /cluster", l.control(l.showCluster))
 	routes.Handle("POST /cluster", l.control(l.changeCluster))
+	routes.Handle("POST /offer", l.control(l.takeOffer))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /tidy", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
@@ -65,22 +68,42 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 	})
 }
 
-func (l *Local) showCluster(*http.Request) (any, error) {
+func (l *Local) showCluster(r *http.Request) (any, error) {
+	file := adminapi.ClusterFile{Build: build.This(), Generation: l.cluster.Generation, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Relocated: l.Relocated}
+	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
+		return file, nil
+	}
 	text, err := l.cluster.Encode()
-	size, _ := share.Measure(l.dir.path("data")) // none, if the machine does not say
-	return adminapi.ClusterFile{Text: string(text), Build: build.This(), Size: size}, err
+	file.Text = string(text)
+	file.Size, _ = share.Measure(l.dir.path("data")) // none, if the machine does not say
+	return file, err
 }
 
-func (l *Local) changeCluster(r *http.Request) (any, error) {
+func readClusterFile(r *http.Request, parse func([]byte) (*topology.Cluster, error)) (*topology.Cluster, error) {
 	var file adminapi.ClusterFile
 	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&file); err != nil {
 		return nil, err
 	}
-	cluster, err := l.cluster.ParseSuccessor([]byte(file.Text))
+	return parse([]byte(file.Text))
+}
+
+func (l *Local) takeOffer(r *http.Request) (any, error) {
+	cluster, err := readClusterFile(r, l.cluster.ParseLater)
+	l.offered.Store(cluster)
+	return nil, err
+}
+
+func (l *Local) changeCluster(r *http.Request) (any, error) {
+	parse := l.cluster.ParseSuccessor
+	if l.unconfirmed {
+		parse = l.cluster.ParseLater
+	}
+	cluster, err := readClusterFile(r, parse)
 	if err != nil {
 		return nil, err
 	}
 	switch {
+	case l.unconfirmed:
 	case cluster.Generation == l.cluster.Generation && cluster.SameLayout(l.cluster):
 		return nil, nil // `keyspace up` hears it once for each of its machines
 	case l.whole && !cluster.AdvancesSplit(l.cluster):
@@ -90,38 +113,49 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	}
 	next := l.site
 	next.cluster = cluster
-	leaving := slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
-		return slices.ContainsFunc(next.processes(), func(staying topology.Process) bool { return staying.ID == m.ID })
-	})
 	unfounded, err := next.unfoundedShard(r.Context(), l.cluster)
 	if err != nil {
 		return nil, err
 	}
-	return nil, l.changeTo(cluster, leaving, unfounded)
+	return nil, l.changeTo(lesson{file: cluster}, func(topology.Process) bool { return false }, unfounded)
 }
 
-// changeTo stops some processes, founds a shard unless that is nil, saves a file, and starts all that the file puts here.
-func (l *Local) changeTo(cluster *topology.Cluster, stop []topology.Process, unfounded *topology.Shard) error {
+// changeTo stops the processes that a file takes away and those that are due a restart,
+// founds a shard unless that is nil, saves the file, and starts all that it puts here.
+func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *topology.Shard) error {
 	name := l.Machines[0]
-	if machine := cluster.Machine(name); machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress {
+	if machine := to.file.Machine(name); machine == nil || machine.AdminAddress != l.cluster.Machine(name).AdminAddress {
 		return fmt.Errorf("the file moves the supervisor of %s: restart `keyspace host` there with it", name)
 	}
-	next := l.site
-	next.cluster = cluster
+	next, given := l.site, l.cluster
+	if l.unconfirmed {
+		given = nil
+	}
+	next.take(to, given)
 	defer l.startMissing() // after an error too, which leaves the old file in force
-	l.stopInOrder(stop)
-	if err := next.setAsideLeavers(); err != nil {
+	l.stopInOrder(slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
+		at := to.file.MachineOf(m.ID)
+		return at != nil && l.runs(at) && !due(m) && !slices.Contains(to.oldCopies, m.ID)
+	}))
+	if err := next.setAsideLeavers(to.oldCopies); err != nil {
 		return err
 	}
 	if err := next.foundNewShard(unfounded); err != nil {
 		return err
 	}
-	if err := l.dir.saveCluster(cluster); err != nil {
+	if err := next.save(); err != nil {
 		return err
 	}
-	l.cluster = cluster
-	l.log.Info("the cluster changed", "generation", cluster.Generation)
+	l.take(to, given)
+	l.dropped, l.doubt, l.sittingOut = false, "", nil
+	l.log.Info("the cluster changed", "generation", l.cluster.Generation)
 	return nil
+}
+
+// take makes a file the site's, in memory. given is the one that the machine was last given, or nil.
+func (s *site) take(to lesson, given *topology.Cluster) {
+	s.cluster, s.unconfirmed, s.disregarded = to.file, false, -1
+	s.noteRelocations(given, to.relocated...)
 }
 
 func (l *Local) restartProcess(r *http.Request) (any, error) {

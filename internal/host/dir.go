@@ -5,6 +5,7 @@
 //
 //	cluster.yaml   the cluster as last started, with nothing left to choose
 //	host.json      which machines run here, and from which program
+//	unconfirmed    there while the directory is new, and no machine has confirmed its file
 //	data/ID/       one replica's files
 //	moved/ID/      the files of a replica that has left, until its shard is whole again
 //	logs/ID.log    one process's log; ID.stderr has what it printed as it died
@@ -36,6 +37,8 @@ import (
 const (
 	privateDir  = 0o700
 	privateFile = 0o600
+
+	unconfirmedMark = "unconfirmed"
 )
 
 // A dir is the absolute path of a machine's directory.
@@ -77,8 +80,14 @@ type site struct {
 	cluster   *topology.Cluster
 	readAfter os.FileInfo // of the cluster file, just before openSite read it
 
+	unconfirmed bool // see learn.go
+	written     int  // the generation in the machine's own file
+	disregarded int  // no file up to this generation is worth learning
+
 	Executable string   `json:"executable"`
 	Machines   []string `json:"machines"`
+	Formerly   string   `json:"formerly,omitempty"`  // the machine's name, until a cluster.yaml that renames it is saved
+	Relocated  []string `json:"relocated,omitempty"` // see arrive.go
 }
 
 func openSite(path string) (*site, error) {
@@ -87,6 +96,8 @@ func openSite(path string) (*site, error) {
 		return nil, err
 	}
 	s := &site{dir: d}
+	_, unmarked := os.Stat(d.path(unconfirmedMark))
+	s.unconfirmed = unmarked == nil
 	s.readAfter, _ = os.Stat(d.clusterFile()) // Load reports a failure
 	s.cluster, err = topology.Load(d.clusterFile())
 	if errors.Is(err, fs.ErrNotExist) {
@@ -100,22 +111,38 @@ func openSite(path string) (*site, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	if err := json.Unmarshal(text, s); err != nil || len(s.Machines) == 0 || s.cluster.Machine(s.Machines[0]) == nil {
+	if err = json.Unmarshal(text, s); s.cluster.Machine(s.Formerly) != nil {
+		s.Machines = []string{s.Formerly}
+	}
+	if err != nil || len(s.Machines) == 0 || s.cluster.Machine(s.Machines[0]) == nil {
 		return nil, errors.Join(fmt.Errorf("%s names no machine of the cluster", d.path("host.json")), err)
 	}
 	return s, nil
 }
 
-// save writes cluster.yaml last, since its presence means that the directory is complete.
+// save writes cluster.yaml after all that must be said of it, since its presence means that the directory is complete.
 func (s *site) save() error {
+	mark := s.dir.path(unconfirmedMark)
+	if s.unconfirmed {
+		if err := s.dir.writeFile(mark, nil); err != nil {
+			return err
+		}
+	}
+	if err := s.saveHost(); err != nil {
+		return err
+	}
+	if err := s.dir.saveCluster(s.cluster); err != nil || s.unconfirmed {
+		return err
+	}
+	return errors.Join(os.RemoveAll(mark), disk.OS().SyncDir(string(s.dir)))
+}
+
+func (s *site) saveHost() error {
 	text, err := json.Marshal(s)
 	if err != nil {
 		return err
 	}
-	if err := s.dir.writeFile(s.dir.path("host.json"), text); err != nil {
-		return err
-	}
-	return s.dir.saveCluster(s.cluster)
+	return s.dir.writeFile(s.dir.path("host.json"), text)
 }
 
 func (d dir) saveCluster(c *topology.Cluster) error {

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -95,8 +96,8 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 	}
 	if f.self.Kind == topology.ReplicaKind {
 		report.Peers = map[string]string{}
-		for _, r := range f.self.Shard.Replicas {
-			report.Peers[r.ID] = latest.Replica(r.ID).Address
+		for _, r := range cmp.Or(latest.Shard(f.self.Shard.Name), f.self.Shard).Replicas {
+			report.Peers[r.ID] = r.Address
 		}
 	}
 	return report, nil

@@ -97,7 +97,7 @@ func (d dir) endFounding() error {
 // checkUnfounded refuses to found a replica whose shard has already had a
 // leader: it would claim to hold all that it ever acknowledged, and hold nothing.
 // Only peers that answer can tell, so this catches a mistake and proves nothing.
-func (s *site) checkUnfounded(ctx context.Context) error {
+func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
 	client, err := s.asker()
 	if err != nil {
 		return err
@@ -111,7 +111,14 @@ func (s *site) checkUnfounded(ctx context.Context) error {
 			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, m.ID)
 		}
 	}
-	return client.checkSamePlaces(ctx)
+	answers := client.filesOn(ctx, s.informants(), -1)
+	for _, file := range filesIn(answers) {
+		if file.Generation > s.cluster.Generation && !restoring {
+			return fmt.Errorf("the cluster is already running, and has been changed since %s was written: leave out --init", s.cluster.Path)
+		}
+		s.disregarded = max(s.disregarded, file.Generation) // a restore abandons it
+	}
+	return client.checkSamePlaces(answers)
 }
 
 func (c asker) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
@@ -124,8 +131,12 @@ func (c asker) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
 }
 
 // checkSamePlaces refuses to found a cluster from a file that has a replica elsewhere than a running machine's does.
-func (c asker) checkSamePlaces(ctx context.Context) error {
-	for name, theirs := range c.filesOn(ctx, adminapi.Stores(c.Cluster)) {
+func (c asker) checkSamePlaces(answers map[string]adminapi.MachineFile) error {
+	for _, store := range adminapi.Stores(c.Cluster) {
+		name, theirs := store.Name, answers[store.Name].Cluster
+		if theirs == nil || answers[name].Unconfirmed {
+			continue
+		}
 		for _, m := range c.Cluster.Processes() {
 			if r := theirs.Replica(m.ID); m.Kind == topology.ReplicaKind && (r == nil || r.Machine.Name != m.Machine.Name) {
 				return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.ID, m.Machine.Name, name)

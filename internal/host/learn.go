@@ -3,10 +3,10 @@ package host
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -14,13 +14,16 @@ import (
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
-// A machine can miss changes: it was down, or lost its directory and starts from the file that
-// it was installed with. So it asks other machines which file they run, before it starts any process.
-// If too few answer it starts all the same, which is safe because shards refuse an old map and
-// a replica's old address, and goes on asking.
+// A machine runs a replica, or speaks for the layout, only by a file that it was founded with, was sent, or
+// has learnt. A new directory is unconfirmed until then: its own file may be old, or an edit that nobody applied.
+//
+// A machine can also miss changes. So it asks other machines which file they run, before it starts any
+// process and for as long as it lives. If too few answer, a used directory starts all the same, which is
+// safe because shards refuse an old map and a replica's old address.
 const (
 	askTimeout = time.Second
 	askAgain   = 2 * time.Second
+	askedAtOne = 3 // machines, by one that has no replica: there may be thousands of those
 )
 
 // An asker is a client with which a site asks the other machines.
@@ -34,113 +37,234 @@ func (s *site) asker() (asker, error) {
 	return asker{client, s}, err
 }
 
-// filesOn returns the file that each other machine runs, if it answers as part of this cluster.
-func (c asker) filesOn(ctx context.Context, machines []*topology.Machine) map[string]*topology.Cluster {
+// filesOn is FilesOn for the machines other than this one.
+func (c asker) filesOn(ctx context.Context, machines []*topology.Machine, after int) map[string]adminapi.MachineFile {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	texts := make([]adminapi.ClusterFile, len(machines))
-	var asking sync.WaitGroup
-	for i, m := range machines {
-		if !c.site.runs(m) {
-			asking.Go(func() { _ = c.Get(ctx, m.AdminAddress, "/cluster", &texts[i]) }) // no text is no answer
-		}
+	return c.FilesOn(ctx, slices.DeleteFunc(slices.Clone(machines), c.site.runs), after)
+}
+
+// informants returns the machines that a site asks, those with replicas first.
+func (s *site) informants() []*topology.Machine {
+	stores := adminapi.Stores(s.cluster)
+	all := slices.Concat(stores, slices.DeleteFunc(slices.Clone(s.cluster.Machines), func(m *topology.Machine) bool { return slices.Contains(stores, m) }))
+	all = slices.DeleteFunc(all, s.runs)
+	return all[:min(len(all), 2*adminapi.MostAsked)]
+}
+
+// A lesson is what a machine makes of the files that others run.
+type lesson struct {
+	file      *topology.Cluster // the one to run from now on, or nil
+	relocated []string          // as the machines that confirmed a new directory have it
+	oldCopies []string          // replicas here whose shard has grown and gone on without this directory
+	absentIn  *topology.Cluster // the cluster's file, if that lacks this machine
+}
+
+// learn chooses among files that other machines run. given is the one that this machine was last given, or nil.
+func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topology.Cluster) (l lesson, err error) {
+	if given == nil && len(heard) == 0 {
+		return l, errors.New("no machine that has run the cluster answers; a new cluster needs --init")
 	}
-	asking.Wait()
-	files, parsed := map[string]*topology.Cluster{}, map[string]*topology.Cluster{}
-	for i, file := range texts {
-		if _, seen := parsed[file.Text]; !seen {
-			parsed[file.Text], _ = c.Cluster.ParseLater([]byte(file.Text))
+	for _, file := range c.bestFirst(heard) {
+		self := c.selfIn(file)
+		l.oldCopies = append(l.oldCopies, c.outgrown(ctx, given, file)...)
+		answers := c.filesOn(ctx, slices.Concat(adminapi.Stores(file), peersOf(file, self)), -1)
+		own := given == nil && c.agreesWith(file)
+		if refusal := c.checkBacked(file, answers); refusal != nil && !own {
+			err = cmp.Or(err, fmt.Errorf("another machine runs generation %d, but %w", file.Generation, refusal))
+			continue
 		}
-		if running := parsed[file.Text]; running != nil {
-			files[machines[i].Name] = running
+		if self == nil || !own && !c.site.runs(self) {
+			l.absentIn = file
+			return l, fmt.Errorf("the cluster runs generation %d, which has no machine %s at this address: `keyspace apply` adds one", file.Generation, c.site.Machines[0])
+		}
+		if err := c.checkAdoption(ctx, given, file, self, answers); err != nil {
+			return l, fmt.Errorf("the cluster runs generation %d, but %w", file.Generation, err)
+		}
+		if l.file, l.oldCopies = file, c.outgrown(ctx, given, file); own {
+			l.file = c.Cluster.WithGeneration(file.Generation)
+		}
+		for _, a := range answers {
+			if given == nil {
+				l.relocated = append(l.relocated, a.Relocated...)
+			}
+		}
+		return l, nil
+	}
+	return l, err
+}
+
+// filesIn returns the files that confirmed machines have answered with.
+func filesIn(answers map[string]adminapi.MachineFile) (files []*topology.Cluster) {
+	for _, name := range slices.Sorted(maps.Keys(answers)) {
+		if a := answers[name]; a.Cluster != nil && !a.Unconfirmed && !slices.Contains(files, a.Cluster) {
+			files = append(files, a.Cluster)
 		}
 	}
 	return files
 }
 
-// learn returns a file that is later than the generation which the machine was last given, or nil.
-// settled says that there is no need to ask again.
-func (s *site) learn(ctx context.Context, generation int) (later *topology.Cluster, settled bool, err error) {
-	client, err := s.asker()
-	if err != nil {
-		return nil, false, err
-	}
-	defer client.Close()
-	own := adminapi.Stores(s.cluster)
-	asked := slices.Concat(own, slices.DeleteFunc(slices.Clone(s.cluster.Machines), func(m *topology.Machine) bool { return slices.Contains(own, m) }))
-	files := client.filesOn(ctx, asked[:min(len(asked), 2*adminapi.MostAsked)])
-	newer := slices.DeleteFunc(slices.Collect(maps.Values(files)), func(c *topology.Cluster) bool { return c.Generation <= generation })
-	if len(newer) == 0 {
-		silent := slices.DeleteFunc(slices.Clone(own), func(m *topology.Machine) bool { return s.runs(m) || files[m.Name] != nil })
-		return nil, 2*len(silent) < len(own), nil
-	}
-	slices.SortFunc(newer, func(a, b *topology.Cluster) int { return cmp.Compare(b.Generation, a.Generation) })
-	for _, later := range slices.CompactFunc(newer, func(a, b *topology.Cluster) bool { return a.Generation == b.Generation }) {
-		refusal := client.checkAdoption(ctx, later)
-		if refusal == nil {
-			return later, true, nil
-		}
-		err = cmp.Or(err, fmt.Errorf("another machine runs generation %d, but %w", later.Generation, refusal))
-	}
-	return nil, false, err
+// bestFirst puts later files first. Those of one generation differ only if machines were started with edits.
+func (c asker) bestFirst(files []*topology.Cluster) []*topology.Cluster {
+	unlike := func(file *topology.Cluster) int { return len(c.Cluster.Readdressed(file)) }
+	return slices.SortedStableFunc(slices.Values(files), func(a, b *topology.Cluster) int {
+		return cmp.Or(cmp.Compare(b.Generation, a.Generation), cmp.Compare(unlike(a), unlike(b)))
+	})
 }
 
-// checkAdoption passes if the client's machine may take a later file without being told to.
-func (c asker) checkAdoption(ctx context.Context, later *topology.Cluster) error {
-	name := c.site.Machines[0]
-	if m := later.Machine(name); m == nil || m.Host != c.Cluster.Machine(name).Host {
-		return fmt.Errorf("that has no machine %s at this address", name)
+// selfIn returns the machine that another file has in this one's place, perhaps by another name, or nil.
+func (c asker) selfIn(file *topology.Cluster) *topology.Machine {
+	own := c.Cluster.Machine(c.site.Machines[0])
+	if m := file.Machine(own.Name); m != nil && m.Host == own.Host {
+		return m
 	}
-	// One machine that comes back from before a restore must not be followed.
-	voters := adminapi.Stores(later)
-	files := c.filesOn(ctx, voters)
-	maps.DeleteFunc(files, func(_ string, file *topology.Cluster) bool { return file.Generation != later.Generation })
-	if 2*len(files) < len(voters) {
-		return fmt.Errorf("only %d of its %d machines with replicas say so", len(files), len(voters))
-	}
-	for _, m := range later.Processes() {
-		if m.Kind != topology.ReplicaKind || m.Machine.Name != name {
-			continue
-		}
-		switch known := c.Cluster.Replica(m.ID); {
-		case known != nil && known.Machine.Name == name:
-		case c.Cluster.Shard(m.Shard.Name) == nil && m.Shard.Split == topology.Copying && c.checkNeverRan(ctx, m.Shard) == nil:
-			return fmt.Errorf("its shard %s has yet to be founded: run `keyspace split` again", m.Shard.Name)
-		case c.Cluster.Shard(m.Shard.Name) == nil && m.Shard.Split == topology.Copying:
+	return file.MachineAt(own.AdminAddress)
+}
+
+// agreesWith reports whether the machine's own file is the cluster's, but for edits that a machine may take at its start.
+func (c asker) agreesWith(file *topology.Cluster) bool {
+	own := c.Cluster.WithGeneration(file.Generation)
+	return c.site.written >= file.Generation && own.CheckChange(file) == nil && len(own.Readdressed(file)) == 0
+}
+
+// checkBacked keeps one machine that comes back from before a restore from being followed.
+// New directories have no say, so they count as agreeing where nobody disagrees.
+func (c asker) checkBacked(file *topology.Cluster, answers map[string]adminapi.MachineFile) error {
+	stores := adminapi.Stores(file)
+	agreeing, blank, disputed := 0, 0, false
+	for _, m := range stores {
+		switch a, answered := answers[m.Name]; {
+		case a.Unconfirmed || c.site.unconfirmed && c.site.runs(m):
+			blank++
+		case !answered:
+		case a.Generation == file.Generation:
+			agreeing++
 		default:
-			if err := c.CheckArrival(ctx, later.Replica(m.ID), nil); err != nil {
-				return err
-			}
+			disputed = true
 		}
+	}
+	if agreeing > 0 && !disputed && c.site.unconfirmed {
+		agreeing += blank
+	}
+	if 2*agreeing < len(stores) {
+		return fmt.Errorf("only %d of its %d machines with replicas say so", agreeing, len(stores))
 	}
 	return nil
 }
 
-// keepLearning restarts the machine's processes from a later file, if its peers turn out to run one.
+// keepLearning takes a later file whenever the machine's peers turn out to run one.
 func (l *Local) keepLearning(ctx context.Context) {
-	for said := ""; pause.For(ctx, askAgain); {
+	for round := 1; pause.For(ctx, askAgain); round++ {
 		l.mu.Lock()
 		now := l.site
+		commanded := l.changing.held() && !l.unconfirmed && len(l.sittingOut) == 0
 		l.mu.Unlock()
-		later, settled, err := now.learn(ctx, now.cluster.Generation)
-		if later != nil {
-			err = l.adopt(now.cluster, later)
+		if commanded {
+			continue // the command tells each machine in its turn
 		}
-		if err == nil && settled {
-			return
+		lesson, err := l.askAround(ctx, &now, round)
+		l.mu.Lock()
+		if l.cancel != nil && l.cluster.Generation == now.cluster.Generation && l.unconfirmed == now.unconfirmed { // or a command has been here
+			l.noteDoubt(cmp.Or(err, l.follow(lesson)))
 		}
-		if err != nil && err.Error() != said {
-			said = err.Error()
-			l.log.Warn("this machine's cluster file may be out of date", "why", err)
+		if round >= loneRounds {
+			l.releaseLoners(lesson.oldCopies)
+		}
+		l.mu.Unlock()
+	}
+}
+
+// askAround is one round of asking, by a machine that was as now when it began.
+func (l *Local) askAround(ctx context.Context, now *site, round int) (lesson, error) {
+	client, err := now.asker()
+	if err != nil {
+		return lesson{}, err
+	}
+	defer client.Close()
+	given, after := now.cluster, max(now.cluster.Generation, now.disregarded)
+	if now.unconfirmed {
+		given, after = nil, now.disregarded
+	}
+	answers := client.filesOn(ctx, now.askedIn(round), after)
+	heard := filesIn(answers)
+	if offered := l.offered.Load(); len(heard) == 0 && offered != nil && offered.Generation > after {
+		heard = append(heard, offered)
+	}
+	switch {
+	case len(heard) > 0 || after < 0:
+		return client.learn(ctx, given, heard)
+	case now.unconfirmed:
+		return lesson{}, nil // it still waits to be added
+	}
+	client.offerTo(ctx, answers)
+	return lesson{}, l.forgetRelocations(now, client.settled(ctx))
+}
+
+// follow acts on a lesson while the machine runs.
+func (l *Local) follow(lesson lesson) error {
+	if l.noteAbsence(lesson); l.dropped {
+		l.stopInOrder(l.processes())
+	}
+	if lesson.file == nil {
+		return nil
+	}
+	return l.changeTo(lesson, func(m topology.Process) bool {
+		// Other machines may be learning too, so a replica that serves is restarted only by a command.
+		return m.Kind == topology.RouterKind && NeedsRestart(l.cluster, lesson.file, m.ID)
+	}, nil)
+}
+
+// askedIn returns the machines to ask in one round. They take turns, but those with replicas always ask each other.
+func (s *site) askedIn(round int) (asked []*topology.Machine) {
+	if stores := adminapi.Stores(s.cluster); slices.ContainsFunc(stores, s.runs) {
+		asked = stores
+	}
+	all := s.informants()
+	for i := range min(askedAtOne, len(all)) {
+		if m := all[(round*askedAtOne+i)%len(all)]; !slices.Contains(asked, m) {
+			asked = append(asked, m)
+		}
+	}
+	return asked
+}
+
+// offerTo shows this machine's file to those with replicas that run an older one, which may name nobody to ask.
+func (c asker) offerTo(ctx context.Context, answers map[string]adminapi.MachineFile) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	stores := adminapi.Stores(c.Cluster)
+	if !slices.ContainsFunc(stores, c.site.runs) {
+		return
+	}
+	for _, m := range stores {
+		if a, answered := answers[m.Name]; answered && !a.Unconfirmed && a.Generation < c.Cluster.Generation {
+			if text, err := c.Cluster.Encode(); err == nil {
+				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text)}, nil) // the next round tries again
+			}
 		}
 	}
 }
 
-func (l *Local) adopt(over, later *topology.Cluster) error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.cancel == nil || l.cluster.Generation != over.Generation {
-		return nil // it is stopping, or a command has been here meanwhile
+// noteAbsence tells a machine that the cluster has dropped from one that it has yet to add.
+func (l *Local) noteAbsence(lesson lesson) {
+	if lesson.absentIn == nil {
+		return
 	}
-	return l.changeTo(later, l.processes(), nil)
+	l.dropped = lesson.absentIn.Generation > l.written
+	if l.dropped || !slices.ContainsFunc(l.processes(), isReplica) { // one with replicas may be let in by its peers' own files
+		l.disregarded = lesson.absentIn.Generation
+	}
+	if l.dropped {
+		l.log.Warn("the cluster has dropped this machine, so it runs nothing", "generation", lesson.absentIn.Generation)
+	}
 }
+
+// noteDoubt logs why the machine cannot take the cluster's file, and keeps that for `keyspace status`.
+func (l *Local) noteDoubt(err error) {
+	if err != nil && err.Error() != l.doubt {
+		l.doubt = err.Error()
+		l.log.Warn("this machine's cluster file may not be the cluster's", "why", err)
+	}
+}
+
+func isReplica(m topology.Process) bool { return m.Kind == topology.ReplicaKind }

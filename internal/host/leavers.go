@@ -5,39 +5,53 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
-// setAsideLeavers takes the files of replicas that the site no longer runs out
-// of data/. If one ever came back, they would pass for current.
-func (s *site) setAsideLeavers() error {
+// movedSuffix marks the files of a leaver that stay in data/, since that is a disk of its own.
+const movedSuffix = ".moved"
+
+// setAsideLeavers takes away the files of replicas that the site no longer runs, and
+// of some others. If one ever came back, they would pass for current.
+func (s *site) setAsideLeavers(others []string) error {
 	entries, err := os.ReadDir(s.dir.path("data"))
-	if err != nil {
+	if err != nil || s.unconfirmed {
 		return err
 	}
 	for _, entry := range entries {
 		r := s.cluster.Replica(entry.Name())
-		if r == nil || s.runs(r.Machine) {
+		if r == nil || s.runs(r.Machine) && !slices.Contains(others, r.ID) {
 			continue
 		}
-		aside := s.dir.path("moved", r.ID)
-		if err := errors.Join(s.forgetWitness(r.Process()), os.RemoveAll(aside)); err != nil {
+		aside, beside := s.dir.path("moved", r.ID), s.dir.dataDir(r.ID+movedSuffix)
+		if err := errors.Join(s.forgetWitness(r.Process()), os.RemoveAll(aside), os.RemoveAll(beside)); err != nil {
 			return err
 		}
-		if err := os.Rename(s.dir.dataDir(r.ID), aside); err != nil {
+		err := os.Rename(s.dir.dataDir(r.ID), aside)
+		if errors.Is(err, syscall.EXDEV) {
+			err = os.Rename(s.dir.dataDir(r.ID), beside)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return disk.OS().SyncDir(s.dir.path("data"))
 }
 
-// deleteLeavers deletes at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
 func (d dir) deleteLeavers() error {
-	root := d.path("moved")
+	return errors.Join(d.deleteIn(d.path("moved"), ""), d.deleteIn(d.path("data"), movedSuffix))
+}
+
+// deleteIn deletes the folders with a suffix at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
+func (d dir) deleteIn(root, suffix string) error {
 	leavers, err := os.ReadDir(root)
+	leavers = slices.DeleteFunc(leavers, func(entry fs.DirEntry) bool { return !strings.HasSuffix(entry.Name(), suffix) })
 	if err != nil || len(leavers) == 0 {
 		return err
 	}
@@ -61,8 +75,11 @@ func (d dir) deleteLeavers() error {
 }
 
 func (s *site) forgetWitness(m topology.Process) error {
-	id := wal.Identity{Cluster: s.cluster.ID, Shard: m.Shard.Name, Replica: s.cluster.Replica(m.ID).RaftID}
-	return wal.RemoveMachineWitness(id, s.dir.dataDir(m.ID))
+	return wal.RemoveMachineWitness(s.identity(m), s.dir.dataDir(m.ID))
+}
+
+func (s *site) identity(m topology.Process) wal.Identity {
+	return wal.Identity{Cluster: s.cluster.ID, Shard: m.Shard.Name, Replica: s.cluster.Replica(m.ID).RaftID}
 }
 
 // Release frees the shared memory that a stopped cluster's directory has on

@@ -66,6 +66,9 @@ func findProcess(path string, kind topology.Kind, id string) (*site, topology.Pr
 	if i < 0 {
 		return nil, topology.Process{}, fmt.Errorf("no %s named %q runs from %s", kind, id, s.dir)
 	}
+	if s.unconfirmed && kind == topology.ReplicaKind {
+		return nil, topology.Process{}, fmt.Errorf("%s is new, and no machine has confirmed that %s runs there", s.dir, id)
+	}
 	return s, here[i], nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"os"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -78,12 +79,12 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 		o.Found = replica.Found
 	}
 	if before != nil {
-		if err := l.checkFits(before); err != nil {
+		if err := l.checkFits(before.cluster); err != nil {
 			return err
 		}
 		l.cluster = l.cluster.WithGeneration(before.cluster.Generation)
 	}
-	return l.start(ctx, before, o.Found)
+	return l.start(ctx, before, o.Found, nil)
 }
 
 // MachineOptions describe one machine's part of a cluster.
@@ -152,40 +153,95 @@ func laterOf(own *topology.Cluster, o MachineOptions) (*topology.Cluster, error)
 }
 
 func (l *Local) startMachine(ctx context.Context, o MachineOptions, before *site) error {
+	l.written, l.disregarded = l.cluster.Generation, -1
+	last := before
+	if before != nil && before.unconfirmed {
+		before = nil // it has held no data, so this counts as its first start
+	}
 	if err := l.checkMachine(ctx, o, before); err != nil {
 		return err
 	}
 	if o.Found != nil {
-		return l.start(ctx, nil, o.Found)
+		return l.start(ctx, last, o.Found, nil)
 	}
 	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
-	generation := 0
-	if before != nil {
-		generation = before.cluster.Generation
+	given, err := l.lastGiven(before, last != nil)
+	if err != nil {
+		return err
 	}
-	later, settled, _ := l.learn(ctx, generation) // keepLearning reports a failure
+	l.unconfirmed = given == nil
+	lesson, doubt := l.learnAtStart(ctx, given)
+	l.noteDoubt(doubt)
 	switch {
-	case later != nil:
-		l.log.Warn("the cluster has been changed without this machine, which runs as its peers do", "generation", later.Generation)
-		l.cluster = later
-	case before != nil:
-		if err := cmp.Or(l.cluster.CheckMoves(before.cluster), l.checkFits(before)); err != nil {
+	case lesson.file != nil:
+		l.log.Info("this machine runs as its peers do", "generation", lesson.file.Generation)
+	case given == nil:
+		l.log.Warn("the directory is new, so its replicas start once a machine of the cluster has confirmed its file; a new cluster needs --init")
+		l.cluster = l.cluster.WithGeneration(0)
+		l.noteAbsence(lesson)
+		return l.start(ctx, last, nil, nil)
+	default:
+		if lesson.file, err = l.editOf(given, o.Config); err != nil {
 			return err
 		}
-		if id := l.cluster.FirstRelocated(before.cluster); id != "" {
-			l.log.Error("the file moves a replica, which only `keyspace apply` can do safely, so this machine runs as it last did", "file", o.Config, "replica", id)
-			l.cluster = before.cluster
-		}
-		fallthrough
-	default:
-		l.cluster = l.cluster.WithGeneration(generation)
+		l.cluster = lesson.file
+		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(), lesson.oldCopies), nil
 	}
-	l.unsure = !settled
-	return l.start(ctx, before, nil)
+	if before != nil {
+		l.Relocated = before.Relocated
+	}
+	l.take(lesson, given)
+	l.noteAbsence(lesson)
+	return l.start(ctx, last, nil, lesson.oldCopies)
 }
 
-func (l *Local) checkFits(before *site) error {
-	if err := l.cluster.CheckChange(before.cluster); err != nil {
+// lastGiven returns the file that the machine was last given, or nil if its directory is new.
+func (l *Local) lastGiven(before *site, hasFile bool) (*topology.Cluster, error) {
+	if before != nil {
+		return before.cluster, nil
+	}
+	if len(l.cluster.Machines) == 1 {
+		return l.cluster.WithGeneration(0), nil // there is nobody to ask, and no peer to mislead
+	}
+	entries, err := os.ReadDir(l.dir.path("data"))
+	lacks := func(m topology.Process) bool {
+		return isReplica(m) && !slices.ContainsFunc(entries, func(entry fs.DirEntry) bool { return entry.Name() == m.ID })
+	}
+	if !hasFile && slices.ContainsFunc(l.processes(), isReplica) && !slices.ContainsFunc(l.processes(), lacks) {
+		return l.cluster.WithGeneration(0), err // only cluster.yaml has gone, and no replica here is new
+	}
+	return nil, err
+}
+
+func (s *site) learnAtStart(ctx context.Context, given *topology.Cluster) (lesson, error) {
+	client, err := s.asker()
+	if err != nil {
+		return lesson{}, err
+	}
+	defer client.Close()
+	after := -1
+	if given != nil {
+		after = given.Generation
+	}
+	return client.learn(ctx, given, filesIn(client.filesOn(ctx, s.informants(), after)))
+}
+
+// editOf returns the machine's own file, if that is an edit of the given one which it may take by itself.
+func (l *Local) editOf(given *topology.Cluster, name string) (*topology.Cluster, error) {
+	if err := cmp.Or(l.cluster.CheckMoves(given), l.checkFits(given)); err != nil {
+		return nil, err
+	}
+	if id := l.cluster.FirstRelocated(given); id != "" && given.Machine(l.Machines[0]) != nil {
+		l.log.Error("the file moves or adds a replica, which only `keyspace apply` can do safely, so this machine runs as it last did", "file", name, "replica", id)
+		return given, nil
+	} else if id != "" {
+		return nil, fmt.Errorf("%s renames this machine and also moves or adds %s: make one change at a time", name, id)
+	}
+	return l.cluster.WithGeneration(given.Generation), nil
+}
+
+func (l *Local) checkFits(before *topology.Cluster) error {
+	if err := l.cluster.CheckChange(before); err != nil {
 		return fmt.Errorf("%s does not fit the data in %s: %w", l.cluster.Path, l.dir, err)
 	}
 	return nil
@@ -197,20 +253,28 @@ func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site
 		l.cluster = before.cluster
 	}
 	switch machine := l.cluster.Machine(o.Machine); {
-	case before != nil && before.Machines[0] != o.Machine:
+	case before != nil && before.Machines[0] != o.Machine && !l.isRenamed(before):
 		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, before.Machines[0], o.Machine)
 	case before != nil && before.cluster.ID != l.cluster.ID:
-		return l.checkFits(before)
+		return l.checkFits(before.cluster)
 	case machine.TLS == nil && !machine.Loopback() && !o.Insecure:
 		return fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, o.Config)
 	case before == nil && o.Found != nil:
-		return l.checkUnfounded(ctx)
-	case before == nil:
-		l.log.Warn("the directory is new, so its replicas wait to copy their data from peers; a new cluster needs --init")
+		return l.checkUnfounded(ctx, o.Layout != "")
 	case o.Found != nil:
 		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
 	}
 	return nil
+}
+
+// isRenamed reports whether the machine is the one that last ran here, under another name. It then notes the former one.
+func (l *Local) isRenamed(before *site) bool {
+	machine, former := l.cluster.Machine(l.Machines[0]), before.cluster.Machine(before.Machines[0])
+	if machine == nil || machine.AdminAddress != former.AdminAddress || l.cluster.Machine(former.Name) != nil || len(before.Machines) > 1 {
+		return false
+	}
+	l.Formerly = former.Name
+	return true
 }
 
 // newLocal takes over a directory. It returns what last ran there, or nil.
@@ -237,7 +301,7 @@ func newLocal(path string, output io.Writer) (l *Local, before *site, err error)
 }
 
 // start makes every check that it can before it stops or changes anything. With no founder, it founds nothing.
-func (l *Local) start(ctx context.Context, before *site, founder Founder) (err error) {
+func (l *Local) start(ctx context.Context, before *site, founder Founder, oldCopies []string) (err error) {
 	if l.Executable == "" {
 		if l.Executable, err = os.Executable(); err != nil {
 			return err
@@ -257,11 +321,17 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder) (err e
 			return err
 		}
 	}
-	if err := l.setAsideLeavers(); err != nil {
+	if err := l.setAsideLeavers(oldCopies); err != nil {
 		return err
 	}
 	if err := l.save(); err != nil {
 		return err
+	}
+	if l.Formerly != "" { // a later file may give that name to another machine
+		l.Formerly = ""
+		if err := l.saveHost(); err != nil {
+			return err
+		}
 	}
 	if err := cmp.Or(l.dir.endFounding(), ctx.Err()); err != nil {
 		return err

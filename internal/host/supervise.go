@@ -36,17 +36,20 @@ type Local struct {
 	restart bool
 	outlive bool
 	whole   bool // the whole cluster runs here, so its layout is fixed
-	unsure  bool // too few peers have said that the cluster file is current
 
 	changing commandLock // an operator's command holds the cluster's lock here
 	tasks    sync.WaitGroup
+	offered  atomic.Pointer[topology.Cluster] // a file that another machine says is later
 
 	// mu is held across each whole start, stop or change. It guards site.cluster and the fields below.
 	mu sync.Mutex
 	site
-	workers map[string]*worker
-	held    []io.Closer        // locks, reservations and servers, kept until Stop
-	cancel  context.CancelFunc // ends the tasks; nil unless processes are running
+	dropped    bool     // the cluster's file lacks this machine, so it runs nothing
+	doubt      string   // why it last could not take the cluster's file
+	sittingOut []string // see lone.go
+	workers    map[string]*worker
+	held       []io.Closer        // locks, reservations and servers, kept until Stop
+	cancel     context.CancelFunc // ends the tasks; nil unless processes are running
 }
 
 // A worker keeps one process running.
@@ -81,7 +84,7 @@ func (l *Local) supervise() error {
 		return err
 	}
 	l.startMissing()
-	if l.unsure {
+	if !l.whole {
 		l.tasks.Go(func() { l.keepLearning(ctx) })
 	}
 	if l.config != "" {
@@ -91,10 +94,11 @@ func (l *Local) supervise() error {
 	return nil
 }
 
-// startMissing gives every process of the site a worker.
+// startMissing gives a worker to every process that the site may run.
 func (l *Local) startMissing() {
 	for _, m := range l.processes() {
-		if l.workers[m.ID] == nil {
+		barred := l.dropped || isReplica(m) && (l.unconfirmed || slices.Contains(l.sittingOut, m.ID))
+		if l.workers[m.ID] == nil && !barred {
 			ctx, cancel := context.WithCancel(context.Background())
 			w := &worker{cancel: cancel, done: make(chan struct{})}
 			l.workers[m.ID] = w

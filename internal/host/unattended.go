@@ -26,7 +26,8 @@ const initMark = "init"
 func MarkedForInit(path string) bool {
 	_, marked := os.Stat(dir(path).path(initMark))
 	_, used := os.Stat(dir(path).clusterFile())
-	return marked == nil && used != nil
+	_, unconfirmed := os.Stat(dir(path).path(unconfirmedMark))
+	return marked == nil && (used != nil || unconfirmed == nil)
 }
 
 // RemoveInitMark removes the mark, if the directory has one.

@@ -43,6 +43,8 @@ type Status struct {
 	Sick map[string]string `json:"sick,omitempty"`
 	// CutOff names the replicas that this one cannot both reach and hear.
 	CutOff []string `json:"cut_off,omitempty"`
+	// Voters has the Raft IDs of the replicas that vote. The cluster file lists more while the shard grows.
+	Voters []uint64 `json:"voters,omitempty"`
 
 	History   uint64 `json:"history"` // replicas that differ in it do not hold the same data
 	Epoch     uint64 `json:"epoch"`
@@ -116,6 +118,7 @@ func (p *process) status() Status {
 	}
 	c.mu.Lock()
 	node, role := c.node.Status(), c.role
+	s.Voters = c.node.Voters()
 	cutOff, isolated := c.cutOffLocked(node)
 	c.mu.Unlock()
 	stats := c.store.Load().Stats()

@@ -63,15 +63,36 @@ func (c *Cluster) CheckMoves(before *Cluster) error {
 	return nil
 }
 
-// FirstRelocated names a replica that c has on another machine and at another address than before did, or returns "".
+// FirstRelocated names a replica that c has on another machine and at another address than before did, or adds to a shard, or returns "".
 // Peers know a replica by its address, so while their files differ in that, its old self and its new one can both vote.
 func (c *Cluster) FirstRelocated(before *Cluster) string {
 	for _, shard := range c.Shards {
 		for _, r := range shard.Replicas {
-			if old := before.Replica(r.ID); old != nil && old.Machine.Name != r.Machine.Name && old.Address != r.Address {
+			old := before.Replica(r.ID)
+			if old == nil && before.Shard(shard.Name) != nil || old != nil && old.Machine.Name != r.Machine.Name && old.Address != r.Address {
 				return r.ID
 			}
 		}
 	}
 	return ""
+}
+
+// Readdressed returns the replicas that c has at another address than before did.
+func (c *Cluster) Readdressed(before *Cluster) (ids []string) {
+	for _, shard := range c.Shards {
+		for _, r := range shard.Replicas {
+			if old := before.Replica(r.ID); old != nil && old.Address != r.Address {
+				ids = append(ids, r.ID)
+			}
+		}
+	}
+	return ids
+}
+
+// MachineAt returns the machine whose supervisor has an address, or nil.
+func (c *Cluster) MachineAt(adminAddress string) *Machine {
+	if i := slices.IndexFunc(c.Machines, func(m *Machine) bool { return m.AdminAddress == adminAddress }); i >= 0 {
+		return c.Machines[i]
+	}
+	return nil
 }

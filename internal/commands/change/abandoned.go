@@ -14,14 +14,14 @@ import (
 // from before a restore. Spreading it would move many replicas at once, or name shards that have no data.
 func (s *session) checkNewestIsReal(ctx context.Context) error {
 	seen := map[int]bool{}
-	for _, old := range s.running {
-		if seen[old.Generation] || old.Generation >= s.cluster.Generation-1 {
+	for name, old := range s.running {
+		if s.isNew(name) || seen[old.Generation] || old.Generation >= s.cluster.Generation-1 {
 			continue
 		}
 		seen[old.Generation] = true
 		stores := adminapi.Stores(old)
 		agreeing := slices.DeleteFunc(slices.Clone(stores), func(m *topology.Machine) bool {
-			return s.running[m.Name] == nil || s.running[m.Name].Generation != old.Generation
+			return s.running[m.Name] == nil || s.isNew(m.Name) || s.running[m.Name].Generation != old.Generation
 		})
 		if 2*len(agreeing) <= len(stores) || !s.overturns(ctx, old) {
 			continue

@@ -9,7 +9,6 @@ import (
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
@@ -47,21 +46,14 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	if err := s.step(ctx, target, nil, stamp); err != nil {
 		return err
 	}
-	for pending := moves(s.cluster, target); len(pending) > 0; pending = moves(s.cluster, target) {
-		if err := s.move(ctx, target, pending, stamp); err != nil {
-			return err
-		}
+	if err := s.moveAll(ctx, target, stamp); err != nil {
+		return err
 	}
 	if err := s.spread(ctx, target, stamp); err != nil {
 		return err
 	}
-	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }); err != nil {
+	if err := s.settle(ctx, s.cluster.Shards); err != nil {
 		return err
-	}
-	for _, shard := range s.cluster.Shards {
-		if err := s.complete(ctx, shard); err != nil {
-			return err
-		}
 	}
 	if err := s.tidy(ctx); err != nil {
 		return err
@@ -116,8 +108,15 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 		for _, r := range shard.Replicas {
 			switch old := s.cluster.Replica(r.ID); {
 			case old != nil && old.Machine.Name == r.Machine.Name && old.Address == r.Address:
+			case old != nil && old.Machine.Name == r.Machine.Name && s.isNew(r.Machine.Name):
+				if len(old.Shard.Replicas) == 1 {
+					return fmt.Errorf("%s is its shard's only copy, so it cannot start empty at a new address: bring its directory there", r.ID)
+				}
+				if err := s.checkVoting(ctx, old.Shard, r.ID); err != nil {
+					return fmt.Errorf("%s cannot start empty at a new address while %w", r.ID, err)
+				}
 			case old != nil && old.Machine.Name == r.Machine.Name:
-				if _, err := s.client.Report(ctx, r.ID, r.AdminAddress); err != nil {
+				if there := s.running[r.Machine.Name]; there == nil || there.Replica(r.ID) == nil || there.Replica(r.ID).Address != r.Address {
 					return fmt.Errorf("%s has a new address: first restart `keyspace host` on %s with this file", r.ID, r.Machine.Name)
 				}
 			case s.running[r.Machine.Name] == nil:
@@ -128,8 +127,29 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 				return fmt.Errorf("%s is its shard's only copy, so it cannot move: give the shard three replicas first", r.ID)
 			}
 		}
+		if grows {
+			if err := s.checkVoting(ctx, s.cluster.Shard(shard.Name), ""); err != nil {
+				return fmt.Errorf("the shard %s cannot gain replicas while %w: first bring it back, or replace its machine with the file as it was", shard.Name, err)
+			}
+		}
 	}
 	return nil
+}
+
+// checkVoting passes once all of a shard's members vote, but for the one with an ID. It does not wait for a dead machine.
+func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except string) error {
+	patience := safeTimeout
+	if slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool { return r.ID != except && s.running[r.Machine.Name] == nil }) {
+		patience = 0
+	}
+	return s.await(ctx, patience, func() error {
+		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
+			if r.ID != except && !r.Voting() && (!r.Joining || r.Role == adminapi.RoleDown) {
+				return fmt.Errorf("%s on %s is %s", r.ID, r.Machine, r.Role)
+			}
+		}
+		return nil
+	})
 }
 
 // checkDenials keeps another change from lifting a denial by the way. One that was
@@ -153,80 +173,26 @@ func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*
 	if err != nil {
 		return fmt.Errorf("a step on the way is not possible: %w", err)
 	}
-	return s.spread(ctx, next, stamp)
+	var doomed []string
+	for _, r := range moves(next, target) {
+		if s.running[next.Replica(r.ID).Machine.Name] == nil {
+			doomed = append(doomed, r.ID)
+		}
+	}
+	return s.spread(ctx, next, stamp, doomed...)
 }
 
-// move moves some replicas of the most important shard that has any pending, and waits for them to recover.
-func (s *session) move(ctx context.Context, target *topology.Cluster, pending []*topology.Replica, stamp func(int) error) error {
-	shard := slices.MinFunc(pending, func(a, b *topology.Replica) int { return byImportance(a.Shard.Class, b.Shard.Class) }).Shard
-	pending = slices.DeleteFunc(pending, func(r *topology.Replica) bool { return r.Shard != shard })
-	var moving []*topology.Replica
-	// An interrupted move may still be recovering.
-	if err := s.awaitRecovery(ctx, s.cluster.Shard(shard.Name), pending); err != nil {
+// settle restarts the processes whose settings have changed, and gives all replicas of some shards their votes.
+func (s *session) settle(ctx context.Context, shards []*topology.Shard) error {
+	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }); err != nil {
 		return err
 	}
-	err := s.await(ctx, safeTimeout, func() (err error) {
-		moving, err = chooseMoves(s.client.DescribeShard(ctx, s.cluster.Shard(shard.Name)), pending)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("no replica of %s can move safely: %w", shard.Name, err)
-	}
-	for _, r := range moving {
-		s.say("moving %s from %s to %s", r.ID, s.cluster.Replica(r.ID).Machine.Name, r.Machine.Name)
-	}
-	start := time.Now()
-	if err := s.step(ctx, target, moving, stamp); err != nil {
-		return err
-	}
-	for _, r := range moving {
-		if err := s.awaitReplica(ctx, s.cluster.Replica(r.ID)); err != nil {
+	for _, shard := range shards {
+		if err := s.complete(ctx, s.cluster.Shard(shard.Name)); err != nil {
 			return err
 		}
-		s.say("  %s votes again, after %v", r.ID, time.Since(start).Round(10*time.Millisecond))
 	}
 	return nil
-}
-
-// chooseMoves picks every pending replica that does not vote, since nothing is
-// lost with those, or else one that does. All the rest must vote, and be a majority.
-func chooseMoves(shard adminapi.ShardStatus, pending []*topology.Replica) (moving []*topology.Replica, err error) {
-	for _, status := range shard.Replicas {
-		i := slices.IndexFunc(pending, func(r *topology.Replica) bool { return r.ID == status.ID })
-		switch {
-		case status.Voting():
-		case i < 0:
-			return nil, fmt.Errorf("%s on %s is %s: bring it back, or move it in the same change", status.ID, status.Machine, status.Role)
-		default:
-			moving = append(moving, pending[i])
-		}
-	}
-	if !shard.Committing {
-		return nil, errors.New("the shard has no healthy majority to copy from")
-	}
-	if len(moving) > 0 {
-		return moving, nil
-	}
-	// A replica can take only a machine that no other of its shard is still on.
-	for _, r := range pending {
-		if !slices.ContainsFunc(shard.Replicas, func(status adminapi.ReplicaStatus) bool { return status.Machine == r.Machine.Name }) {
-			return []*topology.Replica{r}, nil
-		}
-	}
-	return nil, errors.New("its replicas would only trade machines")
-}
-
-// awaitRecovery waits while a healthy shard is rebuilding a replica that is not about to move.
-func (s *session) awaitRecovery(ctx context.Context, shard *topology.Shard, except []*topology.Replica) error {
-	return s.await(ctx, recoveryTimeout, func() error {
-		status := s.client.DescribeShard(ctx, shard)
-		for _, r := range status.Replicas {
-			if status.Committing && r.Role == replica.RoleRecovering && !slices.ContainsFunc(except, func(e *topology.Replica) bool { return e.ID == r.ID }) {
-				return fmt.Errorf("%s is recovering: %s", r.ID, r.Problem)
-			}
-		}
-		return nil
-	})
 }
 
 // complete makes every replica that the file lists a voting member.
@@ -254,7 +220,14 @@ func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 	if err != nil {
 		return err
 	}
-	return s.awaitRecovery(ctx, shard, nil)
+	return s.await(ctx, recoveryTimeout, func() error {
+		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
+			if !r.Voting() && r.Role != adminapi.RoleDown {
+				return fmt.Errorf("%s is %s: %s", r.ID, r.Role, r.Problem)
+			}
+		}
+		return nil
+	})
 }
 
 func (s *session) conclude(before *topology.Cluster) {

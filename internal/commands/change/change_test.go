@@ -13,15 +13,28 @@ import (
 // shardOf makes a shard whose replicas are named 1, 2, ... on machines m1, m2, ...
 func shardOf(roles string) adminapi.ShardStatus {
 	var shard adminapi.ShardStatus
-	voting := 0
+	voting, voters := 0, 0
 	for i, role := range strings.Fields(roles) {
 		r := adminapi.ReplicaStatus{Role: role, ProcessStatus: adminapi.ProcessStatus{ID: fmt.Sprint(i + 1), Machine: fmt.Sprint("m", i+1)}}
+		switch role {
+		case "sick":
+			r.Role, r.Sick = "follower", true
+		case "joining":
+			r.Role, r.Joining = "recovering", true
+		case "learner":
+			r.Joining = true
+		case "underway":
+			r.Role = "down"
+		}
+		if !r.Joining {
+			voters++
+		}
 		shard.Replicas = append(shard.Replicas, r)
 		if r.Voting() {
 			voting++
 		}
 	}
-	shard.Committing = voting > len(shard.Replicas)/2
+	shard.Committing = voting > voters/2
 	return shard
 }
 
@@ -36,13 +49,21 @@ func TestChooseMoves(t *testing.T) {
 		{"follower down down", "2:x 3:y", ""},
 		{"leader follower follower down down", "4:x 5:y", "45"},
 		{"leader follower follower down down", "4:x", ""}, // 5 could not be told to refuse the old 4
+		{"leader follower sick", "1:x", ""},
+		{"leader follower sick", "1:x 3:y", "3"},
+		{"leader follower follower sick sick", "4:x 5:y", "4"},
+		{"leader learner learner", "1:x", ""},
+		{"leader follower follower learner learner", "1:x", ""},
+		{"leader follower down joining joining", "3:x", "3"},
+		{"underway down leader follower follower", "2:x", "2"},
+		{"underway follower leader follower follower", "2:x", ""},
 	} {
 		var pending []*topology.Replica
 		for move := range strings.FieldsSeq(test.pending) {
 			id, to, _ := strings.Cut(move, ":")
 			pending = append(pending, &topology.Replica{ID: id, Machine: &topology.Machine{Name: to}})
 		}
-		moving, err := chooseMoves(shardOf(test.roles), pending)
+		moving, err := chooseMoves(shardOf(test.roles), pending, func(id string) bool { return id == "1" && strings.HasPrefix(test.roles, "underway") })
 		var got strings.Builder
 		for _, r := range moving {
 			got.WriteString(r.ID)
@@ -54,24 +75,20 @@ func TestChooseMoves(t *testing.T) {
 }
 
 func TestCheckSpare(t *testing.T) {
-	for _, test := range []struct {
-		roles   string
-		members int
-		safe    bool
-	}{
-		{"leader follower follower", 3, true},
-		{"leader follower recovering", 3, false},
-		{"leader follower follower follower down", 5, true},
-		{"leader follower follower down down", 5, false},
-		{"leader follower follower recovering recovering", 3, true}, // the last two have yet to join
-		{"leader", 1, true},
+	for roles, safe := range map[string]bool{
+		"leader follower follower":                 true,
+		"leader follower recovering":               false,
+		"leader follower sick":                     false,
+		"sick leader follower":                     true,
+		"leader follower follower follower down":   true,
+		"leader follower follower down down":       false,
+		"leader follower follower joining joining": true,
+		"leader follower down learner learner":     false,
+		"leader":                                   true,
+		"leader learner learner":                   true,
 	} {
-		members := map[string]string{}
-		for i := range test.members {
-			members[fmt.Sprint(i+1)] = "address"
-		}
-		if err := checkSpare(shardOf(test.roles), "1", members); (err == nil) != test.safe {
-			t.Errorf("%+v: %v", test, err)
+		if err := checkSpare(shardOf(roles), "1"); (err == nil) != safe {
+			t.Errorf("%s: %v", roles, err)
 		}
 	}
 }

@@ -2,7 +2,6 @@ package change
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"net/url"
@@ -107,7 +106,7 @@ func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due f
 		if !due(report) || s.running[r.Machine.Name] == nil {
 			continue
 		}
-		if err := s.await(ctx, safeTimeout, func() error { return checkSpare(s.client.DescribeShard(ctx, shard), r.ID, report.Peers) }); err != nil {
+		if err := s.await(ctx, safeTimeout, func() error { return checkSpare(s.client.DescribeShard(ctx, shard), r.ID) }); err != nil {
 			return fmt.Errorf("%s cannot restart safely: %w", r.ID, err)
 		}
 		if err := s.restart(ctx, r.ID, r.Machine, r.AdminAddress, "/status"); err != nil {
@@ -120,23 +119,12 @@ func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due f
 	return nil
 }
 
-// checkSpare passes if a majority of members votes without the one with that ID.
-// The members are those that it knows, since the file may list some that have yet to join.
-func checkSpare(shard adminapi.ShardStatus, id string, members map[string]string) error {
-	voting, trouble := 0, errors.New("it has no peers")
-	for _, r := range shard.Replicas {
-		switch {
-		case r.ID == id || members[r.ID] == "":
-		case r.Voting():
-			voting++
-		default:
-			trouble = fmt.Errorf("%s is %s, so the shard would have no majority", r.ID, r.Role)
-		}
+// checkSpare passes if the shard can do without a replica while that restarts.
+func checkSpare(shard adminapi.ShardStatus, id string) error {
+	if !slices.ContainsFunc(shard.Replicas, func(r adminapi.ReplicaStatus) bool { return r.ID != id && !r.Joining }) {
+		return nil // a lone voter has no way but a pause
 	}
-	if voting > len(members)/2 || len(members) == 1 { // a lone replica has no way but a pause
-		return nil
-	}
-	return trouble
+	return shard.CheckSpare(id)
 }
 
 // restart returns once the new process answers at a path.
@@ -165,6 +153,9 @@ func (s *session) awaitReplica(ctx context.Context, r *topology.Replica) error {
 	return s.await(ctx, recoveryTimeout, func() error {
 		shard := s.client.DescribeShard(ctx, r.Shard)
 		own := shard.Replicas[slices.Index(r.Shard.Replicas, r)]
+		if own.Joining && own.Role != adminapi.RoleDown {
+			return nil // it is given its vote later
+		}
 		if !own.Voting() {
 			return fmt.Errorf("%s is %s: %s", r.ID, own.Role, own.Problem)
 		}

@@ -2,6 +2,7 @@ package change
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,7 +15,7 @@ import (
 )
 
 // survey asks each machine for its file, and takes the newest for the cluster's.
-// Among equals the commonest wins, since a new machine starts from the operator's file.
+// Among equals the commonest wins, since a machine may have been started with an edit. A new directory's file does not count.
 func (s *session) survey(ctx context.Context, machines []*topology.Machine) error {
 	files, errs := make([]adminapi.ClusterFile, len(machines)), make([]error, len(machines))
 	var asking sync.WaitGroup
@@ -41,12 +42,17 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 			return fmt.Errorf("%s answers for another cluster or machine than %s", m.AdminAddress, m.Name)
 		}
 		s.running[m.Name], s.supervisors[m.Name] = c, files[i]
+		if files[i].Unconfirmed {
+			continue
+		}
 		votes[c]++
 		if s.cluster == nil || c.Generation > s.cluster.Generation || c.Generation == s.cluster.Generation && votes[c] > votes[s.cluster] {
 			s.cluster = c
 		}
 	}
-	if s.cluster == nil {
+	if s.cluster == nil && len(s.running) > 0 {
+		return errors.New("only machines with new directories answer: the file must also list those that run the cluster now, until their replicas have moved")
+	} else if s.cluster == nil {
 		return fmt.Errorf("no machine answers: %w", errs[0])
 	}
 	return nil
@@ -54,7 +60,8 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 
 // spread gives a file to every machine that answers. Machines that a replica
 // leaves go first, so that it can hand over, and those that it joins go last.
-func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func(generation int) error) error {
+// doomed are replicas on dead machines that a later step moves. A machine that needs the word of one is left for that step.
+func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func(generation int) error, doomed ...string) error {
 	var losers, others, gainers []string
 	arriving := map[*topology.Replica]bool{}
 	upToDate := map[*topology.Cluster]bool{}
@@ -62,9 +69,9 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		if _, known := upToDate[running]; !known {
 			upToDate[running] = running.SameLayout(next)
 		}
-		leaves, joins := movesAt(name, running, next)
+		leaves, joins := s.movesAt(name, next)
 		switch {
-		case upToDate[running] && running.Generation == s.cluster.Generation || next.Machine(name) == nil:
+		case upToDate[running] && running.Generation == s.cluster.Generation && !s.isNew(name) || next.Machine(name) == nil:
 		case len(joins) > 0:
 			gainers = append(gainers, name)
 		case leaves:
@@ -91,15 +98,35 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		return err
 	}
 	for r := range arriving {
-		if err := s.await(ctx, safeTimeout, func() error { return s.client.CheckArrival(ctx, r, arriving) }); err != nil {
+		check := func() error { return s.client.CheckArrival(ctx, r, arriving) }
+		if slices.ContainsFunc(r.Shard.Replicas, func(peer *topology.Replica) bool { return slices.Contains(doomed, peer.ID) }) && check() != nil {
+			gainers = slices.DeleteFunc(gainers, func(name string) bool { return name == r.Machine.Name })
+		} else if err := s.await(ctx, safeTimeout, check); err != nil {
 			return err
 		}
 	}
 	return s.push(ctx, gainers)
 }
 
-// movesAt says whether next takes a replica from a machine, and which it brings there from another.
-func movesAt(machine string, running, next *topology.Cluster) (leaves bool, joins []*topology.Replica) {
+// isNew reports whether a machine's directory is new, so that it runs no replica whatever its file says.
+func (s *session) isNew(machine string) bool { return s.supervisors[machine].Unconfirmed }
+
+// movesAt says whether next takes a replica from a machine, and which it brings there that may have run on another.
+func (s *session) movesAt(machine string, next *topology.Cluster) (leaves bool, joins []*topology.Replica) {
+	if s.isNew(machine) {
+		for _, shard := range next.Shards {
+			for _, r := range shard.Replicas {
+				if r.Machine.Name == machine && s.cluster.Replica(r.ID) != nil {
+					joins = append(joins, r)
+				}
+			}
+		}
+		return false, joins
+	}
+	running := s.running[machine]
+	if running == nil {
+		return false, nil
+	}
 	for _, r := range moves(running, next) {
 		if r.Machine.Name == machine {
 			joins = append(joins, r)
@@ -130,13 +157,23 @@ func (s *session) push(ctx context.Context, machines []string) error {
 		return s.tell(ctx, address, "/cluster", adminapi.ClusterFile{Text: string(text)})
 	})
 	for _, name := range machines {
-		s.running[name] = s.cluster
+		said := s.supervisors[name]
+		said.Unconfirmed = false
+		s.running[name], s.supervisors[name] = s.cluster, said
 	}
 	return err
 }
 
-// tidy has every machine delete the replicas that left it.
+// tidy has every machine delete the replicas that left it, once no shard could need them.
 func (s *session) tidy(ctx context.Context) error {
+	for _, shard := range s.cluster.Shards {
+		if err := s.checkVoting(ctx, shard, ""); ctx.Err() != nil || s.lock.Err() != nil {
+			return err
+		} else if err != nil {
+			s.say("%v, so the files of replicas that have moved are kept until a later `keyspace apply`", err)
+			return nil
+		}
+	}
 	return s.onEach(slices.Collect(maps.Keys(s.running)), func(address string) error {
 		return s.client.Post(ctx, address, "/tidy", nil, nil) // paced, so it has no time limit
 	})

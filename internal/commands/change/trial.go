@@ -65,8 +65,12 @@ func (s *session) isSpare(ctx context.Context, c census, p *process) bool {
 		return slices.ContainsFunc(others, func(other *process) bool { return s.cluster.Router(other.ID).Lane == s.cluster.Router(p.ID).Lane })
 	}
 	shard := s.client.DescribeShard(ctx, p.Shard)
-	shard.Replicas = slices.DeleteFunc(shard.Replicas, func(r adminapi.ReplicaStatus) bool { return r.Protocol == c.installed.Protocol })
-	return len(others) > 0 && checkSpare(shard, p.ID, p.report.Peers) == nil
+	for i, r := range shard.Replicas {
+		if r.Protocol == c.installed.Protocol {
+			shard.Replicas[i].Role = adminapi.RoleDown // to the others
+		}
+	}
+	return len(others) > 0 && checkSpare(shard, p.ID) == nil
 }
 
 func (s *session) try(ctx context.Context, c census, p *process) error {

@@ -13,6 +13,13 @@ type ClusterFile struct {
 	// The rest is only in the answer.
 	Build build.Info `json:"build"` // the supervisor's
 	Size  share.Size `json:"size"`
+
+	Generation int `json:"generation"`
+	// Unconfirmed says that the directory is new, and the file only the one that it was started with. Doubt says what it waits for.
+	Unconfirmed bool   `json:"unconfirmed,omitempty"`
+	Doubt       string `json:"doubt,omitempty"`
+	// Relocated has the replicas that changed their address, which some of their peers may not know.
+	Relocated []string `json:"relocated,omitempty"`
 }
 
 // ProcessReport is what a replica's or router's GET /process answers.

@@ -17,12 +17,14 @@ func (s *ShardStatus) judgePeers() {
 			maps.Copy(sick, r.findsSick)
 		}
 	}
+	progress := slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return r.progressing })
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
 		outvoted := slices.ContainsFunc(s.Replicas, func(other ReplicaStatus) bool {
 			return other.Voting() && other.history != r.history && holders[other.history] >= holders[r.history]
 		})
 		cutOff := slices.DeleteFunc(r.cutOff, func(id string) bool { return !running[id] })
+		r.Sick = r.Voting() && (sick[r.ID] != "" || progress && !r.progressing) // a new leader has yet to judge
 		switch {
 		case !r.Voting():
 		case outvoted:

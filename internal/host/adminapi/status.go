@@ -82,6 +82,13 @@ type ReplicaStatus struct {
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
 
+	// Joining says that the file lists the replica, and the shard does not count it yet. Sick, that it votes but does not keep up.
+	Joining bool `json:"joining,omitempty"`
+	Sick    bool `json:"sick,omitempty"`
+
+	raftID      uint64
+	voters      []uint64
+	lastIndex   uint64
 	access      replica.Access
 	progressing bool
 	history     uint64
@@ -89,7 +96,7 @@ type ReplicaStatus struct {
 	findsSick   map[string]string
 }
 
-// Voting reports whether the replica is up and has recovered.
+// Voting reports whether the replica is up, has recovered and has a vote.
 func (r ReplicaStatus) Voting() bool {
 	return r.Role == replica.RoleLeader || r.Role == replica.RoleFollower
 }
@@ -108,6 +115,7 @@ func (c *Client) Describe(ctx context.Context) Status {
 		Shards:    make([]ShardStatus, len(c.Cluster.Shards)),
 		Routers:   make([]RouterStatus, len(c.Cluster.Routers)),
 	}
+	stores := c.askStores(ctx)
 	var asking sync.WaitGroup
 	for i, shard := range c.Cluster.Shards {
 		asking.Go(func() { status.Shards[i] = c.DescribeShard(ctx, shard) })
@@ -116,6 +124,7 @@ func (c *Client) Describe(ctx context.Context) Status {
 		asking.Go(func() { status.Routers[i] = c.describeRouter(ctx, router) })
 	}
 	asking.Wait()
+	c.judgeMachines(ctx, status.Shards, stores())
 	status.judgeProtocols()
 	status.Shards = joinStripes(c.Cluster, status.Shards)
 	return status
@@ -153,20 +162,23 @@ func (s *ShardStatus) judge() {
 				leader = r
 			}
 		}
+	}
+	s.judgeVoters(leader)
+	for _, r := range s.Replicas {
 		if r.Voting() {
 			voters++
 		}
 	}
 	if leader != nil {
 		leader.Role = replica.RoleLeader
-		s.Committing = leader.progressing && voters > len(s.Replicas)/2
+		s.Committing = leader.progressing && voters > s.voterCount()/2
 		s.Healthy = s.Committing
 	}
 }
 
 func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
 	var own replica.Status
-	status := ReplicaStatus{Role: RoleDown}
+	status := ReplicaStatus{Role: RoleDown, raftID: r.RaftID}
 	status.ProcessStatus = c.ask(ctx, r.Process(), "/status", &own)
 	if len(status.Argv) > 0 {
 		status.DataDir = c.local.DataDir(r.ID)
@@ -178,6 +190,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
+		status.voters, status.lastIndex = own.Voters, own.LastIndex
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

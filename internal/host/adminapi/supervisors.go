@@ -1,7 +1,9 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -39,19 +41,67 @@ func (c *Client) NoteBackup(ctx context.Context) (heard bool) {
 	return heard
 }
 
+// A MachineFile is a supervisor's answer, with its file parsed.
+type MachineFile struct {
+	ClusterFile
+	Cluster *topology.Cluster // nil unless it is as late as was asked for
+}
+
+// FilesOn returns what each machine says that answers as part of this cluster. Only files that are later than a generation are fetched.
+func (c *Client) FilesOn(ctx context.Context, machines []*topology.Machine, after int) map[string]MachineFile {
+	machines = slices.Compact(slices.SortedFunc(slices.Values(machines), func(a, b *topology.Machine) int { return cmp.Compare(a.Name, b.Name) }))
+	answers, errs := make([]MachineFile, len(machines)), make([]error, len(machines))
+	var asking sync.WaitGroup
+	for i, m := range machines {
+		asking.Go(func() {
+			errs[i] = c.Get(ctx, m.AdminAddress, fmt.Sprint("/cluster?after=", after), &answers[i].ClusterFile)
+		})
+	}
+	asking.Wait()
+	files, parsed := map[string]MachineFile{}, map[string]*topology.Cluster{}
+	for i, a := range answers {
+		if errs[i] != nil {
+			continue
+		}
+		if a.Text != "" {
+			if _, seen := parsed[a.Text]; !seen {
+				parsed[a.Text], _ = c.Cluster.ParseLater([]byte(a.Text)) // nil if it is another cluster's
+			}
+			if parsed[a.Text] == nil {
+				continue
+			}
+			if a.Generation = parsed[a.Text].Generation; a.Generation > after {
+				a.Cluster = parsed[a.Text]
+			}
+		}
+		files[machines[i].Name] = a
+	}
+	return files
+}
+
+// ErrSilentPeer marks a failure of CheckArrival in which every peer that answers has the right address.
+var ErrSilentPeer = errors.New("bring it back, or replace its machine")
+
 // CheckArrival passes once no replica of r's shard would talk to r's old self, apart from those that are arriving too.
 func (c *Client) CheckArrival(ctx context.Context, r *topology.Replica, arriving map[*topology.Replica]bool) error {
-	for _, peer := range r.Shard.Replicas {
+	silent, behind := make([]error, len(r.Shard.Replicas)), make([]error, len(r.Shard.Replicas))
+	var asking sync.WaitGroup
+	for i, peer := range r.Shard.Replicas {
 		if peer == r || arriving[peer] {
 			continue
 		}
-		report, err := c.Report(ctx, peer.ID, peer.AdminAddress)
-		if err == nil && report.Peers[r.ID] != r.Address {
-			err = fmt.Errorf("%s still has it at %s", peer.ID, report.Peers[r.ID])
-		}
-		if err != nil {
-			return fmt.Errorf("%s cannot start on %s until its peers all know that it has moved: %w", r.ID, r.Machine.Name, err)
-		}
+		asking.Go(func() {
+			report, err := c.Report(ctx, peer.ID, peer.AdminAddress)
+			if at, known := report.Peers[r.ID]; err != nil {
+				silent[i] = fmt.Errorf("%w: %w", err, ErrSilentPeer)
+			} else if known && at != r.Address {
+				behind[i] = fmt.Errorf("%s still has it at %s", peer.ID, at)
+			}
+		})
+	}
+	asking.Wait()
+	if err := cmp.Or(slices.Concat(behind, silent)...); err != nil {
+		return fmt.Errorf("%s cannot start on %s until its peers all know that it has moved: %w", r.ID, r.Machine.Name, err)
 	}
 	return nil
 }

@@ -48,6 +48,9 @@ func (n *Node) names(ids []uint64) string {
 	return strings.Join(names, ", ")
 }
 
+// Voters returns the replicas that have a vote, as far as this one has applied the log. The caller must not change them.
+func (n *Node) Voters() []uint64 { return n.voters }
+
 func (n *Node) quorum() int { return len(n.voters)/2 + 1 }
 
 // changingMembers reports whether this leader waits for a change that it proposed.

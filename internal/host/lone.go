@@ -1,0 +1,55 @@
+package host
+
+import (
+	"context"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica/wal"
+)
+
+// A shard's only replica has nobody to prove its disk with. After a reboot that disk may be a copy from before
+// the shard grew, whose file may not even name the other machines. So the replica sits out the first rounds of
+// asking, in which those offer their file. If they are all out of reach, nothing tells this from a power cut.
+const loneRounds = 2
+
+// unprovenLoners returns the site's replicas that are alone in their shard, and have not run since the machine booted.
+func (s *site) unprovenLoners() (ids []string) {
+	for _, m := range s.processes() {
+		if !isReplica(m) || len(m.Shard.Replicas) > 1 {
+			continue
+		}
+		var seen wal.Testimony
+		if witness, err := wal.MachineWitness(s.identity(m), s.dir.dataDir(m.ID)); err == nil {
+			seen, _ = witness.Load() // the replica reports a failure
+		}
+		if seen.Write == 0 {
+			ids = append(ids, m.ID)
+		}
+	}
+	return ids
+}
+
+// outgrown returns the replicas that are alone in the given file, and have peers with data in a later one.
+// A lone replica gains peers only once its own directory has their names, so this directory is an old copy.
+func (c asker) outgrown(ctx context.Context, given, later *topology.Cluster) (ids []string) {
+	if given == nil {
+		return nil
+	}
+	for _, r := range replicasOn(given, given.Machine(c.site.Machines[0])) {
+		if grown := later.Shard(r.Shard.Name); len(r.Shard.Replicas) == 1 && grown != nil &&
+			slices.ContainsFunc(c.Patient().DescribeShard(ctx, grown).Replicas, func(peer adminapi.ReplicaStatus) bool { return peer.ID != r.ID && peer.Applied > 0 }) {
+			ids = append(ids, r.ID)
+		}
+	}
+	return ids
+}
+
+// releaseLoners starts the lone replicas that have sat out, but for those that are known to be old copies.
+func (l *Local) releaseLoners(oldCopies []string) {
+	if l.cancel != nil && len(l.sittingOut) > 0 {
+		l.sittingOut = slices.DeleteFunc(l.sittingOut, func(id string) bool { return !slices.Contains(oldCopies, id) })
+		l.startMissing()
+	}
+}
