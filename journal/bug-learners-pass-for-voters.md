@@ -10,3 +10,9 @@ A change moves replicas that do not vote, then finishes the shard's growth, and 
 **Test.** `TestLearnersAreNotTakenForVoters`, `TestChooseMoves`, `TestCheckSpare`. The last lost its argument for the members, and kept all its rows.
 
 **Cost.** `role` in `status --json` has one more value.
+
+## Recovering from a learner
+
+If the only voter lost its disk, `recover` said that a learner with every key "holds no data". A chosen learner now appends and commits the entries that give every listed replica its vote,
+so the quorum is the one that `recover` counts. Changing only its own view of the members was dropped on paper: a restart would replay the log and undo it.
+The test is `TestAShardIsRecoveredFromALearner`. It first failed with `no leader` after a good recovery, because it had not restarted the router as `apply` does.

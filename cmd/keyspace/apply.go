@@ -13,32 +13,37 @@ import (
 
 func applyCommand() *cobra.Command {
 	return changeCommand("apply", "Change the running cluster to match the cluster file", 0,
-		func(c *topology.Cluster, _ []string) []topology.Edit { return c.SpreadStripes() })
+		func(c *topology.Cluster, _ []string) ([]topology.Edit, error) { return c.SpreadStripes(), nil })
 }
 
 func moveReplicaCommand() *cobra.Command {
 	return changeCommand("move-replica REPLICA MACHINE", "Move a replica to another machine", 2,
-		func(_ *topology.Cluster, args []string) []topology.Edit {
-			return []topology.Edit{topology.MoveReplica(args[0], args[1])}
+		func(_ *topology.Cluster, args []string) ([]topology.Edit, error) {
+			return []topology.Edit{topology.MoveReplica(args[0], args[1])}, nil
 		})
 }
 
 func drainCommand() *cobra.Command {
 	return changeCommand("drain MACHINE", "Move everything off a machine, to the others", 1,
-		func(_ *topology.Cluster, args []string) []topology.Edit {
-			return []topology.Edit{topology.Drain(args[0])}
+		func(_ *topology.Cluster, args []string) ([]topology.Edit, error) {
+			return []topology.Edit{topology.Drain(args[0])}, nil
 		})
 }
 
 func replaceMachineCommand() *cobra.Command {
 	return changeCommand("replace-machine OLD NEW", "Give all that a machine runs, dead or alive, to a new one", 2,
-		func(_ *topology.Cluster, args []string) []topology.Edit {
-			return []topology.Edit{topology.ReplaceMachine(args[0], args[1])}
+		func(c *topology.Cluster, args []string) ([]topology.Edit, error) {
+			if c.Machine(args[0]) == nil && c.Generation == 0 { // so no earlier run has dropped it
+				return nil, fmt.Errorf("%q is not in the file's machines", args[0])
+			} else if c.Machine(args[0]) == nil {
+				fmt.Fprintf(os.Stderr, "the file has no machine %q, so nothing is replaced: this only finishes an earlier change\n", args[0])
+			}
+			return []topology.Edit{topology.ReplaceMachine(args[0], args[1])}, nil
 		})
 }
 
 // changeCommand returns a command that edits the cluster file and applies it.
-func changeCommand(use, short string, arguments int, edits func(c *topology.Cluster, args []string) []topology.Edit) *cobra.Command {
+func changeCommand(use, short string, arguments int, edits func(c *topology.Cluster, args []string) ([]topology.Edit, error)) *cobra.Command {
 	var config, cert, key string
 	var o change.ApplyOptions
 	cmd := &cobra.Command{
@@ -55,8 +60,12 @@ func changeCommand(use, short string, arguments int, edits func(c *topology.Clus
 			if client.Cluster.ID == "" {
 				return fmt.Errorf("%s has no id: use the file that the machines were started with", config)
 			}
+			edits, err := edits(client.Cluster, args)
+			if err != nil {
+				return err
+			}
 			text, err := os.ReadFile(config)
-			if edits := edits(client.Cluster, args); err == nil && edits != nil {
+			if err == nil && edits != nil {
 				text, err = topology.Plan(text, edits...)
 			}
 			if err != nil {

@@ -1,7 +1,10 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
+	"io"
+	"net/http"
 	"os"
 	"path/filepath"
 	"slices"
@@ -64,13 +67,14 @@ func (f *fleet) defaultShard() adminapi.ShardStatus {
 	return harness.Shard(f.statusOn("edge"), "default")
 }
 
-func TestLearnersAreNotTakenForVoters(t *testing.T) {
-	t.Parallel()
-	f, expectKey := foundWithSpares(t, 1, "a", "b", "c", "d")
+// foundWithLearners grows a shard from one replica to three, and stops before the new ones get their votes.
+func foundWithLearners(t *testing.T) (f *fleet, expectKey func()) {
+	f, expectKey = foundWithSpares(t, 1, "a", "b", "c", "d")
 	f.edit("replicas: 1", "replicas: 3")
 	grown := f.file()
 	f.push(grown, "a", "b", "c", "d", "edge")
 	check(t, f.post(grown.Machine("a").AdminAddress, "/restart?id=default-1", nil))
+	check(t, f.post(grown.Machine("edge").AdminAddress, "/restart?id=main-a", nil))
 	for range 2 { // each call adds one learner
 		f.waitUntil("a learner to be added", func() bool {
 			err := f.post(grown.Replica("default-1").AdminAddress, "/members", nil)
@@ -80,6 +84,12 @@ func TestLearnersAreNotTakenForVoters(t *testing.T) {
 	f.waitUntil("the learners to have the key", func() bool {
 		return !slices.ContainsFunc(f.defaultShard().Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys == 0 || r.Role == "recovering" })
 	})
+	return f, expectKey
+}
+
+func TestLearnersAreNotTakenForVoters(t *testing.T) {
+	t.Parallel()
+	f, expectKey := foundWithLearners(t)
 	if table := run(t, f.Cluster, "status", "--config", f.ConfigFile); !strings.Contains(table, "1/3") || !strings.Contains(table, "degraded") || !strings.Contains(table, "keyspace apply") {
 		t.Fatalf("status does not say that one replica of three votes:\n%s", table)
 	}
@@ -183,4 +193,68 @@ func TestAReplicaLeavesADataFolderThatIsADiskOfItsOwn(t *testing.T) {
 	f.change("move-replica", "default-1", "d")
 	f.expectEmpty("a")
 	expectKey()
+}
+
+func TestAShardIsRecoveredFromALearner(t *testing.T) {
+	t.Parallel()
+	for _, voter := range []string{"wiped", "dead"} {
+		t.Run(voter, func(t *testing.T) {
+			t.Parallel()
+			f, expectKey := foundWithLearners(t)
+			if f.wipe("a"); voter == "wiped" {
+				f.start("a")
+			}
+			f.change("recover", "--shard", "default", "--accept-data-loss")
+			expectKey()
+			if voter == "dead" {
+				f.start("a")
+			}
+			f.waitReady()
+			for _, name := range []string{"b", "c"} { // their own logs must say that they vote
+				f.stop(name)
+				f.start(name)
+				f.waitReady()
+			}
+			f.stop("a")
+			expectKey()
+		})
+	}
+}
+
+func TestANewRouterTakesAPortThatAnotherGivesUp(t *testing.T) {
+	t.Parallel()
+	f := foundFleet(t)
+	lanes := "lanes: [{name: main, unified: true, shards: [default]}, {name: leases, shards: [leases]}]\n"
+	f.edit(small, small+lanes)
+	f.change("apply")
+	f.edit("unified: true, shards: [default]}", "unified: true}, {name: rest, class: bulk, shards: [default], routers: 3}")
+	f.replace(` *main-./default: .*\n`, "")
+	f.change("apply", "--force")
+	f.waitReady()
+}
+
+func TestNothingNamesAMachineThatHasLeft(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	leaver, stayer := f.file().Routers[0], f.file().Routers[1]
+	f.add("d")
+	refused(t, f.Cluster, "not in the file's machines", "replace-machine", "typo", "d", "--config", f.ConfigFile)
+	f.change("replace-machine", leaver.Machine.Name, "d")
+	if out := f.change("replace-machine", "typo", "d"); !strings.Contains(out, "nothing is replaced") {
+		t.Error("a mistyped machine passes in silence")
+	}
+	members, err := f.Dial(nil, stayer.Ports[0].Address).MemberList(patient(t))
+	check(t, err)
+	if got, want := members.Members[0].ClientURLs[0], "http://"+f.file().Routers[0].Ports[0].Address; got != want {
+		t.Errorf("MemberList has %s at %s, and it is at %s", leaver.ID, got, want)
+	}
+	for _, r := range f.file().Shards[0].Replicas {
+		response, err := http.Get("http://" + r.AdminAddress + "/metrics")
+		check(t, err)
+		page, err := io.ReadAll(response.Body)
+		check(t, errors.Join(err, response.Body.Close()))
+		if !strings.Contains(string(page), `peer_machine="d"`) || strings.Contains(string(page), fmt.Sprintf("peer_machine=%q", leaver.Machine.Name)) {
+			t.Errorf("the metrics of %s do not name d in place of %s", r.ID, leaver.Machine.Name)
+		}
+	}
 }

@@ -1,10 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
@@ -53,16 +53,26 @@ func (p *process) sick() map[string]string {
 	return found
 }
 
-func (p *process) registerSickness(factory promauto.Factory) {
-	for _, r := range p.self.Shard.Replicas {
-		factory.NewGaugeFunc(prometheus.GaugeOpts{
-			Name: "finds_sick", Help: "1 if this replica leads, and finds the peer much slower than the others.",
-			ConstLabels: prometheus.Labels{"peer": r.ID, "peer_machine": r.Machine.Name},
-		}, func() float64 {
-			if p.sick()[r.ID] != "" {
-				return 1
-			}
-			return 0
-		})
+// A sicknessCollector names each peer's machine as it is when scraped, since replicas move.
+type sicknessCollector struct {
+	*process
+	gauge *prometheus.Desc
+}
+
+func (p *process) sicknessCollector() prometheus.Collector {
+	return sicknessCollector{p, prometheus.NewDesc("finds_sick",
+		"1 if this replica leads, and finds the peer much slower than the others.", []string{"peer", "peer_machine"}, nil)}
+}
+
+func (c sicknessCollector) Describe(to chan<- *prometheus.Desc) { to <- c.gauge }
+
+func (c sicknessCollector) Collect(to chan<- prometheus.Metric) {
+	sick, latest := c.sick(), c.Cluster.Latest()
+	for _, r := range c.self.Shard.Replicas {
+		value := 0.0
+		if sick[r.ID] != "" {
+			value = 1
+		}
+		to <- prometheus.MustNewConstMetric(c.gauge, prometheus.GaugeValue, value, r.ID, cmp.Or(latest.Replica(r.ID), r).Machine.Name)
 	}
 }

@@ -17,7 +17,8 @@ type metrics struct {
 
 func (p *process) registerMetrics(diskRate func() int64) metrics {
 	labels := prometheus.Labels{"shard": p.self.Shard.Name, "class": string(p.self.Shard.Class), "replica": p.ID}
-	factory := promauto.With(prometheus.WrapRegistererWithPrefix("keyspace_replica_", prometheus.WrapRegistererWith(labels, p.Metrics)))
+	registry := prometheus.WrapRegistererWithPrefix("keyspace_replica_", prometheus.WrapRegistererWith(labels, p.Metrics))
+	factory := promauto.With(registry)
 	gauge := func(name, help string, value func() int64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, func() float64 { return float64(value()) })
 	}
@@ -52,7 +53,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	leading("delivery_bytes_per_second", "The cost that this leader has lately applied in a second, at its best.", func(g proposer.Gauges) float64 { return g.DeliveryRate })
 	leading("follower_limit_bytes_per_second", "The cost a second to which this leader is held for a slow follower, or 0.", func(g proposer.Gauges) float64 { return g.FollowerLimit })
 
-	p.registerSickness(factory)
+	registry.MustRegister(p.sicknessCollector())
 
 	histogram := func(name, help string) prometheus.Histogram {
 		return factory.NewHistogram(prometheus.HistogramOpts{Name: name, Help: help, Buckets: prometheus.ExponentialBuckets(0.00025, 2, 15)})

@@ -34,11 +34,12 @@ func (p *port) replyMessage(call *rpc.Call, revision int64, m proto.Message) {
 // members are the routers that serve the same port as this one, so that a
 // client that follows the list stays with its shard.
 func (p *port) members() (members []*pb.Member) {
-	served := p.home.Shard
+	latest := p.cluster.Latest()
+	served := latest.Shard(p.home.Name)
 	if p.unified {
 		served = nil
 	}
-	for _, r := range p.cluster.Routers {
+	for _, r := range latest.Routers {
 		if i := slices.IndexFunc(r.Ports, func(port topology.Port) bool { return port.Shard == served }); i >= 0 {
 			members = append(members, &pb.Member{
 				ID: memberID(p.cluster, r), Name: r.ID, ClientURLs: []string{p.scheme + r.Ports[i].Address},

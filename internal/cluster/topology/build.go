@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
@@ -49,6 +50,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		return nil, s.errorf(path{"tls"}, "tls is empty: give it `dir`, or `ca`, `cert` and `key`")
 	}
 	b := builder{source: s, cluster: &Cluster{
+		followed:              new(atomic.Pointer[Cluster]),
 		Name:                  cmp.Or(s.Name, "keyspace"),
 		ID:                    s.ID,
 		Generation:            s.Generation,

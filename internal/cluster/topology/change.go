@@ -12,6 +12,9 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 	if c.ID != before.ID {
 		return fmt.Errorf("the data belongs to the cluster with id %s, and the file's id is %q", before.ID, c.ID)
 	}
+	if c.EtcdPrefix != before.EtcdPrefix {
+		return fmt.Errorf("`etcd_prefix` was %s, and changing it to %s would strand stored keys", before.EtcdPrefix, c.EtcdPrefix)
+	}
 	for _, old := range before.Shards {
 		shard := c.Shard(old.Name)
 		if shard == nil {
@@ -87,6 +90,43 @@ func (c *Cluster) Readdressed(before *Cluster) (ids []string) {
 		}
 	}
 	return ids
+}
+
+// CheckPorts reports a process that c gives a port which a router has in before, and keeps until it is restarted.
+// A router that is new on its machine may have such a port, since it can wait until the others have restarted.
+func (c *Cluster) CheckPorts(before *Cluster) error {
+	holders := map[string]string{}
+	for _, r := range before.Routers {
+		if now := c.Router(r.ID); now != nil && now.Machine.Name == r.Machine.Name {
+			for _, address := range r.addresses() {
+				holders[address] = r.ID
+			}
+		}
+	}
+	for _, p := range c.Processes() {
+		addresses, old := []string{p.AdminAddress}, before.MachineOf(p.ID)
+		if p.Kind == ReplicaKind {
+			addresses = append(addresses, c.Replica(p.ID).Address)
+		} else {
+			addresses = c.Router(p.ID).addresses()
+		}
+		for _, address := range addresses {
+			holder := holders[address]
+			waits := p.Kind == RouterKind && (old == nil || old.Name != p.Machine.Name)
+			if holder != "" && holder != p.ID && (!waits || c.Router(holder).AdminAddress != before.Router(holder).AdminAddress) {
+				return fmt.Errorf("%s is to listen at %s, which %s still has: give it another port in `placement`", p.ID, address, holder)
+			}
+		}
+	}
+	return nil
+}
+
+func (r *Router) addresses() []string {
+	addresses := []string{r.AdminAddress}
+	for _, port := range r.Ports {
+		addresses = append(addresses, port.Address)
+	}
+	return addresses
 }
 
 // MachineAt returns the machine whose supervisor has an address, or nil.

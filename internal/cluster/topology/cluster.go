@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -54,7 +55,8 @@ type Cluster struct {
 	file     file           // what Encode writes
 	pins     map[string]pin // the places that the file spelt out
 	spans    []span
-	cutover  *cutover // nil unless a shard is copying
+	followed *atomic.Pointer[Cluster] // the last file that Follow was given
+	cutover  *cutover                 // nil unless a shard is copying
 	shards   map[string]*Shard
 	replicas map[string]*Replica
 	routers  map[string]*Router

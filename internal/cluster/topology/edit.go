@@ -110,6 +110,7 @@ func Drain(machine string) Edit {
 		if i < 0 || i >= len(listed) {
 			return fmt.Errorf("%q is not in the file's machines", machine)
 		}
+		detach(top, listed[i])
 		if listed[i].Kind == yaml.ScalarNode {
 			if err := listed[i].Encode(machineEntry{Name: machine}); err != nil {
 				return err
@@ -117,6 +118,25 @@ func Drain(machine string) Edit {
 		}
 		return set(listed[i], "runs", runsNothing, "")
 	}
+}
+
+// detach lets a node be changed or removed without touching what refers to it. Its first alias becomes a copy, with the anchor.
+func detach(within, node *yaml.Node) {
+	for _, inner := range within.Content {
+		if inner.Alias == node && node.Anchor != "" {
+			*inner, node.Anchor = *clone(node), ""
+		}
+		detach(inner, node)
+	}
+}
+
+func clone(node *yaml.Node) *yaml.Node {
+	copied := *node
+	copied.Content = nil
+	for _, inner := range node.Content {
+		copied.Content = append(copied.Content, clone(inner))
+	}
+	return &copied
 }
 
 // ReplaceMachine gives all that one machine runs to another, and drops the
@@ -131,6 +151,7 @@ func ReplaceMachine(old, replacement string) Edit {
 			return fmt.Errorf("%s cannot replace itself: a machine with a new disk only needs `keyspace host` started", old)
 		}
 		_, machines := child(top, "machines")
+		detach(top, machines.Content[i])
 		machines.Content = slices.Delete(machines.Content, i, i+1)
 		for _, entry := range slices.Concat(entries(top, "shards"), entries(top, "lanes")) {
 			for _, name := range entries(entry, "machines") {

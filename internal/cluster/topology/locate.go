@@ -34,6 +34,7 @@ func (r *Replica) Locate(ctx context.Context) (address string, there context.Con
 // Follow makes Locate answer with the addresses in a newer file of the same
 // cluster, and returns the IDs of the replicas that this moved. It also makes a pending cutover.
 func (c *Cluster) Follow(newer *Cluster) (moved []string) {
+	c.followed.Store(newer)
 	c.followCutover(newer)
 	for id, r := range c.replicas {
 		if now := newer.replicas[id]; now != nil && r.moveTo(now.Address) {
@@ -42,6 +43,9 @@ func (c *Cluster) Follow(newer *Cluster) (moved []string) {
 	}
 	return moved
 }
+
+// Latest returns the newest file that the cluster has followed, for telling others where things are now.
+func (c *Cluster) Latest() *Cluster { return cmp.Or(c.followed.Load(), c) }
 
 func (r *Replica) moveTo(address string) bool {
 	l := &r.location

@@ -100,7 +100,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 	if target.AdvancesSplit(s.cluster) {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), s.checkDenials(target)); err != nil {
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkDenials(target)); err != nil {
 		return err
 	}
 	for _, shard := range target.Shards {

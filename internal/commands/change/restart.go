@@ -65,11 +65,20 @@ func (s *session) restartWhere(ctx context.Context, due func(adminapi.ProcessRep
 
 func (s *session) restartRoutersWhere(ctx context.Context, due func(adminapi.ProcessReport) bool) error {
 	routers := slices.SortedStableFunc(slices.Values(s.cluster.Routers), func(a, b *topology.Router) int { return byImportance(b.Class, a.Class) })
-	var previous *topology.Router
+	// Those that do not answer go last: a new one may be waiting for a port that another has yet to give up.
+	var answering, silent []*topology.Router
 	for _, r := range routers {
 		if s.running[r.Machine.Name] == nil {
 			continue
 		}
+		if report, err := s.client.Report(ctx, r.ID, r.AdminAddress); err != nil {
+			silent = append(silent, r)
+		} else if due(report) {
+			answering = append(answering, r)
+		}
+	}
+	var previous *topology.Router
+	for _, r := range slices.Concat(answering, silent) {
 		// One that does not answer may be listening at the ports of an older file.
 		if report, err := s.client.Report(ctx, r.ID, r.AdminAddress); err == nil && !due(report) {
 			continue

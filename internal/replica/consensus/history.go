@@ -122,7 +122,7 @@ func (n *Node) Force(epoch uint64) error {
 		return errLed
 	case n.changing || n.retired || n.recovery.marking:
 		return errors.New("this replica is changing its standing: try again")
-	case n.last.Index == 0 || !slices.Contains(n.voters, n.id):
+	case n.last.Index == 0:
 		return errors.New("this replica holds no data")
 	case epoch <= n.Epoch:
 		return fmt.Errorf("this replica is in epoch %d already", n.Epoch)
@@ -130,6 +130,9 @@ func (n *Node) Force(epoch uint64) error {
 	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
 	n.enter(wal.History{Epoch: epoch, ID: n.rand.Uint64() | 1}, func() {
 		n.recovery.forced, n.deafUntil = true, 0
+		if !slices.Contains(n.voters, n.id) {
+			n.enfranchiseAll()
+		}
 		n.joinElection(n.last, n.term+forcedTermJump)
 	})
 	return nil

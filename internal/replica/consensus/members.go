@@ -148,6 +148,22 @@ func (n *Node) ChangeMembers() (waiting string) {
 	return n.proposeChange(raftpb.ConfChangeAddNode, id, "making %s a voter")
 }
 
+// enfranchiseAll lets a learner's log lead, once an operator has chosen it. No leader is left to
+// finish the growth, so it appends and commits the entries that one would have, as if one had sent them.
+func (n *Node) enfranchiseAll() {
+	term, last := n.term+1, n.last
+	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(n.voters[0]), To: new(n.id), Term: &term, LogTerm: &last.Term, Index: &last.Index}
+	for _, id := range n.configured {
+		if !slices.Contains(n.voters, id) {
+			data, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id}) // any two numbers marshal
+			m.Commit = new(last.Index + uint64(len(m.Entries)) + 1)
+			m.Entries = append(m.Entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: m.Commit, Data: data})
+		}
+	}
+	n.stepLibrary(m)
+	n.flush()
+}
+
 // isFit reports whether a peer is proven and is answering.
 func (n *Node) isFit(id uint64) bool {
 	p := n.peers[id]
