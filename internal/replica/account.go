@@ -61,7 +61,7 @@ func (c *core) historyCeiling(stats state.Stats) int64 {
 
 // room returns what is left of memory or of disk, whichever is less.
 func (c *core) room(stats state.Stats) quota.Room {
-	left, disk := c.historyCeiling(stats)-stats.HistoryBytes, c.account.disks.shard().forWriters(c.diskReserve)
+	left, disk := c.historyCeiling(stats)-stats.HistoryBytes, c.account.disks.forWriters(c.diskReserve)
 	return quota.Room{Open: min(left-quietGraceBytes, disk.Open), Quiet: min(left, disk.Quiet)}
 }
 
@@ -115,7 +115,7 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 	}
 	payer, _ := in.account.rules.Classify("", 0, verb, key, 0)
 	if admission.IsRenewal(payer, &in.request, int(bytes)) {
-		payer, room = payer.ForRenewal(false), room.ForRenewals(in.account.disks.shard().forWriters(in.diskReserve))
+		payer, room = payer.ForRenewal(false), room.ForRenewals(in.account.disks.forWriters(in.diskReserve))
 	} else if bytes >= shardapi.CostlyWork {
 		payer = payer.Costly(0)
 	}

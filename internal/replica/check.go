@@ -143,31 +143,32 @@ func (c *core) rebuildOutvoted(ctx context.Context, check *Check) string {
 	if odd == nil || c.status().Role != RoleLeader {
 		return ""
 	}
-	own, err := c.askCheck(ctx, odd)
-	if err != nil {
+	var own Check
+	if err := c.ask(ctx, odd, http.MethodPost, "/check", &own); err != nil {
 		c.Log.Warn("could not have the replica check itself", "replica", odd.ID, "error", err)
 	}
 	return own.Rebuilding
 }
 
-func (c *core) askCheck(ctx context.Context, r *topology.Replica) (check Check, err error) {
-	target := url.URL{Scheme: "http", Host: r.AdminAddress, Path: "/check"}
-	if c.Trust != nil {
+// ask calls a peer's admin port, and decodes its answer.
+func (p *process) ask(ctx context.Context, r *topology.Replica, method, path string, answer any) error {
+	target := url.URL{Scheme: "http", Host: r.AdminAddress, Path: path}
+	if p.Trust != nil {
 		target.Scheme = "https"
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target.String(), nil)
+	request, err := http.NewRequestWithContext(ctx, method, target.String(), nil)
 	if err != nil {
-		return check, err
+		return err
 	}
-	response, err := (&http.Transport{TLSClientConfig: c.Trust.ClientTLS(), DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{TLSClientConfig: p.Trust.ClientTLS(), DisableKeepAlives: true}).RoundTrip(request)
 	if err != nil {
-		return check, err
+		return err
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		return check, errors.New(response.Status)
+		return errors.New(response.Status)
 	}
-	return check, json.NewDecoder(response.Body).Decode(&check)
+	return json.NewDecoder(response.Body).Decode(answer)
 }
 
 // askHash puts etcd's HashKV to a replica, this one included, as a router would.

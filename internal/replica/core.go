@@ -49,6 +49,7 @@ type core struct {
 	tickedAt       atomic.Int64
 	compactTo      atomic.Int64 // a revision for the next entry to compact to, or 0
 	learner        learner
+	freeing        freeing
 
 	ctx     context.Context // ends when the core must close; its cause says why
 	fail    context.CancelCauseFunc
@@ -72,16 +73,20 @@ type role struct {
 	dictionary        packing.ID
 }
 
-func newCore(p *process, log *wal.Log) (*core, error) {
+func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 	c := &core{
 		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](), relayJobs: newMailbox[relayJob](),
 		snapshotOrders: make(chan snapshotOrder), bulkReads: make(chan struct{}, bulkReaders()),
 	}
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
+	if !writable {
+		c.ahead.Log = unwritableLog{log}
+	}
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
 	c.tickedAt.Store(int64(p.now()))
+	c.freeing.hopefulAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.now())
 	c.learner.wake = make(chan struct{}, 1)
 	c.proposer = newProposals(proposer.New(p.self.Shard.Class.Policy()))
@@ -107,7 +112,11 @@ func newCore(p *process, log *wal.Log) (*core, error) {
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
-	for _, loop := range []func(){c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop} {
+	return c.runLoops(ctx, c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop)
+}
+
+func (c *core) runLoops(ctx context.Context, loops ...func()) error {
+	for _, loop := range loops {
 		c.spawn(loop)
 	}
 	if c.stripe != nil {

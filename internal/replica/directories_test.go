@@ -31,7 +31,7 @@ func TestAReplicaThatReturnsToItsFirstDirectoryWaitsForTheWritesThatItLacks(t *t
 	})
 	s.start(a)
 	s.awaitReady(s.replicas()...)
-	s.wantValue("key", "late")
+	s.wantValue("late")
 }
 
 func (s *testShard) mustPut(key, value string) {
@@ -39,9 +39,9 @@ func (s *testShard) mustPut(key, value string) {
 	s.await("a put of "+key, func() bool { return s.put(key, []byte(value)).Code == shardapi.OK })
 }
 
-func (s *testShard) wantValue(key, value string) {
+func (s *testShard) wantValue(value string) {
 	s.t.Helper()
-	if kvs := s.get(key).GetKvs(); len(kvs) != 1 || string(kvs[0].GetValue()) != value {
-		s.t.Errorf("%s is %v, want %q", key, kvs, value)
+	if kvs := s.get("key").GetKvs(); len(kvs) != 1 || string(kvs[0].GetValue()) != value {
+		s.t.Errorf("the key is %v, want %q", kvs, value)
 	}
 }

@@ -21,6 +21,9 @@ const (
 	mostReservedBytes = 512 << 20
 
 	diskRoomLife = 2 * diskCheckEvery
+	// freeWithin is how long a disk that has no room for busy writers is waited for, unless it is saving a snapshot.
+	// That is time for a compaction, and for a snapshot that failed to be tried again.
+	freeWithin = snapshotRetryAfter * 5 / 2
 )
 
 // A diskReserve is the free space that one replica must leave on its disk.
@@ -28,6 +31,7 @@ type diskReserve struct {
 	floor int64 // with less than this free, its shard refuses busy writers
 	quiet int64 // how far below the floor quiet writers may take this replica
 	mates int64 // the replicas of its shard that share the disk, itself included
+	saved int64 // the free space that a snapshot must leave
 }
 
 // reserveDisk returns the space that a replica must leave free. Unless the replica is critical, it also
@@ -48,7 +52,8 @@ func reserveDisk(files disk.FS, dir string, self *topology.Replica, cluster *top
 	if policy.Protected {
 		return r, files, err
 	}
-	return r, disk.Leaving(files, dir, reserved/4, reserved/2), err
+	r.saved = reserved / 2
+	return r, disk.Leaving(files, dir, reserved/4, r.saved), err
 }
 
 // A diskRoom is the space that a replica has left on its disk, in bytes.
@@ -56,6 +61,7 @@ type diskRoom struct {
 	open     int64 // what its log may still add, with its reserve and its next snapshot set aside
 	freeable int64 // what a compaction and a snapshot would free
 	snapshot int64 // about the size of the next snapshot
+	stuck    bool  // it cannot save that snapshot, and so frees nothing
 }
 
 // forWriters returns the room in which writes are admitted. For busy writers the snapshot's size is subtracted
@@ -73,10 +79,15 @@ func (r diskRoom) ample() bool { return r.forWriters(diskReserve{}).Ample() && !
 func (r diskRoom) tight() bool { return r.open-r.snapshot < r.freeable }
 
 // full reports whether waiting would bring no room.
-func (r diskRoom) full() bool { return r.open-r.snapshot+r.freeable <= spareLogBytes }
+func (r diskRoom) full() bool {
+	return r.open-r.snapshot+r.freeable <= spareLogBytes || r.stuck && r.exhausted()
+}
+
+// exhausted reports whether busy writers have next to no room now.
+func (r diskRoom) exhausted() bool { return r.open-r.snapshot <= spareLogBytes }
 
 func (r diskRoom) append(b []byte) []byte {
-	return codec.AppendInt(codec.AppendInt(codec.AppendInt(b, r.open), r.freeable), r.snapshot)
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, r.open), r.freeable), r.snapshot), r.stuck)
 }
 
 // measureDisk returns the replica's room, and about the size of a snapshot of its keys alone.
@@ -92,13 +103,36 @@ func (c *core) measureDisk() (room diskRoom, keyBytes int64) {
 	}
 	return diskRoom{
 		open: (free-c.diskReserve.floor)/c.diskReserve.mates - next, freeable: sizes.Total - keyBytes + 2*(next-keyBytes), snapshot: next,
+		stuck: !c.freeing.saving.Load() && (free-c.diskReserve.saved < keyBytes || c.now()-time.Duration(c.freeing.hopefulAt.Load()) > freeWithin),
 	}, keyBytes
+}
+
+// freeing is how a replica's snapshots have lately fared.
+type freeing struct {
+	saving    atomic.Bool  // one is being saved, and the last did not fail
+	hopefulAt atomic.Int64 // when one was last saved, or the disk needed none
+	full      atomic.Bool  // as the disk was last measured
+	failed    bool         // the last one; by alone uses this
+}
+
+// by runs save, and notes how it goes.
+func (f *freeing) by(save func() error, now func() time.Duration) error {
+	f.saving.Store(!f.failed)
+	defer f.saving.Store(false)
+	err := save()
+	if f.failed = err != nil; !f.failed {
+		f.hopefulAt.Store(int64(now()))
+	}
+	return err
 }
 
 // shareDiskRoom tells the other replicas if this one's disk is short of room, and reports whether any replica's is.
 // An unhealthy replica says nothing: it cannot free space, and must not hold the others back.
 func (c *core) shareDiskRoom() (short bool) {
 	room, _ := c.measureDisk()
+	if c.freeing.full.Store(room.full()); !room.exhausted() {
+		c.freeing.hopefulAt.Store(int64(c.now()))
+	}
 	c.mu.Lock()
 	if c.role.healthy && !room.ample() {
 		c.account.disks.note(c.self.RaftID, room, c.now())
@@ -114,7 +148,7 @@ func (c *core) shareDiskRoom() (short bool) {
 
 func (c *core) hearDiskRoom(from uint64, payload []byte) {
 	r := codec.NewReader(payload)
-	if room := (diskRoom{open: r.Int(), freeable: r.Int(), snapshot: r.Int()}); r.Err() == nil {
+	if room := (diskRoom{open: r.Int(), freeable: r.Int(), snapshot: r.Int(), stuck: r.Bool()}); r.Err() == nil {
 		c.account.disks.note(from, room, c.now())
 	}
 }
@@ -122,6 +156,8 @@ func (c *core) hearDiskRoom(from uint64, payload []byte) {
 // disks is what a replica has lately heard of its shard's disks that are not ample.
 type disks struct {
 	verdict atomic.Pointer[diskRoom] // nil if it is ample
+	// needed is the fullest disk once a minority is left out, or nil if that is ample.
+	needed atomic.Pointer[diskRoom]
 
 	mu    sync.Mutex
 	rooms map[uint64]heardRoom
@@ -134,6 +170,11 @@ type heardRoom struct {
 
 func (d *disks) shard() diskRoom { return *cmp.Or(d.verdict.Load(), &ampleDisk) }
 
+// forWriters returns the shard's room. A minority of disks may hold back busy writers while it frees space, but never quiet ones.
+func (d *disks) forWriters(reserve diskReserve) quota.Room {
+	return quota.Room{Open: d.shard().forWriters(reserve).Open, Quiet: cmp.Or(d.needed.Load(), &ampleDisk).forWriters(reserve).Quiet}
+}
+
 func (d *disks) note(from uint64, room diskRoom, now time.Duration) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -144,12 +185,17 @@ func (d *disks) note(from uint64, room diskRoom, now time.Duration) {
 }
 
 // judge takes the disk with the least room as the shard's limit. It ignores a minority of disks that are
-// full with nothing to free: those replicas drop out, and the shard carries on.
+// full with nothing that they can free: those replicas drop out, and the shard carries on.
 func (d *disks) judge(now time.Duration, replicas int) (short bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	maps.DeleteFunc(d.rooms, func(_ uint64, r heardRoom) bool { return now-r.at > diskRoomLife })
 	rooms := slices.SortedFunc(maps.Values(d.rooms), func(a, b heardRoom) int { return cmp.Compare(a.open, b.open) })
+	var needed *diskRoom
+	if len(rooms) > replicas/2 {
+		needed = &rooms[replicas/2].diskRoom
+	}
+	d.needed.Store(needed)
 	for i, r := range rooms {
 		if !r.full() || i >= replicas/2 {
 			d.verdict.Store(&r.diskRoom)

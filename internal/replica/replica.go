@@ -12,6 +12,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -75,6 +76,8 @@ type process struct {
 
 	core    atomic.Pointer[core]   // nil while the log is closed
 	trouble atomic.Pointer[string] // why it is closed
+	// unwritable takes the peers' connections in place of core, while the disk has no room.
+	unwritable atomic.Pointer[core]
 }
 
 // Run serves until ctx ends, then hands over leadership and returns. When the
@@ -84,18 +87,22 @@ func Run(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
+	return p.run(ctx)
+}
+
+func (p *process) run(ctx context.Context) error {
 	p.addAdminRoutes()
 	listener, err := (&net.ListenConfig{}).Listen(ctx, "tcp", p.self.Address)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = listener.Close() }()
-	if err := wal.TakeOver(identity(o.Cluster, p.self), p.self.Address, o.DataDir); err != nil {
+	if err := wal.TakeOver(identity(p.Cluster, p.self), p.self.Address, p.DataDir); err != nil {
 		return fmt.Errorf("note which directory runs: %w", err)
 	}
 	go p.accept(listener)
-	if o.Beside != nil {
-		go o.Beside(ctx, p.standing)
+	if p.Beside != nil {
+		go p.Beside(ctx, p.standing)
 	}
 
 	stopped := make(chan error, 1)
@@ -109,7 +116,7 @@ func Run(ctx context.Context, o Options) error {
 	case err := <-stopped:
 		return err
 	case <-time.After(stopWithin):
-		o.Log.Warn("stopping without waiting for the disk")
+		p.Log.Warn("stopping without waiting for the disk")
 		return nil
 	}
 }
@@ -171,16 +178,22 @@ func (p *process) standing() (leads, holdsCopies bool) {
 func (p *process) now() time.Duration { return time.Since(p.started) }
 
 func (p *process) keepOpen(ctx context.Context) error {
-	for first := true; ; first = false {
-		log, err := wal.Open(wal.Options{FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first})
+	for first, readableAt := true, p.now(); ; first = false {
+		log, err := wal.Open(wal.Options{
+			FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first,
+			GiveUpUnreadable: p.now()-readableAt > unreadableFor && p.othersCommit(ctx),
+		})
 		if _, diskFailed := errors.AsType[syscall.Errno](err); err != nil && !diskFailed {
 			return err // the files are not ours to use, and waiting will not change that
 		}
 		if err == nil {
 			err = errors.Join(p.serve(ctx, log), log.Close())
 		}
-		if why := err.Error(); ctx.Err() == nil && why != *p.trouble.Swap(&why) {
-			p.Log.Error("out of service until the log opens again", "error", err)
+		if !errors.Is(err, wal.ErrUnreadable) {
+			readableAt = p.now()
+		}
+		if ctx.Err() == nil {
+			p.noteTrouble(err)
 		}
 		select {
 		case <-ctx.Done():
@@ -190,9 +203,19 @@ func (p *process) keepOpen(ctx context.Context) error {
 	}
 }
 
+func (p *process) noteTrouble(err error) {
+	if why := err.Error(); why != *p.trouble.Swap(&why) {
+		p.Log.Error("out of service until the log opens again", "error", err)
+	}
+}
+
 // serve serves from an open log until that fails or ctx ends.
 func (p *process) serve(ctx context.Context, log *wal.Log) error {
-	c, err := newCore(p, log)
+	if err := makeRoom(log); err != nil {
+		p.noteTrouble(err)
+		return p.awaitRoom(ctx, log)
+	}
+	c, err := newCore(p, log, true)
 	if err != nil {
 		return err
 	}
@@ -212,7 +235,7 @@ func (p *process) accept(listener net.Listener) {
 			time.Sleep(reopenEvery)
 			continue
 		}
-		if c := p.core.Load(); c == nil || !c.spawn(func() { c.serveConnection(socket) }) {
+		if c := cmp.Or(p.core.Load(), p.unwritable.Load()); c == nil || !c.spawn(func() { c.serveConnection(socket) }) {
 			_ = socket.Close()
 		}
 	}

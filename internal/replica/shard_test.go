@@ -37,6 +37,7 @@ type testShard struct {
 	client    *shardclient.Client
 	stalls    atomic.Int64 // leaders that logged that they had fallen behind
 	running   map[*topology.Replica]*testReplica
+	disks     [8]diskFaults // by Raft ID
 }
 
 type testReplica struct {
@@ -142,11 +143,11 @@ func (s *testShard) start(r *topology.Replica) {
 	dataDir, runDir := s.dataDir(r), s.dir
 	go func() {
 		defer close(stopped)
-		err := replica.Run(ctx, replica.Options{
+		err := replica.RunOn(ctx, replica.Options{
 			Cluster: s.cluster, ID: r.ID, DataDir: dataDir, RunDir: runDir,
 			Share: func() replica.Share { return replica.Share{BudgetBytes: s.budget, HistoryBytes: 1 << 20} },
 			Log:   s.logger(r.ID), Admin: admin, Metrics: metrics,
-		})
+		}, s.disk(r).wrap)
 		if err != nil {
 			s.t.Error(err)
 		}

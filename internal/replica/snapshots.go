@@ -63,10 +63,13 @@ func (c *core) snapshotLoop() {
 	defer ticker.Stop()
 	growth := logGrowth{at: c.now(), bytes: c.log.Sizes().SinceSnapshot}
 	for c.await(ticker.C) {
+		if damage := c.log.CheckFiles(); damage != nil {
+			c.mendFiles(damage)
+		}
 		sizes := c.log.Sizes()
 		growth.observe(sizes.SinceSnapshot, c.diskPace.Saturated(), c.now())
 		if c.readable.Load() && (c.snapshotDue() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
-			if err := c.saveSnapshot(); err != nil && c.ctx.Err() == nil {
+			if err := c.freeing.by(c.saveSnapshot, c.now); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
 				c.await(time.After(snapshotRetryAfter))
 			}

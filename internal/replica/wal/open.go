@@ -28,6 +28,8 @@ type Options struct {
 	// WillReadSnapshot spares Open its pass over the snapshot, for a caller that begins with ReadSnapshot.
 	// If that finds damage, open the log again without this.
 	WillReadSnapshot bool
+	// GiveUpUnreadable takes a file that the disk cannot read for damaged, if the disk can read a new one.
+	GiveUpUnreadable bool
 }
 
 // claim makes and locks a replica's directory.
@@ -83,7 +85,7 @@ func Open(o Options) (*Log, error) {
 	l.view.cache.limit = cmp.Or(o.CacheBytes, 32<<20)
 	l.view.readers = map[uint64]int{}
 	if err = binary.Read(cmp.Or(o.Rand, rand.Reader), binary.LittleEndian, &l.run); err == nil {
-		err = l.recover(!o.WillReadSnapshot)
+		err = l.recover(!o.WillReadSnapshot, o.GiveUpUnreadable)
 	}
 	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open the log in %s: %w", o.Dir, err), l.release())
@@ -93,7 +95,7 @@ func Open(o Options) (*Log, error) {
 
 var errNoSegments = errors.New("the data directory holds no log")
 
-func (l *Log) recover(wholeSnapshot bool) error {
+func (l *Log) recover(wholeSnapshot, giveUpUnreadable bool) error {
 	seen, err := l.witness.Load()
 	if err != nil {
 		return err
@@ -102,7 +104,10 @@ func (l *Log) recover(wholeSnapshot bool) error {
 		return err
 	}
 	h, m, err := l.load(seen, wholeSnapshot)
-	if errors.Is(err, ErrCorrupt) || errors.Is(err, errNoSegments) {
+	if isUnreadable(err) && (!giveUpUnreadable || l.CheckRoom() != nil) {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, errNoSegments) || isUnreadable(err) {
 		l.log.Error("starting with an empty log, to be rebuilt from peers", "dir", l.dir.path, "cause", err)
 		l.view.whyLost = err.Error()
 		if err := l.startAfresh(m.lineage.History); err != nil {

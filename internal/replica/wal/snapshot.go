@@ -14,8 +14,9 @@ import (
 
 // A snapshotFile describes a durable snapshot.
 type snapshotFile struct {
-	meta *raftpb.SnapshotMetadata // never changed
-	size int64
+	meta   *raftpb.SnapshotMetadata // never changed
+	size   int64
+	damage error // found while it was read for a peer
 }
 
 func idOf(meta *raftpb.SnapshotMetadata) entryID { return entryID{meta.GetIndex(), meta.GetTerm()} }
@@ -66,7 +67,7 @@ func (d directory) verifySnapshot(id entryID, whole bool) (snapshotFile, error) 
 	if err == nil && whole {
 		err = blocks.file().drain(io.Discard)
 	}
-	return snapshotFile{blocks.meta, size}, errors.Join(err, f.Close())
+	return snapshotFile{meta: blocks.meta, size: size}, errors.Join(err, f.Close())
 }
 
 // SaveSnapshot stores what writeState writes as the state at an index of the
@@ -137,7 +138,7 @@ func (l *Log) findStaged(id entryID) *snapshotFile {
 // ReadSnapshot passes the newest snapshot's state to readState. Without a
 // snapshot it returns nil metadata. Damage is ErrCorrupt, and fails the log.
 func (l *Log) ReadSnapshot(readState func(io.Reader) error) (*raftpb.SnapshotMetadata, error) {
-	r, err := l.newSnapshotReader((*blockReader).state)
+	r, err := l.newSnapshotReader((*blockReader).state, func(_ uint64, err error) error { return l.noteDamage(err) })
 	if r == nil {
 		return nil, err
 	}
@@ -152,9 +153,9 @@ func (l *Log) ReadSnapshot(readState func(io.Reader) error) (*raftpb.SnapshotMet
 }
 
 // OpenSnapshot returns the newest snapshot's file, for a peer's ReceiveSnapshot.
-// The file stays until the reader is closed. Damage is ErrCorrupt, and fails the log.
+// The file stays until the reader is closed. Damage is ErrCorrupt, and CheckFiles reports it.
 func (l *Log) OpenSnapshot() (*raftpb.SnapshotMetadata, io.ReadCloser, error) {
-	r, err := l.newSnapshotReader((*blockReader).file)
+	r, err := l.newSnapshotReader((*blockReader).file, l.noteSnapshotDamage)
 	if err != nil {
 		return nil, nil, err
 	} else if r == nil {
@@ -169,10 +170,11 @@ type snapshotReader struct {
 	meta   *raftpb.SnapshotMetadata
 	chunks *chunkReader
 	file   io.Closer
+	note   func(index uint64, err error) error
 }
 
-// newSnapshotReader returns nil if there is no snapshot.
-func (l *Log) newSnapshotReader(content func(*blockReader) *chunkReader) (*snapshotReader, error) {
+// newSnapshotReader returns nil if there is no snapshot. Its errors pass through note.
+func (l *Log) newSnapshotReader(content func(*blockReader) *chunkReader, note func(uint64, error) error) (*snapshotReader, error) {
 	l.view.Lock()
 	id := l.view.manifest.snapshot
 	if id.index == 0 {
@@ -184,9 +186,9 @@ func (l *Log) newSnapshotReader(content func(*blockReader) *chunkReader) (*snaps
 	blocks, file, err := l.dir.openSnapshot(id)
 	if err != nil {
 		l.endRead(id.index)
-		return nil, l.noteDamage(err)
+		return nil, note(id.index, err)
 	}
-	return &snapshotReader{l, blocks.meta, content(blocks), file}, nil
+	return &snapshotReader{l, blocks.meta, content(blocks), file, note}, nil
 }
 
 func (l *Log) endRead(index uint64) {
@@ -199,7 +201,7 @@ func (l *Log) endRead(index uint64) {
 
 func (r *snapshotReader) Read(p []byte) (int, error) {
 	n, err := r.chunks.Read(p)
-	return n, r.log.noteDamage(err)
+	return n, r.note(r.meta.GetIndex(), err)
 }
 
 func (r *snapshotReader) Close() error {

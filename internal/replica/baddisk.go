@@ -1,0 +1,105 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/replica/wal"
+)
+
+// What a replica does while its disk is full, cannot be read, or has lost files.
+
+const (
+	// unreadableFor is how long a file must fail to be read before it is taken for damaged.
+	unreadableFor = 10 * time.Second
+	// mendTries may fail in a row, as when files are still being removed.
+	mendTries = 3
+)
+
+// makeRoom returns an error if the disk takes no writes, even without the log that the snapshot covers.
+func makeRoom(log *wal.Log) error {
+	if log.CheckRoom() == nil {
+		return nil
+	}
+	if err := log.Truncate(math.MaxUint64); err != nil {
+		return err
+	}
+	return log.CheckRoom()
+}
+
+// An unwritableLog keeps its Node out of Raft. Such a Node still says how far its
+// log reaches, which peers that have lost power must know before they can vote.
+type unwritableLog struct{ consensus.Log }
+
+func (l unwritableLog) Standing() wal.Standing {
+	s := l.Log.Standing()
+	s.Proven, s.Why = false, "it takes no writes"
+	return s
+}
+
+// awaitRoom answers the peers' questions, and writes nothing, until the disk has room or ctx ends.
+func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
+	c, err := newCore(p, log, false)
+	if err != nil {
+		return err
+	}
+	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
+	p.unwritable.Store(c)
+	defer p.unwritable.Store(nil)
+	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, func() {
+		for c.await(time.After(reopenEvery)) {
+			if log.CheckRoom() == nil {
+				c.fail(errors.New("the disk has room again"))
+			}
+		}
+	})
+}
+
+// othersCommit reports whether the shard has a leader that commits. While this replica's log is closed, a majority without it then holds all the data.
+func (p *process) othersCommit(ctx context.Context) bool {
+	return slices.ContainsFunc(p.self.Shard.Replicas, func(r *topology.Replica) bool {
+		ctx, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		var s Status
+		return r != p.self && p.ask(ctx, r, http.MethodGet, "/status", &s) == nil && s.ID == r.ID && s.Role == RoleLeader && s.Healthy
+	})
+}
+
+// mendFiles replaces missing or damaged files with a snapshot of the state, which may be their last copy.
+// If that cannot be done it closes the core, and the peers rebuild the replica.
+func (c *core) mendFiles(damage error) {
+	c.Log.Error("saving the state in place of lost files", "cause", damage)
+	for failures := 0; c.log.CheckFiles() != nil; {
+		err := errors.New("the state is not ready to be saved")
+		if c.readable.Load() {
+			err = c.replaceFiles()
+		}
+		if err != nil {
+			if failures++; failures == mendTries {
+				c.fail(fmt.Errorf("%w; %w", damage, err))
+			}
+		}
+		// Entries that the snapshot does not cover may keep a lost segment in use until the next.
+		if !c.await(time.After(snapshotCheckEvery)) {
+			return
+		}
+	}
+}
+
+func (c *core) replaceFiles() error {
+	if err := c.log.Reclaim(); err != nil {
+		return err
+	}
+	if err := c.save((*state.Store).Snapshot); err != nil {
+		return err
+	}
+	return c.log.Truncate(math.MaxUint64)
+}

@@ -1,0 +1,264 @@
+package replica_test
+
+import (
+	"encoding/json"
+	"io/fs"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// diskFaults are those of one replica. The zero value has none.
+type diskFaults struct {
+	free        atomic.Int64 // what the disk says is free, unless this is 0
+	noSnapshots atomic.Bool
+	full        atomic.Bool // no file may grow by more than a sector, until a segment is removed
+	noWrites    atomic.Bool // no file may grow at all
+	unreadable  atomic.Pointer[string]
+}
+
+type badDisk struct {
+	disk.FS
+	*diskFaults
+}
+
+type badFile struct {
+	disk.File
+	*diskFaults
+	path string
+}
+
+func (f *diskFaults) wrap(files disk.FS) disk.FS { return badDisk{files, f} }
+
+func (d badDisk) Free(dir string) (int64, error) {
+	if free := d.free.Load(); free != 0 {
+		return free, nil
+	}
+	return d.FS.Free(dir)
+}
+
+func (d badDisk) Create(path string, use disk.Use) (disk.File, error) {
+	if use == disk.Background && d.noSnapshots.Load() {
+		return nil, &fs.PathError{Op: "create", Path: path, Err: syscall.ENOSPC}
+	}
+	f, err := d.FS.Create(path, use)
+	return badFile{f, d.diskFaults, path}, err
+}
+
+func (d badDisk) Open(path string) (disk.File, error) {
+	f, err := d.FS.Open(path)
+	return badFile{f, d.diskFaults, path}, err
+}
+
+func (d badDisk) Remove(path string) error {
+	if strings.HasSuffix(path, ".log") {
+		d.full.Store(false)
+	}
+	return d.FS.Remove(path)
+}
+
+func (f badFile) WriteAt(b []byte, offset int64) (int, error) {
+	if size, _ := f.Size(); f.full.Load() && offset+int64(len(b)) > size+disk.SectorBytes || f.noWrites.Load() && offset+int64(len(b)) > size {
+		return 0, &fs.PathError{Op: "write", Path: f.path, Err: syscall.ENOSPC}
+	}
+	return f.File.WriteAt(b, offset)
+}
+
+func (f badFile) ReadAt(b []byte, offset int64) (int, error) {
+	if path := f.unreadable.Load(); path != nil && *path == f.path {
+		return 0, &fs.PathError{Op: "read", Path: f.path, Err: syscall.EIO}
+	}
+	return f.File.ReadAt(b, offset)
+}
+
+func (s *testShard) disk(r *topology.Replica) *diskFaults { return &s.disks[r.RaftID] }
+
+func (s *testShard) follower() *topology.Replica { return s.replicas()[s.leader().RaftID%3] }
+
+func (s *testShard) statusOf(r *topology.Replica) (status replica.Status) {
+	s.must(json.Unmarshal(s.admin(r, http.MethodGet, "/status").Body.Bytes(), &status))
+	return status
+}
+
+func (s *testShard) files(r *topology.Replica, pattern string) []string {
+	names, err := filepath.Glob(filepath.Join(s.dataDir(r), pattern))
+	s.must(err)
+	return names
+}
+
+// churn adds a MiB to the log and nothing to the state, by a put whose lease does not exist.
+func (s *testShard) churn() {
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	body, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: []byte("churned"), Value: value, Lease: 1})
+	s.await("a large write", func() bool {
+		return s.client.Do(s.t.Context(), shardapi.OpPut, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))}).Code == shardapi.LeaseNotFound
+	})
+}
+
+func TestOneDiskThatCannotSaveASnapshotHoldsBackNoWriter(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	short := s.follower()
+	s.disk(short).noSnapshots.Store(true)
+	for s.statusOf(short).DiskBytes < 200<<20 {
+		s.churn()
+	}
+	s.disk(short).free.Store(1 << 20)
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(50 * time.Millisecond) {
+		if code := s.put("/registry/things/quiet/a", []byte("v")).Code; code == shardapi.Refused || code == shardapi.NoSpace {
+			t.Fatalf("a quiet writer got code %d", code)
+		}
+	}
+	s.await("its status to name the disk", func() bool { return s.statusOf(short).Access.DiskFull })
+	for range 10 {
+		s.churn()
+	}
+	if s.statusOf(s.leader()).Access.Full {
+		t.Error("the shard is called full")
+	}
+}
+
+func TestAFullDiskKeepsNoShardDownAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	full := s.follower()
+	s.stop(full)
+	s.disk(full).noWrites.Store(true)
+	s.mustPut("key", "value")
+	for _, r := range s.replicas() {
+		s.stop(r)
+		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
+	}
+	for _, r := range s.replicas() {
+		s.start(r)
+	}
+	s.mustPut("other", "value")
+	s.wantValue("value")
+	if why := s.statusOf(full).Waiting; !strings.Contains(why, "no space") {
+		t.Errorf("its status says %q", why)
+	}
+	s.disk(full).noWrites.Store(false)
+	s.awaitReady(full)
+}
+
+func TestAReplicaOnAFullDiskFreesItsOwnLog(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, 8<<20)
+	r := s.follower()
+	for len(s.files(r, "*.log")) < 3 { // each snapshot ends a segment
+		s.churn()
+		time.Sleep(50 * time.Millisecond)
+	}
+	s.disk(r).full.Store(true)
+	s.churn()
+	s.await("it to remove a segment", func() bool { return !s.disk(r).full.Load() })
+	s.awaitReady(r)
+}
+
+func TestReplicasThatLoseTheirFilesWhileRunningSaveTheirState(t *testing.T) {
+	for name, pattern := range map[string]string{"directory": "", "segments": "*.log", "snapshot": "*.snap"} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			s := startShard(t, roomy)
+			s.mustPut("key", "value")
+			for _, r := range s.replicas() {
+				for _, name := range s.files(r, pattern) {
+					s.must(os.RemoveAll(name))
+				}
+			}
+			for _, r := range s.replicas() {
+				s.await(r.ID+" to have whole files", func() bool { return s.opensWhole(r) })
+			}
+			for _, r := range s.replicas() {
+				s.stop(r)
+			}
+			for _, r := range s.replicas() {
+				s.start(r)
+			}
+			s.awaitReady(s.replicas()...)
+			s.wantValue("value")
+		})
+	}
+}
+
+// opensWhole reports whether a copy of a replica's files has lost nothing.
+func (s *testShard) opensWhole(r *topology.Replica) bool {
+	copied := disk.NewMem(1)
+	for _, name := range s.files(r, "*") {
+		contents, _ := os.ReadFile(name)
+		copied.SetContents(name, contents)
+	}
+	log, err := wal.Open(wal.Options{FS: copied, Dir: s.dataDir(r), Identity: wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}})
+	s.must(err)
+	return !log.Standing().Lost
+}
+
+func TestALeaderWhoseSnapshotIsDamagedKeepsItsDataWhileItRebuildsAPeer(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.mustPut("key", "value")
+	wiped := s.follower()
+	s.wipe(wiped)
+	for _, r := range s.replicas() { // whichever leads
+		for _, name := range s.files(r, "*.snap") {
+			s.must(os.Truncate(name, disk.SectorBytes+1))
+		}
+	}
+	s.start(wiped)
+	s.awaitReady(s.replicas()...)
+	s.wantValue("value")
+	for _, r := range s.replicas() {
+		if old := s.files(r, "*.old"); len(old) > 0 {
+			t.Errorf("%v were set aside", old)
+		}
+	}
+}
+
+func TestAnUnreadableFileIsGivenUpOnlyWhileThePeersCommit(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.mustPut("key", "value")
+	bad, peer := s.replicas()[0], s.replicas()[1]
+	for _, r := range s.replicas() {
+		s.stop(r)
+	}
+	var admins [4]atomic.Pointer[http.ServeMux]
+	for _, r := range s.replicas() {
+		admins[r.RaftID].Store(http.NewServeMux())
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) { admins[r.RaftID].Load().ServeHTTP(w, q) }))
+		t.Cleanup(server.Close)
+		r.AdminAddress = server.Listener.Addr().String()
+	}
+	start := func(r *topology.Replica) {
+		s.start(r)
+		admins[r.RaftID].Store(s.running[r].admin)
+	}
+	s.disk(bad).unreadable.Store(&s.files(bad, "*.log")[0])
+	start(bad)
+	start(peer)
+	time.Sleep(12 * time.Second)
+	if old, why := s.files(bad, "*.old"), s.statusOf(bad).Waiting; len(old) > 0 || !strings.Contains(why, "input/output") {
+		t.Fatalf("with no leader it set %v aside, and says %q", old, why)
+	}
+	start(s.replicas()[2])
+	s.awaitReady(bad)
+	s.wantValue("value")
+}

@@ -1,0 +1,14 @@
+# A replica on a full disk could not free its own log
+
+**Found by** the work on [log that is kept for a slow follower](log-kept-for-a-slow-follower.md), and shown by an independent test of floods.
+
+**How it showed.** After another program had filled its disk, a replica stayed down with 296 MiB of files and a snapshot of 1 MiB.
+
+**Cause.** Dropping segments first takes a write that says so. That write was refused, laid down up to 256 KiB of blanks, and was tried only by a replica that served.
+
+**Fix.** A write with no entries now takes one sector, which the reserve passes. Each write of entries leaves at least one blank sector after it, so there is nearly always room for that one
+on a disk with nothing free. A replica that opens its log and finds no room truncates it first. No reserve file is needed.
+
+**Test.** `TestAReplicaOnAFullDiskFreesItsOwnLog`.
+
+**Cost.** 512 more bytes in each large write, which the next one overwrites. Log that no snapshot covers still needs free space.
