@@ -9,6 +9,9 @@
 **Fix.** A write with no entries now takes one sector, which the reserve passes. Each write of entries leaves at least one blank sector after it, so there is nearly always room for that one
 on a disk with nothing free. A replica that opens its log and finds no room truncates it first. No reserve file is needed.
 
-**Test.** `TestAReplicaOnAFullDiskFreesItsOwnLog`.
+That alone did not mend the case that showed it: the snapshot there was the founding one, and the log was obsolete only because its keys had been deleted.
+So a replica that waits for room also replays its log and saves a snapshot if one is due, and the reserve lets a snapshot take a quarter of what is free.
 
-**Cost.** 512 more bytes in each large write, which the next one overwrites. Log that no snapshot covers still needs free space.
+**Tests.** `TestAReplicaOnAFullDiskFreesItsOwnLog`, `TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot`, `TestLeavingLetsASnapshotTakeAQuarterOfWhatIsLeft`.
+
+**Cost.** 512 more bytes in each large write, which the next one overwrites. A snapshot that proves too large holds a quarter of the last free space for a moment, every 10 s.

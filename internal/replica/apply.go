@@ -28,6 +28,7 @@ type applyJob struct {
 	consensus.ApplyJob
 	batches    []*proposer.Batch
 	orderReply *orderReply // only in a stripe, in a job that has nothing else
+	nudge      bool        // the job is empty, and only has the applier look for a snapshot's order
 }
 
 // An applier is the state's one writer.
@@ -60,6 +61,9 @@ func (c *core) applyLoop() {
 }
 
 func (a *applier) run(job applyJob) error {
+	if job.nudge {
+		return nil
+	}
 	if job.orderReply != nil {
 		return a.stripe.learn(job.orderReply, a.answerHeld)
 	}

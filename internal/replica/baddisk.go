@@ -45,7 +45,7 @@ func (l unwritableLog) Standing() wal.Standing {
 	return s
 }
 
-// awaitRoom answers the peers' questions, and writes nothing, until the disk has room or ctx ends.
+// awaitRoom answers the peers' questions, and frees what it can, until the disk has room or ctx ends.
 func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	c, err := newCore(p, log, false)
 	if err != nil {
@@ -54,13 +54,29 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
 	p.unwritable.Store(c)
 	defer p.unwritable.Store(nil)
-	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, func() {
+	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.shrinkLoop, func() {
 		for c.await(time.After(reopenEvery)) {
+			c.applyJobs.put(applyJob{nudge: true}) // no new entry will come
 			if log.CheckRoom() == nil {
 				c.fail(errors.New("the disk has room again"))
 			}
 		}
 	})
+}
+
+// shrinkLoop replaces the log of a replica that awaits room with a snapshot, if that is much smaller.
+func (c *core) shrinkLoop() {
+	hard, _, _ := c.log.InitialState() // which has no error
+	for wait := reopenEvery; c.await(time.After(wait)); {
+		var replayed bool
+		c.drive(func(n *consensus.Node) { replayed = n.Status().Applied.Index >= hard.GetCommit() })
+		if replayed && c.snapshotDue() {
+			if err := c.replaceFiles(); err != nil && c.ctx.Err() == nil {
+				c.Log.Warn("could not save a snapshot", "error", err)
+			}
+			wait = snapshotRetryAfter
+		}
+	}
 }
 
 // othersCommit reports whether the shard has a leader that commits. While this replica's log is closed, a majority without it then holds all the data.

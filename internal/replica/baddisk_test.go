@@ -29,8 +29,8 @@ import (
 type diskFaults struct {
 	free        atomic.Int64 // what the disk says is free, unless this is 0
 	noSnapshots atomic.Bool
-	full        atomic.Bool // no file may grow by more than a sector, until a segment is removed
-	noWrites    atomic.Bool // no file may grow at all
+	full        atomic.Bool // no segment may grow by more than a sector, until one is removed
+	noWrites    atomic.Bool // no segment may grow at all
 	unreadable  atomic.Pointer[string]
 }
 
@@ -59,6 +59,9 @@ func (d badDisk) Create(path string, use disk.Use) (disk.File, error) {
 		return nil, &fs.PathError{Op: "create", Path: path, Err: syscall.ENOSPC}
 	}
 	f, err := d.FS.Create(path, use)
+	if use == disk.Background {
+		return f, err
+	}
 	return badFile{f, d.diskFaults, path}, err
 }
 
@@ -171,6 +174,23 @@ func TestAReplicaOnAFullDiskFreesItsOwnLog(t *testing.T) {
 	s.churn()
 	s.await("it to remove a segment", func() bool { return !s.disk(r).full.Load() })
 	s.awaitReady(r)
+}
+
+func TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, 8<<20)
+	s.mustPut("key", "value")
+	r := s.follower()
+	s.disk(r).noSnapshots.Store(true)
+	for len(s.files(r, "*.log")) < 2 || s.statusOf(r).DiskBytes < 70<<20 {
+		s.churn()
+	}
+	s.disk(r).full.Store(true)
+	s.stop(r)
+	s.disk(r).noSnapshots.Store(false)
+	s.start(r)
+	s.awaitReady(r)
+	s.wantValue("value")
 }
 
 func TestReplicasThatLoseTheirFilesWhileRunningSaveTheirState(t *testing.T) {

@@ -16,6 +16,7 @@ func Capacity(dir string) (int64, error) {
 // Leaving returns files whose writes fail, as on a full disk, rather than leave less than so many
 // bytes free where dir is. Snapshots should leave more than logs, since giving one up frees its space.
 // A write that adds at most a sector to its file passes: with those a log opens, votes and frees its segments.
+// So does a snapshot that is small beside what is left, since it may free far more than it takes.
 func Leaving(files FS, dir string, foreground, background int64) FS {
 	return &reservedFS{FS: files, dir: dir, leave: [2]int64{Foreground: foreground, Background: background}}
 }
@@ -55,7 +56,7 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 	if r := f.fs; r.unchecked.Add(-int64(len(b))) < 0 {
 		free, err := r.Free(r.dir)
 		if err == nil && free-int64(len(b)) < r.leave[f.use] {
-			err = f.checkGrowth(offset + int64(len(b)))
+			err = f.checkGrowth(offset+int64(len(b)), free)
 		}
 		if err != nil {
 			return 0, err
@@ -65,7 +66,11 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 	return f.File.WriteAt(b, offset)
 }
 
-func (f reservedFile) checkGrowth(end int64) error {
+func (f reservedFile) checkGrowth(end, free int64) error {
+	const leastLeftPerByte = 3 // of a snapshot
+	if f.use == Background && leastLeftPerByte*end <= free {
+		return nil
+	}
 	if size, err := f.Size(); err != nil || end <= size+SectorBytes {
 		return err
 	}

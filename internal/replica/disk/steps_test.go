@@ -37,3 +37,17 @@ func TestLeavingLetsALogRewriteItsEndAndAddASector(t *testing.T) {
 	_, err = f.WriteAt(make([]byte, 1<<20), SectorBytes)
 	must(t, err)
 }
+
+func TestLeavingLetsASnapshotTakeAQuarterOfWhatIsLeft(t *testing.T) {
+	const step = 64 << 10
+	under := &shrinkingFS{FS: NewMem(1), free: 4 << 20}
+	f, err := Leaving(under, "dir", 8<<20, 16<<20).Create("dir/file", Background)
+	for offset := int64(0); err == nil; offset += step {
+		if _, err = f.WriteAt(make([]byte, step), offset); err == nil {
+			under.free -= step
+		}
+	}
+	if !errors.Is(err, syscall.ENOSPC) || under.free != 3<<20 {
+		t.Errorf("%d bytes are left: %v", under.free, err)
+	}
+}
