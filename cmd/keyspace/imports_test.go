@@ -54,7 +54,8 @@ var mayImport = map[string]string{
 	"shardclient": "session",
 	"stripes":     "shardclient",
 	"fanout":      "shardclient",
-	"router":      "readroom fanout stripes rpc traffic",
+	"locks":       "etcdwire pause rpc",
+	"router":      "locks readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",

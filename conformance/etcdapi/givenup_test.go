@@ -12,6 +12,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"example.com/keyspace.git/conformance/harness"
 )
@@ -109,6 +110,23 @@ var writingCalls = map[string]writingCall{
 			must(t, err)
 			return left.TTL > 597
 		}
+	},
+	"unlock": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		key, err := lock(within(t), c, t.Name(), grant(t, c, 600))
+		must(t, err)
+		return func(ctx context.Context) { _ = unlock(ctx, c, key) }, func() bool { return inLine(t, elsewhere, t.Name()) == 0 }
+	},
+	"lock": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		id := grant(t, c, 600)
+		return func(ctx context.Context) { _, _ = lock(ctx, c, t.Name(), id) }, func() bool { return inLine(t, elsewhere, t.Name()) > 0 }
+	},
+	"proclaim": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
+		won, err := campaign(within(t), c, t.Name(), grant(t, c, 600))
+		must(t, err)
+		return func(ctx context.Context) {
+				_, _ = elections(c).Proclaim(ctx, &v3electionpb.ProclaimRequest{Leader: won})
+			},
+			func() bool { return get(t, elsewhere, string(won.Key)).Kvs[0].Version > 1 }
 	},
 	"alarm": func(t *testing.T, c, elsewhere *clientv3.Client) (func(context.Context), func() bool) {
 		t.Cleanup(func() { _, _ = elsewhere.AlarmDisarm(context.Background(), &clientv3.AlarmMember{}) })

@@ -41,20 +41,20 @@ func (u upgrade) expectRenewals(before adminapi.Status, avoid string) {
 func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 	t.Parallel()
 	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
-	before, onA := u.waitReady(), u.statusOn("a")
+	before, onB := u.waitReady(), u.statusOn("b")
 	u.install(u.Executable, upgraded...)
 	command := u.startTogether("restarting main-") // the trial is over
-	u.signalMachine(onA, "a", syscall.SIGSTOP)
-	wake := func() { u.signalMachine(u.statusOn("a"), "a", syscall.SIGCONT) }
+	u.signalMachine(onB, "b", syscall.SIGSTOP)
+	wake := func() { u.signalMachine(u.statusOn("b"), "b", syscall.SIGCONT) }
 	defer wake()
 	u.waitUntil("the other machines to run the new program", func() bool {
-		return !slices.ContainsFunc(harness.Processes(u.statusOn("b")), func(p adminapi.ProcessStatus) bool {
-			return p.Machine != "a" && p.Protocol != link.Version
+		return !slices.ContainsFunc(harness.Processes(u.statusOn("a")), func(p adminapi.ProcessStatus) bool {
+			return p.Machine != "b" && p.Protocol != link.Version
 		})
 	})
-	u.expectRenewals(before, "a")
+	u.expectRenewals(before, "b")
 	wake()
-	_ = command.Wait() // it may have given a up
+	_ = command.Wait() // it may have given b up
 	u.change("restart", "--together")
 	u.waitReady()
 }

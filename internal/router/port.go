@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/locks"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/netpace"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -37,7 +39,7 @@ func (r *router) newPort(of *topology.Shard) *port {
 }
 
 // newServer returns a server whose Watch and LeaseKeepAlive streams end with ctx.
-func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted) *rpc.Server {
+func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted) (*rpc.Server, error) {
 	priority := netpace.Spare
 	if p.self.Class.Policy().Protected {
 		priority = netpace.Urgent
@@ -80,8 +82,10 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		}
 	}
 	serveHealth(ctx, server)
-	serveLocks(ctx, server)
-	return server
+	return server, locks.Serve(ctx, locks.Port{Server: server, CheckRange: func(key, end []byte) error {
+		_, err := p.route("lock or election", []etcdwire.Span{{Key: key, End: end}})
+		return err
+	}})
 }
 
 func until(ctx context.Context, serve func(*rpc.Stream) error) func(*rpc.Stream) error {

@@ -108,7 +108,10 @@ func Run(ctx context.Context, o Options) error {
 	context.AfterFunc(ctx, func() { time.AfterFunc(streamDrainTime, endStreams) })
 	var servers []*rpc.Server
 	for i, p := range r.self.Ports {
-		server := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
+		server, err := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
+		if err != nil {
+			return err
+		}
 		servers = append(servers, server)
 		group.Go(func() error { return server.Serve(listeners[i]) })
 		group.Go(func() error {

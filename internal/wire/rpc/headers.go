@@ -22,6 +22,8 @@ type headers struct {
 	httpStatus, code, message       string
 	scheme, authority, length       string
 	isGRPC, requiresLeader          bool
+	origin                          string // see StepHeader
+	cleansUp                        bool
 
 	// hasPseudo and hasRegular say which kinds of field have come. malformed means that the block breaks HTTP/2's rules.
 	hasPseudo, hasRegular, malformed bool
@@ -78,6 +80,8 @@ func (h *headers) set(f hpack.HeaderField) {
 		h.message = f.Value
 	case "hasleader":
 		h.requiresLeader = f.Value == "true"
+	case StepHeader, CleanUpHeader:
+		h.origin, h.cleansUp = f.Value, f.Name == CleanUpHeader
 	default:
 		for i := range len(f.Name) {
 			if c := f.Name[i]; c <= ' ' || c > '~' || 'A' <= c && c <= 'Z' {

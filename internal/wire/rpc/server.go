@@ -98,8 +98,12 @@ type Server struct {
 	drain, stop        context.CancelFunc
 	// running counts accept loops, connections and stream handlers.
 	running sync.WaitGroup
-	// starting keeps Serve from adding to running once Shutdown waits for it.
+	piping  sync.WaitGroup // the same for pipes, which outlast the others
+	// starting keeps Serve and Pipe from adding to those once Shutdown waits for them.
 	starting sync.Mutex
+
+	delegates    sync.Map // each Stream that pipes may act for, by name
+	lastDelegate atomic.Uint64
 
 	lastWarning atomic.Int64 // Unix seconds
 }
@@ -201,6 +205,10 @@ func (s *Server) Shutdown(ctx context.Context) {
 	s.starting.Unlock()
 	defer context.AfterFunc(ctx, s.stop)()
 	s.running.Wait()
+	s.starting.Lock()
+	s.stop()
+	s.starting.Unlock()
+	s.piping.Wait()
 }
 
 // warn logs at most once a second, since clients decide how often it is called.

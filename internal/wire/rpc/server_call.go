@@ -52,7 +52,7 @@ func (c *Call) Body() []byte { return c.body }
 // Canceled reports whether the client has given up or its deadline has passed.
 // The call must still be answered.
 func (c *Call) Canceled() bool {
-	return c.canceled.Load() || !c.deadline.IsZero() && time.Until(c.deadline) <= 0
+	return c.canceled.Load() || c.origin != nil && c.origin.Err() != nil || !c.deadline.IsZero() && time.Until(c.deadline) <= 0
 }
 
 // Context ends when the client gives up, its deadline passes or the answer has

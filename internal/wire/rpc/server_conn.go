@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"time"
 
 	"golang.org/x/net/http2"
@@ -23,6 +25,8 @@ type serverConn struct {
 	peer   Peer
 	// greetTimer closes the socket unless the client greets first.
 	greetTimer *time.Timer
+	isPipe     bool
+	running    *sync.WaitGroup // counts its stream handlers
 
 	// The rest is guarded by t.mu.
 	// unfinished counts streams that are open, or whose handlers are still at work.
@@ -36,7 +40,7 @@ type serverConn struct {
 }
 
 func (s *Server) newConn(conn, socket net.Conn, peer Peer, greetTimer *time.Timer) *serverConn {
-	c := &serverConn{server: s, peer: peer, greetTimer: greetTimer}
+	c := &serverConn{server: s, peer: peer, greetTimer: greetTimer, running: &s.running}
 	c.t.init(conn, socket, c, s.options.MaxRequestBytes)
 	c.t.budget = &s.budget
 	return c
@@ -49,7 +53,9 @@ func (c *serverConn) serve() {
 	c.t.greetLocked(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.streamsPerConn)})
 	c.t.unlock()
 
-	defer context.AfterFunc(s.draining, c.giveNotice)()
+	if !c.isPipe {
+		defer context.AfterFunc(s.draining, c.giveNotice)()
+	}
 	if violation, ok := errors.AsType[http2.ConnectionError](c.t.read()); ok {
 		s.warn("closed a connection that broke HTTP/2's rules or a limit", "client", c.t.socket.RemoteAddr(), "code", http2.ErrCode(violation).String())
 	}
@@ -137,7 +143,7 @@ func (c *serverConn) laterHeadersLocked(s *stream, h *headers, endStream bool) e
 
 // admitLocked finds a request's handler, or the reason to refuse it.
 func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal *status.Status) {
-	r = request{conn: c, tie: presence.Tie{Line: c}, requiresLeader: h.requiresLeader}
+	r = request{conn: c, peer: &c.peer, tie: presence.Tie{Line: c}, requiresLeader: h.requiresLeader}
 	found, known := c.server.handlers[h.path]
 	switch {
 	case !h.isGRPC || h.method != "POST":
@@ -155,6 +161,9 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		}
 		r.deadline, r.tie.EarliestDeadline = c.t.in.now.Add(timeout), c.pings.sentAfter.Add(timeout)
 	}
+	if c.isPipe && refusal == nil {
+		refusal = r.adopt(h)
+	}
 	return r, found, refusal
 }
 
@@ -165,13 +174,15 @@ func (c *serverConn) fullLocked() bool {
 // request is what unary and streaming calls learn from their headers.
 type request struct {
 	conn           *serverConn
+	peer           *Peer
+	origin         context.Context // of the call that this one is a step of, if any
 	deadline       time.Time
 	tie            presence.Tie
 	requiresLeader bool
 }
 
-// Peer returns the connection that the call came on.
-func (r *request) Peer() *Peer { return &r.conn.peer }
+// Peer returns the connection of the client that the call is for.
+func (r *request) Peer() *Peer { return r.peer }
 
 // RequiresLeader reports whether the client sent etcd's "hasleader" header.
 func (r *request) RequiresLeader() bool { return r.requiresLeader }
@@ -180,7 +191,7 @@ func (r *request) RequiresLeader() bool { return r.requiresLeader }
 func (r *request) Deadline() time.Time { return r.deadline }
 
 func (r *request) newContext() (context.Context, context.CancelFunc) {
-	tied := presence.With(context.Background(), r.tie)
+	tied := presence.With(cmp.Or(r.origin, context.Background()), r.tie)
 	if r.deadline.IsZero() {
 		return context.WithCancel(tied)
 	}

@@ -23,7 +23,7 @@ func openStreamLocked(r request, id uint32, handle func(*Stream) error) *stream 
 	if !r.deadline.IsZero() {
 		s.abortWith(s.ctx)
 	}
-	r.conn.server.running.Add(1)
+	r.conn.running.Add(1)
 	go func() {
 		if err := handle(s); s.pull == nil {
 			s.End(err)
@@ -56,6 +56,15 @@ func (s *Stream) Send(parts ...[]byte) error {
 	return s.sendLocked(parts)
 }
 
+// Charge counts memory that the handler holds, until it returns or charges a negative amount.
+// It reports false if the connection now holds more than it may.
+func (s *Stream) Charge(bytes int) bool {
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	s.accountLocked(bytes)
+	return s.t.takesRequestsLocked()
+}
+
 // Abort ends the stream with a failure, ahead of its handler. Sends and receives under way return.
 func (s *Stream) Abort(failure error) {
 	s.t.mu.Lock()
@@ -65,7 +74,7 @@ func (s *Stream) Abort(failure error) {
 
 // End gives the client the handler's result. A handler calls it, once, only if it has detached the stream.
 func (s *Stream) End(err error) {
-	defer s.conn.server.running.Done()
+	defer s.conn.running.Done()
 	st, ok := status.FromError(err)
 	if !ok {
 		st = status.FromContextError(err)
