@@ -10,7 +10,7 @@ seen that all the others know. A silent peer is passed over only if another peer
 
 **Test.** `TestANameGivenToAnotherBoxWaitsForEveryPeer`.
 
-**Cost.** If a peer dies within about 2 s of a move and the moved replica's machine then loses its disk, that replica waits for the peer or its replacement.
+**Cost.** If a peer dies before the command that moved a replica has ended, and the moved replica's machine then loses its disk, that replica waits for the peer or its replacement.
 
 **Dropped on paper.** Always needing every peer: one dead machine would block every rebuild. Needing a majority: that is not safe for five, as [the first design](changing-a-running-cluster.md) shows.
 

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -257,4 +258,36 @@ func TestNothingNamesAMachineThatHasLeft(t *testing.T) {
 			t.Errorf("the metrics of %s do not name d in place of %s", r.ID, leaver.Machine.Name)
 		}
 	}
+}
+
+func TestAReplicaThatHasJustMovedIsRebuiltBesideADeadPeer(t *testing.T) {
+	t.Parallel()
+	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
+	f.change("move-replica", "default-1", "d")
+	f.stop("c")
+	f.wipe("d")
+	f.start("d")
+	f.waitUntil("default-1 to start", func() bool { return f.defaultShard().Replicas[0].Role != adminapi.RoleDown })
+	f.change("recover", "--shard", "default", "--accept-data-loss")
+	expectKey()
+}
+
+func TestAShardOfThreeThatLosesAMachineInAMoveIsRecovered(t *testing.T) {
+	t.Parallel()
+	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
+	f.waitUntil("c to have the key", func() bool { return f.defaultShard().Replicas[2].Keys == 1 })
+	f.wipe("b")
+	f.push(f.edited(topology.MoveReplica("default-1", "d")), "a", "c", "edge")
+	write(t, f.ConfigFile, regexp.MustCompile(`(name: b,?\s+address: 127.0.0.)1`).ReplaceAllString(read(t, f.ConfigFile), "${1}2"))
+	f.start("b")
+	apply := f.Spawn(f.Executable, "apply", "--config", f.ConfigFile)
+	f.waitUntil("the recovery", func() bool {
+		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+		return err == nil
+	})
+	check(t, apply.Wait())
+	if at := harness.Find(f.waitReady(), "default-2").Admin; !strings.HasPrefix(at, "127.0.0.2:") {
+		t.Errorf("default-2 is at %s", at)
+	}
+	expectKey()
 }

@@ -36,7 +36,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("POST /cluster", l.control(l.changeCluster))
 	routes.Handle("POST /offer", l.control(l.takeOffer))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
-	routes.Handle("POST /tidy", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.deleteLeavers() }))
+	routes.Handle("POST /tidy", adminserver.Answer(l.tidy))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
 	routes.Handle("POST /backed-up", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.writeFile(l.dir.path(backupMark), nil) }))
 	routes.Handle("POST /lock", &l.changing)
@@ -156,6 +156,19 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 func (s *site) take(to lesson, given *topology.Cluster) {
 	s.cluster, s.unconfirmed, s.disregarded = to.file, false, -1
 	s.noteRelocations(given, to.relocated...)
+}
+
+// tidy ends a change. It does not hold the supervisor's lock while it asks or deletes.
+func (l *Local) tidy(r *http.Request) (any, error) {
+	l.mu.Lock()
+	now := l.site
+	l.mu.Unlock()
+	client, err := now.asker()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	return nil, errors.Join(l.forgetRelocations(&now, client.settled(r.Context())), l.dir.deleteLeavers())
 }
 
 func (l *Local) restartProcess(r *http.Request) (any, error) {

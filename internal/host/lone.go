@@ -39,7 +39,7 @@ func (c asker) outgrown(ctx context.Context, given, later *topology.Cluster) (id
 	}
 	for _, r := range replicasOn(given, given.Machine(c.site.Machines[0])) {
 		if grown := later.Shard(r.Shard.Name); len(r.Shard.Replicas) == 1 && grown != nil &&
-			slices.ContainsFunc(c.Patient().DescribeShard(ctx, grown).Replicas, func(peer adminapi.ReplicaStatus) bool { return peer.ID != r.ID && peer.Applied > 0 }) {
+			slices.ContainsFunc(c.Patient().DescribeShard(ctx, grown).Replicas, func(peer adminapi.ReplicaStatus) bool { return peer.ID != r.ID && peer.Applied > 1 }) {
 			ids = append(ids, r.ID)
 		}
 	}

@@ -112,6 +112,9 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 				if len(old.Shard.Replicas) == 1 {
 					return fmt.Errorf("%s is its shard's only copy, so it cannot start empty at a new address: bring its directory there", r.ID)
 				}
+				if !s.describe(ctx, shard).Committing {
+					continue // a recovery needs it running, and its old directory is left as it is
+				}
 				if err := s.checkVoting(ctx, old.Shard, r.ID); err != nil {
 					return fmt.Errorf("%s cannot start empty at a new address while %w", r.ID, err)
 				}
@@ -215,7 +218,7 @@ func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 				return s.tell(ctx, r.Admin, "/members", nil)
 			}
 		}
-		return fmt.Errorf("%s has no leader", shard.Name)
+		return fmt.Errorf("%s has no leader: see `keyspace status`", shard.Name)
 	})
 	if err != nil {
 		return err

@@ -138,7 +138,8 @@ func chooseMoves(shard adminapi.ShardStatus, pending []*topology.Replica, underw
 	case len(moving) > 0 && (shard.Committing || unstarted):
 		return moving, nil
 	case !shard.Committing:
-		return nil, errors.New("the shard has no healthy majority to copy from")
+		return nil, errors.New("the shard has no healthy majority to copy from: bring its machines back. " +
+			"If one is gone for good, start `keyspace host` under its name with a new directory, and run `keyspace apply` and `keyspace recover`")
 	case short != nil:
 		return nil, short
 	}
