@@ -31,6 +31,8 @@ func (s *ShardStatus) judgePeers() {
 			r.Role, r.Problem = replica.RoleRecovering, "holds data from another founding, restore or recovery"
 		case len(cutOff) > 0 && r.Problem == "":
 			r.Problem = "cannot talk to " + strings.Join(cutOff, ", ")
+		case r.access.DiskFull && r.Problem == "":
+			r.Problem = "its disk is nearly full"
 		case sick[r.ID] != "" && r.Problem == "":
 			r.Problem = "sick: " + sick[r.ID]
 		}
