@@ -4,14 +4,12 @@ import (
 	"context"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -37,19 +35,13 @@ func (r *router) endRestrictedWatches() {
 
 // leaseWithKeys answers a LeaseTimeToLive that asks for keys, unless verb is denied on one of them.
 func (p *port) leaseWithKeys(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (response, error) {
-	r, err := p.home.answerLatest(ctx, t, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
-	if err == nil && p.reachesOthers {
-		var keys []byte
-		keys, err = p.keysOfCopies(ctx, id)
-		r.parts = append(r.parts, keys)
+	lease, err := p.readLease(ctx, t, id)
+	if err != nil {
+		return response{}, err
 	}
-	if err != nil || !p.restricts(identity, verb) {
-		return r, err
+	if p.restricts(identity, verb) && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, verb, key, nil) }) {
+		return response{}, outcome{code: shardapi.Denied}
 	}
-	var lease pb.LeaseTimeToLiveResponse
-	err = proto.Unmarshal(slices.Concat(r.parts...), &lease)
-	if slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, verb, key, nil) }) {
-		err = outcome{code: shardapi.Denied}
-	}
-	return r, err
+	body, err := proto.Marshal(lease)
+	return response{parts: [][]byte{body}}, err
 }

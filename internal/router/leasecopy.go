@@ -2,13 +2,10 @@ package router
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -22,7 +19,7 @@ import (
 // make copies, and end them for a Revoke. Package leasecopy ends all the others.
 
 // submitWithCopies sends a write to another shard than the port's home. A lease that it names is
-// the home's, so the write is refused if the shard has one of its own with that ID.
+// the home's, so the write is refused if the shard has one of its own with that ID, or a copy of another shard's.
 func (p *port) submitWithCopies(call *rpc.Call, c claim, op shardapi.Op, spans []etcdwire.Span) {
 	var lender *shard
 	var unmarked []int64
@@ -47,17 +44,52 @@ func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, 
 	go func() {
 		defer c.stopWaiting()
 		for _, id := range leases {
-			reply := c.shard.readLatest(call.Context(), shardapi.OpLeaseTimeToLive, encodeInts(id))
-			if granted, _ := etcdwire.Int(reply.Body, 4); reply.Code == shardapi.OK && granted > 0 { // a copy has no TTL
-				reply.Code = shardapi.LeaseExists
-			}
-			if reply.Code != shardapi.OK {
-				c.fail(call, outcome{reply.Code, reply.RetryAfter})
+			if err := c.shard.checkLeaseIsOf(call.Context(), lender, id); err != nil {
+				c.fail(call, outcomeOf(err))
 				return
 			}
 		}
 		submit(call, c, op, call.Body(), lender)
 	}()
+}
+
+// checkLeaseIsOf fails if s has a lease with that ID which is not a copy of lender's.
+func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64) error {
+	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id))
+	left, _ := etcdwire.Int(reply.Body, 3)
+	switch granted, _ := etcdwire.Int(reply.Body, 4); {
+	case reply.Code != shardapi.OK:
+		return errorOf(reply)
+	case granted > 0: // a copy has no TTL
+		return outcome{code: shardapi.LeaseExists}
+	case left == -1 || len(s.router.cluster.Lenders(s.Shard)) < 2:
+		return nil
+	}
+	// A lender records a copy before it is made and until it has ended, so the record is read between two looks at the copy.
+	held, err := s.heldCopy(ctx, id)
+	if err != nil || held.ID != id {
+		return err
+	}
+	if recorded, err := lender.copiesOf(ctx, id); err != nil || slices.Contains(recorded, held) {
+		return err
+	}
+	if still, err := s.heldCopy(ctx, id); err != nil || still != held {
+		return err
+	}
+	return outcome{code: shardapi.LeaseExists}
+}
+
+// heldCopy returns the copy that s has of a lease, or none.
+func (s *shard) heldCopy(ctx context.Context, id int64) (shardapi.LeaseCopy, error) {
+	reply := s.readLatest(ctx, shardapi.OpHeldCopies, codec.AppendInt(nil, id))
+	if err := errorOf(reply); err != nil {
+		return shardapi.LeaseCopy{}, err
+	}
+	held, err := shardapi.ParseLeaseCopies(reply.Body)
+	if len(held) == 0 || held[0].ID != id {
+		return shardapi.LeaseCopy{}, err
+	}
+	return shardapi.LeaseCopy{ID: id, Serial: held[0].Serial, Shard: s.Name}, nil
 }
 
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.
@@ -145,29 +177,6 @@ func (p *port) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, e
 		return nil, errorOf(reply)
 	}
 	return copies, nil
-}
-
-// keysOfCopies returns, as LeaseTimeToLiveResponse's keys field, the lease's keys in other shards.
-func (p *port) keysOfCopies(ctx context.Context, id int64) (keys []byte, err error) {
-	copies, err := p.home.copiesOf(ctx, id)
-	if err != nil {
-		return nil, err
-	}
-	for _, c := range copies {
-		s := p.shards[p.cluster.Shard(c.Shard)]
-		if s == nil {
-			return nil, outcome{code: shardapi.WrongKey}
-		}
-		reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
-		var held pb.LeaseTimeToLiveResponse
-		if err := errors.Join(errorOf(reply), proto.Unmarshal(reply.Body, &held)); err != nil {
-			return nil, err
-		}
-		for _, key := range held.Keys {
-			keys = etcdwire.AppendBytes(keys, 5, key)
-		}
-	}
-	return keys, nil
 }
 
 func (s *shard) endCopies(ctx context.Context, copies []shardapi.LeaseCopy) error {

@@ -74,8 +74,11 @@ func (s Shard) read(dir string, use func(io.Reader) error) error {
 // Founder returns a function that founds a replica from the backup in dir. Before
 // the shard serves, its revision jumps past any that the old cluster can have
 // issued and its history is compacted, so that every client lists afresh.
-func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
+func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
 	return func(cluster *topology.Cluster, id, dataDir string) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
 		manifest, err := readManifest(dir)
 		if err != nil {
 			return err
@@ -111,7 +114,7 @@ func Founder(dir string, progress io.Writer) func(cluster *topology.Cluster, id,
 		} else if err == nil {
 			shard.report(progress, "restored "+id+" from", began)
 		}
-		return err
+		return cmp.Or(err, ctx.Err()) // an interrupted restore must not look finished, or it could not be repeated
 	}
 }
 

@@ -80,7 +80,7 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 			s.say("%s will stop", r.ID)
 		}
 	}
-	objections := errors.Join(s.reviewBudgets(ctx, target, nil), s.reviewEndpoints(ctx, target))
+	objections := errors.Join(s.reviewBudgets(ctx, target), s.reviewEndpoints(ctx, target))
 	switch {
 	case objections == nil || ctx.Err() != nil:
 		return objections

@@ -25,8 +25,8 @@ func (s *session) sizes() (share.Sizes, error) {
 }
 
 // reviewBudgets says which budgets a change would alter. It objects to those that do
-// not fit a machine, and to any that shrinks below what its shard holds, apart from shedding's.
-func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster, shedding *topology.Shard) error {
+// not fit a machine, and to any that shrinks below what its shard holds.
+func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster) error {
 	sizes, err := s.sizes()
 	if err != nil {
 		return err
@@ -44,16 +44,33 @@ func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster, s
 		if now, then := humanize.IBytes(uint64(before)), humanize.IBytes(uint64(after)); now != then && shard.Whole == nil {
 			s.say("the budget of %s goes from %s to %s", shard.Name, now, then)
 		}
-		if after >= before || shard == shedding || len(shard.Stripes) > 0 {
+		if after >= before || len(shard.Stripes) > 0 {
 			continue
 		}
-		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
-			if r.UsedBytes >= after {
-				objections = append(objections, fmt.Errorf("%s holds %s, and with a budget of %s it would refuse writes",
-					shard.Name, humanize.IBytes(uint64(r.UsedBytes)), humanize.IBytes(uint64(after))))
-				break
-			}
+		if used := s.usedBytes(ctx, shard); used >= after {
+			objections = append(objections, fmt.Errorf("%s holds %s, and with a budget of %s it would refuse writes",
+				shard.Name, humanize.IBytes(uint64(used)), humanize.IBytes(uint64(after))))
 		}
 	}
 	return errors.Join(objections...)
+}
+
+// checkRoom objects to a new shard that its copy all but fills.
+func (s *session) checkRoom(ctx context.Context, shard *topology.Shard) error {
+	sizes, err := s.sizes()
+	if err != nil {
+		return err
+	}
+	if used, budget := s.usedBytes(ctx, shard), sizes.Budget(s.cluster, shard); used > budget-budget/10 {
+		return fmt.Errorf("%s would hold %s with a budget of %s: first give it a larger `budget` in a copy of cluster.yaml from a machine's directory, and run `keyspace apply`, or restart `keyspace up`, with that",
+			shard.Name, humanize.IBytes(uint64(used)), humanize.IBytes(uint64(budget)))
+	}
+	return nil
+}
+
+func (s *session) usedBytes(ctx context.Context, shard *topology.Shard) (used int64) {
+	for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
+		used = max(used, r.UsedBytes)
+	}
+	return used
 }

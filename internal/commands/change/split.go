@@ -2,6 +2,7 @@ package change
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -36,7 +37,11 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 		if err := s.restartRoutersOf(ctx, shard); err != nil {
 			return err
 		}
-		if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Move(ctx, steady, s.announceCutover) }); err != nil {
+		err := s.withMover(s.cluster, n.Name, func(m *split.Mover) error {
+			vet := func(ctx context.Context) error { return errors.Join(m.CheckSource(ctx), s.checkRoom(ctx, shard)) }
+			return m.Move(ctx, steady, vet, s.announceCutover)
+		})
+		if err != nil {
 			return err
 		}
 		time.Sleep(reconnectTime) // a small copy ends before clients have found the last router again
@@ -44,7 +49,7 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	if err := s.restartRoutersOf(ctx, shard); err != nil {
 		return err
 	}
-	if err := s.withMover(n.Name, func(m *split.Mover) error { return m.Purge(ctx) }); err != nil {
+	if err := s.withMover(s.cluster, n.Name, func(m *split.Mover) error { return m.Purge(ctx) }); err != nil {
 		return err
 	}
 	s.say("%s holds %s. The cluster runs generation %d, which is cluster.yaml in each machine's directory",
@@ -52,9 +57,9 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	return nil
 }
 
-// withMover lends use a Mover for a shard, as the present file has that.
-func (s *session) withMover(shard string, use func(*split.Mover) error) error {
-	mover := split.NewMover(s.cluster, s.cluster.Shard(shard), s.client.Trust, s.say)
+// withMover lends use a Mover for a shard, as a file has that.
+func (s *session) withMover(c *topology.Cluster, shard string, use func(*split.Mover) error) error {
+	mover := split.NewMover(c, c.Shard(shard), s.client.Trust, s.say)
 	defer mover.Close()
 	return use(mover)
 }
@@ -65,7 +70,7 @@ func (s *session) checkSplitsFinished(ctx context.Context) error {
 		if shard.Split != topology.SplitOff {
 			continue
 		}
-		err := s.withMover(shard.Name, func(m *split.Mover) error {
+		err := s.withMover(s.cluster, shard.Name, func(m *split.Mover) error {
 			if purged, err := m.Purged(ctx); purged || err != nil {
 				return err
 			}
@@ -78,32 +83,36 @@ func (s *session) checkSplitsFinished(ctx context.Context) error {
 	return nil
 }
 
-// addShard leaves every machine with a file that has the shard.
-func (s *session) addShard(ctx context.Context, n topology.NewShard) (err error) {
-	next := s.cluster
-	if shard := next.Shard(n.Name); shard == nil {
-		if next, err = next.BeginSplit(n); err != nil {
-			return err
+// addShard leaves every machine that answers with a file that has the shard. Only to add it does it need
+// them all: a split that has begun must be able to end, and the old shard refuses any router that is left behind.
+func (s *session) addShard(ctx context.Context, n topology.NewShard) error {
+	if shard := s.cluster.Shard(n.Name); shard != nil {
+		if shard.Split == "" || shard.Prefixes[0] != strings.TrimSuffix(n.Prefix, "/")+"/" {
+			return fmt.Errorf("there is already a shard named %s", n.Name)
 		}
-	} else if shard.Split == "" || shard.Prefixes[0] != strings.TrimSuffix(n.Prefix, "/")+"/" {
-		return fmt.Errorf("there is already a shard named %s", n.Name)
+		return s.spread(ctx, s.cluster, noStamp)
+	}
+	next, err := s.cluster.BeginSplit(n)
+	if err != nil {
+		return err
 	}
 	for _, m := range next.Machines {
 		if s.running[m.Name] == nil {
 			return fmt.Errorf("%s does not answer, and a split needs every machine", m.Name)
 		}
 	}
-	if next != s.cluster {
-		if err := s.checkSplitsFinished(ctx); err != nil {
-			return err
-		}
-		done, err := next.EndSplit()
-		if err != nil {
-			return err
-		}
-		if err := s.reviewBudgets(ctx, done, s.cluster.Shard(done.Shard(n.Name).From.Name)); err != nil {
-			return fmt.Errorf("%w\nNothing has moved. To make room for a new shard, first set budgets in the cluster file", err)
-		}
+	if err := s.checkSplitsFinished(ctx); err != nil {
+		return err
+	}
+	if err := s.withMover(next, n.Name, func(m *split.Mover) error { return m.CheckSource(ctx) }); err != nil {
+		return err
+	}
+	done, err := next.EndSplit()
+	if err != nil {
+		return err
+	}
+	if err := s.reviewBudgets(ctx, done); err != nil {
+		return fmt.Errorf("%w\nNothing has moved. To make room for a new shard, first set budgets in the cluster file", err)
 	}
 	return s.spread(ctx, next, noStamp)
 }

@@ -65,11 +65,26 @@ func (m *Mover) Close() {
 	m.target.Client.Close()
 }
 
-// Move copies the keys, and returns with them fenced off in the old shard
-// and served by the new one. Clients wait until routers are told, so the cutover and
+// CheckSource refuses a shard that keeps clients out, since a new shard would let them in.
+func (m *Mover) CheckSource(ctx context.Context) error {
+	source, err := m.source.MoveState(ctx)
+	switch {
+	case len(source.Advisories.Alarms()) > 0:
+		return fmt.Errorf("%s has an alarm, which a new shard would not have: `etcdctl alarm disarm` on its port lifts it", m.source.Name)
+	case source.Loading || slices.ContainsFunc(source.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 }):
+		return fmt.Errorf("an import or export has closed %s: see `keyspace status`", m.source.Name)
+	}
+	return err
+}
+
+// Move copies the keys, and returns with them fenced off in the old shard and served by the new one.
+// vet may object once they are copied. Clients wait until routers are told, so the cutover and
 // announce, which tells them, run under steady, which ends only if another command may be at work.
-func (m *Mover) Move(ctx, steady context.Context, announce func(context.Context) error) error {
-	if _, err := m.target.Do(ctx, shardapi.OpBeginLoad, []byte(loadName)); err != nil {
+func (m *Mover) Move(ctx, steady context.Context, vet, announce func(context.Context) error) error {
+	if _, err := livecopy.TakeOver(ctx, m.source, m.target); err != nil {
+		return err
+	}
+	if err := m.target.Step(ctx, shardapi.Step{Op: shardapi.OpBeginLoad, Body: []byte(loadName)}); err != nil {
 		return err
 	}
 	target, err := m.target.MoveState(ctx)
@@ -83,20 +98,28 @@ func (m *Mover) Move(ctx, steady context.Context, announce func(context.Context)
 		return announce(steady)
 	}
 	// An earlier attempt may have stopped with the fence up.
-	if err := m.fence(ctx, shardapi.Open); err != nil {
+	if err := m.fence(ctx, shardapi.Open, 0); err != nil {
 		return err
 	}
+	following, stop := context.WithCancel(ctx)
+	defer stop()
 	copier := m.newCopier()
-	if err := copier.Prepare(ctx, nil); err != nil { // shards need no following in the background
-		return fmt.Errorf("nothing has moved; run the command again to go on: %w", err)
+	if err = copier.Prepare(following, nil); err == nil { // a shard reports its failures when its changes are wanted
+		err = vet(ctx)
 	}
-	// If the rounds stay long, the pause will be as long as one.
-	if err := copier.CloseIn(ctx, shortRound); err != nil && !errors.Is(err, livecopy.ErrOutpaced) {
+	if err == nil {
+		err = copier.CloseIn(ctx, shortRound)
+	}
+	if err != nil && !errors.Is(err, livecopy.ErrOutpaced) { // the pause is then as long as a round
 		return fmt.Errorf("nothing has moved; run the command again to go on: %w", err)
 	}
 	began := time.Now()
+	if err := m.freeze(steady, copier); err != nil {
+		_ = m.fence(steady, shardapi.Open, 0) // or else it lapses
+		return fmt.Errorf("nothing has moved; run the command again to go on: %w", err)
+	}
 	if err := m.cutOver(steady, copier); err != nil {
-		return fmt.Errorf("the keys are out of reach until the command is run again: %w", err)
+		return fmt.Errorf("the keys may be out of reach until the command is run again: %w", err)
 	}
 	if err := announce(steady); err != nil {
 		return err
@@ -117,25 +140,22 @@ func (m *Mover) newCopier() *livecopy.Copier {
 	return c
 }
 
-// copyLease asks each lender in turn, since the source may hold only a copy itself.
-func (m *Mover) copyLease(ctx context.Context, use livecopy.LeaseUse) (err error) {
-	for _, lender := range m.lenders {
-		if err = m.target.Borrow(ctx, lender, use.ID); !errors.Is(err, livecopy.ErrNoLease) {
-			break
-		}
+// freeze copies the last changes behind a fence, which lapses if the command dies.
+func (m *Mover) freeze(ctx context.Context, copier *livecopy.Copier) error {
+	ctx, cancel := context.WithTimeout(ctx, livecopy.MaxFreeze)
+	defer cancel()
+	if err := m.fence(ctx, shardapi.Leaving, livecopy.FenceLapse); err != nil {
+		return err
 	}
-	return err
+	return copier.CatchUp(ctx)
 }
 
+// cutOver makes the fence last, which fails if it has lapsed, and opens the new shard.
 func (m *Mover) cutOver(ctx context.Context, copier *livecopy.Copier) error {
-	if err := m.fence(ctx, shardapi.NoAccess); err != nil {
+	if err := m.source.Step(ctx, fenceStep(m.ranges[0], shardapi.Leaving, 0)); err != nil {
 		return err
 	}
-	if err := copier.CatchUp(ctx); err != nil {
-		return err
-	}
-	_, err := m.target.Do(ctx, shardapi.OpEndLoad, codec.AppendInt(nil, copier.Copied(m.source)+revisionGap))
-	return err
+	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, copier.Copied(m.source)+revisionGap)})
 }
 
 // Purge has the old shard give the keys up, delete its copy and lift the fence. From its first
@@ -161,7 +181,10 @@ func (m *Mover) Purge(ctx context.Context) error {
 			return err
 		}
 	}
-	return m.fence(ctx, shardapi.Open)
+	if _, err := livecopy.TakeOver(ctx, m.source); err != nil {
+		return err
+	}
+	return m.fence(ctx, shardapi.Open, 0)
 }
 
 // Purged reports whether the old shard has neither a fence around the keys nor any of them.
@@ -184,18 +207,22 @@ func (m *Mover) leftIn(ctx context.Context, keys shardapi.KeyRange) (left [][]by
 	return left, err
 }
 
-func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel) error {
+func (m *Mover) fence(ctx context.Context, level shardapi.FenceLevel, lapse time.Duration) error {
 	for _, keys := range m.ranges {
-		if _, err := m.source.Do(ctx, shardapi.OpFence, shardapi.Fence{Keys: keys, Level: level}.Append(nil)); err != nil {
+		if err := m.source.Step(ctx, fenceStep(keys, level, lapse)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+func fenceStep(keys shardapi.KeyRange, level shardapi.FenceLevel, lapse time.Duration) shardapi.Step {
+	return shardapi.Step{Op: shardapi.OpFence, Lapse: lapse, Body: shardapi.Fence{Keys: keys, Level: level}.Append(nil)}
+}
+
 func (m *Mover) fenced(ctx context.Context) (bool, error) {
 	source, err := m.source.MoveState(ctx)
 	return slices.ContainsFunc(source.Fences, func(f shardapi.Fence) bool {
-		return f.Level == shardapi.NoAccess && slices.Equal(f.Keys.Start, m.ranges[1].Start)
+		return f.Level >= shardapi.NoAccess && slices.Equal(f.Keys.Start, m.ranges[1].Start)
 	}), err
 }

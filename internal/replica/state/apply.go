@@ -86,7 +86,7 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 func (s *Store) write(change func()) bool {
 	return s.change(func() {
 		s.clock = max(s.clock, s.writer.entry.clock)
-		s.guard.lapse(s.clock)
+		s.changeFences(func() { s.guard.lapse(s.clock) })
 		change()
 	}) == nil
 }

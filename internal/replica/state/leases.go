@@ -82,7 +82,7 @@ func (ls *leases) anyDue(now time.Duration) bool {
 }
 
 func (s *Store) leaseExists(id int64) bool {
-	if s.db.HasKeys(id) { // the usual case, and the quicker test
+	if s.db.HasKeys(id) && !s.guard.sparesAny() { // the usual case, and the quicker test
 		return true
 	}
 	_, ok := s.leases.get(id)
@@ -98,11 +98,7 @@ func (s *Store) endLease(l lease) int64 {
 		s.announceLeaseEnd(l.id)
 		return 0
 	}
-	deleted := s.db.DeleteLeased(l.id, s.revision+1)
-	if deleted > 0 {
-		s.advance()
-	}
-	return deleted
+	return s.deleteLeased(l.id)
 }
 
 // expireLeases ends the leases that are due, oldest first, until about budget keys have gone.

@@ -36,7 +36,7 @@ func (g *guard) refuses(request *etcdwire.Request) bool {
 	}
 	for _, s := range request.Spans() {
 		for _, f := range g.Fences {
-			if (s.Put || s.Delete || f.Level == shardapi.NoAccess) && overlaps(s, f.Keys) {
+			if (s.Put || s.Delete || f.Level >= shardapi.NoAccess) && overlaps(s, f.Keys) {
 				return true
 			}
 		}
@@ -55,7 +55,7 @@ func (g *guard) setFence(f shardapi.Fence) bool {
 	fences := slices.DeleteFunc(slices.Clone(g.Fences), func(old shardapi.Fence) bool {
 		return bytes.Equal(old.Keys.Start, f.Keys.Start) && bytes.Equal(old.Keys.End, f.Keys.End)
 	})
-	if f.Level > shardapi.NoAccess || len(fences) == maxFences {
+	if f.Level > shardapi.Leaving || len(fences) == maxFences {
 		return false
 	}
 	if f.Level != shardapi.Open {
@@ -68,7 +68,8 @@ func (g *guard) setFence(f shardapi.Fence) bool {
 
 func (s *Store) fence(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
-	if f := shardapi.ReadFence(&r); r.Err() != nil || !s.guard.setFence(f) {
+	f, ok := shardapi.ReadFence(&r), false
+	if s.changeFences(func() { ok = r.Err() == nil && s.guard.setFence(f) }); !ok {
 		return shardapi.Malformed
 	}
 	return shardapi.OK

@@ -218,7 +218,7 @@ func (rs *restoration) finish() bool {
 	}
 	s.db.RetiredBytes = s.timeline.retired
 	for id := range s.db.Leases {
-		if _, ok := s.leases.get(id); !ok {
+		if _, ok := s.leases.get(id); !ok && !s.guard.sparesAny() {
 			return false
 		}
 	}

@@ -126,7 +126,7 @@ func (s *Store) statsLocked() *Stats {
 		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
-		EmptyLeases: int64(s.leases.byID.Len()) - s.db.LeasesInUse(),
+		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0),
 		Owned:       s.guard.owned, MoveState: s.guard.MoveState, Dictionary: s.newestDictionary(),
 	}
 }

@@ -14,6 +14,7 @@ const (
 	Open     FenceLevel = iota // nothing: lifts the fence that has the same range
 	NoWrites                   // a request that may put or delete one of its keys
 	NoAccess                   // a request that names one of its keys
+	Leaving                    // the same, and the end of a lease deletes none of its keys until it is lifted
 )
 
 // A Fence stops the use of keys that are moving to another store. One around

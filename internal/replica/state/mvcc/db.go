@@ -17,6 +17,8 @@
 package mvcc
 
 import (
+	"slices"
+
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
@@ -165,6 +167,13 @@ func (db *DB) DeleteRange(keys shardapi.KeyRange, revision int64) int64 {
 func (db *DB) DeleteLeased(lease, revision int64) int64 {
 	db.doomed = db.leased[lease].appendTo(db.doomed)
 	delete(db.leased, lease)
+	db.sorter.sort(&db.versions, db.doomed)
+	return db.deleteDoomed(revision)
+}
+
+// DeleteLeasedBut is DeleteLeased, but for the keys that are spared.
+func (db *DB) DeleteLeasedBut(lease, revision int64, spared func(key []byte) bool) int64 {
+	db.doomed = slices.DeleteFunc(db.leased[lease].appendTo(db.doomed), func(ref arena.Ref) bool { return spared(db.versions.at(ref).Key()) })
 	db.sorter.sort(&db.versions, db.doomed)
 	return db.deleteDoomed(revision)
 }

@@ -1,0 +1,158 @@
+package operate
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+func TestASplitKeepsLeasesWithOneIDApart(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: crds, prefixes: [/app/]}, default]"})
+	own, unified := c.Client("crds"), c.Client("")
+	grant := func(client *clientv3.Client, id int64) {
+		_, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: id, TTL: 600})
+		check(t, err)
+	}
+	putWith := func(client *clientv3.Client, key string, lease clientv3.LeaseID, want error) {
+		t.Helper()
+		if _, err := client.Put(patient(t), key, "v", clientv3.WithLease(lease)); !errors.Is(err, want) {
+			t.Fatalf("the put of %s gave %v, want %v", key, err, want)
+		}
+	}
+	grant(own, 7)
+	grant(unified, 8)
+	putWith(own, "/app/a/b/own", 7, nil)
+	run(t, c, "split", "/app/a/", "a", "--no-kubernetes", "--dir", c.Dir)
+	putWith(unified, "/app/a/b/unified", 8, nil)
+	grant(own, 8)
+	grant(unified, 7)
+	run(t, c, "split", "/app/a/b/", "b", "--no-kubernetes", "--dir", c.Dir)
+	putWith(unified, "/app/a/b/wrong", 7, rpctypes.ErrLeaseExist)
+	putWith(own, "/app/a/b/wrong", 8, rpctypes.ErrLeaseExist)
+	putWith(own, "/app/a/b/own", 7, nil)
+	putWith(unified, "/app/a/b/unified", 8, nil)
+
+	_, err := own.Revoke(patient(t), 8)
+	check(t, err)
+	_, err = unified.Revoke(patient(t), 7)
+	check(t, err)
+	expect(t, unified, "/app/a/b/own", "v")
+	expect(t, unified, "/app/a/b/unified", "v")
+}
+
+func TestAnUnfinishedSplitAnswersRightlyAndEndsWithoutAMachine(t *testing.T) {
+	t.Parallel()
+	f, client := startFleet(t)
+	lease, err := client.Grant(patient(t), 600)
+	check(t, err)
+	for _, key := range []string{sales + "kept", sales + "deleted"} {
+		_, err := client.Put(patient(t), key, "v", clientv3.WithLease(lease.ID))
+		check(t, err)
+	}
+	split := []string{"split", sales, "sales", "--dir", filepath.Join(f.Dir, "a")}
+	holdCommand(t, f.Cluster, "has the keys", split...).kill()
+	_, err = client.Delete(patient(t), sales+"deleted")
+	check(t, err)
+	left, err := client.TimeToLive(patient(t), lease.ID, clientv3.WithAttachedKeys())
+	if check(t, err); len(left.Keys) != 1 || string(left.Keys[0]) != sales+"kept" {
+		t.Errorf("the lease lists %q", left.Keys)
+	}
+	f.stop("c")
+	run(t, f.Cluster, split...)
+	expect(t, client, sales+"kept", "v")
+}
+
+func TestASplitIsRefusedUnderAnAlarm(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	alarm := func(action pb.AlarmRequest_AlarmAction) {
+		_, err := pb.NewMaintenanceClient(c.Client("").ActiveConnection()).Alarm(patient(t), &pb.AlarmRequest{Action: action, MemberID: 1, Alarm: pb.AlarmType_NOSPACE})
+		check(t, err)
+	}
+	split := []string{"split", sales, "sales", "--dir", c.Dir}
+	alarm(pb.AlarmRequest_ACTIVATE)
+	refused(t, c, "has an alarm", split...)
+	alarm(pb.AlarmRequest_DEACTIVATE)
+	held := holdCommand(t, c, "restarting", split...)
+	c.WaitFor("the routers", func(s adminapi.Status) bool { return s.Routers[1].Up })
+	alarm(pb.AlarmRequest_ACTIVATE)
+	if out, err := held.finish(); err == nil || !strings.Contains(out, "has an alarm") {
+		t.Fatalf("a split that met an alarm gave %v:\n%s", err, out)
+	}
+	alarm(pb.AlarmRequest_DEACTIVATE)
+	run(t, c, split...)
+	put(t, c.Client(""), sales+"a", "v")
+}
+
+// fill adds values that are never packed, until the default shard holds so many bytes.
+func fill(t *testing.T, c *harness.Cluster, prefix string, bytes int64) {
+	const each = 128 << 10
+	client := c.Client("")
+	for i := range bytes / each {
+		put(t, client, fmt.Sprint(prefix, "ns", i, "/a"), strings.Repeat("x", each))
+	}
+}
+
+func TestASplitLeavesNoShardFull(t *testing.T) {
+	t.Parallel()
+	const secrets, machine = "/registry/secrets/", "machines: [{name: m, memory: 2GiB}]\n"
+	t.Run("old", func(t *testing.T) {
+		t.Parallel()
+		c := harness.Start(t, harness.Options{Config: machine + "shards: [default]"})
+		fill(t, c, secrets, harness.Shard(c.Status(), "default").Replicas[0].BudgetBytes*3/4)
+		refused(t, c, "it would refuse writes", "split", sales, "sales", "--dir", c.Dir)
+	})
+	t.Run("new", func(t *testing.T) {
+		t.Parallel()
+		c := harness.Start(t, harness.Options{Config: machine + "shards: [{name: default, budget: 150MiB}]"})
+		fill(t, c, secrets, 64<<20)
+		split := []string{"split", secrets, "secrets", "--dir", c.Dir}
+		refused(t, c, "a larger `budget`", split...)
+		put(t, c.Client(""), secrets+"ns/during", "v")
+		c.Stop()
+		write(t, c.ConfigFile, strings.NewReplacer(fmt.Sprint(150<<20), "78MiB", "split: copying", "split: copying\n    budget: 78MiB").Replace(read(t, filepath.Join(c.Dir, "cluster.yaml"))))
+		c.Up()
+		run(t, c, split...)
+		put(t, c.Client(""), secrets+"ns/after", "v")
+	})
+}
+
+func TestAnInterruptedRestoreCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	c, dir := harness.Start(t, harness.Options{Config: "shards: [default]"}), filepath.Join(t.TempDir(), "backup")
+	put(t, c.Client(""), "key", "value")
+	run(t, c, "backup", dir, "--dir", c.Dir)
+	c.Stop()
+
+	// A pipe in place of the shard's file holds the restore until it has been interrupted.
+	name := filepath.Join(dir, "default.state")
+	state := read(t, name)
+	check(t, errors.Join(os.Remove(name), syscall.Mkfifo(name, 0o600)))
+	restored := harness.New(t, harness.Options{Config: "shards: [default]", Args: []string{"--restore", dir}})
+	up := restored.Launch()
+	pipe, err := os.OpenFile(name, os.O_WRONLY, 0)
+	check(t, errors.Join(err, os.Remove(name)))
+	write(t, name, state)
+	up.Signal(syscall.SIGINT)
+	time.Sleep(200 * time.Millisecond) // nothing shows that it has taken the signal
+	_, err = pipe.WriteString(state)
+	check(t, errors.Join(err, pipe.Close()))
+	if up.Wait() == nil {
+		t.Fatal("the restore was not interrupted")
+	}
+	restored.Up()
+	expect(t, restored.Client(""), "key", "value")
+}

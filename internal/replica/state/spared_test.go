@@ -1,0 +1,36 @@
+package state
+
+import (
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func TestKeysThatAreLeavingOutlastTheirLease(t *testing.T) {
+	leaving := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte("m"), End: []byte("n")}, Level: shardapi.Leaving}
+	for name, lift := range map[string]func(*shard){
+		"lifted": func(s *shard) { s.do(shardapi.OpFence, shardapi.Fence{Keys: leaving.Keys}.Append(nil), shardapi.OK) },
+		"lapsed": func(s *shard) { s.pass(time.Minute) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newShard(t)
+			s.grant(1, 5, shardapi.OK)
+			s.put("moves", nil, 1)
+			from := s.put("stays", nil, 1) + 1
+			s.do(shardapi.OpStep, shardapi.Step{Op: shardapi.OpFence, Lapse: time.Minute, Body: leaving.Append(nil)}.Append(nil), shardapi.OK)
+			s.pass(10 * time.Second)
+			s.restore(s.disk())
+			if events := s.events(from); len(events) != 1 || string(events[0].Kv.Key) != "stays" {
+				t.Errorf("behind the fence, the lease's end gave %v", events)
+			}
+			s.expect(s.apply(putCommand("other", nil, 1))[0], shardapi.LeaseNotFound)
+			lift(s)
+			if _, kvs := s.page(shardapi.OpRange, &pb.RangeRequest{Key: []byte("moves")}); len(kvs) > 0 || len(s.events(from)) != 2 {
+				t.Errorf("with no fence there is %v, after %v", kvs, s.events(from))
+			}
+		})
+	}
+}

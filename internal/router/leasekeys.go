@@ -1,0 +1,75 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// readLease returns a lease of the port's home, with its keys in every shard. In a split's cutover it waits, as a read of those keys would.
+func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
+	cutover := p.cluster.PendingCutover()
+	lease, err := p.home.leaseHere(ctx, t, id)
+	if err != nil || !p.reachesOthers {
+		return lease, err
+	}
+	copies, err := p.home.copiesOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	var taker *shard
+	for _, c := range copies {
+		s := p.shards[p.cluster.Shard(c.Shard)]
+		if s == nil {
+			return nil, outcome{code: shardapi.WrongKey}
+		}
+		if cutover != nil && s.Split == topology.Copying {
+			taker = s
+			continue
+		}
+		held, err := s.leaseHere(ctx, t, id)
+		if err != nil {
+			return nil, err
+		}
+		lease.Keys = append(lease.Keys, held.Keys...)
+	}
+	if taker == nil && cutover == p.cluster.PendingCutover() {
+		return lease, nil
+	}
+	if taker != nil {
+		reply := taker.readLatest(ctx, shardapi.OpMoveState, nil)
+		if err := errorOf(reply); err != nil {
+			return nil, err
+		}
+		if move, err := shardapi.ParseMoveState(reply.Body); err != nil || move.Loading { // so the old shard's keys were current
+			return lease, err
+		}
+	}
+	select {
+	case <-cutover:
+		return p.readLease(ctx, t, id)
+	case <-ctx.Done():
+	case <-time.After(maxPause):
+	}
+	return nil, outcome{shardapi.Refused, crowdedRetryAfter}
+}
+
+// leaseHere leaves out the keys that s has given to another shard, and has yet to discard.
+func (s *shard) leaseHere(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
+	r, err := s.answerLatest(ctx, t, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
+	if err != nil {
+		return nil, err
+	}
+	lease, cluster := new(pb.LeaseTimeToLiveResponse), s.router.cluster
+	err = proto.Unmarshal(slices.Concat(r.parts...), lease)
+	lease.Keys = slices.DeleteFunc(lease.Keys, func(key []byte) bool { return cluster.Owner(key) != s.Shard && !cluster.EveryShardKey(key) })
+	return lease, err
+}
