@@ -108,19 +108,9 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 		for _, r := range shard.Replicas {
 			switch old := s.cluster.Replica(r.ID); {
 			case old != nil && old.Machine.Name == r.Machine.Name && old.Address == r.Address:
-			case old != nil && old.Machine.Name == r.Machine.Name && s.isNew(r.Machine.Name):
-				if len(old.Shard.Replicas) == 1 {
-					return fmt.Errorf("%s is its shard's only copy, so it cannot start empty at a new address: bring its directory there", r.ID)
-				}
-				if !s.describe(ctx, shard).Committing {
-					continue // a recovery needs it running, and its old directory is left as it is
-				}
-				if err := s.checkVoting(ctx, old.Shard, r.ID); err != nil {
-					return fmt.Errorf("%s cannot start empty at a new address while %w", r.ID, err)
-				}
 			case old != nil && old.Machine.Name == r.Machine.Name:
-				if there := s.running[r.Machine.Name]; there == nil || there.Replica(r.ID) == nil || there.Replica(r.ID).Address != r.Address {
-					return fmt.Errorf("%s has a new address: first restart `keyspace host` on %s with this file", r.ID, r.Machine.Name)
+				if err := s.checkNewAddress(ctx, old, r.Address); err != nil {
+					return err
 				}
 			case s.running[r.Machine.Name] == nil:
 				return fmt.Errorf("%s is to run on %s, which does not answer: start `keyspace host` there, without --init", r.ID, r.Machine.Name)
@@ -135,6 +125,24 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 				return fmt.Errorf("the shard %s cannot gain replicas while %w: first bring it back, or replace its machine with the file as it was", shard.Name, err)
 			}
 		}
+	}
+	return nil
+}
+
+// checkNewAddress passes if a replica's machine is at a new address already: with its directory, or with a new one that the shard can afford.
+func (s *session) checkNewAddress(ctx context.Context, r *topology.Replica, address string) error {
+	switch there := s.running[r.Machine.Name]; {
+	case there == nil || there.Replica(r.ID) == nil || there.Replica(r.ID).Address != address:
+		return fmt.Errorf("%s has a new address: first restart `keyspace host` on %s with this file", r.ID, r.Machine.Name)
+	case !s.isNew(r.Machine.Name):
+		return nil
+	case len(r.Shard.Replicas) == 1:
+		return fmt.Errorf("%s is its shard's only copy, so it cannot start empty at a new address: bring its directory there", r.ID)
+	case !s.describe(ctx, r.Shard).Committing:
+		return nil // a recovery needs it running, and its old directory is left as it is
+	}
+	if err := s.checkVoting(ctx, r.Shard, r.ID); err != nil {
+		return fmt.Errorf("%s cannot start empty at a new address while %w", r.ID, err)
 	}
 	return nil
 }
