@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,6 +24,7 @@ type heldLine struct {
 	router  net.Conn
 	holding bool
 	held    bytes.Buffer
+	lag     atomic.Int64 // of what it does not hold
 }
 
 func dialHeld(t *testing.T, cluster *harness.Cluster, endpoint string) (*clientv3.Client, *heldLine) {
@@ -43,6 +45,7 @@ func dialHeld(t *testing.T, cluster *harness.Cluster, endpoint string) (*clientv
 }
 
 func (l *heldLine) Write(b []byte) (int, error) {
+	time.Sleep(time.Duration(l.lag.Load()))
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.holding {
@@ -166,3 +169,32 @@ func settleEachCall(t *testing.T, readAfter time.Duration) {
 }
 
 func TestNoCallThatWasGivenUpLongAgoIsApplied(t *testing.T) { settleEachCall(t, time.Second) }
+
+func TestAReadSettlesACallThatWasJustGivenUp(t *testing.T) { settleEachCall(t, 0) }
+
+// Each write needs an answer from its client that is newer than the latest read, and here many reads come in each round trip.
+func TestReadsDoNotStarveAFarClientsWrites(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	endpoints := cluster.Endpoints("")
+	far, line := dialHeld(t, cluster, endpoints[0])
+	put(t, far, defaultKey, "")
+	ctx, stop := context.WithCancel(t.Context())
+	var running sync.WaitGroup
+	defer running.Wait()
+	defer stop()
+	line.lag.Store(int64(100 * time.Millisecond))
+	for _, endpoint := range endpoints {
+		reader := cluster.Dial(nil, endpoint)
+		running.Go(func() {
+			for ctx.Err() == nil {
+				if _, err := reader.Get(ctx, defaultKey); err != nil && ctx.Err() == nil {
+					t.Error(err)
+				}
+			}
+		})
+	}
+	for range 5 {
+		put(t, far, defaultKey, "")
+	}
+}

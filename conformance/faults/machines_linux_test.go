@@ -290,7 +290,6 @@ func (y *yard) check() map[string]*history.History {
 	}
 	for prefix, h := range histories {
 		violations := h.Check()
-		y.note(prefix, "timeouts of writes that a read overtook:", h.Overtaken)
 		for _, v := range violations {
 			y.t.Error(prefix, v)
 		}

@@ -38,11 +38,11 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 }
 
 // readAfterWrites calls done(true) once the state shows the outcome of every
-// write received so far. Done runs under the core's lock.
+// write that has been received, or whose client has given up. Done runs under the core's lock.
 func (c *core) readAfterWrites(done func(ok bool)) {
 	c.drive(func(n *consensus.Node) {
 		if c.role.healthy {
-			c.proposer.ReadAfterWrites(n, done)
+			c.proposer.ReadAfterWrites(n, c.now(), done)
 		} else {
 			done(false)
 		}
@@ -50,7 +50,7 @@ func (c *core) readAfterWrites(done func(ok bool)) {
 }
 
 func (c *core) vouches(r shardapi.Reign) (ok bool) {
-	c.drive(func(n *consensus.Node) { ok = c.role.healthy && c.proposer.Vouches(n, r) })
+	c.drive(func(n *consensus.Node) { ok = c.role.healthy && c.proposer.Vouches(n, r, c.now()) })
 	return ok
 }
 

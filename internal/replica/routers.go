@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
@@ -62,6 +63,9 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 	if kind == shardapi.FrameUnreached {
 		return in.hearUnreached(in.from, payload)
 	}
+	if kind == shardapi.FrameHold {
+		return in.takeHold(payload)
+	}
 	if kind == shardapi.FrameDemand {
 		demand, err := shardapi.ParseDemand(payload)
 		in.received.AddDemand(demand)
@@ -81,6 +85,15 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 	}
 	in.received.Add(&in.from.Router, &w)
 	return nil
+}
+
+func (in *intake) takeHold(payload []byte) error {
+	hold, err := shardapi.ParseHold(payload)
+	if err == nil {
+		in.pass()
+		in.drive(func(n *consensus.Node) { in.proposer.Held(n, &in.from.Router, hold, in.now()) })
+	}
+	return err
 }
 
 func (in *intake) pass() {

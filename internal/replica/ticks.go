@@ -62,6 +62,7 @@ func (c *core) tickLoop() {
 			n.SetIdle(c.proposer.Idle(c.now()))
 			n.SetAnswering(c.answering())
 			c.ticks.ring(n, c.now())
+			c.proposer.Tick(n, c.now())
 			c.proposer.WatchFollowers(n, c.log.BytesThrough, c.now())
 			c.sendBeaconsLocked(false)
 		})

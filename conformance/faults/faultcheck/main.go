@@ -66,7 +66,6 @@ func run() error {
 	}
 	report(h, began, *duration)
 	violations := h.Check()
-	fmt.Println("timeouts of writes that a read overtook:", h.Overtaken)
 	for _, v := range violations {
 		fmt.Println(v)
 	}

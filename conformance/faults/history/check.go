@@ -64,7 +64,6 @@ func (h *History) Check() []Violation {
 		History: h, byKey: map[string][]Event{}, byID: map[int64]Event{},
 		reads: map[string][]Op{}, leased: map[string]bool{}, counts: map[Promise]int{},
 	}
-	h.Overtaken = nil
 	first := slices.IndexFunc(h.Watches, func(w Watch) bool { return w.Whole })
 	if first < 0 {
 		return []Violation{{Judgeable, "no watch covers the run"}}
@@ -141,12 +140,8 @@ func (c *checker) under(prefix string) []string {
 
 func (c *checker) checkSettled(op Op, e Event) {
 	for _, read := range c.reads[op.Key] {
-		switch {
-		case read.Sent <= op.Returned || read.Revision >= e.Revision:
-		case op.Outcome == TimedOut && op.Prompt || read.Sent > op.Returned+LongestDoubt:
+		if read.Sent > op.Returned && read.Revision < e.Revision {
 			c.broken(Settled, "%+v was not seen by %+v, yet became %+v", op, read, e)
-		case op.Outcome == TimedOut:
-			c.Overtaken = append(c.Overtaken, (op.Returned - op.Sent).Round(time.Millisecond))
 		}
 	}
 }

@@ -36,7 +36,7 @@ func sound() *History {
 			lostSwap:    {Call: at(30, Answered), Kind: Swap, Key: "a", ID: 3, Expect: 11, Revision: 12, Saw: []Version{a2}},
 			get:         {Call: at(40, Answered), Kind: Get, Key: "a", Revision: 12, Saw: []Version{a2}},
 			refused:     {Call: at(50, Refused), Kind: Put, Key: "b", ID: 4},
-			timedOut:    {Call: at(60, TimedOut), Kind: Put, Key: "b", ID: 5, Prompt: true},
+			timedOut:    {Call: at(60, TimedOut), Kind: Put, Key: "b", ID: 5},
 			settlingGet: {Call: at(70, Answered), Kind: Get, Key: "b", Revision: 12},
 			list:        {Call: at(80, Answered), Kind: List, Revision: 12, Saw: []Version{a2}},
 			leasedPut:   {Call: at(90, Answered), Kind: Put, Key: "ttl", ID: 6, Revision: 13, Wrote: true},
@@ -67,7 +67,7 @@ func TestSoundHistoriesPass(t *testing.T) {
 	for name, change := range map[string]func(*History){
 		"as it is": func(*History) {},
 		"a write that no read has settled appears": func(h *History) {
-			h.Ops[timedOut].Prompt = false
+			h.Ops[timedOut].Returned = 100 * ms
 			applyLast("b", 5)(h)
 		},
 		"a serializable read is stale": func(h *History) {
@@ -103,8 +103,8 @@ func TestBrokenPromisesAreFound(t *testing.T) {
 		{"a write to the wrong key", Once, applyLast("c", 5)},
 		{"a refused write appears", NotApplied, applyLast("b", 4)},
 		{"a settled write appears", Settled, applyLast("b", 5)},
-		{"a lost write appears after its doubt", Settled, func(h *History) {
-			h.Ops[timedOut].Outcome, h.Ops[settlingGet].Sent, h.Ops[settlingGet].Returned = Lost, 2000*ms, 2005*ms
+		{"a lost write appears after a read", Settled, func(h *History) {
+			h.Ops[timedOut].Outcome = Lost
 			applyLast("b", 5)(h)
 		}},
 		{"a stale read", Linearizable, staleGet},

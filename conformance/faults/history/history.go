@@ -56,17 +56,11 @@ type Op struct {
 	Expect int64 `json:",omitempty"`
 	Stale  bool  `json:",omitempty"` // a serializable read
 	Hasty  bool  `json:",omitempty"` // its deadline was meant to be too short for a failover
-	// Prompt means that the router is known to have read the request soon
-	// enough for any later read to settle it.
-	Prompt bool `json:",omitempty"`
 
 	Revision int64     // in the reply's header
 	Wrote    bool      `json:",omitempty"`
 	Saw      []Version `json:",omitempty"` // what was read, or replaced
 }
-
-// LongestDoubt is how long after it has failed a write that is not Prompt may still be appended: half a second, and as much again for round trips.
-const LongestDoubt = time.Second
 
 // IsWrite reports whether the request could change a key.
 func (o Op) IsWrite() bool { return o.Kind != Get && o.Kind != List }
@@ -118,6 +112,4 @@ type History struct {
 	Compactions []Compaction
 	// End is the revision of a write that was made after all other requests had returned.
 	End int64
-	// Overtaken is set by Check. It has the timeouts of the writes that ran after a read had missed them, within the doubt that the manual allows.
-	Overtaken []time.Duration
 }

@@ -51,7 +51,7 @@ func (h *History) Service(from, to time.Duration) Service {
 
 // String says how much evidence the history holds for each promise.
 func (h *History) String() string {
-	var reads, settled, events, compacted int
+	var reads, events, compacted int
 	writes := map[Outcome]int{}
 	for _, op := range h.Ops {
 		if op.IsWrite() {
@@ -59,17 +59,14 @@ func (h *History) String() string {
 		} else if op.Outcome == Answered {
 			reads++
 		}
-		if op.Outcome == TimedOut && op.Prompt {
-			settled++
-		}
 	}
 	for _, w := range h.Watches {
 		if events += len(w.Events); w.Compacted != 0 {
 			compacted++
 		}
 	}
-	return fmt.Sprintf("writes: %d answered, %d refused, %d timed out (%d to settle), %d lost; %d reads; %d watches (%d compacted) with %d events; %d TTL leases",
-		writes[Answered], writes[Refused], writes[TimedOut], settled, writes[Lost], reads, len(h.Watches), compacted, events, len(h.Leases))
+	return fmt.Sprintf("writes: %d answered, %d refused, %d timed out, %d lost; %d reads; %d watches (%d compacted) with %d events; %d TTL leases",
+		writes[Answered], writes[Refused], writes[TimedOut], writes[Lost], reads, len(h.Watches), compacted, events, len(h.Leases))
 }
 
 // Lists counts the answered lists of over 1,000 keys, and by their errors, the failed lists of any size.

@@ -107,35 +107,13 @@ func (r *Run) renew(node int, revision *atomic.Int64) {
 
 // writeInHaste writes a new key with a deadline that a failover outlasts, and
 // if it times out, reads it through each router in turn.
-//
-// The first read is sure to settle the write only if the router read that within a tenth of its
-// deadline, so another follows later. A call that the router answers itself, queued behind the write on
-// the same connection, shows whether it did.
 func (r *Run) writeInHaste(n int) {
 	client, limit := r.pinned[n%len(r.pinned)], time.Duration(100+n%5*100)*time.Millisecond
-	var echoed atomic.Int64
-	ctx := context.WithValue(r.ended, onSend{}, func() {
-		echoed.Store(0)
-		r.actors.Go(func() {
-			echo, _ := r.call(r.ended, limit, func(ctx context.Context) error { // the Call has the error
-				_, err := client.MemberList(ctx, clientv3.WithSerializable())
-				return err
-			})
-			if echo.Outcome == history.Answered {
-				echoed.Store(int64(echo.Returned))
-			}
-		})
-	})
-	op := r.send(ctx, limit, client, history.Op{Kind: history.Put, Key: fmt.Sprint(r.Prefix, "hasty/", n), Hasty: true})
-	read := time.Duration(echoed.Load())
-	op.Prompt = read != 0 && read-op.Sent <= limit/10
+	op := r.send(r.ended, limit, client, history.Op{Kind: history.Put, Key: fmt.Sprint(r.Prefix, "hasty/", n), Hasty: true})
 	r.note(op)
 	if op.InDoubt() {
 		read := history.Op{Kind: []history.Kind{history.Get, history.Get, history.List}[n%3], Key: op.Key}
 		r.insist(r.pinned[n/len(r.pinned)%len(r.pinned)], read)
-		if pause.For(r.ended, op.Returned+history.LongestDoubt-r.Now()) {
-			r.insist(r.any, read)
-		}
 	}
 }
 

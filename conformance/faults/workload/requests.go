@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/stats"
 	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/faults/history"
@@ -140,21 +139,3 @@ func (r *Run) insist(client *clientv3.Client, op history.Op) (history.Op, bool) 
 		}
 	}
 }
-
-// A sendNotifier calls the func in a request's context, under onSend{}, once the request is in its connection's queue.
-type (
-	sendNotifier struct{}
-	onSend       struct{}
-)
-
-func (sendNotifier) HandleRPC(ctx context.Context, s stats.RPCStats) {
-	if _, sent := s.(*stats.OutPayload); sent {
-		if notify, ok := ctx.Value(onSend{}).(func()); ok {
-			notify()
-		}
-	}
-}
-
-func (sendNotifier) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context   { return ctx }
-func (sendNotifier) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context { return ctx }
-func (sendNotifier) HandleConn(context.Context, stats.ConnStats)                       {}

@@ -97,7 +97,7 @@ func (r *Run) connect() (err error) {
 		redial := grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: 100 * time.Millisecond, Multiplier: 1, MaxDelay: time.Second}, MinConnectTimeout: timeout}
 		client, failure := clientv3.New(clientv3.Config{
 			Endpoints: endpoints, TLS: r.TLS, Logger: zap.NewNop(),
-			DialOptions: []grpc.DialOption{grpc.WithConnectParams(redial), grpc.WithStatsHandler(sendNotifier{})},
+			DialOptions: []grpc.DialOption{grpc.WithConnectParams(redial)},
 		})
 		if err = errors.Join(err, failure); failure == nil {
 			context.AfterFunc(r.ended, func() { _ = client.Close() }) // which only reports its own cancellation

@@ -31,6 +31,8 @@ type pendingWrite struct {
 	from     *Router // nil for the leader's own
 	seq      uint64
 	op       shardapi.Op
+	tied     bool
+	stamp    shardapi.Stamp
 	appendBy time.Duration
 	size     int // of its command
 	cost     int
@@ -68,7 +70,9 @@ func (b *Batch) Takes(w *shardapi.WriteRequest) bool { return len(b.writes) == 0
 func (b *Batch) Add(from *Router, w *shardapi.WriteRequest) {
 	start := len(b.commands)
 	b.commands = w.Command.Append(b.commands)
-	b.writes = append(b.writes, pendingWrite{from: from, seq: w.Command.Seq, op: w.Command.Op, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost})
+	b.writes = append(b.writes, pendingWrite{
+		from: from, seq: w.Command.Seq, op: w.Command.Op, tied: w.Tied, stamp: w.Stamp, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost,
+	})
 	b.term = w.Term
 	b.cost += w.Cost
 }
@@ -112,10 +116,15 @@ func (b *Batch) Keep() *Batch {
 // has gone. Their clients may have been told so, and a read may have settled them.
 func (b *Batch) dropAbandoned(now time.Duration) {
 	gone := slices.DeleteFunc(b.routers(), func(r *Router) bool { return !r.Conn.HungUp() })
+	b.drop(func(w pendingWrite) bool { return now > w.appendBy || slices.Contains(gone, w.from) }, shardapi.Reply{Code: shardapi.Resend})
+}
+
+// drop takes out some of the routers' writes, and answers them.
+func (b *Batch) drop(unwanted func(pendingWrite) bool, reply shardapi.Reply) {
 	kept, read, written := b.writes[:0], 0, 0
 	for _, w := range b.writes {
-		if w.from != nil && (now > w.appendBy || slices.Contains(gone, w.from)) {
-			w.from.Answer(w.seq, b.term, shardapi.Reply{Code: shardapi.Resend})
+		if w.from != nil && unwanted(w) {
+			w.from.Answer(w.seq, b.term, reply)
 			w.from.Conn.Flush()
 			b.cost -= w.cost
 		} else {

@@ -45,6 +45,7 @@ func (k *creditor) received(from *Router, b *Batch) {
 // Forget drops a router whose connection has ended.
 func (p *Proposer) Forget(gone *Router) {
 	p.creditor.routers = slices.DeleteFunc(p.creditor.routers, func(r *Router) bool { return r == gone })
+	p.recalls.drop(func(r *Router) bool { return r == gone })
 }
 
 // delivered tells the credit of an applied batch.

@@ -48,6 +48,7 @@ type Proposer struct {
 	unapplied int      // entries proposed in this term
 	gatherer  gatherer
 	creditor  creditor
+	recalls   recalls
 
 	proposedAt  time.Duration
 	busyAt      time.Duration     // when a write last came, or leadership changed
@@ -69,6 +70,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	for _, b := range p.queue {
 		b.turnAway(shardapi.Reply{Code: shardapi.Resend})
 	}
+	p.recalls.end()
 	p.term, p.serving, p.busyAt = term, serving, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = newCreditor(p.policy)
@@ -86,6 +88,9 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 		return
 	}
 	p.busyAt = now
+	if p.recalls.admit(from, received, now); received.Len() == 0 {
+		return
+	}
 	p.creditor.received(from, received)
 	if len(p.queue) == 0 || p.queue[len(p.queue)-1].Full() {
 		p.queue = append(p.queue, newBatch(p.term, now))
@@ -94,11 +99,9 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 	p.countWrites()
 }
 
-// ReadAfterWrites calls done(true) once the state shows the outcome of every write received so far.
-func (p *Proposer) ReadAfterWrites(n *consensus.Node, done func(ok bool)) {
+// readAfterQueue calls done(true) once the state shows the outcome of every write received so far.
+func (p *Proposer) readAfterQueue(n *consensus.Node, done func(ok bool)) {
 	switch {
-	case !p.serving:
-		done(false)
 	case len(p.queue) > 0:
 		last := p.queue[len(p.queue)-1]
 		last.reads = append(last.reads, done)
@@ -107,11 +110,6 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, done func(ok bool)) {
 	default:
 		n.Read(done)
 	}
-}
-
-// Vouches reports whether this replica confirms the reign r. A leader does so only if all its writes are in its log.
-func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign) bool {
-	return !p.holds() && n.Vouches(r)
 }
 
 func (p *Proposer) holds() bool { return len(p.queue) > 0 || p.encoding != nil }

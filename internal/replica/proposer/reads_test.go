@@ -88,9 +88,9 @@ func TestAReadWaitsForAWriteThatIsNotYetInTheLog(t *testing.T) {
 			var answers []bool
 			read := func(at string) {
 				if at == stage {
-					p.ReadAfterWrites(n, func(ok bool) { answers = append(answers, ok) })
+					p.ReadAfterWrites(n, 0, func(ok bool) { answers = append(answers, ok) })
 				}
-				if l.work(); len(answers) > 0 || p.Vouches(n, shardapi.Reign{Leader: 1, Term: n.Term(), History: n.Name(), Voters: 1}) {
+				if l.work(); len(answers) > 0 || p.Vouches(n, shardapi.Reign{Leader: 1, Term: n.Term(), History: n.Name(), Voters: 1}, 0) {
 					t.Fatalf("a read passed a write that was %s", at)
 				}
 			}

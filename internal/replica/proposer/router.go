@@ -20,6 +20,7 @@ type Router struct {
 	credit  *admission.Credit // whose the account is
 	account admission.Account
 	granted shardapi.Grant
+	recalled
 }
 
 // Answer queues the answer to an attempt, until the next flush.

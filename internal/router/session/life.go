@@ -5,7 +5,7 @@ import "time"
 // Each attempt to send a write has a life: the leader may append it only for that long after the caller was last known
 // to be waiting. The life grows with the leader's round trip.
 const (
-	// longLife bounds how late a write can land that was canceled before its deadline.
+	// longLife bounds how late a write can land that was canceled before its deadline, if no read has come between.
 	longLife = 500 * time.Millisecond
 	// shortLife applies once the caller's deadline may have passed unseen.
 	shortLife = 10 * time.Millisecond
@@ -37,13 +37,11 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 		life, surely = shortLife+2*trip, p.sendBy
 	}
 	at := w.options.Epoch.Add(now)
-	age := min(at.Sub(p.tie.Line.Seen(at, life/4)), life)
+	seen := p.tie.Line.Seen()
+	age := min(at.Sub(seen.At), life)
+	if age > life/4 {
+		p.tie.Line.Probe()
+	}
 	until = now - age + life
-	return min(until, surely), until > needed
-}
-
-// park sets a write aside until its caller has been heard from. Meanwhile it takes no credit.
-func (w *Writer) park(write *Write) {
-	write.progress.parked = true
-	write.progress.tie.Line.AwaitSeen(func() { w.options.Resume(write) })
+	return min(until, surely), until > needed && w.covers(seen.Asked, w.mark)
 }

@@ -42,7 +42,9 @@ type Write struct {
 
 // progress is how far a Write has got. Times are on the Writer's clock.
 type progress struct {
-	tie              presence.Tie
+	tie      presence.Tie
+	unsentOf *client // set while a tied write has no attempt under way
+
 	sendBy, answerBy time.Duration
 	// surelyWantedUntil is sendBy for the earliest deadline that the caller can have.
 	surelyWantedUntil time.Duration

@@ -4,7 +4,7 @@
 // A write ends in one of three ways. With an outcome from the state, it ran
 // exactly once. With Refused, NoSpace, WrongKey or NoLeader, no attempt was
 // appended to any log. With Unknown, it may have run, but cannot run after a
-// linearizable read that starts later.
+// linearizable read that starts later. Nor can a client's write run after a read that starts once the client has given up.
 //
 // A Writer takes the time as an input, has no goroutines, and needs its caller's lock.
 package session
@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -39,8 +40,8 @@ type Options struct {
 	NewID    func() uint64 // returns a random number
 	Epoch    time.Time     // the zero of the Writer's clock
 	ToStripe bool
-	// Resume is called on another goroutine once a write that waited to hear from its caller may go on. It must call the Writer's Resume.
-	Resume func(*Write)
+	// Heard is called on another goroutine with news of a client. It must call the Writer's Heard.
+	Heard func(line presence.Line, open bool)
 }
 
 // A Writer sends one router's writes to one Raft group.
@@ -70,6 +71,10 @@ type Writer struct {
 	urgent      bool // one of those has overtaken
 	unsent      bool // some of numbered have no attempt under way
 
+	clients clients
+	mark    mark // what writes carry
+	recall  recall
+
 	credit  credit
 	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers
 	sweptAt time.Duration
@@ -97,8 +102,10 @@ func (w *Writer) TakeEnded(list []Ended) []Ended {
 // HasWork reports whether any write is waiting or under way.
 func (w *Writer) HasWork() bool { return w.Waiting() || len(w.numbered) > 0 }
 
-// Waiting reports whether any write has yet to be sent. Tick should then be called every few milliseconds.
-func (w *Writer) Waiting() bool { return w.queue.Len()+len(w.ready) > 0 }
+// Waiting reports whether any write has yet to be sent, or reads wait for one. Tick should then be called every few milliseconds.
+func (w *Writer) Waiting() bool {
+	return w.queue.Len()+len(w.ready)+w.clients.parked > 0 || w.recall.pending
+}
 
 // LeaderLost returns when there was last a leader.
 func (w *Writer) LeaderLost() time.Duration { return w.leaderLost }
@@ -138,11 +145,12 @@ func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
 		}
 	}
 	write.progress = p
-	w.Resume(write, now)
+	w.enqueue(write, now)
 }
 
-// Resume queues a write again that was set aside to hear from its caller.
-func (w *Writer) Resume(write *Write, now time.Duration) {
+// enqueue takes a write that is new, or was parked.
+func (w *Writer) enqueue(write *Write, now time.Duration) {
+	w.clients.addUnsent(&write.progress)
 	if w.failFast {
 		w.end(write, shardapi.Reply{Code: shardapi.NoLeader})
 		return
@@ -178,9 +186,11 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 		return
 	}
 	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit()
+	w.mark, w.recall = mark{heardAt: now}, recall{} // an earlier leader may have answered reads until now
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
 			write.progress.conn, write.progress.inDoubt = nil, true
+			w.clients.addUnsent(&write.progress)
 		}
 	}
 	w.sweep(now)
@@ -189,6 +199,7 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 // Pump sends as many queued writes as the credit allows.
 func (w *Writer) Pump(now time.Duration) {
 	w.fill(now)
+	w.release(now)
 	w.flush(now)
 }
 
@@ -202,7 +213,7 @@ func (w *Writer) flush(now time.Duration) {
 
 // fill is Pump without the flush.
 func (w *Writer) fill(now time.Duration) {
-	if w.leader == nil || !w.Waiting() {
+	if w.leader == nil || w.queue.Len()+len(w.ready) == 0 {
 		return
 	}
 	if now-w.usedAt > leaveSessionAfter {
@@ -271,15 +282,12 @@ func (w *Writer) number(write *Write) {
 func (w *Writer) attempt(write *Write, now time.Duration) {
 	p := &write.progress
 	until, present := w.lifeOf(write, now) // must come before the call of Canceled: see Line.Seen
-	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) {
+	if now >= p.sendBy || (write != w.opening && write.Caller.Canceled()) || (p.unsentOf != nil && p.unsentOf.gone) {
 		w.finish(write, shardapi.Reply{Code: shardapi.Refused}, now)
 		return
 	}
 	if !present {
-		if w.unsent = w.unsent || p.inDoubt; !p.inDoubt {
-			w.forget(write)
-			w.park(write)
-		}
+		w.awaitClient(write, now)
 		return
 	}
 	if write != w.opening && !p.inDoubt {
@@ -291,11 +299,14 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 		}
 	}
 	p.conn, p.term, p.sentAt, p.appendableUntil = w.conn, w.term, now, max(p.appendableUntil, until)
+	w.clients.removeUnsent(p)
 	w.unflushed += max(1, write.Ticket.Cost)
 	w.credit.spend(write.Ticket.Cost, now)
 	w.conn.Queue(shardapi.FrameWrite, shardapi.WriteRequest{
 		Term:     w.term,
 		AppendBy: w.leader.at(until),
+		Tied:     p.tie.Line != nil,
+		Stamp:    w.mark.stamp,
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Regular:  write.Ticket.Regular,
@@ -322,8 +333,16 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	if code == shardapi.NoSession && p.session == w.session {
 		w.session = 0
 	}
-	if code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
-		w.unsent = true
+	if code == shardapi.Overtaken {
+		stamp, _ := shardapi.ParseStamp(a.Reply.Body) // a wrong one only has the write overtaken again
+		w.adopt(mark{stamp, now})
+	}
+	if code == shardapi.Overtaken || code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
+		if w.clients.addUnsent(p); code == shardapi.Overtaken && w.leader != nil {
+			w.attempt(write, now)
+		} else {
+			w.unsent = true
+		}
 		return
 	}
 	w.credit.answered(p.roundTrip)
@@ -382,6 +401,7 @@ func (w *Writer) end(write *Write, reply shardapi.Reply) {
 	if reply.Code == shardapi.Refused && reply.RetryAfter == 0 {
 		reply.RetryAfter = w.queue.RetryHint()
 	}
+	w.clients.removeUnsent(&write.progress)
 	write.progress.packed.Recycle()
 	write.progress.packed = nil
 	w.ended = append(w.ended, Ended{write.Caller, reply})
@@ -413,6 +433,7 @@ func (w *Writer) sweep(now time.Duration) {
 			w.attempt(write, now)
 		}
 	}
+	w.sweepClients(now)
 	w.flush(now)
 }
 

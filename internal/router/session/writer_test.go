@@ -27,7 +27,7 @@ func TestAQueuedWriteWaitsOutTheGraceAndHearsOfNoLeader(t *testing.T) {
 	for _, grace := range []time.Duration{quorumGrace, electionGrace} {
 		// The write comes while the leader is silent, but not yet given up.
 		w := Writer{queue: admission.NewQueue[*Write](), floor: 1, leaderLost: silentAfter}
-		w.Resume(&Write{Ticket: admission.Ticket{Level: admission.Normal, Cost: 1}}, 0)
+		w.enqueue(&Write{Ticket: admission.Ticket{Level: admission.Normal, Cost: 1}}, 0)
 		now := silentAfter
 		for ; len(w.ended) == 0; now += busyTick {
 			w.Follow(Leader{}, now, grace)
@@ -44,7 +44,7 @@ func TestWritesThatWaitedForALateLeaderAreNotRefusedWhenItComes(t *testing.T) {
 	w := Writer{queue: admission.NewQueue[*Write](), floor: 1, session: 1}
 	for range writes {
 		ticket := admission.Ticket{Level: admission.Normal, Cost: 1}
-		w.Resume(&Write{Ticket: ticket, Caller: patientCaller{}, progress: progress{sendBy: MaxWait, answerBy: MaxWait}}, 0)
+		w.enqueue(&Write{Ticket: ticket, Caller: patientCaller{}, progress: progress{sendBy: MaxWait, answerBy: MaxWait}}, 0)
 	}
 	// It grants credit for one write at a time.
 	leader := Leader{Conn: deafConn{}, Term: 1, Clock: new(PeerClock)}
@@ -74,7 +74,7 @@ func TestNoTimeoutIsReportedWhileAnAttemptCanBeAppended(t *testing.T) {
 	w := Writer{queue: admission.NewQueue[*Write](), floor: 1, session: 1, trips: roundTrips{last: 2 * time.Second, before: 2 * time.Second}}
 	w.Follow(leaderOnPaper(), 0, 0)
 	write := &Write{Caller: patientCaller{}, progress: progress{sendBy: MaxWait, answerBy: MaxWait}}
-	w.Resume(write, 0)
+	w.enqueue(write, 0)
 	now := time.Duration(0)
 	for ; len(w.ended) == 0; now += busyTick {
 		w.Follow(Leader{}, now, time.Second)
@@ -91,8 +91,9 @@ type farCaller struct {
 	awaited int
 }
 
-func (f *farCaller) Seen(time.Time, time.Duration) time.Time { return f.seen }
-func (f *farCaller) AwaitSeen(func())                        { f.awaited++ }
+func (f *farCaller) Seen() presence.Sighting { return presence.Sighting{Asked: f.seen, At: f.seen} }
+func (*farCaller) Probe()                    {}
+func (f *farCaller) AwaitSeen(func(bool))    { f.awaited++ }
 
 func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 	const now, ms = time.Minute, time.Millisecond
@@ -104,7 +105,7 @@ func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 		"it may have canceled, long ago": {now - time.Second, now + time.Second, 0},
 	} {
 		w := Writer{options: Options{Epoch: time.Now()}, queue: admission.NewQueue[*Write](), floor: 1, session: 1}
-		w.Follow(leaderOnPaper(), now, 0)
+		w.Follow(leaderOnPaper(), 0, 0)
 		// A pause of this process must not lengthen what follows it.
 		for range 100 {
 			w.trips.add(0, now)
@@ -112,8 +113,8 @@ func TestAnAttemptEndsSoonAfterItsCallerWasLastSeen(t *testing.T) {
 		caller := &farCaller{seen: w.options.Epoch.Add(c.seen)}
 		write := &Write{Ticket: admission.Ticket{Cost: 1}, Caller: patientCaller{}}
 		write.progress = progress{tie: presence.Tie{Line: caller}, sendBy: now + MaxWait, answerBy: now + MaxWait, surelyWantedUntil: c.surely}
-		w.Resume(write, now)
-		if got, parked := write.progress.appendableUntil, caller.awaited == 1 && !w.HasWork(); got != c.want || parked != (c.want == 0) {
+		w.enqueue(write, now)
+		if got, parked := write.progress.appendableUntil, caller.awaited == 1 && w.outstanding == 0; got != c.want || parked != (c.want == 0) {
 			t.Errorf("%s: it may be appended until %v, want %v; parked: %v", name, got, c.want, parked)
 		}
 	}

@@ -80,7 +80,7 @@ type Client struct {
 func New(o Options) *Client {
 	c := &Client{options: o, started: time.Now(), busy: make(chan struct{}, 1)}
 	c.ctx, c.stop = context.WithCancel(context.Background())
-	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Resume: c.resume}, 0)
+	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Heard: c.heard}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
 		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
@@ -236,6 +236,16 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				c.writer.Granted(conn, grant)
 				c.writer.Pump(now)
 			})
+		case shardapi.FrameRecall:
+			stamp, err := shardapi.ParseStamp(payload)
+			if err != nil {
+				return
+			}
+			answers = c.takeAnswers(r, conn, answers)
+			c.update(func(now time.Duration) {
+				c.writer.Recalled(conn, stamp, now)
+				c.tickSoonLocked()
+			})
 		case shardapi.FrameWriteAnswer:
 			answer, err := shardapi.ParseWriteAnswer(payload)
 			if err != nil {
@@ -257,6 +267,7 @@ func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.Wri
 				c.writer.Answered(conn, answer, now)
 			}
 			c.writer.Pump(now)
+			c.tickSoonLocked()
 		})
 	}
 	return answers[:0]

@@ -20,10 +20,9 @@ func (c *Client) Submit(w *session.Write) {
 	}
 }
 
-func (c *Client) resume(w *session.Write) {
+func (c *Client) heard(line presence.Line, open bool) {
 	c.update(func(now time.Duration) {
-		c.useLocked(now)
-		c.writer.Resume(w, now)
+		c.writer.Heard(line, open, now)
 		c.tickSoonLocked()
 	})
 }

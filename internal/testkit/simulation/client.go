@@ -53,6 +53,9 @@ func (c *client) work() {
 	switch n := c.rand.IntN(40); {
 	case n < 18:
 		c.put(key, 0, func() {})
+		if c.chance(0.3) {
+			c.putAndGiveUp(key)
+		}
 	case n < 37:
 		c.read(key)
 	case n == 37:
@@ -87,7 +90,7 @@ func (c *client) readVouched(r request) {
 		c.network.send(clientSide, m.id, func() {
 			m.receive(func(p *process) {
 				switch {
-				case !p.inEpoch() || !p.proposer.Vouches(p.node, reign):
+				case !p.inEpoch() || !p.proposer.Vouches(p.node, reign, p.monotonic()):
 					return
 				case p.id == reign.Leader:
 					answer = new(p.store.Read(r.Op, r.Body, nil))
@@ -106,11 +109,22 @@ func (c *client) send(to *machine, r request) {
 	c.network.send(clientSide, to.id, func() { to.receive(func(p *process) { p.serve(r) }) })
 }
 
+// putAndGiveUp cancels a put while it may be anywhere on its way, and reads its key at once.
+func (c *client) putAndGiveUp(key string) {
+	cancel := c.put(key, 0, func() {})
+	c.after(c.upTo(50*time.Millisecond), func() {
+		if cancel() {
+			c.note("write canceled")
+			c.read(key)
+		}
+	})
+}
+
 // put writes a value that no other write has, and calls then if that succeeds.
-func (c *client) put(key string, lease int64, then func()) {
+func (c *client) put(key string, lease int64, then func()) (cancel func() bool) {
 	value := fmt.Sprintf("%d-%d-%*s", c.id, c.lastSeq+1, pick(c.world, 1, 1, 1, 700), "")
 	check := c.history.beginPut(key, value)
-	c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(r shardapi.Reply) {
+	return c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(r shardapi.Reply) {
 		if check(r); r.Code == shardapi.OK {
 			then()
 		}
@@ -144,10 +158,10 @@ func (c *client) holdLease() {
 }
 
 // call makes one write. done gets Unknown if that times out.
-func (c *client) call(op shardapi.Op, body proto.Message, done func(shardapi.Reply)) {
+func (c *client) call(op shardapi.Op, body proto.Message, done func(shardapi.Reply)) (cancel func() bool) {
 	c.lastSeq++
 	c.calls++
-	c.router.submit(op, parsed(proto.Marshal(body)), c.between(300*time.Millisecond, 3*time.Second), func(r shardapi.Reply) {
+	return c.router.submit(op, parsed(proto.Marshal(body)), c.between(300*time.Millisecond, 3*time.Second), func(r shardapi.Reply) {
 		c.calls--
 		done(r)
 	})

@@ -21,6 +21,8 @@ const (
 type router struct {
 	*world
 	writer      *session.Writer
+	line        *line
+	tied        bool          // or else it writes as the store does for itself, and no write is canceled
 	connections []*connection // by machine; nil while there is none
 	epoch       uint64        // the newest that it has heard of
 	stopped     bool
@@ -43,8 +45,12 @@ type connection struct {
 }
 
 func startRouter(w *world) *router {
-	r := &router{world: w, connections: make([]*connection, len(w.machines))}
-	r.writer = session.NewWriter(session.Options{NewID: w.rand.Uint64}, w.now)
+	r := &router{world: w, connections: make([]*connection, len(w.machines)), tied: w.chance(0.7)}
+	r.line = &line{router: r, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)}
+	r.writer = session.NewWriter(session.Options{NewID: w.rand.Uint64, Heard: func(line presence.Line, open bool) {
+		r.writer.Heard(line, open, r.now)
+		r.finish()
+	}}, w.now)
 	r.tick()
 	return r
 }
@@ -97,6 +103,8 @@ func (r *router) hear(c *connection, frames []frame) {
 			r.follow()
 		case shardapi.FrameGrant:
 			r.writer.Granted(c.up, parsed(shardapi.ParseGrant(f.payload)))
+		case shardapi.FrameRecall:
+			r.writer.Recalled(c.up, parsed(shardapi.ParseStamp(f.payload)), r.now)
 		case shardapi.FrameWriteAnswer:
 			answer := parsed(shardapi.ParseWriteAnswer(f.payload))
 			if answer.Reply.Code == shardapi.NoSession {
@@ -124,15 +132,24 @@ func (r *router) follow() {
 	r.writer.Follow(leader, r.now, leaderGrace)
 }
 
-// submit calls done once, with the write's outcome.
-func (r *router) submit(op shardapi.Op, body []byte, timeout time.Duration, done func(shardapi.Reply)) {
+// submit calls done once: with the write's outcome, or with Unknown if the caller gives up first, as it may by calling cancel.
+func (r *router) submit(op shardapi.Op, body []byte, timeout time.Duration, done func(shardapi.Reply)) (cancel func() (wasWaiting bool)) {
 	// Some writes are dear enough to use up a router's credit, so that others wait in its queue.
 	cost := cmp.Or(pick(r.world, 0, 0, 0, 100<<10), admission.Cost(len(body)))
-	r.writer.Submit(&session.Write{
-		Op: op, Body: body, Deadline: time.Time{}.Add(r.now + timeout), Ticket: admission.Ticket{Level: admission.Normal, Cost: cost}, Caller: caller(done),
-	}, nil, r.now)
-	r.writer.Pump(r.now)
-	r.finish()
+	c, deadline := &caller{line: r.line, done: done}, time.Time{}.Add(r.now+timeout)
+	r.line.send(func() {
+		r.writer.Submit(&session.Write{Op: op, Body: body, Deadline: deadline, Ticket: admission.Ticket{Level: admission.Normal, Cost: cost}, Caller: c}, nil, r.now)
+		r.writer.Pump(r.now)
+		r.finish()
+	})
+	return func() bool {
+		if c.returned || r.stopped || !r.tied {
+			return false
+		}
+		r.line.send(func() { c.canceled = true })
+		c.Done(shardapi.Reply{Code: shardapi.Unknown})
+		return true
+	}
 }
 
 func (r *router) finish() {
@@ -141,8 +158,25 @@ func (r *router) finish() {
 	}
 }
 
-type caller func(shardapi.Reply)
+type caller struct {
+	line     *line
+	done     func(shardapi.Reply)
+	returned bool // at its own end of the line
+	canceled bool // at the router's
+}
 
-func (caller) Tie() presence.Tie           { return presence.Tie{} }
-func (caller) Canceled() bool              { return false }
-func (c caller) Done(reply shardapi.Reply) { c(reply) }
+func (c *caller) Tie() (tie presence.Tie) {
+	if c.line.tied {
+		tie.Line = c.line
+	}
+	return tie
+}
+
+func (c *caller) Canceled() bool { return c.canceled }
+
+func (c *caller) Done(reply shardapi.Reply) {
+	if !c.returned {
+		c.returned = true
+		c.done(reply)
+	}
+}

@@ -59,6 +59,7 @@ func (p *process) announce() {
 	changed := role != p.announced
 	p.announced, role.Clock = role, p.monotonic()
 	p.proposer.SetRole(role.Term, role.Serving, p.monotonic())
+	p.proposer.Tick(p.node, p.monotonic())
 	for _, c := range p.routers {
 		if changed || c.beaconAt == 0 || p.now-c.beaconAt >= beaconEvery {
 			c.beaconAt = p.now
@@ -82,6 +83,11 @@ func (p *process) takeWrites(c *connection) {
 		}
 	}
 	for _, f := range c.unread {
+		if f.kind == shardapi.FrameHold {
+			pass()
+			p.proposer.Held(p.node, &c.Router, parsed(shardapi.ParseHold(f.payload)), p.monotonic())
+			continue
+		}
 		if f.kind == shardapi.FrameDemand {
 			received.AddDemand(parsed(shardapi.ParseDemand(f.payload)))
 			continue
@@ -105,7 +111,7 @@ func (p *process) serve(r request) {
 		p.proposer.Forget(from)
 		return
 	}
-	p.proposer.ReadAfterWrites(p.node, func(ok bool) {
+	p.proposer.ReadAfterWrites(p.node, p.monotonic(), func(ok bool) {
 		p.later(p.upTo(time.Millisecond), func() {
 			switch {
 			case !ok:

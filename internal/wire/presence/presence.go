@@ -8,13 +8,26 @@ import (
 	"time"
 )
 
-// A Line is a client's connection.
+// A Line is a client's connection. It has one probe under way at most.
 type Line interface {
-	// Seen returns when the client was last known to be waiting, and probes it if that is more than stale ago.
-	// The time holds only for a call that is afterwards found not to be canceled.
-	Seen(now time.Time, stale time.Duration) time.Time
-	// AwaitSeen probes the client, and calls then on another goroutine when there is news.
-	AwaitSeen(then func())
+	// Seen returns what the last answer to a probe showed. That holds only for a call that is afterwards found not to be canceled.
+	Seen() Sighting
+	// Probe asks the client for an answer.
+	Probe()
+	// AwaitSeen probes the client, and calls then on another goroutine once it has answered or the connection has ended.
+	AwaitSeen(then func(open bool))
+}
+
+// A Sighting is a client's answer to a probe. The zero Sighting is that of a client that has answered none.
+type Sighting struct {
+	Asked     time.Time // when the probe left. The client had surely not given up by then
+	At        time.Time // nor by then, to within its usual round trip
+	RoundTrip time.Duration
+}
+
+// Next returns the Sighting that follows s. An answer can wait in a socket too, so it is allowed only twice the time that the one before took.
+func (s Sighting) Next(asked time.Time, took time.Duration) Sighting {
+	return Sighting{Asked: asked, At: asked.Add(min(took, 2*s.RoundTrip)), RoundTrip: took}
 }
 
 // A Tie says whose a write is. It stays valid after its call has been answered.

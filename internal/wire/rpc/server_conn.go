@@ -61,7 +61,7 @@ func (c *serverConn) serve() {
 	}
 	c.t.mu.Lock()
 	defer c.t.unlock()
-	c.pings.wakeLocked()
+	c.pings.wakeLocked(false)
 }
 
 // giveNotice asks the client to open no more streams, and still serves those that cross the notice on their way.
@@ -159,7 +159,7 @@ func (c *serverConn) admitLocked(h *headers) (r request, found handler, refusal 
 		if !ok {
 			refusal = status.Newf(codes.Internal, "malformed grpc-timeout %.200q", h.timeout)
 		}
-		r.deadline, r.tie.EarliestDeadline = c.t.in.now.Add(timeout), c.pings.sentAfter.Add(timeout)
+		r.deadline, r.tie.EarliestDeadline = c.t.in.now.Add(timeout), c.Seen().Asked.Add(timeout)
 	}
 	if c.isPipe && refusal == nil {
 		refusal = r.adopt(h)

@@ -16,40 +16,41 @@ import (
 // that ping, and a client that gave up before the ping reached it has said so ahead of the acknowledgement.
 // A connection is pinged only when a handler asks, so one that is idle or only reads costs nothing.
 type pings struct {
-	seenAt  atomic.Pointer[time.Time]
+	last    atomic.Pointer[presence.Sighting]
 	pinging atomic.Bool // changed under the transport's lock, which guards the rest
 
-	sent      uint32
-	pingedAt  time.Time
-	sentAfter time.Time     // when the last acknowledged ping left
-	roundTrip time.Duration // of that ping
-	waiting   []func()
+	sent     uint32
+	pingedAt time.Time
+	waiting  []func(open bool)
 }
 
 // Tie returns what the call's writes must carry.
 func (r *request) Tie() presence.Tie { return r.tie }
 
-// Seen returns a time at which the client had not given up, to within its round trip, unless Canceled
-// reports true afterwards. If that time is more than stale ago, it also pings the client.
-func (c *serverConn) Seen(now time.Time, stale time.Duration) (at time.Time) {
-	if seen := c.pings.seenAt.Load(); seen != nil {
-		at = *seen
+// Seen returns what the last acknowledged ping showed.
+func (c *serverConn) Seen() (s presence.Sighting) {
+	if last := c.pings.last.Load(); last != nil {
+		s = *last
 	}
-	if now.Sub(at) > stale && !c.pings.pinging.Load() {
+	return s
+}
+
+// Probe pings the client, unless a ping is under way.
+func (c *serverConn) Probe() {
+	if !c.pings.pinging.Load() {
 		c.t.mu.Lock()
 		c.pingLocked()
 		c.t.unlock()
 	}
-	return at
 }
 
 // AwaitSeen pings the client, and calls then on another goroutine once it has answered or the connection has ended.
-func (c *serverConn) AwaitSeen(then func()) {
+func (c *serverConn) AwaitSeen(then func(open bool)) {
 	c.t.mu.Lock()
 	defer c.t.unlock()
 	c.pings.waiting = append(c.pings.waiting, then)
 	if c.pingLocked(); c.t.err != nil {
-		c.pings.wakeLocked()
+		c.pings.wakeLocked(false)
 	}
 }
 
@@ -66,21 +67,18 @@ func (c *serverConn) pingAckedLocked(payload uint64) (expected bool) {
 	if !p.pinging.Load() || payload != uint64(p.sent) {
 		return false
 	}
-	// An acknowledgement can wait in a socket too, so it is allowed only twice the time that the one before took.
-	took := c.t.in.now.Sub(p.pingedAt)
-	p.seenAt.Store(new(p.pingedAt.Add(min(took, 2*p.roundTrip))))
-	p.sentAfter, p.roundTrip = p.pingedAt, took
+	p.last.Store(new(c.Seen().Next(p.pingedAt, c.t.in.now.Sub(p.pingedAt))))
 	p.pinging.Store(false)
-	p.wakeLocked()
+	p.wakeLocked(true)
 	return true
 }
 
-func (p *pings) wakeLocked() {
+func (p *pings) wakeLocked(open bool) {
 	if waiting := p.waiting; len(waiting) > 0 {
 		p.waiting = nil
 		go func() {
 			for _, then := range waiting {
-				then()
+				then(open)
 			}
 		}()
 	}

@@ -12,7 +12,7 @@ func holdAndPing(c *rawClient, server *testServer, id uint32) (call *Call, ping 
 	c.open(id, methodHold, "grpc-timeout", "1H")
 	do(c.WriteData(id, true, framed(nil)))
 	call, woken := await(c.t, server.held), make(chan struct{})
-	call.Tie().Line.AwaitSeen(func() { close(woken) })
+	call.Tie().Line.AwaitSeen(func(bool) { close(woken) })
 	return call, readUntil(c, func(f *http2.PingFrame) bool { return !f.IsAck() }).Data, woken
 }
 
@@ -21,12 +21,12 @@ func TestDeadlineCountsFromTheLastAcknowledgedPing(t *testing.T) {
 	c, began := dialRaw(t, server.address), time.Now()
 	first, ping, seen := holdAndPing(c, server, 1)
 	pinged := time.Now()
-	if !first.Tie().EarliestDeadline.Before(began) || !first.Tie().Line.Seen(began, time.Hour).IsZero() {
+	if !first.Tie().EarliestDeadline.Before(began) || !first.Tie().Line.Seen().At.IsZero() {
 		t.Errorf("a request that no ping preceded may be of any age, but its deadline is %v at the earliest", first.Tie().EarliestDeadline)
 	}
 
 	do(c.WritePing(true, [8]byte{9}))
-	if c.sync(); !first.Tie().Line.Seen(began, time.Hour).IsZero() {
+	if c.sync(); !first.Tie().Line.Seen().At.IsZero() {
 		t.Error("the answer to some other ping was believed")
 	}
 
@@ -38,7 +38,7 @@ func TestDeadlineCountsFromTheLastAcknowledgedPing(t *testing.T) {
 	if sent := second.Tie().EarliestDeadline.Add(-time.Hour); sent.Before(began) || sent.After(pinged) {
 		t.Errorf("the request counts as sent at %v, and the ping left between %v and %v", sent, began, pinged)
 	}
-	if at := second.Tie().Line.Seen(began, time.Hour); at.Before(began) || at.After(pinged) {
+	if at := second.Tie().Line.Seen().At; at.Before(began) || at.After(pinged) {
 		t.Errorf("the client counts as seen at %v, and the ping left between %v and %v", at, began, pinged)
 	}
 	first.Reply()

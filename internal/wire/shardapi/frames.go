@@ -25,15 +25,19 @@ type WriteRequest struct {
 	// read settles a write that timed out.
 	Term     uint64
 	AppendBy time.Duration
-	Cost     int  // against the router's credit
-	InDoubt  bool // an earlier attempt may have been appended
-	Command  Command
-	Regular  bool // it is the renewal of a key that renews as a node does
+	// A Tied write is a client's, which was still waiting after its router had heard of Stamp.
+	Tied    bool
+	Stamp   Stamp
+	Cost    int  // against the router's credit
+	InDoubt bool // an earlier attempt may have been appended
+	Command Command
+	Regular bool // it is the renewal of a key that renews as a node does
 }
 
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
+	b = w.Stamp.Append(codec.AppendBool(b, w.Tied))
 	if b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt)); w.Regular {
 		b = codec.AppendBool(b, true)
 	}
@@ -43,7 +47,7 @@ func (w WriteRequest) Append(b []byte) []byte {
 // ParseWriteRequest decodes what WriteRequest.Append wrote.
 func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
-	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int())}
+	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int())}
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	w.Regular = r.Len() > 0 && r.Bool()
 	return w, r.Err()

@@ -1,0 +1,150 @@
+package proposer
+
+import (
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+const (
+	// Reads wait this long for a router to answer a recall, or twice as long as it has lately taken.
+	// One late answer, as after a pause, raises that by no more than a factor, and it falls again by halves.
+	leastSlack, mostSlack = 50 * time.Millisecond, 5 * time.Second
+	slackGrowth           = 8
+	slackHalfLife         = 4 * time.Second
+)
+
+// recalls is a leader's side of the rule at shardapi.Stamp. Reads go on in rounds, each with one stamp.
+//
+// Only passed keeps answers right. Whom reads wait for, and how long, decides just how often a write has to be sent again.
+type recalls struct {
+	issued, passed shardapi.Stamp // the latest, and the latest whose reads have gone on
+	inRound, next  []func(ok bool)
+	writing        []*Router // those that have lately sent a client's write, and missed no recall since
+}
+
+// recalled is what recalls knows of one router.
+type recalled struct {
+	writing bool
+	wroteAt time.Duration
+
+	awaitedUntil time.Duration // 0 unless the round waits for it
+	answered     shardapi.Stamp
+
+	slack, slackAt time.Duration
+}
+
+func (r *recalled) slackNow(now time.Duration) time.Duration {
+	return max(r.slack>>((now-r.slackAt)/slackHalfLife), leastSlack)
+}
+
+// ReadAfterWrites calls done(true) once the state shows the outcome of every write that has been received,
+// or whose client has given up.
+func (p *Proposer) ReadAfterWrites(n *consensus.Node, now time.Duration, done func(ok bool)) {
+	if !p.serving {
+		done(false)
+		return
+	}
+	p.recalls.next = append(p.recalls.next, done)
+	p.Tick(n, now)
+}
+
+// Vouches reports whether this replica confirms the reign r. A leader does so only if all its writes are in its log,
+// and no router is writing. That counts as a read.
+func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign, now time.Duration) bool {
+	k := &p.recalls
+	if k.dropIdle(now); len(k.writing)+len(k.inRound) > 0 || p.holds() || !n.Vouches(r) {
+		return false
+	}
+	k.passed = k.issue(now)
+	return true
+}
+
+// Held takes a router's answer to a recall. The writes that it sent before that must have been enqueued.
+func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now time.Duration) {
+	r := &from.recalled
+	slack := r.slackNow(now)
+	if wanted := 2 * (now - time.Duration(h.Stamp)); h.Stamp > r.answered && wanted > slack {
+		r.slack, r.slackAt = min(wanted, slackGrowth*slack, mostSlack), now
+	}
+	if r.answered = h.Stamp; h.Stamp != p.recalls.issued || r.awaitedUntil == 0 {
+		return
+	}
+	if r.awaitedUntil = 0; h.For > 0 {
+		r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+slack, now
+	}
+	p.Tick(n, now)
+}
+
+// Tick lets reads go on that have waited long enough for routers. Call it every few tens of milliseconds.
+func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
+	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; k.beginRound(now) {
+		k.drop(func(r *Router) bool { return r.awaitedUntil != 0 && now >= r.awaitedUntil })
+		if slices.ContainsFunc(k.writing, func(r *Router) bool { return r.awaitedUntil != 0 }) {
+			return
+		}
+		k.passed = k.issued
+		for _, done := range k.inRound {
+			p.readAfterQueue(n, done)
+		}
+	}
+}
+
+// beginRound recalls the routers for the reads that are next, if there are any.
+func (k *recalls) beginRound(now time.Duration) {
+	clear(k.inRound)
+	if k.inRound, k.next = k.next, k.inRound[:0]; len(k.inRound) == 0 {
+		return
+	}
+	stamp := k.issue(now)
+	k.dropIdle(now)
+	for _, r := range k.writing {
+		r.awaitedUntil = now + r.slackNow(now)
+		r.Conn.Queue(shardapi.FrameRecall, stamp.Append)
+		r.Conn.Flush()
+	}
+}
+
+func (k *recalls) issue(now time.Duration) shardapi.Stamp {
+	k.issued = max(shardapi.Stamp(now), k.issued+1)
+	return k.issued
+}
+
+// admit takes out of a router's writes those that a read has overtaken, and has later reads wait for that router.
+func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
+	if !slices.ContainsFunc(received.writes, func(w pendingWrite) bool { return w.tied }) {
+		return
+	}
+	if from.wroteAt = now; !from.writing {
+		from.writing, k.writing = true, append(k.writing, from)
+	}
+	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
+	if slices.ContainsFunc(received.writes, overtaken) {
+		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
+	}
+}
+
+func (k *recalls) dropIdle(now time.Duration) {
+	k.drop(func(r *Router) bool { return r.awaitedUntil == 0 && now-r.wroteAt > idleAfter+r.slackNow(now) })
+}
+
+// drop stops recalling some routers, until they write again.
+func (k *recalls) drop(unwanted func(*Router) bool) {
+	k.writing = slices.DeleteFunc(k.writing, func(r *Router) bool {
+		if unwanted(r) {
+			r.writing, r.awaitedUntil = false, 0
+		}
+		return !r.writing
+	})
+}
+
+// end fails the reads that wait, at the end of a reign.
+func (k *recalls) end() {
+	for _, done := range slices.Concat(k.inRound, k.next) {
+		done(false)
+	}
+	k.inRound, k.next = nil, nil
+	k.drop(func(*Router) bool { return true })
+}

@@ -1,0 +1,97 @@
+package session
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Reads are held for a client's answer to a probe for leastPatience and two of its round trips, up to mostPatience.
+// They are never held for a client that takes longer. Its writes pass only while no read comes.
+const leastPatience, mostPatience = 50 * time.Millisecond, shardapi.LongestHold / 2
+
+// A mark is a leader's stamp, and when it was heard. A write may carry that stamp if its client has answered a probe that left since.
+type mark struct {
+	stamp   shardapi.Stamp
+	heardAt time.Duration
+}
+
+// A recall is a router's side of the rule at shardapi.Stamp: reads that the leader holds for this Writer.
+type recall struct {
+	mark
+	pending   bool
+	releaseBy time.Duration
+	awaited   []*client // had unsent writes when it came
+}
+
+// Recalled takes a leader's recall. Until it is released, writes go on under the stamp before.
+func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
+	if conn != w.conn {
+		return
+	}
+	r := &w.recall
+	clear(r.awaited)
+	*r = recall{mark: mark{stamp, now}, pending: true, releaseBy: now, awaited: r.awaited[:0]}
+	for _, c := range w.clients.list {
+		if !w.lacksAnswer(c) {
+			continue
+		}
+		if w.probe(c, now); c.worthWaiting(now) {
+			r.awaited, r.releaseBy = append(r.awaited, c), max(r.releaseBy, now+2*c.patience()) // for a probe under way, and one more
+		}
+	}
+	if len(r.awaited) > 0 {
+		w.tell(shardapi.Hold{Stamp: stamp, For: r.releaseBy - now}, now)
+	}
+	w.release(now)
+}
+
+// lacksAnswer reports whether a client has writes to send that could not carry the recall's stamp.
+func (w *Writer) lacksAnswer(c *client) bool {
+	return c.unsent > 0 && !c.gone && !w.covers(c.line.Seen().Asked, w.recall.mark)
+}
+
+// covers reports whether a probe left after a mark.
+func (w *Writer) covers(asked time.Time, m mark) bool {
+	return !asked.Before(w.options.Epoch.Add(m.heardAt))
+}
+
+func (c *client) patience() time.Duration {
+	trip := c.line.Seen().RoundTrip
+	if trip > mostPatience {
+		return 0
+	}
+	return min(leastPatience+2*trip, mostPatience)
+}
+
+func (c *client) worthWaiting(now time.Duration) bool { return now < c.probedAt+c.patience() }
+
+// release lets the reads of a recall go on, if no client is left to wait for.
+func (w *Writer) release(now time.Duration) {
+	r := &w.recall
+	if !r.pending {
+		return
+	}
+	for ; len(r.awaited) > 0 && now < r.releaseBy; r.awaited = r.awaited[:len(r.awaited)-1] {
+		if c := r.awaited[len(r.awaited)-1]; w.lacksAnswer(c) && c.worthWaiting(now) {
+			return
+		}
+	}
+	r.pending = false
+	w.adopt(r.mark)
+	w.tell(shardapi.Hold{Stamp: r.stamp}, now)
+}
+
+// adopt has writes carry a stamp from now on, unless they have a later one.
+func (w *Writer) adopt(m mark) {
+	if m.stamp > w.mark.stamp {
+		w.mark = m
+	}
+}
+
+// tell sends a Hold behind the writes so far.
+func (w *Writer) tell(h shardapi.Hold, now time.Duration) {
+	w.conn.Queue(shardapi.FrameHold, h.Append)
+	w.unflushed++
+	w.flush(now)
+}

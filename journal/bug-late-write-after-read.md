@@ -1,0 +1,48 @@
+# A write that was given up landed after a read had missed it
+
+**Found by** the five-machine fault tests, whose checker then excused it for 1 s, and again by an independent check of clients' records.
+
+**How it showed.** With no fault, 163 to 899 of about 2,500 canceled puts were applied after a linearizable read had missed them.
+Behind a link of 2 Mbit/s, 118 to 133 of 750 puts were missed by a read that began over 0.6 s after their time-out, and up to 6 s after.
+
+**Cause.** A write could be appended for 0.5 s after its client last answered a ping, and a read in that time went ahead of it.
+On a link that is always slow, an answer that was seconds old also counted as new.
+
+**Fix.** A leader stamps linearizable reads, and takes a write only under the stamp of the latest. A router gives a write a stamp only if the client has answered a ping
+that left after the router heard of that stamp. So: read arrived < stamp heard < ping left < client gave up. No clocks are compared, and no time-out is part of that argument.
+
+By that rule alone reads would starve writes. So the leader first *recalls* the routers that are writing, and each holds the reads until the clients of its unsent writes have answered.
+Meanwhile it goes on sending under the old stamp. A router or client that is late loses its turn, and the write is sent again after another ping.
+`shardapi/recall.go` has the rule, and `proposer/recall.go` and `session/recall.go` its two sides.
+
+| Option | Verdict |
+|---|---|
+| A shorter life for a write, or a cap on a ping's age | Narrows the window, by proof 1. A cap would also shut out every client on a thin link |
+| Each write opens a hold at the leader, and then pings | Sound, but every write pays two round trips, read or no read. In an earlier trial of the pings alone, an overloaded event shard stored 55% of its capacity against 94%. Not built |
+| Stamps with no recall | A write would need a gap between reads as long as its ping. Not built |
+| The leader's clock, as the router estimates it, in place of a stamp that it has heard | Wrong if the router's clock stands still, as in a suspended machine. Not built |
+| **Stamps, and a recall.** Kept | Writes pay only where reads come between them. A flood with no reads pays nothing |
+
+A write that waited for a ping also had no timer, so a client that never answered left it waiting. It is now refused in time.
+
+**Tests.** `TestAReadSettlesACallThatWasJustGivenUp` in `conformance/etcdapi` failed before for all five kinds of call. `TestReadsDoNotStarveAFarClientsWrites` is beside it,
+and each side has a `recall_test.go`. The simulation's callers now cancel and read at once: without the leader's check it objects at seed 13, and without the router's at seed 20.
+The fault tests' checker has lost its second of grace.
+
+**Cost.** A new protocol. A linearizable read of a shard that is being written waits for a round trip to the writing routers and for pings, and cannot ask the followers itself.
+One far client that keeps writing slows all such reads of its shard by up to two of its round trips in each round of reads. A client whose pings take over 0.5 s
+cannot write to a shard that is read all the time. By proof 1, one of those two has to happen.
+
+## What cannot be settled
+
+These proofs await a second reader.
+
+1. **No time limit is enough.** Let E be the last bytes heard from a client before its write is appended. In one run the client still waits, and a stranger's read is answered between E and the append.
+   In another the client gave up just after E, its cancel is delayed, and the read is its own, through another router. The servers see the same in both.
+   So a read that arrives after E was sent must wait for the write, or kill it. A writer whose round trip is d therefore delays reads by d, or can be starved by them.
+2. **A caller behind a proxy.** The proxy answers the pings. If the caller gives up and its cancel is delayed on the way to the proxy, the servers see exactly what they see while it waits, for any length of time.
+   They must apply the write of a caller that waits, even after a stranger's read, or no proxied write would pass on a shard that is read. So they apply the other too.
+3. **A later write as a fence.** Put "write" for "read" in proof 1: each write would have to wait for, or kill, every write whose client had not been heard from since it arrived.
+   With the wait, one far client holds every renewal for its round trip, against the promise for leases. With the kill, no client can write whose ping takes longer than the gap between two writes,
+   which is 0.2 ms on the lease shard. A mix of the two, which waits a little and shuts out all clients that are farther, is possible. It would refuse the renewals of an apiserver that is short of CPU.
+   So a revision settles a write if it is that of a linearizable read begun after the call returned, or any later one.
