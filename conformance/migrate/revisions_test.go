@@ -68,3 +68,22 @@ func TestReopenGoesPastEtcdsRevisions(t *testing.T) {
 		})
 	}
 }
+
+func TestAWatcherThatAnExportLeavesBehindIsTold(t *testing.T) {
+	t.Parallel()
+	for name, layout := range podLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := harness.Start(t, harness.Options{Config: layout})
+			endpoint := cluster.StartEtcd(bump)
+			ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+			defer cancel()
+			watch := cluster.Client("").Watch(ctx, pod, clientv3.WithCreatedNotify())
+			<-watch
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+			if heard := <-watch; heard.CompactRevision == 0 || heard.CompactRevision >= bump {
+				t.Errorf("the watcher heard %+v", heard)
+			}
+		})
+	}
+}

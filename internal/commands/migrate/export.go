@@ -221,6 +221,10 @@ func (m *exporter) open(ctx context.Context) error {
 	if err := m.close(ctx); err != nil {
 		return err
 	}
+	// A watcher that is left behind would hear nothing more. Past its next revision, it is told to list again, and that is refused.
+	if err := m.shards.stepAll(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: shardapi.Leap{Gap: 2}.Append(nil)}); err != nil {
+		return err
+	}
 	return m.removeMarks(ctx)
 }
 

@@ -10,6 +10,10 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
+// reopenGap is for an etcd that began beyond where a restore would. In a restore's
+// reckoning it is only a minute, so that a later one begins higher still.
+const reopenGap = 1 << 36
+
 // Reopen lifts the fence that an export has left around a cluster. After a cutover clients
 // may have seen etcd's revisions, so every shard goes past those before any opens.
 func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) error {
@@ -23,7 +27,7 @@ func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) 
 	}
 	found, err := shards.exported(ctx)
 	if err == nil && found.closed > 0 {
-		leap := shardapi.Leap{Epoch: uint64(time.Now().Unix()), Past: slices.Max(append(found.to.Revisions, 0))}
+		leap := shardapi.Leap{Epoch: uint64(time.Now().Unix()), Past: slices.Max(append(found.to.Revisions, 0)), Gap: reopenGap}
 		err = all(found.fenced, func(s *shard) error { return s.Step(ctx, shardapi.Step{Op: shardapi.OpLeap, Body: leap.Append(nil)}) })
 	}
 	if err != nil {

@@ -54,17 +54,15 @@ func (g *guard) lapse(now time.Duration) {
 	}
 }
 
-// leapGap is for a store that began beyond the present epoch. It is little in time, so that a later restore begins higher still.
-const leapGap = 64 << epochShift
+const maxLeapGap = 1 << 40
 
-// leap goes to where a restore would begin now.
 func (s *Store) leap(body []byte) shardapi.Code {
 	l, err := shardapi.ParseLeap(body)
-	if err != nil || l.Epoch > maxEpoch || l.Past > maxStartRevision {
+	if err != nil || l.Epoch > maxEpoch || l.Past > maxStartRevision || l.Gap < 1 || l.Gap > maxLeapGap {
 		return shardapi.Malformed
 	}
 	if s.stripe == nil { // a stripe follows its ordering group there
-		s.restartAt(max(int64(l.Epoch)<<epochShift, max(l.Past, s.revision)+leapGap))
+		s.restartAt(max(int64(l.Epoch)<<epochShift, max(l.Past, s.revision)+l.Gap))
 	}
 	return shardapi.OK
 }

@@ -120,6 +120,12 @@ func (s *stream) handle(r *request) bool {
 
 func (s *stream) create(r *request, reply response) {
 	w, err := s.newWatcher(r)
+	if status.Code(err) == codes.InvalidArgument && mayBeOfProxy(r.message.GetCreateRequest()) {
+		reply.id = s.freeID()
+		s.send(reply)
+		s.send(response{id: reply.id, canceled: true, compacted: 1, reason: status.Convert(err).Message()})
+		return
+	}
 	if err != nil {
 		reply.id, reply.canceled, reply.reason = noWatchID, true, status.Convert(err).Message()
 		s.send(reply)
@@ -137,6 +143,20 @@ func (s *stream) create(r *request, reply response) {
 		s.scheduleNotices(w.hub)
 	}
 	s.deliver(w)
+}
+
+// mayBeOfProxy knows the options of every watch by etcd's grpc-proxy. It passes on no end of a watch but a
+// compaction, so its client would wait for ever on one that the port cannot serve, such as a watch over shards.
+func mayBeOfProxy(create *pb.WatchCreateRequest) bool {
+	return create.PrevKv && create.ProgressNotify && create.WatchId == 0
+}
+
+func (s *stream) freeID() int64 {
+	for s.watchers[s.nextID] != nil {
+		s.nextID++
+	}
+	s.nextID++
+	return s.nextID - 1
 }
 
 func (s *stream) newWatcher(r *request) (*watcher, error) {
@@ -166,11 +186,7 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		return nil, err
 	}
 	if w.id == 0 {
-		for s.watchers[s.nextID] != nil {
-			s.nextID++
-		}
-		w.id = s.nextID
-		s.nextID++
+		w.id = s.freeID()
 	}
 	s.watchers[w.id] = w
 	s.use(w.hub).watchers++

@@ -49,18 +49,21 @@ func ParseStep(b []byte) (Step, error) {
 	return s, r.Err()
 }
 
-// A Leap takes a shard past the revisions that another store has issued to its clients, and drops its history.
+// A Leap takes a shard to a later revision, and drops its history.
 type Leap struct {
-	Epoch uint64 // the time, in Unix seconds
-	Past  int64  // the last revision that the other store is known to have had
+	// It goes at least to where a restore at Epoch, in Unix seconds, would begin, and at least Gap beyond both Past and its own revision.
+	Epoch     uint64
+	Past, Gap int64
 }
 
 // Append appends the leap's encoding to b.
-func (l Leap) Append(b []byte) []byte { return codec.AppendInt(codec.AppendUint(b, l.Epoch), l.Past) }
+func (l Leap) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(codec.AppendUint(b, l.Epoch), l.Past), l.Gap)
+}
 
 // ParseLeap decodes what Leap.Append wrote.
 func ParseLeap(b []byte) (Leap, error) {
 	r := codec.NewReader(b)
-	l := Leap{Epoch: r.Uint(), Past: r.Int()}
+	l := Leap{Epoch: r.Uint(), Past: r.Int(), Gap: r.Int()}
 	return l, r.Err()
 }
