@@ -31,9 +31,14 @@ func (c *Cluster) EtcdProgram() string { return c.tool("go.etcd.io/etcd/server/v
 // ETCD names another build to use where there is no bump.
 func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	c.t.Helper()
-	port, reservation, err := host.ReservePorts()
-	c.must(err)
-	c.t.Cleanup(func() { _ = reservation.Close() })
+	if c.etcdPort == 0 {
+		first, reservation, err := host.ReservePorts()
+		c.must(err)
+		c.t.Cleanup(func() { _ = reservation.Close() })
+		c.etcdPort = first
+	}
+	port := c.etcdPort
+	c.etcdPort += 2
 	dir, endpoint := filepath.Join(c.t.TempDir(), "etcd"), fmt.Sprint("127.0.0.1:", port)
 	peer := fmt.Sprint("http://127.0.0.1:", port+1)
 	member := []string{"--data-dir=" + dir, "--name=m", "--initial-cluster=m=" + peer, "--initial-advertise-peer-urls=" + peer}
@@ -51,7 +56,7 @@ func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 	})...)
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
 	defer cancel()
-	_, err = c.Dial(nil, endpoint).Get(ctx, "health")
+	_, err := c.Dial(nil, endpoint).Get(ctx, "health")
 	c.must(err)
 	return endpoint
 }

@@ -44,10 +44,11 @@ type Cluster struct {
 	Port       int
 	ConfigFile string // empty for the default layout
 
-	t       testing.TB
-	options Options
-	up      *Process
-	output  string // the file that takes what up and hand-started processes print
+	t        testing.TB
+	options  Options
+	up       *Process
+	etcdPort int    // the next for StartEtcd, which needs one range for all
+	output   string // the file that takes what up and hand-started processes print
 }
 
 // Start runs a new cluster on free ports, and waits until it is ready.

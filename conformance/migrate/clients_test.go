@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -11,11 +12,12 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestClientsLeftOnEtcdAreNamedAndKeepTheirLeases(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [leases]"})
+	cluster := start(t, "shards: [leases]")
 	endpoint := cluster.StartEtcd(0)
 	old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
 	watching, leave := context.WithCancel(t.Context())
@@ -53,7 +55,7 @@ func TestClientsLeftOnEtcdAreNamedAndKeepTheirLeases(t *testing.T) {
 // A frozen etcd takes no renewal, so a lost terminal must not leave it so.
 func TestALostTerminalLeavesAStoreInService(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	cluster := start(t, "shards: [default]")
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(0)
 	old, args := single(cluster.Dial(nil, endpoint)), []string{"import", "--from", endpoint, "--cut-over"}
 	old.fill(t, 2000, 100)
@@ -69,4 +71,25 @@ func TestALostTerminalLeavesAStoreInService(t *testing.T) {
 			t.Fatalf("a hangup after %v left both stores in service, or neither:\n%s", delay, output)
 		}
 	}
+}
+
+func TestAClientThatStaysOnEtcdHearsOfNoChange(t *testing.T) {
+	t.Parallel()
+	const secret = "/registry/secrets/ns/a"
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(0)
+	old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
+	leased(t, old, 1, 600, secret)
+	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	must(ours.Revoke(t.Context(), 1))(t)
+
+	var renewed, served error
+	if _, err := old.KeepAliveOnce(t.Context(), 1); err == nil {
+		renewed = errors.New("etcd confirmed a keep-alive of a lease that has been revoked")
+	}
+	if got, err := old.Get(t.Context(), secret); err == nil && got.Count > 0 {
+		served = errors.New("etcd served a key that has been deleted")
+	}
+	knownbug.Shows(t, "after an import, etcd answers until it is stopped", renewed)
+	knownbug.Shows(t, "after an import, etcd answers until it is stopped", served)
 }

@@ -21,7 +21,7 @@ func dialLarge(t *testing.T, endpoints ...string) *clientv3.Client {
 func TestAnObjectThatCouldNotBeWrittenAgainStopsTheImport(t *testing.T) {
 	t.Parallel()
 	const key, config = "/registry/configmaps/ns/large", "shards: [default]\n"
-	cluster := harness.Start(t, harness.Options{Config: config})
+	cluster := start(t, config)
 	endpoint := cluster.StartEtcd(0, "--max-request-bytes=10485760")
 	old, value := dialLarge(t, endpoint), strings.Repeat("x", 9<<20)
 	revision := must(old.Put(t.Context(), key, value))(t).Header.Revision
@@ -59,7 +59,7 @@ func TestAnotherEtcdPrefixIsNoticedAndServed(t *testing.T) {
 		t.Fatal("etcd was fenced")
 	}
 
-	cluster := harness.Start(t, harness.Options{Config: "{shards: [leases], etcd_prefix: " + prefix + "}"})
+	cluster := start(t, "{shards: [leases], etcd_prefix: "+prefix+"}")
 	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
 	leases := cluster.Client("leases")
 	if listed := must(leases.Get(t.Context(), prefix+"/leases/", clientv3.WithPrefix()))(t); listed.Count != 1 {
@@ -72,13 +72,13 @@ func TestAnotherEtcdPrefixIsNoticedAndServed(t *testing.T) {
 
 func TestAMoveDoesNotDropTLSUnasked(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	cluster := start(t, "shards: [default]")
 	refuse(t, cluster, "--insecure", "import", "--from", "https://"+cluster.StartEtcd(0))
 }
 
 func TestAForgottenOverrideStopsTheImport(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	cluster := start(t, "shards: [default]")
 	main, ofPods := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	for _, key := range []string{"namespaces/kube-system", "leases/kube-node-lease/a", "minions/a"} {
 		must(cluster.Dial(nil, main).Put(t.Context(), "/registry/"+key, "x"))(t)

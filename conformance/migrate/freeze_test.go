@@ -53,7 +53,7 @@ func awaitWrite(t *testing.T, s store, key string) {
 
 func TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [leases, {name: events, stripes: 2}]"})
+	cluster := start(t, "shards: [leases, {name: events, stripes: 2}]")
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
 	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !ours.writable(t) }, "export", "--to")
 	if ours.writable(t) {
@@ -70,7 +70,7 @@ func TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService(t *testing.T) 
 
 func TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	old, ours := single(cluster.Dial(nil, endpoint)), single(cluster.Client(""))
 	killAt(t, cluster, endpoint, func(c etcdCall) bool { return isCount(c) && !old.writable(t) }, "import", "--from")
@@ -86,7 +86,7 @@ func TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService(t *testing.T) {
 
 func TestAFenceThatGoesUpAfterItsCallOffIsLifted(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	var fence recording
 	var asleep atomic.Bool // the member that has the request

@@ -34,6 +34,16 @@ var prefixes = []string{events, "/registry/leases/", "/registry/secrets/", "/els
 
 const layout = "shards: [default, leases, events, {name: tenants, prefixes: [/registry/events/ns-1/, /registry/events/ns-7/]}, {name: secrets, prefixes: [/registry/secrets/], stripes: 2}]\n"
 
+// turns keeps these tests from taking all of a machine's ranges of ports, however many cores it has.
+var turns = make(chan struct{}, 6)
+
+// start returns a test's first cluster.
+func start(t *testing.T, config string) *harness.Cluster {
+	turns <- struct{}{}
+	t.Cleanup(func() { <-turns })
+	return harness.Start(t, harness.Options{Config: config})
+}
+
 func must[T any](value T, err error) func(testing.TB) T {
 	return func(t testing.TB) T {
 		t.Helper()

@@ -10,8 +10,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
-
-	"example.com/keyspace.git/conformance/harness"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -39,7 +37,7 @@ func expectEnded(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
 
 func TestAnExportRefusesTwoLeasesWithOneID(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint, home, leases := cluster.StartEtcd(bump), cluster.Client("default"), cluster.Client("leases")
 	leased(t, home, 1, 600, "/a")
 	leased(t, leases, 1, 600, "/registry/leases/ns/b")
@@ -54,7 +52,7 @@ func TestAnExportRefusesTwoLeasesWithOneID(t *testing.T) {
 
 func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
 	leased(t, ours, 1, 600, "/ends")
 	leased(t, ours, 2, 300, "/grows")
@@ -72,7 +70,7 @@ func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
 
 func TestAnImportRevivesNoLease(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	old := cluster.Dial(nil, endpoint)
 	leased(t, old, 1, 600, "/registry/leases/ns/ends")
@@ -87,7 +85,7 @@ func TestAnImportRevivesNoLease(t *testing.T) {
 
 func TestAnImportRefusesTwoLeasesWithOneID(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	leased(t, cluster.Dial(nil, main), 1, 3600, "/a")
 	leased(t, cluster.Dial(nil, second), 1, 300, events+"ns/b")
@@ -101,7 +99,7 @@ func TestAnImportRefusesTwoLeasesWithOneID(t *testing.T) {
 
 func TestAKeyWhoseLeaseEtcdLacksStopsTheImport(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	old := cluster.Dial(nil, endpoint)
 	leased(t, old, 1, 600, "/registry/leases/ns/a")

@@ -37,7 +37,7 @@ func TestStripesMoveInAndOut(t *testing.T) {
 
 func moveThereAndBack(t *testing.T, layout string) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: layout})
+	cluster := start(t, layout)
 	ours := single(cluster.Client(""))
 	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	old := store{cluster.Dial(nil, main), cluster.Dial(nil, second)}
@@ -93,7 +93,7 @@ func moveThereAndBack(t *testing.T, layout string) {
 func TestLeasesKeepTheirTimeAndSpanShards(t *testing.T) {
 	t.Parallel()
 	const ttl = 25
-	cluster := harness.Start(t, harness.Options{Config: layout})
+	cluster := start(t, layout)
 	endpoint := cluster.StartEtcd(0)
 	old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
 	granted := time.Now()
@@ -159,7 +159,7 @@ func moveInFits(t *testing.T, cluster *harness.Cluster, fenced store, isOpen fun
 
 func TestMovesSurviveInterruptsAndKills(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: layout})
+	cluster := start(t, layout)
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(0)
 	old := single(cluster.Dial(nil, endpoint))
 	old.fill(t, 2000, 100)
@@ -184,7 +184,7 @@ func TestMovesSurviveInterruptsAndKills(t *testing.T) {
 
 func TestWrongStoresAreRefusedUntouched(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: layout})
+	cluster := start(t, layout)
 	ours, used, empty := single(cluster.Client("")), cluster.StartEtcd(0), cluster.StartEtcd(0)
 	other := single(cluster.Dial(nil, used))
 	other.fill(t, 400, 10)

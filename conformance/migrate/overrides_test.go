@@ -23,7 +23,7 @@ func startControlPlane(t *testing.T, cluster *harness.Cluster, values map[string
 
 func TestAnOverrideInAnApiserversPodMustBeNamed(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	other := cluster.StartEtcd(0)
 	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/cronjobs/shop/a", "x"))(t)
 	main := startControlPlane(t, cluster, map[string]string{
@@ -42,7 +42,7 @@ func TestAnOverrideInAnApiserversPodMustBeNamed(t *testing.T) {
 
 func TestAClusterInUseMustHaveItsUsualResources(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	values := map[string]string{"apiregistration.k8s.io/apiservices/v1.": "x", "leases/kube-system/kube-controller-manager": "x"}
 	for _, resource := range []string{
 		"flowschemas", "priorityclasses", "prioritylevelconfigurations", "services/specs",

@@ -30,7 +30,7 @@ func raise(t *testing.T, etcd *clientv3.Client, id uint64) {
 
 func TestAnImportThatWasGivenUpIsNotComplete(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	old := cluster.Dial(nil, endpoint)
 	must(old.Put(t.Context(), "/a", "old"))(t)
@@ -53,7 +53,7 @@ func TestAnImportThatWasGivenUpIsNotComplete(t *testing.T) {
 
 func TestLateWritesOfAnExportChangeNothing(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
 	fresh := single(cluster.Dial(nil, endpoint))
 	var writes recording
@@ -94,7 +94,7 @@ func failInFreeze(t *testing.T, cluster *harness.Cluster, endpoint string) (stri
 
 func TestALateCallOffLiftsNoLaterFence(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(0)
 	failing, disarms := failInFreeze(t, cluster, endpoint)
 	refuse(t, cluster, "called off", "import", "--from", failing, "--cut-over")
@@ -106,7 +106,7 @@ func TestALateCallOffLiftsNoLaterFence(t *testing.T) {
 
 func TestAnImportIsFinishedAfterOnlyAnOrderingGroupHasOpened(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2}]"})
+	cluster := start(t, "shards: [{name: events, stripes: 2}]")
 	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	old := store{cluster.Dial(nil, main), cluster.Dial(nil, second)}
 	old.fill(t, 400, 10)
@@ -133,7 +133,7 @@ func TestAnImportIsFinishedAfterOnlyAnOrderingGroupHasOpened(t *testing.T) {
 
 func TestAnExportIsNotFinishedByAnotherEtcd(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: small})
+	cluster := start(t, small)
 	target, other := cluster.StartEtcd(bump), cluster.StartEtcd(bump)
 	must(cluster.Client("").Put(t.Context(), "/a", "x"))(t)
 	succeed(t, cluster, "export", "--to", target, "--cut-over")
@@ -145,7 +145,7 @@ func TestAnExportIsNotFinishedByAnotherEtcd(t *testing.T) {
 
 func TestAPassMayOutlastTheSourcesHistory(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: leases, history: 2s}]"})
+	cluster := start(t, "shards: [{name: leases, history: 2s}]")
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
 	ours.fill(t, 400, 10)
 	writes, leases := ours.startChurn(t, 2), cluster.Client("leases")

@@ -27,7 +27,7 @@ func TestAWatchOfEtcdsLastChangeIsToldThatItIsGone(t *testing.T) {
 	for name, layout := range podLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, harness.Options{Config: layout})
+			cluster := start(t, layout)
 			endpoint := cluster.StartEtcd(bump)
 			old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
 			must(old.Put(t.Context(), pod, "x"))(t)
@@ -48,7 +48,7 @@ func TestReopenGoesPastEtcdsRevisions(t *testing.T) {
 	for name, bump := range map[string]int64{"whole": bump, "striped": 3 << 60} { // the second is beyond any restore's
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, harness.Options{Config: podLayouts[name]})
+			cluster := start(t, podLayouts[name])
 			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
 			must(ours.Put(t.Context(), pod, "x"))(t)
 			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
@@ -74,7 +74,7 @@ func TestAWatcherThatAnExportLeavesBehindIsTold(t *testing.T) {
 	for name, layout := range podLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			cluster := harness.Start(t, harness.Options{Config: layout})
+			cluster := start(t, layout)
 			endpoint := cluster.StartEtcd(bump)
 			ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 			defer cancel()
