@@ -45,6 +45,7 @@ const headerBytes = 48
 type shard struct {
 	*topology.Shard
 	router    *router
+	stop      context.CancelFunc
 	client    stripes.Shard
 	hub       *fanout.Hub
 	meter     *traffic.Meter
@@ -83,10 +84,14 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	s.hub = fanout.NewHub(fanout.Options{
 		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
 	})
+	var ctx context.Context
+	ctx, s.stop = context.WithCancel(context.Background())
+	go s.keepRevisionsRising(ctx)
 	return s
 }
 
 func (s *shard) close() {
+	s.stop()
 	s.hub.Close()
 	s.client.Close()
 }

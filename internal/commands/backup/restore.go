@@ -71,6 +71,9 @@ func (s Shard) read(dir string, use func(io.Reader) error) error {
 	return nil
 }
 
+// clockSlack is how far a machine's clock may be behind the one that took the backup.
+const clockSlack = time.Minute
+
 // Founder returns a function that founds a replica from the backup in dir. Before
 // the shard serves, its revision jumps past any that the old cluster can have
 // issued and its history is compacted, so that every client lists afresh.
@@ -85,6 +88,10 @@ func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *
 		}
 		if err := checkProtection(dir, cluster); err != nil {
 			return err
+		}
+		if now := time.Now(); manifest.Taken.Sub(now) > clockSlack {
+			return fmt.Errorf("it is %s here, and the backup was taken at %s, so the restore could issue old revisions again: set the clock, or if it is right, correct `taken` in %s",
+				now.UTC().Format(time.RFC3339), manifest.Taken.Format(time.RFC3339), filepath.Join(dir, manifestFile))
 		}
 		merged := manifest.mergePartitions(cluster)
 		if err := manifest.fits(cluster); err != nil {

@@ -227,6 +227,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.compactByAge(c.Body)
 	case shardapi.OpNewEpoch:
 		o.code = s.newEpoch(c.Body)
+	case shardapi.OpPassRevision:
+		o.code = s.passRevision(c.Body)
 	case shardapi.OpFence:
 		o.code = s.fence(c.Body)
 	case shardapi.OpAddDictionary:
@@ -313,6 +315,18 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
 		s.sessions = sessions{}
+	}
+	return shardapi.OK
+}
+
+func (s *Store) passRevision(body []byte) shardapi.Code {
+	r := codec.NewReader(body)
+	revision := r.Int()
+	if r.Err() != nil || revision >= maxStartRevision || s.stripe != nil {
+		return shardapi.Malformed
+	}
+	if s.revision < revision {
+		s.restartAt((revision>>epochShift + 1) << epochShift)
 	}
 	return shardapi.OK
 }

@@ -61,10 +61,12 @@ func (c *Client) forgiveSilenceLocked(now time.Duration) {
 // A history is the line of the shard's life that the Client takes for the present one.
 type history struct {
 	name      uint64
+	known     bool // or else no replica is used
 	confirmed bool // a majority has named it
 }
 
-// chooseHistoryLocked follows the majority. Until one has been heard, it follows as many readable replicas as it can.
+// chooseHistoryLocked follows the majority. Until one has been heard, it follows a replica that is committing,
+// which takes a majority too. One that is not may have been left behind by a restore or a recovery.
 func (c *Client) chooseHistoryLocked(chosen history) history {
 	most := 0
 	for _, r := range c.replicas {
@@ -74,8 +76,8 @@ func (c *Client) chooseHistoryLocked(chosen history) history {
 				count++
 			}
 		}
-		if majority := count > len(c.replicas)/2; b.Readable && count > most && (majority || !chosen.confirmed) {
-			chosen, most = history{b.History, majority}, count
+		if majority := count > len(c.replicas)/2; b.Readable && count > most && (majority || !chosen.confirmed && b.Healthy) {
+			chosen, most = history{b.History, true, majority}, count
 		}
 	}
 	return chosen
@@ -88,7 +90,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
-		if !b.Readable || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
+		if !b.Readable || !next.history.known || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
 			continue
 		}
 		usable++

@@ -39,6 +39,7 @@ const (
 	OpAdvise                       // AdvisoryChange
 	OpStep                         // Step
 	OpLeap                         // Leap; only in a Step
+	OpPassRevision                 // a varint: if the shard is below that revision, it goes to the next epoch's first, with no history
 )
 
 // Reads are answered from one replica's memory.
