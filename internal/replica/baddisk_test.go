@@ -96,7 +96,7 @@ func (s *testShard) disk(r *topology.Replica) *diskFaults { return &s.disks[r.Ra
 func (s *testShard) follower() *topology.Replica { return s.replicas()[s.leader().RaftID%3] }
 
 func (s *testShard) statusOf(r *topology.Replica) (status replica.Status) {
-	s.must(json.Unmarshal(s.admin(r, http.MethodGet, "/status").Body.Bytes(), &status))
+	s.await("a status", func() bool { return json.Unmarshal(s.admin(r, http.MethodGet, "/status").Body.Bytes(), &status) == nil })
 	return status
 }
 

@@ -101,7 +101,7 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 	}
 	c.node, err = consensus.New(consensus.Config{
 		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
-		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c},
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c}, Clock: time.Now,
 		InflightBytes: p.self.Shard.Class.Policy().InflightBytes, Hasty: p.self.Shard.Class.Policy().HastyElections, Placement: p.placement(),
 	})
 	if err == nil {

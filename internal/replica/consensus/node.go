@@ -16,6 +16,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -59,6 +60,8 @@ type Config struct {
 	Logger    *slog.Logger
 	Outputs   Outputs
 	Placement Placement
+	// Clock is read only to age seals, which must expire in a process that is paused too.
+	Clock func() time.Time
 	// Hasty gives up on a silent leader sooner.
 	Hasty bool
 	// InflightBytes is the most that a leader sends a follower unacknowledged. When one returns from
@@ -138,7 +141,7 @@ func New(c Config) (*Node, error) {
 	if n.last.Term, err = c.Log.Term(n.last.Index); err != nil {
 		return nil, err
 	}
-	n.changeAt, n.sealing.kept = n.last.Index, map[uint64]keptToken{}
+	n.changeAt, n.sealing = n.last.Index, sealing{kept: map[uint64]keptToken{}, clock: c.Clock}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID: c.ID, Storage: n.storage, Applied: snapshot.GetMetadata().GetIndex(),
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,

@@ -71,6 +71,9 @@ func (n *Node) startRecovery(s wal.Standing) {
 	n.Lineage, n.strangerAt = s.Lineage, -reportLifeTicks
 	n.recovery = recovery{nonce: n.rand.Uint64() | 1, lost: s.Lost, reports: map[uint64]heardReport{}, pleas: map[uint64]plea{}}
 	n.recovery.seal, n.recovery.witnessed = s.Seal, s.Proven
+	if s.Seal.Keepers != 0 {
+		n.sealing.startedAt = n.sealing.clock()
+	}
 	if s.Proven && s.Seal.Keepers == 0 {
 		n.recovery.stage = proven
 		return

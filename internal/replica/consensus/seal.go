@@ -2,7 +2,9 @@ package consensus
 
 import (
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -20,9 +22,17 @@ import (
 //   - If it rejoins by the seal, the witness or all replicas' reports, a keeper has answered that start,
 //     and tells its token to no other.
 //   - If it rejoins by a welcome, a keeper has followed a newly elected leader, and dropped its tokens then.
+//   - If an operator vouches for it, a keeper has answered that start or has stopped, or the tokens have expired.
 //
 // A change of members could make a quorum with no keeper, so it drops them too.
 // journal/sealing-a-disk.md has the whole argument.
+
+const (
+	// tokenLife is long enough for a reboot. Nothing else can void the token of a keeper that is paused or cut off.
+	tokenLife = 10 * time.Minute
+	// tokensGoneAfter allows for clocks that run at different rates.
+	tokensGoneAfter = tokenLife + tokenLife/20
+)
 
 // ErrStopped is returned by Write once all that Stop began is done.
 var ErrStopped = errors.New("consensus: stopped")
@@ -30,6 +40,11 @@ var ErrStopped = errors.New("consensus: stopped")
 type sealing struct {
 	ledTerm uint64               // the last in which this replica had a leader
 	kept    map[uint64]keptToken // for peers
+	clock   func() time.Time
+
+	// If this replica started with a seal.
+	startedAt time.Time
+	voided    bool // a keeper has answered this start, so no later one can use the seal
 
 	// While this replica stops.
 	keepers   []uint64
@@ -41,6 +56,12 @@ type keptToken struct {
 	token   uint64
 	askedBy uint64 // the nonce of the start that was stopping
 	toldTo  uint64 // the nonce of the first later start that was heard, or 0
+	drawnAt time.Time
+}
+
+// expired also asks the wall clock, since the monotonic one stands still while a machine is suspended.
+func (k keptToken) expired(now time.Time) bool {
+	return max(now.Sub(k.drawnAt), now.Round(0).Sub(k.drawnAt)) >= tokenLife
 }
 
 // A SealRequest asks for a token, and comes back with one.
@@ -84,7 +105,7 @@ func (n *Node) hearSealRequest(from uint64, q SealRequest) {
 		}
 	case s.tokens == nil && n.recovery.stage == proven && s.ledTerm >= q.LedTerm && n.membersSettled() && q.Voters == uint64(len(n.voters)):
 		if s.kept[from].askedBy != q.Nonce {
-			s.kept[from] = keptToken{token: n.rand.Uint64() | 1, askedBy: q.Nonce}
+			s.kept[from] = keptToken{token: n.rand.Uint64() | 1, askedBy: q.Nonce, drawnAt: s.clock()}
 		}
 		q.Token = s.kept[from].token
 		n.send(from, Message{Seal: &q})
@@ -130,7 +151,7 @@ func (n *Node) noteLeader() {
 // tokenFor returns the token that is kept for a peer, if this is the first of its starts to ask, and otherwise 0.
 func (n *Node) tokenFor(id, nonce uint64) uint64 {
 	k, ok := n.sealing.kept[id]
-	if !ok || nonce == k.askedBy || (k.toldTo != 0 && k.toldTo != nonce) {
+	if !ok || nonce == k.askedBy || (k.toldTo != 0 && k.toldTo != nonce) || k.expired(n.sealing.clock()) {
 		return 0
 	}
 	k.toldTo = nonce
@@ -145,32 +166,49 @@ func (n *Node) weighSeal(reports map[uint64]heardReport) {
 		return
 	}
 	var confirmed wal.Seal
-	answered := false
+	s := &n.sealing
 	for _, id := range n.keepersOf(r.seal) {
 		heard, ok := reports[id]
-		if answered = answered || ok; heard.history == n.History && heard.Kept != 0 {
+		if s.voided = s.voided || ok; heard.history == n.History && heard.Kept != 0 {
 			confirmed.Keepers, confirmed.Sum = confirmed.Keepers|1<<id, confirmed.Sum+heard.Kept
 		}
 	}
 	if confirmed == r.seal {
 		n.prove("its peers confirm its seal")
-	} else if r.witnessed && answered {
+	} else if r.witnessed && s.voided {
 		n.prove("its witness vouches for it")
 	}
 }
 
 // Vouch is the operator's word that this disk is the one that the replica last used, and has lost nothing.
-func (n *Node) Vouch() error {
+// stopped are peers whose processes are known not to run.
+func (n *Node) Vouch(stopped ...uint64) error {
 	switch r := &n.recovery; {
 	case r.stage == proven || r.marking:
 	case r.lost:
 		return errors.New("its log is known to have lost data")
 	case n.founding() || n.changing || n.retired:
 		return errors.New("it has not joined its shard")
-	case r.stage != silent || slices.ContainsFunc(n.others, func(id uint64) bool { return r.reports[id].Leads }):
+	case r.forced || n.leader != 0 || slices.ContainsFunc(n.others, func(id uint64) bool { return r.reports[id].Leads }):
 		return errors.New("it is rejoining by itself")
 	default:
+		if err := n.checkSealIsVoid(stopped); err != nil {
+			return err
+		}
 		n.prove("an operator vouches for it")
+	}
+	return nil
+}
+
+// checkSealIsVoid returns an error while a copy of this disk could still be proven by its seal.
+func (n *Node) checkSealIsVoid(stopped []uint64) error {
+	s, seal := &n.sealing, n.recovery.seal
+	if n.recovery.stage != silent || seal.Keepers == 0 || s.voided || slices.ContainsFunc(stopped, Set(seal.Keepers).Has) {
+		return nil
+	}
+	if left := tokensGoneAfter - s.clock().Sub(s.startedAt); left > 0 {
+		return fmt.Errorf("its seal is kept by %s, which may still run and would trust a copy of this disk: bring that back, stop its service, or vouch again in %v",
+			n.names(n.keepersOf(seal)), left.Round(time.Second))
 	}
 	return nil
 }

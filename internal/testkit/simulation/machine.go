@@ -94,6 +94,8 @@ func (d crowdableDisk) Free(string) (int64, error) {
 	return reservedBytes + 1<<20, nil
 }
 
+func (w *world) sealClock() time.Time { return time.Time{}.Add(w.now + w.clockSkip) }
+
 func (m *machine) identity() wal.Identity {
 	return wal.Identity{Cluster: "simulation", Shard: "default", Replica: m.id}
 }

@@ -55,7 +55,7 @@ func startProcess(m *machine, log *wal.Log) {
 		ID: m.id, Members: p.members, Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("replica ", id) },
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id), InflightBytes: 1 << 20,
 		Hasty:     m.class().Policy().HastyElections,
-		Placement: placement,
+		Placement: placement, Clock: m.sealClock,
 	})
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)

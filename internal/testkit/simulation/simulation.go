@@ -54,9 +54,10 @@ type world struct {
 	history              history
 	machines             []*machine
 	clients              []*client
-	undos                []func() // end the faults so far
-	bestPlaced, inTheWay uint64   // replicas, or 0
-	calm                 bool     // faults have ended
+	undos                []func()      // end the faults so far
+	bestPlaced, inTheWay uint64        // replicas, or 0
+	calm                 bool          // faults have ended
+	clockSkip            time.Duration // that has passed for seals alone
 }
 
 // A violation is a broken promise. It unwinds the run as a panic.
