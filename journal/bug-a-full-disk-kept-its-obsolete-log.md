@@ -11,7 +11,8 @@ on a disk with nothing free. A replica that opens its log and finds no room trun
 
 That alone did not mend the case that showed it: the snapshot there was the founding one, and the log was obsolete only because its keys had been deleted.
 So a replica that waits for room also replays its log and saves a snapshot if one is due, and the reserve lets a snapshot take a quarter of what is free.
+That failed too. The disk had filled within the 3 s for which compacted history is kept, and with no new entries that time never passed. This snapshot now leaves such history out, as a lean one does.
 
-**Tests.** `TestAReplicaOnAFullDiskFreesItsOwnLog`, `TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot`, `TestLeavingLetsASnapshotTakeAQuarterOfWhatIsLeft`.
+**Tests.** `TestAReplicaOnAFullDiskFreesItsOwnLog`, `TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot`, `TestLeavingLetsASnapshotTakeAQuarterOfWhatIsLeft`, `TestASnapshotWithoutCompactedHistoryGrowsIntoTheSameState`.
 
 **Cost.** 512 more bytes in each large write, which the next one overwrites. A snapshot that proves too large holds a quarter of the last free space for a moment, every 10 s.

@@ -71,7 +71,8 @@ func (c *core) shrinkLoop() {
 		var replayed bool
 		c.drive(func(n *consensus.Node) { replayed = n.Status().Applied.Index >= hard.GetCommit() })
 		if replayed && c.snapshotDue() {
-			if err := c.replaceFiles(); err != nil && c.ctx.Err() == nil {
+			// With no new entries, no compaction's grace would end.
+			if err := c.replaceFiles((*state.Store).CompactedSnapshot); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
 			}
 			wait = snapshotRetryAfter
@@ -96,7 +97,7 @@ func (c *core) mendFiles(damage error) {
 	for failures := 0; c.log.CheckFiles() != nil; {
 		err := errors.New("the state is not ready to be saved")
 		if c.readable.Load() {
-			err = c.replaceFiles()
+			err = c.replaceFiles((*state.Store).Snapshot)
 		}
 		if err != nil {
 			if failures++; failures == mendTries {
@@ -110,11 +111,11 @@ func (c *core) mendFiles(damage error) {
 	}
 }
 
-func (c *core) replaceFiles() error {
+func (c *core) replaceFiles(take func(*state.Store) *state.Snapshot) error {
 	if err := c.log.Reclaim(); err != nil {
 		return err
 	}
-	if err := c.save((*state.Store).Snapshot); err != nil {
+	if err := c.save(take); err != nil {
 		return err
 	}
 	return c.log.Truncate(math.MaxUint64)

@@ -15,10 +15,18 @@ var ErrHistoryNeeded = errors.New("a write has read history that the snapshot la
 // LeanSnapshot is Snapshot without the history.
 func (s *Store) LeanSnapshot() *Snapshot { return s.snapshotFrom(s.revision) }
 
+// CompactedSnapshot is Snapshot without the history that is compacted, and still in its grace. No entry can
+// need that, so it is usable at once. A store that is restored from it is incomplete until the grace ends.
+func (s *Store) CompactedSnapshot() *Snapshot {
+	p := s.snapshotFrom(max(s.oldestHeld(), s.compacted))
+	p.sure = true
+	return p
+}
+
 // Usable reports whether a store that is restored from the snapshot is sure to be complete by the time
-// that it has applied what this one has. It fails if that will never be so. It may be called after Close.
+// that it has applied what this one has, or a grace has ended. It fails if that will never be so. It may be called after Close.
 func (p *Snapshot) Usable() (bool, error) {
-	if !p.incomplete() {
+	if !p.incomplete() || p.sure {
 		return true, nil
 	}
 	h := hold{store: p.store}

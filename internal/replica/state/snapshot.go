@@ -85,6 +85,7 @@ type Snapshot struct {
 	ended              []endedCopy
 	open, dictionaries packing.Set
 	striping           striping
+	sure               bool // to become complete
 	release            sync.Once
 }
 
