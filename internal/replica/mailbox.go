@@ -7,7 +7,7 @@ import (
 )
 
 // A mailbox passes jobs to one worker without making the sender wait.
-// Raft's own limits on bytes in flight bound what it holds.
+// Its senders, or Raft's own limits on bytes in flight, bound what it holds.
 type mailbox[T any] struct {
 	mu    sync.Mutex
 	items []T

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"context"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
@@ -22,7 +23,12 @@ type router struct {
 
 // serveRouter takes a router's writes until the connection ends.
 func (c *core) serveRouter(conn *link.Conn, cl *claim) {
-	r := &router{Router: proposer.Router{Conn: conn}, conn: conn, claim: cl}
+	ctx, stop := context.WithCancel(c.ctx)
+	defer stop()
+	large := &largeAnswers{conn: conn, waiting: newMailbox[shardapi.WriteAnswer]()}
+	go large.send(ctx)
+
+	r := &router{Router: proposer.Router{Conn: conn, SendLarge: large.put}, conn: conn, claim: cl}
 	c.mu.Lock()
 	c.routers[r] = struct{}{}
 	c.sendBeaconsLocked(false)

@@ -16,6 +16,8 @@ type Conn interface {
 // A Router is one router's write connection.
 type Router struct {
 	Conn Conn
+	// SendLarge, if it is set, takes the answers that need several pieces. Their bodies are valid during the call only.
+	SendLarge func(shardapi.WriteAnswer)
 
 	credit  *admission.Credit // whose the account is
 	account admission.Account
@@ -25,7 +27,11 @@ type Router struct {
 
 // Answer queues the answer to an attempt, until the next flush.
 func (r *Router) Answer(seq, term uint64, reply shardapi.Reply) {
-	r.Conn.Queue(shardapi.FrameWriteAnswer, shardapi.WriteAnswer{Seq: seq, Term: term, Reply: reply}.Append)
+	if a := (shardapi.WriteAnswer{Seq: seq, Term: term, Reply: reply}); len(reply.Body) > shardapi.PieceBytes && r.SendLarge != nil {
+		r.SendLarge(a)
+	} else {
+		r.Conn.Queue(shardapi.FrameWriteAnswer, a.Append)
+	}
 }
 
 // Refuse is Answer for an attempt that the replica's checks keep out of the log.

@@ -3,7 +3,8 @@ package session
 import "time"
 
 // Each attempt to send a write has a life: the leader may append it only for that long after the caller was last known
-// to be waiting. The life grows with the leader's round trip.
+// to be waiting. The life grows with the leader's round trip, but not the age that this knowledge may have when the attempt is made:
+// a round trip may have been long only because this process was paused.
 const (
 	// longLife bounds how late a write can land that was canceled before its deadline, if no read has come between.
 	longLife = 500 * time.Millisecond
@@ -39,9 +40,9 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 	at := w.options.Epoch.Add(now)
 	seen := p.tie.Line.Seen()
 	age := min(at.Sub(seen.At), life)
-	if age > life/4 {
+	if age > min(life, longLife)/4 {
 		p.tie.Line.Probe()
 	}
 	until = now - age + life
-	return min(until, surely), until > needed && w.covers(seen.Asked, w.mark)
+	return min(until, surely), until > needed && age < longLife && w.covers(seen.Asked, w.mark)
 }

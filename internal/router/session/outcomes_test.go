@@ -80,3 +80,14 @@ func TestAnIdleWriterOpensANewSessionBeforeItWrites(t *testing.T) {
 		t.Error("a write went out in a session that the state has forgotten")
 	}
 }
+
+func TestSlowRoundTripsDoNotExcuseASilentClient(t *testing.T) {
+	s := newRecallScene(0)
+	s.submit()
+	s.clientAnswers()
+	s.w.trips = roundTrips{last: 3 * time.Second, before: 3 * time.Second}
+	s.pass(time.Second)
+	if s.submit(); len(s.attempts) != 1 {
+		t.Error("a write was sent for a client that was last heard from a second ago")
+	}
+}

@@ -202,6 +202,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 	// Answers that came together take the lock once. In a flood, new writes would
 	// otherwise win it most of the time, and the credit would stay used up.
 	var answers []shardapi.WriteAnswer
+	var pieces []byte
 	for {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -246,10 +247,17 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				c.writer.Recalled(conn, stamp, now)
 				c.tickSoonLocked()
 			})
-		case shardapi.FrameWriteAnswer:
+		case shardapi.FramePiece:
+			pieces = append(pieces, payload...)
+			answers = c.takeAnswers(r, conn, answers)
+			c.update(func(now time.Duration) { r.contact.heardAt = now })
+		case shardapi.FrameWriteAnswer, shardapi.FrameLastPiece:
 			answer, err := shardapi.ParseWriteAnswer(payload)
 			if err != nil {
 				return
+			}
+			if kind == shardapi.FrameLastPiece {
+				answer.Reply.Body, pieces = append(pieces, answer.Reply.Body...), nil
 			}
 			if answers = append(answers, answer); !conn.More() || len(answers) == maxAnswersAtOnce {
 				answers = c.takeAnswers(r, conn, answers)
@@ -270,5 +278,6 @@ func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.Wri
 			c.tickSoonLocked()
 		})
 	}
+	clear(answers)
 	return answers[:0]
 }

@@ -16,7 +16,12 @@ const (
 	FrameBeacon                 // Beacon
 	FrameDemand                 // Demand
 	FrameGrant                  // Grant
+	FramePiece                  // the next bytes of the body of a large answer. Other frames may come between its pieces, but no other answer's pieces
+	FrameLastPiece              // its WriteAnswer, with the rest of the body
 )
+
+// PieceBytes is the size past which the answer to a write is sent in pieces.
+const PieceBytes = 64 << 10
 
 // A WriteRequest is one attempt to have a command appended.
 type WriteRequest struct {
