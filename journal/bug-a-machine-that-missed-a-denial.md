@@ -4,7 +4,7 @@
 
 **Cause.** A machine stopped asking once its peers had answered, and one that the later file lacked ran its old one.
 
-**Fix.** Every machine asks every 2 s, except while a command holds its lock. It fetches only a later file, and one without replicas asks three machines in turn.
+**Fix.** Every machine asks every 2 s, and acts on the answer unless a command holds its lock. It fetches only a later file, and one without replicas asks three machines in turn.
 Learning restarts only routers whose settings changed. A machine that the cluster has dropped stops all its processes, and keeps their files.
 A restore disregards the generations that it hears at its start, or machines that have yet to be restored would teach it the abandoned layout.
 

@@ -14,4 +14,8 @@ seen that all the others know. A silent peer is passed over only if another peer
 
 **Dropped on paper.** Always needing every peer: one dead machine would block every rebuild. Needing a majority: that is not safe for five, as [the first design](changing-a-running-cluster.md) shows.
 
-**Still possible.** A clone of a machine's whole directory at a new address looks exactly like renumbering. If the original runs on too, while a peer has the old file, there are two selves.
+## With a copy of the directory
+
+A copy on another box does look like renumbering, if the machine has rebooted. So a replica whose address changes without its witness waits until all its peers' machines have that address.
+It goes by their files, so a cluster can still be renumbered while it is down. The tests are the row `copy` of the one above, and `TestAClusterIsRenumberedWhileItIsDown`.
+The cost is up to 2 s at such a start, and that a dead peer needs an empty stand-in under its name.

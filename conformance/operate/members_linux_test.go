@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // twoRoundsOfAsking is long enough for a machine to learn what it ever will from those that answer.
@@ -111,31 +112,59 @@ func TestNewMachinesDoNotOutvoteTheCluster(t *testing.T) {
 // One peer takes an edit that gives a's name to another box. The other is away, and would still talk to the first.
 func TestANameGivenToAnotherBoxWaitsForEveryPeer(t *testing.T) {
 	t.Parallel()
+	for _, directory := range []string{"empty", "copy"} {
+		t.Run(directory, func(t *testing.T) {
+			t.Parallel()
+			f := foundOneShard(t)
+			put(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "saved")
+			first := read(t, f.ConfigFile)
+			f.stop("c")
+			f.stop("b")
+			if directory == "empty" {
+				f.wipe("a")
+			} else {
+				f.stop("a")
+				check(t, host.Release(filepath.Join(f.Dir, "a")))
+			}
+			f.edit("name: a, address: 127.0.0.1", "name: a, address: 127.0.0.2")
+			f.start("b")
+			f.start("a")
+			moved := f.file().Replica("default-1").Address
+			f.expectNeverStarts(moved)
+			f.startFrom(first, "c")
+			f.expectNeverStarts(moved)
+			if problem := harness.Find(f.statusOn("b"), "default-1").Problem; !strings.Contains(problem, "keyspace apply") {
+				t.Errorf("status says %q", problem)
+			}
+			f.change("apply")
+			expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
+		})
+	}
+}
+
+func TestAClusterIsRenumberedWhileItIsDown(t *testing.T) {
+	t.Parallel()
 	f := foundOneShard(t)
 	put(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "saved")
-	first := read(t, f.ConfigFile)
-	f.stop("c")
-	f.stop("b")
-	f.wipe("a")
-	f.edit("name: a, address: 127.0.0.1", "name: a, address: 127.0.0.2")
-	f.start("b")
-	f.start("a")
-	moved := harness.Shard(f.statusOn("a"), "default").Replicas[0]
-	f.expectNeverStarts(moved.Admin)
-	f.startFrom(first, "c")
-	f.expectNeverStarts(moved.Admin)
-	f.change("apply")
+	for _, name := range []string{"a", "b", "c"} {
+		f.stop(name)
+		check(t, host.Release(filepath.Join(f.Dir, name)))
+	}
+	f.replace(`127\.0\.0\.1`, "127.0.0.2")
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name)
+	}
 	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
 }
 
 func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"init", "copy"} {
+	for _, how := range []string{"init", "copy", "copy alone"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t)
 			f.edit(small, "shards: [{name: default, replicas: 1}]\nlanes: [{name: main, unified: true, routers: 1, machines: [a]}]\n")
-			if how == "copy" {
+			if how != "init" {
 				f.edit(machine("b")+machine("c"), "")
 			}
 			run(t, f.Cluster, "plan", f.ConfigFile)
@@ -146,7 +175,7 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			f.stop("a")
 			check(t, os.CopyFS(saved, os.DirFS(home)))
 			f.start("a")
-			if how == "copy" {
+			if how != "init" {
 				f.add("b", "c")
 			} else {
 				f.start("b")
@@ -156,7 +185,7 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			f.change("apply")
 			put(t, client, "key", "new")
 			f.wipe("a")
-			if how == "copy" {
+			if how != "init" {
 				check(t, os.CopyFS(home, os.DirFS(saved)))
 			} else {
 				old := filepath.Join(t.TempDir(), "old.yaml")
@@ -167,7 +196,22 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 					t.Fatal("the shard was founded again")
 				}
 			}
-			f.startFrom(first, "a")
+			if how == "copy alone" {
+				resume := f.pauseSupervisors("b", "c")
+				f.startFrom(first, "a")
+				f.waitReadyOn("a", 1)
+				got, err := f.Dial(nil, f.file().Endpoints(nil)...).Get(patient(t), "key")
+				check(t, err)
+				if value := string(got.Kvs[0].Value); value != "new" {
+					err = fmt.Errorf("the key is %q", value)
+				}
+				knownbug.Shows(t, "a copy from before a growth serves alone while no other machine is heard", err)
+				resume()
+				f.waitUntil("the copy to be set aside", func() bool { return len(f.statusOn("a").Shards[0].Replicas) == 3 })
+				f.waitReady()
+			} else {
+				f.startFrom(first, "a")
+			}
 			expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "new")
 			f.waitReady()
 		})

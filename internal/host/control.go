@@ -69,7 +69,7 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 }
 
 func (l *Local) showCluster(r *http.Request) (any, error) {
-	file := adminapi.ClusterFile{Build: build.This(), Generation: l.cluster.Generation, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Relocated: l.Relocated}
+	file := adminapi.ClusterFile{Build: build.This(), Generation: l.cluster.Generation, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil
 	}

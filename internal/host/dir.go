@@ -86,8 +86,9 @@ type site struct {
 
 	Executable string   `json:"executable"`
 	Machines   []string `json:"machines"`
-	Formerly   string   `json:"formerly,omitempty"`  // the machine's name, until a cluster.yaml that renames it is saved
-	Relocated  []string `json:"relocated,omitempty"` // see arrive.go
+	Formerly   string   `json:"formerly,omitempty"`   // the machine's name, until a cluster.yaml that renames it is saved
+	Renumbered []string `json:"renumbered,omitempty"` // see renumber.go
+	Relocated  []string `json:"relocated,omitempty"`  // see arrive.go
 }
 
 func openSite(path string) (*site, error) {

@@ -21,9 +21,9 @@ import (
 // process and for as long as it lives. If too few answer, a used directory starts all the same, which is
 // safe because shards refuse an old map and a replica's old address.
 const (
-	askTimeout = time.Second
-	askAgain   = 2 * time.Second
-	askedAtOne = 3 // machines, by one that has no replica: there may be thousands of those
+	askTimeout  = time.Second
+	askAgain    = 2 * time.Second
+	askedAtOnce = 3 // machines, by one that has no replica: there may be thousands of those
 )
 
 // An asker is a client with which a site asks the other machines.
@@ -159,13 +159,11 @@ func (l *Local) keepLearning(ctx context.Context) {
 		now := l.site
 		commanded := l.changing.held() && !l.unconfirmed && len(l.sittingOut) == 0
 		l.mu.Unlock()
-		if commanded {
-			continue // the command tells each machine in its turn
-		}
-		lesson, err := l.askAround(ctx, &now, round)
+		waiting := l.admitRenumbered(ctx, &now)
+		lesson, err := l.askAround(ctx, &now, round, commanded)
 		l.mu.Lock()
 		if l.cancel != nil && l.cluster.Generation == now.cluster.Generation && l.unconfirmed == now.unconfirmed { // or a command has been here
-			l.noteDoubt(cmp.Or(err, l.follow(lesson)))
+			l.noteDoubt(cmp.Or(err, l.follow(lesson), waiting))
 		}
 		if round >= loneRounds {
 			l.releaseLoners(lesson.oldCopies)
@@ -175,7 +173,8 @@ func (l *Local) keepLearning(ctx context.Context) {
 }
 
 // askAround is one round of asking, by a machine that was as now when it began.
-func (l *Local) askAround(ctx context.Context, now *site, round int) (lesson, error) {
+// It learns nothing while it is commanded, since a command tells each machine in its turn.
+func (l *Local) askAround(ctx context.Context, now *site, round int, commanded bool) (lesson, error) {
 	client, err := now.asker()
 	if err != nil {
 		return lesson{}, err
@@ -191,6 +190,7 @@ func (l *Local) askAround(ctx context.Context, now *site, round int) (lesson, er
 		heard = append(heard, offered)
 	}
 	switch {
+	case commanded:
 	case len(heard) > 0 || after < 0:
 		return client.learn(ctx, given, heard)
 	case now.unconfirmed:
@@ -220,8 +220,8 @@ func (s *site) askedIn(round int) (asked []*topology.Machine) {
 		asked = stores
 	}
 	all := s.informants()
-	for i := range min(askedAtOne, len(all)) {
-		if m := all[(round*askedAtOne+i)%len(all)]; !slices.Contains(asked, m) {
+	for i := range min(askedAtOnce, len(all)) {
+		if m := all[(round*askedAtOnce+i)%len(all)]; !slices.Contains(asked, m) {
 			asked = append(asked, m)
 		}
 	}

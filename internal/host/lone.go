@@ -12,23 +12,26 @@ import (
 // A shard's only replica has nobody to prove its disk with. After a reboot that disk may be a copy from before
 // the shard grew, whose file may not even name the other machines. So the replica sits out the first rounds of
 // asking, in which those offer their file. If they are all out of reach, nothing tells this from a power cut.
-const loneRounds = 2
+const loneRounds = 3
 
 // unprovenLoners returns the site's replicas that are alone in their shard, and have not run since the machine booted.
 func (s *site) unprovenLoners() (ids []string) {
 	for _, m := range s.processes() {
-		if !isReplica(m) || len(m.Shard.Replicas) > 1 {
-			continue
-		}
-		var seen wal.Testimony
-		if witness, err := wal.MachineWitness(s.identity(m), s.dir.dataDir(m.ID)); err == nil {
-			seen, _ = witness.Load() // the replica reports a failure
-		}
-		if seen.Write == 0 {
+		if isReplica(m) && len(m.Shard.Replicas) == 1 && !s.ranSinceBoot(m) {
 			ids = append(ids, m.ID)
 		}
 	}
 	return ids
+}
+
+// ranSinceBoot reports whether a replica has run from this directory since the machine booted.
+func (s *site) ranSinceBoot(m topology.Process) bool {
+	witness, err := wal.MachineWitness(s.identity(m), s.dir.dataDir(m.ID))
+	if err != nil {
+		return false // the replica reports a failure
+	}
+	seen, err := witness.Load()
+	return err == nil && seen.Write > 0
 }
 
 // outgrown returns the replicas that are alone in the given file, and have peers with data in a later one.

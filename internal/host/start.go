@@ -188,9 +188,10 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, before *site
 		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(), lesson.oldCopies), nil
 	}
 	if before != nil {
-		l.Relocated = before.Relocated
+		l.Relocated, l.Renumbered = before.Relocated, before.Renumbered
 	}
 	l.take(lesson, given)
+	l.noteRenumbered(given)
 	l.noteAbsence(lesson)
 	return l.start(ctx, last, nil, lesson.oldCopies)
 }

@@ -97,7 +97,7 @@ func (l *Local) supervise() error {
 // startMissing gives a worker to every process that the site may run.
 func (l *Local) startMissing() {
 	for _, m := range l.processes() {
-		barred := l.dropped || isReplica(m) && (l.unconfirmed || slices.Contains(l.sittingOut, m.ID))
+		barred := l.dropped || isReplica(m) && (l.unconfirmed || slices.Contains(l.sittingOut, m.ID) || slices.Contains(l.Renumbered, m.ID))
 		if l.workers[m.ID] == nil && !barred {
 			ctx, cancel := context.WithCancel(context.Background())
 			w := &worker{cancel: cancel, done: make(chan struct{})}

@@ -34,8 +34,12 @@ func (c *Client) judgeMachines(ctx context.Context, groups []ShardStatus, answer
 	for i, shard := range c.Cluster.Shards {
 		group := &groups[i]
 		for j := range group.Replicas {
-			if r := &group.Replicas[j]; r.Role == RoleDown && answers[r.Machine].Unconfirmed {
+			switch r := &group.Replicas[j]; {
+			case r.Role != RoleDown:
+			case answers[r.Machine].Unconfirmed:
 				r.Problem = "its directory is new, and waits: " + answers[r.Machine].Doubt
+			case slices.Contains(answers[r.Machine].Renumbered, r.ID):
+				r.Problem = "waits: " + answers[r.Machine].Doubt
 			}
 		}
 		now := latest.Shard(shard.Name)

@@ -18,6 +18,8 @@ type ClusterFile struct {
 	// Unconfirmed says that the directory is new, and the file only the one that it was started with. Doubt says what it waits for.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 	Doubt       string `json:"doubt,omitempty"`
+	// Renumbered has the machine's own replicas that wait for their peers to know their new address.
+	Renumbered []string `json:"renumbered,omitempty"`
 	// Relocated has the replicas that changed their address, which some of their peers may not know.
 	Relocated []string `json:"relocated,omitempty"`
 }
