@@ -20,7 +20,8 @@ A stripe does not know a copy's serial, so such a copy passes for any grant unti
 At first a lease's time to live was held back only if the lease was unknown. The second run of the cluster test then saw a revoked one, just before the stripes were heard.
 Now all are, and `recover` returns once the stripes have rejoined. It also restarts a stripe that a healthy ordering group refuses, as after a restore of that group's machines alone.
 
-**Tests.** `TestRecoveryKeepsWhatAnyGroupHolds`, `TestNoLeaseIsCalledUnknownUntilEveryStripeIsHeard`, `TestOrderingGroupGetsItsLeasesBackFromItsStripes`.
+**Tests.** `TestRecoveryKeepsWhatAnyGroupHolds`, `TestNoLeaseIsCalledUnknownUntilEveryStripeIsHeard`, `TestOrderingGroupGetsItsLeasesBackFromItsStripes`,
+`TestRecoverTakesBackStripesThatTheirOrderingGroupHasLost`.
 
 **Cost.** After a recovery of the ordering group, no stripe serves until all have reported. A lease that comes back starts its TTL anew. A report has one more byte, by which
 those of earlier builds replay as they ran. A stripe remembers one page of range deletes, and only since its replica loaded a snapshot.

@@ -7,7 +7,8 @@
 **Cause.** The review of budgets passed over the old shard, and never looked at the new one.
 
 **Fix.** The old shard is reviewed like any other, with all that it holds, since its budget falls before any key has left. The new one is measured when it has the copy, before the fence.
-By then it is in the cluster file, so its budget can be raised.
+Puts are refused from the budget's reserve on, so that is the limit for both, and for `apply`.
+By then the new shard is in the cluster file, so its budget can be raised.
 
 **Test.** `TestASplitLeavesNoShardFull`, which also raises the budget and finishes.
 

@@ -3,7 +3,8 @@
 **Found by** independent tests of splits and of changes.
 
 **How it showed.** After a restart of the first machine's `host`, a second `split` ran beside the first, and put older values over its copy: 10 and 54 keys
-were wrong in two runs, and the first exited 0. `replace-machine` of the first machine let a second command in too. `import` and `export` took no lock.
+were wrong in two runs, and the first exited 0. `replace-machine` of the first machine let a second command in too. `import` and `export` took no lock,
+so an export beside a split exited 0 without the new shard's writes.
 
 **Cause.** The lock was one request to the first machine that answered. That machine could change or restart, and the command never looked again.
 

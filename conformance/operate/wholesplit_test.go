@@ -15,7 +15,10 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestASplitKeepsLeasesWithOneIDApart(t *testing.T) {
@@ -95,6 +98,24 @@ func TestASplitIsRefusedUnderAnAlarm(t *testing.T) {
 	alarm(pb.AlarmRequest_DEACTIVATE)
 	run(t, c, split...)
 	put(t, c.Client(""), sales+"a", "v")
+}
+
+func TestASplitIsRefusedInAClosedCluster(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	cluster, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
+	check(t, err)
+	shard := livecopy.Connect(cluster, cluster.Default(), nil)
+	defer shard.Client.Close()
+	// As an export does, and then an import.
+	for _, step := range []shardapi.Step{
+		{Op: shardapi.OpFence, Body: shardapi.Fence{Level: shardapi.NoAccess}.Append(nil)},
+		{Op: shardapi.OpBeginLoad, Body: []byte("import")},
+	} {
+		check(t, shard.Step(patient(t), step))
+		refused(t, c, "has closed default", "split", sales, "sales", "--dir", c.Dir)
+		check(t, shard.Step(patient(t), shardapi.Step{Op: shardapi.OpFence, Body: shardapi.Fence{}.Append(nil)}))
+	}
 }
 
 // fill adds values that are never packed, until the default shard holds so many bytes.

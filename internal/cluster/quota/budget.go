@@ -89,6 +89,9 @@ func NewBudget(bytes int64, bulk bool) *Budget {
 	return b
 }
 
+// InReserve reports whether puts may be refused when so many bytes are used.
+func (b *Budget) InReserve(usedBytes int64) bool { return b.bytes-float64(usedBytes) <= b.reserve }
+
 // Tight reports whether puts must go through Allow when so many bytes are used.
 func (b *Budget) Tight(usedBytes int64) bool {
 	return b.bytes-float64(usedBytes) <= b.reserve+followWithin*b.bytes

@@ -126,6 +126,10 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 	silence := time.AfterFunc(maxSilence, func() { cancel(errors.New("it has stopped sending")) })
 	defer silence.Stop()
 
+	// By an old file, the address may now be another shard's. Its lineage need not tell: the first release named none.
+	if _, err := client.Report(ctx, source.ID, source.AdminAddress); err != nil {
+		return err
+	}
 	body, err := client.Do(ctx, http.MethodGet, source.AdminAddress, "/state?"+since.Query(), nil)
 	if err != nil {
 		return err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/share"
 )
@@ -25,7 +26,7 @@ func (s *session) sizes() (share.Sizes, error) {
 }
 
 // reviewBudgets says which budgets a change would alter. It objects to those that do
-// not fit a machine, and to any that shrinks below what its shard holds.
+// not fit a machine, and to any that shrinks until its shard would refuse writes.
 func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster) error {
 	sizes, err := s.sizes()
 	if err != nil {
@@ -47,7 +48,7 @@ func (s *session) reviewBudgets(ctx context.Context, target *topology.Cluster) e
 		if after >= before || len(shard.Stripes) > 0 {
 			continue
 		}
-		if used := s.usedBytes(ctx, shard); used >= after {
+		if used := s.usedBytes(ctx, shard); refuses(shard, after, used) {
 			objections = append(objections, fmt.Errorf("%s holds %s, and with a budget of %s it would refuse writes",
 				shard.Name, humanize.IBytes(uint64(used)), humanize.IBytes(uint64(after))))
 		}
@@ -61,11 +62,15 @@ func (s *session) checkRoom(ctx context.Context, shard *topology.Shard) error {
 	if err != nil {
 		return err
 	}
-	if used, budget := s.usedBytes(ctx, shard), sizes.Budget(s.cluster, shard); used > budget-budget/10 {
+	if used, budget := s.usedBytes(ctx, shard), sizes.Budget(s.cluster, shard); refuses(shard, budget, used) {
 		return fmt.Errorf("%s would hold %s with a budget of %s: first give it a larger `budget` in a copy of cluster.yaml from a machine's directory, and run `keyspace apply`, or restart `keyspace up`, with that",
 			shard.Name, humanize.IBytes(uint64(used)), humanize.IBytes(uint64(budget)))
 	}
 	return nil
+}
+
+func refuses(shard *topology.Shard, budget, used int64) bool {
+	return quota.NewBudget(budget, shard.Class.Policy().Floods).InReserve(used)
 }
 
 func (s *session) usedBytes(ctx context.Context, shard *topology.Shard) (used int64) {

@@ -36,7 +36,10 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 	}
 	switch err := Recover(ctx, client, shard, from, false, progress); {
 	case err == nil: // the ordering group is well
-		return eachStripe(shard, progress, ifDown)
+		if err := eachStripe(shard, progress, ifDown); err != nil {
+			return err
+		}
+		return awaitRejoining(ctx, client, shard)
 	case !errors.Is(err, errUnconfirmed):
 		return err
 	case !acceptLoss:
@@ -44,16 +47,25 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 		return errors.Join(err, eachStripe(shard, progress, ifDown))
 	}
 	if err := eachStripe(shard, progress, func(stripe *topology.Shard, progress io.Writer) error {
-		return restartStripe(ctx, client, stripe, progress)
+		err := restartStripe(ctx, client, stripe, progress)
+		if err == nil && !soon(ctx, func() bool { return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder }) }) {
+			return errors.New("it has not begun a new epoch: try again")
+		}
+		return err
 	}); err != nil {
 		return err
 	}
 	if err := Recover(ctx, client, shard, from, true, progress); err != nil {
 		return err
 	}
-	return eachStripe(shard, progress, func(stripe *topology.Shard, _ io.Writer) error {
-		if !soon(ctx, func() bool { return leads(ctx, client, stripe, func(s *replica.Status) bool { return !s.AwaitsOrder }) }) {
-			return errors.New("it has not rejoined its ordering group, which waits for every stripe: see `keyspace status`")
+	return awaitRejoining(ctx, client, shard)
+}
+
+func awaitRejoining(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
+	rejoined := func(s *replica.Status) bool { return !s.AwaitsOrder && !s.Disowned }
+	return eachStripe(shard, io.Discard, func(stripe *topology.Shard, _ io.Writer) error {
+		if !soon(ctx, func() bool { return leads(ctx, client, stripe, rejoined) }) {
+			return errors.New("it has not rejoined its ordering group, which may wait for another stripe: see `keyspace status`, and run the command again")
 		}
 		return nil
 	})
@@ -68,13 +80,7 @@ func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topolog
 	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, func(*replica.Status) bool { return true }) }) {
 		return errors.New("its leader does not stand down")
 	}
-	if err := Recover(ctx, client, stripe, "", true, progress); err != nil {
-		return err
-	}
-	if !soon(ctx, func() bool { return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder }) }) {
-		return errors.New("it has not begun a new epoch: try again")
-	}
-	return nil
+	return Recover(ctx, client, stripe, "", true, progress)
 }
 
 // eachStripe does a job for all stripes at once, and reports each one's progress when it is done.

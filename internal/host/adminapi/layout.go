@@ -54,12 +54,20 @@ func (c *Client) checkRunningFiles(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("the cluster file of %s: %w", r.Machine.Name, err)
 		}
+		if running.ID != c.Cluster.ID {
+			return fmt.Errorf("%s answers for another cluster than this file's", r.Machine.AdminAddress)
+		}
 		for _, shard := range running.Shards {
 			switch known := c.Cluster.Shard(shard.Name); {
 			case shard.Split == topology.Copying:
 				return fmt.Errorf("the shard %s is being split off: finish that first", shard.Name)
 			case known == nil || known.Split != shard.Split:
 				return fmt.Errorf("this cluster file lacks the shard %s as it now is: use cluster.yaml from a machine's directory", shard.Name)
+			}
+		}
+		for _, shard := range running.Shards {
+			if !running.Ownership(shard).Includes(c.Cluster.Ownership(c.Cluster.Shard(shard.Name))) {
+				return fmt.Errorf("this cluster file gives %s keys that it does not have: use cluster.yaml from a machine's directory", shard.Name)
 			}
 		}
 	}

@@ -149,6 +149,7 @@ var errLed = errors.New("the shard has a leader")
 
 // Yield is the operator's order to set this log aside, in favour of the one that was forced into epoch.
 func (n *Node) Yield(epoch uint64) error {
+	n.deafUntil = 0 // one that is empty keeps its Node, and must hear the new leader
 	switch {
 	case n.last.Index == 0 || n.Epoch >= epoch || n.retired:
 	case n.leader != 0:
