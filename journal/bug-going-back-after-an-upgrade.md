@@ -16,6 +16,6 @@ so a replica that was only tried can go back.
 | End the old segment before the first entry | Works, but takes a new file and a write of its own. The header is one sector, which a disk writes whole |
 | Trust a header that reads as new | After a failed sync the page cache has the new header and the disk the old one. So each start writes the header again |
 
-**Test.** `TestOlderBuildsRefuseALogFromItsFirstNewEntry`, with an error at each step and then a power cut.
+**Tests.** `TestOlderBuildsRefuseALogFromItsFirstNewEntry`, with an error at each step and then a power cut, and `TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry`, with both real releases.
 
-**Cost.** A new log format, with no way back but a backup.
+**Cost.** A new log format, with no way back but a backup. The older builds exit with the error, so it is in their supervisor's log, and their `status` says only that the replicas are down.
