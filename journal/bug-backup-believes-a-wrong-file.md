@@ -8,6 +8,6 @@ With a file from before two moves, `pods.state` was the shard `nodes`, whose rep
 **Cause.** The backup never asked who answered at an address. Only the lineage was compared, and it is 0 in every shard that the first release founded. Files were compared by their shards' names alone.
 
 **Fix.** It asks each source for its ID first, which earlier builds answer too, and goes on to the next if that is wrong. It refuses a file that gives a shard any key
-which the running file, or the shard's own state, does not.
+which the running file, or the shard's own state, does not. `verify` also reads the backup's cluster file now, since no restore begins without it.
 
 **Test.** `TestABackupDoesNotBelieveAWrongFile`.

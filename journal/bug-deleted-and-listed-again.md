@@ -14,4 +14,5 @@
 | Hide the event from watches | A gap, if the fence is lifted |
 | **Spare the fenced keys** | A snapshot may now have keys whose lease is gone, while such a fence stands |
 
-**Test.** `TestKeysThatAreLeavingOutlastTheirLease`.
+**Tests.** `TestKeysThatAreLeavingOutlastTheirLease`. `TestMachinesAreSplit` records the moving keys again, and so does `TestKeysKeepEveryPromiseWhileASplitMovesThem`, which runs in CI.
+Their whole watches take the changes that they missed before the compaction error from the old shard's history, so the checker is unchanged.

@@ -392,10 +392,10 @@ func TestMachinesAreOverloaded(t *testing.T) {
 	}
 }
 
-// The recorded keys stay in the shard that is split, since a watch of those that move may miss changes before its compaction error.
 func TestMachinesAreSplit(t *testing.T) {
 	y := newYard(t, "", yardShards)
 	y.load("default", "/stays/", workload.Options{KeepHistory: true})
+	y.load("default", "/moves/", workload.Options{KeepHistory: true, LeftBehind: leftBehind(y.machines[0].dir)})
 	defer y.flood("default", "/moves/", 50, 1<<10)()
 	y.storm(4, y.machines)
 	y.note("split")

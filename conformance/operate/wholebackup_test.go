@@ -32,9 +32,12 @@ func TestABackupDoesNotBelieveAWrongFile(t *testing.T) {
 	write(t, wrong, strings.NewReplacer("leases-1:", "default-1:", "default-1:", "leases-1:").Replace(running))
 	run(t, c, "move-leader", "leases-3", "--dir", c.Dir)
 	run(t, c, "move-leader", "default-3", "--dir", c.Dir)
-	if out := run(t, c, "backup", t.TempDir(), "--config", wrong); !strings.Contains(out, `"leases": 1 keys`) {
+	dir := t.TempDir()
+	if out := run(t, c, "backup", dir, "--config", wrong); !strings.Contains(out, `"leases": 1 keys`) {
 		t.Errorf("the backup has another shard under the name of leases:\n%s", out)
 	}
+	check(t, os.Remove(backup.Layout(dir)))
+	refused(t, c, backup.Layout(dir), "verify", dir)
 
 	edited := strings.Replace(running, "- name: leases\n", "- name: leases\n    prefixes: [/registry/leases/, /registry/masterleases/, /registry/secrets/]\n", 1)
 	write(t, wrong, edited)

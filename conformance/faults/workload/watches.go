@@ -40,23 +40,40 @@ func (r *Run) watch(ctx context.Context, client *clientv3.Client, key string, fr
 			w.Events = append(w.Events, history.Event{Version: history.Version{Revision: response.Header.Revision}, Received: received})
 		}
 		for _, change := range response.Events {
-			e := history.Event{Version: r.version(change.Kv), Response: responses, Received: received}
-			if change.PrevKv != nil {
-				e.Previous = r.version(change.PrevKv)
-			}
-			if change.Type == clientv3.EventTypeDelete {
-				e.ID = 0
-			}
-			w.Events = append(w.Events, e)
-			reached(e.Revision)
+			w.Events = append(w.Events, r.event(change, responses, received))
+			reached(change.Kv.ModRevision)
 		}
 	}
 	return w
 }
 
+func (r *Run) event(change *clientv3.Event, response int, received time.Duration) history.Event {
+	e := history.Event{Version: r.version(change.Kv), Response: response, Received: received}
+	if change.PrevKv != nil {
+		e.Previous = r.version(change.PrevKv)
+	}
+	if change.Type == clientv3.EventTypeDelete {
+		e.ID = 0
+	}
+	return e
+}
+
 // watchWhole watches through one router for the whole run.
 func (r *Run) watchWhole(router int) {
-	w := r.watch(r.ended, r.pinned[router], "", r.first, r.reached[router].Store, clientv3.WithProgressNotify())
+	watchFrom := func(revision int64) history.Watch {
+		return r.watch(r.ended, r.pinned[router], "", revision, r.reached[router].Store, clientv3.WithProgressNotify())
+	}
+	w := watchFrom(r.first)
+	if w.Compacted != 0 && r.LeftBehind != nil {
+		missed, err := r.LeftBehind(r.ended, r.Prefix, max(r.first, r.reached[router].Load()+1), w.Compacted)
+		for _, change := range missed {
+			w.Events = append(w.Events, r.event(change, 0, r.Now()))
+		}
+		rest := watchFrom(w.Compacted + 1)
+		if w.Events, w.Compacted, w.Error = append(w.Events, rest.Events...), rest.Compacted, rest.Error; err != nil {
+			w.Error = err.Error()
+		}
+	}
 	w.Whole = true
 	r.mu.Lock()
 	defer r.mu.Unlock()

@@ -42,6 +42,9 @@ type Options struct {
 	Stripes  int // the shard's, if it has several
 	// KeepHistory leaves compaction to the store, so that other clients' watches may lag as far as it allows.
 	KeepHistory bool
+	// LeftBehind is for keys that a split moves, which ends their watches with a compaction. It returns the
+	// old shard's last changes under a prefix, from a revision on, so that the whole watches are still a log.
+	LeftBehind func(ctx context.Context, prefix string, from, compacted int64) ([]*clientv3.Event, error)
 }
 
 // A Run is a load in progress. Its methods may be called from any goroutine.

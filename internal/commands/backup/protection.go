@@ -14,11 +14,9 @@ import (
 // checkProtection refuses a cluster that would serve the backup in dir to anyone, if the one that it came from did not.
 func checkProtection(dir string, cluster *topology.Cluster) error {
 	name := filepath.Join(dir, clusterFile)
-	text, err := os.ReadFile(name)
-	hadTLS, rules, invalid := topology.ParseProtection(text)
-	err = cmp.Or(err, invalid)
+	hadTLS, rules, err := readProtection(dir)
 	if err != nil {
-		return fmt.Errorf("cannot tell how the backup's cluster was protected: %w", err)
+		return err
 	}
 	const advice = "give --config a cluster file that has %[1]s, such as %[2]s; or, to do without, first delete %[1]s from that file"
 	switch {
@@ -28,6 +26,15 @@ func checkProtection(dir string, cluster *topology.Cluster) error {
 		return fmt.Errorf("the backup's cluster denied some requests, and this one would deny none: "+advice, "the `deny` rules", name)
 	}
 	return nil
+}
+
+func readProtection(dir string) (hadTLS bool, rules access.Config, err error) {
+	text, err := os.ReadFile(Layout(dir))
+	hadTLS, rules, invalid := topology.ParseProtection(text)
+	if err = cmp.Or(err, invalid); err != nil {
+		err = fmt.Errorf("cannot tell from %s how the backup's cluster was protected: %w", Layout(dir), err)
+	}
+	return hadTLS, rules, err
 }
 
 func denies(c access.Config) bool {

@@ -25,6 +25,9 @@ func Verify(ctx context.Context, dir string, progress io.Writer) error {
 	if err != nil {
 		return err
 	}
+	if _, _, err := readProtection(dir); err != nil { // no restore would begin
+		return err
+	}
 	for _, shard := range manifest.Shards {
 		if err := ctx.Err(); err != nil {
 			return err
