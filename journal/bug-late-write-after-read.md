@@ -23,6 +23,8 @@ Meanwhile it goes on sending under the old stamp. A router or client that is lat
 | The leader's clock, as the router estimates it, in place of a stamp that it has heard | Wrong if the router's clock stands still, as in a suspended machine. Not built |
 | **Stamps, and a recall.** Kept | Writes pay only where reads come between them. A flood with no reads pays nothing |
 
+In a split, the old shard's last read might settle a write that then goes to the new shard. So the split reads the new one before it opens. That was found by reading, and has no test.
+
 A write that waited for a ping also had no timer, so a client that never answered left it waiting. It is now refused in time.
 
 **Tests.** `TestAReadSettlesACallThatWasJustGivenUp` in `conformance/etcdapi` failed before for all five kinds of call. `TestReadsDoNotStarveAFarClientsWrites` is beside it,

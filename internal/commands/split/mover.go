@@ -155,6 +155,10 @@ func (m *Mover) cutOver(ctx context.Context, copier *livecopy.Copier) error {
 	if err := m.source.Step(ctx, fenceStep(m.ranges[0], shardapi.Leaving, 0)); err != nil {
 		return err
 	}
+	// The old shard's last reads may have settled writes that are still on their way, and will go to the new one. This read bars them there.
+	if _, err := m.target.MoveState(ctx); err != nil {
+		return err
+	}
 	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, copier.Copied(m.source)+revisionGap)})
 }
 
