@@ -158,7 +158,7 @@ func (s *Store) doChores(commands int) {
 	}
 	s.leases.forgetEndedCopies(s.clock)
 	s.sessions.forgetIdle(s.clock)
-	s.kept = s.timeline.settle(s.clock, s.kept)
+	s.kept = s.timeline.settle(s.clock, s.kept, &s.sessions)
 	if s.clock-s.memorySettled >= memorySettleTime {
 		s.memorySettled = s.clock
 		s.db.Settle()
@@ -220,7 +220,9 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	case shardapi.OpDeleteAcross:
 		o.code = s.deleteAcross(c.Body)
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
-		o.code, o.detail = s.writer.run.write()
+		if o.code, o.detail = s.writer.run.write(); o.code == shardapi.OK && shardapi.HoldsHistory(c.Session) {
+			o.detail |= s.writer.run.needs()
+		}
 	case shardapi.OpCompact:
 		o.code = s.compact(c.Body)
 	case shardapi.OpCompactByAge:

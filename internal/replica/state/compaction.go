@@ -73,9 +73,12 @@ func (t *timeline) age(now time.Duration) time.Duration {
 	return now - t.periods[0].from
 }
 
-// settle returns the revision from which history must now be kept.
-func (t *timeline) settle(now time.Duration, kept int64) int64 {
+// settle returns the revision from which history must now be kept. A grace goes on for a write that may be sent again.
+func (t *timeline) settle(now time.Duration, kept int64, ss *sessions) int64 {
 	for len(t.compactions) > 0 && now-t.compactions[0].at >= compactionGrace {
+		if c := t.compactions[0]; now-c.at < shardapi.ResendWithin && ss.needHistory(c.revision, now) {
+			break
+		}
 		kept, t.compactions = t.compactions[0].revision, t.compactions[1:]
 	}
 	return kept

@@ -73,11 +73,11 @@ func TestReplicasAgree(t *testing.T) {
 			defer quiet.Snapshot().Close()
 			var sent []shardapi.Command
 			var answers []shardapi.Reply
-			rebuilt := 0
+			rebuilt, session := 0, 1+seed%2 // with and without HoldsHistory
 			for range 500 {
-				commands := []shardapi.Command{{Session: 1, Op: shardapi.OpOpenSession}}
+				commands := []shardapi.Command{{Session: session, Op: shardapi.OpOpenSession}}
 				for range r.IntN(6) {
-					c := shardapi.Command{Session: 1, Seq: uint64(len(sent)), Floor: uint64(max(len(sent)-60, 0))}
+					c := shardapi.Command{Session: session, Seq: uint64(len(sent)), Floor: uint64(max(len(sent)-60, 0))}
 					c.Op, c.Body = randomWrite(r)
 					commands, sent = append(commands, c), append(sent, c)
 				}

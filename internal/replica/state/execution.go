@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"cmp"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -51,6 +52,11 @@ func (x *execution) begin() { x.position, x.changes, x.replaying = x.store.posit
 const (
 	tookRevision = 1 << iota
 	tookSuccessBranch
+	needsPast // with needsHistory: it read an earlier revision too
+
+	// needsHistory says that the reply is rebuilt from the revision that the write began from.
+	// A session does not know which operation an outcome is of, and no other detail is negative.
+	needsHistory = math.MinInt64
 )
 
 // write runs x.request, which is nil if it could not be parsed.
@@ -89,7 +95,7 @@ func (x *execution) replay(o outcome) bool {
 	x.succeeded[0] = o.detail&tookSuccessBranch != 0
 	rebuildable := x.eachOnPath(0, func(i int) bool {
 		switch op := &x.request.Ops[i]; {
-		case op.Kind == etcdwire.Put && !op.PrevKV, op.Kind == etcdwire.Txn && i == 0:
+		case x.isPlain(i):
 			return true
 		case x.revision < x.oldestHeld() || op.Revision > 0 && op.Revision < x.oldestHeld():
 			return false
@@ -102,6 +108,26 @@ func (x *execution) replay(o outcome) bool {
 		x.perform(0)
 	}
 	return rebuildable
+}
+
+// isPlain reports whether an operation's part of a reply can be rebuilt with no history.
+func (x *execution) isPlain(i int) bool {
+	op := &x.request.Ops[i]
+	return op.Kind == etcdwire.Put && !op.PrevKV || op.Kind == etcdwire.Txn && i == 0
+}
+
+// needs returns what a replay will need of the write that has just succeeded.
+func (x *execution) needs() (detail int64) {
+	x.eachOnPath(0, func(i int) bool {
+		if !x.isPlain(i) {
+			detail |= needsHistory
+		}
+		if x.request.Ops[i].Revision > 0 {
+			detail |= needsPast
+		}
+		return true
+	})
+	return detail
 }
 
 // branch returns the bounds, in request.Ops, of the branch that a Txn takes.

@@ -65,6 +65,19 @@ func (ss *sessions) forgetIdle(now time.Duration) {
 	}
 }
 
+// needHistory reports whether a router may yet ask again for a reply that is rebuilt from the history before a revision.
+func (ss *sessions) needHistory(before int64, now time.Duration) bool {
+	needs := func(o numbered) bool {
+		return o.detail&needsHistory != 0 && (o.detail&needsPast != 0 || o.revision-o.detail&tookRevision < before)
+	}
+	for id, s := range ss.byID {
+		if shardapi.HoldsHistory(id) && now-s.usedAt < shardapi.ResendWithin && slices.ContainsFunc(s.outcomes, needs) {
+			return true
+		}
+	}
+	return false
+}
+
 func (ss *sessions) clone() sessions {
 	c := sessions{byID: make(map[uint64]*session, len(ss.byID)), sweptAt: ss.sweptAt}
 	for id, s := range ss.byID {

@@ -61,7 +61,7 @@ func TestADeposedLeadersRefusalIsNoOutcome(t *testing.T) {
 
 func TestAnIdleWriterOpensANewSessionBeforeItWrites(t *testing.T) {
 	ids := uint64(0)
-	w := NewWriter(Options{NewID: func() uint64 { ids += 2; return ids }}, 0)
+	w := NewWriter(Options{NewID: func() uint64 { ids += 4; return ids }}, 0)
 	conn := lead(w, 1, 0)
 	sessionAt := func(now time.Duration) uint64 {
 		if w.Submit(aPut(patientCaller{}), nil, now); conn.last().Command.Op == shardapi.OpOpenSession {

@@ -11,7 +11,7 @@ import (
 
 const (
 	// MaxWait is the longest that a write waits for its outcome, as in etcd.
-	MaxWait = 7 * time.Second
+	MaxWait = shardapi.ResendWithin
 
 	// A write is last offered a little before its deadline, so that a refusal
 	// still reaches its caller in time: a tenth of its time, up to this.

@@ -267,7 +267,7 @@ func (w *Writer) openSession(now time.Duration) {
 		return
 	}
 	w.opening = &Write{Op: shardapi.OpOpenSession}
-	w.opening.progress = progress{session: w.options.NewID() | 1, sendBy: now + MaxWait, answerBy: now + MaxWait}
+	w.opening.progress = progress{session: shardapi.SessionID(w.options.NewID()), sendBy: now + MaxWait, answerBy: now + MaxWait}
 	w.number(w.opening)
 	w.attempt(w.opening, now)
 }

@@ -23,6 +23,15 @@ type Command struct {
 // SessionIdleLimit is how long the state keeps a session that has no commands.
 const SessionIdleLimit = 10 * time.Minute
 
+// ResendWithin is how long a router may go on sending a command.
+const ResendWithin = 7 * time.Second
+
+// SessionID makes a session's ID of a random number.
+func SessionID(random uint64) uint64 { return random&^1 | 2 }
+
+// HoldsHistory reports whether a session's replies keep the history that they are rebuilt from. Sessions in older logs do not: their IDs are odd.
+func HoldsHistory(session uint64) bool { return session&1 == 0 }
+
 // hasPacked is set in the byte of a command's Op if Packed follows its body.
 const hasPacked = 0x80
 
