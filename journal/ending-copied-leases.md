@@ -48,4 +48,4 @@ or a lender has a new leader, which a restore or recovery always brings, and onc
 A backup now takes lenders last. Before, a lease granted between the two shards' moments was lost, and its keys with it.
 
 **Left as it is.** If a recovery of the lender brings back a lease whose copy had already ended, that shard refuses the lease for ten
-minutes with `lease not found`. Nothing is lost, and the lease had ended once.
+minutes with `lease not found`. Nothing is lost, and the lease had ended once. [It was fixed later](bug-a-revived-lease-is-refused.md).

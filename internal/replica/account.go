@@ -69,7 +69,10 @@ func (c *core) room(stats state.Stats) quota.Room {
 func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	switch op, body := w.Command.Op, w.Command.Body; op {
 	case shardapi.OpLeaseGrant:
-		return in.affordLease(body)
+		asker, _ := etcdwire.Int(body, 3) // its router has added the flow
+		return in.affordLease(admission.Flow(asker))
+	case shardapi.OpLeaseAdopt:
+		return in.affordCopy(body)
 	case shardapi.OpDeleteRange:
 		if in.request.Parse(op, body) != nil {
 			return shardapi.Reply{Code: shardapi.Malformed}
@@ -129,10 +132,16 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 	return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
 }
 
-// affordLease judges a grant. Its router has added the asker's flow as a third field.
-func (in *intake) affordLease(body []byte) shardapi.Reply {
-	asker, _ := etcdwire.Int(body, 3)
-	stats, busy := in.store.Load().Stats(), in.account.turnover.AsksForLease(in.now(), admission.Flow(asker))
+// affordCopy judges a new copy of another shard's lease like a grant. A move of keys brings only those that it needs.
+func (in *intake) affordCopy(body []byte) shardapi.Reply {
+	if copies, _ := shardapi.ParseLeaseCopies(body); len(copies) == 1 && in.store.Load().WouldAddLease(copies[0].ID) {
+		return in.affordLease(0)
+	}
+	return shardapi.Reply{}
+}
+
+func (in *intake) affordLease(asker admission.Flow) shardapi.Reply {
+	stats, busy := in.store.Load().Stats(), in.account.turnover.AsksForLease(in.now(), asker)
 	if retryAfter, ok := in.budget().AllowLease(stats.Used(), state.LeaseBytes*stats.EmptyLeases, busy); !ok {
 		return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 	}

@@ -178,7 +178,19 @@ func (r *reader) build(asker state.Asker, op shardapi.Op, body, buf []byte) shar
 		r.bulkReads <- struct{}{}
 		defer func() { <-r.bulkReads }()
 	}
-	return r.store.Load().ReadFor(asker, op, body, buf)
+	reply := r.store.Load().ReadFor(asker, op, body, buf)
+	if op == shardapi.OpRevisionAge && reply.Code == shardapi.OK && !r.isTrueAge(reply.Body) {
+		return shardapi.Reply{Code: shardapi.Compacted}
+	}
+	return reply
+}
+
+// isTrueAge reports whether an age on the shard's clock, which leaves outages out, is one in real time too.
+func (c *core) isTrueAge(body []byte) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	age, err := shardapi.ParseAge(body)
+	return err == nil && time.Duration(age) <= c.proposer.clock.Unbroken()
 }
 
 func (r *reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {

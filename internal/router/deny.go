@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -22,6 +23,16 @@ var errRulesChanged = status.Error(codes.Unavailable, "keyspace: the rules that 
 // restricts reports whether any key is denied to a client.
 func (r *router) restricts(identity string, verb access.Verb) bool {
 	return !r.rules.Permits(identity, verb, []byte{0}, []byte{0})
+}
+
+// restrictsIn reports whether any key of a shard is denied to a client.
+func (r *router) restrictsIn(s *topology.Shard, identity string, verb access.Verb) bool {
+	return slices.ContainsFunc(r.cluster.Split([]byte{0}, []byte{0}), func(piece topology.Piece) bool {
+		if len(piece.End) == 0 {
+			piece.End = []byte{0}
+		}
+		return piece.Shard == s && !r.rules.Permits(identity, verb, piece.Start, piece.End)
+	})
 }
 
 // endRestrictedWatches has the clients that new rules may concern resume their watches, which checks each again.

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -40,28 +41,19 @@ func (p *port) leaseGrant(call *rpc.Call) {
 	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow)), nil)
 }
 
-func (p *port) leaseRevoke(call *rpc.Call) {
-	c, fields, ok := p.admitKeyless(call, access.Lease)
-	if !ok {
+// grantAgain repeats a grant whose ID was taken. The router's own choice is drawn again,
+// and the client's may only be that of a lease which has ended and still has copies.
+func (w *write) grantAgain() {
+	w.regranted = true
+	s := w.claim.shard
+	ttl, _ := etcdwire.Int(w.call.Body(), 1)
+	if id, _ := etcdwire.Int(w.call.Body(), 2); id == 0 {
+		w.Body = encodeInts(ttl, s.newLeaseID(), int64(w.claim.ticket.Flow))
+	} else if s.endOrphans(w.call.Context(), id) != nil {
+		w.Done(shardapi.Reply{Code: shardapi.NoLeader})
 		return
 	}
-	id, identity := fields[0], trust.Identity(call.Peer().TLS)
-	restricted := p.restricts(identity, access.Delete)
-	if !p.reachesOthers && !restricted {
-		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), nil)
-		return
-	}
-	c.serve(call, func(ctx context.Context) (response, error) {
-		if restricted {
-			if _, err := p.leaseWithKeys(ctx, c.ticket, identity, access.Delete, id); err != nil {
-				return response{}, err
-			}
-		}
-		if !p.reachesOthers {
-			return p.home.respond(p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id), c.ticket))
-		}
-		return p.revokeEverywhere(ctx, id, c.ticket)
-	})
+	w.send(w.Op, w.Body)
 }
 
 func (p *port) leaseTimeToLive(call *rpc.Call) {

@@ -119,23 +119,34 @@ func (w *write) adoptAndResend() {
 // adoptOnce shares one adoption among the many writes that meet a new lease
 // together. A lease that does not exist is no error here: it may be in a branch that is not taken.
 func (s *shard) adoptOnce(owner *shard, id int64, flow admission.Flow) error {
-	_, err, _ := s.router.adoptions.Do(fmt.Sprint(s.Name, "/", owner.Name, "/", id), func() (any, error) { return nil, s.adopt(owner, id, flow) })
-	if outcomeOf(err).code == shardapi.LeaseNotFound {
-		return nil
+	for range 2 { // the first may have begun before the lease was granted
+		_, err, shared := s.router.adoptions.Do(fmt.Sprint(s.Name, "/", owner.Name, "/", id), func() (any, error) { return nil, s.adopt(owner, id, flow) })
+		if outcomeOf(err).code != shardapi.LeaseNotFound {
+			return err
+		}
+		if !shared {
+			break
+		}
 	}
-	return err
+	return nil
 }
 
 func (s *shard) adopt(owner *shard, id int64, flow admission.Flow) error {
 	ctx := context.Background() // other writes wait for it too, and each step times out by itself
 	// A client can name any number of leases that do not exist, so asking the owner is at its flow's expense.
 	ticket := admission.Ticket{Level: admission.High, Flow: flow, Cost: admission.Cost(0)}
-	wanted := shardapi.LeaseCopy{ID: id, Shard: s.Name}
-	shared := owner.client.Do(ctx, shardapi.OpLeaseShare, wanted.Append(nil), ticket)
-	if err := errorOf(shared); err != nil {
-		return err
+	wanted := shardapi.LeaseCopy{ID: id, Shard: s.Name}.Append(nil)
+	for range 2 {
+		shared := owner.client.Do(ctx, shardapi.OpLeaseShare, wanted, ticket)
+		if err := errorOf(shared); err != nil {
+			return err
+		}
+		if adopted := s.client.Do(ctx, shardapi.OpLeaseAdopt, shared.Body, housekeeping()); adopted.Code != shardapi.LeaseNotFound {
+			return errorOf(adopted)
+		}
+		wanted = shared.Body // that copy has ended here, though a recovery of the owner may have brought its lease back
 	}
-	return errorOf(s.client.Do(ctx, shardapi.OpLeaseAdopt, shared.Body, housekeeping()))
+	return outcome{code: shardapi.LeaseNotFound}
 }
 
 // copiesOf returns the copies that s has on record for a lease of its own, whether or not it has ended.
@@ -147,32 +158,14 @@ func (s *shard) copiesOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, e
 	return shardapi.ParseLeaseCopies(reply.Body)
 }
 
-// revokeEverywhere answers once the lease's keys are gone from every shard. If
-// it cannot, the outcome is in doubt, and a client's retry waits for them again.
-func (p *port) revokeEverywhere(ctx context.Context, id int64, ticket admission.Ticket) (response, error) {
-	// Copies are read afterwards: until the lease has ended, there can be more.
-	reply := p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id), ticket)
-	if reply.Code != shardapi.OK && reply.Code != shardapi.LeaseNotFound {
-		return p.home.respond(reply)
-	}
-	copies, err := p.orphansOf(ctx, id)
-	if err != nil || p.home.endCopies(ctx, copies) != nil {
-		return response{}, outcome{code: shardapi.Unknown}
-	}
-	if len(copies) > 0 {
-		reply.Code = shardapi.OK
-	}
-	return p.home.respond(reply)
-}
-
 // orphansOf returns the copies that are left of a lease that has ended.
-func (p *port) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
-	copies, err := p.home.copiesOf(ctx, id)
+func (s *shard) orphansOf(ctx context.Context, id int64) ([]shardapi.LeaseCopy, error) {
+	copies, err := s.copiesOf(ctx, id)
 	if len(copies) == 0 {
 		return nil, err
 	}
 	// They may be those of a new lease with the same ID, which is granted only once the old one has none.
-	reply := p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id))
+	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id))
 	if ttl, _ := etcdwire.Int(reply.Body, 3); ttl != -1 {
 		return nil, errorOf(reply)
 	}

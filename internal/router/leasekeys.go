@@ -14,7 +14,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// readLease returns a lease of the port's home, with its keys in every shard. In a split's cutover it waits, as a read of those keys would.
+// readLease returns a lease of the port's home, with its keys in every shard that the port serves. In a split's cutover it waits, as a read of those keys would.
 func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
 	cutover := p.cluster.PendingCutover()
 	lease, err := p.home.leaseHere(ctx, t, id)
@@ -27,7 +27,11 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 	}
 	var taker *shard
 	for _, c := range copies {
-		s := p.shards[p.cluster.Shard(c.Shard)]
+		holder := p.cluster.Shard(c.Shard)
+		if holder != nil && !p.serves(holder) {
+			continue
+		}
+		s := p.shards[holder]
 		if s == nil {
 			return nil, outcome{code: shardapi.WrongKey}
 		}

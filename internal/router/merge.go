@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"math"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -40,7 +41,7 @@ type head struct {
 }
 
 func newMerge(q *query, room *room) *merge {
-	return &merge{query: q, room: room, unread: q.pieces, revisions: map[*shard]int64{}}
+	return &merge{query: new(*q), room: room, unread: q.pieces, revisions: map[*shard]int64{}}
 }
 
 func (m *merge) totals() totals                            { return m.sum }
@@ -48,13 +49,16 @@ func (m *merge) readAhead(context.Context, *readroom.Pass) {}
 func (m *merge) aheadBytes() int                           { return 0 }
 
 func (m *merge) next(ctx context.Context) (kvs []byte, _ *link.Buffer, err error) {
+	if op := &m.op; op.SortOrder == pb.RangeRequest_NONE && !op.InKeyOrder() && !op.Filtered() && !op.CountOnly && op.Limit > 0 {
+		err = m.narrow(ctx)
+	}
 	for err == nil {
 		switch {
 		case len(m.unread) > 0 && (len(m.heads) == 0 || !m.op.InKeyOrder()):
 			err = m.open(ctx, m.unread[0])
 			m.unread = m.unread[1:]
 		case len(m.heads) == 0:
-			m.sum.revision, m.sum.done = m.revisions[m.shard], true
+			m.sum.revision, m.sum.done = shardapi.NoOneRevision, true
 			return kvs, nil, nil
 		case m.op.Limit > 0 && m.taken == m.op.Limit:
 			m.sum.more, m.heads = true, nil // later pieces are still opened, for their counts
@@ -75,6 +79,28 @@ func (m *merge) next(ctx context.Context) (kvs []byte, _ *link.Buffer, err error
 	return kvs, nil, err
 }
 
+// narrow ends the range one key past the limit. Given a target but no order, etcd does that before it sorts.
+func (m *merge) narrow(ctx context.Context) error {
+	first := newMerge(m.query, m.room)
+	first.op.SortTarget, first.op.KeysOnly, first.op.Limit = pb.RangeRequest_KEY, true, min(m.op.Limit, math.MaxInt64-1)+1
+	first.revisions, m.op.SortOrder = m.revisions, pb.RangeRequest_ASCEND
+	for !first.sum.done {
+		page, _, err := first.next(ctx)
+		if err != nil {
+			return err
+		}
+		kvs, err := etcdwire.ParseKeyValues(page)
+		if err != nil {
+			return err
+		}
+		if len(kvs) > 0 {
+			m.unread = m.shard.router.cluster.Split(m.op.Key, slices.Concat(kvs[len(kvs)-1].Key, []byte{0}))
+		}
+	}
+	m.sum.count = first.sum.count - first.taken // the rest are counted again
+	return nil
+}
+
 func (m *merge) open(ctx context.Context, piece topology.Piece) error {
 	op := m.op
 	op.Key, op.End = piece.Start, piece.End
@@ -88,6 +114,11 @@ func (m *merge) open(ctx context.Context, piece topology.Piece) error {
 	s := m.shard.router.shards[piece.Shard]
 	op.Revision = m.revisions[s]
 	h := &head{cursor: cursor{ticket: m.ticket, shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
+	if h.pinned {
+		if err := h.goOn(ctx); err != nil {
+			return err
+		}
+	}
 	if err := m.advance(ctx, h); err != nil {
 		return err
 	}

@@ -55,7 +55,7 @@ func (p *port) newQuery(peer *rpc.Peer, request *etcdwire.Request, size int) (*q
 	return q, err
 }
 
-// firstAmong chooses the shard whose revision heads a merged range.
+// firstAmong chooses the shard that a merged range is counted against.
 func firstAmong(owners []*topology.Shard, preferred *topology.Shard) *topology.Shard {
 	if slices.Contains(owners, preferred) {
 		return preferred

@@ -103,6 +103,16 @@ func (c *cursor) request(skip int) shardclient.Read {
 	return read
 }
 
+// goOn begins a pinned cursor as a later page of a list, which may be read in a compaction's grace. Such a page has no count.
+func (c *cursor) goOn(ctx context.Context) error {
+	c.begun = true
+	counting := *c
+	counting.op.CountOnly = true
+	p := c.shard.readPage(ctx, c.ticket, counting.request(0))
+	c.sum.count = p.Count
+	return p.err
+}
+
 func movePast(op *etcdwire.Op, cut shardapi.Cut) {
 	if op.Key = cut.Next; op.Limit > 0 {
 		op.Limit -= cut.Items

@@ -23,9 +23,10 @@ type write struct {
 	lender *shard // may own a TTL lease that the write names, or is nil
 	// mayRetry lets the router wait out one refusal and send the write again. It is set for costly
 	// writes, whose callers would otherwise send all those bytes again at once.
-	mayRetry bool
-	header   [headerBytes]byte
-	parts    [2][]byte
+	mayRetry  bool
+	regranted bool // see grantAgain
+	header    [headerBytes]byte
+	parts     [2][]byte
 }
 
 // retryCost is the cost from which a write gets mayRetry on any shard.
@@ -36,6 +37,7 @@ var writes = sync.Pool{New: func() any { return new(write) }}
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
 	w.claim, w.call, w.lender, w.mayRetry = c, call, lender, c.ticket.Cost >= retryCost || c.rationed()
+	w.regranted = false
 	w.send(op, body)
 }
 
@@ -96,6 +98,9 @@ func (w *write) Done(reply shardapi.Reply) {
 		return
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
 		go w.adoptAndResend()
+		return
+	case reply.Code == shardapi.LeaseExists && w.Op == shardapi.OpLeaseGrant && !w.regranted:
+		go w.grantAgain()
 		return
 	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class.Policy().Floods:
 		// On "no leader" clientv3 would repeat the grant for 3 s, while

@@ -12,14 +12,23 @@ const maxClockStep = time.Second
 // lease never ends early, and a change of leader does not set it back.
 //
 // Its methods take readings of one monotonic clock.
-type ShardClock struct{ value, at time.Duration }
+type ShardClock struct {
+	value, at time.Duration
+	whole     time.Duration // the value from which it has left no time out
+}
 
 // Follow sets the clock from the latest stamp in the state. Call it on applying, unless Serving.
-func (c *ShardClock) Follow(stamp, now time.Duration) { c.value, c.at = stamp, now }
+func (c *ShardClock) Follow(stamp, now time.Duration) { *c = ShardClock{stamp, now, stamp} }
+
+// Unbroken returns how far back from the last stamp the clock is known to have kept up with real time.
+func (c *ShardClock) Unbroken() time.Duration { return c.value - c.whole }
 
 // Stamp returns the time for the next entry. Call it only while Serving.
 func (c *ShardClock) Stamp(now time.Duration) time.Duration {
 	c.value += min(max(now-c.at, 0), maxClockStep)
+	if now-c.at > maxClockStep {
+		c.whole = c.value
+	}
 	c.at = now
 	return c.value
 }

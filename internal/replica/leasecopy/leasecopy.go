@@ -27,6 +27,8 @@ import (
 const (
 	// An idle lender ends a lease up to 250 ms late, and the promise is 500 ms.
 	sweepEvery = 50 * time.Millisecond
+	// A lender's leader may be cut off from here, which takes a second to notice.
+	leaderPatience = 100 * time.Millisecond
 	// What no event announces is looked for this often: see tender.follow.
 	lookEvery = time.Minute
 	// A shard with no copies keeps no connection to its lenders for longer than this.
@@ -110,18 +112,39 @@ func (t *tender) follow(ctx context.Context, lender client) {
 // sweep ends the copies that the lender lists, and has it forget them.
 func (t *tender) sweep(ctx context.Context, lender client) error {
 	for {
-		// An ended lease stays ended, so a stale list does no harm.
-		ended, err := lender.copies(ctx, shardclient.Read{Op: shardapi.OpEndedLeases, Body: []byte(t.Shard.Name)})
+		ended, err := t.listEnded(ctx, lender)
 		if len(ended) == 0 {
 			return err
 		}
 		if err := t.end(ctx, ended); err != nil {
 			return err
 		}
-		if _, err := lender.write(ctx, shardapi.OpLeaseForget, ended...); err != nil || len(ended) < shardapi.MaxEndedCopies {
+		forgotten := make(chan error, 1)
+		go func() {
+			_, err := lender.write(ctx, shardapi.OpLeaseForget, ended...)
+			forgotten <- err
+		}()
+		select {
+		case err = <-forgotten:
+		case <-time.After(leaderPatience):
+			err = context.DeadlineExceeded // the next sweep does not wait for it
+		}
+		if err != nil || len(ended) < shardapi.MaxEndedCopies {
 			return err
 		}
 	}
+}
+
+// listEnded asks a follower if the lender's leader is slow. An ended lease stays ended, so a stale list does no harm.
+func (t *tender) listEnded(ctx context.Context, lender client) ([]shardapi.LeaseCopy, error) {
+	list := shardclient.Read{Op: shardapi.OpEndedLeases, Body: []byte(t.Shard.Name)}
+	brief, cancel := context.WithTimeout(ctx, leaderPatience)
+	defer cancel()
+	if ended, err := lender.copies(brief, list); err == nil {
+		return ended, nil
+	}
+	list.Bulk, list.MinRevision = true, 1
+	return lender.copies(ctx, list)
 }
 
 func (t *tender) end(ctx context.Context, copies []shardapi.LeaseCopy) error {

@@ -86,6 +86,14 @@ func (s *Store) HoldsCopies() bool {
 	return s.leases.byID.Len() > s.leases.byDeadline.Len()
 }
 
+// WouldAddLease reports whether the store is open to clients, and has no lease with that ID.
+func (s *Store) WouldAddLease(id int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	_, exists := s.leases.get(id)
+	return !exists && !s.guard.Loading
+}
+
 func (x *execution) listHeldCopies(from int64) {
 	const pageBytes = 16 << 10
 	x.eachLease(from, func(l lease) bool {
@@ -142,7 +150,13 @@ func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
 	if !exists || l.isCopy() || l.deadline <= s.clock && !s.guard.Loading {
 		return shardapi.LeaseNotFound, 0
 	}
-	c.Serial = l.serial
+	// A holder refuses a copy that it has ended. If the lease lives all the same, that copy gets a serial of its own.
+	recorded, _ := s.leases.shared.Get(c)
+	spent := c.Serial
+	if c.Serial = max(l.serial, recorded.Serial); spent != 0 && c.Serial == spent {
+		s.leases.lastSerial++
+		c.Serial = s.leases.lastSerial
+	}
 	s.leases.shared.Set(c)
 	return shardapi.OK, int64(c.Serial)
 }

@@ -135,6 +135,9 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 		if !ok || l.isCopy() {
 			return shardapi.LeaseNotFound, 0
 		}
+		if !s.isAsChecked(id, c.Body) {
+			return shardapi.LeaseChanged, 0
+		}
 		s.endLease(l)
 	default:
 		// As in etcd, the keep-alive of a lease that is gone succeeds, with a TTL of 0.
@@ -144,6 +147,18 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 		}
 	}
 	return shardapi.OK, ttl
+}
+
+// isAsChecked reports whether the condition of a revoke holds, if it has one.
+func (s *Store) isAsChecked(id int64, revoke []byte) bool {
+	revision, _ := etcdwire.Int(revoke, 2)
+	if revision == 0 {
+		return true
+	}
+	copies, _ := etcdwire.Int(revoke, 3)
+	keys, _ := s.db.LeasedKeys(id, math.MaxInt)
+	return int64(len(s.leases.copiesOf(id))) == copies &&
+		!slices.ContainsFunc(keys, func(key []byte) bool { return s.db.Latest(key).ModRevision() > revision })
 }
 
 func (s *Store) grant(id, ttl int64) (shardapi.Code, int64) {

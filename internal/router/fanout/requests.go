@@ -11,7 +11,10 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+
 	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A stream reads no further while this many requests wait to be handled.
@@ -19,10 +22,11 @@ const maxWaitingRequests = 128
 
 // The first two are etcd's words.
 var (
-	errEmptyRange    = errors.New("mvcc: watcher range is empty")
-	errDuplicateID   = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
-	errStreamIsFull  = errors.New("keyspace: too many watches on this stream")
-	errMalformedCall = status.Error(codes.InvalidArgument, "keyspace: malformed watch request")
+	errEmptyRange     = errors.New("mvcc: watcher range is empty")
+	errDuplicateID    = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+	errStreamIsFull   = errors.New("keyspace: too many watches on this stream")
+	errMergedRevision = status.Error(codes.InvalidArgument, "keyspace: this revision is that of a range over shards: list the watched keys alone, and watch from that revision")
+	errMalformedCall  = status.Error(codes.InvalidArgument, "keyspace: malformed watch request")
 )
 
 // A request waits on its stream. The other fields are for creations.
@@ -80,6 +84,8 @@ func (r *request) route(create *pb.WatchCreateRequest, resolve Resolver) {
 	switch {
 	case create.StartRevision < 0:
 		r.refusal = rpctypes.ErrCompacted
+	case create.StartRevision>>32 == shardapi.NoOneRevision>>32:
+		r.refusal = errMergedRevision
 	case len(end) > 0 && string(end) != "\x00" && bytes.Compare(key, end) >= 0:
 		r.refusal = errEmptyRange
 	}

@@ -10,6 +10,9 @@
 // end of each list and never renumber.
 package shardapi
 
+// NoOneRevision heads a range over shards, whose revisions are unrelated. No shard reaches it, so a read at it fails, and so does a watch from it.
+const NoOneRevision = 7 << 60
+
 // An Op names an operation.
 type Op uint8
 
@@ -21,10 +24,10 @@ const (
 	OpTxn                          // etcd's
 	OpCompact                      // etcd's
 	OpLeaseGrant                   // etcd's; the router has filled in the ID
-	OpLeaseRevoke                  // etcd's
+	OpLeaseRevoke                  // etcd's, perhaps with a condition: that no key of it is later than field 2, and that it has field 3's number of copies
 	OpLeaseKeepAlive               // etcd's
 	OpCompactByAge                 // Age: compacts to the newest revision at least that old
-	OpLeaseShare                   // LeaseCopy without Serial, to the owner; replies with Serial set
+	OpLeaseShare                   // LeaseCopy, to the owner; replies with a Serial, which is not the one given
 	OpLeaseAdopt                   // LeaseCopy, and perhaps the one that it replaces, to the shard that is to hold it
 	OpLeaseEndCopy                 // LeaseCopies, to their holder: deletes the first few and their keys, and replies with how many
 	OpLeaseForget                  // LeaseCopies, to the owner, once they have ended
@@ -51,7 +54,7 @@ const (
 	OpLeaseTimeToLive                // etcd's
 	OpLeaseLeases                    // etcd's
 	OpHashKV                         // etcd's
-	OpRevisionAge                    // a varint revision; replies with an Age
+	OpRevisionAge                    // a varint revision; replies with an Age, or Compacted if the leader cannot tell
 	OpEndedLeases                    // a shard's name; replies with some LeaseCopies there that the owner wants ended
 	OpChanges                        // ChangesRequest; replies with Changes
 	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
@@ -94,7 +97,8 @@ const (
 	NoDictionary   // the value was packed with a dictionary that is not open
 	AlarmedNoSpace // a client has raised that alarm
 	AlarmedCorrupt
-	Superseded // a later run has taken the move over, or the run's fence has lapsed
+	Superseded   // a later run has taken the move over, or the run's fence has lapsed
+	LeaseChanged // the condition of a revoke does not hold
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

@@ -1,0 +1,157 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// In this layout the default shard's port is on routers that serve no other shard.
+const lanesApart = "shards: [pods, nodes]\nlanes: [{name: main, unified: true}, {name: own, shards: [default]}]\n"
+
+func grantID(ctx context.Context, c *clientv3.Client, id, ttl int64) error {
+	_, err := pb.NewLeaseClient(c.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: id, TTL: ttl})
+	return rpctypes.Error(err)
+}
+
+func TestALeaseWithCopiesHasEndedInEveryAnswerOrInNone(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: lanesApart})
+	unified, own := cluster.Client(""), cluster.Client("default")
+
+	t.Run("a revoke on the default shard's port waits for the keys elsewhere", func(t *testing.T) {
+		for range 10 {
+			id := grant(t, unified, 600)
+			put(t, unified, podKey, "", clientv3.WithLease(id))
+			_, err := own.Revoke(within(t), id)
+			if must(t, err); get(t, unified, podKey).Count > 0 {
+				t.Fatal("the key outlives the revoke")
+			}
+		}
+	})
+	t.Run("one of two revokes succeeds", func(t *testing.T) {
+		for range 10 {
+			id := grant(t, unified, 600)
+			put(t, unified, podKey, "", clientv3.WithLease(id))
+			var first, second error
+			var revoking sync.WaitGroup
+			revoking.Go(func() { _, first = unified.Revoke(within(t), id) })
+			_, second = unified.Revoke(within(t), id)
+			if revoking.Wait(); (first == nil) == (second == nil) || !errors.Is(errors.Join(first, second), rpctypes.ErrLeaseNotFound) {
+				t.Fatalf("they gave %v and %v", first, second)
+			}
+		}
+	})
+	t.Run("the ID of a lease that has expired can be granted at once", func(t *testing.T) {
+		var granting errgroup.Group
+		for i := range int64(10) {
+			client := []*clientv3.Client{unified, own}[i%2]
+			must(t, grantID(within(t), unified, 100+i, 2))
+			_, _ = unified.Put(within(t), fmt.Sprint(podKey, i), "", clientv3.WithLease(clientv3.LeaseID(100+i))) // on a busy machine it may have expired
+			granting.Go(func() error {
+				for ctx := within(t); ; time.Sleep(time.Millisecond) {
+					if left, err := client.TimeToLive(ctx, clientv3.LeaseID(100+i)); err != nil || left.TTL == -1 {
+						return errors.Join(err, grantID(ctx, client, 100+i, 600))
+					}
+				}
+			})
+			time.Sleep(30 * time.Millisecond)
+		}
+		must(t, granting.Wait())
+		if err := grantID(within(t), unified, 100, 600); !errors.Is(err, rpctypes.ErrLeaseExist) {
+			t.Errorf("the ID of a lease that lives: %v", err)
+		}
+	})
+}
+
+func TestCopiesWithNoKeyLeaveTheirShardRoom(t *testing.T) {
+	t.Parallel()
+	client := harness.Start(t, harness.Options{Config: "shards: [{name: leases, budget: 1MiB, replicas: 1}, {name: default, replicas: 1}]"}).Client("")
+	var copying errgroup.Group
+	copying.SetLimit(64)
+	var refused atomic.Bool
+	for i := 0; i < 12_000 && !refused.Load(); i++ {
+		copying.Go(func() error {
+			lease, err := client.Grant(within(t), 3600)
+			if err == nil {
+				_, err = client.Put(within(t), "/registry/leases/other/one", "", clientv3.WithLease(lease.ID))
+			}
+			if errors.Is(err, rpctypes.ErrNoSpace) {
+				refused.Store(true)
+				return nil
+			}
+			return err
+		})
+	}
+	must(t, copying.Wait())
+	put(t, client, leaseKey, "a new node")
+}
+
+// revokesDeniedKey has a client that may not delete a key revoke leases while that key is being put on them.
+func revokesDeniedKey(t *testing.T, client *clientv3.Client, key string) error {
+	for i := range 300 {
+		id, key := grant(t, client, 600), fmt.Sprint(key, i)
+		put(t, client, podKey, "", clientv3.WithLease(id)) // so that the pod shard has its copy
+		var attached error
+		var attaching sync.WaitGroup
+		attaching.Go(func() {
+			time.Sleep(time.Duration(i%30) * 100 * time.Microsecond)
+			_, attached = client.Put(within(t), key, "", clientv3.WithLease(id))
+		})
+		_, revoked := client.Revoke(within(t), id)
+		if attaching.Wait(); attached == nil && revoked == nil {
+			return fmt.Errorf("%s was written, and deleted by the revoke", key)
+		}
+	}
+	return nil
+}
+
+func TestARevokeDeletesNoDeniedKey(t *testing.T) {
+	t.Parallel()
+	const rules = "admission: {rules: [{prefix: /registry/pods/bank/, verbs: [delete], deny: true}, {prefix: /registry/secrets/, verbs: [delete], deny: true}]}"
+	cluster := harness.Start(t, harness.Options{Config: lanesApart + rules})
+	unified, own := cluster.Client(""), cluster.Client("default")
+	for key, want := range map[string]error{"/registry/pods/bank/a": rpctypes.ErrPermissionDenied, nodeKey: nil} {
+		id := grant(t, unified, 600)
+		put(t, unified, key, "", clientv3.WithLease(id))
+		if _, err := own.Revoke(within(t), id); !errors.Is(err, want) {
+			t.Errorf("revoking the lease of %s on the default shard's port: %v", key, err)
+		}
+	}
+	must(t, revokesDeniedKey(t, unified, "/registry/secrets/ns/"))
+	knownbug.MayShow(t, "a revoke races with a denied key in another shard", revokesDeniedKey(t, unified, "/registry/pods/bank/"))
+}
+
+func TestATimedOutRevokeIsSettledByItsLease(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	client := cluster.Client("")
+	id := grant(t, client, 600)
+	put(t, client, podKey, "", clientv3.WithLease(id))
+	cluster.Pause("pods-1")
+	if _, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(within(t), &pb.LeaseRevokeRequest{ID: int64(id)}); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+		t.Fatalf("a revoke whose key cannot be deleted: %v", err)
+	}
+	if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL != -1 {
+		t.Fatalf("the lease does not show the revoke: %v, %v", left, err)
+	}
+	cluster.Resume("pods-1")
+	var late error
+	if get(t, client, podKey).Count > 0 {
+		late = errors.New("a read found the key after the revoke had timed out")
+	}
+	eventually(t, "the key to go", func() bool { return get(t, client, podKey).Count == 0 })
+	knownbug.MayShow(t, "a timed-out revoke reaches other shards later", late)
+}

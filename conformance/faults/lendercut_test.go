@@ -1,0 +1,78 @@
+package faults
+
+import (
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+// besideLender starts a cluster in which one process reaches the default shard through a network that can be cut.
+func besideLender(t *testing.T, id string) *stage {
+	t.Parallel()
+	s := &stage{
+		Cluster: harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}]", Args: []string{"--no-restart"}}),
+		t:       t, members: []string{"default-1", "default-2", "default-3"}, routers: []string{id}, pids: map[string]int{},
+	}
+	s.Kill(s.everyone()...)
+	s.network = newNetwork(s)
+	s.start(s.everyone()...)
+	s.WaitReady()
+	return s
+}
+
+func TestAPutFindsALeaseThatAnEarlierPutDidNot(t *testing.T) {
+	s := besideLender(t, "main-a")
+	near, far := s.Dial(nil, s.Endpoints("")[0]), s.Dial(nil, s.Endpoints("")[1])
+	put := func(id int64) error {
+		_, err := near.Put(t.Context(), "/registry/pods/ns/p", "", clientv3.WithLease(clientv3.LeaseID(id)))
+		return err
+	}
+	for id := int64(1); id <= 5; id++ {
+		_ = put(404) // opens the router's sessions
+		var early, late errgroup.Group
+		s.drop(s.members, s.routers)
+		early.Go(func() error { return put(id) })
+		time.Sleep(50 * time.Millisecond) // for the lender to find no such lease
+		_, err := clientv3.RetryLeaseClient(far).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id, TTL: 600})
+		s.must(err)
+		late.Go(func() error { return put(id) })
+		time.Sleep(50 * time.Millisecond)
+		s.heal()
+		if _, err := early.Wait(), late.Wait(); errors.Is(err, rpctypes.ErrLeaseNotFound) {
+			t.Fatalf("a put that was sent after the grant: %v", err)
+		}
+		s.must(put(id))
+	}
+}
+
+// Both shards commit, and only the pod shard's leader cannot hear the default shard's. A busy machine can make any one try late.
+func TestALeasedKeyGoesOnTimeWhenTwoLeadersAreCutApart(t *testing.T) {
+	s := besideLender(t, "pods-1")
+	client := s.Client("")
+	var late []time.Duration
+	for range 4 {
+		leader := []string{s.Leader("default")}
+		lease, err := client.Grant(t.Context(), 3)
+		s.must(err)
+		end := time.Now().Add(3 * time.Second)
+		written, err := client.Put(t.Context(), "/registry/pods/ns/p", "", clientv3.WithLease(lease.ID))
+		s.must(err)
+		deletion := client.Watch(t.Context(), "/registry/pods/ns/p", clientv3.WithRev(written.Header.Revision+1))
+		time.Sleep(time.Until(end) - 50*time.Millisecond)
+		s.drop(leader, s.routers)
+		<-deletion
+		late = append(late, time.Since(end))
+		s.connect(leader, s.routers)
+	}
+	if t.Log("the keys went late by", late); slices.Min(late) > 500*time.Millisecond {
+		t.Error("none went within 0.5 s")
+	}
+}

@@ -1,0 +1,104 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+const (
+	// revokeChecks is how often a lease's keys are checked against the rules, while others keep changing them.
+	revokeChecks = 3
+	// forgottenPoll is how often a router looks whether a shard that it does not serve has ended its copy.
+	forgottenPoll = 20 * time.Millisecond
+)
+
+// lends reports whether other shards may hold copies of the leases of the port's home.
+func (p *port) lends() bool {
+	return p.reachesOthers || p.home.Shard == p.cluster.Default() && len(p.cluster.Shards) > 1
+}
+
+func (p *port) leaseRevoke(call *rpc.Call) {
+	c, fields, ok := p.admitKeyless(call, access.Lease)
+	if !ok {
+		return
+	}
+	id, identity := fields[0], trust.Identity(call.Peer().TLS)
+	restricted := p.restricts(identity, access.Delete)
+	if !p.lends() && !restricted {
+		submit(call, c, shardapi.OpLeaseRevoke, encodeInts(id), nil)
+		return
+	}
+	c.serve(call, func(ctx context.Context) (response, error) {
+		var reply shardapi.Reply
+		if restricted {
+			reply = p.revokeIfPermitted(ctx, c.ticket, identity, id)
+		} else {
+			reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id), c.ticket)
+		}
+		// A client's retry waits for the copies too. They are read afterwards: until the lease has ended, there can be more.
+		if (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) && p.lends() && p.home.endOrphans(ctx, id) != nil {
+			reply = shardapi.Reply{Code: shardapi.Unknown}
+		}
+		return p.home.respond(reply)
+	})
+}
+
+// revokeIfPermitted revokes a lease on condition that it has gained no key here, and no copy, since its keys were checked.
+func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identity string, id int64) shardapi.Reply {
+	for range revokeChecks {
+		condition, err := p.checkRevoke(ctx, t, identity, id)
+		if o := outcomeOf(err); err != nil {
+			return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}
+		}
+		if reply := p.home.client.Do(ctx, shardapi.OpLeaseRevoke, condition, t); reply.Code != shardapi.LeaseChanged {
+			return reply
+		}
+	}
+	return shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter}
+}
+
+// checkRevoke returns the body of the revoke, unless the client may not delete one of the lease's keys.
+func (p *port) checkRevoke(ctx context.Context, t admission.Ticket, identity string, id int64) ([]byte, error) {
+	before := p.home.readLatest(ctx, shardapi.OpRevision, nil)
+	if err := errorOf(before); err != nil {
+		return nil, err
+	}
+	copies, err := p.home.copiesOf(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	for _, c := range copies {
+		// This port cannot list the keys there, so the client must be free to delete any.
+		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, access.Delete) {
+			return nil, outcome{code: shardapi.Denied}
+		}
+	}
+	_, err = p.leaseWithKeys(ctx, t, identity, access.Delete, id)
+	return encodeInts(id, before.Revision, int64(len(copies))), err
+}
+
+// endOrphans returns once the copies of a lease that has ended are gone, with their keys, and forgotten.
+func (s *shard) endOrphans(ctx context.Context, id int64) error {
+	ctx, cancel := context.WithTimeout(ctx, session.MaxWait)
+	defer cancel()
+	for {
+		copies, err := s.orphansOf(ctx, id)
+		if len(copies) == 0 {
+			return err
+		}
+		if err := s.endCopies(ctx, copies); outcomeOf(err).code != shardapi.WrongKey {
+			return err
+		}
+		if !pause.For(ctx, forgottenPoll) {
+			return ctx.Err()
+		}
+	}
+}
