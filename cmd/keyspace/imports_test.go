@@ -73,7 +73,7 @@ var mayImport = map[string]string{
 	"change":      "host split",
 	"repair":      "adminapi",
 	"backup":      "repair",
-	"migrate":     "livecopy",
+	"migrate":     "adminapi livecopy",
 	"tenants":     "adminapi purge",
 	"drill":       "host purge rpc",
 

@@ -55,7 +55,7 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	cmd.MarkFlagsOneRequired(direction)
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
 	return onCluster(cmd, func(client *adminapi.Client, _ []string) (err error) {
-		o.Cluster, o.Trust, o.Progress = client.Cluster, client.Trust, cmd.ErrOrStderr()
+		o.Cluster, o.Trust, o.Admin, o.Progress = client.Cluster, client.Trust, client, cmd.ErrOrStderr()
 		o.Etcds.Overrides = map[string][]string{}
 		for _, override := range overrides {
 			prefix, urls, _ := strings.Cut(override, "=")

@@ -93,11 +93,13 @@ func (s *shardSide) exported(ctx context.Context) (found exportState, err error)
 		if move.Loading {
 			return found, fmt.Errorf("%v is still loading", each)
 		}
-		i := slices.IndexFunc(move.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 })
-		if i < 0 {
+		if slices.ContainsFunc(move.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) > 0 }) {
+			return found, fmt.Errorf("a split has fenced off keys of %v, so they may be in a shard that this command does not know: see `keyspace status`", each)
+		}
+		if len(move.Fences) == 0 {
 			continue
 		}
-		if found.fenced = append(found.fenced, each); move.Fences[i].Level == shardapi.NoAccess {
+		if found.fenced = append(found.fenced, each); move.Fences[0].Level == shardapi.NoAccess {
 			found.closed++
 			if err := found.to.read(each, move); err != nil {
 				return found, err

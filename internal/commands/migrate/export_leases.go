@@ -8,6 +8,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -27,6 +28,7 @@ type etcdLease struct {
 type grant struct {
 	ttl  int64 // the cluster's then, or 0 if the lease had ended
 	make func() error
+	from time.Time // a time from which etcd counts the whole TTL
 }
 
 // timers returns the shards that may time the lease of a key in s, which may hold only a copy.
@@ -52,16 +54,16 @@ func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 }
 
 // grantOnce grants a lease its whole TTL, and renews it until the run ends. So it ends late
-// by less than its TTL, as after any of etcd's own elections. It returns the TTL of this run's first call.
-func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (int64, error) {
-	first, _ := m.granted.LoadOrStore(l, &grant{ttl, sync.OnceValue(func() error {
+// by less than its TTL, as after any of etcd's own elections.
+func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (*grant, error) {
+	first, _ := m.granted.LoadOrStore(l, &grant{ttl: ttl, from: time.Now(), make: sync.OnceValue(func() error {
 		if err := l.grant(ctx, ttl); err != nil {
 			return err
 		}
 		_, err := l.in.KeepAlive(m.keepAlives, clientv3.LeaseID(l.id)) // the client drops answers that nobody reads
 		return l.in.named(err)
 	})})
-	return first.(*grant).ttl, first.(*grant).make()
+	return first.(*grant), first.(*grant).make()
 }
 
 // grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
@@ -120,9 +122,10 @@ func (m *exporter) wantedLeases(ctx context.Context) (map[etcdLease]shardLease, 
 	var clash error
 	want := func(e *etcd, l shardLease) {
 		// An import gives a lease of an override to each shard that has some of its keys, and those are one lease again.
-		if other, ok := wanted[etcdLease{e, l.ID}]; ok && other.of != l.of && (!l.Loaded || l.OwnLease != other.OwnLease) {
+		if other, ok := wanted[etcdLease{e, l.ID}]; ok && other.of != l.of && (!l.Loaded || !other.Loaded || l.TTL != other.TTL) {
 			clash = fmt.Errorf("%v and %v each have a lease %x, and %v would take the two for one: revoke one of them", other.of, l.of, l.ID, e)
 		}
+		l.Remaining = max(l.Remaining, wanted[etcdLease{e, l.ID}].Remaining)
 		wanted[etcdLease{e, l.ID}] = l
 	}
 	for _, use := range m.Held() {
@@ -144,40 +147,42 @@ func (m *exporter) wantedLeases(ctx context.Context) (map[etcdLease]shardLease, 
 	return wanted, clash
 }
 
-// checkLeases also grants the leases that have no keys, so that the freeze need not.
-func (m *exporter) checkLeases(ctx context.Context) error {
-	_, err := m.grantAll(ctx)
-	return err
-}
+// check does ahead of the freeze what settle would have to do in it.
+func (m *exporter) check(ctx context.Context) error { return m.settle(ctx) }
 
-func (m *exporter) grantAll(ctx context.Context) ([]etcdLease, error) {
+// clockSlack allows for the shards' clocks and etcd's running at different rates.
+const clockSlack = time.Second
+
+// settle makes each lease outlast any renewal that the cluster has confirmed. It leaves alone those that do so already.
+func (m *exporter) settle(ctx context.Context) error {
+	if _, err := m.shards.exported(ctx); err != nil {
+		return err
+	}
 	wanted, err := m.wantedLeases(ctx)
 	if err != nil {
-		return nil, err
-	}
-	leases := slices.Collect(maps.Keys(wanted))
-	return leases, each(ctx, leases, func(ctx context.Context, l etcdLease) error {
-		ttl, err := m.grantOnce(ctx, l, wanted[l].TTL)
-		if err == nil && ttl != wanted[l].TTL {
-			err = fmt.Errorf("%v: the lease %x has been granted anew since it was copied: repeat the command", wanted[l].of, l.id)
-		}
-		return err
-	})
-}
-
-// settle makes each lease outlast any renewal that the cluster confirmed before its fence.
-func (m *exporter) settle(ctx context.Context) error {
-	leases, err := m.grantAll(ctx)
-	if err != nil {
 		return err
 	}
+	read := time.Now()
 	m.lasting = map[int64]bool{}
-	for _, l := range leases {
+	for l := range wanted {
 		m.lasting[l.id] = true
 	}
-	err = each(ctx, leases, func(ctx context.Context, l etcdLease) error {
-		_, err := l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
-		return l.in.named(err)
+	err = each(ctx, slices.Collect(maps.Keys(wanted)), func(ctx context.Context, l etcdLease) error {
+		ours := wanted[l]
+		g, err := m.grantOnce(ctx, l, ours.TTL)
+		switch {
+		case err != nil:
+			return err
+		case g.ttl != ours.TTL:
+			return fmt.Errorf("%v: the lease %x has been granted anew since it was copied: repeat the command", ours.of, l.id)
+		case time.Duration(g.ttl)*time.Second-read.Sub(g.from) > ours.Remaining+clockSlack:
+			return nil
+		}
+		g.from = time.Now()
+		_, err = call(ctx, l.in, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
+			return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
+		})
+		return err
 	})
 	return errors.Join(err, m.checkLead(ctx, 0))
 }

@@ -9,6 +9,10 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/dustin/go-humanize"
+
+	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -126,4 +130,27 @@ func (m *importer) checkSize(kv *keyValue) error {
 			"set `max_request` in its file to etcd's --max-request-bytes or more, and repeat the command", kv.Key, size, m.cluster.MaxRequestBytes)
 	}
 	return nil
+}
+
+func (m *importer) check(ctx context.Context) error {
+	return cmp.Or(m.checkLeases(ctx), m.checkRoom(ctx))
+}
+
+// checkRoom refuses a shard that its copy all but fills, since it would refuse its largest tenants' puts from the start.
+func (m *importer) checkRoom(ctx context.Context) error {
+	return each(ctx, m.cluster.Shards, func(ctx context.Context, group *topology.Shard) error {
+		var used, budget int64
+		for _, r := range m.options.Admin.DescribeShard(ctx, group).Replicas {
+			used, budget = max(used, r.UsedBytes), max(budget, r.BudgetBytes)
+		}
+		switch {
+		case group.Stripes != nil: // it only orders them
+		case budget == 0:
+			return fmt.Errorf("no replica of %s says how full it is: see `keyspace status`", group.Name)
+		case quota.NewBudget(budget, group.Class.Policy().Floods).InReserve(used):
+			return fmt.Errorf("%s would hold %s with a budget of %s, and refuse puts: give it a larger `budget` in the cluster file, and repeat the command",
+				group.Name, humanize.IBytes(uint64(used)), humanize.IBytes(uint64(budget)))
+		}
+		return nil
+	})
 }

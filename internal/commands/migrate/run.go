@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -22,7 +23,9 @@ var errStillFenced = errors.New("an earlier run has fenced the source for good; 
 type Options struct {
 	Cluster *topology.Cluster
 	Trust   *trust.Store
-	Etcds   Etcds
+	// Admin tells an import how full the shards are.
+	Admin *adminapi.Client
+	Etcds Etcds
 	// CutOver goes on to fence the source and open the target. Without it, the source is only read.
 	CutOver bool
 	// Insecure allows a move from a store with TLS to one without.
@@ -38,8 +41,8 @@ type Options struct {
 type cutover interface {
 	// committed reports whether an earlier run has fenced the source for good.
 	committed() bool
-	// checkLeases refuses leases that the target could not keep as the source does. settle does so again.
-	checkLeases(ctx context.Context) error
+	// check refuses a copy that the target could not serve as the source does, before anything is fenced.
+	check(ctx context.Context) error
 	// fence stops the source's writes, and unfence undoes that.
 	fence(ctx context.Context) error
 	unfence(ctx context.Context) error
@@ -58,7 +61,7 @@ func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
 	defer ignoreInterrupt()
 	err := t.Prepare(ctx, stop)
 	if err == nil {
-		err = c.checkLeases(ctx)
+		err = c.check(ctx)
 	}
 	if err == nil && o.CutOver {
 		err = cutOver(ctx, o, t, c, ignoreInterrupt)

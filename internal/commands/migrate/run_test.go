@@ -90,7 +90,7 @@ type script struct {
 
 func (s *script) committed() bool { return s.final }
 
-func (*script) checkLeases(context.Context) error     { return nil }
+func (*script) check(context.Context) error           { return nil }
 func (*script) dropEndedLeases(context.Context) error { return nil }
 
 func (s *script) step(name string) error {

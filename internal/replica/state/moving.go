@@ -166,7 +166,7 @@ func (s *Store) endLoad(body []byte) shardapi.Code {
 func (x *execution) listOwnLeases() {
 	x.eachLease(math.MinInt64, func(l lease) bool {
 		if !l.isCopy() {
-			x.out = shardapi.OwnLease{ID: l.id, TTL: l.ttl, Loaded: l.serial == 0}.Append(x.out)
+			x.out = shardapi.OwnLease{ID: l.id, TTL: l.ttl, Remaining: l.deadline - x.clock, Loaded: l.serial == 0}.Append(x.out)
 		}
 		return true
 	})

@@ -119,20 +119,21 @@ func ParseLoad(b []byte) (Load, error) {
 
 // An OwnLease is a TTL lease that a shard times.
 type OwnLease struct {
-	ID, TTL int64
-	Loaded  bool // it came in a load, and was not granted here
+	ID, TTL   int64
+	Remaining time.Duration // or less, since the shard's clock moves only with its entries
+	Loaded    bool          // it came in a load, and was not granted here
 }
 
 // Append appends the lease's encoding to b.
 func (l OwnLease) Append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL), l.Loaded)
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL), int64(l.Remaining)), l.Loaded)
 }
 
 // ParseOwnLeases decodes the reply to OpOwnLeases, by ID.
 func ParseOwnLeases(b []byte) (map[int64]OwnLease, error) {
 	r, leases := codec.NewReader(b), map[int64]OwnLease{}
 	for r.Len() > 0 {
-		l := OwnLease{ID: r.Int(), TTL: r.Int(), Loaded: r.Bool()}
+		l := OwnLease{ID: r.Int(), TTL: r.Int(), Remaining: time.Duration(r.Int()), Loaded: r.Bool()}
 		leases[l.ID] = l
 	}
 	return leases, r.Err()
