@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
+	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -32,12 +33,14 @@ const (
 // A core is the replica during one opening of its log.
 type core struct {
 	*process
-	log     *wal.Log
-	ahead   *readAheadLog
-	store   atomic.Pointer[state.Store]
-	peers   map[uint64]*peer
-	stripe  *stripe // nil unless the replica is a stripe's
-	account *account
+	log   *wal.Log
+	ahead *readAheadLog
+	store atomic.Pointer[state.Store]
+	peers map[uint64]*peer
+	// electorsKeys is the least that the file of any peer which has voted for this replica gives the shard, or nil. The lock guards it.
+	electorsKeys *shardapi.Ownership
+	stripe       *stripe // nil unless the replica is a stripe's
+	account      *account
 
 	diskJobs       *mailbox[consensus.DiskJob]
 	applyJobs      *mailbox[applyJob]
@@ -247,7 +250,7 @@ func (c *core) serveConnection(socket net.Conn) {
 	case link.Reads, link.Bulk, link.Feed:
 		c.serveReads(conn, hello.Purpose, claimed)
 	case link.Raft:
-		c.servePeer(conn, hello.From)
+		c.servePeer(conn, hello.From, hello.Claim)
 	case link.Snapshots:
 		c.receiveSnapshot(conn)
 	}

@@ -46,7 +46,22 @@ func (c *core) admitRouter(text string) (*claim, error) {
 	return cl, err
 }
 
-// firstOwnership is the command with which a leader gives a state that has none the keys in its cluster file.
+// noteElectorLocked takes the keys that a peer's file gives the shard, when it answers a call for votes.
+func (c *core) noteElectorLocked(claim string) {
+	if keys, err := shardapi.ParseOwnership([]byte(claim)); err == nil && c.leastKeysLocked().Includes(keys) {
+		c.electorsKeys = &keys
+	}
+}
+
+func (c *core) leastKeysLocked() shardapi.Ownership {
+	if c.electorsKeys != nil {
+		return *c.electorsKeys
+	}
+	return c.Cluster.Ownership(c.self.Shard)
+}
+
+// firstOwnership is the command with which a leader gives a state that has none its keys. Its own file may
+// be from before a split. Splits only take keys away, so it goes by the least that any of its majority has.
 func (c *core) firstOwnership() shardapi.Command {
-	return shardapi.Command{Op: shardapi.OpOwn, Body: c.Cluster.Ownership(c.self.Shard).Append(nil)}
+	return shardapi.Command{Op: shardapi.OpOwn, Body: c.leastKeysLocked().Append(nil)}
 }

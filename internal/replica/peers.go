@@ -38,7 +38,10 @@ type peer struct {
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
-	return link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
+	return link.Hello{
+		Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose,
+		Claim: string(c.Cluster.Ownership(c.self.Shard).Append(nil)),
+	}
 }
 
 // dial returns a connection that closes when ctx ends, the peer moves, or hangUp is called.
@@ -91,7 +94,7 @@ func (c *core) keepConnected(p *peer) {
 	})
 }
 
-func (c *core) servePeer(conn *link.Conn, from uint64) {
+func (c *core) servePeer(conn *link.Conn, from uint64, claim string) {
 	c.drive(func(*consensus.Node) { c.peers[from].listening++ })
 	defer c.drive(func(n *consensus.Node) {
 		if c.peers[from].listening--; c.ctx.Err() == nil {
@@ -118,6 +121,9 @@ func (c *core) servePeer(conn *link.Conn, from uint64) {
 			if kind == frameRelay {
 				toRelay = append(toRelay, m)
 			} else {
+				if m.Raft.GetType() == raftpb.MsgVoteResp && m.History == n.History {
+					c.noteElectorLocked(claim)
+				}
 				c.relays.Heard(m.Raft, c.now())
 				n.Step(m)
 			}

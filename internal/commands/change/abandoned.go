@@ -27,7 +27,9 @@ func (s *session) checkNewestIsReal(ctx context.Context) error {
 			continue
 		}
 		ahead := slices.DeleteFunc(slices.Sorted(maps.Keys(s.running)), func(name string) bool { return s.running[name].Generation <= old.Generation+1 })
-		return fmt.Errorf("most machines run generation %d, and %s has %d, as a machine from before a restore would: stop `keyspace host` there, and start it with a new directory",
+		return fmt.Errorf("most machines run generation %d, and %s has %d, as a machine from before a restore would. "+
+			"If the cluster was restored, stop `keyspace host` there, and start it with a new directory. If not, that may hold the last copy of a shard: "+
+			"keep it, and start the other machines with new directories, one at a time",
 			old.Generation, adminapi.Abridge(ahead, false), s.cluster.Generation)
 	}
 	return nil

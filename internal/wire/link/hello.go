@@ -47,7 +47,7 @@ type Hello struct {
 	Purpose Purpose
 	// FromAddress is where the dialer listens, if it is a replica. It tells a replica that has moved from its old self.
 	FromAddress string
-	// Claim is the encoded shardapi.Ownership that a router takes the shard to have.
+	// Claim is the encoded shardapi.Ownership that the dialer takes the shard to have.
 	Claim string
 }
 
