@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -92,8 +93,11 @@ func (f *fleet) change(args ...string) string {
 func (f *fleet) signalMachine(status adminapi.Status, name string, sig syscall.Signal) {
 	f.hosts[name].Signal(sig)
 	for _, p := range harness.Processes(status) {
-		if p.PID != 0 {
-			check(f.t, syscall.Kill(p.PID, sig))
+		if p.PID == 0 {
+			continue
+		}
+		if err := syscall.Kill(p.PID, sig); !errors.Is(err, syscall.ESRCH) { // a command may just have stopped it
+			check(f.t, err)
 		}
 	}
 }
