@@ -70,7 +70,7 @@ var mayImport = map[string]string{
 	"livecopy":    "stripes",
 	"purge":       "shardapi",
 	"split":       "livecopy purge",
-	"change":      "host split",
+	"change":      "host split traffic",
 	"repair":      "adminapi",
 	"backup":      "repair",
 	"migrate":     "adminapi livecopy",

@@ -291,3 +291,29 @@ func TestAShardOfThreeThatLosesAMachineInAMoveIsRecovered(t *testing.T) {
 	}
 	expectKey()
 }
+
+func TestCapsFollowARouterThatMoves(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit(small, "shards: [events]\nlanes: [{name: main, unified: true, routers: 1, machines: [a]}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
+	f.waitReady()
+	capsOn := func(machine string, port int) int {
+		f.replace(`machines: \[.\]`, "machines: ["+machine+"]")
+		f.replace(`main-a: .*`, fmt.Sprintf("main-a: %s:%d", machine, f.Port+port))
+		f.replace(`main-a/unified: .*`, fmt.Sprintf("main-a/unified: %s:%d", machine, f.Port+port+1))
+		f.change("apply", "--force")
+		return strings.Count(f.change("top"), "shop")
+	}
+	f.change("cap", "shop", "--rate", "0", "--for", "1h")
+	if capsOn("b", 150) == 0 {
+		t.Error("the router has left its cap behind")
+	}
+	f.change("cap", "shop", "--lift")
+	if capsOn("a", 160) != 0 {
+		t.Error("the router has found a cap that was lifted")
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 
+	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
@@ -41,7 +42,19 @@ func (s *site) setAsideLeavers(others []string) error {
 			return err
 		}
 	}
-	return disk.OS().SyncDir(s.dir.path("data"))
+	return errors.Join(disk.OS().SyncDir(s.dir.path("data")), s.forgetLeaversCaps())
+}
+
+// forgetLeaversCaps keeps a router that comes back from bringing caps that were lifted meanwhile.
+func (s *site) forgetLeaversCaps() error {
+	entries, err := os.ReadDir(s.dir.path("run"))
+	for _, entry := range entries {
+		id, isCaps := strings.CutSuffix(entry.Name(), quota.CapsSuffix)
+		if r := s.cluster.Router(id); isCaps && (r == nil || !s.runs(r.Machine)) {
+			err = errors.Join(err, os.Remove(s.dir.path("run", entry.Name())))
+		}
+	}
+	return err
 }
 
 func (d dir) deleteLeavers() error {

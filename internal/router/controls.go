@@ -29,7 +29,7 @@ const (
 // startControls gives an operator the router's metrics and traffic, caps, and rules that follow the cluster file.
 func (r *router) startControls(ctx context.Context, o Options) error {
 	r.caps = quota.NewCaps(r.laneSize())
-	file := &capFile{path: filepath.Join(o.RunDir, r.self.ID+".caps"), caps: r.caps}
+	file := &capFile{path: filepath.Join(o.RunDir, r.self.ID+quota.CapsSuffix), caps: r.caps}
 	if err := file.load(); err != nil {
 		r.log.Error("the saved caps could not be read: set them again", "error", err)
 	}
@@ -44,7 +44,8 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 		go r.followRules(ctx)
 	}
 	o.Admin.HandleFunc("GET /traffic", func(w http.ResponseWriter, _ *http.Request) {
-		snapshot := traffic.Snapshot{Caps: r.caps.List(time.Now())}
+		_, unsaved := os.Stat(file.path)
+		snapshot := traffic.Snapshot{Caps: r.caps.List(time.Now()), Untold: unsaved != nil}
 		for _, s := range r.servedShards() {
 			snapshot.Shards = append(snapshot.Shards, r.shards[s].meter.Report())
 		}

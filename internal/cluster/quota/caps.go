@@ -20,6 +20,9 @@ const (
 	capRetryHint = 5 * time.Second
 )
 
+// CapsSuffix follows a router's ID in the name of the file in which it keeps its caps.
+const CapsSuffix = ".caps"
+
 // A Cap is an operator's limit on one namespace's puts.
 type Cap struct {
 	Namespace string        `json:"namespace"`

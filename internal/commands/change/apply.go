@@ -42,10 +42,12 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		s.say("this was a dry run, and nothing has changed")
 		return nil
 	}
+	caps := s.gatherCaps(ctx)
 	// The first step moves no replica, and finishes a step that was interrupted.
 	if err := s.step(ctx, target, nil, stamp); err != nil {
 		return err
 	}
+	_ = s.passCaps(ctx, caps) // it is tried again at the end
 	if err := s.moveAll(ctx, target, stamp); err != nil {
 		return err
 	}
@@ -54,6 +56,9 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	}
 	if err := s.settle(ctx, s.cluster.Shards); err != nil {
 		return err
+	}
+	if err := s.passCaps(ctx, caps); err != nil {
+		s.say("%v", err)
 	}
 	if err := s.tidy(ctx); err != nil {
 		return err
