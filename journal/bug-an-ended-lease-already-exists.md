@@ -11,4 +11,6 @@ The same step draws again when the router's own random ID was taken, which happe
 
 **Cost.** A grant of an ID that really lives takes one or two reads and a second write before it fails.
 
-**Test.** `TestALeaseWithCopiesHasEndedInEveryAnswerOrInNone`.
+Granting while a holder is down would be wrong: a put there could later join the old copy, and go with it.
+
+**Tests.** `TestALeaseWithCopiesHasEndedInEveryAnswerOrInNone`. `TestATimedOutRevokeIsSettledByItsLease` has the refusal, and the grant that works once the holder is back.

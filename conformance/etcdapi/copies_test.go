@@ -147,11 +147,15 @@ func TestATimedOutRevokeIsSettledByItsLease(t *testing.T) {
 	if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL != -1 {
 		t.Fatalf("the lease does not show the revoke: %v, %v", left, err)
 	}
+	if err := grantID(within(t), client, int64(id), 600); !errors.Is(err, rpctypes.ErrNoLeader) {
+		t.Errorf("a grant of its ID, while its keys may remain: %v", err)
+	}
 	cluster.Resume("pods-1")
 	var late error
 	if get(t, client, podKey).Count > 0 {
 		late = errors.New("a read found the key after the revoke had timed out")
 	}
 	eventually(t, "the key to go", func() bool { return get(t, client, podKey).Count == 0 })
+	must(t, grantID(within(t), client, int64(id), 600))
 	knownbug.MayShow(t, "a timed-out revoke reaches other shards later", late)
 }

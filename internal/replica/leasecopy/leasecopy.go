@@ -135,7 +135,7 @@ func (t *tender) sweep(ctx context.Context, lender client) error {
 	}
 }
 
-// listEnded asks a follower if the lender's leader is slow. An ended lease stays ended, so a stale list does no harm.
+// listEnded asks the followers if the lender's leader is slow. An ended lease stays ended, so a stale list does no harm.
 func (t *tender) listEnded(ctx context.Context, lender client) ([]shardapi.LeaseCopy, error) {
 	list := shardclient.Read{Op: shardapi.OpEndedLeases, Body: []byte(t.Shard.Name)}
 	brief, cancel := context.WithTimeout(ctx, leaderPatience)
@@ -144,6 +144,11 @@ func (t *tender) listEnded(ctx context.Context, lender client) ([]shardapi.Lease
 		return ended, nil
 	}
 	list.Bulk, list.MinRevision = true, 1
+	for range lender.followers - 1 { // they take turns, and one may be cut off from its leader too
+		if ended, err := lender.copies(ctx, list); err != nil || len(ended) > 0 {
+			return ended, err
+		}
+	}
 	return lender.copies(ctx, list)
 }
 
@@ -162,13 +167,16 @@ func (t *tender) end(ctx context.Context, copies []shardapi.LeaseCopy) error {
 }
 
 // A client reaches one shard.
-type client struct{ *shardclient.Client }
+type client struct {
+	*shardclient.Client
+	followers int
+}
 
 func connect(o Options, s *topology.Shard) client {
 	return client{shardclient.New(shardclient.Options{
 		Cluster: o.Cluster, Shard: s, Trust: o.Trust, Log: o.Log.With("shard", s.Name),
 		RestAfter: restAfter, Keyless: true,
-	})}
+	}), len(s.Replicas) - 1}
 }
 
 func (c client) write(ctx context.Context, op shardapi.Op, copies ...shardapi.LeaseCopy) (shardapi.Reply, error) {
