@@ -3,6 +3,7 @@
 **Found by** the runs on [sick machines](sick-machines.md), and shown once in three runs by an independent test of floods. **It is not fixed.**
 
 **How it shows.** Every disk is capped for half a minute under a flood, and commits of critical shards wait for them. After the cap has gone, the flood is still held to it. In the test's model that lasts 34.5 s.
+In a run on real caps of 20 MiB/s, one machine of three was still at 18 MiB/s 16 s later, and the limit for a slow follower held the shard to it. While capped, the lease p99 of that run reached 79 ms, so there is little to spend.
 
 **Cause.** Below its cap, a capped disk behaves just like a free one. The only way to learn that the cap has gone is to pass it, and if it has not, that stalls the lease shard's syncs.
 So the time between trials is both the delay of this bug and what keeps the lease p99 low under a cap that lasts.
