@@ -12,7 +12,7 @@ It writes a byte there before its first step of opening. If the pipe ends withou
 
 **What remains.**
 
-- An import whose machine dies, or whose whole control group is killed, leaves etcd fenced. So does one that is paused, until it goes on.
+- An import whose machine dies, or whose whole control group is killed, leaves etcd fenced. So does one that is paused, until it goes on. `TestAnImportWhoseMachineIsLostInItsFreeze` shows the first.
 - A kill after the decision leaves the source fenced, and must: only the operator can move the clients.
 - Each shard decides for itself. A kill between two shards' confirmations leaves some fenced for good. The rerun fences the others again, and copies what they took.
 

@@ -5,7 +5,7 @@
 **Cause.** Each lease was renewed in the freeze, and those without keys were granted there.
 
 **Fix.** A shard lists its leases with the time that each has left. The export renews only those that would end sooner in etcd, and does so once before the fence too. That leaves the freeze what clients have renewed in between.
-Granting ahead of the fence, alone, left a freeze of 5.6 s for 100,000 leases without keys.
+Granting ahead of the fence, alone, left a freeze of 5.6 s for 100,000 leases without keys. With both, the case above froze for 4.6 s, in one run.
 
 **Test.** `TestAnExportRenewsInItsFreezeOnlyWhatClientsHaveRenewed`.
 

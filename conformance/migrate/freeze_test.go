@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -13,6 +14,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // killAt runs a command whose last argument is a relay to an etcd, and kills it at the first call that is so.
@@ -106,4 +109,28 @@ func TestAFenceThatGoesUpAfterItsCallOffIsLifted(t *testing.T) {
 	fence.replay(t)
 	asleep.Store(false)
 	awaitWrite(t, single(cluster.Dial(nil, endpoint)), "/a")
+}
+
+func TestAnImportWhoseMachineIsLostInItsFreeze(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(0)
+	old := single(cluster.Dial(nil, endpoint))
+	var lost atomic.Bool
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if lost.Load() {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+		return c.send(ctx)
+	})
+	killAt(t, cluster, link, func(c etcdCall) bool { return isCount(c) && !old.writable(t) && !lost.Swap(true) }, "import", "--from")
+	time.Sleep(livecopy.FenceLapse + time.Second)
+	var stuck error
+	if !old.writable(t) {
+		stuck = errors.New("etcd is still fenced")
+	}
+	knownbug.Shows(t, "an import whose machine dies leaves etcd fenced", stuck)
+	if succeed(t, cluster, "import", "--from", endpoint); !old.writable(t) {
+		t.Error("a rerun did not lift the fence")
+	}
 }
