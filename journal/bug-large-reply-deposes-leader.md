@@ -11,9 +11,11 @@ It sent the write to the next leader, which built the same reply.
 **Fix.** An answer over 64 KiB goes in pieces, at the pace of the link (`replica/largeanswers.go`). Each piece counts as hearing the leader, and other frames pass between them.
 Counting the arriving bytes would have kept the leader, but left beacons, recalls and the answers to writes in flight behind the reply.
 
+Pieces alone were not enough. The write kept its router's credit until its reply was whole, so a bystander's puts waited 2.7 s in one run, and 184 were refused in another.
+It now gives the credit back at its first piece.
+
 A first version marked pieces by the reply's code and number. A large answer that was not OK would have left its pieces in front of the next one, so they have frame kinds of their own.
 
-**Test.** `TestALargeReplyDeposesNoLeader` in `conformance/faults`.
+**Test.** `TestALargeReplyDeposesNoLeader` in `conformance/faults`, and `TestWritesPassALargeAnswerThatIsArriving` in `internal/router/session`.
 
 **Cost.** Two more copies of such a reply, and a new protocol. One that takes over 7 s to arrive still times out.
-The write keeps its router's credit until its reply is whole, so that router's new writes to the shard still wait: in the case above a bystander's slowest put took 2.7 s, and none failed.

@@ -36,7 +36,7 @@ func (l *largeAnswers) send(ctx context.Context) {
 			answers[i].Reply.Body = nil
 			size := int64(len(a.Reply.Body))
 			for ; len(a.Reply.Body) > shardapi.PieceBytes; a.Reply.Body = a.Reply.Body[shardapi.PieceBytes:] {
-				_ = l.conn.QueuePaced(shardapi.FramePiece, func(b []byte) []byte { return append(b, a.Reply.Body[:shardapi.PieceBytes]...) })
+				_ = l.conn.QueuePaced(shardapi.FramePiece, shardapi.Piece{Seq: a.Seq, Body: a.Reply.Body[:shardapi.PieceBytes]}.Append)
 			}
 			_ = l.conn.QueuePaced(shardapi.FrameLastPiece, a.Append) // these fail only if the router has gone
 			l.bytes.Add(-size)

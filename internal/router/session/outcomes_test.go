@@ -91,3 +91,22 @@ func TestSlowRoundTripsDoNotExcuseASilentClient(t *testing.T) {
 		t.Error("a write was sent for a client that was last heard from a second ago")
 	}
 }
+
+func TestWritesPassALargeAnswerThatIsArriving(t *testing.T) {
+	w := NewWriter(Options{}, 0)
+	w.session = 1
+	conn, large := lead(w, 1, 0), aPut(patientCaller{})
+	large.Ticket.Cost = 30 << 20
+	w.Submit(large, nil, 0)
+	if w.Submit(aPut(patientCaller{}), nil, 0); len(conn.attempts) != 1 {
+		t.Fatal("the large write did not use up the credit")
+	}
+	w.Arriving(1)
+	if w.Pump(0); len(conn.attempts) != 2 {
+		t.Fatal("the small write waits for the whole answer")
+	}
+	conn.answer(w, shardapi.OK, 0)
+	if w.Answered(conn, shardapi.WriteAnswer{Seq: 1, Term: 1}, 0); w.outstanding != 0 {
+		t.Errorf("with both answered, %d is outstanding", w.outstanding)
+	}
+}

@@ -51,6 +51,7 @@ type progress struct {
 	// appendableUntil is when the last of its unanswered attempts runs out.
 	appendableUntil time.Duration
 	session, seq    uint64
+	credit          int     // its part of the outstanding cost
 	packed          *Packed // nil for a write that goes as it is
 
 	// conn and term name the attempt that awaits its answer. conn is nil if there is none.

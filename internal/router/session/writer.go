@@ -275,7 +275,8 @@ func (w *Writer) openSession(now time.Duration) {
 func (w *Writer) number(write *Write) {
 	write.progress.seq = w.floor + uint64(len(w.numbered))
 	w.numbered = append(w.numbered, write)
-	w.outstanding += write.Ticket.Cost
+	write.progress.credit = write.Ticket.Cost
+	w.outstanding += write.progress.credit
 }
 
 // attempt queues write on the leader's connection, or ends it if it is too late.
@@ -358,6 +359,19 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	w.finish(write, a.Reply, now)
 }
 
+// Arriving takes the news that a write's large answer has begun to come. Other writes need not wait for the rest.
+// The answers behind it keep their credit, so a router still asks for them no faster than its link brings them.
+func (w *Writer) Arriving(seq uint64) {
+	if write := w.find(seq); write != nil {
+		w.freeCredit(write)
+	}
+}
+
+func (w *Writer) freeCredit(write *Write) {
+	w.outstanding -= write.progress.credit
+	write.progress.credit = 0
+}
+
 func (w *Writer) find(seq uint64) *Write {
 	if i := seq - w.floor; i < uint64(len(w.numbered)) {
 		return w.numbered[i]
@@ -386,7 +400,7 @@ func (w *Writer) finish(write *Write, reply shardapi.Reply, now time.Duration) {
 
 // forget takes a write out of numbered.
 func (w *Writer) forget(write *Write) {
-	w.outstanding -= write.Ticket.Cost
+	w.freeCredit(write)
 	w.numbered[write.progress.seq-w.floor] = nil
 	for len(w.numbered) > 0 && w.numbered[0] == nil {
 		w.numbered = w.numbered[1:]

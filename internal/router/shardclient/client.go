@@ -248,9 +248,17 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				c.tickSoonLocked()
 			})
 		case shardapi.FramePiece:
-			pieces = append(pieces, payload...)
+			piece, err := shardapi.ParsePiece(payload)
+			if err != nil {
+				return
+			}
+			pieces = append(pieces, piece.Body...)
 			answers = c.takeAnswers(r, conn, answers)
-			c.update(func(now time.Duration) { r.contact.heardAt = now })
+			c.update(func(now time.Duration) {
+				r.contact.heardAt = now
+				c.writer.Arriving(piece.Seq)
+				c.writer.Pump(now)
+			})
 		case shardapi.FrameWriteAnswer, shardapi.FrameLastPiece:
 			answer, err := shardapi.ParseWriteAnswer(payload)
 			if err != nil {

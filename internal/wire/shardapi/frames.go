@@ -16,12 +16,9 @@ const (
 	FrameBeacon                 // Beacon
 	FrameDemand                 // Demand
 	FrameGrant                  // Grant
-	FramePiece                  // the next bytes of the body of a large answer. Other frames may come between its pieces, but no other answer's pieces
-	FrameLastPiece              // its WriteAnswer, with the rest of the body
+	FramePiece                  // Piece
+	FrameLastPiece              // the WriteAnswer that follows Pieces, with the rest of the body
 )
-
-// PieceBytes is the size past which the answer to a write is sent in pieces.
-const PieceBytes = 64 << 10
 
 // A WriteRequest is one attempt to have a command appended.
 type WriteRequest struct {
@@ -76,6 +73,25 @@ func ParseWriteAnswer(b []byte) (WriteAnswer, error) {
 	r := codec.NewReader(b)
 	a := WriteAnswer{Seq: r.Uint(), Term: r.Uint(), BeforeLog: r.Bool(), Reply: ReadReply(&r)}
 	return a, r.Err()
+}
+
+// PieceBytes is the size past which the answer to a write is sent in pieces.
+const PieceBytes = 64 << 10
+
+// A Piece is the next bytes of the body of a large answer. Other frames may come between its pieces, but no other answer's pieces.
+type Piece struct {
+	Seq  uint64
+	Body []byte
+}
+
+// Append appends the piece's encoding to b.
+func (p Piece) Append(b []byte) []byte { return append(codec.AppendUint(b, p.Seq), p.Body...) }
+
+// ParsePiece decodes what Piece.Append wrote.
+func ParsePiece(b []byte) (Piece, error) {
+	r := codec.NewReader(b)
+	p := Piece{Seq: r.Uint(), Body: r.Rest()}
+	return p, r.Err()
 }
 
 // A ReadRequest asks one replica for one read.
