@@ -14,8 +14,12 @@ Counting the arriving bytes would have kept the leader, but left beacons, recall
 Pieces alone were not enough. The write kept its router's credit until its reply was whole, so a bystander's puts waited 2.7 s in one run, and 184 were refused in another.
 It now gives the credit back at its first piece.
 
+The leader still moved in some runs, for a second reason. On a busy machine it took so long to build the reply that it judged itself slower than its followers, who build none.
+Such work was excused only once a first large reply was out. It now is from the start of an entry with a write that was priced at 4 MiB of work.
+
 A first version marked pieces by the reply's code and number. A large answer that was not OK would have left its pieces in front of the next one, so they have frame kinds of their own.
 
 **Test.** `TestALargeReplyDeposesNoLeader` in `conformance/faults`, and `TestWritesPassALargeAnswerThatIsArriving` in `internal/router/session`.
+`TestOneHugeReplyMovesNoLeader` in `internal/replica` needs a busy machine to fail: it did in 3 of 8 runs before, and in none of 16 after.
 
-**Cost.** Two more copies of such a reply, and a new protocol. One that takes over 7 s to arrive still times out.
+**Cost.** Two more copies of such a reply, and a new protocol. A leader whose applying hangs in such an entry is found 2 s later. One that takes over 7 s to arrive still times out.

@@ -19,6 +19,8 @@ const (
 
 	// Building and sending a reply of this size costs more than the write that it answers.
 	largeReplyBytes = 16 << 10
+	// A reply of this size can take so long to build that it must be known of beforehand.
+	slowReplyBytes = 4 << 20
 	// An entry that has had such a reply is taken to be at work on the next for this long.
 	longestReply = 2 * time.Second
 )
@@ -125,6 +127,9 @@ func (a *applier) apply(entry *raftpb.Entry, b *proposer.Batch) error {
 func (a *applier) answerer(b *proposer.Batch) (answer func(int, shardapi.Reply), finish func()) {
 	if b == nil {
 		return nil, func() {}
+	}
+	if b.Asks(slowReplyBytes) {
+		a.answeringAt.Store(int64(a.now()))
 	}
 	answer = func(i int, reply shardapi.Reply) {
 		if len(reply.Body) >= largeReplyBytes {

@@ -105,6 +105,11 @@ func (b *Batch) Slots() (n int) {
 	return n
 }
 
+// Asks reports whether some write was priced at that much work beyond its own bytes.
+func (b *Batch) Asks(work int) bool {
+	return slices.ContainsFunc(b.writes, func(w pendingWrite) bool { return w.cost-w.size >= work })
+}
+
 // Keep returns a copy that can still be answered and delivered once the batch has been applied.
 func (b *Batch) Keep() *Batch {
 	kept := *b
