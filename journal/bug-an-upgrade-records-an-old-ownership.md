@@ -13,3 +13,6 @@ A peer of another history does not count, as it may be from before a restore. If
 **Dropped after reading the old code.** Having `restart --together` spread the newest file first: the first release's supervisor refuses a shard that it did not see being copied.
 
 **Cost.** One more field of a replica's hello is filled.
+
+**A mistake on the way.** At first every hello between replicas carried the ownership. After a split, `keyspace check` was then refused like a router with an old map, which `TestMachinesAreSplit` showed.
+Only Raft's connections carry it now, and `TestReplicasThatStartedBeforeASplitAreStillCompared` guards that.

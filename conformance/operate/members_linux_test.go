@@ -337,3 +337,9 @@ func TestARenamedMachineKeepsItsDirectory(t *testing.T) {
 	}()
 	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
 }
+
+func TestReplicasThatStartedBeforeASplitAreStillCompared(t *testing.T) {
+	t.Parallel()
+	f, _, _ := splitFleet(t)
+	run(t, f.Cluster, "check", "--dir", filepath.Join(f.Dir, "a"))
+}

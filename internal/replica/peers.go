@@ -38,10 +38,11 @@ type peer struct {
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
-	return link.Hello{
-		Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose,
-		Claim: string(c.Cluster.Ownership(c.self.Shard).Append(nil)),
+	h := link.Hello{Cluster: c.Cluster.ID, Shard: c.self.Shard.Name, To: to.RaftID, From: c.self.RaftID, FromAddress: c.self.Address, Purpose: purpose}
+	if purpose == link.Raft { // for firstOwnership; on any other connection it would be held against a file from before a split
+		h.Claim = string(c.Cluster.Ownership(c.self.Shard).Append(nil))
 	}
+	return h
 }
 
 // dial returns a connection that closes when ctx ends, the peer moves, or hangUp is called.
