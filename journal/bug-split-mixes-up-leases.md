@@ -9,8 +9,9 @@ it borrowed from the first lender that had the ID.
 
 **Fix.** Both now go by the lender that has that very copy, with its serial, on record. A put with another lender's gets `lease already exists`, as before the split.
 
-**Test.** `TestASplitKeepsLeasesWithOneIDApart`, over two nested splits.
+That first fix left a race: two ports' first writes could both find no copy, and two lenders' serials are often equal, so both adoptions passed. The copy is now made before the write,
+and the grant of a chosen ID skips a random number of serials, up to 2^24. Serials that were wholly random would not do, since a lender compares their order.
+
+**Tests.** `TestASplitKeepsLeasesWithOneIDApart`, over two nested splits, and `TestTwoPortsRaceToUseOneLeaseIDAfterASplit`.
 
 **Cost.** Two more reads for a write that names a lease whose ID is not the default shard's own kind, if its shard was split off another than the default.
-
-**Left.** The check comes before the write. Two ports' first writes with one ID, within the few milliseconds of an adoption, can still pass it together. Closing that needs copies that store their lender.

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -176,4 +177,28 @@ func TestAnInterruptedRestoreCanBeRepeated(t *testing.T) {
 	}
 	restored.Up()
 	expect(t, restored.Client(""), "key", "value")
+}
+
+func TestTwoPortsRaceToUseOneLeaseIDAfterASplit(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: crds, prefixes: [/app/]}, default]"})
+	run(t, c, "split", "/app/a/", "a", "--no-kubernetes", "--dir", c.Dir)
+	clients := []*clientv3.Client{c.Client("crds"), c.Client("")}
+	for id := range int64(30) {
+		var errs [2]error
+		var putting sync.WaitGroup
+		for _, client := range clients {
+			_, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: 1 + id, TTL: 600})
+			check(t, err)
+		}
+		for i, client := range clients {
+			putting.Go(func() {
+				_, errs[i] = client.Put(patient(t), fmt.Sprint("/app/a/", id, "/", i), "v", clientv3.WithLease(clientv3.LeaseID(1+id)))
+			})
+		}
+		putting.Wait()
+		if (errs[0] == nil) == (errs[1] == nil) || !errors.Is(errors.Join(errs[:]...), rpctypes.ErrLeaseExist) {
+			t.Fatalf("two leases with the ID %d gave %v, and only one can have keys in a shard", 1+id, errs)
+		}
+	}
 }

@@ -30,15 +30,16 @@ func (p *port) leaseGrant(call *rpc.Call) {
 	if !ok {
 		return
 	}
-	ttl, id := fields[0], fields[1]
+	// Another shard may grant a chosen ID too. Serials that skip at random keep a third from taking their copies for one.
+	ttl, id, skip := fields[0], fields[1], rand.Int64N(1<<24)
 	switch {
 	case id == 0:
-		id = p.home.newLeaseID()
+		id, skip = p.home.newLeaseID(), 0
 	case isDefaultShardsID(id) && p.home.Shard != p.cluster.Default():
 		c.fail(call, outcome{code: shardapi.LeaseExists})
 		return
 	}
-	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow)), nil)
+	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow), skip), nil)
 }
 
 // grantAgain repeats a grant whose ID was taken. The router's own choice is drawn again,

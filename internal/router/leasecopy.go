@@ -44,7 +44,7 @@ func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, 
 	go func() {
 		defer c.stopWaiting()
 		for _, id := range leases {
-			if err := c.shard.checkLeaseIsOf(call.Context(), lender, id); err != nil {
+			if err := c.shard.checkLeaseIsOf(call.Context(), lender, id, c.ticket.Flow); err != nil {
 				c.fail(call, outcomeOf(err))
 				return
 			}
@@ -54,7 +54,7 @@ func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, 
 }
 
 // checkLeaseIsOf fails if s has a lease with that ID which is not a copy of lender's.
-func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64) error {
+func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64, flow admission.Flow) error {
 	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id))
 	left, _ := etcdwire.Int(reply.Body, 3)
 	switch granted, _ := etcdwire.Int(reply.Body, 4); {
@@ -62,8 +62,14 @@ func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64) err
 		return errorOf(reply)
 	case granted > 0: // a copy has no TTL
 		return outcome{code: shardapi.LeaseExists}
-	case left == -1 || len(s.router.cluster.Lenders(s.Shard)) < 2:
+	case len(s.router.cluster.Lenders(s.Shard)) < 2:
 		return nil
+	case left == -1: // the copy is made first, or another lender's could come before the write
+		err := s.adoptOnce(lender, id, flow)
+		if outcomeOf(err).code == shardapi.Unknown {
+			return outcome{code: shardapi.NoLeader} // the write itself is not in doubt
+		}
+		return err
 	}
 	// A lender records a copy before it is made and until it has ended, so the record is read between two looks at the copy.
 	held, err := s.heldCopy(ctx, id)

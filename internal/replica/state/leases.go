@@ -129,7 +129,8 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	switch c.Op {
 	case shardapi.OpLeaseGrant:
 		ttl, _ = etcdwire.Int(c.Body, 1)
-		return s.grant(id, max(ttl, minTTL))
+		skip, _ := etcdwire.Int(c.Body, 4) // its router's
+		return s.grant(id, max(ttl, minTTL), uint64(skip))
 	case shardapi.OpLeaseRevoke:
 		l, ok := s.leases.get(id)
 		if !ok || l.isCopy() {
@@ -161,7 +162,7 @@ func (s *Store) isAsChecked(id int64, revoke []byte) bool {
 		!slices.ContainsFunc(keys, func(key []byte) bool { return s.db.Latest(key).ModRevision() > revision })
 }
 
-func (s *Store) grant(id, ttl int64) (shardapi.Code, int64) {
+func (s *Store) grant(id, ttl int64, skippedSerials uint64) (shardapi.Code, int64) {
 	switch {
 	case id == 0:
 		return shardapi.LeaseNotFound, 0
@@ -170,7 +171,7 @@ func (s *Store) grant(id, ttl int64) (shardapi.Code, int64) {
 	case s.leaseExists(id) || len(s.leases.copiesOf(id)) > 0:
 		return shardapi.LeaseExists, 0
 	}
-	s.leases.lastSerial++
+	s.leases.lastSerial += 1 + skippedSerials
 	s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl}, s.clock)
 	return shardapi.OK, ttl
 }
