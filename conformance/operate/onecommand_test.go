@@ -2,6 +2,7 @@ package operate
 
 import (
 	"bufio"
+	"context"
 	"io"
 	"os/exec"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/disk"
 )
 
@@ -70,11 +72,24 @@ func TestOneCommandAtATime(t *testing.T) {
 	f.stop("c")
 	f.start("c")
 	refused(t, f.Cluster, "another command", split...)
-	f.stop("a")
-	f.stop("c")
-	if out, err := first.finish(); err == nil || !strings.Contains(out, "another command could start") {
-		t.Fatalf("a split that has lost its lock gave %v:\n%s", err, out)
+	if out, err := first.finish(); err == nil {
+		t.Fatalf("a split went on without its lock:\n%s", out)
 	}
+
+	// A command that is awake keeps its lock without one machine, but not without two.
+	admin, err := adminapi.OpenFile(f.ConfigFile, "", "")
+	check(t, err)
+	defer admin.Close()
+	lock, err := admin.Lock(t.Context(), admin.Cluster, admin.Cluster.Machines)
+	check(t, err)
+	f.stop("a")
+	check(t, lock.Err())
+	f.stop("c")
+	guarded := lock.Guard(patient(t))
+	if <-guarded.Done(); !strings.Contains(context.Cause(guarded).Error(), "another command could start") {
+		t.Fatalf("without a majority, the command ended with %v", context.Cause(guarded))
+	}
+	lock.Close()
 	refused(t, f.Cluster, "needs the supervisors of most replicas", "restart", "--dir", dir)
 	f.start("a")
 	f.start("c")
