@@ -25,15 +25,15 @@ func (c *recordingConn) Queue(kind link.Kind, payload func([]byte) []byte) {
 func (c *recordingConn) last() shardapi.WriteRequest { return c.attempts[len(c.attempts)-1] }
 
 // lead has w follow a new leader.
-func lead(w *Writer, term uint64, now time.Duration) *recordingConn {
+func lead(w *Writer, term uint64) *recordingConn {
 	conn := new(recordingConn)
-	w.Follow(Leader{Conn: conn, Term: term, Clock: new(PeerClock)}, now, quorumGrace)
+	w.Follow(Leader{Conn: conn, Term: term, Clock: new(PeerClock)}, 0, quorumGrace)
 	return conn
 }
 
-// answer answers the last attempt from the log.
-func (c *recordingConn) answer(w *Writer, code shardapi.Code, now time.Duration) {
-	w.Answered(c, shardapi.WriteAnswer{Seq: c.last().Command.Seq, Term: c.last().Term, Reply: shardapi.Reply{Code: code}}, now)
+// answer says that the last attempt was applied.
+func (c *recordingConn) answer(w *Writer, now time.Duration) {
+	w.Answered(c, shardapi.WriteAnswer{Seq: c.last().Command.Seq, Term: c.last().Term}, now)
 	w.Pump(now)
 }
 
@@ -45,14 +45,14 @@ func TestADeposedLeadersRefusalIsNoOutcome(t *testing.T) {
 	for _, followsItAgain := range []bool{false, true} {
 		w := NewWriter(Options{}, 0)
 		w.session = 1
-		old := lead(w, 1, 0)
+		old := lead(w, 1)
 		w.Submit(aPut(patientCaller{}), nil, 0)
-		next := lead(w, 2, 0)
+		next := lead(w, 2)
 		if followsItAgain {
 			w.Follow(Leader{Conn: old, Term: 1, Clock: new(PeerClock)}, 0, quorumGrace)
 		}
 		w.Answered(old, shardapi.WriteAnswer{Seq: 1, Term: 1, BeforeLog: true, Reply: shardapi.Reply{Code: shardapi.ResponseTooLarge}}, 0)
-		next.answer(w, shardapi.OK, 0)
+		next.answer(w, 0)
 		if len(w.ended) != 1 || w.ended[0].Reply.Code != shardapi.OK {
 			t.Errorf("a write that was applied ended as %+v", w.ended)
 		}
@@ -62,12 +62,12 @@ func TestADeposedLeadersRefusalIsNoOutcome(t *testing.T) {
 func TestAnIdleWriterOpensANewSessionBeforeItWrites(t *testing.T) {
 	ids := uint64(0)
 	w := NewWriter(Options{NewID: func() uint64 { ids += 4; return ids }}, 0)
-	conn := lead(w, 1, 0)
+	conn := lead(w, 1)
 	sessionAt := func(now time.Duration) uint64 {
 		if w.Submit(aPut(patientCaller{}), nil, now); conn.last().Command.Op == shardapi.OpOpenSession {
-			conn.answer(w, shardapi.OK, now)
+			conn.answer(w, now)
 		}
-		conn.answer(w, shardapi.OK, now)
+		conn.answer(w, now)
 		return conn.last().Command.Session
 	}
 	first, now := sessionAt(0), time.Duration(0)
@@ -95,7 +95,7 @@ func TestSlowRoundTripsDoNotExcuseASilentClient(t *testing.T) {
 func TestWritesPassALargeAnswerThatIsArriving(t *testing.T) {
 	w := NewWriter(Options{}, 0)
 	w.session = 1
-	conn, large := lead(w, 1, 0), aPut(patientCaller{})
+	conn, large := lead(w, 1), aPut(patientCaller{})
 	large.Ticket.Cost = 30 << 20
 	w.Submit(large, nil, 0)
 	if w.Submit(aPut(patientCaller{}), nil, 0); len(conn.attempts) != 1 {
@@ -105,7 +105,7 @@ func TestWritesPassALargeAnswerThatIsArriving(t *testing.T) {
 	if w.Pump(0); len(conn.attempts) != 2 {
 		t.Fatal("the small write waits for the whole answer")
 	}
-	conn.answer(w, shardapi.OK, 0)
+	conn.answer(w, 0)
 	if w.Answered(conn, shardapi.WriteAnswer{Seq: 1, Term: 1}, 0); w.outstanding != 0 {
 		t.Errorf("with both answered, %d is outstanding", w.outstanding)
 	}
