@@ -5,7 +5,6 @@ import (
 
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
-	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -99,7 +98,7 @@ func (c *core) proposeNext() {
 	b, stamp, own := c.proposer.Take(c.node, c.now()), c.proposer.clock.Stamp(c.now()), c.ownCommandLocked()
 	c.mu.Unlock()
 
-	entry := state.EncodeEntry(stamp, b.Commands(own, c.now()))
+	entry := c.writeLimits().EncodeEntry(stamp, b.Commands(own, c.now()))
 	c.learner.count(b.Len(), len(entry))
 	if c.stripe != nil {
 		entry = c.stripe.wrap(entry, b)

@@ -33,7 +33,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),
 	shardapi.TooMuchWork: status.New(codes.InvalidArgument,
-		"keyspace: the ranges of this txn cover too many keys: narrow them, or split it"),
+		"keyspace: the ranges of this txn cover too many keys, or too large values: narrow them, or split it"),
 	shardapi.AcrossStripes: status.New(codes.InvalidArgument,
 		"keyspace: this shard spreads its keys over stripes, and a transaction must stay within one stripe: name only one key in it, and no range"),
 	shardapi.Fenced: status.New(codes.FailedPrecondition,

@@ -5,6 +5,9 @@ import "time"
 const (
 	retryHint = 500 * time.Millisecond // the mean of the hints that a Queue gives
 	shedEvery = 10 * time.Millisecond
+
+	// mostLevelCost is what one item may count against its level, whose other flows would wait for the rest. Its own flow pays all.
+	mostLevelCost = 4 << 20
 )
 
 // A Queue holds requests until a shard can take them, and sheds those that it cannot.
@@ -94,7 +97,7 @@ func (q *Queue[T]) pop(now time.Duration, reserve bool) (item T, ok bool) {
 	w := next.pop(now)
 	if !reserve {
 		q.turn = max(q.turn, next.turn)
-		next.turn += w.cost * levelPolicies[Critical].share / next.share
+		next.turn += min(w.cost, mostLevelCost) * levelPolicies[Critical].share / next.share
 	}
 	return w.item, true
 }

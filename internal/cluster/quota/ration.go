@@ -1,6 +1,7 @@
 package quota
 
 import (
+	"maps"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -21,6 +22,10 @@ const (
 	// A write of twice the cost holds up twice as many renewals, each twice as long. So its turn is longer
 	// by its own length for each surchargeCost, up to mostSurcharge times.
 	surchargeCost, mostSurcharge = 1 << 20, 2
+
+	// Other flows wait for at most mostSharedTurn of one write's turn, so that one write does not get them refused.
+	// Its own flow waits for all of it, up to mostOwnTurn.
+	mostSharedTurn, mostOwnTurn = admission.MaxWait * 2 / 3, time.Minute
 )
 
 // A Ration spaces out the costly writes of a critical shard. A fair queue would let them have all the time
@@ -33,12 +38,13 @@ type Ration struct {
 
 	mu             sync.Mutex
 	random         *rand.Rand
-	modest, greedy time.Time // until when each kind of flow has used up its ration
+	modest, greedy time.Time                    // until when each kind of flow has used up its ration
+	indebted       map[admission.Flow]time.Time // the same for each flow whose last turn was too long to share
 }
 
 // NewRation returns one router's Ration. The given number of routers share the rate equally.
 func NewRation(routers int, seed uint64) *Ration {
-	return &Ration{routers: routers, epoch: time.Now(), asked: tally{span: time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
+	return &Ration{routers: routers, indebted: map[admission.Flow]time.Time{}, epoch: time.Now(), asked: tally{span: time.Second}, random: rand.New(rand.NewPCG(seed, 0))}
 }
 
 // Turn returns how long a write must wait. If that is over longest, it reports false and returns a retry hint instead.
@@ -52,11 +58,16 @@ func (r *Ration) Turn(now time.Time, t admission.Ticket, longest time.Duration) 
 	if earliest := now.Add(-rationBurst); busyUntil.Before(earliest) {
 		*busyUntil = earliest
 	}
-	if wait = max(busyUntil.Sub(now), 0); wait > max(min(longest, admission.MaxWait), 0) {
+	if wait = max(busyUntil.Sub(now), r.indebted[t.Flow].Sub(now), 0); wait > max(min(longest, admission.MaxWait), 0) {
 		return admission.Hint(time.Second), false
 	}
 	seconds := excess * (1 + min(excess/surchargeCost, mostSurcharge)) * float64(r.routers) / rationPerSecond
 	// Turns vary in length. Routers that a flood reached together would otherwise send their writes together ever after.
-	*busyUntil = busyUntil.Add(time.Duration(seconds * (0.5 + r.random.Float64()) * float64(time.Second)))
+	turn := time.Duration(min(seconds*(0.5+r.random.Float64()), mostOwnTurn.Seconds()) * float64(time.Second))
+	if turn > mostSharedTurn {
+		maps.DeleteFunc(r.indebted, func(_ admission.Flow, until time.Time) bool { return until.Before(now) })
+		r.indebted[t.Flow] = now.Add(wait + turn)
+	}
+	*busyUntil = busyUntil.Add(min(turn, mostSharedTurn))
 	return wait, true
 }

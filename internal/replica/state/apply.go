@@ -111,7 +111,7 @@ func (s *Store) runStep(first int, quiet bool) {
 	commands := w.entry.commands[first:]
 	x := &w.run
 	x.reset(s, x.out)
-	x.quiet = quiet
+	x.quiet, x.limits = quiet, w.entry.limits
 	w.replies = w.replies[:0]
 	for i := 0; i < min(len(commands), stepCommands) && len(x.out) < stepReplyBytes; i++ {
 		inGroup := i % mvcc.AheadKeys

@@ -23,6 +23,8 @@ const (
 	plainEntry      byte = iota + 1
 	compressedEntry      // only read
 	splitEntry
+
+	limitedEntry byte = 0x20 // added to a format if Limits follow the clock
 )
 
 // MaxEntryBytes bounds the commands of a compressed entry. Larger ones stay plain.
@@ -38,11 +40,20 @@ var entryScratches = sync.Pool{New: func() any { return new(entryScratch) }}
 // ErrCorrupt is in the chain of any error about an entry or snapshot that cannot be decoded.
 var ErrCorrupt = errors.New("corrupt state data")
 
-// EncodeEntry returns a log entry of the shard's clock and any number of encoded Commands.
+// EncodeEntry returns a log entry without Limits.
 func EncodeEntry(clock time.Duration, commands []byte) []byte {
+	return Limits{}.EncodeEntry(clock, commands)
+}
+
+// EncodeEntry returns a log entry of the shard's clock and any number of encoded Commands, which are to run within the limits.
+func (l Limits) EncodeEntry(clock time.Duration, commands []byte) []byte {
 	const minCompressedBytes = 2048 // a single small write gains too little for the delay
-	var room [16]byte
+	var room [48]byte
 	prefix := codec.AppendInt(append(room[:0], plainEntry), int64(clock))
+	if l != (Limits{}) {
+		prefix[0] |= limitedEntry
+		prefix = codec.AppendInt(codec.AppendInt(prefix, l.ValueBytes), l.ReplyBytes)
+	}
 	if len(commands) < minCompressedBytes || len(commands) > MaxEntryBytes {
 		return slices.Concat(prefix, commands)
 	}
@@ -58,7 +69,7 @@ func EncodeEntry(clock time.Duration, commands []byte) []byte {
 	if s.block = s2.Encode(s.block[:cap(s.block)], s.heads); r.Err() != nil || len(s.block) >= len(s.heads)*7/8 {
 		return slices.Concat(prefix, commands)
 	}
-	prefix[0] = splitEntry
+	prefix[0] = prefix[0]&limitedEntry | splitEntry
 	s.values[0] = codec.AppendUint(prefix, uint64(valueBytes))
 	return bytes.Join(append(s.values, s.block), nil)
 }
@@ -67,6 +78,7 @@ func EncodeEntry(clock time.Duration, commands []byte) []byte {
 // beside Apply. Its commands alias the entry or its own buffer. It may be reused.
 type DecodedEntry struct {
 	clock    time.Duration
+	limits   Limits
 	commands []shardapi.Command
 	buffer   []byte
 	requests []etcdwire.Request // of the first commands; one with no Ops is left for Apply to parse
@@ -124,6 +136,9 @@ func (d *DecodedEntry) Decode(entry []byte) error {
 	r := codec.NewReader(entry)
 	format := r.Byte()
 	d.clock = time.Duration(r.Int())
+	if d.limits = (Limits{}); format&limitedEntry != 0 {
+		format, d.limits = format&^limitedEntry, Limits{ValueBytes: r.Int(), ReplyBytes: r.Int()}
+	}
 	values := &r
 	if format == splitEntry {
 		values = new(codec.NewReader(r.Bytes()))

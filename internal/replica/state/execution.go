@@ -29,6 +29,7 @@ type execution struct {
 	succeeded []bool // for each Txn on the path taken, by its index in request.Ops
 	changes   int64  // made so far, all in the revision after x.revision
 	replaying bool
+	limits    Limits // of the writer's entry
 
 	work         int64 // apart from the keys visited and the reply: see takeWork
 	mostWork     int64 // past which a read gives up, or 0
@@ -66,7 +67,7 @@ func (x *execution) write() (code shardapi.Code, detail int64) {
 		return shardapi.Malformed, 0
 	}
 	x.notePastReads()
-	if x.visitsTooMuch() {
+	if x.visitsTooMuch() || x.unpacksTooMuch() {
 		return shardapi.TooMuchWork, 0
 	}
 	if code := x.prepare(); code != shardapi.OK {
@@ -163,7 +164,7 @@ func (x *execution) prepare() (code shardapi.Code) {
 	}
 	ops := x.request.Ops
 	x.succeeded = slices.Grow(x.succeeded[:0], len(ops))[:len(ops)]
-	mayBeLarge := len(ops) > MaxResponseBytes/(2*etcdwire.MaxRequestBytes)
+	mayBeLarge := len(ops) > MaxResponseBytes/(2*etcdwire.MaxRequestBytes) || x.limits.ReplyBytes > 0 && len(ops) > fewOps
 	x.eachOnPath(0, func(i int) bool {
 		switch op := &ops[i]; op.Kind {
 		case etcdwire.Txn:
@@ -213,16 +214,17 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 func (x *execution) tooLarge() bool {
 	var size, put int64
 	defer func() { x.expected = size }()
+	most := min(cmp.Or(x.limits.ReplyBytes, MaxResponseBytes), MaxResponseBytes)
 	return !x.eachOnPath(0, func(i int) bool {
 		op := &x.request.Ops[i]
 		if op.Kind == etcdwire.Range && !op.CountOnly || op.PrevKV {
 			size += put // it may see what the request has put before it
-			size += x.measure(op, MaxResponseBytes-size)
+			size += x.measure(op, most-size)
 		}
 		if op.Kind == etcdwire.Put {
 			put += int64(len(op.Key) + etcdwire.PlainSize(op.Value, op.Packed))
 		}
-		return size <= MaxResponseBytes
+		return size <= most
 	})
 }
 

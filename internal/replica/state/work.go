@@ -1,9 +1,18 @@
 package state
 
 import (
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
+
+// Limits bound each write of a log entry. The entry states them, so that it always runs as it first did. Zero is no limit.
+type Limits struct {
+	ValueBytes int64 // that it compares or sorts by, unpacked
+	ReplyBytes int64 // if that is less than MaxResponseBytes
+}
 
 // A write's ranges may take it over all the shard's keys this often, and over spareVisits more.
 const (
@@ -35,4 +44,42 @@ func (x *execution) visitsTooMuch() bool {
 		}
 	}
 	return false
+}
+
+// unpacksTooMuch reports whether a write would compare or sort by more than its limit, in both branches of a Txn.
+// It goes through no more keys than visitsTooMuch has allowed, and unpacks nothing.
+func (x *execution) unpacksTooMuch() bool {
+	left := x.limits.ValueBytes
+	if left == 0 {
+		return false
+	}
+	take := func(key, end []byte, revision int64) {
+		x.scan(key, end, mvcc.At(revision), func(v *mvcc.Version) bool {
+			left -= v.PlainSize()
+			return left >= 0
+		})
+	}
+	for i := range x.request.Compares {
+		if c := &x.request.Compares[i]; c.Target == pb.Compare_VALUE {
+			take(c.Key, c.End, x.revision)
+		}
+	}
+	var put int64
+	for i := range x.request.Ops {
+		switch op := &x.request.Ops[i]; {
+		case op.Kind == etcdwire.Put:
+			put += int64(etcdwire.PlainSize(op.Value, op.Packed))
+		case !sortsByValue(op):
+		case op.Revision <= 0:
+			left -= put // it may see what the request has put before it
+			take(op.Key, op.End, x.revision)
+		case x.checkRevision(op.Revision, x.compacted) == shardapi.OK:
+			take(op.Key, op.End, op.Revision)
+		}
+	}
+	return left < 0
+}
+
+func sortsByValue(op *etcdwire.Op) bool {
+	return op.Kind == etcdwire.Range && !op.CountOnly && op.SortTarget == pb.RangeRequest_VALUE
 }
