@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"syscall"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
@@ -9,6 +10,9 @@ import (
 const (
 	// With consensus's timers, this means a heartbeat each 50 ms, and an election after 300 ms, or 200 ms if hasty.
 	tickEvery = 25 * time.Millisecond
+
+	// A replica whose ticks are this late on average is short of CPU. Only a critical shard has the first call on its machine's cores.
+	starvedAfter, criticalStarvedAfter = tickEvery, tickEvery / 4
 )
 
 // A metronome ticks a Node, and sleeps through its quiet ticks. Ticks that a paused
@@ -17,6 +21,8 @@ type metronome struct {
 	timer *time.Timer
 	next  time.Duration // when the next tick is due
 	quiet int           // ticks that come before the timer's
+
+	rangAt, usedThen time.Duration // the last ring, and the process's CPU time by then
 }
 
 func newMetronome(now time.Duration) *metronome {
@@ -47,12 +53,28 @@ func (m *metronome) ring(n *consensus.Node, now time.Duration) {
 	m.sleep(n, now)
 }
 
+// waited returns how late the tick is, unless the process has been busy: its own load would follow it to any machine.
+func (m *metronome) waited(now time.Duration) time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // it fails only for bad arguments
+	used := time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	busy := 2*(used-m.usedThen) > now-m.rangAt
+	if m.rangAt, m.usedThen = now, used; busy {
+		return 0
+	}
+	return max(now-m.next, 0)
+}
+
 func (m *metronome) sleep(n *consensus.Node, now time.Duration) {
 	m.quiet = n.QuietTicks()
 	m.timer.Reset(m.next + time.Duration(m.quiet)*tickEvery - now)
 }
 
 func (c *core) tickLoop() {
+	starved := starvedAfter
+	if c.self.Shard.Class.Policy().Protected {
+		starved = criticalStarvedAfter
+	}
 	for c.await(c.ticks.timer.C) {
 		if err := c.log.Err(); err != nil {
 			c.fail(err) // it failed outside an append, and might not be appended to again
@@ -61,6 +83,7 @@ func (c *core) tickLoop() {
 		c.drive(func(n *consensus.Node) {
 			n.SetIdle(c.proposer.Idle(c.now()))
 			n.SetAnswering(c.answering())
+			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now()) / starved))
 			c.ticks.ring(n, c.now())
 			c.proposer.Tick(n, c.now())
 			c.proposer.WatchFollowers(n, c.log.BytesThrough, c.now())

@@ -15,6 +15,7 @@ const unhealthyTicks = 80
 
 type health struct {
 	disk, apply backlog
+	lateness    int // see Late
 	appliedAt   int
 	readableAt  uint64 // the state is too old to read until it has applied this index
 	headway     headway

@@ -29,6 +29,7 @@ type Message struct {
 	Idle    bool // the sender leads, and beats slowly
 
 	DiskTicks, ApplyTicks int // the ages of the sender's oldest jobs
+	Lateness              int // see Node.Late
 	Unreached             Set // replicas that its routers cannot reach
 
 	Raft     *raftpb.Message
@@ -67,7 +68,7 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Unreached)), m.Proven, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Unreached)), m.Proven, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -105,7 +106,7 @@ func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{
 		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(),
-		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Unreached: Set(r.Uint()),
+		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()), Unreached: Set(r.Uint()),
 		Proven: r.Bool(), Idle: r.Bool(),
 	}
 	switch kind := r.Byte(); kind {

@@ -11,7 +11,7 @@ import (
 )
 
 var plainMessages = []Message{
-	{From: 1, History: wal.History{Epoch: 2, ID: 7}, Applied: 3, DiskTicks: 8, ApplyTicks: 9, Unreached: 6, Proven: true, Resigned: 4},
+	{From: 1, History: wal.History{Epoch: 2, ID: 7}, Applied: 3, DiskTicks: 8, ApplyTicks: 9, Lateness: 300, Unreached: 6, Proven: true, Resigned: 4},
 	{From: 1, Proven: true, Idle: true},
 	{From: 1, Seal: &SealRequest{Nonce: 1, LedTerm: 2, Voters: 3, Token: 4}},
 	{From: 1, Welcome: &Welcome{Nonce: 5, Term: 6}},

@@ -106,6 +106,7 @@ type peer struct {
 	applied               uint64
 	proven                bool
 	diskTicks, applyTicks int // the ages of its oldest jobs
+	lateness              int
 	unreached             Set // by its routers
 
 	chart       chart // what this leader makes of it
@@ -194,7 +195,7 @@ func (n *Node) Step(m Message) {
 		return
 	}
 	from.applied, from.proven, from.unreached = m.Applied, m.Proven, m.Unreached
-	from.diskTicks, from.applyTicks = m.DiskTicks, m.ApplyTicks
+	from.diskTicks, from.applyTicks, from.lateness = m.DiskTicks, m.ApplyTicks, m.Lateness
 	switch {
 	case m.Raft != nil:
 		n.stepRaft(from, m.Raft, m.Idle)
@@ -351,6 +352,7 @@ func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
+	m.Lateness = n.health.lateness
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.unreached()
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m

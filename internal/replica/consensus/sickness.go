@@ -23,6 +23,7 @@ type Illness string
 const (
 	SlowDisk  Illness = "its disk is slower than its peers'"
 	SlowApply Illness = "it applies the log slower than its peers"
+	Starved   Illness = "it has less CPU than its peers"
 	Behind    Illness = "it has fallen behind its peers"
 )
 
@@ -57,7 +58,11 @@ func (n *Node) examine() {
 			*c = chart{wellAt: n.now, markedAt: n.now, illness: c.illness, score: c.score}
 			continue
 		}
-		if excess := n.excessWait(id); excess > 0 {
+		excess := n.excessWait(id)
+		if id == n.id && n.starved() {
+			excess, causes[i%len(causes)] = max(excess, sickScore/starvedFactor), Starved
+		}
+		if excess > 0 {
 			c.score = min(c.score+excess, 2*sickScore)
 		} else {
 			c.score = max(c.score-mendPerTick, 0)

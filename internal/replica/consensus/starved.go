@@ -1,0 +1,28 @@
+package consensus
+
+// A leader that is short of CPU holds up its followers too, so none gets ahead of it, and no job waits long by its own ticks.
+// It is known by how late its ticks come, of which each replica keeps a moving average.
+const (
+	// StarvedLateness is the average from which a leader may be starved. One late tick counts for at most mostLateness.
+	StarvedLateness = 256
+	mostLateness    = 6 * StarvedLateness
+	latenessSpan    = 16 // ticks
+
+	starvedFactor = 4 // by which its peers must be less late
+)
+
+// Late tells the Node, before a tick, how long its process has waited for a core.
+func (n *Node) Late(lateness int) {
+	n.health.lateness += (min(lateness, mostLateness) - n.health.lateness) / latenessSpan
+}
+
+// starved reports whether this leader has much less CPU than the peers that would go on without it.
+func (n *Node) starved() bool {
+	better := 0
+	for _, id := range n.voters {
+		if id != n.id && n.isFit(id) && starvedFactor*n.peers[id].lateness < n.health.lateness {
+			better++
+		}
+	}
+	return n.health.lateness >= StarvedLateness && better >= n.quorum()
+}
