@@ -2,6 +2,7 @@ package faults
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -14,12 +15,12 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 )
 
-// besideLender starts a cluster in which one process reaches the default shard through a network that can be cut.
-func besideLender(t *testing.T, id string) *stage {
+// besideLender starts a cluster in which some processes reach the default shard through a network that can be cut.
+func besideLender(t *testing.T, podReplicas int, ids ...string) *stage {
 	t.Parallel()
 	s := &stage{
-		Cluster: harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}]", Args: []string{"--no-restart"}}),
-		t:       t, members: []string{"default-1", "default-2", "default-3"}, routers: []string{id}, pids: map[string]int{},
+		Cluster: harness.Start(t, harness.Options{Config: fmt.Sprintf("shards: [{name: pods, replicas: %d}]", podReplicas), Args: []string{"--no-restart"}}),
+		t:       t, members: []string{"default-1", "default-2", "default-3"}, routers: ids, pids: map[string]int{},
 	}
 	s.Kill(s.everyone()...)
 	s.network = newNetwork(s)
@@ -29,7 +30,7 @@ func besideLender(t *testing.T, id string) *stage {
 }
 
 func TestAPutFindsALeaseThatAnEarlierPutDidNot(t *testing.T) {
-	s := besideLender(t, "main-a")
+	s := besideLender(t, 1, "main-a")
 	near, far := s.Dial(nil, s.Endpoints("")[0]), s.Dial(nil, s.Endpoints("")[1])
 	put := func(id int64) error {
 		_, err := near.Put(t.Context(), "/registry/pods/ns/p", "", clientv3.WithLease(clientv3.LeaseID(id)))
@@ -55,7 +56,7 @@ func TestAPutFindsALeaseThatAnEarlierPutDidNot(t *testing.T) {
 
 // Both shards commit, and only the pod shard's leader cannot hear the default shard's. A busy machine can make any one try late.
 func TestALeasedKeyGoesOnTimeWhenTwoLeadersAreCutApart(t *testing.T) {
-	s := besideLender(t, "pods-1")
+	s := besideLender(t, 1, "pods-1")
 	client := s.Client("")
 	var late []time.Duration
 	for range 4 {
@@ -74,5 +75,24 @@ func TestALeasedKeyGoesOnTimeWhenTwoLeadersAreCutApart(t *testing.T) {
 	}
 	if t.Log("the keys went late by", late); slices.Min(late) > 500*time.Millisecond {
 		t.Error("none went within 0.5 s")
+	}
+}
+
+func TestALeasedKeyGoesThoughItsLeaderHearsNoLender(t *testing.T) {
+	s := besideLender(t, 3, "pods-1", "pods-2", "pods-3")
+	client := s.Client("")
+	lease, err := client.Grant(t.Context(), 3)
+	s.must(err)
+	_, err = client.Put(t.Context(), "/registry/pods/ns/p", "", clientv3.WithLease(lease.ID))
+	s.must(err)
+	s.separate(s.members, []string{s.Leader("pods")})
+	for deadline := time.Now().Add(15 * time.Second); ; time.Sleep(50 * time.Millisecond) { // before leaders are spread again
+		got, err := client.Get(t.Context(), "/registry/pods/ns/p")
+		if s.must(err); got.Count == 0 {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatal("the key outlives its lease by over 12 s")
+		}
 	}
 }

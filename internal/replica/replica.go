@@ -171,7 +171,7 @@ func (p *process) standing() (leads, holdsCopies bool) {
 	c.mu.Lock()
 	leads = c.role.serving
 	c.mu.Unlock()
-	return leads, leads && c.store.Load().HoldsCopies()
+	return leads, c.store.Load().HoldsCopies()
 }
 
 // now reads the process's monotonic clock.

@@ -36,7 +36,7 @@ func (t *tender) auditWhenDue(ctx context.Context) {
 			return
 		case <-t.auditDue:
 		}
-		if _, holdsCopies := t.Standing(); holdsCopies && t.audit(ctx) != nil {
+		if leads, holdsCopies := t.Standing(); leads && holdsCopies && t.audit(ctx) != nil {
 			t.wantAudit()
 		}
 		pause.For(ctx, auditPause)

@@ -4,7 +4,7 @@
 // adopt a copy, which has no timer, when a write there first names the lease. The lender
 // records a copy before it is made and until it has been ended. Every step can be repeated.
 //
-// The work is done beside the leader of the shard that holds the copies, so it needs no
+// The work is done beside the replicas of the shard that holds the copies, so it needs no
 // process that their keys do not need anyway.
 package leasecopy
 
@@ -27,6 +27,8 @@ import (
 const (
 	// An idle lender ends a lease up to 250 ms late, and the promise is 500 ms.
 	sweepEvery = 50 * time.Millisecond
+	// A follower sweeps too, in case its leader is cut off from the lender.
+	followerSweepEvery = 3 * sweepEvery
 	// A lender's leader may be cut off from here, which takes a second to notice.
 	leaderPatience = 100 * time.Millisecond
 	// What no event announces is looked for this often: see tender.follow.
@@ -41,11 +43,11 @@ type Options struct {
 	Shard   *topology.Shard
 	Trust   *trust.Store
 	Log     *slog.Logger
-	// Standing reports whether this process leads the shard, and if so whether the shard holds any copy.
+	// Standing reports whether this process leads the shard, and whether it holds any copy.
 	Standing func() (leads, holdsCopies bool)
 }
 
-// A tender is the work for one shard, during one spell as its leader.
+// A tender is the work for one shard.
 type tender struct {
 	Options
 	holder   client
@@ -53,19 +55,11 @@ type tender struct {
 	auditDue chan struct{}
 }
 
-// Run tends the shard's copies whenever this process leads it, until ctx ends.
+// Run tends the shard's copies until ctx ends.
 func Run(ctx context.Context, o Options) {
 	if len(o.Cluster.Lenders(o.Shard)) == 0 {
 		return
 	}
-	for pause.For(ctx, 2*sweepEvery) {
-		if leads, _ := o.Standing(); leads {
-			tend(ctx, o)
-		}
-	}
-}
-
-func tend(ctx context.Context, o Options) {
 	t := &tender{Options: o, holder: connect(o, o.Shard), auditDue: make(chan struct{}, 1)}
 	defer t.holder.Close()
 	for _, s := range o.Cluster.Lenders(o.Shard) {
@@ -73,20 +67,15 @@ func tend(ctx context.Context, o Options) {
 		defer lender.Close()
 		t.lenders = append(t.lenders, lender)
 	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
 	var working sync.WaitGroup
 	for _, lender := range t.lenders { // apart, so that one that is down delays no other
-		working.Go(func() {
-			defer stop()
-			t.follow(ctx, lender)
-		})
+		working.Go(func() { t.follow(ctx, lender) })
 	}
 	working.Go(func() { t.auditWhenDue(ctx) })
 	working.Wait()
 }
 
-// follow ends the copies that a lender asks to have ended, for as long as this process leads.
+// follow ends the copies that a lender asks to have ended.
 //
 // Only a restore or a recovery loses a record, and each brings a new leader, so that is when to audit.
 // The look once a minute finds a copy whose adoption was then under way, and a record whose copy was never made.
@@ -95,7 +84,11 @@ func (t *tender) follow(ctx context.Context, lender client) {
 	for looked, unfinished := time.Now(), false; pause.For(ctx, sweepEvery); {
 		leads, holdsCopies := t.Standing()
 		if !leads {
-			return
+			if audited = (shardclient.View{}); holdsCopies {
+				_ = t.sweep(ctx, lender) // the next one makes up for it
+			}
+			pause.For(ctx, followerSweepEvery-sweepEvery)
+			continue
 		}
 		lookDue := time.Since(looked) > lookEvery
 		if !holdsCopies && !unfinished && !lookDue {
