@@ -92,7 +92,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	var firstPut []byte
 	for i := range r.Ops {
 		if put := &r.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) {
-			if retryAfter, ok := in.withinBudget(stats, put, r.Creates(i)); !ok {
+			if retryAfter, ok := in.withinBudget(stats, put, r.Creates(i), w.Regular); !ok {
 				return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 			}
 			if firstPut == nil {
@@ -118,7 +118,7 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 	}
 	payer, _ := in.account.rules.Classify("", 0, verb, key, 0)
 	if admission.IsRenewal(payer, &in.request, int(bytes)) {
-		payer, room = payer.ForRenewal(false), room.ForRenewals(in.account.disks.forWriters(in.diskReserve))
+		payer, room = payer.ForRenewal(0), room.ForRenewals(in.account.disks.forWriters(in.diskReserve))
 	} else if bytes >= shardapi.CostlyWork {
 		payer = payer.Costly(0)
 	}
@@ -150,15 +150,15 @@ func (in *intake) affordLease(asker admission.Flow) shardapi.Reply {
 
 // withinBudget says whether the shard has room for a put. A flood is of creates,
 // and would be held to the speed of the store's lock if each were looked up.
-func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates bool) (retryAfter time.Duration, ok bool) {
+func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates, regular bool) (retryAfter time.Duration, ok bool) {
 	if !in.budget().Tight(stats.Used()) || put.IgnoreValue {
 		return 0, true
 	}
-	store, g := in.store.Load(), quota.Growth{Key: put.Key}
+	store, g := in.store.Load(), quota.Growth{Key: put.Key, Regular: regular}
 	g.Tenant, g.Held = store.Tenant(put.Key)
 	var known bool
 	if g.TTL, known = in.ttls[put.Lease]; !creates || !known {
-		g.Replaces, g.TTL = store.Footing(put.Key, put.Lease)
+		g.Replaces, g.ReplacesPlain, g.TTL = store.Footing(put.Key, put.Lease)
 		if len(in.ttls) == maxKnownTTLs {
 			clear(in.ttls)
 		}
@@ -167,6 +167,7 @@ func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates bool
 		}
 	}
 	g.Bytes = int64(len(put.Key)+len(put.Value)) + state.KeyOverheadBytes - g.Replaces
+	g.PlainBytes = int64(len(put.Key)+etcdwire.PlainSize(put.Value, put.Packed)) + state.KeyOverheadBytes - g.ReplacesPlain
 	return in.budget().Allow(in.now(), stats.Used(), g)
 }
 

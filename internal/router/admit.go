@@ -55,14 +55,14 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwir
 
 // admitWrite sets renewals apart from all else that their tenant writes, and applies the operator's caps to the rest.
 func (p *port) admitWrite(c *claim, request *etcdwire.Request, spans []etcdwire.Span, size int) error {
-	var regular bool
+	var interval time.Duration
 	if c.ticket.Level == admission.Critical && size < shardapi.CostlyWork && request.Swaps() {
-		c.renews, regular = c.shard.renewals.Ask(c.start, c.key)
-		c.keepsAlive = regular || c.renews && c.shard.renewals.Learning(c.start)
+		c.renews, interval = c.shard.renewals.Ask(c.start, c.key)
+		c.keepsAlive = interval > 0 || c.renews && c.shard.renewals.Learning(c.start)
 	}
 	renewal := c.renews && admission.IsRenewal(c.ticket, request, size)
 	if renewal {
-		c.ticket = c.ticket.ForRenewal(regular)
+		c.ticket = c.ticket.ForRenewal(interval)
 	} else if c.ticket.Level <= admission.Critical && size >= shardapi.CostlyWork {
 		c.ticket = c.ticket.Costly(0)
 	}

@@ -39,6 +39,7 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 			return err
 		}
 		go s.meter.Run(ctx, r.log)
+		s.keepRegulars(ctx, o.RunDir)
 	}
 	if r.cluster.Path != "" {
 		go r.followRules(ctx)

@@ -1,6 +1,9 @@
 package admission
 
 import (
+	"math/bits"
+	"time"
+
 	"example.com/keyspace.git/internal/wire/etcdwire"
 )
 
@@ -15,10 +18,11 @@ const (
 // RenewalBytes bounds the request of a renewal.
 const RenewalBytes = 2 << 10
 
-// ForRenewal returns the ticket of a small update of a critical key. Those of keys that renew regularly have a flow to themselves.
-func (t Ticket) ForRenewal(regular bool) Ticket {
-	if t.Flow, t.Regular = t.Flow+renewalFlow, regular; regular {
-		t.Flow += regularFlow
+// ForRenewal returns the ticket of a small update of a critical key. interval is the time since a regular key's last, or 0.
+// Regular keys have a flow for each power of two in what they ask a second, so those that ask more than a node do not share its flow.
+func (t Ticket) ForRenewal(interval time.Duration) Ticket {
+	if t.Flow, t.Regular = t.Flow+renewalFlow, interval > 0; t.Regular {
+		t.Flow += regularFlow * Flow(1+bits.Len(uint(float64(t.Cost)/interval.Seconds())))
 	}
 	return t
 }

@@ -48,6 +48,9 @@ type Growth struct {
 
 	Key      []byte
 	Replaces int64 // 0 if the key is new
+	// ReplacesPlain and PlainBytes are Replaces and Bytes as they would be with no packing.
+	ReplacesPlain, PlainBytes int64
+	Regular                   bool // the put is a regular key's renewal
 }
 
 // A Budget decides whose writes may grow a shard that is nearly full.
@@ -132,7 +135,7 @@ func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter
 	if free > b.reserve {
 		b.overdraft.settle()
 	}
-	overdraws := func() bool { return g.Replaces > 0 && b.overdraft.draw(g, free > -mostOverdrawn*b.bytes) }
+	overdraws := func() bool { return g.Replaces > 0 && b.overdraft.draw(g, -free/b.bytes) }
 	switch {
 	case g.Bytes <= 0:
 	case slight && (free > b.reserve || overdraws()):

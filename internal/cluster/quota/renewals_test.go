@@ -29,11 +29,11 @@ func TestEachKeyHasOneRenewalASecond(t *testing.T) {
 
 // renew asks as a router does, and reports whether the key was a regular.
 func renew(r *Renewals, now time.Time, key []byte, succeeds bool) bool {
-	due, regular := r.Ask(now, key)
-	if due && !regular && succeeds {
+	due, interval := r.Ask(now, key)
+	if due && interval == 0 && succeeds {
 		r.Succeeded(now, key)
 	}
-	return regular
+	return interval > 0
 }
 
 func TestNodesStayRegularsBesideAFlood(t *testing.T) {

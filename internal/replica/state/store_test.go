@@ -289,7 +289,7 @@ func TestFooting(t *testing.T) {
 	}
 	find := func(key string, lease int64) (f footing) {
 		f.tenant, f.tenantBytes = s.Tenant([]byte(key))
-		f.keyBytes, f.ttl = s.Footing([]byte(key), lease)
+		f.keyBytes, _, f.ttl = s.Footing([]byte(key), lease)
 		return f
 	}
 	for range 2 {

@@ -153,13 +153,16 @@ func (s *Store) Holders(n int) (largest []Holder, tenants int) {
 	return largest[:min(n, len(largest))], tenants
 }
 
-// Footing returns what a put would find: its key's bytes of the budget, and its lease's TTL. Each is 0 if absent.
-func (s *Store) Footing(key []byte, lease int64) (keyBytes int64, ttl time.Duration) {
+// Footing returns what a put would find: its key's bytes of the budget, those if it were not packed, and its lease's TTL. Each is 0 if absent.
+func (s *Store) Footing(key []byte, lease int64) (keyBytes, plainBytes int64, ttl time.Duration) {
 	x := s.beginRead(nil)
 	defer x.endRead()
 	if s.closed {
-		return 0, 0
+		return 0, 0, 0
+	}
+	if v := x.reader.Get(key, mvcc.At(s.revision)); v != nil {
+		keyBytes, plainBytes = heldBytes(v), v.PlainSize()+KeyOverheadBytes
 	}
 	l, _ := s.leases.get(lease)
-	return heldBytes(x.reader.Get(key, mvcc.At(s.revision))), time.Duration(l.ttl) * time.Second
+	return keyBytes, plainBytes, time.Duration(l.ttl) * time.Second
 }
