@@ -111,7 +111,11 @@ func (s *session) move(ctx context.Context, target *topology.Cluster, shard *top
 		if err := s.awaitReplica(ctx, s.cluster.Replica(r.ID)); err != nil {
 			return err
 		}
-		s.say("  %s is back, after %v", r.ID, time.Since(start).Round(10*time.Millisecond))
+		state := "is back, and will get its vote later"
+		if slices.ContainsFunc(s.client.DescribeShard(ctx, s.cluster.Replica(r.ID).Shard).Replicas, func(now adminapi.ReplicaStatus) bool { return now.ID == r.ID && now.Voting() }) {
+			state = "votes again"
+		}
+		s.say("  %s %s, after %v", r.ID, state, time.Since(start).Round(10*time.Millisecond))
 	}
 	return nil
 }
