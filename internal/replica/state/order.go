@@ -76,7 +76,7 @@ func (l *ledger) away(now time.Duration) bool {
 func usesKeys(op shardapi.Op) bool {
 	switch op {
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange,
-		shardapi.OpReadTxn, shardapi.OpChanges:
+		shardapi.OpReadTxn, shardapi.OpChanges, shardapi.OpMeasure, shardapi.OpLookUp:
 		return true
 	default:
 		return isKeyValueWrite(op)

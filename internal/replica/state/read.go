@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"hash/crc32"
 	"slices"
 	"sync"
@@ -152,6 +153,10 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.appendDirectives(body)
 	case shardapi.OpFrontier:
 		return x.appendFrontier()
+	case shardapi.OpMeasure:
+		return x.measureRange(body)
+	case shardapi.OpLookUp:
+		return x.lookUp(body)
 	case shardapi.OpRevision:
 		return shardapi.OK
 	case shardapi.OpMoveState:
@@ -282,15 +287,16 @@ const manyEvents = 4096
 func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64, ok bool) {
 	var revision, events int64           // of the last event, and how many that has had
 	size, revisionStart := 0, len(x.out) // the size is what the events will have once unpacked
+	most := min(cmp.Or(request.RevisionBytes, MaxResponseBytes), MaxResponseBytes)
 	through = x.reader.Changes(request.Ranges, request.From, x.revision, func(v *mvcc.Version) bool {
-		if size > MaxResponseBytes {
+		if size > most {
 			return false
 		}
 		if v.Mod != revision {
 			revision, events, revisionStart = v.Mod, 0, len(x.out)
 		}
 		if events++; events == manyEvents {
-			x.reserve(min(int64(len(x.out)-revisionStart)*x.reader.Changed(revision)/manyEvents, MaxResponseBytes))
+			x.reserve(min(int64(len(x.out)-revisionStart)*x.reader.Changed(revision)/manyEvents, int64(most)))
 		}
 		start, kv := len(x.out), v.KeyValue()
 		size += x.fitToAsker(&x.plain[0], &kv)
@@ -308,9 +314,9 @@ func (x *execution) appendEvents(request shardapi.ChangesRequest) (through int64
 		}
 		x.reader.Copied(len(x.out) - start)
 		size += len(x.out) - start
-		return size < min(request.MaxBytes, MaxResponseBytes)
+		return size < min(request.MaxBytes, most)
 	})
-	if size <= MaxResponseBytes {
+	if size <= most {
 		return through, true
 	}
 	x.out = x.out[:revisionStart]

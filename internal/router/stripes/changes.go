@@ -36,7 +36,7 @@ const (
 	// A tail that has answered goes on reading for this long, for a request that continues it.
 	tailRest    = time.Second
 	mostResting = 2 // resting tails of catch-up reads
-	// A request that does not ask to wait still waits this long for a stripe.
+	// A request that does not ask to wait still waits this long for a stripe that does not answer, and for as long as it takes for one that does.
 	longestCatchUp = 5 * time.Second
 )
 
@@ -48,6 +48,8 @@ type tail struct {
 	stop    context.CancelFunc
 	expiry  *time.Timer
 	news    signal
+	// A stripe may send its share of the largest revision. Sources that need more take turns, each with the room that is left.
+	largeTurn sync.Mutex
 
 	mu       sync.Mutex
 	frontier shardapi.Frontier // zero until the first is known
@@ -62,6 +64,7 @@ type source struct {
 	bytes   int
 	dues    []due          // ascending, and each beyond through
 	failure shardapi.Reply // unless OK, why the stripe cannot go past through
+	silent  bool           // the stripe did not answer its last read
 	work    signal
 }
 
@@ -111,10 +114,11 @@ func (c *Client) readChanges(ctx context.Context, q shardclient.Read) shardapi.R
 		t = c.newTail(request, q)
 	}
 	reply := t.await(ctx, request, q.MinRevision)
-	if reply.Code != shardapi.OK || q.Bulk && t.request.From > q.MinRevision { // a catch-up that is over
-		t.stop()
+	over := q.Bulk && t.request.From > q.MinRevision
+	if reply.Code == shardapi.OK && !over || reply.Code == shardapi.NoLeader || reply.Code == shardapi.ResponseTooLarge {
+		c.resting.put(t) // after a failure the same request comes again, and must not start from nothing
 	} else {
-		c.resting.put(t)
+		t.stop()
 	}
 	return reply
 }
@@ -176,7 +180,7 @@ func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *t
 			t.sources = append(t.sources, &source{number: number, through: request.From - 1, work: make(signal, 1)})
 		}
 	}
-	request.Wait, request.Follow = 0, false
+	request.Wait, request.Follow, request.RevisionBytes = 0, false, maxWholeBytes/max(len(t.sources), 1)
 	request.MaxBytes = max(min(min(request.MaxBytes, math.MaxInt32)*pagesAhead, max(bytesAhead/max(len(t.sources), 1), leastSourceBytes)), 1)
 	for _, l := range t.sources {
 		go t.fill(ctx, l, request)
@@ -243,16 +247,37 @@ func (t *tail) fill(ctx context.Context, l *source, request shardapi.ChangesRequ
 			continue
 		}
 		reply := t.client.stripes[l.number].Read(ctx, q)
-		if reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend {
-			pause.For(ctx, retryPause)
-		} else if !t.take(l, reply) {
+		if reply.Code == shardapi.ResponseTooLarge && len(t.sources) > 1 {
+			if !t.fillLarge(ctx, l, q, request) {
+				return
+			}
+		} else if !t.take(ctx, l, reply) {
 			return
 		}
 	}
 }
 
-// take adds a stripe's reply to its source. It reports false if the reply was a failure.
-func (t *tail) take(l *source, reply shardapi.Reply) bool {
+// fillLarge asks again for a revision that is larger than the source's share. It reports what take does.
+func (t *tail) fillLarge(ctx context.Context, l *source, q shardclient.Read, request shardapi.ChangesRequest) bool {
+	t.largeTurn.Lock()
+	defer t.largeTurn.Unlock()
+	room := maxWholeBytes
+	t.mu.Lock()
+	for _, other := range t.sources {
+		room -= bytesAt(other.events, request.From)
+	}
+	t.mu.Unlock()
+	request.MaxBytes, request.RevisionBytes = 1, max(room, 1)
+	q.Body = request.Append(nil)
+	return t.take(ctx, l, t.client.stripes[l.number].Read(ctx, q))
+}
+
+// take adds a stripe's reply to its source. It reports false if the reply was a failure that will last.
+func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply) bool {
+	silent := reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend
+	if silent {
+		defer pause.For(ctx, retryPause)
+	}
 	var changes shardapi.Changes
 	var events []event
 	if reply.Code == shardapi.OK {
@@ -264,7 +289,9 @@ func (t *tail) take(l *source, reply shardapi.Reply) bool {
 	defer t.news.send()
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if reply.Code != shardapi.OK {
+	if l.silent = silent; silent {
+		return true
+	} else if reply.Code != shardapi.OK {
 		l.failure = reply
 		return false
 	}
@@ -298,17 +325,21 @@ func (t *tail) await(ctx context.Context, request shardapi.ChangesRequest, minRe
 		through, lists, size := t.readyLocked()
 		f, failure := t.frontier, t.failureLocked()
 		stuck := slices.ContainsFunc(t.sources, func(l *source) bool { return l.failure.Code != shardapi.OK })
+		reading := slices.ContainsFunc(t.sources, func(l *source) bool { return len(l.dues) > 0 && l.through < t.request.From && !l.silent })
 		t.mu.Unlock()
 		moved := through >= t.request.From && (late || stuck || wait > 0 && !request.Follow)
 		caughtUp := wait == 0 && through >= max(minRevision, min(t.request.From, f.Revision))
 		switch {
 		case f.Revision > 0 && failure.Code == shardapi.OK && (size > 0 || moved || caughtUp || late && wait > 0):
-			body, through := encodeChanges(lists, min(size, request.MaxBytes), shardapi.Changes{Through: through, Compacted: f.Compacted})
+			body, through, fits := encodeChanges(lists, min(size, request.MaxBytes, maxWholeBytes/2), shardapi.Changes{Through: through, Compacted: f.Compacted})
+			if !fits && through < t.request.From {
+				return shardapi.Reply{Code: shardapi.ResponseTooLarge, Revision: f.Revision}
+			}
 			t.handOut(through)
 			return shardapi.Reply{Revision: f.Revision, Body: body}
 		case failure.Code != shardapi.OK:
 			return failure
-		case late:
+		case late && !reading:
 			return shardapi.Reply{Code: shardapi.NoLeader}
 		}
 		select {
@@ -336,7 +367,7 @@ func (t *tail) readyLocked() (through int64, lists [][]event, size int) {
 		through = min(through, l.through)
 	}
 	for _, l := range t.sources {
-		list := l.upTo(through)
+		list := upTo(l.events, through)
 		lists, size = append(lists, list), size+bytesOf(list)
 	}
 	return through, lists, size
@@ -349,22 +380,41 @@ func bytesOf(events []event) (size int) {
 	return size
 }
 
-// encodeChanges merges the events, and ends early with the revision that reaches maxBytes. It returns the last revision that it has covered.
-func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, through int64) {
+// bytesAt returns the size of one revision's events.
+func bytesAt(events []event, revision int64) int {
+	return bytesOf(upTo(events, revision)[len(upTo(events, revision-1)):])
+}
+
+// encodeChanges merges the events, and ends early with the revision that reaches maxBytes, or
+// before one that does not fit in a reply. It returns the last revision that it has covered.
+func encodeChanges(lists [][]event, maxBytes int, changes shardapi.Changes) (body []byte, through int64, fits bool) {
 	const headBytes, slack = 2 * binary.MaxVarintLen64, 4 << 10
 	body = make([]byte, headBytes, headBytes+maxBytes+min(maxBytes, slack))
-	var last int64
-	for e := range merged(lists, compareEvents) {
-		if len(body)-headBytes >= max(maxBytes, 1) && e.revision > last {
-			changes.Through = e.revision - 1
-			break
+	last, lastBegan, fits := int64(0), headBytes, true
+	for e := range merged(slices.Clone(lists), compareEvents) {
+		if e.revision > last {
+			if last, lastBegan = e.revision, len(body); len(body)-headBytes >= max(maxBytes, 1) {
+				changes.Through = last - 1
+				break
+			}
 		}
-		body, last = append(body, e.raw...), e.revision
+		if len(e.raw) > cap(body)-len(body) {
+			size := 0
+			for _, list := range lists {
+				size += bytesAt(list, last)
+			}
+			if fits = size <= maxWholeBytes; !fits {
+				body, changes.Through = body[:lastBegan], last-1
+				break
+			}
+			body = slices.Grow(body, lastBegan+size-len(body))
+		}
+		body = append(body, e.raw...)
 	}
 	head := changes.Append(nil)
 	body = body[headBytes-len(head):]
 	copy(body, head)
-	return body, changes.Through
+	return body, changes.Through, fits
 }
 
 func (t *tail) handOut(through int64) {
@@ -372,7 +422,7 @@ func (t *tail) handOut(through int64) {
 	defer t.mu.Unlock()
 	t.request.From = max(t.request.From, through+1)
 	for _, l := range t.sources {
-		if taken := l.upTo(through); len(taken) > 0 {
+		if taken := upTo(l.events, through); len(taken) > 0 {
 			if l.events, l.bytes = l.events[len(taken):], l.bytes-bytesOf(taken); len(l.events) == 0 {
 				l.events = nil
 			}
@@ -381,8 +431,8 @@ func (t *tail) handOut(through int64) {
 	}
 }
 
-func (l *source) upTo(revision int64) []event {
-	return l.events[:sort.Search(len(l.events), func(i int) bool { return l.events[i].revision > revision })]
+func upTo(events []event, revision int64) []event {
+	return events[:sort.Search(len(events), func(i int) bool { return events[i].revision > revision })]
 }
 
 // failureLocked returns why the next revision cannot be handed out, or OK.

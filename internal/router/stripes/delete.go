@@ -10,17 +10,48 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+// A deletion's prev_kv is measured beforehand. Puts that come between may take it past maxWholeBytes, and it is then too late to refuse.
+const maxDeletedBytes = 8 * maxWholeBytes
+
 // A deletion is a range delete. The ordering group gives it one revision in all stripes.
 // What it deleted is then read at the revision before.
 type deletion struct {
 	session.Caller
 	client   *Client
 	asked    session.Write // as it was submitted
+	op       etcdwire.Op
 	giveUpAt time.Time
 }
 
 func (c *Client) deleteAcross(w *session.Write) {
-	d := &deletion{Caller: w.Caller, client: c, asked: *w, giveUpAt: time.Now().Add(maxOutage)}
+	var request etcdwire.Request
+	if request.Parse(shardapi.OpDeleteRange, w.Body) != nil {
+		w.Caller.Done(malformed)
+		return
+	}
+	d := &deletion{Caller: w.Caller, client: c, asked: *w, op: request.Ops[0], giveUpAt: time.Now().Add(maxOutage)}
+	if d.op.PrevKV {
+		go d.submitIfItFits()
+	} else {
+		d.submit()
+	}
+}
+
+// context lasts until the caller's deadline.
+func (d *deletion) context() (context.Context, context.CancelFunc) {
+	if d.asked.Deadline.IsZero() {
+		return context.WithCancel(d.client.ctx)
+	}
+	return context.WithDeadline(d.client.ctx, d.asked.Deadline)
+}
+
+func (d *deletion) submitIfItFits() {
+	ctx, cancel := d.context()
+	defer cancel()
+	if reply := d.client.measure(ctx, shardclient.Read{Linearizable: true}, etcdwire.Op{Key: d.op.Key, End: d.op.End}); reply.Code != shardapi.OK {
+		d.Caller.Done(shardapi.Reply{Code: reply.Code})
+		return
+	}
 	d.submit()
 }
 
@@ -46,19 +77,10 @@ func (d *deletion) Done(reply shardapi.Reply) {
 
 // describe builds the reply. The deletion has happened, so any failure leaves the caller in doubt.
 func (d *deletion) describe(revision int64) shardapi.Reply {
-	ctx := d.client.ctx
-	if !d.asked.Deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, d.asked.Deadline)
-		defer cancel()
-	}
-	var request etcdwire.Request
-	if request.Parse(shardapi.OpDeleteRange, d.asked.Body) != nil {
-		return shardapi.Reply{Code: shardapi.Unknown}
-	}
-	del := request.Ops[0]
-	before := etcdwire.Op{Key: del.Key, End: del.End, Revision: revision - 1, CountOnly: !del.PrevKV}
-	l, outcome := d.client.listWhole(ctx, shardclient.Read{Op: shardapi.OpRangeMore, MinRevision: revision, Bulk: del.PrevKV}, before)
+	ctx, cancel := d.context()
+	defer cancel()
+	before := etcdwire.Op{Key: d.op.Key, End: d.op.End, Revision: revision - 1, CountOnly: !d.op.PrevKV}
+	l, outcome := d.client.listWhole(ctx, shardclient.Read{Op: shardapi.OpRangeMore, MinRevision: revision, Bulk: d.op.PrevKV}, before, maxDeletedBytes)
 	if outcome.Code != shardapi.OK {
 		return shardapi.Reply{Code: shardapi.Unknown}
 	}

@@ -6,9 +6,8 @@ import (
 	"math"
 	"slices"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -16,9 +15,6 @@ import (
 
 // maxWholeBytes bounds a reply that cannot be paged, as the state does for one group.
 const maxWholeBytes = 128 << 20
-
-// etcd's order of ties depends on all the keys that it sorts. With these to spare, a small range has the same order.
-const spareForTies = 64
 
 // A listing is a page that has not been encoded.
 type listing struct {
@@ -49,6 +45,9 @@ func (c *Client) readRange(ctx context.Context, q shardclient.Read) shardapi.Rep
 			reply.Revision = op.Revision
 			return reply
 		}
+		// With no ordering group, the present is that of the slowest stripe, which must first reach the compaction.
+		compacted := codec.NewReader(reply.Body)
+		q.MinRevision = max(q.MinRevision, compacted.Int())
 		pause.For(ctx, retryPause) // if ctx has ended, the next read says so
 	}
 }
@@ -149,7 +148,7 @@ func (c *Client) listPage(ctx context.Context, q shardclient.Read, op etcdwire.O
 }
 
 // listWhole is listPage for all the pages.
-func (c *Client) listWhole(ctx context.Context, q shardclient.Read, op etcdwire.Op) (listing, shardapi.Reply) {
+func (c *Client) listWhole(ctx context.Context, q shardclient.Read, op etcdwire.Op, mostBytes int) (listing, shardapi.Reply) {
 	whole, outcome := c.listPage(ctx, q, op)
 	q = shardclient.Read{Op: shardapi.OpRangeMore, MinRevision: op.Revision, Bulk: true}
 	for limit, size := op.Limit, sizeOf(whole.kvs); whole.next != nil; {
@@ -157,7 +156,7 @@ func (c *Client) listWhole(ctx context.Context, q shardclient.Read, op etcdwire.
 			op.Limit = limit - int64(len(whole.kvs))
 		}
 		page, reply := c.listPage(ctx, q, op)
-		if size += sizeOf(page.kvs); size > maxWholeBytes {
+		if size += sizeOf(page.kvs); size > mostBytes {
 			reply = shardapi.Reply{Code: shardapi.ResponseTooLarge}
 		}
 		if reply.Code != shardapi.OK {
@@ -168,34 +167,16 @@ func (c *Client) listWhole(ctx context.Context, q shardclient.Read, op etcdwire.
 	return whole, outcome
 }
 
-// listSorted answers a range in any order but that of its keys.
-func (c *Client) listSorted(ctx context.Context, q shardclient.Read, op etcdwire.Op) (l listing, outcome shardapi.Reply) {
-	asked := op
-	asked.KeysOnly = op.KeysOnly && op.SortTarget != pb.RangeRequest_VALUE
-	if op.SortOrder == pb.RangeRequest_NONE && !op.Filtered() && op.Limit > 0 {
-		// Given a target but no order, etcd applies the limit, plus one, before it sorts.
-		asked.SortTarget, asked.Limit = pb.RangeRequest_KEY, min(op.Limit, math.MaxInt64-1)+1
-		l, outcome = c.listWhole(ctx, q, asked)
-	} else {
-		if op.Limit > 0 && op.SortTarget != pb.RangeRequest_KEY {
-			asked.Limit = min(op.Limit, math.MaxInt64-spareForTies) + spareForTies
-		}
-		var parts []listing
-		parts, l.count, outcome = c.gather(ctx, q, asked)
-		for _, part := range parts {
-			l.kvs, l.more = append(l.kvs, part.kvs...), l.more || part.more
+// measure answers ResponseTooLarge if a range's key-values would not fit in one reply.
+func (c *Client) measure(ctx context.Context, q shardclient.Read, op etcdwire.Op) shardapi.Reply {
+	q.Op, q.Body, q.Bulk = shardapi.OpMeasure, etcdwire.EncodeRange(op), true
+	replies, outcome := c.readAll(ctx, q)
+	var size int64
+	for i := 0; outcome.Code == shardapi.OK && i < len(replies); i++ {
+		r := codec.NewReader(replies[i].Body)
+		if size += r.Int(); size > maxWholeBytes {
+			outcome.Code = shardapi.ResponseTooLarge
 		}
 	}
-	slices.SortFunc(l.kvs, func(a, b etcdwire.KeyValue) int { return bytes.Compare(a.Key, b.Key) })
-	slices.SortFunc(l.kvs, func(a, b etcdwire.KeyValue) int { return op.Compare(&a, &b) })
-	if op.Limit > 0 && int64(len(l.kvs)) > op.Limit {
-		l.kvs, l.more = l.kvs[:op.Limit], true
-	}
-	for i := 0; op.KeysOnly && i < len(l.kvs); i++ {
-		l.kvs[i].Value = nil
-	}
-	if sizeOf(l.kvs) > maxWholeBytes {
-		return listing{}, shardapi.Reply{Code: shardapi.ResponseTooLarge}
-	}
-	return l, outcome
+	return outcome
 }

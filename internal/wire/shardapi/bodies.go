@@ -74,13 +74,15 @@ type ChangesRequest struct {
 	// Follow makes the replica go on until Wait is over, or until the connection's next request
 	// for changes. Each reply starts where the last ended, and all but the last have the code Partial.
 	Follow bool
+	// RevisionBytes, unless it is 0, lowers the size past which one revision's events are too large.
+	RevisionBytes int
 }
 
 // Append appends the request's encoding to b.
 func (c ChangesRequest) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(codec.AppendInt(b, c.From), c.PrevKV), c.Follow)
 	b = codec.AppendInt(codec.AppendInt(b, int64(c.MaxBytes)), int64(c.Wait))
-	b = codec.AppendUint(b, uint64(len(c.Ranges)))
+	b = codec.AppendUint(codec.AppendInt(b, int64(c.RevisionBytes)), uint64(len(c.Ranges)))
 	for _, kr := range c.Ranges {
 		b = codec.AppendBytes(codec.AppendBytes(b, kr.Start), kr.End)
 	}
@@ -90,7 +92,7 @@ func (c ChangesRequest) Append(b []byte) []byte {
 // ParseChangesRequest decodes what ChangesRequest.Append wrote.
 func ParseChangesRequest(b []byte) (ChangesRequest, error) {
 	r := codec.NewReader(b)
-	c := ChangesRequest{From: r.Int(), PrevKV: r.Bool(), Follow: r.Bool(), MaxBytes: int(r.Int()), Wait: time.Duration(r.Int())}
+	c := ChangesRequest{From: r.Int(), PrevKV: r.Bool(), Follow: r.Bool(), MaxBytes: int(r.Int()), Wait: time.Duration(r.Int()), RevisionBytes: int(r.Int())}
 	c.Ranges = make([]KeyRange, r.Count())
 	for i := range c.Ranges {
 		c.Ranges[i] = KeyRange{Start: r.Bytes(), End: r.Bytes()}

@@ -14,6 +14,12 @@ const (
 	OpFrontier                   // no body; replies with the Frontier, and does so even if MinRevision is not reached in time
 )
 
+// Reads that only a stripe is asked.
+const (
+	OpMeasure Op = iota + 104 // etcd's Range; replies with about the size of its key-values, as an Int
+	OpLookUp                  // Lookup; replies with the key-values of its first keys, up to about a page
+)
+
 // Outcomes in a striped shard. They changed nothing.
 const (
 	StripeAway    Code = iota + 40 // a stripe that the request needs has stopped reporting
@@ -195,6 +201,31 @@ func ParseDirectives(b []byte) (Directives, error) {
 	}
 	d := Directives{List: list, Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
 	return d, r.Err()
+}
+
+// A Lookup names keys that exist at a revision.
+type Lookup struct {
+	Revision int64
+	Keys     [][]byte
+}
+
+// Append appends the request's encoding to b.
+func (l Lookup) Append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendInt(b, l.Revision), uint64(len(l.Keys)))
+	for _, key := range l.Keys {
+		b = codec.AppendBytes(b, key)
+	}
+	return b
+}
+
+// ParseLookup decodes what Lookup.Append wrote.
+func ParseLookup(b []byte) (Lookup, error) {
+	r := codec.NewReader(b)
+	l := Lookup{Revision: r.Int()}
+	for range r.Count() {
+		l.Keys = append(l.Keys, r.Bytes())
+	}
+	return l, r.Err()
 }
 
 // A Frontier says which stripes a reader of the shard's changes must hear from.

@@ -1,0 +1,79 @@
+package stripes
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A slowGroup is a busyGroup whose changes take a minute to fetch.
+type slowGroup struct{ busyGroup }
+
+func (g slowGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	if q.Op == shardapi.OpChanges && !pause.For(ctx, time.Minute) {
+		return shardapi.Reply{Code: shardapi.Unknown}
+	}
+	return g.busyGroup.Read(ctx, q)
+}
+
+func TestChangesThatAreSlowToFetchArrive(t *testing.T) {
+	for name, wait := range map[string]time.Duration{"a catch-up": 0, "a poll that is hurried": time.Second} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				var sent atomic.Int64
+				c := New(busyGroup{}, []Shard{slowGroup{busyGroup{parity: 0, sent: &sent}}, busyGroup{parity: 1, sent: &sent}})
+				defer c.Close()
+				request := shardapi.ChangesRequest{From: 2, Ranges: []shardapi.KeyRange{{}}, MaxBytes: 1 << 10, Wait: wait}
+				for began := time.Now(); time.Since(began) < 90*time.Second; time.Sleep(retryPause) {
+					ctx, cancel := context.WithCancel(t.Context())
+					if wait > 0 {
+						time.AfterFunc(wait/2, cancel)
+					}
+					reply := c.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: request.Append(nil), MinRevision: historyEnds, Bulk: wait == 0})
+					cancel()
+					if _, events, _ := parseChanges(reply.Body); len(events) > 0 && events[0].revision == 2 {
+						return
+					}
+				}
+				t.Error("no change arrived")
+			})
+		})
+	}
+}
+
+// A trailingGroup is a stripe that reaches the shard's revision, which is also its compaction, only if it is asked to.
+type trailingGroup struct {
+	strandedGroup
+	compacted int64
+}
+
+func (g trailingGroup) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	switch {
+	case ctx.Err() != nil:
+		return shardapi.Reply{Code: shardapi.Unknown}
+	case q.Op == shardapi.OpRange && q.MinRevision < g.compacted:
+		return shardapi.Reply{Code: shardapi.Compacted, Revision: g.revision, Body: codec.AppendInt(nil, g.compacted)}
+	}
+	return shardapi.Reply{Revision: max(g.revision, q.MinRevision), Body: shardapi.Page{}.Append(nil)}
+}
+
+func TestASerializableListPassesACompactionWithNoOrderingGroup(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := New(strandedGroup{}, []Shard{trailingGroup{strandedGroup{revision: 9}, 9}, trailingGroup{strandedGroup{revision: 7}, 0}})
+		defer c.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		list := etcdwire.EncodeRange(etcdwire.Op{Key: []byte("a"), End: []byte("b")})
+		if reply := c.Read(ctx, shardclient.Read{Op: shardapi.OpRange, Body: list}); reply.Code != shardapi.OK || reply.Revision != 9 {
+			t.Errorf("got code %d at revision %d, want the compaction's", reply.Code, reply.Revision)
+		}
+	})
+}
