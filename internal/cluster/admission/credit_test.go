@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A pipeline models a shard and its routers: a network, a group commit, and then an apply loop of fixed speed.
@@ -104,15 +106,19 @@ func (p *pipeline) startSync() {
 	}
 }
 
+func newPipeline(aim, sync time.Duration, writesPerSecond float64, luck rand.Source) *pipeline {
+	return &pipeline{
+		credit: NewCredit(aim), random: rand.New(luck), network: tick, sync: sync, speed: writesPerSecond * modelCost,
+		routers: []*modelRouter{{grant: FirstGrant, flows: 1}, {grant: FirstGrant, flows: 1}},
+	}
+}
+
 // eachSeed runs a test on several pipelines that differ in their luck alone.
 func eachSeed(t *testing.T, aim, sync time.Duration, writesPerSecond float64, test func(*testing.T, *pipeline)) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
-			test(t, &pipeline{
-				credit: NewCredit(aim), random: rand.New(rand.NewPCG(seed, *simulationSeed)), network: tick, sync: sync, speed: writesPerSecond * modelCost,
-				routers: []*modelRouter{{grant: FirstGrant, flows: 1}, {grant: FirstGrant, flows: 1}},
-			})
+			test(t, newPipeline(aim, sync, writesPerSecond, rand.NewPCG(seed, *simulationSeed)))
 		})
 	}
 }
@@ -149,6 +155,20 @@ func TestCreditFillsTheShardAndNoMore(t *testing.T) {
 			})
 		})
 	}
+}
+
+// This is one row of the test above, with more seeds.
+func TestCreditKeepsItsLatencyOnASlowDiskWhateverTheLuck(t *testing.T) {
+	var missed error
+	for seed := range uint64(16) {
+		p := newPipeline(15*ms, 10*ms, 100_000, rand.NewPCG(0, seed))
+		p.network = 0
+		p.run(2 * time.Second)
+		if _, latency := p.run(15 * time.Second); latency > 60*ms {
+			missed = fmt.Errorf("with seed %d, writes take %v", seed, latency)
+		}
+	}
+	knownbug.Shows(t, "credit overshoots on a slow disk", missed)
 }
 
 func TestCreditFollowsAChangingDisk(t *testing.T) {
