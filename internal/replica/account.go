@@ -83,7 +83,7 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	}
 	store, r := in.store.Load(), &in.request
 	quote, stats, rations := store.Quote(r), store.Stats(), in.self.Shard.Class.Policy().RationsWork
-	if rations && quote.Reply > max(mostCriticalReplyBytes, 2*int64(in.Cluster.MaxRequestBytes)) {
+	if rations && quote.Reply > in.writeLimits().ReplyBytes {
 		return shardapi.Reply{Code: shardapi.ResponseTooLarge}
 	}
 	if quote.Work > 2*int64(w.Cost) && (quote.Work >= shardapi.CostlyWork || rations && quote.Work > quota.UsualCost) {

@@ -9,7 +9,7 @@ import (
 )
 
 // startChanges gives a request for changes a goroutine.
-func (r *reader) startChanges(q shardapi.ReadRequest) {
+func (r *reader) startChanges(q question) {
 	request, err := shardapi.ParseChangesRequest(bytes.Clone(q.Body))
 	if err != nil {
 		r.reply(q, shardapi.Reply{Code: shardapi.Malformed})
@@ -29,16 +29,17 @@ func (r *reader) startChanges(q shardapi.ReadRequest) {
 // answerChanges holds the request, up to its Wait, until there is an event for it. A request
 // that follows is sent each page as soon as the connection takes it, with no round trip between.
 // Pages do not say where they start, so they must be queued in order, which QueueLarge would not do.
-func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesRequest) {
+func (r *reader) answerChanges(q question, request shardapi.ChangesRequest) {
 	deadline := r.now() + request.Wait
-	for body, ended := []byte(nil), false; ; {
+	q.Body = nil // which is the connection's
+	for ended := false; ; {
 		if request.Follow && r.latestPoll.Load() != q.ID {
 			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 			return
 		}
-		body = request.Append(body[:0])
+		q.Body = request.Append(q.Body[:0])
 		next := r.now()
-		open := r.read(state.Asker{Dictionaries: q.Dictionaries, Far: r.conn.Remote()}, q.Op, body, func(reply shardapi.Reply) {
+		open := r.read(q, state.Asker{Dictionaries: q.Dictionaries, Far: r.conn.Remote()}, func(reply shardapi.Reply) {
 			changes, _ := shardapi.ParseChanges(reply.Body) // the state's own, and unused unless OK
 			found := len(changes.Events) > 0
 			r.metrics.changesSent.Add(float64(len(changes.Events)))
@@ -58,7 +59,7 @@ func (r *reader) answerChanges(q shardapi.ReadRequest, request shardapi.ChangesR
 			return
 		}
 		time.Sleep(next - r.now())
-		if !r.awaitRevision(request.From, deadline-r.now(), r.conn.Closed()) {
+		if !r.awaitRevision(request.From, deadline-r.now(), q.ctx.Done()) {
 			deadline = 0
 		}
 	}

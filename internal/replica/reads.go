@@ -2,12 +2,14 @@ package replica
 
 import (
 	"bytes"
+	"context"
 	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -21,6 +23,9 @@ const (
 	maxOtherAnswers = 4
 )
 
+// A large read that has run for bulkTurn lets the waiting ones go first.
+const bulkTurn = 10 * time.Millisecond
+
 var readBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // bulkReaders returns how many large reads run at once. The other cores are left to writes.
@@ -32,28 +37,37 @@ type reader struct {
 	conn  *link.Conn
 	claim *claim
 	bulk  bool
+	open  openReads
 
 	quickAnswers, otherAnswers chan struct{} // a slot for each that is being built or waits for room
 
 	latestPoll atomic.Uint64 // the ID of the newest request for changes that is not linearizable
 }
 
+// A question is a read, and the context in which its router awaits it. It gets one last answer even after that.
+type question struct {
+	shardapi.ReadRequest
+	ctx context.Context
+}
+
 func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
+	ctx, stop := context.WithCancel(context.Background())
+	defer stop()
 	r := &reader{
-		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk,
+		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk, open: openReads{ctx: ctx, cancels: map[uint64]context.CancelFunc{}},
 		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
 	}
-	var linearizable []shardapi.ReadRequest // those that came together share one barrier
+	var linearizable []question // those that came together share one barrier
 	for {
-		_, payload, err := conn.Receive()
+		kind, payload, err := conn.Receive()
 		if err != nil {
 			return
 		}
-		q, err := shardapi.ParseReadRequest(payload)
-		if err != nil {
-			return
-		}
+		q, err := r.take(kind, payload)
 		switch {
+		case err != nil:
+			return
+		case kind == shardapi.FrameCancel:
 		case q.Op == shardapi.OpVouch && c.vouches(q.Reign):
 			r.reply(q, shardapi.Reply{})
 		case q.Op == shardapi.OpVouch:
@@ -74,7 +88,21 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 	}
 }
 
-func (r *reader) startAfterWrites(group []shardapi.ReadRequest) {
+// take opens the read that a frame brings, or calls off the one that it names.
+func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
+	if kind == shardapi.FrameCancel {
+		id := codec.NewReader(payload)
+		r.open.end(id.Uint())
+		return q, id.Err()
+	}
+	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
+	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
+		q.ctx = r.open.begin(q.ID)
+	}
+	return q, err
+}
+
+func (r *reader) startAfterWrites(group []question) {
 	if len(group) == 0 {
 		return
 	}
@@ -89,7 +117,7 @@ func (r *reader) startAfterWrites(group []shardapi.ReadRequest) {
 }
 
 // start answers a quick read in place, leaving the caller to flush, and gives any other a goroutine.
-func (r *reader) start(q shardapi.ReadRequest, allowed bool) {
+func (r *reader) start(q question, allowed bool) {
 	switch {
 	case !allowed:
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
@@ -110,25 +138,27 @@ func (r *reader) isQuick(op shardapi.Op) bool {
 	return !r.bulk && (op == shardapi.OpRange || op == shardapi.OpRevision)
 }
 
-func (r *reader) answerInTime(q shardapi.ReadRequest) {
+func (r *reader) answerInTime(q question) {
 	if r.inTime(q) {
 		r.answer(q)
 	}
 }
 
 // inTime waits for the read's MinRevision, and sends the read elsewhere if that does not come soon.
-func (r *reader) inTime(q shardapi.ReadRequest) bool {
-	reached := (r.stripe == nil || r.stripe.catchUp(q)) &&
-		(r.awaitRevision(q.MinRevision, catchUpWithin, r.conn.Closed()) || q.Op == shardapi.OpFrontier)
+func (r *reader) inTime(q question) bool {
+	reached := (r.stripe == nil || r.stripe.catchUp(q.ReadRequest)) &&
+		(r.awaitRevision(q.MinRevision, catchUpWithin, q.ctx.Done()) || q.Op == shardapi.OpFrontier)
 	if !reached {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	}
 	return reached
 }
 
-func (r *reader) answer(q shardapi.ReadRequest) {
-	paged := r.bulk && q.Op.AnswersWithPage() // whose size is bounded, and which must not be refused halfway through a list
-	r.read(state.Asker{MostWork: r.mostWork(q), PricesValues: r.self.Shard.Class.Policy().RationsWork && !paged, Dictionaries: q.Dictionaries}, q.Op, q.Body, func(reply shardapi.Reply) {
+func (r *reader) answer(q question) {
+	// A page's size is bounded, and it must not be refused halfway through a list.
+	pricesValues := !r.bulk || r.self.Shard.Class.Policy().RationsWork && !q.Op.AnswersWithPage()
+	r.read(q, state.Asker{MostWork: r.mostWork(q), PricesValues: pricesValues, Dictionaries: q.Dictionaries}, func(reply shardapi.Reply) {
+		r.finish(q)
 		body := reply.Body
 		reply.Body = nil
 		_ = r.conn.QueueLarge(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append, body) // as in reply
@@ -136,7 +166,7 @@ func (r *reader) answer(q shardapi.ReadRequest) {
 }
 
 // mostWork keeps a read that was taken for cheap from holding up the others on its connection.
-func (r *reader) mostWork(q shardapi.ReadRequest) int64 {
+func (r *reader) mostWork(q question) int64 {
 	switch {
 	case !q.Cheap:
 		return 0
@@ -147,9 +177,9 @@ func (r *reader) mostWork(q shardapi.ReadRequest) int64 {
 }
 
 // read lends use the state's reply, unless the connection closes before its turn.
-func (r *reader) read(asker state.Asker, op shardapi.Op, body []byte, use func(shardapi.Reply)) (ok bool) {
+func (r *reader) read(q question, asker state.Asker, use func(shardapi.Reply)) (ok bool) {
 	slots := r.otherAnswers
-	if r.isQuick(op) {
+	if r.isQuick(q.Op) {
 		slots = r.quickAnswers
 	}
 	slots <- struct{}{}
@@ -161,7 +191,7 @@ func (r *reader) read(asker state.Asker, op shardapi.Op, body []byte, use func(s
 	}
 	buf := readBuffers.Get().(*[]byte)
 	defer readBuffers.Put(buf)
-	reply := r.build(asker, op, body, *buf)
+	reply := r.build(q, asker, *buf)
 	if !r.honours(r.claim) {
 		r.conn.Close()
 		return false
@@ -173,16 +203,36 @@ func (r *reader) read(asker state.Asker, op shardapi.Op, body []byte, use func(s
 	return true
 }
 
-func (r *reader) build(asker state.Asker, op shardapi.Op, body, buf []byte) shardapi.Reply {
+// build does no more work once the router has called the read off.
+func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply {
 	if r.bulk {
 		r.bulkReads <- struct{}{}
 		defer func() { <-r.bulkReads }()
 	}
-	reply := r.store.Load().ReadFor(asker, op, body, buf)
-	if op == shardapi.OpRevisionAge && reply.Code == shardapi.OK && !r.isTrueAge(reply.Body) {
+	if q.ctx.Err() != nil {
+		return shardapi.Reply{Code: shardapi.Resend}
+	}
+	if !r.isQuick(q.Op) {
+		asker.GoesOn = r.betweenSteps(q.ctx)
+	}
+	reply := r.store.Load().ReadFor(asker, q.Op, q.Body, buf)
+	if q.Op == shardapi.OpRevisionAge && reply.Code == shardapi.OK && !r.isTrueAge(reply.Body) {
 		return shardapi.Reply{Code: shardapi.Compacted}
 	}
 	return reply
+}
+
+// betweenSteps returns the Asker.GoesOn of a read that is beginning.
+func (r *reader) betweenSteps(ctx context.Context) func() bool {
+	turnBegan := r.now()
+	return func() bool {
+		if r.bulk && r.now()-turnBegan > bulkTurn {
+			<-r.bulkReads
+			r.bulkReads <- struct{}{}
+			turnBegan = r.now()
+		}
+		return ctx.Err() == nil
+	}
 }
 
 // isTrueAge reports whether an age on the shard's clock, which leaves outages out, is one in real time too.
@@ -193,7 +243,17 @@ func (c *core) isTrueAge(body []byte) bool {
 	return err == nil && time.Duration(age) <= c.proposer.clock.Unbroken()
 }
 
-func (r *reader) reply(q shardapi.ReadRequest, reply shardapi.Reply) {
+// finish is for a read that is getting its last answer.
+func (r *reader) finish(q question) {
+	if !r.isQuick(q.Op) {
+		r.open.end(q.ID)
+	}
+}
+
+func (r *reader) reply(q question, reply shardapi.Reply) {
+	if reply.Code != shardapi.Partial {
+		r.finish(q)
+	}
 	_ = r.conn.QueuePaced(shardapi.FrameReadAnswer, shardapi.ReadAnswer{ID: q.ID, Reply: reply}.Append) // fails only if the router has gone
 }
 

@@ -87,12 +87,10 @@ func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read
 	}
 }
 
-// serveInTurn is serve for a small read. On a shard that rations work only so many run at once,
-// since renewals would wait behind all of their goroutines.
+// serveInTurn is serve for a small read. Only so many run at once,
+// since other flows would wait behind all of their replies, and renewals behind all of their goroutines.
 func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response, error)) {
-	if c.shard.gets == nil {
-		c.serve(call, work)
-	} else if c.startServing(call) {
+	if c.startServing(call) {
 		c.shard.gets.Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {

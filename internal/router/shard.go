@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"sync/atomic"
@@ -29,8 +30,9 @@ const listBytes = 512 << 20
 // One flow may have only half, so that another's page does not wait behind all of its lists.
 const maxPageReads, rationedPageReads = 32, 4
 
-// rationedGets small reads in flight are 10,000 a second across zones.
-const rationedGets = 128
+// maxGets bounds a shard's small reads in flight, which its connections carry in order of arrival.
+// rationedGets are 10,000 a second across zones.
+const maxGets, rationedGets = 1024, 128
 
 // maxScans bounds a shard's reads in flight that scan many keys.
 const maxScans = 2
@@ -55,8 +57,8 @@ type shard struct {
 	readers   *readers
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
-	gets      *readroom.Pool // likewise; nil unless the shard rations work
-	ration    *quota.Ration  // nil too
+	gets      *readroom.Pool // likewise
+	ration    *quota.Ration  // nil unless the shard rations work
 
 	statusReads    *semaphore.Weighted
 	lastAdvisories atomic.Pointer[shardapi.Advisories]
@@ -66,7 +68,7 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans)}
+	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans), gets: readroom.NewPool(maxGets)}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
 		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewPool(rationedGets)
 		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
@@ -121,9 +123,14 @@ func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) sha
 }
 
 // read serves a client's read. One that scans many keys takes its turn with others of that kind, by what it costs.
+// A get of large values takes a turn as a list's page does, or as a scan on a shard that rations work.
 func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	read.Cheap = true
 	reply, buffer := s.ask(ctx, t.Flow, read)
+	if reply.Code == shardapi.Underpriced && !read.Bulk && s.ration == nil {
+		read.Bulk = true
+		reply, buffer = s.ask(ctx, t.Flow, read)
+	}
 	if reply.Code != shardapi.Underpriced {
 		return reply, buffer
 	}
@@ -134,8 +141,9 @@ func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.R
 	}
 	defer turn.Leave()
 	read.Cheap, read.Bulk = false, true
-	reply, buffer = s.ask(context.WithoutCancel(ctx), t.Flow, read) // the replica would go on, so the turn must last as long
-	turn.Hold(reply.Work)                                           // which Leave bills
+	quoted := reply.Work
+	reply, buffer = s.ask(ctx, t.Flow, read)
+	turn.Hold(cmp.Or(reply.Work, quoted)) // which Leave bills. A read that was called off does not tell its work
 	return reply, buffer
 }
 
@@ -149,7 +157,7 @@ func (s *shard) answerLatest(ctx context.Context, t admission.Ticket, op shardap
 func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Bulk {
 		var tooLong <-chan time.Time
-		if read.Op == shardapi.OpRange { // refusing a later page would waste the earlier ones
+		if read.Op == shardapi.OpRange || read.Op == shardapi.OpReadTxn { // refusing a later page would waste the earlier ones
 			tooLong = time.After(admission.MaxWait)
 		}
 		for _, tokens := range []chan struct{}{s.flowPages[int(flow)&(len(s.flowPages)-1)], s.pageReads} {

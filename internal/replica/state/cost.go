@@ -12,7 +12,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// Work is counted as the number of bytes that cost as much to handle. No outcome depends on it.
+// Work is counted as the number of bytes that cost as much to handle. No write's outcome depends on it.
 const (
 	visitWork  = 32   // of looking at a key
 	rangeWork  = 1024 // of finding where a range begins and ends
@@ -22,6 +22,8 @@ const (
 
 	// CheapReadWork takes about one step of a read.
 	CheapReadWork = 64 << 10
+	// mostTxnWork, which takes a few seconds, ends a read-only Txn. Any other read makes one pass at most.
+	mostTxnWork = 4 << 30
 )
 
 // takeWork returns the work since its last call, given the bytes of reply and the changes that came of it.
@@ -33,10 +35,25 @@ func (x *execution) takeWork(replyBytes int, changes int64) int {
 
 // stopIfOverpriced ends a read that has taken more work than it may.
 func (x *execution) stopIfOverpriced() {
-	if x.mostWork > 0 && x.work+visitWork*x.reader.Visited > x.mostWork {
-		x.gaveUp = true
-		x.reader.Stop()
+	switch work := x.work + visitWork*x.reader.Visited; {
+	case x.mostWork > 0 && work > x.mostWork:
+		x.giveUp(shardapi.Underpriced)
+	case x.repeats && work > mostTxnWork:
+		x.giveUp(shardapi.TooMuchWork)
 	}
+}
+
+func (x *execution) giveUp(why shardapi.Code) {
+	x.gaveUp = why
+	x.reader.Stop()
+}
+
+// examine returns a value that is to be compared, and counts the work.
+func (x *execution) examine(v *mvcc.Version) []byte {
+	value := x.value(v)
+	x.work += int64(len(value))
+	x.reader.Copied(len(value))
+	return value
 }
 
 // declines ends a read before it begins, if its work is limited and it would scan many keys.
@@ -51,9 +68,9 @@ func (x *execution) declines() bool {
 		}
 	}
 	if work > CheapReadWork {
-		x.work, x.gaveUp = work, true
+		x.work, x.gaveUp = work, shardapi.Underpriced
 	}
-	return x.gaveUp
+	return work > CheapReadWork
 }
 
 // scanWork returns the work of the ranges that are gone through whole, whatever their limits, and of the values that are compared.

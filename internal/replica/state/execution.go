@@ -34,8 +34,10 @@ type execution struct {
 	work         int64 // apart from the keys visited and the reply: see takeWork
 	mostWork     int64 // past which a read gives up, or 0
 	pricesValues bool
-	expected     int64 // the size of the reply, if tooLarge has measured it
-	gaveUp       bool
+	expected     int64         // the size of the reply, if tooLarge has measured it
+	gaveUp       shardapi.Code // why a read has ended early, or OK
+	goesOn       func() bool   // see Asker
+	repeats      bool          // it is a read that may go over the same keys again and again
 
 	pinned bool // by a read that has paused
 }
@@ -260,7 +262,7 @@ func (x *execution) satisfies(v *mvcc.Version, c *etcdwire.Compare) bool {
 	case pb.Compare_LEASE:
 		order = cmp.Compare(v.Lease(), c.Number)
 	case pb.Compare_VALUE:
-		order = bytes.Compare(x.value(v), c.Value)
+		order = bytes.Compare(x.examine(v), c.Value)
 	}
 	switch c.Result {
 	case pb.Compare_EQUAL:

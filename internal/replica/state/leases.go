@@ -240,7 +240,7 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 // eachLease yields leases in steps, from an ID up, until yield returns false.
 func (x *execution) eachLease(from int64, yield func(lease) bool) {
 	const stepLeases = 4096
-	for more := true; more && !x.store.closed && !x.gaveUp; x.pause() {
+	for more := true; more && !x.store.closed && x.gaveUp == shardapi.OK; x.pause() {
 		seen := 0
 		more = false
 		x.store.leases.byID.Ascend(lease{id: from}, func(l lease) bool {

@@ -65,6 +65,7 @@ func replySize(op *etcdwire.Op, v *mvcc.Version) int64 {
 
 // measure returns about the size of the key-values that an operation would
 // reply with now, or some size above most if they are larger than that.
+// A read's include the values that it must hold to sort by them.
 func (x *execution) measure(op *etcdwire.Op, most int64) (size int64) {
 	var items, largest int64
 	limit := limitOf(op)
@@ -72,7 +73,11 @@ func (x *execution) measure(op *etcdwire.Op, most int64) (size int64) {
 		if !passesFilters(op, v) {
 			return true
 		}
-		items, size, largest = items+1, size+replySize(op, v), max(largest, replySize(op, v))
+		own := replySize(op, v)
+		if sortsByValue(op) && x != &x.store.writer.run { // a write's entry has the limit for that
+			own = v.PlainSize() + keyValueOverhead
+		}
+		items, size, largest = items+1, size+own, max(largest, own)
 		if op.InKeyOrder() {
 			return items < limit && size <= most
 		}
@@ -181,7 +186,7 @@ func (x *execution) candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Versi
 	case pb.RangeRequest_KEY:
 		c.text = c.key
 	case pb.RangeRequest_VALUE:
-		c.text = x.value(v)
+		c.text = x.examine(v)
 	case pb.RangeRequest_VERSION:
 		c.number = v.Version()
 	case pb.RangeRequest_CREATE:
@@ -194,8 +199,8 @@ func (x *execution) candidateOf(target pb.RangeRequest_SortTarget, v *mvcc.Versi
 
 // listSorted holds little more than the limit's worth of candidates, however large the range.
 func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.Page) {
-	const spareCandidates, sortWork = 1024, 2048
-	limit := limitOf(op)
+	const spareCandidates, spareBytes, sortWork = 1024, 16 << 20, 2048
+	limit, unsorted := limitOf(op), 0 // in bytes
 	var best []candidate
 	compare := func(a, b candidate) int {
 		if op.SortOrder == pb.RangeRequest_DESCEND {
@@ -205,7 +210,8 @@ func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.P
 	}
 	keepBest := func() {
 		slices.SortFunc(best, compare)
-		if int64(len(best)) > limit {
+		if unsorted = 0; int64(len(best)) > limit {
+			clear(best[limit:])
 			best, page.More = best[:limit], true
 		}
 	}
@@ -214,12 +220,13 @@ func (x *execution) listSorted(op *etcdwire.Op, view mvcc.View) (page shardapi.P
 	x.scan(op.Key, op.End, view, func(v *mvcc.Version) bool {
 		if passesFilters(op, v) {
 			c := x.candidateOf(op.SortTarget, v)
-			if x.reader.Copied(len(c.text)); page.More && compare(c, best[limit-1]) >= 0 {
+			if x.reader.Copied(len(c.key)); page.More && compare(c, best[limit-1]) >= 0 {
 				return true
 			}
 			c.key, c.text = bytes.Clone(c.key), bytes.Clone(c.text)
 			x.reader.Copied(len(c.key) + sortWork)
-			if best = append(best, c); int64(len(best)) > 2*limit+spareCandidates {
+			best, unsorted = append(best, c), unsorted+len(c.key)+len(c.text)
+			if n := int64(len(best)); n > 2*limit+spareCandidates || n > limit && unsorted > spareBytes && !limitFirst {
 				keepBest()
 			}
 		}

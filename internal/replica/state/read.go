@@ -38,6 +38,8 @@ type Asker struct {
 	Dictionaries []packing.ID
 	// Far says that bytes to the asker are dearer than time here. If it unpacks, it may then get a previous value as edits.
 	Far bool
+	// GoesOn, unless it is nil, is called between the steps of a long read, with no lock held. If it reports false, the answer is Resend.
+	GoesOn func() bool
 }
 
 // ReadFor is Read that also tells its work, which differs between replicas.
@@ -51,7 +53,7 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	}
 	defer x.endRead()
 	x.mostWork, x.askerHolds, x.askerIsFar = asker.MostWork, asker.Dictionaries, asker.Far
-	x.pricesValues, x.expected = asker.PricesValues, 0
+	x.pricesValues, x.goesOn, x.expected = asker.PricesValues, asker.GoesOn, 0
 	code := shardapi.Fenced
 	if !s.closed && !x.incomplete() && !loading {
 		code = x.read(op, body)
@@ -59,8 +61,8 @@ func (s *Store) ReadFor(asker Asker, op shardapi.Op, body, buf []byte) shardapi.
 	switch {
 	case s.closed || x.incomplete():
 		return shardapi.Reply{Code: shardapi.Resend}
-	case x.gaveUp:
-		code, x.out = shardapi.Underpriced, x.out[:0]
+	case x.gaveUp != shardapi.OK:
+		code, x.out = x.gaveUp, x.out[:0]
 	case x.damaged:
 		return shardapi.Reply{Code: shardapi.Malformed}
 	case code == shardapi.Compacted:
@@ -95,8 +97,8 @@ func (x *execution) endRead() {
 	if x.pinned {
 		x.store.pins.remove(x.kept)
 	}
-	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, false
-	x.askerHolds, x.damaged = nil, false
+	x.out, x.pinned, x.mostWork, x.gaveUp = nil, false, 0, shardapi.OK
+	x.askerHolds, x.damaged, x.goesOn, x.repeats = nil, false, nil, false
 	readExecutions.Put(x)
 }
 
@@ -124,7 +126,9 @@ func (x *execution) unlocked(work func()) {
 func (x *execution) pause() {
 	defer x.stopIfOverpriced()
 	x.unlocked(func() {
-		if len(x.out) >= mvcc.StepBytes/2 {
+		if x.goesOn != nil && !x.goesOn() {
+			x.giveUp(shardapi.Resend)
+		} else if len(x.out) >= mvcc.StepBytes/2 {
 			x.out = slices.Grow(x.out, mvcc.StepBytes+mvcc.StepBytes/4)
 		}
 	})
@@ -248,6 +252,7 @@ func (x *execution) readTxn(body []byte) shardapi.Code {
 	if x.declines() {
 		return shardapi.Underpriced
 	}
+	x.repeats = true
 	code := x.prepare()
 	if code == shardapi.OK {
 		x.makeRoom()

@@ -2,9 +2,12 @@ package shardclient
 
 import (
 	"bytes"
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -12,6 +15,10 @@ import (
 
 // readsPerLine small reads share a connection, and so their system calls, before another is used.
 const readsPerLine = 16
+
+// While a replica has yet to answer mostAbandoned reads of a line that nobody awaits, the line sends no more.
+// Their callers' turns have gone to others, so nothing else bounds what would pile up at the replica.
+const mostAbandoned = 64
 
 // readLines are connections for one purpose. One moves large answers at the pace of a single core.
 type readLines [4]readLine
@@ -45,11 +52,12 @@ func (r *replica) lineFor(q Read) (*readLine, link.Purpose) {
 type readLine struct {
 	load atomic.Int32 // reads under way
 
-	mu      sync.Mutex
-	conn    *link.Conn
-	early   []shardapi.ReadRequest // asked while dialing
-	lastID  uint64
-	waiting map[uint64]waiter // nil while neither dialing nor connected
+	mu        sync.Mutex
+	conn      *link.Conn
+	early     []shardapi.ReadRequest // not yet sent, in the order of their IDs
+	abandoned map[uint64]struct{}    // sent and called off, but not yet answered
+	lastID    uint64
+	waiting   map[uint64]waiter // nil while neither dialing nor connected
 }
 
 // A waiter is where the replies to one read go.
@@ -64,7 +72,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.waiting == nil {
-		l.waiting = map[uint64]waiter{}
+		l.waiting, l.abandoned = map[uint64]waiter{}, map[uint64]struct{}{}
 		go l.run(c, target, purpose)
 	}
 	l.lastID++
@@ -72,7 +80,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	l.waiting[l.lastID] = waiter{answer, q.Partial, q.Op, held.set}
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
 	request.Dictionaries = held.ids
-	if l.conn != nil {
+	if l.takesReadsLocked() {
 		l.conn.Send(shardapi.FrameRead, request.Append)
 	} else {
 		early := request
@@ -80,6 +88,17 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 		l.early = append(l.early, early)
 	}
 	return l.lastID
+}
+
+func (l *readLine) takesReadsLocked() bool { return l.conn != nil && len(l.abandoned) < mostAbandoned }
+
+func (l *readLine) sendEarlyLocked() {
+	if l.takesReadsLocked() {
+		for _, request := range l.early {
+			l.conn.Send(shardapi.FrameRead, request.Append)
+		}
+		l.early = nil
+	}
 }
 
 // receivedBytes returns what the line's present connection has brought.
@@ -92,12 +111,30 @@ func (l *readLine) receivedBytes() int64 {
 	return l.conn.ReceivedBytes()
 }
 
-// forget stops waiting for a read, and returns its waiter, which has no channel if there was none.
-func (l *readLine) forget(id uint64) waiter {
+// forget stops waiting for a read, and calls it off if it has not been answered.
+func (l *readLine) forget(id uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if _, waits := l.waiting[id]; !waits {
+		return
+	}
+	delete(l.waiting, id)
+	if i, unsent := slices.BinarySearchFunc(l.early, id, func(q shardapi.ReadRequest, id uint64) int { return cmp.Compare(q.ID, id) }); unsent {
+		l.early = slices.Delete(l.early, i, i+1)
+		return
+	}
+	l.abandoned[id] = struct{}{}
+	l.conn.Send(shardapi.FrameCancel, func(b []byte) []byte { return codec.AppendUint(b, id) })
+}
+
+// answered ends a read, and returns its waiter, which has no channel if there was none.
+func (l *readLine) answered(id uint64) waiter {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w := l.waiting[id]
 	delete(l.waiting, id)
+	delete(l.abandoned, id)
+	l.sendEarlyLocked()
 	return w
 }
 
@@ -132,10 +169,8 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	defer conn.CloseWith(there)()
 
 	l.mu.Lock()
-	for _, request := range l.early {
-		conn.Send(shardapi.FrameRead, request.Append)
-	}
-	l.conn, l.early = conn, nil
+	l.conn = conn
+	l.sendEarlyLocked()
 	l.mu.Unlock()
 
 	for {
@@ -151,7 +186,7 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 			if l.passPartial(conn, a) != nil {
 				return
 			}
-		} else if w := l.forget(a.ID); w.answer != nil {
+		} else if w := l.answered(a.ID); w.answer != nil {
 			r, unpacked := unpack(w.op, a.Reply, w.dictionaries)
 			if !unpacked {
 				r.Reply = a.Reply
@@ -168,5 +203,5 @@ func (l *readLine) hangUp() {
 	for _, w := range l.waiting {
 		w.answer <- failure(shardapi.Resend)
 	}
-	l.conn, l.early, l.waiting = nil, nil, nil
+	l.conn, l.early, l.waiting, l.abandoned = nil, nil, nil, nil
 }

@@ -24,7 +24,10 @@ func serveScripted(t *testing.T, socket net.Conn, leads bool, verdict shardapi.C
 	for ; hello.Purpose == link.Writes && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
 		conn.Send(shardapi.FrameBeacon, shardapi.Beacon{Term: 7, Serving: leads, Readable: true, Healthy: true}.Append)
 	}
-	for _, payload, err := conn.Receive(); err == nil; _, payload, err = conn.Receive() {
+	for kind, payload, err := conn.Receive(); err == nil; kind, payload, err = conn.Receive() {
+		if kind == shardapi.FrameCancel {
+			continue
+		}
 		q, _ := shardapi.ParseReadRequest(payload)
 		reply := shardapi.Reply{Body: []byte("confirmed by the leader")}
 		switch {

@@ -41,6 +41,10 @@ func (c *Client) listSorted(ctx context.Context, q shardclient.Read, op etcdwire
 	}
 	asked.KeysOnly = true
 	parts, count, outcome := c.gather(ctx, q, asked)
+	if outcome.Code == shardapi.ResponseTooLarge && asked.Limit > op.Limit { // a stripe cannot hold the spare values too
+		asked.Limit = op.Limit
+		parts, count, outcome = c.gather(ctx, q, asked)
+	}
 	if outcome.Code != shardapi.OK {
 		return listing{}, outcome
 	}

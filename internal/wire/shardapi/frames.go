@@ -18,6 +18,7 @@ const (
 	FrameGrant                  // Grant
 	FramePiece                  // Piece
 	FrameLastPiece              // the WriteAnswer that follows Pieces, with the rest of the body
+	FrameCancel                 // the varint ID of a ReadRequest that nobody awaits any more. It is still answered, perhaps with Resend
 )
 
 // A WriteRequest is one attempt to have a command appended.
