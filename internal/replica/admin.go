@@ -37,6 +37,8 @@ type Status struct {
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
 	// Disowned says that the ordering group refused the last report of a stripe's leader.
 	Disowned bool `json:"disowned,omitempty"`
+	// Unordered says that a stripe's entries are committed, and get no revisions.
+	Unordered bool `json:"unordered,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
 	// Sick says, on a leader, what is slow on each replica that does not keep up.
@@ -130,6 +132,7 @@ func (p *process) status() Status {
 	s.Access = c.access(stats)
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
+		s.Unordered = c.stripe != nil && c.stripe.stalledFor() > strandedAfter
 	}
 	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {
 		s.Differing = check.Differing

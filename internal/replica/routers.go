@@ -131,7 +131,7 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	if w.InDoubt {
 		return shardapi.Reply{} // it may be in the log already, and only the log can tell its router
 	}
-	if in.stripe != nil && in.stripe.crowded() || len(in.self.Shard.Stripes) > 0 && in.store.Load().MayLackLease(&w.Command) {
+	if in.stripingRefuses(&w.Command) {
 		return proposer.Crowded
 	}
 	return in.afford(w)

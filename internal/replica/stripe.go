@@ -12,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/router/shardclient"
@@ -24,6 +25,12 @@ const (
 	reportRetry   = 10 * time.Millisecond
 	// A stripe takes no more writes while so many wait for their revisions. Routers' credit keeps it far below that.
 	maxUnorderedWrites = 1 << 17
+	// The budget does not see their bytes either. So once none has run for stalledAfter, it takes no more than this.
+	stalledAfter, maxStalledBytes = 250 * time.Millisecond, 4 << 20
+	// A leader whose entries have not run for this long is not committing, and hands over if it has not reached the
+	// ordering group either. A follower owns up in half the time, so an outage of that group moves no leader.
+	strandedAfter  = 2 * time.Second
+	strandingEvery = 100 * time.Millisecond
 	// A linearizable read waits this long for the writes before it to be ordered, and is then sent again.
 	settleWithin = time.Second
 )
@@ -37,6 +44,7 @@ type stripe struct {
 	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
 	compactTo    atomic.Int64  // for the next report, or 0
 	disowned     atomic.Bool   // the ordering group refused the last report
+	stalled      atomic.Int64  // for how long it has held entries and run none
 	fresh, quick puller        // fresh reads linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
@@ -67,6 +75,7 @@ func (s *stripe) run() {
 	}
 	loops.Go(func() { s.pullLoop(&s.fresh) })
 	loops.Go(func() { s.pullLoop(&s.quick) })
+	loops.Go(s.strandingLoop)
 	loops.Wait()
 }
 
@@ -78,9 +87,37 @@ func (s *stripe) progress() *state.Progress {
 	return new(state.Progress)
 }
 
-func (s *stripe) crowded() bool {
-	p := s.progress()
-	return p.Held.Slots-p.Ran.Slots > maxUnorderedWrites
+// stripingRefuses reports whether a stripe or an ordering group cannot take a write just now.
+func (c *core) stripingRefuses(command *shardapi.Command) bool {
+	if c.stripe != nil {
+		p := c.stripe.progress()
+		return p.Held.Slots-p.Ran.Slots > maxUnorderedWrites || p.WaitingBytes > maxStalledBytes && c.stripe.stalledFor() > stalledAfter
+	}
+	store := c.store.Load()
+	return len(c.self.Shard.Stripes) > 0 && (store.MayLackLease(command) || command.Op == shardapi.OpDeleteAcross && store.Backlogged())
+}
+
+func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Load()) }
+
+// strandingLoop notices that entries get no revisions, and keeps leadership from a replica that cannot ask for them.
+func (s *stripe) strandingLoop() {
+	var ran shardapi.Mark
+	for ranAt, reachedAt := s.now(), s.now(); s.await(time.After(strandingEvery)); {
+		now, patience := s.now(), strandedAfter
+		if p := s.progress(); p.Ran != ran || p.Ran == p.Held {
+			ran, ranAt = p.Ran, now
+		}
+		s.stalled.Store(int64(now - ranAt))
+		if s.order.View().Healthy {
+			reachedAt = now
+		}
+		if !s.leads() {
+			patience /= 2
+		}
+		if now-reachedAt > patience {
+			s.drive((*consensus.Node).Stranded)
+		}
+	}
 }
 
 // wrap makes the stripe's entry for a batch.
@@ -140,7 +177,11 @@ func (s *stripe) learn(l *orderReply, answerer state.Answerer) error {
 			return err
 		}
 	}
-	return store.Learn(l.Directives, answerer)
+	err := store.Learn(l.Directives, answerer)
+	if store.Behind() {
+		signal(s.proposer.wake)
+	}
+	return err
 }
 
 func (s *stripe) leads() bool {

@@ -91,6 +91,7 @@ type ReplicaStatus struct {
 	lastIndex   uint64
 	access      replica.Access
 	progressing bool
+	unordered   bool
 	history     uint64
 	cutOff      []string
 	findsSick   map[string]string
@@ -190,7 +191,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
-		status.voters, status.lastIndex = own.Voters, own.LastIndex
+		status.voters, status.lastIndex, status.unordered = own.Voters, own.LastIndex, own.Unordered
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

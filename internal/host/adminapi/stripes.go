@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
 )
 
 // AllReplicas returns the shard's replicas, with those of its ordering group if it is striped.
@@ -31,7 +32,7 @@ func joinStripes(c *topology.Cluster, groups []ShardStatus) (shards []ShardStatu
 func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 	orders := s.Committing
 	s.Stripes, s.Order, s.Replicas = len(stripes), s.Replicas, nil
-	var down []string
+	var down, unordered []string
 	for number, stripe := range stripes {
 		for _, r := range stripe.Replicas {
 			r.Stripe = &number
@@ -39,6 +40,8 @@ func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 		}
 		if !stripe.Committing {
 			down = append(down, stripe.Name)
+		} else if slices.ContainsFunc(stripe.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleLeader && r.unordered }) {
+			unordered, stripe.Committing, stripe.Healthy = append(unordered, stripe.Name), false, false
 		}
 		s.Committing, s.Healthy = s.Committing && stripe.Committing, s.Healthy && stripe.Healthy
 		s.Obstacle, s.Problem = cmp.Or(s.Obstacle, stripe.Obstacle), cmp.Or(s.Problem, stripe.Problem)
@@ -48,6 +51,8 @@ func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 		s.Problem = "its ordering group is down, which stops all its keys"
 	case len(down) > 0:
 		s.Problem = fmt.Sprintf("%d of its %d stripes cannot commit (%s), which stops their keys and all lists", len(down), len(stripes), Abridge(down, false))
+	case len(unordered) > 0:
+		s.Problem = fmt.Sprintf("the writes of %s get no revisions: check the links to the ordering group, and if they are sound run `keyspace recover`", Abridge(unordered, false))
 	}
 }
 

@@ -78,7 +78,7 @@ func (n *Node) tickPolicy() {
 		n.Handover(0, string(illness))
 	case n.isUnreached(n.id) && n.now >= p.retryAt && n.now-n.election.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
 		if to := n.bestOf(n.voters, func(id uint64) bool { return !n.isUnreached(id) && n.peers[id].chart.illness == "" }); to != 0 {
-			n.Handover(to, "routers cannot reach it")
+			n.Handover(to, "routers cannot reach it, or it cannot reach its ordering group")
 		}
 	case illness != "":
 		n.handOverAfter(n.cooldown(), slices.Concat(p.Better, n.voters), string(illness))
@@ -165,10 +165,13 @@ func (n *Node) Unreached(replicas Set) {
 	}
 }
 
-// unreached returns what this replica's own routers have lately said.
+// Stranded tells the Node that it could serve no write if it led. For a moment it then counts as one that routers cannot reach.
+func (n *Node) Stranded() { n.policy.unreachedUntil[n.id] = n.now + unreachedTicks }
+
+// unreached returns what this replica's own routers have lately said, and itself if it is stranded.
 func (n *Node) unreached() (replicas Set) {
-	for _, id := range n.others {
-		if id < 64 && n.now < n.policy.unreachedUntil[id] {
+	for id, until := range &n.policy.unreachedUntil {
+		if n.now < until {
 			replicas |= 1 << id
 		}
 	}

@@ -16,6 +16,8 @@ import (
 // A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
 const awayAfter = 1500 * time.Millisecond
 
+const mostQueuedBytes = 4 * shardapi.PageBytes
+
 // A ledger is what the ordering group knows of one stripe.
 type ledger struct {
 	epoch   uint64
@@ -66,6 +68,21 @@ func (l *ledger) issue(d shardapi.Directive) {
 func (l *ledger) issueChange(d shardapi.Directive) {
 	l.last, d.Through = d.Revision, l.ordered
 	l.issue(d)
+}
+
+// sizeOfDirectives is about their size in memory, apart from any leases.
+func sizeOfDirectives(list ...shardapi.Directive) (size int) {
+	for i := range list {
+		size += 64 + len(list[i].Keys.Start) + len(list[i].Keys.End)
+	}
+	return size
+}
+
+// Backlogged reports whether an ordering group keeps so much for a stripe that it should take no range delete.
+func (s *Store) Backlogged() bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	return slices.ContainsFunc(s.ledgers, func(l ledger) bool { return sizeOfDirectives(l.queue...) > mostQueuedBytes })
 }
 
 func (l *ledger) away(now time.Duration) bool {

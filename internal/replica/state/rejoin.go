@@ -24,10 +24,9 @@ type hindsight struct {
 }
 
 func (h *hindsight) rememberDelete(d shardapi.Directive) {
-	size := func(d shardapi.Directive) int { return 64 + len(d.Keys.Start) + len(d.Keys.End) }
-	h.deletes, h.deleteBytes = append(h.deletes, d), h.deleteBytes+size(d)
+	h.deletes, h.deleteBytes = append(h.deletes, d), h.deleteBytes+sizeOfDirectives(d)
 	for len(h.deletes) > 1 && h.deleteBytes > shardapi.PageBytes {
-		h.deletes, h.deleteBytes = h.deletes[1:], h.deleteBytes-size(h.deletes[0])
+		h.deletes, h.deleteBytes = h.deletes[1:], h.deleteBytes-sizeOfDirectives(h.deletes[0])
 	}
 }
 

@@ -119,7 +119,12 @@ func (s *Store) Stats() Stats { return *s.stats.Load() }
 
 // Behind reports whether leases are due or memory can be freed. Each entry does
 // a bounded share of that work, so the leader should then propose empty ones.
-func (s *Store) Behind() bool { return s.behind.Load() }
+func (s *Store) Behind() bool {
+	if p := s.Progress(); p != nil {
+		return p.wantsEntry(s.behind.Load())
+	}
+	return s.behind.Load()
+}
 
 func (s *Store) statsLocked() *Stats {
 	return &Stats{

@@ -25,6 +25,7 @@ const stripeEntry byte = 0x40
 type stripe struct {
 	stripeRecords
 	hindsight
+	backlog
 	progress atomic.Pointer[Progress]
 }
 
@@ -36,6 +37,12 @@ type stripeRecords struct {
 	done, logged uint64
 	epochBegan   uint64               // done, when the last epoch began
 	unlogged     []shardapi.Directive // after logged, through done
+}
+
+// A backlog has the sizes of a stripe's lists.
+type backlog struct {
+	WaitingBytes  int64 // of the entries that it holds and has not run
+	unloggedBytes int
 }
 
 type heldEntry struct {
@@ -50,6 +57,7 @@ type Progress struct {
 	Outdated    chan struct{} // closed when there is a newer one
 	revision    int64
 	hindsight
+	backlog
 	waiting  []heldEntry
 	unlogged []shardapi.Directive
 }
@@ -78,7 +86,7 @@ func (s *Store) publishProgress() {
 	old := st.progress.Swap(&Progress{
 		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged},
 		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, waiting: st.waiting, unlogged: st.unlogged,
+		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, waiting: st.waiting, unlogged: st.unlogged,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -112,10 +120,11 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 		if last > st.done {
 			return fmt.Errorf("%w: directive %d cannot follow %d", ErrCorrupt, last, st.done)
 		}
+		st.unloggedBytes -= sizeOfDirectives(st.unlogged[:last-st.logged]...)
 		st.unlogged, st.logged = st.unlogged[last-st.logged:], last
 	}
 	st.held = shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}
-	st.waiting = append(st.waiting, heldEntry{st.held, r.Rest()})
+	st.keep(heldEntry{st.held, r.Rest()})
 	if epoch > s.epoch {
 		st.epochBegan = st.done
 		return s.change(func() { s.epoch = epoch })
@@ -123,26 +132,40 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	return nil
 }
 
+func (st *stripe) keep(e heldEntry) {
+	st.waiting = append(st.waiting, e)
+	st.WaitingBytes += int64(len(e.entry))
+}
+
+// wantsEntry is Behind for a stripe. An entry does no chores until it runs, so one that waits is enough.
+// The ordering group keeps every directive until an entry has brought it into the log.
+func (p *Progress) wantsEntry(chores bool) bool {
+	return len(p.waiting) == 0 && (chores || p.unloggedBytes >= shardapi.PageBytes/4)
+}
+
 // HoldOrdered takes entries from the replica's log before Raft says that they are committed, if a directive proves that.
 // So the last replica of a stripe that has lost its quorum can still give watchers all that it has.
 func (s *Store) HoldOrdered(d shardapi.Directives, read func(lo, hi, maxBytes uint64) ([]*raftpb.Entry, error), answerer Answerer) error {
 	const mostBytes = 2 << 20
 	for _, directive := range d.List {
-		held, through := s.stripe.held, directive.Through
-		if through.Index <= held.Index || d.Epoch != s.epoch {
+		next, through := s.stripe.held.Index+1, directive.Through
+		if through.Index < next || d.Epoch != s.epoch {
 			continue
 		}
-		entries, err := read(held.Index+1, through.Index+1, mostBytes)
-		if err != nil {
-			return nil //nolint:nilerr // the log lacks them, and Raft will bring them
-		}
-		if n := len(entries); n == 0 || entries[n-1].GetIndex() != through.Index || entries[n-1].GetTerm() != through.Term {
+		// A log that has the last entry has the right ones before it. If it lacks any, Raft will bring them.
+		entries, err := read(through.Index, through.Index+1, mostBytes)
+		if err != nil || len(entries) == 0 || entries[0].GetTerm() != through.Term {
 			break
 		}
-		for _, e := range entries {
-			if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
-				if err := s.Hold(e.GetIndex(), e.GetTerm(), e.GetData(), answerer); err != nil {
-					return err
+		for ; next <= through.Index; next += uint64(len(entries)) {
+			if entries, err = read(next, through.Index+1, mostBytes); err != nil || len(entries) == 0 {
+				return nil //nolint:nilerr // as above
+			}
+			for _, e := range entries {
+				if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
+					if err := s.Hold(e.GetIndex(), e.GetTerm(), e.GetData(), answerer); err != nil {
+						return err
+					}
 				}
 			}
 		}
@@ -180,6 +203,7 @@ func (s *Store) follow(directives []shardapi.Directive, answerer Answerer) error
 			return err
 		}
 		st.done, st.unlogged = d.Number, append(st.unlogged, d)
+		st.unloggedBytes += sizeOfDirectives(d)
 	}
 	return nil
 }
@@ -229,6 +253,7 @@ func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
 			return err
 		}
 		st.waiting, st.ran = st.waiting[1:], next.mark
+		st.WaitingBytes -= int64(len(next.entry))
 	}
 	if st.ran != d.Through {
 		return fmt.Errorf("%w: directive %d is for other entries than this stripe's", ErrCorrupt, d.Number)

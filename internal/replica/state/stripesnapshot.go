@@ -78,7 +78,7 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 			number: int(r.Int()), done: r.Uint(), logged: r.Uint(), epochBegan: r.Uint(), held: shardapi.ReadMark(r), ran: shardapi.ReadMark(r),
 		}}
 	case kind == heldEntryRecord && st != nil:
-		st.waiting = append(st.waiting, heldEntry{shardapi.ReadMark(r), bytes.Clone(r.Bytes())})
+		st.keep(heldEntry{shardapi.ReadMark(r), bytes.Clone(r.Bytes())})
 	case kind == directiveRecord && st != nil:
 		d, ok := shardapi.ReadDirective(r)
 		st.unlogged = append(st.unlogged, d)
@@ -127,6 +127,7 @@ func (s *Store) finishStriping() bool {
 	if st == nil {
 		return true
 	}
+	st.unloggedBytes = sizeOfDirectives(st.unlogged...)
 	s.publishProgress()
 	return st.logged <= st.done && st.done-st.logged == uint64(len(st.unlogged))
 }
