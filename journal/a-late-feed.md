@@ -39,11 +39,9 @@ request still waits for the feed.
 ## One large value marks a quiet range as busy
 
 [The independent check](checking-the-relay.md) found that the mark never ends while the feed is late, so a quiet watcher that once got 600 KB falls behind with the flood's, and may be told to list again.
-It misses nothing silently. **It is not fixed.** Two tries:
+It misses nothing silently. Two tries failed before [the fix](bug-a-burst-marks-a-quiet-range.md):
 
 | Tried | Result |
 |---|---|
 | Clear all marks every one or two seconds | At two seconds the watcher was still 2.1 s behind. At one, `TestQuietWatchersOutlastAFloodThatTheFeedCannotFollow` failed: quiet watchers were compacted. Probably the flood's watcher rejoined their read from a revision that had gone |
 | Read one marked range by itself twice a second, and unmark it if it has little | That read is a second feed for the flood's watcher, on a link that is already full. The same test failed, because that watcher was no longer compacted |
-
-What seems to be needed is a way to learn how busy a range is without fetching its changes. The feed's own pages could say.

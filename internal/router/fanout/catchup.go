@@ -3,6 +3,7 @@ package fanout
 import (
 	"context"
 	"slices"
+	"sort"
 
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -12,7 +13,7 @@ const (
 	// catchUpReaders is how many catch-up reads, of a page each, a hub has in flight.
 	catchUpReaders = 2
 	// maxRound is how many watchers one read serves. Its request names their
-	// ranges exactly, so the replica scans once and sends only what they want.
+	// ranges, so the replica scans once and sends little but what they want.
 	maxRound = 2048
 	// maxLoans bounds the search for the one that holds a cursor.
 	maxLoans = 512
@@ -73,10 +74,38 @@ func (h *Hub) readRound(ctx context.Context, r round) {
 		h.readRound(ctx, round{r.watchers[half:], r.from, r.head})
 		return
 	}
-	wake(h.endRound(r, c, loans), 0)
+	var kept int64
+	if c.tooLarge {
+		kept = c.lost
+	} else if c.lost != 0 {
+		kept = h.firstKept(ctx, h.cursorsOf(r.watchers), c.lost, r.head)
+	}
+	wake(h.endRound(r, c, kept, loans), 0)
 }
 
-// readLoans reads one page of the changes to exactly these interests, from a replica that has
+func (h *Hub) cursorsOf(watchers []*watcher) (cursors []int64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, w := range watchers {
+		cursors = append(cursors, w.next)
+	}
+	return cursors
+}
+
+// firstKept returns the revision from which the cursors can still be served, when the earliest was found compacted. A replica
+// names its latest compaction, but keeps history from before that for some seconds. So it is asked about the cursors between.
+func (h *Hub) firstKept(ctx context.Context, cursors []int64, compacted, minRevision int64) int64 {
+	slices.Sort(cursors)
+	cursors = slices.DeleteFunc(slices.Compact(cursors)[1:], func(next int64) bool { return next >= compacted })
+	first := sort.Search(len(cursors), func(i int) bool {
+		request := shardapi.ChangesRequest{From: cursors[i], MaxBytes: 1, Ranges: cover{{"\x00", "\x00\x00"}}.ranges()}
+		c, _ := h.readChanges(ctx, shardclient.Read{MinRevision: minRevision, Bulk: true}, request)
+		return c.lost == 0 || c.tooLarge
+	})
+	return append(cursors, compacted)[first]
+}
+
+// readLoans reads one page of the changes to these interests, from a replica that has
 // reached minRevision. If the read fails, the loans hold nothing.
 func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRevision int64) (changes, map[*interest]*loan) {
 	loans := make(map[*interest]*loan)
@@ -89,6 +118,11 @@ func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRev
 			request.PrevKV = request.PrevKV || in.name.prevKV
 			spans = append(spans, in.name.span)
 			wanted.insert(*in.name).value = loans[in]
+		}
+	}
+	if len(spans) > 1 { // one alone stays exact, since a revision that is too large for it ends its watchers
+		for i, s := range spans {
+			spans[i] = s.shortened()
 		}
 	}
 	request.Ranges = coverOf(spans).ranges()
@@ -148,15 +182,15 @@ func (h *Hub) beginRound() (r round, served []*watcher) {
 	return r, served
 }
 
-// endRound returns the watchers that the read has served. The rest keep their place in the queue.
-func (h *Hub) endRound(r round, c changes, loans map[*interest]*loan) (served []*watcher) {
+// endRound returns the watchers that the read has served, or ended since they are before kept. The rest keep their place in the queue.
+func (h *Hub) endRound(r round, c changes, kept int64, loans map[*interest]*loan) (served []*watcher) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	var unserved []*watcher
 	for _, w := range r.watchers {
 		switch w.interest.reading = false; {
 		case w.place == closed:
-		case w.next < c.lost:
+		case w.next < kept:
 			w.place, w.lost, served = active, c.lost, append(served, w)
 		case w.next <= c.through:
 			loans[w.interest].lend(w)

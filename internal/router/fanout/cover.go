@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"sort"
+	"strings"
 
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -11,6 +12,20 @@ import (
 
 // A span is the keys from start up to, but not including, end. An empty end has no bound.
 type span struct{ start, end string }
+
+// maxBoundBytes keeps a request for changes small however long the watched keys are.
+const maxBoundBytes = 512
+
+// shortened returns a span that holds s, and whose bounds are at most maxBoundBytes long.
+func (s span) shortened() span {
+	if len(s.start) > maxBoundBytes {
+		s.start = strings.Clone(s.start[:maxBoundBytes])
+	}
+	if len(s.end) > maxBoundBytes {
+		s.end = string(etcdwire.PrefixEnd(s.end[:maxBoundBytes]))
+	}
+	return s
+}
 
 func laterEnd(a, b string) string {
 	if a == "" || b == "" {
@@ -42,13 +57,13 @@ func (c cover) holds(s span) bool {
 }
 
 // including returns a cover of c and s that has at most
-// limit spans. To get there it replaces the closest neighbours with all the keys
+// limit spans, all shortened. To get there it replaces the closest neighbours with all the keys
 // that share their prefix, so a crowd of similar watches soon needs no change.
 func (c cover) including(s span, limit int) cover {
 	if c.holds(s) {
 		return c
 	}
-	c = coverOf(append(slices.Clone(c), s))
+	c = coverOf(append(slices.Clone(c), s.shortened()))
 	for len(c) > limit {
 		var longest string
 		for i := 1; i < len(c); i++ {

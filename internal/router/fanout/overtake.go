@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"maps"
-	"math"
 	"slices"
 	"time"
 
@@ -25,19 +24,29 @@ const (
 	// The others, which together had at most one part in quietShare of the bytes, stay quiet.
 	maxPassBytes = 512 << 10
 	quietShare   = 8
+	// A burst looks like a flood, so after each hearingPause some loud interests get a read of their own, which judges them again.
+	// Each waits for one part in waitShare of the time that it has been loud, so a lasting flood is seldom read twice.
+	hearingPause = 500 * time.Millisecond
+	waitShare    = 4
 )
 
 func (h *Hub) feedIsLateLocked() bool { return h.head < h.due && h.interests.size > 0 }
 
+// A loudness says since when an interest has been loud, and when it may next be heard.
+type loudness struct{ since, hearing time.Time }
+
 // overtake makes passes over the quiet interests until the feed is on time. All are quiet at first.
 func (h *Hub) overtake(ctx context.Context) bool {
-	for loud := map[*interest]bool{}; ; {
-		quiet, late := h.quietInterests(loud)
+	for loud, heardAt := map[*interest]loudness{}, time.Now(); ; {
+		quiet, marked, late := h.parkedInterests(loud)
 		if !late {
 			return false
 		}
-		for _, in := range loudest(h.pass(ctx, quiet), min(maxPassBytes, h.pageBytes(maxOvertakers)/2)) {
-			loud[in.interest] = true
+		h.judge(h.pass(ctx, quiet), loud)
+		if len(marked) > 0 && time.Since(heardAt) >= hearingPause {
+			slices.SortFunc(marked, func(a, b *interest) int { return loud[a].hearing.Compare(loud[b].hearing) })
+			h.judge(h.pass(ctx, marked[:min(len(marked), maxOvertakers)]), loud)
+			heardAt = time.Now()
 		}
 		if !pause.For(ctx, overtakePause) {
 			return false
@@ -45,20 +54,25 @@ func (h *Hub) overtake(ctx context.Context) bool {
 	}
 }
 
-// quietInterests returns those that have a parked watcher and are not loud. It rids loud of any that have gone.
-func (h *Hub) quietInterests(loud map[*interest]bool) (quiet []*interest, late bool) {
+// parkedInterests returns those that have a parked watcher: the quiet ones and the loud ones that may be heard. It rids loud of any that have gone.
+func (h *Hub) parkedInterests(loud map[*interest]loudness) (quiet, marked []*interest, late bool) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if !h.feedIsLateLocked() {
-		return nil, false
+		return nil, nil, false
 	}
-	maps.DeleteFunc(loud, func(in *interest, _ bool) bool { return len(in.watchers) == 0 })
+	maps.DeleteFunc(loud, func(in *interest, _ loudness) bool { return len(in.watchers) == 0 })
+	now := time.Now()
 	for in := range h.interests.all() {
-		if in.parked > 0 && !loud[in] {
+		switch l, isLoud := loud[in]; {
+		case in.parked == 0:
+		case !isLoud:
 			quiet = append(quiet, in)
+		case !now.Before(l.hearing):
+			marked = append(marked, in)
 		}
 	}
-	return quiet, true
+	return quiet, marked, true
 }
 
 // A load is the bytes of events that a pass read for an interest.
@@ -67,24 +81,51 @@ type load struct {
 	bytes    int
 }
 
+// judge decides anew whether each interest that a pass has read is loud.
+func (h *Hub) judge(loads []load, loud map[*interest]loudness) {
+	busiest, now := loudest(loads, min(maxPassBytes, h.pageBytes(maxOvertakers)/2)), time.Now()
+	for _, l := range loads[:len(loads)-len(busiest)] {
+		delete(loud, l.interest)
+	}
+	for _, l := range busiest {
+		since := cmp.Or(loud[l.interest].since, now)
+		loud[l.interest] = loudness{since, now.Add(now.Sub(since) / waitShare)}
+	}
+}
+
 func (h *Hub) pass(ctx context.Context, interests []*interest) (loads []load) {
 	for group := range slices.Chunk(interests, maxOvertakers) {
-		from, due := h.earliestParked(group)
-		if from == math.MaxInt64 || ctx.Err() != nil {
-			continue
-		}
-		c, loans := h.readLoans(ctx, group, from, due)
-		for in, l := range loans {
-			if len(l.runs) > 0 {
-				loads = append(loads, load{in, l.size()})
-			}
-		}
-		wake(h.lendToParked(c, loans), 0)
+		loads = append(loads, h.passGroup(ctx, group, 0)...)
 	}
 	return loads
 }
 
-// loudest returns the loads that are to be left to the feed, which are none if all total less than limit.
+// passGroup reads for the group's watchers whose cursors are at floor or later. One that cannot be served holds up no other.
+func (h *Hub) passGroup(ctx context.Context, group []*interest, floor int64) (loads []load) {
+	group, cursors, due := h.parkedFrom(group, floor)
+	if len(group) == 0 || ctx.Err() != nil {
+		return nil
+	}
+	from := slices.Min(cursors)
+	c, loans := h.readLoans(ctx, group, from, due)
+	switch half := len(group) / 2; {
+	case c.tooLarge && half > 0:
+		return append(h.passGroup(ctx, group[:half], floor), h.passGroup(ctx, group[half:], floor)...)
+	case c.tooLarge:
+		return []load{{group[0], maxPassBytes}}
+	case c.lost > from:
+		return h.passGroup(ctx, group, h.firstKept(ctx, cursors, c.lost, due))
+	case c.page == nil:
+		return nil
+	}
+	for in, l := range loans {
+		loads = append(loads, load{in, l.size()})
+	}
+	wake(h.lendToParked(c, loans), 0)
+	return loads
+}
+
+// loudest moves to the end, and returns, the loads that are to be left to the feed, which are none if all total less than limit.
 func loudest(loads []load, limit int) []load {
 	total := 0
 	for _, l := range loads {
@@ -100,17 +141,22 @@ func loudest(loads []load, limit int) []load {
 	return loads
 }
 
-// earliestParked returns the first revision owed to any of the interests' parked watchers, or math.MaxInt64, and Hub.due.
-func (h *Hub) earliestParked(interests []*interest) (from, due int64) {
+// parkedFrom returns the interests that have a parked watcher whose cursor is at floor or later, those cursors, and Hub.due.
+func (h *Hub) parkedFrom(interests []*interest, floor int64) (found []*interest, cursors []int64, due int64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	from = math.MaxInt64
 	for _, in := range interests {
+		before := len(cursors)
 		for _, w := range in.watchers[:in.parked] {
-			from = min(from, max(w.next, h.head+1))
+			if next := max(w.next, h.head+1); next >= floor {
+				cursors = append(cursors, next)
+			}
+		}
+		if len(cursors) > before {
+			found = append(found, in)
 		}
 	}
-	return from, h.due
+	return found, cursors, h.due
 }
 
 // lendToParked moves each parked watcher over its loan, or returns it to be woken if the loan has events.
@@ -125,9 +171,7 @@ func (h *Hub) lendToParked(c changes, loans map[*interest]*loan) (woken []*watch
 			}
 		}
 	}
-	if c.page != nil {
-		h.stats.OvertakeBytes += int64(len(c.page.events))
-	}
+	h.stats.OvertakeBytes += int64(len(c.page.events))
 	if len(woken) > 0 {
 		h.lent.add(c.page)
 	}

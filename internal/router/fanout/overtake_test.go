@@ -15,6 +15,7 @@ func TestQuietWatchersOutlastAFloodThatTheFeedCannotFollow(t *testing.T) {
 		idle.watch(prefix("a/idle", 0))
 		flooded.watch(prefix("a/", 0))
 		s.slowFeed(time.Second) // 16 KiB a second, of 100
+		s.slowCatchUp(64 << 10) // so both together carry less than the flood
 		time.Sleep(pollWait)
 
 		var owed []int64 // to the quiet watcher

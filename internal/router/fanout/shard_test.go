@@ -32,6 +32,7 @@ type testShard struct {
 	leaderLost time.Time
 	maxReply   int                       // if set, stands in for the store's far larger limit
 	feedPause  time.Duration             // added to each of the feed's pages that has events
+	bytePause  time.Duration             // added to a catch-up read for each byte that it brings
 	requests   []shardapi.ChangesRequest // but for barriers
 }
 
@@ -119,6 +120,13 @@ func (s *testShard) slowFeed(gap time.Duration) {
 	s.feedPause = gap
 }
 
+// slowCatchUp gives catch-up reads a link that carries so many bytes a second.
+func (s *testShard) slowCatchUp(bytesPerSecond time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.bytePause = time.Second / bytesPerSecond
+}
+
 func (s *testShard) takeRequests() []shardapi.ChangesRequest {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -152,8 +160,10 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 			store = s.follower
 		}
 	}
-	var gap time.Duration
-	if !read.Linearizable && !read.Bulk {
+	var gap, bytePause time.Duration
+	if read.Bulk {
+		bytePause = s.bytePause
+	} else if !read.Linearizable {
 		gap = s.feedPause
 	}
 	if !read.Linearizable {
@@ -174,7 +184,7 @@ func (s *testShard) Read(ctx context.Context, read shardclient.Read) shardapi.Re
 			}
 			ended = true
 		}
-		if len(c.Events) > 0 && gap > 0 {
+		if gap := gap + time.Duration(len(c.Events))*bytePause; len(c.Events) > 0 && gap > 0 {
 			pause.For(ctx, gap)
 		}
 		if !pause.For(ctx, delay) || fail && (ended || len(reply.Body)%2 == 0) {
