@@ -34,6 +34,7 @@ type testClient struct {
 
 	modestBytes atomic.Int64
 	declined    atomic.Int64
+	charged     atomic.Int64
 }
 
 func dial(tb testing.TB, resolve Resolver, hasLeader bool) *testClient {
@@ -62,6 +63,8 @@ func (c *testClient) close() {
 func (c *testClient) Context() context.Context { return c.ctx }
 func (c *testClient) Abort(err error)          { c.abort(err) }
 func (c *testClient) RequiresLeader() bool     { return c.hasLeader }
+
+func (c *testClient) Charge(bytes int) bool { return c.charged.Add(int64(bytes)) < 16<<20 }
 
 func (c *testClient) Wake()           { c.woken.send() }
 func (c *testClient) Claim() bool     { return true }

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 	"sort"
+	"sync"
 	"sync/atomic"
 	"unsafe"
 
@@ -21,9 +22,13 @@ type page struct {
 	recycle func() // may be nil
 	holds   atomic.Int32
 
+	stripping sync.Once
+	stripped  *page // the same events without prev_kv, once a watcher has needed that
+
 	// Guarded by Hub.mu.
 	trails []*trail // those with runs here
 	bytes  int64
+	keeper *history // nil unless one holds it
 }
 
 // A mark describes one event of a page.
@@ -161,7 +166,7 @@ func (h *history) add(p *page) {
 		p.release()
 		return
 	}
-	h.pages = append(h.pages, p)
+	h.pages, p.keeper = append(h.pages, p), h
 	h.bytes += p.bytes
 	for h.bytes > h.limit && len(h.pages) > 1 {
 		h.dropOldest()
@@ -206,6 +211,6 @@ func (h *history) dropOldest() {
 			t.runs = nil
 		}
 	}
-	p.trails = nil
+	p.trails, p.keeper = nil, nil
 	p.release()
 }

@@ -16,8 +16,12 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// A stream reads no further while this many requests wait to be handled.
-const maxWaitingRequests = 128
+const (
+	// A stream reads no further while this many requests wait to be handled.
+	maxWaitingRequests = 128
+	// A waiting request holds its key in its message, and at both ends of its range.
+	requestCopies = 3
+)
 
 // The first two are etcd's words.
 var (
@@ -31,6 +35,7 @@ var (
 // A request waits on its stream. The other fields are for creations.
 type request struct {
 	message pb.WatchRequest
+	charge  int
 	hub     *Hub // nil if the key has none
 	name    interestName
 	barrier *barrier
@@ -40,7 +45,7 @@ type request struct {
 // receive queues the client's requests. It starts each creation's barrier, so
 // that creations sent together share one.
 func (s *stream) receive() {
-	for len(s.requests) < maxWaitingRequests {
+	for !s.full {
 		body, ok, err := s.conn.TryRecv()
 		if !ok {
 			if err != nil && !errors.Is(err, io.EOF) { // a client that has finished sending still gets events
@@ -48,7 +53,7 @@ func (s *stream) receive() {
 			}
 			return
 		}
-		r := new(request)
+		r := &request{charge: requestCopies * len(body)}
 		if proto.Unmarshal(body, &r.message) != nil {
 			s.conn.Abort(errMalformedCall)
 			return
@@ -60,14 +65,16 @@ func (s *stream) receive() {
 			r.barrier = r.hub.awaitRevision(s)
 		}
 		s.requests = append(s.requests, r)
+		s.full = !s.conn.Charge(r.charge) || len(s.requests) == maxWaitingRequests
 	}
 }
 
 // handleRequests handles requests until one must wait. It reports whether that has made room for some that receive left unread.
 func (s *stream) handleRequests() (unread bool) {
-	full := len(s.requests) == maxWaitingRequests
 	for len(s.requests) > 0 && s.handle(s.requests[0]) {
-		s.requests[0], s.requests, unread = nil, s.requests[1:], full
+		s.conn.Charge(-s.requests[0].charge)
+		s.requests[0], s.requests = nil, s.requests[1:]
+		unread, s.full = unread || s.full, false
 	}
 	if len(s.requests) == 0 {
 		s.requests = nil

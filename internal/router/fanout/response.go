@@ -75,8 +75,8 @@ func (e *encoder) release() {
 // sendEvents sends the events of e.runs that pass the watcher's filters, and reports whether there were any.
 func (e *encoder) sendEvents(w *watcher, through int64) bool {
 	r := response{hub: w.hub, id: w.id, revision: through}
-	prevKV := w.interest.name.prevKV
 	for _, run := range e.runs {
+		run = run.strippedFor(w)
 		p := run.page
 		// Events from offset kept up to the current one go out as they are.
 		kept := p.offset(run.lo)
@@ -94,7 +94,7 @@ func (e *encoder) sendEvents(w *watcher, through int64) bool {
 				fragment.fragment = true
 				e.flush(w.stream, fragment)
 			}
-			if m.hasPrev && (!prevKV || w.startsAtCompaction && m.revision == w.start) {
+			if m.hasPrev && !w.wantsPrev(m.revision) {
 				e.add(p.events[kept:start])
 				kept = end
 				e.addWithoutPrev(p.events[start:end])

@@ -28,6 +28,8 @@ type Stream interface {
 	Claim() bool
 	Serve(deadline time.Time)
 	TryRecv() (message []byte, ok bool, err error)
+	// Charge counts memory against the connection, or gives it back if negative. It reports false if that now holds too much.
+	Charge(bytes int) bool
 	// Post sends a message, of any size, from within a turn. It reports whether it has kept any large parts.
 	Post(parts ...[]byte) (kept bool)
 	Context() context.Context
@@ -58,6 +60,7 @@ type stream struct {
 	mu       sync.Mutex // held through a turn
 	room     int        // the bytes that this turn may still send
 	requests []*request // in order of arrival
+	full     bool       // receive reads no more until one of them is handled
 	watchers map[int64]*watcher
 	nextID   int64
 	hubs     []*hubUse

@@ -1,0 +1,48 @@
+package fanout
+
+import (
+	"slices"
+	"unsafe"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+)
+
+// A connection keeps a large part of a response as it is, and copies small ones. Leaving out prev_kv cuts each event in
+// two, so every stream would hold its own copy of a large revision. Runs of largeRunBytes, which only such a
+// revision makes, are therefore sent from one copy of their page that all watchers share.
+const largeRunBytes = 256 << 10
+
+// strippedFor returns a run of the same events, from a page without prev_kv if the run is large and w wants none.
+func (r run) strippedFor(w *watcher) run {
+	p := r.page
+	if r.size() < largeRunBytes || w.wantsPrev(r.last()) || !slices.ContainsFunc(p.marks[r.lo:r.hi], func(m mark) bool { return m.hasPrev }) {
+		return r
+	}
+	p.stripping.Do(func() {
+		p.stripped = p.strip()
+		w.hub.mu.Lock()
+		defer w.hub.mu.Unlock()
+		if p.keeper != nil {
+			p.bytes += p.stripped.bytes
+			p.keeper.bytes += p.stripped.bytes
+		}
+	})
+	return run{p.stripped, r.lo, r.hi}
+}
+
+// wantsPrev reports whether the watcher gets prev_kv with a revision's events.
+func (w *watcher) wantsPrev(revision int64) bool {
+	return w.interest.name.prevKV && (!w.startsAtCompaction || revision != w.start)
+}
+
+func (p *page) strip() *page {
+	bare := &page{marks: slices.Clone(p.marks)}
+	for i, rest := 0, p.events; len(rest) > 0; i++ {
+		var e etcdwire.Event
+		e, rest, _ = etcdwire.NextEvent(rest) // newPage has parsed it once
+		bare.events = append(e.AppendHeadWithoutPrev(bare.events), e.KV...)
+		bare.marks[i].end, bare.marks[i].hasPrev = uint32(len(bare.events)), false
+	}
+	bare.bytes = int64(cap(bare.events) + cap(bare.marks)*int(unsafe.Sizeof(mark{})))
+	return bare
+}
