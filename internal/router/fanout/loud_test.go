@@ -41,14 +41,7 @@ func TestQuietWatcherKeepsPassingALateFeed(t *testing.T) {
 					s.put("a/flood", large[:10_000])
 					owed = append(owed, s.put("a/quiet", ""))
 					time.Sleep(step)
-					for r := quiet.poll(time.Millisecond); r != nil; r = quiet.poll(time.Millisecond) {
-						for _, e := range r.Events {
-							if len(owed) == 0 || e.Kv.ModRevision != owed[0] {
-								t.Fatalf("got revision %d, with %v owed", e.Kv.ModRevision, owed)
-							}
-							owed = owed[1:]
-						}
-					}
+					owed = quiet.collect(owed)
 					if i > troubleAt+15 && len(owed) > 5 {
 						t.Fatalf("after %d steps the quiet watcher is owed %d changes", i, len(owed))
 					}
@@ -120,4 +113,17 @@ func TestACatchUpReadEndsOnlyTheWatchersWhoseHistoryIsGone(t *testing.T) {
 			}
 		}
 	})
+}
+
+// collect reads the events that have come, which must be the first of those owed, and returns the rest.
+func (c *testClient) collect(owed []int64) []int64 {
+	for r := c.poll(time.Millisecond); r != nil; r = c.poll(time.Millisecond) {
+		for _, e := range r.Events {
+			if len(owed) == 0 || e.Kv.ModRevision != owed[0] {
+				c.tb.Fatalf("got revision %d, with %v owed", e.Kv.ModRevision, owed)
+			}
+			owed = owed[1:]
+		}
+	}
+	return owed
 }
