@@ -28,7 +28,7 @@ In a split, the old shard's last read might settle a write that then goes to the
 A write that waited for a ping also had no timer, so a client that never answered left it waiting. It is now refused in time.
 
 **Tests.** `TestAReadSettlesACallThatWasJustGivenUp` in `conformance/etcdapi` failed before for all five kinds of call. `TestReadsDoNotStarveAFarClientsWrites` is beside it,
-and each side has a `recall_test.go`. The simulation's callers now cancel and read at once: without the leader's check it objects at seed 13, and without the router's at seed 20.
+and each side has a `recall_test.go`. The simulation's callers now cancel and read at once: without the leader's check it objects within 25 seeds, and likewise without the router's.
 The fault tests' checker has lost its second of grace.
 
 **Cost.** A new protocol. A linearizable read of a shard that is being written waits for a round trip to the writing routers and for pings, and cannot ask the followers itself.

@@ -155,10 +155,20 @@ func (q *quiet) sleepThrough(cast []string) (minority []string, wake func()) {
 
 // handOverUnheard has the leader hand over, and hear nothing of what follows. That is far
 // quicker than an election by timeout, so the old leader goes on believing for a while.
-func (q *quiet) handOverUnheard(routerHearsFollowers bool) (wake func()) {
+//
+// A leader leaves it to the router to ask the followers only while it recalls no router. For that, the first router
+// must not have written for a second, and the second must have missed a recall.
+func (q *quiet) handOverUnheard(routerHearsFollowers, recallsNobody bool) (wake func()) {
+	if recallsNobody {
+		time.Sleep(1200 * time.Millisecond)
+	}
 	cast := q.cast()
 	deaf, successor := slices.Clone(cast[:q.replicas/2]), cast[q.replicas-1]
 	q.insist("a write is acknowledged", q.write) // so that no probe is due
+	if recallsNobody {
+		q.drop(q.routers[1:], deaf)
+		q.insist("the first router reads", func(ctx context.Context) error { _, err := q.stale.Get(ctx, q.key); return err })
+	}
 	q.drop(cast[len(deaf):], deaf)
 	q.drop([]string{successor}, q.routers[:1])
 	q.drop(q.routers[1:], deaf)
@@ -171,8 +181,10 @@ func (q *quiet) handOverUnheard(routerHearsFollowers bool) (wake func()) {
 }
 
 var traps = []trap{
-	{"a handover goes unheard", func(q *quiet) func() { return q.handOverUnheard(false) }},
-	{"a handover is heard of by followers alone", func(q *quiet) func() { return q.handOverUnheard(true) }},
+	{"a handover goes unheard", func(q *quiet) func() { return q.handOverUnheard(false, false) }},
+	{"a handover is heard of by followers alone", func(q *quiet) func() { return q.handOverUnheard(true, false) }},
+	{"a handover goes unheard, and no router is recalled", func(q *quiet) func() { return q.handOverUnheard(false, true) }},
+	{"a handover is heard of by followers alone, and no router is recalled", func(q *quiet) func() { return q.handOverUnheard(true, true) }},
 	{"the minority sleeps", func(q *quiet) func() {
 		_, wake := q.sleepThrough(q.cast())
 		return wake

@@ -10,6 +10,9 @@ const clientSide = 0
 type network struct {
 	*world
 	latency time.Duration
+	// tied says that routers write for callers who may cancel. Otherwise they write as the store does
+	// for itself, so no leader recalls them, and more reads are vouched for.
+	tied bool
 
 	// The chance for each message.
 	loss, duplication, straying float64
@@ -26,7 +29,7 @@ type cut struct {
 }
 
 func newNetwork(w *world) network {
-	return network{world: w, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond), cuts: map[route]*cut{}}
+	return network{world: w, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond), tied: w.chance(0.5), cuts: map[route]*cut{}}
 }
 
 func (n *network) send(from, to uint64, deliver func()) {

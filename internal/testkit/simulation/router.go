@@ -22,7 +22,6 @@ type router struct {
 	*world
 	writer      *session.Writer
 	line        *line
-	tied        bool          // or else it writes as the store does for itself, and no write is canceled
 	connections []*connection // by machine; nil while there is none
 	epoch       uint64        // the newest that it has heard of
 	stopped     bool
@@ -45,7 +44,7 @@ type connection struct {
 }
 
 func startRouter(w *world) *router {
-	r := &router{world: w, connections: make([]*connection, len(w.machines)), tied: w.chance(0.7)}
+	r := &router{world: w, connections: make([]*connection, len(w.machines))}
 	r.line = &line{router: r, latency: pick(w, 200*time.Microsecond, 2*time.Millisecond, 15*time.Millisecond)}
 	r.writer = session.NewWriter(session.Options{NewID: w.rand.Uint64, Heard: func(line presence.Line, open bool) {
 		r.writer.Heard(line, open, r.now)
@@ -143,7 +142,7 @@ func (r *router) submit(op shardapi.Op, body []byte, timeout time.Duration, done
 		r.finish()
 	})
 	return func() bool {
-		if c.returned || r.stopped || !r.tied {
+		if c.returned || r.stopped || !r.network.tied {
 			return false
 		}
 		r.line.send(func() { c.canceled = true })
@@ -166,7 +165,7 @@ type caller struct {
 }
 
 func (c *caller) Tie() (tie presence.Tie) {
-	if c.line.tied {
+	if c.line.network.tied {
 		tie.Line = c.line
 	}
 	return tie
