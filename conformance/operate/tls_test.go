@@ -175,7 +175,7 @@ func TestARestoreKeepsTheBackupsProtection(t *testing.T) {
 	refused(t, c, "required TLS", "up", "--dir", restored.Dir, "--port", "0", "--restore", backup)
 	refused(t, c, "required TLS", restored.UpArgs()...)
 	write(t, restored.ConfigFile, layout+"tls: {dir: "+certs+"}\n")
-	refused(t, c, "would deny none", restored.UpArgs()...)
+	refused(t, c, "this one would allow it", restored.UpArgs()...)
 
 	restored.ConfigFile = filepath.Join(backup, "cluster.yaml")
 	restored.Up()

@@ -25,6 +25,8 @@ const maxClusterFileBytes = 16 << 20
 //	GET  /cluster     the cluster file that this machine runs; with ?after=, only if it is later than that generation
 //	POST /cluster     stop what a new file takes away, save it, and start what it adds
 //	POST /offer       consider a file that another machine runs
+//	GET  /rules       the admission rules in force here
+//	POST /drop-edit   set aside the rules of the machine's own file
 //	POST /restart?id= stop one process and start it again
 //	POST /tidy        delete the files of replicas that have left
 //	GET  /connections who is connected to the routers here
@@ -35,6 +37,8 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("GET /cluster", l.control(l.showCluster))
 	routes.Handle("POST /cluster", l.control(l.changeCluster))
 	routes.Handle("POST /offer", l.control(l.takeOffer))
+	routes.Handle("GET /rules", l.control(func(*http.Request) (any, error) { return l.Rules.inForce(), nil }))
+	routes.Handle("POST /drop-edit", l.control(l.dropEdit))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /tidy", adminserver.Answer(l.tidy))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
@@ -75,6 +79,9 @@ func (l *Local) showCluster(r *http.Request) (any, error) {
 	}
 	text, err := l.cluster.Encode()
 	file.Text = string(text)
+	if l.Rules.Edited {
+		file.Edit = &adminapi.RulesEdit{File: l.Rules.File, InForce: l.Rules.inForce()}
+	}
 	file.Size, _ = share.Measure(l.dir.path("data")) // none, if the machine does not say
 	return file, err
 }
@@ -155,6 +162,7 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 // take makes a file the site's, in memory. given is the one that the machine was last given, or nil.
 func (s *site) take(to lesson, given *topology.Cluster) {
 	s.cluster, s.unconfirmed, s.disregarded = to.file, false, -1
+	s.Rules = s.Rules.given(to.file.Admission, given == nil)
 	s.noteRelocations(given, to.relocated...)
 }
 

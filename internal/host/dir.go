@@ -4,7 +4,7 @@
 // Everything that a machine keeps is in one directory:
 //
 //	cluster.yaml   the cluster as last started, with nothing left to choose
-//	host.json      which machines run here, and from which program
+//	host.json      which machines run here, from which program, and whose admission rules
 //	unconfirmed    there while the directory is new, and no machine has confirmed its file
 //	data/ID/       one replica's files
 //	moved/ID/      the files of a replica that has left, until its shard is whole again
@@ -89,6 +89,8 @@ type site struct {
 	Formerly   string   `json:"formerly,omitempty"`   // the machine's name, until a cluster.yaml that renames it is saved
 	Renumbered []string `json:"renumbered,omitempty"` // see renumber.go
 	Relocated  []string `json:"relocated,omitempty"`  // see arrive.go
+
+	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
 }
 
 func openSite(path string) (*site, error) {
@@ -132,7 +134,7 @@ func (s *site) save() error {
 	if err := s.saveHost(); err != nil {
 		return err
 	}
-	if err := s.dir.saveCluster(s.cluster); err != nil || s.unconfirmed {
+	if err := s.dir.saveCluster(s.cluster.WithAdmission(s.Rules.inForce())); err != nil || s.unconfirmed {
 		return err
 	}
 	return errors.Join(os.RemoveAll(mark), disk.OS().SyncDir(string(s.dir)))

@@ -82,7 +82,7 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 			return l, fmt.Errorf("the cluster runs generation %d, but %w", file.Generation, err)
 		}
 		if l.file, l.oldCopies = file, c.outgrown(ctx, given, file); own {
-			l.file = c.Cluster.WithGeneration(file.Generation)
+			l.file = c.Cluster.WithGeneration(file.Generation).WithAdmission(file.Admission)
 		}
 		for _, a := range answers {
 			if given == nil {

@@ -3,9 +3,11 @@ package host
 import (
 	"bytes"
 	"context"
-	"fmt"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
 	"os"
-	"reflect"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
@@ -15,47 +17,116 @@ import (
 
 const configPoll = 500 * time.Millisecond
 
-// followAdmissionRules copies edits of the admission rules from the user's
-// cluster file to cluster.yaml, which routers follow. Nothing else in the file
-// takes effect by itself. handled is the file's text at the start.
-func (l *Local) followAdmissionRules(ctx context.Context, handled []byte) {
-	taken, _ := topology.ParseAdmission(handled) // none, if the file has gone
-	for previous := handled; pause.For(ctx, configPoll); {
+// A rulebook keeps the cluster's admission rules apart from an edit of those in the machine's own file, so that
+// neither undoes the other. Only `keyspace apply` changes the first, or sets the second aside.
+// A supervisor tells others the cluster's rules, and writes those in force to cluster.yaml, which routers follow.
+type rulebook struct {
+	Cluster access.Config `json:"cluster"`
+	File    access.Config `json:"file"`   // as last read
+	Edited  bool          `json:"edited"` // the file's rules count
+	Alone   bool          `json:"alone"`  // the file had the cluster's rules before it was edited, so it may lift them
+}
+
+func (b rulebook) inForce() access.Config {
+	switch {
+	case !b.Edited:
+		return b.Cluster
+	case b.Alone:
+		return b.File
+	}
+	return b.File.And(b.Cluster)
+}
+
+// reading returns the book after the machine's own file has been read.
+func (b rulebook) reading(file access.Config) *rulebook {
+	if !file.Equal(b.File) {
+		b.Alone = b.Alone || b.File.Equal(b.Cluster)
+		b.File, b.Edited = file, !file.Equal(b.Cluster)
+	}
+	return &b
+}
+
+// given returns the book after the machine has been given a cluster file, perhaps its first.
+func (b rulebook) given(cluster access.Config, first bool) *rulebook {
+	if first || !cluster.Equal(b.Cluster) {
+		b.Cluster, b.Edited, b.Alone = cluster, b.Edited && !cluster.Equal(b.File), false
+	}
+	return &b
+}
+
+// openRulebook returns the rules with which a machine starts, before it hears from others. before is nil in a new directory.
+func openRulebook(own *topology.Cluster, before *site) *rulebook {
+	switch {
+	case before == nil:
+		return &rulebook{Cluster: own.Admission, File: own.Admission, Edited: true}
+	case before.Rules != nil:
+		return before.Rules.reading(own.Admission)
+	}
+	// An earlier build kept no book. It took a current file's rules at its start, and any file's edits while it ran.
+	current := own.Generation >= before.cluster.Generation
+	saved, err := os.Stat(own.Path)
+	edited := current || own.Admission.Equal(before.cluster.Admission) || err != nil || saved.ModTime().After(before.readAfter.ModTime())
+	return &rulebook{Cluster: before.cluster.Admission, File: own.Admission, Edited: edited, Alone: current}
+}
+
+// followAdmissionRules takes edits of the admission rules from the user's cluster file. Nothing else in it takes effect by itself.
+func (l *Local) followAdmissionRules(ctx context.Context) {
+	for previous, handled := []byte(nil), []byte(nil); pause.For(ctx, configPoll); {
 		text, err := os.ReadFile(l.config)
 		// A file is read twice alike before it counts: half of one could lack a rule that denies.
 		settled := err == nil && bytes.Equal(text, previous)
 		previous = text
-		if !settled || bytes.Equal(text, handled) {
+		if !settled || handled != nil && bytes.Equal(text, handled) {
 			continue
 		}
 		rules, err := topology.ParseAdmission(text)
 		if err == nil {
-			err = l.takeAdmissionRules(taken, rules)
+			err = l.takeAdmissionRules(rules)
 		}
 		if err != nil {
 			l.log.Error("the admission rules stay as they were", "file", l.config, "error", err)
-		} else {
-			taken = rules
 		}
 		handled = text
 	}
 }
 
-// takeAdmissionRules takes an edit of the file's rules. It can lift only the denials that the file had.
-func (l *Local) takeAdmissionRules(before, rules access.Config) error {
+func (l *Local) takeAdmissionRules(rules access.Config) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.cancel == nil || reflect.DeepEqual(rules, l.cluster.Admission) {
+	if l.cancel == nil || rules.Equal(l.Rules.File) {
 		return nil
 	}
-	if len(l.cluster.Admission.DenialsNotIn(rules).DenialsNotIn(before).Rules) > 0 {
-		return fmt.Errorf("the file lacks a rule that denies, which `keyspace apply` has added: copy it from %s", l.dir.clusterFile())
-	}
-	changed := l.cluster.WithAdmission(rules)
-	if err := l.dir.saveCluster(changed); err != nil {
+	if err := l.cluster.CheckAdmission(rules); err != nil {
 		return err
 	}
-	l.cluster = changed
-	l.log.Info("admission rules changed", "file", l.config)
+	if err := l.changeRules(l.Rules.reading(rules)); err != nil {
+		return err
+	}
+	if kept := l.Rules.inForce().LiftedBy(rules); kept != "" {
+		l.log.Error("the file lacks a denial of the cluster's, which stands until `keyspace apply` lifts it", "file", l.config, "denied", kept)
+	}
+	return nil
+}
+
+// dropEdit lets the cluster's rules alone count, unless the file has been edited again since the command looked.
+func (l *Local) dropEdit(r *http.Request) (any, error) {
+	var seen access.Config
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&seen); err != nil {
+		return nil, err
+	}
+	if l.Rules.Edited && l.Rules.File.LiftedBy(l.Rules.Cluster) != "" && !seen.Equal(l.Rules.File) {
+		return nil, errors.New("the rules in the machine's own file were edited meanwhile: run the command again")
+	}
+	return nil, l.changeRules(&rulebook{Cluster: l.Rules.Cluster, File: l.Rules.File})
+}
+
+func (l *Local) changeRules(book *rulebook) error {
+	next := l.site
+	next.Rules = book
+	if err := next.save(); err != nil {
+		return err
+	}
+	l.Rules = book
+	l.log.Info("admission rules changed", "own", book.Edited)
 	return nil
 }

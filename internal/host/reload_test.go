@@ -1,24 +1,61 @@
 package host
 
 import (
-	"log/slog"
+	"os"
+	"path/filepath"
 	"testing"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
+var (
+	noRules  access.Config
+	denyOne  = access.Config{Rules: []access.Rule{{Prefix: "/one/", Deny: true}}}
+	denyTwo  = access.Config{Rules: []access.Rule{{Prefix: "/two/", Deny: true}}}
+	denyBoth = access.Config{Rules: append(denyOne.Rules, denyTwo.Rules...)}
+)
+
+func expectRules(t *testing.T, what string, book *rulebook, want access.Config) {
+	t.Helper()
+	if got := book.inForce(); got.LiftedBy(want)+want.LiftedBy(got) != "" {
+		t.Errorf("%s left %v, want %v", what, got, want)
+	}
+}
+
 func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
-	applied, err := topology.Parse([]byte("admission: {rules: [{prefix: /secret/, deny: true}]}"))
-	if err != nil {
-		t.Fatal(err)
+	applied := (&rulebook{}).given(denyOne, false)
+	expectRules(t, "a file that never had the rule", applied.reading(noRules), denyOne)
+	expectRules(t, "an edit of that file", applied.reading(denyTwo), denyBoth)
+	expectRules(t, "undoing the edit", applied.reading(denyTwo).reading(noRules), denyOne)
+	lifted := applied.reading(denyOne).reading(noRules)
+	expectRules(t, "deleting the rule", lifted, noRules)
+	expectRules(t, "a push of the same rules", lifted.given(denyOne, false), noRules)
+	expectRules(t, "a push of others", lifted.given(denyBoth, false), denyBoth)
+	expectRules(t, "a push to a new directory", openRulebook(&topology.Cluster{Admission: denyTwo}, nil).given(denyOne, true), denyBoth)
+}
+
+func TestAnEarlierBuildsDirectoryKeepsItsRules(t *testing.T) {
+	stat := func(age time.Duration) (string, os.FileInfo) {
+		name := filepath.Join(t.TempDir(), "file")
+		err := os.WriteFile(name, nil, privateFile)
+		if err == nil {
+			err = os.Chtimes(name, time.Time{}, time.Now().Add(-age))
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		info, _ := os.Stat(name)
+		return name, info
 	}
-	l := &Local{log: slog.New(slog.DiscardHandler), cancel: func() {}, site: site{dir: dir(t.TempDir()), cluster: applied}}
-	var none access.Config
-	if err := l.takeAdmissionRules(none, none); err == nil || l.cluster != applied {
-		t.Errorf("a file that never had the rule left %v, and the error %v", l.cluster.Admission, err)
+	_, ran := stat(time.Hour)
+	open := func(own access.Config, age time.Duration) *rulebook {
+		name, _ := stat(age)
+		before := &site{cluster: &topology.Cluster{Admission: denyOne, Generation: 1}, readAfter: ran}
+		return openRulebook(&topology.Cluster{Admission: own, Path: name}, before).given(denyOne, false)
 	}
-	if err := l.takeAdmissionRules(applied.Admission, none); err != nil || len(l.cluster.Admission.Rules) > 0 {
-		t.Errorf("deleting the rule left %v, and the error %v", l.cluster.Admission, err)
-	}
+	expectRules(t, "a file that apply has overruled", open(denyTwo, 2*time.Hour), denyOne)
+	expectRules(t, "a file saved while the machine was stopped", open(denyTwo, 0), denyBoth)
+	expectRules(t, "a split after an edit", open(denyOne, 2*time.Hour).given(noRules, false), denyOne)
 }

@@ -84,6 +84,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 		}
 		l.cluster = l.cluster.WithGeneration(before.cluster.Generation)
 	}
+	l.Rules = &rulebook{Cluster: l.cluster.Admission, File: l.cluster.Admission}
 	return l.start(ctx, before, o.Found, nil)
 }
 
@@ -103,11 +104,12 @@ type MachineOptions struct {
 
 // StartMachine starts the processes that the cluster file places on a machine.
 func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
-	cluster, err := topology.Load(o.Config)
+	own, err := topology.Load(o.Config)
 	if err != nil {
 		return nil, err
 	}
-	if cluster, err = laterOf(cluster, o); err != nil {
+	cluster, err := laterOf(own, o)
+	if err != nil {
 		return nil, err
 	}
 	switch machine := cluster.Machine(o.Machine); {
@@ -123,9 +125,9 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	if err != nil {
 		return nil, err
 	}
-	l.restart, l.outlive, l.config = !o.NoRestart, true, o.Config
+	l.restart, l.outlive, l.config, l.insecure = !o.NoRestart, true, o.Config, o.Insecure
 	l.cluster, l.Executable, l.Machines = cluster, o.Executable, []string{o.Machine}
-	if err := l.startMachine(ctx, o, before); err != nil {
+	if err := l.startMachine(ctx, o, own, before); err != nil {
 		l.Stop()
 		return nil, err
 	}
@@ -149,10 +151,10 @@ func laterOf(own *topology.Cluster, o MachineOptions) (*topology.Cluster, error)
 		return nil, fmt.Errorf("%s is older than the backup, whose layout has no machine %s: give every machine an edited copy of %s", o.Config, o.Machine, o.Layout)
 	}
 	fmt.Fprintf(cmp.Or(o.Output, io.Discard), "%s is older than the backup, so the cluster is restored as in %s\n", o.Config, o.Layout)
-	return saved, nil
+	return saved.WithAdmission(own.Admission.And(saved.Admission)), nil
 }
 
-func (l *Local) startMachine(ctx context.Context, o MachineOptions, before *site) error {
+func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topology.Cluster, before *site) error {
 	l.written, l.disregarded = l.cluster.Generation, -1
 	last := before
 	if before != nil && before.unconfirmed {
@@ -162,8 +164,10 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, before *site
 		return err
 	}
 	if o.Found != nil {
+		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
 		return l.start(ctx, last, o.Found, nil)
 	}
+	l.Rules = openRulebook(own, before)
 	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
 	given, err := l.lastGiven(before, last != nil)
 	if err != nil {
@@ -234,11 +238,15 @@ func (l *Local) editOf(given *topology.Cluster, name string) (*topology.Cluster,
 	}
 	if id := l.cluster.FirstRelocated(given); id != "" && given.Machine(l.Machines[0]) != nil {
 		l.log.Error("the file moves or adds a replica, which only `keyspace apply` can do safely, so this machine runs as it last did", "file", name, "replica", id)
-		return given, nil
+		return given.WithTLSOf(l.cluster)
 	} else if id != "" {
 		return nil, fmt.Errorf("%s renames this machine and also moves or adds %s: make one change at a time", name, id)
 	}
-	return l.cluster.WithGeneration(given.Generation), nil
+	edit := l.cluster.WithGeneration(given.Generation)
+	if edit.CheckAdmission(given.Admission) == nil { // or it turns TLS off, and so gives up the rules that name clients
+		edit = edit.WithAdmission(given.Admission)
+	}
+	return edit, nil
 }
 
 func (l *Local) checkFits(before *topology.Cluster) error {
@@ -251,15 +259,17 @@ func (l *Local) checkFits(before *topology.Cluster) error {
 func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site) error {
 	if before != nil && before.cluster.ID == l.cluster.ID && before.cluster.Generation > l.cluster.Generation {
 		l.log.Warn("the cluster has been changed since this file was written, so it runs as last changed", "file", o.Config)
-		l.cluster = before.cluster
+		changed, err := before.cluster.WithTLSOf(l.cluster)
+		if err != nil {
+			return err
+		}
+		l.cluster = changed
 	}
-	switch machine := l.cluster.Machine(o.Machine); {
+	switch {
 	case before != nil && before.Machines[0] != o.Machine && !l.isRenamed(before):
 		return fmt.Errorf("%s belongs to the machine %s, not %s", l.dir, before.Machines[0], o.Machine)
 	case before != nil && before.cluster.ID != l.cluster.ID:
 		return l.checkFits(before.cluster)
-	case machine.TLS == nil && !machine.Loopback() && !o.Insecure:
-		return fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, o.Config)
 	case before == nil && o.Found != nil:
 		return l.checkUnfounded(ctx, o.Layout != "")
 	case o.Found != nil:
@@ -298,6 +308,9 @@ func newLocal(path string, output io.Writer) (l *Local, before *site, err error)
 	if before, err = openSite(path); err != nil {
 		return nil, nil, errors.Join(err, lock.Close())
 	}
+	if before.Rules != nil {
+		before.cluster = before.cluster.WithAdmission(before.Rules.Cluster)
+	}
 	return l, before, nil
 }
 
@@ -308,7 +321,7 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder, oldCop
 			return err
 		}
 	}
-	if err := l.checkCertificates(); err != nil {
+	if err := cmp.Or(l.checkPlaintext(), l.checkCertificates()); err != nil {
 		return err
 	}
 	if before != nil {
@@ -338,6 +351,13 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder, oldCop
 		return err
 	}
 	return l.supervise()
+}
+
+func (l *Local) checkPlaintext() error {
+	if machine := l.cluster.Machine(l.Machines[0]); machine.TLS == nil && !machine.Loopback() && !l.insecure {
+		return fmt.Errorf("anyone who can reach %s could read and change everything: add `tls` to %s, or pass --insecure", machine.Host, l.config)
+	}
+	return nil
 }
 
 func (s *site) checkCertificates() error {

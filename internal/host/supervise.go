@@ -31,11 +31,12 @@ const (
 
 // Local is the running processes of one directory.
 type Local struct {
-	log     *slog.Logger
-	config  string // the user's cluster file, if any
-	restart bool
-	outlive bool
-	whole   bool // the whole cluster runs here, so its layout is fixed
+	log      *slog.Logger
+	config   string // the user's cluster file, if any
+	restart  bool
+	outlive  bool
+	insecure bool // plaintext may go beyond loopback
+	whole    bool // the whole cluster runs here, so its layout is fixed
 
 	changing commandLock // an operator's command holds the cluster's lock here
 	tasks    sync.WaitGroup
@@ -88,8 +89,7 @@ func (l *Local) supervise() error {
 		l.tasks.Go(func() { l.keepLearning(ctx) })
 	}
 	if l.config != "" {
-		text, _ := os.ReadFile(l.config) // if it has gone, its return is an edit
-		l.tasks.Go(func() { l.followAdmissionRules(ctx, text) })
+		l.tasks.Go(func() { l.followAdmissionRules(ctx) })
 	}
 	return nil
 }

@@ -80,10 +80,22 @@ func alarmOf(m shardapi.Advisory) *pb.AlarmMember {
 	return &pb.AlarmMember{MemberID: m.Member, Alarm: pb.AlarmType(m.Kind)}
 }
 
+// isAdministrator says who may raise an alarm, which stops node renewals. Without TLS, only being on the machine shows it.
+func (r *router) isAdministrator(peer *rpc.Peer) bool {
+	if r.trust == nil {
+		return trust.SameMachine(peer.Local, peer.Remote.String())
+	}
+	return r.trust.Allows(peer.TLS, trust.Admin)
+}
+
 func (p *port) alarm(call *rpc.Call) {
 	var request pb.AlarmRequest
 	if proto.Unmarshal(call.Body(), &request) != nil || pb.AlarmType_name[int32(request.Alarm)] == "" || pb.AlarmRequest_AlarmAction_name[int32(request.Action)] == "" {
 		reject(call, etcdwire.ErrMalformed)
+		return
+	}
+	if request.Action == pb.AlarmRequest_ACTIVATE && !p.isAdministrator(call.Peer()) {
+		reject(call, rpctypes.ErrGRPCPermissionDenied)
 		return
 	}
 	change := shardapi.AdvisoryChange{Advisory: shardapi.Advisory{Kind: shardapi.AdvisoryKind(request.Alarm), Member: request.MemberID}, Set: request.Action == pb.AlarmRequest_ACTIVATE}

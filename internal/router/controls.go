@@ -10,15 +10,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"reflect"
 	"sync"
 	"time"
 
 	"github.com/google/renameio/v2"
 
+	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/traffic"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 const (
@@ -41,9 +42,13 @@ func (r *router) startControls(ctx context.Context, o Options) error {
 		go s.meter.Run(ctx, r.log)
 		s.keepRegulars(ctx, o.RunDir)
 	}
-	if r.cluster.Path != "" {
-		go r.followRules(ctx)
-	}
+	rules := &rulesFile{router: r, inForce: r.cluster.Admission}
+	go func() {
+		for pause.For(ctx, rulesPoll) {
+			rules.reload()
+		}
+	}()
+	o.Admin.HandleFunc("GET /rules", func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, rules.reload()) })
 	o.Admin.HandleFunc("GET /traffic", func(w http.ResponseWriter, _ *http.Request) {
 		_, unsaved := os.Stat(file.path)
 		snapshot := traffic.Snapshot{Caps: r.caps.List(time.Now()), Untold: unsaved != nil}
@@ -80,35 +85,35 @@ func (r *router) laneSize() (routers int) {
 	return routers
 }
 
-// followRules reloads the admission rules when the cluster file changes. The host replaces that file atomically.
-func (r *router) followRules(ctx context.Context) {
-	ticker := time.NewTicker(rulesPoll)
-	defer ticker.Stop()
-	var loaded []byte
-	inForce := r.cluster.Admission
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-ticker.C:
-		}
-		text, err := os.ReadFile(r.cluster.Path)
-		if err != nil || bytes.Equal(text, loaded) {
-			continue
-		}
-		loaded = text
-		config, err := topology.ParseAdmission(text)
-		if err == nil {
-			err = r.rules.Reload(config)
-		}
-		if err != nil {
-			r.log.Error("the admission rules stay as they were", "file", r.cluster.Path, "error", err)
-		} else if !reflect.DeepEqual(config, inForce) {
-			inForce = config
-			r.endRestrictedWatches()
-			r.log.Info("admission rules loaded", "rules", len(config.Rules))
-		}
+// A rulesFile keeps a router's admission rules those of the cluster file, which the host replaces atomically.
+type rulesFile struct {
+	*router
+	mu      sync.Mutex
+	loaded  []byte
+	inForce access.Config
+}
+
+// reload returns the rules that are then in force.
+func (f *rulesFile) reload() access.Config {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	text, err := os.ReadFile(f.cluster.Path)
+	if err != nil || bytes.Equal(text, f.loaded) {
+		return f.inForce
 	}
+	f.loaded = text
+	config, err := topology.ParseAdmission(text)
+	if err == nil {
+		err = f.rules.Reload(config)
+	}
+	if err != nil {
+		f.log.Error("the admission rules stay as they were", "file", f.cluster.Path, "error", err)
+	} else if !config.Equal(f.inForce) {
+		f.inForce = config
+		f.endRestrictedWatches()
+		f.log.Info("admission rules loaded", "rules", len(config.Rules))
+	}
+	return f.inForce
 }
 
 // A capFile keeps caps over a restart.

@@ -14,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // statusReadTime is how long Status waits for the current revision. kube-apiserver gives it 1 s in all.
@@ -101,7 +102,12 @@ func (p *port) replyStatus(call *rpc.Call, revision int64) {
 	p.replyMessage(call, max(revision, p.home.lastRevision()), s)
 }
 
+// hashKV is only for a client that may read every key: a value can be worked out from a checksum that covers it.
 func (p *port) hashKV(call *rpc.Call) {
+	if identity := trust.Identity(call.Peer().TLS); p.restricts(identity, access.Get) || p.restricts(identity, access.List) {
+		reject(call, rpctypes.ErrGRPCPermissionDenied)
+		return
+	}
 	if c, _, ok := p.admitKeyless(call, access.List); ok {
 		c.serve(call, func(ctx context.Context) (response, error) {
 			return p.home.answerLatest(ctx, c.ticket, shardapi.OpHashKV, call.Body())

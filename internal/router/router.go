@@ -68,6 +68,7 @@ type router struct {
 	scheme              string // of the client URLs
 
 	shards    map[*topology.Shard]*shard // only those that some port serves
+	trust     *trust.Store
 	rules     *access.Rules
 	caps      *quota.Caps
 	merges    *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
@@ -136,7 +137,7 @@ func newRouter(o Options) (*router, error) {
 		return nil, err
 	}
 	r := &router{
-		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, scheme: "http://",
+		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, trust: o.Trust, scheme: "http://",
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),

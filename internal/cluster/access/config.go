@@ -4,7 +4,6 @@ package access
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -28,6 +27,15 @@ type Rule struct {
 	Level string `yaml:"level,omitempty"` // if left out, the built-in rules choose
 	Flow  string `yaml:"flow,omitempty"`  // likewise
 	Deny  bool   `yaml:"deny,omitempty"`
+}
+
+// MarshalYAML spells out a rule that lets everybody in, since an empty one is refused as a slip.
+func (r Rule) MarshalYAML() (any, error) {
+	type plain Rule
+	if (Config{[]Rule{r}}).Equal(Config{[]Rule{{}}}) {
+		return map[string]bool{"deny": false}, nil
+	}
+	return plain(r), nil
 }
 
 // A Verb is a kind of request.
@@ -128,11 +136,4 @@ func choose(what, name string, names []string) (int, error) {
 		return 0, fmt.Errorf("unknown %s %q: choose from %s", what, name, strings.Join(names, ", "))
 	}
 	return i, nil
-}
-
-// DenialsNotIn returns the rules that deny in c, and that other lacks.
-func (c Config) DenialsNotIn(other Config) Config {
-	return Config{Rules: slices.DeleteFunc(slices.Clone(c.Rules), func(r Rule) bool {
-		return !r.Deny || slices.ContainsFunc(other.Rules, func(o Rule) bool { return reflect.DeepEqual(r, o) })
-	})}
 }

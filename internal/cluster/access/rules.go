@@ -86,8 +86,7 @@ func (r *Rules) Classify(identity string, conn uint64, verb Verb, key []byte, si
 func (r *Rules) Permits(identity string, verb Verb, key, end []byte) bool {
 	rules := *r.access.Load()
 	if len(end) == 0 {
-		own := firstMatch(rules, identity, verb, key)
-		return own == nil || !own.deny
+		return !denies(rules, identity, verb, key)
 	}
 	unbounded := bytes.Equal(end, []byte{0})
 	for i := range rules {
@@ -104,6 +103,11 @@ func (r *Rules) Permits(identity string, verb Verb, key, end []byte) bool {
 		}
 	}
 	return true
+}
+
+func denies(rules []rule, identity string, verb Verb, key []byte) bool {
+	own := firstMatch(rules, identity, verb, key)
+	return own != nil && own.deny
 }
 
 func firstMatch(rules []rule, identity string, verb Verb, key []byte) *rule {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"regexp"
 	"slices"
 	"strconv"
@@ -175,14 +176,29 @@ func checkEntries(node *yaml.Node) error {
 	return nil
 }
 
-// checkBlanks refuses a rule's field that has no value, as an unset template variable leaves it.
-// It would match everything, or deny nothing.
+// checkBlanks refuses rules, or a rule's field, with no value, as an unset template variable leaves them.
+// They would match everything, or deny nothing.
 func (s *source) checkBlanks() error {
-	for i := range s.Admission.Rules {
-		for _, field := range []string{"identity", "verbs", "prefix", "deny"} {
-			at := path{"admission", "rules", i, field}
-			if _, value := s.find(at); value != nil && (value.Tag == "!!null" || value.Value == "" && len(value.Content) == 0) {
-				return s.errorf(at, "`%s` is blank: give it a value, or leave it out", field)
+	rules := path{"admission", "rules"}
+	for _, at := range []path{rules[:1], rules} {
+		if _, value := s.find(at); value != nil && value.ShortTag() == "!!null" {
+			return s.errorf(at, "`%s` is blank: for no rules, write `rules: []` or leave `admission` out", at[len(at)-1])
+		}
+	}
+	// Decoded again as it was written, so that aliases and merges are followed.
+	var written struct {
+		Admission struct{ Rules []map[string]any }
+	}
+	if err := s.root.Decode(&written); err != nil {
+		return err
+	}
+	for i, rule := range written.Admission.Rules {
+		if len(rule) == 0 && slices.ContainsFunc(s.Admission.Rules[i:], func(r access.Rule) bool { return r.Deny }) {
+			return s.errorf(rules.to(i), "the rule is empty, and would let everybody past the rules below it")
+		}
+		for _, field := range slices.Sorted(maps.Keys(rule)) {
+			if list, isList := rule[field].([]any); rule[field] == nil || rule[field] == "" || isList && len(list) == 0 {
+				return s.errorf(rules.to(i, field), "`%s` is blank: give it a value, or leave it out", field)
 			}
 		}
 	}

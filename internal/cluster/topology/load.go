@@ -109,7 +109,7 @@ func ParseProtection(text []byte) (tls bool, rules access.Config, err error) {
 	if err != nil {
 		return false, rules, err
 	}
-	return s.TLS != nil, s.Admission, nil
+	return s.TLS != nil, s.Admission, s.Admission.Validate()
 }
 
 // WithAdmission returns a copy of c with other admission rules.
@@ -117,6 +117,29 @@ func (c *Cluster) WithAdmission(rules access.Config) *Cluster {
 	changed := *c
 	changed.Admission, changed.file.Admission = rules, rules
 	return &changed
+}
+
+// CheckAdmission reports whether c could run with other admission rules.
+func (c *Cluster) CheckAdmission(rules access.Config) error {
+	return (&source{file: c.WithAdmission(rules).file}).checkAdmission()
+}
+
+// WithTLSOf returns c with the tls section of own. If own has none, c keeps what it has.
+func (c *Cluster) WithTLSOf(own *Cluster) (*Cluster, error) {
+	text, err := c.Encode()
+	if err != nil || own.file.TLS == nil {
+		return c, err
+	}
+	s, err := decode(text)
+	if err != nil {
+		return nil, err
+	}
+	s.TLS = own.file.TLS
+	changed, err := build(s, "", nil)
+	if err == nil {
+		changed.Path = c.Path
+	}
+	return changed, err
 }
 
 // WithGeneration returns a copy of c with another generation.

@@ -2,16 +2,17 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
-// checkProtection refuses a cluster that would serve the backup in dir to anyone, if the one that it came from did not.
+// checkProtection refuses a cluster that would serve the backup in dir to a client that the one it came from did not.
 func checkProtection(dir string, cluster *topology.Cluster) error {
 	name := filepath.Join(dir, clusterFile)
 	hadTLS, rules, err := readProtection(dir)
@@ -19,11 +20,11 @@ func checkProtection(dir string, cluster *topology.Cluster) error {
 		return err
 	}
 	const advice = "give --config a cluster file that has %[1]s, such as %[2]s; or, to do without, first delete %[1]s from that file"
-	switch {
+	switch lifted := rules.LiftedBy(cluster.Admission); {
 	case hadTLS && cluster.Machines[0].TLS == nil:
 		return fmt.Errorf("the backup's cluster required TLS, and this one would serve its data without: "+advice, "`tls`", name)
-	case denies(rules) && !denies(cluster.Admission):
-		return fmt.Errorf("the backup's cluster denied some requests, and this one would deny none: "+advice, "the `deny` rules", name)
+	case lifted != "":
+		return fmt.Errorf("the backup's cluster denied %s, and this one would allow it: %s", lifted, fmt.Sprintf(advice, "the `deny` rules", name))
 	}
 	return nil
 }
@@ -37,6 +38,25 @@ func readProtection(dir string) (hadTLS bool, rules access.Config, err error) {
 	return hadTLS, rules, err
 }
 
-func denies(c access.Config) bool {
-	return slices.ContainsFunc(c.Rules, func(r access.Rule) bool { return r.Deny })
+// runningRules returns rules that deny whatever a router or a machine with replicas does. The
+// caller's file may be old, so its rules count only if none of them answers.
+func runningRules(ctx context.Context, client *adminapi.Client) access.Config {
+	var addresses []string
+	for _, m := range adminapi.Stores(client.Cluster) {
+		addresses = append(addresses, m.AdminAddress)
+	}
+	for _, r := range client.Cluster.Routers {
+		addresses = append(addresses, r.AdminAddress)
+	}
+	answers := client.RulesAt(ctx, addresses)
+	if len(answers) == 0 {
+		return client.Cluster.Admission
+	}
+	var rules access.Config
+	for _, address := range addresses {
+		if answer, ok := answers[address]; ok {
+			rules = answer.And(rules)
+		}
+	}
+	return rules
 }

@@ -68,7 +68,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if err := client.CheckShards(ctx); err != nil {
 		return err
 	}
-	layout, err := client.Cluster.Encode()
+	layout, err := client.Cluster.WithAdmission(runningRules(ctx, client)).Encode()
 	if err != nil {
 		return err
 	}

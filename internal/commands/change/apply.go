@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"slices"
 	"strings"
 
@@ -43,11 +42,15 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return nil
 	}
 	caps := s.gatherCaps(ctx)
+	edited := s.editsToDrop(target)
 	// The first step moves no replica, and finishes a step that was interrupted.
 	if err := s.step(ctx, target, nil, stamp); err != nil {
 		return err
 	}
 	_ = s.passCaps(ctx, caps) // it is tried again at the end
+	if err := s.dropEdits(ctx, edited); err != nil {
+		return err
+	}
 	if err := s.moveAll(ctx, target, stamp); err != nil {
 		return err
 	}
@@ -64,7 +67,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	s.conclude(before)
-	return nil
+	return s.checkEnforced(ctx, before)
 }
 
 // review says what a change will do, and refuses one that would cause an outage.
@@ -105,7 +108,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 	if target.AdvancesSplit(s.cluster) {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkDenials(target)); err != nil {
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(target)); err != nil {
 		return err
 	}
 	for _, shard := range target.Shards {
@@ -166,22 +169,6 @@ func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except
 		}
 		return nil
 	})
-}
-
-// checkDenials keeps another change from lifting a denial by the way. One that was
-// written into a machine's own file is in force there, but need not be in the caller's.
-func (s *session) checkDenials(target *topology.Cluster) error {
-	for _, name := range slices.Sorted(maps.Keys(s.running)) {
-		running := s.running[name]
-		if running == nil || running.Generation < s.cluster.Generation || len(running.Admission.DenialsNotIn(target.Admission).Rules) == 0 {
-			continue
-		}
-		if !running.WithAdmission(target.Admission).SameLayout(target) {
-			return fmt.Errorf("%s runs a rule that denies, and the file lacks it: add it, or first lift it with an apply that changes nothing else", name)
-		}
-		s.say("lifting a rule that denies on %s", name)
-	}
-	return nil
 }
 
 func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*topology.Replica, stamp func(int) error) error {

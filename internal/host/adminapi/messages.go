@@ -3,6 +3,7 @@ package adminapi
 import (
 	"net/netip"
 
+	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/host/share"
 )
@@ -22,6 +23,14 @@ type ClusterFile struct {
 	Renumbered []string `json:"renumbered,omitempty"`
 	// Relocated has the replicas that changed their address, which some of their peers may not know.
 	Relocated []string `json:"relocated,omitempty"`
+	// Edit is nil unless the rules in the machine's own file count. Text has the cluster's.
+	Edit *RulesEdit `json:"edit,omitempty"`
+}
+
+// A RulesEdit is the admission rules of a machine's own file, and those that its routers therefore follow.
+type RulesEdit struct {
+	File    access.Config `json:"file"`
+	InForce access.Config `json:"in_force"`
 }
 
 // ProcessReport is what a replica's or router's GET /process answers.

@@ -11,7 +11,6 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"net/netip"
 	"net/url"
 	"strconv"
 	"strings"
@@ -125,10 +124,7 @@ func RefuseOtherNames(address string, next http.Handler) http.Handler {
 	})
 }
 
-// fromThisMachine reports whether a request came over the loopback interface,
-// as one from the server's own address does.
 func fromThisMachine(r *http.Request) bool {
-	remote, err := netip.ParseAddrPort(r.RemoteAddr)
-	local, ok := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
-	return err == nil && (remote.Addr().IsLoopback() || ok && remote.Addr() == local.AddrPort().Addr().Unmap())
+	local, _ := r.Context().Value(http.LocalAddrContextKey).(net.Addr)
+	return trust.SameMachine(local, r.RemoteAddr)
 }

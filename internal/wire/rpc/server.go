@@ -78,6 +78,8 @@ type Peer struct {
 	ID uint64
 	// TLS is nil for plaintext.
 	TLS *tls.ConnectionState
+	// Local and Remote are the connection's two ends.
+	Local, Remote net.Addr
 }
 
 // handler serves one method. One of its fields is set.

@@ -52,6 +52,7 @@ func (s *Server) serveSocket(socket net.Conn) {
 // preface or something else.
 func (s *Server) handshake(socket net.Conn) (conn net.Conn, peer Peer, opening []byte, err error) {
 	conn, peer.ID = socket, lastPeerID.Add(1)
+	peer.Local, peer.Remote = socket.LocalAddr(), socket.RemoteAddr()
 	if s.options.TLS != nil {
 		secure := tlsio.Server(socket, s.options.TLS)
 		if err := secure.Handshake(); err != nil {

@@ -90,12 +90,28 @@ func Files(dir string, role Role, name string) Config {
 	return Config{CA: filepath.Join(dir, authorityFile), Cert: stem + ".crt", Key: stem + ".key"}
 }
 
+func (c *Config) names() [Peer + 1][]string {
+	return [...][]string{Monitor: c.Monitors, Admin: c.Admins, Peer: c.Peers}
+}
+
+// GrantNotIn returns a pattern that has a role in c and not in other, or "".
+func (c *Config) GrantNotIn(other *Config) (Role, string) {
+	for role, patterns := range c.names() {
+		for _, pattern := range patterns {
+			if !slices.Contains(other.names()[role], pattern) {
+				return Role(role), pattern
+			}
+		}
+	}
+	return Client, ""
+}
+
 func (c *Config) roleOf(cert *x509.Certificate) Role {
 	matches := func(pattern string) bool {
 		ok, _ := path.Match(pattern, cert.Subject.CommonName) // Resolve checked the pattern
 		return ok
 	}
-	names := [...][]string{Monitor: c.Monitors, Admin: c.Admins, Peer: c.Peers}
+	names := c.names()
 	for role := Peer; role > Client; role-- {
 		if slices.Contains(cert.Subject.OrganizationalUnit, role.unit()) || slices.ContainsFunc(names[role], matches) {
 			return role

@@ -16,6 +16,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync/atomic"
@@ -165,6 +167,13 @@ func (s *Store) ClientTLS() *tls.Config {
 // Allows reports whether the other end of an accepted connection may act in role.
 func (s *Store) Allows(state *tls.ConnectionState, role Role) bool {
 	return s == nil || state != nil && s.config.roleOf(state.PeerCertificates[0]).includes(role)
+}
+
+// SameMachine reports whether a connection came over the loopback interface, as one from the server's own address does.
+func SameMachine(local net.Addr, remote string) bool {
+	from, err := netip.ParseAddrPort(remote)
+	to, ok := local.(*net.TCPAddr)
+	return err == nil && (from.Addr().IsLoopback() || ok && from.Addr() == to.AddrPort().Addr().Unmap())
 }
 
 // Identity returns the common name of the other end's certificate, or "" on a plaintext connection.

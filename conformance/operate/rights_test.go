@@ -1,0 +1,245 @@
+package operate
+
+import (
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// A gate is one machine that has a cluster file of its own. The operator's is its ConfigFile.
+type gate struct {
+	*fleet
+	own, certs string
+}
+
+func foundGate(t *testing.T, settings string) gate {
+	f := &fleet{harness.New(t, harness.Options{Config: small}), t, map[string]*harness.Process{}}
+	folder := filepath.Dir(f.ConfigFile)
+	g := gate{f, filepath.Join(folder, "own.yaml"), filepath.Join(folder, "certs")}
+	write(t, f.ConfigFile, fmt.Sprintf("port: %d\nshards: [default]\nwatch_progress_interval: 4s\n%smachines:\n%s", f.Port, settings, machine("a")))
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	run(t, f.Cluster, "certs", "--config", f.ConfigFile, "--out", g.certs, "--client", "alice")
+	write(t, g.own, read(t, f.ConfigFile))
+	g.open("--init")
+	return g
+}
+
+func (g gate) open(more ...string) {
+	g.start("a", append(more, "--config", g.own)...)
+	g.waitUntil("the machine", func() bool { return g.statusOn("a").Ready() })
+}
+
+func (g gate) as(holder string, args ...string) []string {
+	stem := filepath.Join(g.certs, holder)
+	return append(args, "--config", g.ConfigFile, "--cert", stem+".crt", "--key", stem+".key")
+}
+
+func (g gate) apply() { run(g.t, g.Cluster, g.as("admin-operator", "apply")...) }
+
+// outdateOwnFile makes a change, so that the machine's own file is of an older generation.
+func (g gate) outdateOwnFile() {
+	g.edit("4s", "3s")
+	g.apply()
+}
+
+func (g gate) editOwn(from, to string) {
+	write(g.t, g.own, strings.Replace(read(g.t, g.own), from, to, 1))
+}
+
+func (g gate) client(config *tls.Config) *clientv3.Client {
+	return g.Dial(config, g.statusOn("a").Endpoints...)
+}
+
+func isDenied(t *testing.T, client *clientv3.Client, key string) bool {
+	t.Helper()
+	_, err := client.Get(patient(t), key)
+	if !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		check(t, err)
+	}
+	return err != nil
+}
+
+func expectDenied(t *testing.T, client *clientv3.Client, key string, want bool) {
+	t.Helper()
+	if isDenied(t, client, key) != want {
+		t.Fatalf("%s is denied: %v, want %v", key, !want, want)
+	}
+}
+
+const noRules, hiding = "admission: {rules: []}\n", "admission: {rules: [{prefix: /secret/, deny: true}]}\n"
+
+func TestARemovedAdministratorIsNone(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, "tls: {dir: certs, admins: [alice]}\n")
+	g.outdateOwnFile()
+	supervisor, alice := g.statusOn("a").Routers[0].Admin, credentials(t, g.certs, "client-alice")
+	if code := get(alice, supervisor, "/status"); code != 200 {
+		t.Fatalf("an administrator got %d", code)
+	}
+	g.edit("[alice]", "[]")
+	g.editOwn("[alice]", "[]")
+	if out, err := g.Run(g.as("admin-operator", "apply")...); err == nil || !strings.Contains(out, "restart `keyspace host`") {
+		t.Errorf("apply gave %v, though it takes no role away:\n%s", err, out)
+	}
+	g.stop("a")
+	g.open()
+	if code := get(alice, supervisor, "/status"); code != 0 {
+		t.Fatalf("after a restart, a removed administrator got %d", code)
+	}
+	g.apply()
+}
+
+func TestTLSComesFromTheMachinesOwnFile(t *testing.T) {
+	t.Parallel()
+	for name, edit := range map[string]func(gate){
+		"older": gate.outdateOwnFile,
+		"moves replicas": func(g gate) {
+			g.editOwn(machine("a"), machine("a")+strings.ReplaceAll(machine("b")+machine("c"), "0.0.1", "0.0.2"))
+			write(g.t, g.own, regexp.MustCompile(`(?m)^ +default-[23]: .*\n`).ReplaceAllString(read(g.t, g.own), ""))
+			run(g.t, g.Cluster, "plan", g.own)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			g := foundGate(t, "")
+			edit(g)
+			g.stop("a")
+			write(t, g.own, read(t, g.own)+"tls: {dir: certs}\n")
+			g.open()
+			if !accepts(credentials(t, g.certs, "client-alice"), strings.TrimPrefix(g.statusOn("a").Endpoints[0], "https://")) {
+				t.Error("the machine serves plaintext")
+			}
+		})
+	}
+}
+
+func TestAMachinesOwnDenialHoldsUntilItIsLifted(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, noRules)
+	g.outdateOwnFile()
+	g.stop("a")
+	g.editOwn(noRules, hiding)
+	g.open()
+	client := g.client(nil)
+	expectDenied(t, client, "/secret/a", true)
+
+	g.edit("3s", "2s")
+	refused(t, g.Cluster, "runs a rule that denies", "apply", "--config", g.ConfigFile)
+	g.edit("2s", "3s")
+	g.apply()
+	expectDenied(t, client, "/secret/a", false)
+	g.stop("a")
+	g.open()
+	expectDenied(t, client, "/secret/a", false)
+}
+
+func TestASplitLiftsNoDenial(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	write(t, f.ConfigFile, strings.Replace(read(t, f.ConfigFile), small, "shards: [default]\nlanes: [{name: main, unified: true, machines: [edge]}]\n", 1)+
+		"  - {name: edge, address: 127.0.0.1, runs: routers}\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	own := filepath.Join(t.TempDir(), "own.yaml")
+	write(t, own, read(t, f.ConfigFile))
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
+	f.start("edge", "--init", "--config", own)
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	write(t, own, read(t, own)+hiding)
+	f.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
+	run(t, f.Cluster, "split", "/registry/sales/", "sales", "--dir", filepath.Join(f.Dir, "a"))
+	expectDenied(t, client, "/secret/a", true)
+}
+
+func TestAnEditBringsBackNoException(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, "admission: {rules: [{prefix: /secret/open/}, {prefix: /secret/, deny: true}]}\n")
+	client := g.client(nil)
+	g.edit("{prefix: /secret/open/}, ", "")
+	g.apply()
+	g.editOwn("rules: [", "rules: [{prefix: /other/, deny: true}, ")
+	g.waitUntil("the edit", func() bool { return isDenied(t, client, "/other/a") })
+	expectDenied(t, client, "/secret/open/a", true)
+}
+
+func TestApplyFailsWhileARouterKeepsTheOldRules(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	router := f.file().Routers[0]
+	denying := filepath.Join(t.TempDir(), "denying.yaml")
+	write(t, denying, read(t, f.ConfigFile)+hiding)
+	f.hosts[router.Machine.Name].Signal(syscall.SIGSTOP)
+	out, err := f.Run("apply", "--config", denying)
+	f.hosts[router.Machine.Name].Signal(syscall.SIGCONT)
+	if err == nil || !strings.Contains(out, router.ID+" still allows") {
+		t.Fatalf("apply gave %v:\n%s", err, out)
+	}
+	f.waitUntil("the lock", func() bool {
+		_, err := f.Run("apply", "--config", denying)
+		return err == nil
+	})
+	expectDenied(t, f.Dial(nil, router.Ports[0].Address), "/secret/a", true)
+}
+
+func TestARestoreLiftsNoDenial(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, noRules)
+	g.outdateOwnFile()
+	g.editOwn(noRules, hiding)
+	client, backup := g.client(nil), filepath.Join(t.TempDir(), "backup")
+	g.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
+	run(t, g.Cluster, "backup", backup, "--config", g.ConfigFile) // a file that lacks the rule
+	saved, err := topology.Load(filepath.Join(backup, "cluster.yaml"))
+	if check(t, err); len(saved.Admission.Rules) != 1 {
+		t.Fatalf("the backup has the rules %v", saved.Admission)
+	}
+
+	g.wipe("a")
+	const other = "admission: {rules: [{prefix: /other/, deny: true}]}\n"
+	g.edit(noRules, other)
+	refused(t, g.Cluster, "denied `get` under \"/secret/\"", g.args("a", "--restore", backup)...)
+	g.editOwn(hiding, other) // older than the backup, whose layout is taken
+	g.open("--restore", backup)
+	expectDenied(t, client, "/secret/a", true)
+	expectDenied(t, client, "/other/a", true)
+}
+
+func TestOnlyAnAdministratorRaisesAnAlarm(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, "tls: {dir: certs}\n")
+	alice, operator := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
+	raise := func(client *clientv3.Client) error {
+		_, err := pb.NewMaintenanceClient(client.ActiveConnection()).Alarm(patient(t), &pb.AlarmRequest{Action: pb.AlarmRequest_ACTIVATE, Alarm: pb.AlarmType_NOSPACE, MemberID: 1}, grpc.WaitForReady(true))
+		return err
+	}
+	if err := raise(alice); status.Code(err) != codes.PermissionDenied {
+		t.Fatalf("a client's alarm gave %v", err)
+	}
+	put(t, alice, "/registry/leases/kube-node-lease/a", "1")
+	check(t, raise(operator))
+}
+
+func TestADeniedClientGetsNoChecksum(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, hiding)
+	client := g.client(nil)
+	if _, err := client.HashKV(patient(t), client.Endpoints()[0], 0); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("HashKV gave %v", err)
+	}
+}

@@ -1,0 +1,99 @@
+package access
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Equal reports whether two configs have the same rules in the same order.
+func (c Config) Equal(other Config) bool {
+	return slices.EqualFunc(c.Rules, other.Rules, func(a, b Rule) bool {
+		return a.Identity == b.Identity && a.Prefix == b.Prefix && slices.Equal(a.Verbs, b.Verbs) && a.Level == b.Level && a.Flow == b.Flow && a.Deny == b.Deny
+	})
+}
+
+// LiftedBy describes a request that c denies and other allows, or returns "" if there is none. Both must be valid.
+func (c Config) LiftedBy(other Config) string {
+	if c.Equal(other) {
+		return ""
+	}
+	ours, _ := Config{c.accessRules()}.compile()
+	theirs, _ := Config{other.accessRules()}.compile()
+	// Rules tell apart only the names and prefixes that they spell out, so these stand for all requests.
+	both := slices.Concat(ours, theirs)
+	identities := map[string]bool{"": true}
+	for _, r := range both {
+		identities[r.identity] = true
+	}
+	for _, identity := range slices.Sorted(maps.Keys(identities)) {
+		for verb := range Verb(Verbs) {
+			for _, r := range both {
+				if key := []byte(r.prefix); r.matchesCaller(identity, verb) && (verb < Lease || r.prefix == "") &&
+					denies(ours, identity, verb, key) && !denies(theirs, identity, verb, key) {
+					return describe(identity, verb, r.prefix)
+				}
+			}
+		}
+	}
+	return ""
+}
+
+func describe(identity string, verb Verb, prefix string) string {
+	words := "`" + verb.String() + "`"
+	if prefix != "" {
+		words += fmt.Sprintf(" under %q", prefix)
+	}
+	if identity != "" {
+		words += fmt.Sprintf(" for %q", identity)
+	}
+	return words
+}
+
+// And returns rules that deny whatever c or other does. Levels and flows go by c first.
+func (c Config) And(other Config) Config {
+	if other.LiftedBy(c) == "" {
+		return c
+	}
+	rules := slices.DeleteFunc(slices.Concat(c.Rules, other.Rules), Rule.decidesAccess)
+	if c.LiftedBy(other) == "" {
+		return Config{append(rules, other.accessRules()...)}
+	}
+	for _, ours := range c.accessRules() {
+		if !ours.Deny { // what it lets in must still pass the other rules
+			for _, theirs := range other.accessRules() {
+				if narrowed, ok := theirs.within(ours); ok {
+					rules = append(rules, narrowed)
+				}
+			}
+		}
+		rules = append(rules, ours)
+	}
+	return Config{append(rules, other.accessRules()...)}
+}
+
+func (r Rule) decidesAccess() bool { return r.Level == "" && r.Flow == "" }
+
+func (c Config) accessRules() []Rule {
+	return slices.DeleteFunc(slices.Clone(c.Rules), func(r Rule) bool { return !r.decidesAccess() })
+}
+
+// within narrows r to the requests that also match bound. ok is false if there are none.
+func (r Rule) within(bound Rule) (narrowed Rule, ok bool) {
+	narrowed = Rule{Identity: cmp.Or(r.Identity, bound.Identity), Prefix: max(r.Prefix, bound.Prefix), Deny: r.Deny}
+	if bound.Identity != "" && bound.Identity != narrowed.Identity || !strings.HasPrefix(narrowed.Prefix, min(r.Prefix, bound.Prefix)) {
+		return narrowed, false
+	}
+	if len(r.Verbs)+len(bound.Verbs) == 0 {
+		return narrowed, true
+	}
+	for verb, name := range verbNames {
+		matches := func(r Rule) bool { return len(r.Verbs) == 0 || slices.Contains(r.Verbs, name) }
+		if matches(r) && matches(bound) && (Verb(verb) < Lease || narrowed.Prefix == "") {
+			narrowed.Verbs = append(narrowed.Verbs, name)
+		}
+	}
+	return narrowed, len(narrowed.Verbs) > 0
+}

@@ -1,0 +1,32 @@
+package topology
+
+import (
+	"strings"
+	"testing"
+)
+
+func TestABlankLiftsNoDenial(t *testing.T) {
+	const rules, deny = "admission:\n  rules:\n", "    - {prefix: /secret/, deny: true}\n"
+	for text, want := range map[string]string{
+		rules + "    - prefix: /\n      level:\n" + deny:    "line 4: `level` is blank",
+		rules + "    - prefix: /\n      flow: ''\n" + deny:  "line 4: `flow` is blank",
+		rules + "    - {<<: {level: }, prefix: /}\n" + deny: "line 3: `level` is blank",
+		rules + "    - {}\n" + deny:                         "line 3: the rule is empty",
+		rules:                                               "line 2: `rules` is blank",
+		"admission:\n":                                      "line 1: `admission` is blank",
+	} {
+		if _, err := ParseAdmission([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q gave %v, want %q", text, err, want)
+		}
+	}
+	for _, text := range []string{"admission: {rules: []}", rules + "    - {deny: false}\n" + deny} {
+		c, err := Parse([]byte(text))
+		if err != nil {
+			t.Fatal(err)
+		}
+		saved, _ := c.Encode()
+		if again, err := Parse(saved); err != nil || !again.Admission.Equal(c.Admission) {
+			t.Errorf("%q does not load once saved: %v", text, err)
+		}
+	}
+}

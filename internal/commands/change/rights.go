@@ -1,0 +1,101 @@
+package change
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// checkRoles refuses a file that seems to take a role away. A machine has roles only from its own file.
+func (s *session) checkRoles(target *topology.Cluster) error {
+	wanted := target.Machines[0].TLS
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		running := s.running[name].Machines[0].TLS
+		if running == nil || wanted == nil {
+			continue
+		}
+		const advice = "`tls` is not sent to machines, so change it in each one's own file and restart `keyspace host` there"
+		if role, pattern := running.GrantNotIn(wanted); pattern != "" {
+			return fmt.Errorf("%s gives %q the role %s, and the file does not: %s", name, pattern, role, advice)
+		}
+		if role, pattern := wanted.GrantNotIn(running); pattern != "" {
+			s.say("%s will not give %q the role %s: %s", name, pattern, role, advice)
+		}
+	}
+	return nil
+}
+
+// isBehind reports whether a machine's rules may be ones that the cluster has since given up.
+func (s *session) isBehind(machine string) bool {
+	return s.running[machine].Generation < s.cluster.Generation || s.isNew(machine)
+}
+
+// checkDenials keeps another change from lifting a denial by the way. One that was
+// written into a machine's own file is in force there, but need not be in the caller's.
+func (s *session) checkDenials(target *topology.Cluster) error {
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		running, rules := s.running[name], s.running[name].Admission
+		if edit := s.supervisors[name].Edit; edit != nil {
+			rules = edit.InForce
+		}
+		lifted := rules.LiftedBy(target.Admission)
+		if lifted == "" || s.isBehind(name) {
+			continue
+		}
+		if !running.WithAdmission(target.Admission).SameLayout(target) {
+			return fmt.Errorf("%s runs a rule that denies %s, and the file lacks it: add it, or first lift it with an apply that changes nothing else", name, lifted)
+		}
+		s.say("lifting a rule that denies %s on %s", lifted, name)
+	}
+	return nil
+}
+
+// editsToDrop returns the machines whose own rules give way to target's: all that checkDenials has answered for.
+func (s *session) editsToDrop(target *topology.Cluster) (machines []string) {
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		edit := s.supervisors[name].Edit
+		if edit == nil || target.Machine(name) == nil {
+			continue
+		}
+		if kept := edit.File.LiftedBy(target.Admission); kept != "" && s.isBehind(name) {
+			s.say("%s goes on denying %s, as its own file says", name, kept)
+		} else {
+			machines = append(machines, name)
+		}
+	}
+	return machines
+}
+
+// dropEdits follows the push of the cluster's rules, so that no denial lapses in between.
+func (s *session) dropEdits(ctx context.Context, machines []string) error {
+	for _, name := range machines {
+		if s.isBehind(name) {
+			continue // the push has been put off
+		}
+		if err := s.tell(ctx, s.supervisor(name), "/drop-edit", s.supervisors[name].Edit.File); err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+// checkEnforced fails if a router that answers allows what the cluster's rules deny, as one does whose supervisor is dead.
+func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster) error {
+	routers := map[string]*topology.Router{}
+	for _, r := range slices.Concat(before.Routers, s.cluster.Routers) {
+		routers[r.AdminAddress] = r
+	}
+	answers := s.client.RulesAt(ctx, slices.Collect(maps.Keys(routers)))
+	var open []error
+	for _, address := range slices.Sorted(maps.Keys(answers)) {
+		if allowed := s.cluster.Admission.LiftedBy(answers[address]); allowed != "" {
+			r := routers[address]
+			open = append(open, fmt.Errorf("%s still allows %s: see that `keyspace host` runs on %s, and run the command again", r.ID, allowed, r.Machine.Name))
+		}
+	}
+	return errors.Join(append(open, ctx.Err())...)
+}
