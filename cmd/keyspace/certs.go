@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -77,6 +78,9 @@ func (o *certsOptions) run(cmd *cobra.Command) (err error) {
 			return err
 		}
 		fmt.Fprintln(cmd.OutOrStdout(), "wrote", files.Cert, files.Key)
+	}
+	if end, cutShort := authority.End(); cutShort {
+		fmt.Fprintf(cmd.OutOrStdout(), "the authority ends on %s, and every certificate with it: replace it before then\n", end.Format(time.DateOnly))
 	}
 	return nil
 }

@@ -243,3 +243,18 @@ func TestADeniedClientGetsNoChecksum(t *testing.T) {
 		t.Errorf("HashKV gave %v", err)
 	}
 }
+
+func TestAWriteReturnsNoValueThatIsDenied(t *testing.T) {
+	t.Parallel()
+	client := foundGate(t, "admission: {rules: [{prefix: /secret/, verbs: [get, list, watch], deny: true}]}\n").client(nil)
+	for _, op := range []clientv3.Op{
+		clientv3.OpPut("/secret/a", "", clientv3.WithPrevKV(), clientv3.WithIgnoreValue()),
+		clientv3.OpDelete("/secret/a", clientv3.WithPrevKV()),
+		clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpDelete("/", clientv3.WithPrefix(), clientv3.WithPrevKV())}, nil),
+	} {
+		put(t, client, "/secret/a", "hidden")
+		if reply, err := client.Do(patient(t), op); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Errorf("got %v, %v", reply, err)
+		}
+	}
+}

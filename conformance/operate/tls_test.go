@@ -7,8 +7,15 @@ import (
 	"net/http"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -109,14 +116,19 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	writer, failure := c.Dial(oldClient, c.Endpoints("leases")...), make(chan error)
+	var writer atomic.Pointer[clientv3.Client]
+	leases := c.Endpoints("leases")
+	writer.Store(c.Dial(oldClient, leases...))
+	failure := make(chan error)
 	go func() {
 		var err error
 		for ; ctx.Err() == nil && err == nil; time.Sleep(5 * time.Millisecond) {
-			_, err = writer.Put(t.Context(), "/registry/leases/a", "1")
+			_, err = writer.Load().Put(t.Context(), "/registry/leases/a", "1")
 		}
 		failure <- err
 	}()
+	oldWatch, err := pb.NewWatchClient(c.Dial(oldClient, endpoint).ActiveConnection()).Watch(patient(t), grpc.WaitForReady(true))
+	check(t, err)
 
 	// step replaces a file, and waits until every process has said what it thinks of it.
 	step := func(name, text, words string) {
@@ -141,10 +153,14 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 	if !accepts(oldClient, endpoint) || !accepts(newClient, endpoint) {
 		t.Error("a mismatched pair, with both authorities trusted, shut a client out")
 	}
+	writer.Store(c.Dial(newClient, leases...))
 	step("peer-local.key", fromNext("peer-local.key"), "TLS files loaded")
 	step("ca.crt", fromNext("ca.crt"), "TLS files loaded")
 	if accepts(oldClient, endpoint) {
 		t.Error("the old authority is still trusted")
+	}
+	if _, err := oldWatch.Recv(); status.Code(err) != codes.Unavailable {
+		t.Errorf("a watch with the old authority's certificate ended with %v", err)
 	}
 	for _, p := range harness.Processes(c.WaitFor("the cluster to be ready", adminapi.Status.Ready)) {
 		if p.PID != harness.Find(before, p.ID).PID {

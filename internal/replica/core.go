@@ -243,6 +243,7 @@ func (c *core) serveConnection(socket net.Conn) {
 	}
 	defer release()
 	defer conn.Close()
+	defer c.Trust.Hold(conn.TLS, hangUp)()
 	c.pace(conn, hello.Purpose)
 	switch hello.Purpose {
 	case link.Writes:

@@ -39,7 +39,8 @@ func (p *port) admit(peer *rpc.Peer, s *shard, verb access.Verb, spans []etcdwir
 		if verb == access.Watch {
 			spanVerb = verb
 		}
-		permitted = permitted && p.rules.Permits(identity, spanVerb, span.Key, span.End)
+		permitted = permitted && p.rules.Permits(identity, spanVerb, span.Key, span.End) &&
+			(!span.PrevKV || p.rules.Permits(identity, readingVerb(span), span.Key, span.End))
 		if key == nil && spanVerb == verb {
 			key = span.Key
 		}
@@ -112,11 +113,16 @@ func verbOf(span *etcdwire.Span) access.Verb {
 		return access.Put
 	case span.Delete:
 		return access.Delete
-	case len(span.End) > 0:
-		return access.List
 	default:
-		return access.Get
+		return readingVerb(span)
 	}
+}
+
+func readingVerb(span *etcdwire.Span) access.Verb {
+	if len(span.End) > 0 {
+		return access.List
+	}
+	return access.Get
 }
 
 // heaviestVerb names a request by the most that any of its spans does.

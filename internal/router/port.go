@@ -45,7 +45,7 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		priority = netpace.Urgent
 	}
 	server := rpc.NewServer(rpc.ServerOptions{
-		Priority: priority, TLS: config, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
+		Priority: priority, TLS: config, Hold: p.trust.Hold, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
 	})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },

@@ -14,6 +14,7 @@ import (
 	"net/url"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -62,9 +63,6 @@ func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Lo
 	if err != nil {
 		return nil, err
 	}
-	if store != nil {
-		listener = tls.NewListener(listener, store.ServerTLS(trust.Monitor))
-	}
 	server := &http.Server{
 		// A plaintext port on loopback is within reach of any web page in a local browser.
 		Handler:           http.NewCrossOriginProtection().Handler(RefuseOtherNames(address, guard(store, routes))),
@@ -72,12 +70,29 @@ func Serve(address string, routes http.Handler, store *trust.Store, log *slog.Lo
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(log.Handler(), slog.LevelWarn),
 	}
+	if store != nil {
+		listener, server.ConnState = tls.NewListener(listener, store.ServerTLS(trust.Monitor)), holdIn(store)
+	}
 	go func() {
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			log.Error("the admin server stopped", "error", err)
 		}
 	}()
 	return server, nil
+}
+
+// holdIn has a store hold each connection from its first request on.
+func holdIn(store *trust.Store) func(net.Conn, http.ConnState) {
+	var releases sync.Map
+	return func(conn net.Conn, state http.ConnState) {
+		switch release, held := releases.Load(conn); {
+		case state == http.StateActive && !held:
+			releases.Store(conn, store.Hold(new(conn.(*tls.Conn).ConnectionState()), func() { _ = conn.Close() }))
+		case state == http.StateClosed && held:
+			releases.Delete(conn)
+			release.(func())()
+		}
+	}
 }
 
 // Answer makes a handler that replies with JSON, or with 409 and the error.

@@ -81,6 +81,7 @@ type Compare struct {
 type Span struct {
 	Key, End    []byte // as in Op
 	Put, Delete bool
+	PrevKV      bool  // a Put or Delete returns what was there
 	Lease       int64 // of a Put
 	Revision    int64 // of a Range
 }
@@ -137,7 +138,7 @@ func (r *Request) Spans() []Span {
 	for i := range r.Ops {
 		if o := &r.Ops[i]; o.Kind != Txn {
 			r.spans = append(r.spans, Span{
-				Key: o.Key, End: o.End, Put: o.Kind == Put, Delete: o.Kind == Delete, Lease: o.Lease, Revision: o.Revision,
+				Key: o.Key, End: o.End, Put: o.Kind == Put, Delete: o.Kind == Delete, PrevKV: o.PrevKV, Lease: o.Lease, Revision: o.Revision,
 			})
 		}
 	}

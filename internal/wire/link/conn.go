@@ -14,6 +14,7 @@ package link
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -56,6 +57,8 @@ var (
 
 // A Conn is one framed connection.
 type Conn struct {
+	TLS *tls.ConnectionState // of an accepted connection; nil for plaintext
+
 	socket   net.Conn      // the TCP connection
 	quick    *quick.Socket // the same, or nil if it is of another kind
 	stream   net.Conn      // socket, or TLS on top of it

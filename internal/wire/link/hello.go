@@ -102,8 +102,12 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 // is not nil. An error from check is sent to the dialer and returned.
 func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn, Hello, error) {
 	var secure func(net.Conn) net.Conn
+	var secured *tlsio.Conn
 	if config != nil {
-		secure = func(plain net.Conn) net.Conn { return tlsio.Server(plain, config) }
+		secure = func(plain net.Conn) net.Conn {
+			secured = tlsio.Server(plain, config)
+			return secured
+		}
 	}
 	c := newConn(socket, secure)
 	defer time.AfterFunc(silenceLimit, c.Close).Stop()
@@ -121,6 +125,9 @@ func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn
 		_, _, _ = c.Receive() // until the dialer has read the reason and hung up
 		c.Close()
 		return nil, hello, err
+	}
+	if secured != nil {
+		c.TLS = new(secured.ConnectionState())
 	}
 	c.Send(0, func(b []byte) []byte { return append(b, magic...) })
 	c.begin(hello.Purpose)

@@ -59,6 +59,8 @@ var defaultLimits = limits{
 type ServerOptions struct {
 	// TLS is nil for plaintext.
 	TLS *tls.Config
+	// Hold, if not nil, is given each connection for as long as that lasts, and may hang it up.
+	Hold func(state *tls.ConnectionState, hangUp func()) (release func())
 	// MaxRequestBytes limits one received message. Zero means DefaultMaxRequestBytes.
 	MaxRequestBytes int
 	// HTTP, if not nil, serves the plain HTTP requests, of either version, that arrive

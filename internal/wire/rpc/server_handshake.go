@@ -34,6 +34,9 @@ func (s *Server) serveSocket(socket net.Conn) {
 	closeOnDrain := context.AfterFunc(s.draining, closeSocket)
 	conn, peer, opening, err := s.handshake(socket)
 	closeOnDrain()
+	if err == nil && s.options.Hold != nil {
+		defer s.options.Hold(peer.TLS, closeSocket)()
+	}
 	switch {
 	case err != nil:
 		closeSocket()

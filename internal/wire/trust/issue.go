@@ -60,6 +60,9 @@ func OpenAuthority(dir string) (a *Authority, created bool, err error) {
 	if err != nil {
 		return nil, false, fmt.Errorf("the authority in %s cannot issue certificates: %w", dir, err)
 	}
+	if end := pair.Leaf.NotAfter; end.Before(time.Now()) {
+		return nil, false, fmt.Errorf("the authority in %s ended on %s: make a new one in another directory", dir, end.Format(time.DateOnly))
+	}
 	return &Authority{dir, pair.Leaf, pair.PrivateKey}, created, nil
 }
 
@@ -115,15 +118,24 @@ func readCertificate(name string) (*x509.Certificate, error) {
 	return x509.ParseCertificate(block.Bytes)
 }
 
+// End returns when a certificate that is issued now ends, and whether the authority's own end cuts it short.
+func (a *Authority) End() (end time.Time, cutShort bool) {
+	if end = time.Now().Add(certificateLife); a.cert.NotAfter.Before(end) {
+		return a.cert.NotAfter, true
+	}
+	return end, false
+}
+
 // Issue writes a certificate and a new key, over any earlier ones. A peer's is
 // also a server's, for the given host names and addresses.
 func (a *Authority) Issue(role Role, name string, hosts ...string) (Config, error) {
 	if !namePattern.MatchString(name) {
 		return Config{}, fmt.Errorf("the name %q may hold only letters, digits and . _ : @ -", name)
 	}
+	end, _ := a.End()
 	template := &x509.Certificate{
 		Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{role.unit()}},
-		NotAfter: time.Now().Add(certificateLife), KeyUsage: x509.KeyUsageDigitalSignature,
+		NotAfter: end, KeyUsage: x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
 	}
 	if role == Peer {

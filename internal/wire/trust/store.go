@@ -2,8 +2,8 @@
 // administrators, and issues certificates.
 //
 // A Store's tls.Configs look up the certificate and the authorities at each
-// handshake, so both rotate without a restart. Connections that are already
-// open are not checked again. A Store is safe for concurrent use, and a nil
+// handshake, so both rotate without a restart. Servers hand their open
+// connections to Hold, to have them checked again. A Store is safe for concurrent use, and a nil
 // Store stands for plaintext.
 package trust
 
@@ -20,6 +20,7 @@ import (
 	"net/netip"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -30,6 +31,7 @@ const reloadInterval = time.Second
 type Store struct {
 	config  Config
 	current atomic.Pointer[material]
+	held    sync.Map // a set of *held
 }
 
 // material is one consistent reading of the three files.
@@ -37,6 +39,7 @@ type material struct {
 	pem   [3][]byte // authorities, certificate, key
 	roots *x509.CertPool
 	pair  tls.Certificate
+	until time.Time // when the certificate ends, or one that vouches for it
 }
 
 // Open reads the files that config names. For a nil config it returns a nil Store.
@@ -89,20 +92,21 @@ func (s *Store) Reload() (changed bool, err error) {
 }
 
 // checkOwn refuses a certificate that the rest of the cluster would refuse.
-func (s *Store) checkOwn(m *material, chain []*x509.Certificate, old *material) error {
+func (s *Store) checkOwn(m *material, chain []*x509.Certificate, old *material) (err error) {
 	role := s.config.roleOf(chain[0])
 	if old != nil && role != s.config.roleOf(old.pair.Leaf) {
 		return fmt.Errorf("its role has changed to %s", role)
 	}
 	if role == Peer {
-		if err := m.verify(chain, x509.ExtKeyUsageServerAuth); err != nil {
+		if _, err := m.verify(chain, x509.ExtKeyUsageServerAuth); err != nil {
 			return err
 		}
 	}
-	return m.verify(chain, x509.ExtKeyUsageClientAuth)
+	m.until, err = m.verify(chain, x509.ExtKeyUsageClientAuth)
+	return err
 }
 
-// Watch reloads the files every second until ctx ends, and logs each change and each new problem.
+// Watch reloads the files every second until ctx ends, and logs each change and each new problem. It also checks the held connections.
 func (s *Store) Watch(ctx context.Context, log *slog.Logger) {
 	if s == nil {
 		return
@@ -123,11 +127,12 @@ func (s *Store) Watch(ctx context.Context, log *slog.Logger) {
 			reported = err.Error()
 			log.Error("TLS files are unusable, so the last good ones stay in use", "error", err)
 		}
+		s.endUntrusted(log)
 	}
 }
 
-// Expiry returns when the certificate in use ends. s must not be nil.
-func (s *Store) Expiry() time.Time { return s.current.Load().pair.Leaf.NotAfter }
+// Expiry returns when the certificate in use ends, or its authority or an intermediate if that is sooner. s must not be nil.
+func (s *Store) Expiry() time.Time { return s.current.Load().until }
 
 // Role returns the role of the certificate in use. s must not be nil.
 func (s *Store) Role() Role { return s.config.roleOf(s.current.Load().pair.Leaf) }
@@ -186,7 +191,7 @@ func Identity(state *tls.ConnectionState) string {
 
 func (s *Store) verifier(usage x509.ExtKeyUsage, allowed []Role) func(tls.ConnectionState) error {
 	return func(state tls.ConnectionState) error {
-		if err := s.current.Load().verify(state.PeerCertificates, usage); err != nil {
+		if _, err := s.current.Load().verify(state.PeerCertificates, usage); err != nil {
 			return err
 		}
 		if role := s.config.roleOf(state.PeerCertificates[0]); !slices.ContainsFunc(allowed, role.includes) {
@@ -196,12 +201,18 @@ func (s *Store) verifier(usage x509.ExtKeyUsage, allowed []Role) func(tls.Connec
 	}
 }
 
-func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) error {
+// verify returns until when a chain stays good.
+func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (until time.Time, err error) {
 	if len(chain) == 0 {
-		return errors.New("no certificate was presented")
+		return until, errors.New("no certificate was presented")
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: pool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
-	return err
+	paths, err := chain[0].Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: pool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
+	for _, path := range paths {
+		if first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(until) {
+			until = first.NotAfter
+		}
+	}
+	return until, err
 }
 
 func pool(certs []*x509.Certificate) *x509.CertPool {
