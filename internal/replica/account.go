@@ -176,14 +176,19 @@ func (c *core) historyLimits(store *state.Store) (age time.Duration, bytes int64
 	const (
 		freedWithin = 6 // seconds, from a write to the end of its compaction's grace
 		leastAge    = 2 * time.Second
+		// A flood fills its share in a few seconds. It may take spare memory for this much, so that a watch outlasts
+		// its router's restart. Any longer would rule out lean snapshots.
+		floodHistoryAge = leanHistoryAge * 4 / 5
 	)
 	stats := store.Stats()
 	age, bytes = c.self.Shard.HistoryAge, c.Share().HistoryBytes
-	if c.self.Shard.Class.Policy().HistoryTakesSpare {
-		bytes += max(0, c.Share().BudgetBytes-stats.Used())
+	if spare := max(0, c.Share().BudgetBytes-stats.Used()); c.self.Shard.Class.Policy().HistoryTakesSpare {
+		bytes += spare
+	} else if c.self.Shard.Class.Policy().Floods {
+		bytes = min(bytes+spare, max(bytes, store.RetiredIn(floodHistoryAge)))
 	}
 	ceiling := c.historyCeiling(stats)
-	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredLately()), c.Share().HistoryBytes/8)
+	bytes = max(min(bytes, ceiling-ceiling/8, ceiling-freedWithin*store.RetiredIn(time.Second)), c.Share().HistoryBytes/8)
 	if c.account.disks.shard().tight() {
 		age = max(min(age, stats.HistoryAge*3/4), leastAge) // so that the next snapshot can do without it
 	}

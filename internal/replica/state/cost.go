@@ -178,12 +178,12 @@ func (x *execution) replyWork(op *etcdwire.Op) (work int64) {
 	return work + (items-seen)*each
 }
 
-// RetiredLately returns about the bytes of history that the last second's writes made.
-func (s *Store) RetiredLately() int64 {
+// RetiredIn returns about the bytes of history that writes have made in so much of the latest time, as far as it is kept.
+func (s *Store) RetiredIn(latest time.Duration) int64 {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	t := &s.timeline
-	if i := t.periodOf(t.writtenBy(s.clock-time.Second) + 1); i < len(t.periods) {
+	if i := t.periodOf(t.writtenBy(s.clock-latest) + 1); i < len(t.periods) {
 		return t.retired - t.periods[i].retiredFrom
 	}
 	return 0

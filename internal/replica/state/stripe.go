@@ -155,11 +155,11 @@ func (s *Store) HoldOrdered(d shardapi.Directives, read func(lo, hi, maxBytes ui
 		// A log that has the last entry has the right ones before it. If it lacks any, Raft will bring them.
 		entries, err := read(through.Index, through.Index+1, mostBytes)
 		if err != nil || len(entries) == 0 || entries[0].GetTerm() != through.Term {
-			break
+			return nil //nolint:nilerr // see above
 		}
 		for ; next <= through.Index; next += uint64(len(entries)) {
 			if entries, err = read(next, through.Index+1, mostBytes); err != nil || len(entries) == 0 {
-				return nil //nolint:nilerr // as above
+				return nil //nolint:nilerr // see above
 			}
 			for _, e := range entries {
 				if e.GetType() == raftpb.EntryNormal && len(e.GetData()) > 0 {
