@@ -16,6 +16,7 @@ import (
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -41,11 +42,12 @@ type stripe struct {
 	order *shardclient.Client
 
 	unreported   chan struct{}
-	reported     atomic.Uint64 // the index of the last entry that has been reported, or is being
-	compactTo    atomic.Int64  // for the next report, or 0
-	disowned     atomic.Bool   // the ordering group refused the last report
-	stalled      atomic.Int64  // for how long it has held entries and run none
-	fresh, quick puller        // fresh reads linearizably, and quick does not
+	reported     atomic.Uint64                // the index of the last entry that has been reported, or is being
+	compactTo    atomic.Int64                 // for the next report, or 0
+	disowned     atomic.Bool                  // the ordering group refused the last report
+	stalled      atomic.Int64                 // for how long it has held entries and run none
+	settled      atomic.Int64                 // for the next reports
+	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -59,7 +61,7 @@ func (c *core) newStripe() *stripe {
 	}
 	return &stripe{
 		core: c, unreported: make(chan struct{}, 1), unanswered: map[uint64]*proposer.Batch{},
-		fresh: puller{linearizable: true, wake: make(chan struct{}, 1)}, quick: puller{wake: make(chan struct{}, 1)},
+		fresh: rounds.NewAsker[shardapi.Code](), quick: rounds.NewAsker[shardapi.Code](),
 		order: shardclient.New(shardclient.Options{
 			Cluster: c.Cluster, Shard: whole, Trust: c.Trust, Log: c.Log,
 		}),
@@ -73,8 +75,8 @@ func (s *stripe) run() {
 	for range reportsAtOnce {
 		loops.Go(s.reportLoop)
 	}
-	loops.Go(func() { s.pullLoop(&s.fresh) })
-	loops.Go(func() { s.pullLoop(&s.quick) })
+	loops.Go(func() { s.fresh.Run(s.ctx, func() shardapi.Code { return s.pull(true) }) })
+	loops.Go(func() { s.quick.Run(s.ctx, func() shardapi.Code { return s.pull(false) }) })
 	loops.Go(s.strandingLoop)
 	loops.Wait()
 }
@@ -194,11 +196,12 @@ func (s *stripe) leads() bool {
 func (s *stripe) reportLoop() {
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 	for s.awaitSignal(s.unreported) {
+		settled := time.Duration(s.settled.Load()) // first, so that Held is no older
 		report := s.progress().Report
 		if !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
-		report.Compact = s.compactTo.Swap(0)
+		report.Compact, report.Settled = s.compactTo.Swap(0), settled
 		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
 		if store := s.store.Load(); reply.Code == shardapi.ClaimWanted && store.Progress() != nil {
 			reply = s.order.Do(s.ctx, shardapi.OpReport, store.Claim().Append(nil), ticket)
@@ -207,13 +210,30 @@ func (s *stripe) reportLoop() {
 		if d, err := shardapi.ParseDirectives(reply.Body); reply.Code == shardapi.OK && err == nil {
 			s.applyJobs.put(applyJob{orderReply: &orderReply{Directives: d}})
 			if n := len(d.List); n > 0 && d.List[n-1].Number < d.Issued {
-				s.quick.next()
+				s.quick.Next()
+			}
+			if d.Settle != 0 && d.Settle != settled {
+				s.settle(d.Settle)
 			}
 		} else if reply.Code != shardapi.StripeAway && s.await(time.After(reportRetry)) {
-			s.reported.Store(math.MaxUint64)
-			signal(s.unreported)
+			s.reportAgain()
 		}
 	}
+}
+
+func (s *stripe) reportAgain() {
+	s.reported.Store(math.MaxUint64)
+	signal(s.unreported)
+}
+
+// settle does what the ordering group asks of a stripe that it had excluded. If that fails, the next report is asked again.
+func (s *stripe) settle(token time.Duration) {
+	s.readAfterWrites(func(ok bool) {
+		if ok {
+			s.settled.Store(int64(token))
+			s.reportAgain()
+		}
+	})
 }
 
 func (c *core) awaitSignal(wake <-chan struct{}) bool {
@@ -225,41 +245,7 @@ func (c *core) awaitSignal(wake <-chan struct{}) bool {
 	}
 }
 
-// A puller asks the ordering group for directives. One request serves all callers that arrived since the last began.
-type puller struct {
-	linearizable bool
-	wake         chan struct{}
-	mu           sync.Mutex
-	upcoming     *pull
-}
-
-type pull struct {
-	done chan struct{}
-	code shardapi.Code // OK if the replica has all that the shard had when the pull began
-}
-
-// next returns a pull that begins after this call.
-func (p *puller) next() *pull {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.upcoming == nil {
-		p.upcoming = &pull{done: make(chan struct{})}
-		signal(p.wake)
-	}
-	return p.upcoming
-}
-
-func (s *stripe) pullLoop(p *puller) {
-	for s.awaitSignal(p.wake) {
-		p.mu.Lock()
-		next := p.upcoming
-		p.upcoming = nil
-		p.mu.Unlock()
-		next.code = s.pull(p.linearizable)
-		close(next.done)
-	}
-}
-
+// pull asks the ordering group for directives. It returns OK if the replica then has all that the shard had when it began.
 func (s *stripe) pull(linearizable bool) shardapi.Code {
 	ctx, cancel := context.WithTimeout(s.ctx, settleWithin)
 	defer cancel()
@@ -296,13 +282,13 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 			}
 		}
 		if behind() {
-			s.quick.next()
+			s.quick.Next()
 		}
 		return true
 	}
 	held := s.progress().Held.Slots
-	pull := s.fresh.next()
-	if !s.awaitSignal(pull.done) || pull.code != shardapi.OK {
+	pull := s.fresh.Next()
+	if !s.awaitSignal(pull.Done) || pull.Answer != shardapi.OK {
 		return false
 	}
 	for deadline := s.now() + settleWithin; ; {

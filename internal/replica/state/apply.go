@@ -217,6 +217,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.advise(c.Body)
 	case shardapi.OpReport:
 		o.code = s.takeReport(c.Body)
+	case shardapi.OpExclude:
+		o.code = s.exclude(c.Body)
 	case shardapi.OpDeleteAcross:
 		o.code = s.deleteAcross(c.Body)
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:

@@ -11,7 +11,7 @@ import (
 )
 
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
-// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, and rejoin.go for recoveries.
+// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go for recoveries, and exclusion.go for reads while one is away.
 
 // A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
 const awayAfter = 1500 * time.Millisecond
@@ -27,6 +27,7 @@ type ledger struct {
 	// orphaned is set if the stripe may have followed directives that this group has lost. It must then begin a new epoch.
 	orphaned bool
 	claimed  *shardapi.Report // with which it waits for other orphans to rejoin; never changed
+	exclusion
 
 	issued uint64
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it
@@ -129,7 +130,7 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	if r.Compact > max(s.compacted, 0) && r.Compact <= s.revision {
 		s.compactTo(r.Compact)
 	}
-	s.order(l, r.Held)
+	s.orderOrSkip(l, r)
 	return shardapi.OK
 }
 
@@ -228,7 +229,7 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 	}
 	x.out = shardapi.Directives{
 		List: list, Epoch: l.epoch, Issued: l.issued, Revision: s.revision, Compacted: s.compacted,
-		Owed: len(l.owedEnds)+len(l.owedLeases) > 0,
+		Owed: len(l.owedEnds)+len(l.owedLeases) > 0, Settle: l.returnedAt,
 	}.Append(x.out)
 	return shardapi.OK
 }

@@ -210,14 +210,17 @@ func (s *Store) reissue(l *ledger) {
 	if old.overtaken() {
 		return
 	}
+	if !old.orphaned && r.Done <= old.issued { // or else what has no revision here may have had one
+		l.exclusion = old.exclusion
+	}
 	// The stripe may lack an entry that a directive names, so its own marks are used.
 	waiting := r.Claim.Waiting
-	runThrough := func(m shardapi.Mark) {
+	own := func(m shardapi.Mark) shardapi.Mark {
 		through := l.ordered
 		for ; len(waiting) > 0 && waiting[0].Index <= m.Index && waiting[0].Term <= m.Term; waiting = waiting[1:] {
 			through = waiting[0]
 		}
-		s.order(l, through)
+		return through
 	}
 	if r.Done+uint64(len(old.queue)) < old.issued { // only its lost replicas had the next few, which may have added leases
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
@@ -226,7 +229,11 @@ func (s *Store) reissue(l *ledger) {
 		if d.Number <= r.Done {
 			continue
 		}
-		runThrough(d.Through)
+		if d.Kind == shardapi.SkipEntries {
+			l.skip(own(d.Through))
+			continue
+		}
+		s.order(l, own(d.Through))
 		switch {
 		case d.Kind == shardapi.AddLeases:
 			l.issue(d)
@@ -234,7 +241,7 @@ func (s *Store) reissue(l *ledger) {
 			s.issueAnew(l, d)
 		}
 	}
-	runThrough(old.ordered)
+	s.order(l, own(old.ordered))
 	l.owedEnds, l.owedLeases = old.owedEnds, old.owedLeases
 	s.payOwed(l)
 }

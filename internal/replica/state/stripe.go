@@ -212,6 +212,8 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 	switch {
 	case d.Kind == shardapi.AddLeases:
 		return s.change(func() { s.addLeases(d.Leases) })
+	case d.Kind == shardapi.SkipEntries:
+		return s.skipHeld(d, answerer)
 	case d.Revision < s.revision || d.Revision == s.revision && d.Kind != shardapi.RunEntries:
 		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, s.revision)
 	case d.Kind == shardapi.RunEntries:
@@ -238,8 +240,7 @@ func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
 	if err := s.reach(d.Revision, d.Compacted); err != nil {
 		return err
 	}
-	for len(st.waiting) > 0 && st.waiting[0].mark.Index <= d.Through.Index {
-		next := st.waiting[0]
+	err := st.takeHeld(d, func(next heldEntry) error {
 		end := s.revision + next.mark.Slots - st.ran.Slots
 		answer, finish := answerer(next.mark.Index)
 		err := s.Apply(next.entry, answer)
@@ -249,7 +250,17 @@ func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
 		if s.revision > end {
 			return fmt.Errorf("%w: entry %d took more revisions than it was given", ErrCorrupt, next.mark.Index)
 		}
-		if err := s.reach(end, d.Compacted); err != nil {
+		return s.reach(end, d.Compacted)
+	})
+	st.informed = s.revision
+	return err
+}
+
+// takeHeld hands over the entries that a directive is for, and then lets go of each.
+func (st *stripe) takeHeld(d *shardapi.Directive, use func(heldEntry) error) error {
+	for len(st.waiting) > 0 && st.waiting[0].mark.Index <= d.Through.Index {
+		next := st.waiting[0]
+		if err := use(next); err != nil {
 			return err
 		}
 		st.waiting, st.ran = st.waiting[1:], next.mark
@@ -258,7 +269,6 @@ func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
 	if st.ran != d.Through {
 		return fmt.Errorf("%w: directive %d is for other entries than this stripe's", ErrCorrupt, d.Number)
 	}
-	st.informed = s.revision
 	return nil
 }
 

@@ -20,9 +20,10 @@ const (
 	owedEndRecord   // of the last ledger
 	owedLeaseRecord // of the last ledger
 	claimRecord     // of the last ledger; since format 4
+	exclusionRecord // likewise
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= claimRecord }
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= exclusionRecord }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -63,6 +64,9 @@ func (p striping) write(out *blockWriter) {
 		}
 		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
 			out.record(owedLeaseRecord, id, l.owedLeases[id])
+		}
+		if l.exclusion != (exclusion{}) {
+			out.record(exclusionRecord, etcdwire.Flag(l.excluded), int64(l.returnedAt))
 		}
 		if l.claimed != nil {
 			out.record(claimRecord)
@@ -108,6 +112,8 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		}
 		id := r.Int()
 		l.owedLeases[id] = r.Int()
+	case exclusionRecord:
+		l.exclusion = exclusion{excluded: r.Int() != 0, returnedAt: time.Duration(r.Int())}
 	case claimRecord:
 		report, err := shardapi.ParseReport(r.Bytes())
 		l.claimed = &report

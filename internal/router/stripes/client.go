@@ -19,6 +19,7 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -70,14 +71,18 @@ type Client struct {
 	bytes, budgetBytes atomic.Int64 // of all stripes
 	itemBytes          atomic.Int64 // about the size of a listed key-value
 	resting            restingTails
+
+	settler  *rounds.Asker[shardapi.Reply]
+	excluded []atomic.Bool // for each stripe, whether it was when the ordering group was last asked
 }
 
 // New returns a Client, which takes over the clients of the groups.
 func New(order Shard, stripes []Shard) *Client {
-	c := &Client{order: order, stripes: stripes}
+	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[shardapi.Reply](), excluded: make([]atomic.Bool, len(stripes))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
+	c.running.Go(func() { c.settler.Run(c.ctx, c.settle) })
 	return c
 }
 
@@ -193,10 +198,10 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 		if code == shardapi.AcrossStripes {
 			return c.readRange(ctx, q), nil
 		}
-		return borrowFrom(ctx, stripe, code, q)
+		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpReadTxn:
 		stripe, code := c.stripeOf(q.Op, q.Body)
-		return borrowFrom(ctx, stripe, code, q)
+		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpChanges:
 		return c.readChanges(ctx, q), nil
 	case shardapi.OpLeaseTimeToLive:
@@ -208,13 +213,6 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 	default:
 		return c.order.Borrow(ctx, q)
 	}
-}
-
-func borrowFrom(ctx context.Context, stripe Shard, code shardapi.Code, q shardclient.Read) (shardapi.Reply, *link.Buffer) {
-	if stripe == nil {
-		return shardapi.Reply{Code: code}, nil
-	}
-	return stripe.Borrow(ctx, q)
 }
 
 // askAll asks every stripe at once. The outcome is the first failure, or else OK with the highest revision.

@@ -14,6 +14,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -91,6 +92,9 @@ func (s *stripedShard) work() {
 		}
 	case !c.open || c.calls >= mostCalls:
 	case n == 35:
+		for number := range s.stripes {
+			c.router.submit(shardapi.OpExclude, codec.AppendInt(nil, int64(number)), time.Second, func(shardapi.Reply) {})
+		}
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(s.through)}, func(shardapi.Reply) {})
 	case n == 36:
 		c.call(shardapi.OpDeleteAcross, &etcdserverpb.DeleteRangeRequest{Key: []byte("key-"), RangeEnd: []byte("key.")}, func(r shardapi.Reply) {
@@ -126,9 +130,10 @@ func (s *stripedShard) put(key string, lease int64) {
 }
 
 // askOrder puts a stripe's report or question to every replica of the ordering group, and learns from each answer.
-func (p *process) askOrder(op shardapi.Op, then func(shardapi.Directives)) {
-	order := p.shard.order
-	r := request{Command: shardapi.Command{Op: op, Body: p.store.Progress().Append(nil)}, reply: func(reply shardapi.Reply) {
+func (p *process) askOrder(op shardapi.Op, settled time.Duration, then func(shardapi.Directives)) {
+	order, report := p.shard.order, p.store.Progress().Report
+	report.Settled = settled
+	r := request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, reply: func(reply shardapi.Reply) {
 		d, err := shardapi.ParseDirectives(reply.Body)
 		if reply.Code != shardapi.OK {
 			return
@@ -160,9 +165,13 @@ func (p *process) hold(data []byte, b *proposer.Batch) {
 	}
 	must(p.store.Hold(p.applied.Index, p.applied.Term, data, p.answerHeld))
 	if p.node.Serving() {
-		p.askOrder(shardapi.OpReport, func(shardapi.Directives) {})
+		p.askOrder(shardapi.OpReport, 0, func(d shardapi.Directives) {
+			if d.Settle != 0 { // no read here relies on an exclusion, so the stripe waits for no write
+				p.askOrder(shardapi.OpReport, d.Settle, func(shardapi.Directives) { p.note("skipped entries") })
+			}
+		})
 	} else if p.chance(0.2) {
-		p.askOrder(shardapi.OpDirectives, func(shardapi.Directives) {})
+		p.askOrder(shardapi.OpDirectives, 0, func(shardapi.Directives) {})
 	}
 }
 
@@ -174,7 +183,7 @@ func (p *process) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
 // readStripe answers a linearizable read that has waited for the stripe's own log.
 func (p *process) readStripe(r request) {
 	held := p.store.Progress().Held.Slots
-	p.askOrder(shardapi.OpDirectives, func(d shardapi.Directives) {
+	p.askOrder(shardapi.OpDirectives, 0, func(d shardapi.Directives) {
 		if now := p.store.Progress(); now.Knows(d) && now.Ran.Slots >= held {
 			r.answer(p.store.Read(r.Op, r.Body, nil))
 		}

@@ -1,11 +1,16 @@
 package shardapi
 
-import "example.com/keyspace.git/internal/wire/codec"
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
 
 // Writes that only a striped shard's ordering group takes.
 const (
 	OpReport       Op = iota + 40 // Report; replies with Directives
 	OpDeleteAcross                // etcd's DeleteRange; only Reply.Revision, which is the deletion's
+	OpExclude                     // the number of a stripe that is away, as an Int; its writes that have no revision will get none
 )
 
 // Reads that only an ordering group answers.
@@ -25,6 +30,7 @@ const (
 	StripeAway    Code = iota + 40 // a stripe that the request needs has stopped reporting
 	AcrossStripes                  // the request needs the keys of several stripes
 	ClaimWanted                    // the report is of a new epoch, and must have a Claim
+	StripeReports                  // the stripe is not away, and so cannot be excluded
 )
 
 // A Mark is a place in a stripe's log.
@@ -50,6 +56,8 @@ type Report struct {
 	Done, Logged uint64
 	Compact      int64 // a revision that the stripe needs the shard compacted to, or 0
 	Claim        *Claim
+	// Settled, unless it is 0, repeats Directives.Settle. Held then covers every write whose client had given up by that answer.
+	Settled time.Duration
 	// Unclaimed is set in the reports of earlier builds, whose stripes rejoined without a Claim.
 	Unclaimed bool
 }
@@ -71,6 +79,9 @@ func (p Report) Append(b []byte) []byte {
 		return b
 	}
 	if b = codec.AppendBool(b, p.Claim != nil); p.Claim == nil {
+		if p.Settled != 0 {
+			b = codec.AppendInt(b, int64(p.Settled))
+		}
 		return b
 	}
 	b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), uint64(len(p.Claim.Waiting)))
@@ -94,6 +105,8 @@ func ParseReport(b []byte) (Report, error) {
 		if p.Claim.Deletes, ok = ReadDirectives(&r); !ok {
 			return p, codec.ErrMalformed
 		}
+	} else if r.Len() > 0 {
+		p.Settled = time.Duration(r.Int())
 	}
 	return p, r.Err()
 }
@@ -108,7 +121,8 @@ const (
 	EndLease                               // delete Leases[0] and its keys at Revision
 	DeleteKeys                             // delete Keys at Revision
 	ResetLeases                            // only Leases exist; delete the keys of any other at Revision
-	lastDirective = ResetLeases
+	SkipEntries                            // drop the entries up to Through unrun
+	lastDirective = SkipEntries
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
@@ -182,12 +196,13 @@ type Directives struct {
 	// A stripe that has done all through Issued has missed nothing through Revision.
 	Issued              uint64
 	Revision, Compacted int64
-	Owed                bool // leases have changed that the stripe is to hear of when it next reports
+	Owed                bool          // leases have changed that the stripe is to hear of when it next reports
+	Settle              time.Duration // unless it is 0, the stripe was excluded, and nothing runs until it reports that it has settled
 }
 
 // Append appends the answer's encoding to b. It may leave out the end of List.
 func (d Directives) Append(b []byte) []byte {
-	b = AppendDirectives(b, d.List)
+	b = codec.AppendInt(AppendDirectives(b, d.List), int64(d.Settle))
 	b = codec.AppendUint(codec.AppendUint(b, d.Epoch), d.Issued)
 	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, d.Revision), d.Compacted), d.Owed)
 }
@@ -199,7 +214,7 @@ func ParseDirectives(b []byte) (Directives, error) {
 	if !ok {
 		return Directives{}, codec.ErrMalformed
 	}
-	d := Directives{List: list, Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
+	d := Directives{List: list, Settle: time.Duration(r.Int()), Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
 	return d, r.Err()
 }
 

@@ -1,0 +1,50 @@
+package faults
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+// kube-apiserver reads one key for a revision, and answers a list from its cache as of that.
+func TestAReadOfOneStripeSettlesTheWritesOfAll(t *testing.T) {
+	play(t, layout{stripes: 2, rate: 20, proxied: true}, func(s *stage) {
+		ctx, cancel := context.WithTimeout(s.t.Context(), 2*harness.Patience)
+		defer cancel()
+		groups, client, other := s.groups(), s.Client(s.shard), s.keyIn(1, "other")
+		for name, cutLasts := range map[string]time.Duration{"brief": 700 * time.Millisecond, "long": time.Hour} {
+			key := s.keyIn(0, name)
+			s.must(s.putWithin(harness.Patience, client, key, "old"))
+			s.separate(groups[0], groups[s.stripes])
+			if s.putWithin(300*time.Millisecond, client, key, "late") == nil {
+				s.t.Fatal("a put needs no ordering group")
+			}
+			probed := make(chan *clientv3.GetResponse, 1)
+			go func() {
+				probe, err := client.Get(ctx, other)
+				if err != nil {
+					s.t.Errorf("after a %s cut: %v", name, err)
+				}
+				probed <- probe
+			}()
+			var probe *clientv3.GetResponse
+			select {
+			case probe = <-probed:
+				s.heal()
+			case <-time.After(cutLasts):
+				s.heal()
+				probe = <-probed
+			}
+			s.WaitReady()
+			s.servesEverywhere()
+			now, err := client.Get(ctx, key)
+			if s.must(err); probe != nil && now.Kvs[0].ModRevision > probe.Header.Revision {
+				s.t.Errorf("after a %s cut, a put was applied at %d, though a read after its time-out was at %d", name, now.Kvs[0].ModRevision, probe.Header.Revision)
+			}
+		}
+	})
+}
