@@ -93,21 +93,50 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	if err := json.NewEncoder(w).Encode(Summarize(snapshot.stats)); err != nil {
 		return err
 	}
-	compressed := s2.NewWriter(impatientWriter{w}, s2.WriterConcurrency(1))
+	compressed := s2.NewWriter(impatientWriter{w, func() bool { return c.pinsTooMuch(snapshot.stats) }}, s2.WriterConcurrency(1))
 	_, err = snapshot.WriteTo(compressed)
-	if err = errors.Join(err, compressed.Close()); err != nil {
+	if err = cmp.Or(err, compressed.Close()); err != nil {
 		c.Log.Warn("could not send the state for a backup", "error", err)
 		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil
 }
 
-// An impatientWriter gives up on a reader that has stopped, since its snapshot keeps history from being freed.
-type impatientWriter struct{ http.ResponseWriter }
+// pinsTooMuch reports whether history has grown past its ceiling by its whole share, since a snapshot began.
+// The leader refuses writes long before, so the snapshot is what holds it.
+func (c *core) pinsTooMuch(began state.Stats) bool {
+	stats := c.store.Load().Stats()
+	return stats.HistoryBytes > max(c.historyCeiling(stats), began.HistoryBytes)+c.Share().HistoryBytes
+}
+
+var errSlowBackup = errors.New("the backup is read too slowly: the history that is kept for it has outgrown this replica's memory")
+
+// An impatientWriter gives up on a reader that has stopped or is too slow, since its snapshot keeps history from being freed.
+type impatientWriter struct {
+	http.ResponseWriter
+	tooSlow func() bool
+}
 
 func (w impatientWriter) Write(p []byte) (int, error) {
-	if err := http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(time.Minute)); err != nil {
+	control := http.NewResponseController(w.ResponseWriter)
+	if err := control.SetWriteDeadline(time.Now().Add(time.Minute)); err != nil {
 		return 0, err
 	}
-	return w.ResponseWriter.Write(p)
+	var n int
+	written := make(chan error)
+	go func() {
+		var err error
+		n, err = w.ResponseWriter.Write(p)
+		written <- err
+	}()
+	for look := time.Tick(tickEvery); !w.tooSlow(); {
+		select {
+		case err := <-written:
+			return n, err
+		case <-look:
+		}
+	}
+	_ = control.SetWriteDeadline(time.Now()) // which worked above
+	<-written
+	return n, errSlowBackup
 }

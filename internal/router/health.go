@@ -77,9 +77,9 @@ func (p *port) handleHealth(mux *http.ServeMux) {
 		w.WriteHeader(code)
 		_, _ = w.Write(text) // with no newline, as scripts compare it whole
 	})
-	handleChecks(mux, "/livez", map[string]check{"serializable_read": p.serializableRead})
-	// A router is no learner, but probes that name that check must still find it.
+	// A router is no learner, and its restart brings no replica back. But probes that name those checks must still find them.
 	absent := func(context.Context) error { return nil }
+	handleChecks(mux, "/livez", map[string]check{"serializable_read": absent})
 	handleChecks(mux, "/readyz", map[string]check{
 		"serializable_read": p.serializableRead, "linearizable_read": p.linearizableRead, "data_corruption": p.noCorruptAlarm, "non_learner": absent,
 	})

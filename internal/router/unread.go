@@ -40,8 +40,8 @@ type unreadReply struct {
 	backlog rpc.Backlog
 	bytes   int
 
-	unsent  int // when last looked at
-	movedAt time.Time
+	progress rpc.Progress // when last looked at
+	movedAt  time.Time
 }
 
 func newReaders() *readers {
@@ -99,9 +99,9 @@ func (rs *readers) look() {
 
 	now, stalled, stalledBytes := time.Now(), map[reader][]rpc.Backlog{}, 0
 	for reply := range replies {
-		if unsent := reply.backlog.Bytes(); unsent != reply.unsent && reply.unsent != 0 || unsent == 0 {
-			reply.unsent, reply.movedAt = unsent, now
-		} else if reply.unsent = unsent; now.Sub(reply.movedAt) >= unreadFor {
+		if progress, none := reply.backlog.Progress(), (rpc.Progress{}); progress != reply.progress && reply.progress != none || progress == none {
+			reply.progress, reply.movedAt = progress, now
+		} else if reply.progress = progress; now.Sub(reply.movedAt) >= unreadFor {
 			stalled[reply.reader], stalledBytes = append(stalled[reply.reader], reply.backlog), stalledBytes+reply.bytes
 		}
 	}

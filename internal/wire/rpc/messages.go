@@ -273,6 +273,7 @@ func (s *stream) takeTurnLocked() int {
 func (s *stream) dataFrameLocked(length int, endsMessage bool) *frameBuffer {
 	s.sendCredit -= length
 	s.t.sendWindow -= length
+	s.t.sentDataBytes += int64(length)
 	s.t.chatter = 0
 	var flags http2.Flags
 	if endsMessage && s.lastMessage {

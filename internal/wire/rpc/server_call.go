@@ -32,8 +32,8 @@ type Call struct {
 	ctx    context.Context
 	cancel context.CancelFunc
 	sent   func()
-	// lastUnsentBytes is what dropStalledReplies last saw.
-	lastUnsentBytes int
+	// lastProgress is what dropStalledReplies last saw.
+	lastProgress Progress
 }
 
 var calls = sync.Pool{New: func() any { return new(Call) }}

@@ -31,6 +31,7 @@ type serverConn struct {
 	// The rest is guarded by t.mu.
 	// unfinished counts streams that are open, or whose handlers are still at work.
 	unfinished int
+	pages      int // among those
 	// watchingStalls says that dropStalledReplies is going to run.
 	watchingStalls   bool
 	watchingOverflow bool // likewise for dropStalledOverflow
@@ -105,7 +106,11 @@ func (c *serverConn) headersLocked(id uint32, h *headers, endStream bool) error 
 	}
 	t.lastAcceptedID = id
 
-	s := c.openPageLocked(id, h)
+	s, full := c.openPageLocked(id, h)
+	if full {
+		t.wordsFrameLocked(http2.FrameRSTStream, id, uint32(http2.ErrCodeRefusedStream))
+		return nil
+	}
 	if s == nil {
 		switch r, handler, refusal := c.admitLocked(h); {
 		case refusal != nil:
@@ -211,19 +216,25 @@ func (c *serverConn) watchStallsLocked() {
 	}
 }
 
-// dropStalledReplies ends the unary calls whose replies have not moved since it last ran.
+// dropStalledReplies ends the unary calls and pages whose replies have not moved since it last ran.
 func (c *serverConn) dropStalledReplies() {
 	c.t.mu.Lock()
 	defer c.t.unlock()
 	c.watchingStalls = false
 	for _, s := range c.t.streams {
-		call, ok := s.exchange.(*Call)
-		switch {
-		case !ok || s.unsentBytes == 0:
-		case s.unsentBytes == call.lastUnsentBytes:
-			call.abortLocked(statusNotRead)
+		var last *Progress
+		switch e := s.exchange.(type) {
+		case *Call:
+			last = &e.lastProgress
+		case *page:
+			last = &e.lastProgress
+		}
+		switch now := s.progressLocked(); {
+		case last == nil || s.unsentBytes == 0:
+		case now == *last:
+			s.exchange.abortLocked(statusNotRead)
 		default:
-			call.lastUnsentBytes = s.unsentBytes
+			*last = now
 			c.watchStallsLocked()
 		}
 	}

@@ -11,6 +11,12 @@ import (
 	"google.golang.org/grpc/status"
 )
 
+const (
+	pagesPerConn = 64
+	// pageWorkBytes is what a page is taken to hold until its handler is done. Gathering metrics takes about that.
+	pageWorkBytes = 1 << 20
+)
+
 // A page is a plain HTTP request on an HTTP/2 connection, and the http.ResponseWriter for it.
 // curl, probes and some gRPC clients all offer both versions of HTTP, so only a request shows which is asking.
 type page struct {
@@ -21,30 +27,36 @@ type page struct {
 	hasLength bool
 	// handling says that the handler is at work, so the page is retired after it, not when the stream closes.
 	handling bool
+	// lastProgress is what dropStalledReplies last saw.
+	lastProgress Progress
 
 	header http.Header
 	code   int
 	body   bytes.Buffer
 }
 
-// openPageLocked returns nil if the headers are not those of a page.
-func (c *serverConn) openPageLocked(id uint32, h *headers) *stream {
-	if c.server.options.HTTP == nil || h.isGRPC || c.fullLocked() {
-		return nil
+// openPageLocked returns nil if the headers are not those of a page, or if the connection has no room for one.
+func (c *serverConn) openPageLocked(id uint32, h *headers) (s *stream, full bool) {
+	if c.server.options.HTTP == nil || h.isGRPC {
+		return nil, false
 	}
 	if _, isMethod := c.server.handlers[h.path]; isMethod && h.method == http.MethodPost {
-		return nil
+		return nil, false
+	}
+	if c.pages >= pagesPerConn || c.fullLocked() {
+		return nil, true
 	}
 	request, err := http.NewRequestWithContext(c.server.stopping, h.method, h.path, http.NoBody)
 	if err != nil {
-		return nil
+		return nil, false
 	}
+	c.pages++
 	p := &page{conn: c, request: request, header: http.Header{}, code: http.StatusOK}
 	p.openLocked(&c.t, id, p)
 	p.missingBytes, err = strconv.Atoi(h.length)
 	p.plain, p.hasLength = true, err == nil
-	p.accountLocked(streamOverheadBytes + len(h.path))
-	return &p.stream
+	p.accountLocked(streamOverheadBytes + len(h.path) + pageWorkBytes)
+	return &p.stream, false
 }
 
 func (p *page) Header() http.Header         { return p.header }
@@ -63,14 +75,23 @@ func (p *page) endedLocked() {
 		p.t.mu.Lock()
 		defer p.t.unlock()
 		if p.handling = false; p.closed {
-			p.conn.retireLocked(&p.stream)
+			p.retireLocked()
 		} else {
 			p.respondLocked()
 		}
 	})
 }
 
+func (p *page) retireLocked() {
+	p.conn.pages--
+	p.conn.retireLocked(&p.stream)
+}
+
 func (p *page) respondLocked() {
+	if p.releaseLocked(pageWorkBytes); !p.t.keepsRepliesLocked() {
+		p.abortLocked(statusNotRead)
+		return
+	}
 	empty := p.body.Len() == 0 || p.request.Method == http.MethodHead
 	var flags http2.Flags
 	if empty {
@@ -88,7 +109,8 @@ func (p *page) respondLocked() {
 		return
 	}
 	p.lastMessage = true
-	p.accountLocked(p.body.Len())
+	p.accountLocked(p.body.Cap())
+	p.conn.watchStallsLocked()
 	p.queueDataLocked(p.body.Len(), [][]byte{p.body.Bytes()})
 }
 
@@ -99,6 +121,6 @@ func (p *page) notify()                        {}
 
 func (p *page) closedLocked(*status.Status) {
 	if !p.handling {
-		p.conn.retireLocked(&p.stream)
+		p.retireLocked()
 	}
 }

@@ -99,8 +99,9 @@ type transport struct {
 	// tableVersion counts, from 1, the changes to the encoder's table.
 	tableVersion uint64
 	// turns holds the streams that have unsent bytes and room in their own window.
-	turns       ring
-	unsentBytes int
+	turns         ring
+	unsentBytes   int
+	sentDataBytes int64 // ever
 	// pulls holds the detached streams that want a turn and have room for one.
 	pulls         ring
 	pullFirst     bool
