@@ -137,6 +137,6 @@ func (w impatientWriter) Write(p []byte) (int, error) {
 		}
 	}
 	_ = control.SetWriteDeadline(time.Now()) // which worked above
-	<-written
-	return n, errSlowBackup
+	err := <-written
+	return n, errors.Join(errSlowBackup, err)
 }

@@ -129,7 +129,7 @@ func (q *query) collect(ctx context.Context, room *room) (response, error) {
 			return response{parts: parts}, nil
 		}
 		if scan.readAhead(ctx, room.pass); scan.aheadBytes() == 0 {
-			if err := room.pass.Grow(ctx, q.stepBytes()); err != nil {
+			if err := room.grow(ctx, q.stepBytes()); err != nil {
 				return response{}, err
 			}
 		}

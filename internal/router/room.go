@@ -54,6 +54,17 @@ func (r *room) hold(pages int) {
 	}
 }
 
+// grow waits for room for a list's next step.
+func (r *room) grow(ctx context.Context, bytes int) error {
+	patient, cancel := context.WithTimeout(ctx, mostPageWait)
+	defer cancel()
+	err := r.pass.Grow(patient, bytes)
+	if err != nil && ctx.Err() == nil {
+		return outcome{shardapi.Refused, crowdedRetryAfter}
+	}
+	return err
+}
+
 // keep has a buffer, which may be nil, recycled when the room is left.
 func (r *room) keep(b *link.Buffer) {
 	if b != nil {

@@ -26,6 +26,12 @@ import (
 // listBytes is the memory that the lists and other large reads of one shard may hold, apart from one response of any size.
 const listBytes = 512 << 20
 
+// writeReplyBytes is the same for the large replies to its writes. They have their own, so that no write waits for a list.
+const writeReplyBytes = 256 << 20
+
+// mostPageWait is how long a list that has begun waits for a later page's turn or memory. Refusing that wastes the earlier pages.
+const mostPageWait = 2 * time.Minute
+
 // maxPageReads bounds a shard's list pages in flight. More would only wait in buffers, and come back in bursts that delay writes.
 // One flow may have only half, so that another's page does not wait behind all of its lists.
 const maxPageReads, rationedPageReads = 32, 4
@@ -60,6 +66,7 @@ type shard struct {
 	gets      *readroom.Pool // likewise
 	ration    *quota.Ration  // nil unless the shard rations work
 
+	writeReplies   *readroom.Pool
 	statusReads    *semaphore.Weighted
 	lastAdvisories atomic.Pointer[shardapi.Advisories]
 
@@ -74,6 +81,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
 	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
+	s.writeReplies = readroom.NewPool(writeReplyBytes)
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
@@ -156,10 +164,11 @@ func (s *shard) answerLatest(ctx context.Context, t admission.Ticket, op shardap
 // ask puts a read to a replica. A serializable one goes to the leader after all if it names a revision that the replica has not reached.
 func (s *shard) ask(ctx context.Context, flow admission.Flow, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Bulk {
-		var tooLong <-chan time.Time
-		if read.Op == shardapi.OpRange || read.Op == shardapi.OpReadTxn { // refusing a later page would waste the earlier ones
-			tooLong = time.After(admission.MaxWait)
+		patience := mostPageWait
+		if read.Op == shardapi.OpRange || read.Op == shardapi.OpReadTxn {
+			patience = admission.MaxWait
 		}
+		tooLong := time.After(patience)
 		for _, tokens := range []chan struct{}{s.flowPages[int(flow)&(len(s.flowPages)-1)], s.pageReads} {
 			select {
 			case tokens <- struct{}{}:

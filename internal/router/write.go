@@ -2,11 +2,13 @@ package router
 
 import (
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
@@ -25,8 +27,11 @@ type write struct {
 	// writes, whose callers would otherwise send all those bytes again at once.
 	mayRetry  bool
 	regranted bool // see grantAgain
-	header    [headerBytes]byte
-	parts     [2][]byte
+	// work is what the shard has quoted for it, which includes its reply. If that is much, it holds room.
+	work   int
+	room   *readroom.Pass
+	header [headerBytes]byte
+	parts  [2][]byte
 }
 
 // retryCost is the cost from which a write gets mayRetry on any shard.
@@ -37,7 +42,7 @@ var writes = sync.Pool{New: func() any { return new(write) }}
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
 	w.claim, w.call, w.lender, w.mayRetry = c, call, lender, c.ticket.Cost >= retryCost || c.rationed()
-	w.regranted = false
+	w.regranted, w.work = false, 0
 	w.send(op, body)
 }
 
@@ -45,12 +50,28 @@ func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Ticket: w.claim.ticket, Caller: w}
 	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // a small delete is not rationed: the writes of its keys were
 	if s := w.claim.shard; !w.claim.rationed() || clearsUp {
-		s.client.Submit(&w.Write)
+		w.submitInRoom()
 	} else if wait, ok := s.ration.Turn(time.Now(), w.Ticket, w.spareTime()); ok {
-		time.AfterFunc(wait, func() { s.client.Submit(&w.Write) })
+		time.AfterFunc(wait, w.submitInRoom)
 	} else {
 		w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: wait})
 	}
+}
+
+// submitInRoom waits for room for a large reply first, since a write that has run can no longer be refused.
+func (w *write) submitInRoom() {
+	s := w.claim.shard
+	if w.work <= freeReplyBytes {
+		s.client.Submit(&w.Write)
+		return
+	}
+	s.writeReplies.Ask(w.Ticket, min(w.work, writeReplyBytes/4), func(room *readroom.Pass, err error) {
+		if w.room = room; err == nil {
+			s.client.Submit(&w.Write)
+		} else {
+			w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: outcomeOf(err).retryAfter})
+		}
+	})
 }
 
 // rationed reports whether a write must take its turn at its shard's ration.
@@ -80,6 +101,11 @@ func (w *write) Canceled() bool { return w.call.Canceled() }
 
 // Done answers the client.
 func (w *write) Done(reply shardapi.Reply) {
+	room := w.room
+	if w.room = nil; room != nil && (reply.Code != shardapi.OK || len(reply.Body) <= freeReplyBytes) {
+		room.Leave()
+		room = nil
+	}
 	switch {
 	case reply.Code == shardapi.OK:
 		w.claim.count(shardapi.OK)
@@ -87,8 +113,14 @@ func (w *write) Done(reply shardapi.Reply) {
 			w.claim.shard.renewals.Succeeded(w.claim.start, w.claim.key)
 		}
 		w.parts = [2][]byte{w.claim.shard.appendHeader(w.header[:0], reply.Revision), reply.Body}
-		w.call.Reply(w.parts[:]...)
+		if room == nil {
+			w.call.Reply(w.parts[:]...)
+		} else {
+			room.Hold(len(reply.Body))
+			w.call.ReplyOwned([][]byte{slices.Concat(w.parts[:]...)}, room.Leave)
+		}
 	case reply.Code == shardapi.Underpriced:
+		w.work = reply.Work
 		w.claim.ticket, w.claim.keepsAlive, w.mayRetry = w.claim.ticket.Costly(reply.Work), false, true
 		w.send(w.Op, w.Body)
 		return
