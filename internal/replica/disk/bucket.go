@@ -50,7 +50,7 @@ func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
 	// The usual time follows quick syncs at once, so it stays near the quiet disk's.
 	at, usual := now.UnixNano(), time.Duration(b.usual.Load())
 	if usual == 0 {
-		b.usual.Store(int64(took))
+		b.usual.Store(int64(min(took, syncSlack))) // the first may have met a flood, which would then pass for usual
 	} else if took < usual {
 		b.usual.Add(int64(took-usual) / 8)
 	}

@@ -90,6 +90,17 @@ func (f *deviceFile) Sync() error {
 // contend runs a critical log beside three bulk writers that go flat out. It
 // returns the p99 that writes arriving every millisecond would see, and the bulk MiB/s.
 func contend(t testing.TB, dir string, critical, bulk FS, headStart, length time.Duration) (time.Duration, float64) {
+	latencies, mibs := contendFor(t, dir, critical, bulk, headStart, length)
+	return p99Of(latencies), mibs
+}
+
+func p99Of(latencies []time.Duration) time.Duration {
+	slices.Sort(latencies)
+	return latencies[len(latencies)*99/100]
+}
+
+// contendFor returns each write's latency. With a negative head start, the bulk writers are first.
+func contendFor(t testing.TB, dir string, critical, bulk FS, headStart, length time.Duration) ([]time.Duration, float64) {
 	ctx, cancel := context.WithTimeout(t.Context(), length)
 	defer cancel()
 	var (
@@ -98,7 +109,7 @@ func contend(t testing.TB, dir string, critical, bulk FS, headStart, length time
 	)
 	for i := range 3 {
 		writers.Go(func() {
-			time.Sleep(headStart + time.Duration(i))
+			time.Sleep(max(headStart, 0) + time.Duration(1+i)) // never at the instant of the critical log, so that a run repeats
 			f, err := bulk.Create(filepath.Join(dir, fmt.Sprint("bulk", i)), Foreground)
 			block := make([]byte, 4<<20)
 			for at := int64(0); err == nil && ctx.Err() == nil; at += int64(len(block)) {
@@ -114,6 +125,7 @@ func contend(t testing.TB, dir string, critical, bulk FS, headStart, length time
 			f.Close()
 		})
 	}
+	time.Sleep(-headStart)
 	f, err := critical.Create(filepath.Join(dir, "critical"), Foreground)
 	must(t, err)
 	defer f.Close()
@@ -129,8 +141,7 @@ func contend(t testing.TB, dir string, critical, bulk FS, headStart, length time
 		}
 	}
 	writers.Wait()
-	slices.Sort(latencies)
-	return latencies[len(latencies)*99/100], float64(total.Load()>>20) / time.Since(start).Seconds()
+	return latencies, float64(total.Load()>>20) / time.Since(start).Seconds()
 }
 
 func must(t testing.TB, err error) {
