@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -21,6 +22,9 @@ const (
 	maxWaitingRequests = 128
 	// A waiting request holds its key in its message, and at both ends of its range.
 	requestCopies = 3
+	// clientv3 forgets a refused watch before that watch's goroutine has reported back, and waits for ever if its stream's
+	// last watch ends first. So on a stream without watches, the creation that follows a refusal waits for refusalPause.
+	refusalPause = 100 * time.Millisecond
 )
 
 // The first two are etcd's words.
@@ -40,6 +44,7 @@ type request struct {
 	name    interestName
 	barrier *barrier
 	refusal error
+	due     time.Time // it is not answered sooner
 }
 
 // receive queues the client's requests. It starts each creation's barrier, so
@@ -60,6 +65,10 @@ func (s *stream) receive() {
 		}
 		if create := r.message.GetCreateRequest(); create != nil {
 			r.route(create, s.resolve)
+			if s.refused {
+				s.refused, r.due = false, time.Now().Add(refusalPause)
+				time.AfterFunc(refusalPause, s.conn.Wake)
+			}
 		}
 		if r.hub != nil {
 			r.barrier = r.hub.awaitRevision(s)
@@ -110,6 +119,9 @@ func (r *request) route(create *pb.WatchCreateRequest, resolve Resolver) {
 func (s *stream) handle(r *request) bool {
 	switch m := &r.message; {
 	case m.GetCreateRequest() != nil:
+		if time.Now().Before(r.due) {
+			return false
+		}
 		reply := response{hub: r.hub, created: true}
 		if r.hub != nil {
 			s.use(r.hub)
@@ -140,6 +152,7 @@ func (s *stream) create(r *request, reply response) {
 	}
 	if err != nil {
 		reply.id, reply.canceled, reply.reason = noWatchID, true, status.Convert(err).Message()
+		s.refused = len(s.watchers) == 0
 		s.send(reply)
 		return
 	}

@@ -61,6 +61,7 @@ type stream struct {
 	room     int        // the bytes that this turn may still send
 	requests []*request // in order of arrival
 	full     bool       // receive reads no more until one of them is handled
+	refused  bool       // the last creation was, and left the stream without watches
 	watchers map[int64]*watcher
 	nextID   int64
 	hubs     []*hubUse
