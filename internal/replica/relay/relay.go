@@ -20,12 +20,20 @@ const (
 	// It neither relays nor is relayed to until it has been on time for lateFor.
 	lateAfter = 100 * time.Millisecond
 	lateFor   = time.Second
+
+	// A relay sets the speed of the follower behind it too, and so of the shard, whose credit then keeps both from looking late.
+	// Only a trial tells a slow relay from a busy shard. So one whose acknowledgements have each taken slowAfter,
+	// for slowFor, loses the role for as long again. A trial loads the leader's link, so there is one in trialEvery at most.
+	slowAfter  = 25 * time.Millisecond
+	slowFor    = 250 * time.Millisecond
+	trialEvery = 5 * time.Second
 )
 
 // A Planner chooses the way for each of a leader's appends. The zero Planner is ready to use.
 type Planner struct {
 	term      uint64
 	followers []*follower
+	nextTrial time.Duration
 }
 
 type follower struct {
@@ -34,6 +42,11 @@ type follower struct {
 	sent, acked uint64        // log indexes
 	movedAt     time.Duration // when it last acknowledged more, or had nothing to acknowledge
 	lateUntil   time.Duration
+
+	// One append at a time is timed: that which ends at timed, and was sent at timedAt.
+	timed            uint64
+	timedAt, quickAt time.Duration // quickAt is when it last acknowledged one within slowAfter, or owed none
+	benchedUntil     time.Duration // it does not relay before this
 }
 
 func (p *Planner) find(id uint64) *follower {
@@ -56,9 +69,14 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id 
 		to = &follower{id: m.GetTo()}
 		p.followers = append(p.followers, to)
 	}
-	able := func(f *follower, sent uint64) bool {
-		return f != to && f.via == nil && f.sent >= sent && f.onTime(now) && reachable(f.id)
+	if to.via != nil && to.via.slow(now) && now >= p.nextTrial {
+		to.via.benchedUntil, p.nextTrial = now+slowFor, now+trialEvery
 	}
+	able := func(f *follower, sent uint64) bool {
+		return f != to && f.via == nil && f.sent >= sent && f.onTime(now) && now >= f.benchedUntil && reachable(f.id)
+	}
+	// A slow follower does not take the role for one that is ahead of it.
+	fit := func(f *follower) bool { return !p.relays(f) && (f.acked >= to.acked || !f.slow(now)) }
 	large, last := dataBytes(m) >= leastBytes, Last(m)
 	switch {
 	case !to.onTime(now):
@@ -67,11 +85,11 @@ func (p *Planner) Route(m *raftpb.Message, now time.Duration, reachable func(id 
 		// It keeps its way even for a small append, which would be rejected if it overtook a large one.
 	default:
 		to.via = nil
-		if i := slices.IndexFunc(p.followers, func(f *follower) bool { return large && able(f, last) && !p.relays(f) }); i >= 0 {
+		if i := slices.IndexFunc(p.followers, func(f *follower) bool { return large && able(f, last) && fit(f) }); i >= 0 {
 			to.via = p.followers[i]
 		}
 	}
-	if to.sent = last; to.via == nil {
+	if to.send(last, now); to.via == nil {
 		return 0
 	}
 	return to.via.id
@@ -86,9 +104,23 @@ func (p *Planner) Heard(m *raftpb.Message, now time.Duration) {
 	from := p.find(m.GetFrom())
 	if from != nil && m.GetType() == raftpb.MsgAppResp && m.GetTerm() == p.term && !m.GetReject() && m.GetIndex() > from.acked {
 		from.onTime(now)
+		if m.GetIndex() >= from.timed && from.acked < from.timed && now-from.timedAt <= slowAfter {
+			from.quickAt = now
+		}
 		from.acked, from.movedAt = m.GetIndex(), now
 	}
 }
+
+func (f *follower) send(last uint64, now time.Duration) {
+	if f.acked >= f.sent && now-f.timedAt > slowFor { // it has been idle
+		f.quickAt = now
+	}
+	if f.sent = last; f.acked >= f.timed && last > f.acked {
+		f.timed, f.timedAt = last, now
+	}
+}
+
+func (f *follower) slow(now time.Duration) bool { return f.acked < f.sent && now-f.quickAt > slowFor }
 
 func (f *follower) onTime(now time.Duration) bool {
 	if f.acked >= f.sent {

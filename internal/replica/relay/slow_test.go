@@ -1,0 +1,50 @@
+package relay
+
+import (
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// flood sends an append every 10 ms, which a follower acknowledges after its own delay and its relay's.
+// It returns how many went through each follower, with 0 for those that were sent twice, and how often that changed.
+func flood(length time.Duration, delay map[uint64]time.Duration) (through map[uint64]int, changes int) {
+	type ack struct{ from, index uint64 }
+	l, due, way := newLeader(2, 3), map[time.Duration][]ack{}, uint64(2)
+	for through = map[uint64]int{}; l.now < length; l.now += 10 * ms {
+		for _, a := range due[l.now] {
+			l.Heard(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &a.from, Term: &l.term, Index: &a.index}, l.now)
+		}
+		var relay uint64
+		for _, to := range l.followers {
+			via := l.Route(appendTo(to, l.term, l.last, leastBytes), l.now, func(uint64) bool { return true })
+			at := l.now + delay[to] + delay[via]
+			due[at], relay = append(due[at], ack{to, l.last + 1}), max(relay, via)
+		}
+		if l.last++; relay != way {
+			changes++
+		}
+		through[relay]++
+		way = relay
+	}
+	return through, changes
+}
+
+func TestASlowFollowerLosesTheRelayThoughItKeepsAcknowledging(t *testing.T) {
+	if through, _ := flood(20*time.Second, map[uint64]time.Duration{2: 60 * ms, 3: 10 * ms}); through[2] > 30 {
+		t.Errorf("appends went through %v", through)
+	}
+}
+
+func TestAQuickRelayKeepsTheRole(t *testing.T) {
+	if through, changes := flood(20*time.Second, map[uint64]time.Duration{2: 10 * ms, 3: 60 * ms}); changes > 0 {
+		t.Errorf("appends went through %v", through)
+	}
+}
+
+func TestEquallySlowFollowersGoOnRelaying(t *testing.T) {
+	if through, changes := flood(20*time.Second, map[uint64]time.Duration{2: 40 * ms, 3: 40 * ms}); through[0] > 100 || changes > 8 {
+		t.Errorf("appends went through %v, with %d changes", through, changes)
+	}
+}
