@@ -62,6 +62,18 @@ func (h *Hub) catchUp(ctx context.Context) bool {
 }
 
 func (h *Hub) readRound(ctx context.Context, r round) {
+	var going, stalled []*watcher
+	for _, w := range r.watchers {
+		if h.stalled(w.interest) {
+			stalled = append(stalled, w)
+		} else {
+			going = append(going, w)
+		}
+	}
+	if len(going) > 0 && len(stalled) > 0 {
+		h.readRound(ctx, round{going, r.from, r.head})
+		r.watchers = stalled
+	}
 	interests := make([]*interest, len(r.watchers))
 	for i, w := range r.watchers {
 		interests[i] = w.interest
@@ -103,6 +115,12 @@ func (h *Hub) firstKept(ctx context.Context, cursors []int64, compacted, minRevi
 		return c.lost == 0 || c.tooLarge
 	})
 	return append(cursors, compacted)[first]
+}
+
+// stalled reports whether an interest needs a part of a striped shard that is down. It must then share no read with others.
+func (h *Hub) stalled(in *interest) bool {
+	source, striped := h.options.Source.(interface{ Stalled(shardapi.KeyRange) bool })
+	return striped && source.Stalled(cover{in.name.span}.ranges()[0])
 }
 
 // readLoans reads one page of the changes to these interests, from a replica that has

@@ -94,7 +94,7 @@ func (h *Hub) judge(loads []load, loud map[*interest]loudness) {
 }
 
 func (h *Hub) pass(ctx context.Context, interests []*interest) (loads []load) {
-	for group := range slices.Chunk(interests, maxOvertakers) {
+	for group := range slices.Chunk(slices.DeleteFunc(interests, h.stalled), maxOvertakers) {
 		loads = append(loads, h.passGroup(ctx, group, 0)...)
 	}
 	return loads

@@ -170,13 +170,25 @@ func (t *tail) continuedBy(r shardapi.ChangesRequest) bool {
 	})
 }
 
+func (c *Client) mayHave(stripe int, r shardapi.KeyRange) bool {
+	return !isOneKey(r.Start, r.End) || topology.StripeOf(r.Start, len(c.stripes)) == stripe
+}
+
+// Stalled reports whether a range's changes need a stripe that is not answering.
+func (c *Client) Stalled(r shardapi.KeyRange) bool {
+	for number := range c.silent {
+		if c.silent[number].Load() && c.mayHave(number, r) {
+			return true
+		}
+	}
+	return false
+}
+
 func (c *Client) newTail(request shardapi.ChangesRequest, q shardclient.Read) *tail {
 	ctx, stop := context.WithCancel(c.ctx)
 	t := &tail{client: c, request: request, bulk: q.Bulk, stop: stop, news: make(signal, 1)}
 	for number := range c.stripes {
-		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool {
-			return !isOneKey(r.Start, r.End) || topology.StripeOf(r.Start, len(c.stripes)) == number
-		}) {
+		if slices.ContainsFunc(request.Ranges, func(r shardapi.KeyRange) bool { return c.mayHave(number, r) }) {
 			t.sources = append(t.sources, &source{number: number, through: request.From - 1, work: make(signal, 1)})
 		}
 	}
@@ -275,6 +287,9 @@ func (t *tail) fillLarge(ctx context.Context, l *source, q shardclient.Read, req
 // take adds a stripe's reply to its source. It reports false if the reply was a failure that will last.
 func (t *tail) take(ctx context.Context, l *source, reply shardapi.Reply) bool {
 	silent := reply.Code == shardapi.NoLeader || reply.Code == shardapi.Refused || reply.Code == shardapi.Resend
+	if ctx.Err() == nil {
+		t.client.silent[l.number].Store(silent)
+	}
 	if silent {
 		defer pause.For(ctx, retryPause)
 	}

@@ -71,6 +71,7 @@ type Client struct {
 	bytes, budgetBytes atomic.Int64 // of all stripes
 	itemBytes          atomic.Int64 // about the size of a listed key-value
 	resting            restingTails
+	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
 
 	settler  *rounds.Asker[shardapi.Reply]
 	excluded []atomic.Bool // for each stripe, whether it was when the ordering group was last asked
@@ -80,6 +81,7 @@ type Client struct {
 func New(order Shard, stripes []Shard) *Client {
 	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[shardapi.Reply](), excluded: make([]atomic.Bool, len(stripes))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
+	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)
 	c.running.Go(c.addUpSizes)
 	c.running.Go(func() { c.settler.Run(c.ctx, c.settle) })
