@@ -62,7 +62,7 @@ func (g gate) editOwn(from, to string) {
 }
 
 func (g gate) client(config *tls.Config) *clientv3.Client {
-	return g.Dial(config, g.statusOn("a").Endpoints...)
+	return g.Dial(config, g.statusOn("a").Endpoints[0]) // one router, since they reload at different moments
 }
 
 func isDenied(t *testing.T, client *clientv3.Client, key string) bool {

@@ -24,13 +24,13 @@ func Learn(samples []Sample) *Dictionary {
 	return d
 }
 
+// leastWords in a row make a stretch. Fewer may be common text that ends in a few random bytes.
+const leastWords = 6
+
 // chooseText takes from each sample in turn the stretches that other samples have too, and the text does not yet.
-// It takes what lies between them as well, if that is short, so that one diagonal serves for both.
+// It keeps the room between them as well, if that is short, so that one diagonal serves for both.
 func chooseText(samples []Sample) ([]byte, *textIndex) {
-	const (
-		leastWords = 6 // in a row; fewer may be common text that ends in a few random bytes
-		longestGap = 256
-	)
+	const longestGap = 256
 	shared := sharedWords(samples)
 	var text []byte
 	index, taken := newTextIndex(maxTextBytes), new(wordSet)
@@ -42,22 +42,38 @@ func chooseText(samples []Sample) ([]byte, *textIndex) {
 			taken.add(load64(text, i))
 		}
 	}
+	var common []byte
 	for _, s := range samples {
+		common = commonParts(common[:0], s.Value, shared)
 		start, end, inRow := 0, 0, 0
 		for i := 0; i+wordBytes <= len(s.Value) && len(text) < maxTextBytes; i++ {
 			if word := load64(s.Value, i); !shared.has(word) || taken.has(word) {
 				inRow = 0
 			} else if inRow++; inRow >= leastWords {
 				if first := i + 1 - inRow; first-end > longestGap {
-					take(s.Value[start:end])
+					take(common[start:end])
 					start = first
 				}
 				end = i + wordBytes
 			}
 		}
-		take(s.Value[start:end])
+		take(common[start:end])
 	}
 	return text, index
+}
+
+// commonParts appends a value with zeros in place of all that is its own. A dictionary outlives
+// the values that it was learned from, so it must not keep what only one of them says.
+func commonParts(room, value []byte, shared *wordSet) []byte {
+	room = append(room, make([]byte, len(value))...)
+	for i, inRow := 0, 0; i+wordBytes <= len(value); i++ {
+		if !shared.has(load64(value, i)) {
+			inRow = 0
+		} else if inRow++; inRow >= leastWords {
+			copy(room[i+1-leastWords:], value[i+1-leastWords:i+wordBytes])
+		}
+	}
+	return room
 }
 
 // sharedWords returns the words that are in more than one sample.
