@@ -146,6 +146,9 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 		n, err = io.CopyN(io.MultiWriter(w, hash), stream, stepBytes)
 		s.Bytes += n
 	}
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: it has stopped, or its shard is written too fast for a link this slow; its log says which", err)
+	}
 	if !errors.Is(err, io.EOF) || s.Bytes == 0 {
 		return err
 	}
