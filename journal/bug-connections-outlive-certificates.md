@@ -12,4 +12,4 @@ only the bug allowed. It now changes certificates as the manual says, and still 
 
 **Still open: any peer's certificate passes for any other's.** This was thought through and not built. Checking a server's name keeps nobody out by itself, since every peer may read and change
 all data through the admin ports, and the manual does not require a machine's certificate to list its own address. It would take a name for each machine that its certificate must carry, a check of that against the
-replica in each hello, and admin rights that are no longer part of a peer's. The side that dials also does not check its server again.
+replica in each hello, and admin rights that are no longer part of a peer's. The side that dials also does not check its server again. `TestAPeerPassesOnlyForItsOwnMachine` shows it, as a known bug.

@@ -258,3 +258,21 @@ func TestAWriteReturnsNoValueThatIsDenied(t *testing.T) {
 		}
 	}
 }
+
+func TestADeniedClientKeepsNoKeyAlive(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, "tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: /secret/, deny: true}]}\n")
+	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
+	for key, want := range map[string]error{"/open/a": nil, "/secret/a": rpctypes.ErrPermissionDenied} {
+		lease, err := owner.Grant(patient(t), 600)
+		check(t, err)
+		_, err = owner.Put(patient(t), key, "1", clientv3.WithLease(lease.ID))
+		check(t, err)
+		if _, err := alice.KeepAliveOnce(patient(t), lease.ID); !errors.Is(err, want) {
+			t.Errorf("keeping %s alive gave %v, want %v", key, err, want)
+		}
+	}
+	if _, err := alice.KeepAliveOnce(patient(t), 7); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("keeping no lease alive gave %v", err)
+	}
+}

@@ -10,6 +10,7 @@ import (
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // maxRenewals is how many keep-alives of one stream may be on their way through the log.
@@ -89,6 +90,13 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	r := &renewal{stream: stream, done: make(chan struct{})}
 	if r.claim, err = p.admit(stream.Peer(), p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err
+	}
+	// A renewal keeps the lease's keys, as putting them again would.
+	if identity := trust.Identity(stream.Peer().TLS); p.restricts(identity, access.Put) {
+		if _, err := p.checkLease(stream.Context(), r.claim.ticket, identity, access.Put, id); err != nil {
+			r.claim.count(outcomeOf(err).code)
+			return nil, err
+		}
 	}
 	r.Write = session.Write{
 		Op: shardapi.OpLeaseKeepAlive, Body: encodeInts(id), Deadline: stream.Deadline(), Ticket: r.claim.ticket, Caller: r,

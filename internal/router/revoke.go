@@ -71,18 +71,24 @@ func (p *port) checkRevoke(ctx context.Context, t admission.Ticket, identity str
 	if err := errorOf(before); err != nil {
 		return nil, err
 	}
+	copies, err := p.checkLease(ctx, t, identity, access.Delete, id)
+	return encodeInts(id, before.Revision, int64(copies)), err
+}
+
+// checkLease returns how many copies a lease has, unless verb is denied on one of its keys.
+func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (int, error) {
 	copies, err := p.home.copiesOf(ctx, id)
 	if err != nil {
-		return nil, err
+		return 0, err
 	}
 	for _, c := range copies {
-		// This port cannot list the keys there, so the client must be free to delete any.
-		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, access.Delete) {
-			return nil, outcome{code: shardapi.Denied}
+		// This port cannot list the keys there, so the client must be free to touch any.
+		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, verb) {
+			return 0, outcome{code: shardapi.Denied}
 		}
 	}
-	_, err = p.leaseWithKeys(ctx, t, identity, access.Delete, id)
-	return encodeInts(id, before.Revision, int64(len(copies))), err
+	_, err = p.leaseWithKeys(ctx, t, identity, verb, id)
+	return len(copies), err
 }
 
 // endOrphans returns once the copies of a lease that has ended are gone, with their keys, and forgotten.
