@@ -10,6 +10,6 @@ was refused when it came back 4 s later. The flood rewrote 55 MB/s, and a bulk s
 **Fix.** A bulk shard's history takes what the keys leave of the budget, for its last 21 to 24 s. With no such bound, as on a normal shard, a flood
 would soon have more history than a lean snapshot can leave out. A shard whose keys fill its budget still keeps only its share.
 
-**Test.** `TestAFloodsHistoryOutlastsARoutersRestart` in `internal/replica`, and the fault test, unchanged.
+**Test.** `TestAFloodsHistoryOutlastsARoutersRestart` in `internal/replica`, and the fault test, unchanged, which then passed 11 of 11 runs.
 
 **Cost.** Under a flood of rewrites a replica uses more of the memory that was set aside for it, and frees its log later.

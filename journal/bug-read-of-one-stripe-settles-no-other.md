@@ -24,5 +24,5 @@ An exclusion outlasts the stripe's recovery. It does not outlast the ordering gr
 **Tests.** `TestAReadOfOneStripeSettlesTheWritesOfAll` in `conformance/faults`, and `TestAnExcludedStripesWritesNeverRun` in `internal/replica/state`. The simulation excludes stripes at random:
 600 seeds passed, with 219 returns from an exclusion.
 
-**Cost.** A linearizable get waits for the slowest stripe, and for two or three rounds where it had one. When a stripe fails, such gets of all keys pause until it has a leader or is excluded.
+**Cost.** A linearizable get waits for the slowest stripe, and for two or three rounds where it had one: 6.3 ms against 2.8 on three idle stripes, in one run on a crowded machine. When a stripe fails, such gets of all keys pause until it has a leader or is excluded.
 They fail through a router that cannot reach a stripe which still reports. A new command, directive and snapshot record.

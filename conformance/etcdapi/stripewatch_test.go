@@ -1,11 +1,14 @@
 package etcdapi
 
 import (
+	"errors"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
@@ -38,6 +41,16 @@ func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
 		case <-within(t).Done():
 			t.Errorf("the %s watch of a live stripe's key waits", name)
 		}
+	}
+
+	alone := cluster.Client("events")
+	progress := alone.Watch(t.Context(), spared, clientv3.WithCreatedNotify())
+	<-progress
+	must(t, alone.RequestProgress(t.Context()))
+	select {
+	case <-progress:
+	case <-time.After(2 * time.Second):
+		knownbug.MayShow(t, "a progress request waits for a dead stripe", errors.New("a stream with one key of a live stripe got no answer"))
 	}
 
 	cluster.Restart("events-s1-1")
