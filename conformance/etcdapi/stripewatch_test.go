@@ -14,7 +14,8 @@ import (
 func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 3, replicas: 1}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
-	client, stranded, spared, earlier := cluster.Client("events"), keyInStripe(1, 0), keyInStripe(0, 0), keyInStripe(2, 0)
+	router := cluster.Endpoints("events")[0]
+	client, stranded, spared, earlier := cluster.Dial(nil, router), keyInStripe(1, 0), keyInStripe(0, 0), keyInStripe(2, 0)
 	lease := grant(t, client, 3600)
 	first := put(t, client, stranded, "v", clientv3.WithLease(lease))
 	put(t, client, earlier, "v")
@@ -43,7 +44,7 @@ func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
 		}
 	}
 
-	alone := cluster.Client("events")
+	alone := cluster.Dial(nil, router)
 	progress := alone.Watch(t.Context(), spared, clientv3.WithCreatedNotify())
 	<-progress
 	must(t, alone.RequestProgress(t.Context()))
