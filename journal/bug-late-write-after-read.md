@@ -21,7 +21,7 @@ Meanwhile it goes on sending under the old stamp. A router or client that is lat
 | Each write opens a hold at the leader, and then pings | Sound, but every write pays two round trips, read or no read. In an earlier trial of the pings alone, an overloaded event shard stored 55% of its capacity against 94%. Not built |
 | Stamps with no recall | A write would need a gap between reads as long as its ping. Not built |
 | The leader's clock, as the router estimates it, in place of a stamp that it has heard | Wrong if the router's clock stands still, as in a suspended machine. Not built |
-| **Stamps, and a recall.** Kept | Writes pay only where reads come between them. A flood with no reads pays nothing |
+| **Stamps, and a recall.** Kept | Writes pay only where reads come between them. A flood with no reads waits for nothing |
 
 In a split, the old shard's last read might settle a write that then goes to the new shard. So the split reads the new one before it opens. That was found by reading, and has no test.
 
@@ -29,11 +29,31 @@ A write that waited for a ping also had no timer, so a client that never answere
 
 **Tests.** `TestAReadSettlesACallThatWasJustGivenUp` in `conformance/etcdapi` failed before for all five kinds of call. `TestReadsDoNotStarveAFarClientsWrites` is beside it,
 and each side has a `recall_test.go`. The simulation's callers now cancel and read at once: without the leader's check it objects within 25 seeds, and likewise without the router's.
-The fault tests' checker has lost its second of grace.
+The fault tests' checker has lost its second of grace. Since fewer reads are now vouched for, three sabotages of that path went unseen, until the lone calls got two more traps and half the simulation's worlds wrote as the store does.
 
 **Cost.** A new protocol. A linearizable read of a shard that is being written waits for a round trip to the writing routers and for pings, and cannot ask the followers itself.
 One far client that keeps writing slows all such reads of its shard by up to two of its round trips in each round of reads. A client whose pings take over 0.5 s
 cannot write to a shard that is read all the time. By proof 1, one of those two has to happen.
+
+Every run is below, in pairs, on 22 cores that other work kept at a load of 25 to 190. The drills had `--scale 0.25 --duration 15s`.
+The drill makes no linearizable reads, so some runs add a client that reads the event and lease shards without pause.
+
+| | 29af93a | Now |
+|---|---|---|
+| One client, median put and get, each alone | 2.39 and 0.75 ms | 2.40 and 0.75 ms |
+| The same in turn | 2.25 and 0.90 ms | 2.55 and 1.36 ms |
+| `events-no-quorum`: lease p99, ms | 15, 26, 14 | 11, 28, 13; 29 with the reader |
+| `overload`: lease p99, ms | 22, 4.7, 6.6, 4.8 | 11, 7.6, 5.5, 4.6 |
+| Its events stored, thousands | 98, 189, 102, 206 | 48, 106, 72, 207 |
+| Its quiet tenant's p99, ms | 193, 73, 216, 81 | 313, 92, 175, 87 |
+| `overload` with the reader: lease p99, ms | 87, 15, 12, 7.3 | **322**, 46, 5.8, 5.7 |
+| Its events stored, thousands | 25, 94, 161, 138 | 47, 50, 123, 86 |
+| Its quiet tenant's p99, ms | 1,155, 215, 95, 117 | 881, 705, 88, 84 |
+| `TestPromise -full`, lease p99 in the flood, ms | 29, 64, **134**, 75 | 28, 52, 69, 60 |
+| The same with no quorum | 57, **490**, **149**, **138** | **202**, **231**, **262**, **103** |
+
+No renewal failed in any of them, and in `overload` no write of the quiet tenant. The 322 ms was one stall of 0.4 s, of the lease shard's reads and writes, while the event shard nearly stopped; its cause was not found.
+Fewer events were stored in six of the eight pairs, but the drill's own measure of capacity varied threefold for one program, so these runs cannot say whether that is a cost. They should be repeated on an idle machine.
 
 ## What cannot be settled
 
