@@ -37,7 +37,13 @@ func newNetwork(s *stage) *network {
 	for _, id := range s.members {
 		direct[id] = "127.0.0.1:" + string(placement(id).FindSubmatch(file)[2])
 	}
-	ports, next := map[direction]int{}, s.Port+100
+	ports := map[direction]int{}
+	next, reservation, err := host.ReservePorts()
+	s.must(err)
+	s.t.Cleanup(func() { _ = reservation.Close() })
+	if directions := (len(s.everyone()) - 1) * len(s.members); directions >= 100 {
+		s.t.Fatalf("%d proxies do not fit a range of ports", directions)
+	}
 	for _, from := range s.everyone() {
 		view := file
 		for _, to := range without(s.members, from) {

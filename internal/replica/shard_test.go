@@ -36,7 +36,6 @@ type testShard struct {
 	budget    int64
 	client    *shardclient.Client
 	stalls    atomic.Int64 // leaders that logged that they had fallen behind
-	slowed    atomic.Int64 // likewise for applying slowly
 	running   map[*topology.Replica]*testReplica
 	disks     [8]diskFaults // by Raft ID
 }
@@ -132,9 +131,6 @@ func (s *testShard) logger(name string) *slog.Logger {
 	count := func(_ []string, a slog.Attr) slog.Attr {
 		if strings.Contains(a.Value.String(), "fallen behind") {
 			s.stalls.Add(1)
-		}
-		if strings.Contains(a.Value.String(), "applies the log slower") {
-			s.slowed.Add(1)
 		}
 		return a
 	}
