@@ -18,7 +18,7 @@ const localPorts = 200
 // on the last one, which no cluster uses, until reservation is closed: that
 // keeps other callers away, also while the cluster is stopped.
 func ReservePorts() (first int, reservation io.Closer, err error) {
-	const lowest, ranges = 4000, 140 // below any port that the kernel gives to outgoing connections
+	const lowest, ranges = 10_000, 110 // all of five digits, and below any port that the kernel gives to outgoing connections
 	for _, n := range rand.Perm(ranges) {
 		first = lowest + n*localPorts
 		if reservation, err = net.Listen("tcp", loopbackAddress(first+localPorts-1)); err != nil {
