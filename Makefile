@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test vet lint cross dist clean
+.PHONY: build compare peak test test-long test-machines vet lint cross dist clean
 
 build:
 	go build -o bin/keyspace ./cmd/keyspace
@@ -31,6 +31,19 @@ TEST := go test -count=1 -timeout 30m
 test:
 	@$(call each,$(TEST) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults))
 	cd conformance && $(TEST) ./faults && $(TEST) -race ./faults -run EverythingIsKilled
+
+# Every fault test that needs no network of its own, and then a few on servers that are built with the race detector.
+RACES := $(CURDIR)/bin/test/races
+test-long:
+	cd conformance && $(TEST) ./faults -long -parallel 8
+	rm -rf $(RACES) && go build -race -tags faults -o $(RACES)/keyspace ./cmd/keyspace
+	cd conformance && KEYSPACE_BINARY=$(RACES)/keyspace GORACE=log_path=$(RACES)/found \
+		$(TEST) ./faults ./etcdapi -parallel 4 -run 'EverythingIsKilled|RoutersFail|LockServiceExcludes|LeasesOnTheUnifiedPort'
+	@! cat $(RACES)/found.* 2>/dev/null
+
+# Five machines with TLS, in network namespaces. It needs ip, tc and nft, and test-long's builds of the earlier releases.
+test-machines:
+	cd conformance && $(TEST) ./faults -long -run Machines -exec 'unshare -rn'
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"flag"
 	"fmt"
 	"path/filepath"
 	"regexp"
@@ -20,8 +19,6 @@ import (
 	"example.com/keyspace.git/conformance/faults/workload"
 	"example.com/keyspace.git/conformance/harness"
 )
-
-var earlier = flag.String("earlier", "", "an earlier build of keyspace, whose files this one must open")
 
 // A churn rewrites a few large keys on a stage. Its shard is then mostly history, which the recorder
 // compacts every 2 s, so that snapshots come often and leave that history out.
@@ -291,13 +288,17 @@ func TestBackupBesideARebuild(t *testing.T) {
 
 // What an earlier build stored, and its backup, must open with their history.
 func TestFilesOfAnEarlierBuildOpen(t *testing.T) {
-	if *earlier == "" {
-		t.Skip("runs with -earlier")
+	t.Parallel()
+	for _, release := range []string{harness.FirstRelease, harness.SecondRelease} {
+		t.Run(release, func(t *testing.T) { openFilesOf(t, harness.Release(t, release)) })
 	}
+}
+
+func openFilesOf(t *testing.T, earlier string) {
 	const shards = "shards: [leases, events, {name: default, replicas: 1}]"
 	cluster := harness.New(t, harness.Options{Config: shards})
 	present := cluster.Executable
-	cluster.Executable = *earlier
+	cluster.Executable = earlier
 	cluster.Up()
 	s := &stage{Cluster: cluster, t: t, layout: layout{shard: "leases"}, stopFlood: func() {}}
 	var err error

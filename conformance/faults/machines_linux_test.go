@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -29,8 +28,6 @@ import (
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
-
-var oldProgram = flag.String("old-program", "", "TestMachinesAreUpgraded: a released build to start from")
 
 // A yard is five `keyspace host` with TLS, each in a network namespace of its own, and recorded loads on them.
 type yard struct {
@@ -450,10 +447,7 @@ func TestMachinesAreRestored(t *testing.T) {
 }
 
 func TestMachinesAreUpgraded(t *testing.T) {
-	if *oldProgram == "" {
-		t.Skip("runs with -old-program")
-	}
-	y := newYard(t, *oldProgram, "[{name: leases, replicas: 5}, events]")
+	y := newYard(t, harness.Release(t, harness.SecondRelease), "[{name: leases, replicas: 5}, events]")
 	y.load("leases", "/registry/leases/", workload.Options{})
 	y.load("events", "/registry/events/", workload.Options{})
 	time.Sleep(10 * time.Second)
