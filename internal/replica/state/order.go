@@ -32,6 +32,10 @@ type ledger struct {
 	issued uint64
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it
 
+	// Range deletes outlast the queue, for a survivor that was behind. An earlier build's are not kept, since its snapshots lack them.
+	keepsDeletes bool
+	latestDeletes
+
 	// What became of leases while it was away. The ends come first, so an ID may be in both.
 	owedEnds   []int64
 	owedLeases map[int64]int64 // TTL by ID
@@ -69,6 +73,9 @@ func (l *ledger) issue(d shardapi.Directive) {
 func (l *ledger) issueChange(d shardapi.Directive) {
 	l.last, d.Through = d.Revision, l.ordered
 	l.issue(d)
+	if d.Kind == shardapi.DeleteKeys && l.keepsDeletes {
+		l.rememberDelete(l.queue[len(l.queue)-1])
+	}
 }
 
 // sizeOfDirectives is about their size in memory, apart from any leases.
@@ -122,7 +129,7 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
 		return shardapi.StripeAway
 	}
-	l.heardAt = s.clock
+	l.heardAt, l.keepsDeletes = s.clock, !r.Unclaimed
 	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
 		l.queue = l.queue[1:]
 	}

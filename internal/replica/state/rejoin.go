@@ -18,12 +18,17 @@ const unknownSerial = math.MaxUint64
 
 // hindsight is what a replica of a stripe has seen since it loaded its snapshot, and needs only for a Claim.
 type hindsight struct {
-	informed    int64
+	informed int64
+	latestDeletes
+}
+
+// latestDeletes is about a page of range deletes, oldest first.
+type latestDeletes struct {
 	deletes     []shardapi.Directive // only appended to and cut at the front, so it may be shared
 	deleteBytes int
 }
 
-func (h *hindsight) rememberDelete(d shardapi.Directive) {
+func (h *latestDeletes) rememberDelete(d shardapi.Directive) {
 	h.deletes, h.deleteBytes = append(h.deletes, d), h.deleteBytes+sizeOfDirectives(d)
 	for len(h.deletes) > 1 && h.deleteBytes > shardapi.PageBytes {
 		h.deletes, h.deleteBytes = h.deletes[1:], h.deleteBytes-sizeOfDirectives(h.deletes[0])
@@ -203,10 +208,16 @@ func (s *Store) learnLeases(claimants []*ledger) {
 	}
 }
 
+// remembered returns the queue, after those range deletes that have left it.
+func (l *ledger) remembered() []shardapi.Directive {
+	logged := l.issued - uint64(len(l.queue))
+	return append(slices.DeleteFunc(slices.Clone(l.deletes), func(d shardapi.Directive) bool { return d.Number > logged }), l.queue...)
+}
+
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
 func (s *Store) reissue(l *ledger) {
 	old, r := *l, l.claimed
-	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock}
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsDeletes: true}
 	if old.overtaken() {
 		return
 	}
@@ -225,7 +236,7 @@ func (s *Store) reissue(l *ledger) {
 	if r.Done+uint64(len(old.queue)) < old.issued { // only its lost replicas had the next few, which may have added leases
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
 	}
-	for _, d := range old.queue {
+	for _, d := range old.remembered() {
 		if d.Number <= r.Done {
 			continue
 		}

@@ -21,9 +21,10 @@ const (
 	owedLeaseRecord // of the last ledger
 	claimRecord     // of the last ledger; since format 4
 	exclusionRecord // likewise
+	deletesRecord   // likewise
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= exclusionRecord }
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= deletesRecord }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -67,6 +68,10 @@ func (p striping) write(out *blockWriter) {
 		}
 		if l.exclusion != (exclusion{}) {
 			out.record(exclusionRecord, etcdwire.Flag(l.excluded), int64(l.returnedAt))
+		}
+		if l.keepsDeletes {
+			out.record(deletesRecord)
+			out.block = shardapi.AppendDirectives(out.block, l.deletes)
 		}
 		if l.claimed != nil {
 			out.record(claimRecord)
@@ -114,6 +119,10 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		l.owedLeases[id] = r.Int()
 	case exclusionRecord:
 		l.exclusion = exclusion{excluded: r.Int() != 0, returnedAt: time.Duration(r.Int())}
+	case deletesRecord:
+		l.deletes, ok = shardapi.ReadDirectives(r)
+		l.keepsDeletes, l.deleteBytes = true, sizeOfDirectives(l.deletes...)
+		return ok
 	case claimRecord:
 		report, err := shardapi.ParseReport(r.Bytes())
 		l.claimed = &report
