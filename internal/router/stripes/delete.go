@@ -18,7 +18,7 @@ const maxDeletedBytes = 8 * maxWholeBytes
 type deletion struct {
 	session.Caller
 	client   *Client
-	asked    session.Write // as it was submitted
+	asked    session.Write // as it was submitted, but with one deadline for all its steps
 	op       etcdwire.Op
 	giveUpAt time.Time
 }
@@ -30,6 +30,9 @@ func (c *Client) deleteAcross(w *session.Write) {
 		return
 	}
 	d := &deletion{Caller: w.Caller, client: c, asked: *w, op: request.Ops[0], giveUpAt: time.Now().Add(maxOutage)}
+	if latest := time.Now().Add(session.MaxWait); w.Deadline.IsZero() || w.Deadline.After(latest) {
+		d.asked.Deadline = latest
+	}
 	if d.op.PrevKV {
 		go d.submitIfItFits()
 	} else {
@@ -37,11 +40,8 @@ func (c *Client) deleteAcross(w *session.Write) {
 	}
 }
 
-// context lasts until the caller's deadline.
+// context lasts until the deletion's deadline.
 func (d *deletion) context() (context.Context, context.CancelFunc) {
-	if d.asked.Deadline.IsZero() {
-		return context.WithCancel(d.client.ctx)
-	}
 	return context.WithDeadline(d.client.ctx, d.asked.Deadline)
 }
 
