@@ -16,7 +16,7 @@ func addClusterFlags(cmd *cobra.Command) *clusterFlags {
 	var f clusterFlags
 	cmd.Flags().StringVar(&f.dir, "dir", defaultDir, "the directory that the cluster runs from on this machine")
 	cmd.Flags().StringVar(&f.config, "config", "", "the cluster file, on a machine that runs none of the cluster")
-	cmd.Flags().StringVar(&f.cert, "cert", "", "an administrator's certificate, with --config")
+	cmd.Flags().StringVar(&f.cert, "cert", "", "an administrator's certificate, with --config; to move keys in or out, a machine's")
 	cmd.Flags().StringVar(&f.key, "key", "", "the certificate's private key")
 	cmd.MarkFlagsMutuallyExclusive("dir", "config")
 	cmd.MarkFlagsMutuallyExclusive("dir", "cert")
