@@ -73,7 +73,7 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 }
 
 func (l *Local) showCluster(r *http.Request) (any, error) {
-	file := adminapi.ClusterFile{Build: build.This(), Generation: l.cluster.Generation, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated}
+	file := adminapi.ClusterFile{Build: build.This(), Generation: l.cluster.Generation, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated, Restore: l.Restore}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil
 	}
@@ -86,17 +86,19 @@ func (l *Local) showCluster(r *http.Request) (any, error) {
 	return file, err
 }
 
-func readClusterFile(r *http.Request, parse func([]byte) (*topology.Cluster, error)) (*topology.Cluster, error) {
-	var file adminapi.ClusterFile
-	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&file); err != nil {
-		return nil, err
+func readClusterFile(r *http.Request, parse func([]byte) (*topology.Cluster, error)) (file adminapi.MachineFile, err error) {
+	if err := json.NewDecoder(io.LimitReader(r.Body, maxClusterFileBytes)).Decode(&file.ClusterFile); err != nil {
+		return file, err
 	}
-	return parse([]byte(file.Text))
+	file.Cluster, err = parse([]byte(file.Text))
+	return file, err
 }
 
 func (l *Local) takeOffer(r *http.Request) (any, error) {
-	cluster, err := readClusterFile(r, l.cluster.ParseLater)
-	l.offered.Store(cluster)
+	file, err := readClusterFile(r, l.cluster.ParseLater)
+	if l.heeds(file.ClusterFile) {
+		l.offered.Store(file.Cluster)
+	}
 	return nil, err
 }
 
@@ -105,10 +107,11 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	if l.unconfirmed {
 		parse = l.cluster.ParseLater
 	}
-	cluster, err := readClusterFile(r, parse)
+	file, err := readClusterFile(r, parse)
 	if err != nil {
 		return nil, err
 	}
+	cluster := file.Cluster
 	switch {
 	case l.unconfirmed:
 	case cluster.Generation == l.cluster.Generation && cluster.SameLayout(l.cluster):

@@ -89,6 +89,7 @@ type site struct {
 	Formerly   string   `json:"formerly,omitempty"`   // the machine's name, until a cluster.yaml that renames it is saved
 	Renumbered []string `json:"renumbered,omitempty"` // see renumber.go
 	Relocated  []string `json:"relocated,omitempty"`  // see arrive.go
+	Restore    string   `json:"restore,omitempty"`    // see restored.go
 
 	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
 }

@@ -37,8 +37,13 @@ func (s *site) asker() (asker, error) {
 	return asker{client, s}, err
 }
 
-// filesOn is FilesOn for the machines other than this one.
+// filesOn returns the answers of the machines that this one heeds.
 func (c asker) filesOn(ctx context.Context, machines []*topology.Machine, after int) map[string]adminapi.MachineFile {
+	return c.site.heeded(c.askAll(ctx, machines, after))
+}
+
+// askAll is FilesOn for the machines other than this one.
+func (c asker) askAll(ctx context.Context, machines []*topology.Machine, after int) map[string]adminapi.MachineFile {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	return c.FilesOn(ctx, slices.DeleteFunc(slices.Clone(machines), c.site.runs), after)
@@ -184,9 +189,10 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 	if now.unconfirmed {
 		given, after = nil, now.disregarded
 	}
-	answers := client.filesOn(ctx, now.askedIn(round), after)
+	all := client.askAll(ctx, now.askedIn(round), after)
+	answers := now.heeded(all)
 	heard := filesIn(answers)
-	if offered := l.offered.Load(); len(heard) == 0 && offered != nil && offered.Generation > after {
+	if offered := l.offered.Load(); len(heard) == 0 && offered != nil && offered.Generation > after && !now.isUpheld(answers) {
 		heard = append(heard, offered)
 	}
 	switch {
@@ -197,7 +203,7 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 		return lesson{}, nil // it still waits to be added
 	}
 	client.offerTo(ctx, answers)
-	return lesson{}, l.forgetRelocations(now, client.settled(ctx))
+	return lesson{}, errors.Join(l.joinRestore(now, now.restoreOfPeers(all)), l.forgetRelocations(now, client.settled(ctx)))
 }
 
 // follow acts on a lesson while the machine runs.
@@ -239,7 +245,7 @@ func (c asker) offerTo(ctx context.Context, answers map[string]adminapi.MachineF
 	for _, m := range stores {
 		if a, answered := answers[m.Name]; answered && !a.Unconfirmed && a.Generation < c.Cluster.Generation {
 			if text, err := c.Cluster.Encode(); err == nil {
-				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text)}, nil) // the next round tries again
+				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Restore: c.site.Restore}, nil) // the next round tries again
 			}
 		}
 	}

@@ -164,10 +164,16 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		return err
 	}
 	if o.Found != nil {
+		if o.Layout != "" {
+			l.nameRestore(o.Layout)
+		}
 		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
 		return l.start(ctx, last, o.Found, nil)
 	}
 	l.Rules = openRulebook(own, before)
+	if before != nil {
+		l.Restore = before.Restore
+	}
 	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
 	given, err := l.lastGiven(before, last != nil)
 	if err != nil {

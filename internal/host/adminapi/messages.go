@@ -11,6 +11,8 @@ import (
 // ClusterFile is what a supervisor's GET /cluster answers, and its POST /cluster takes.
 type ClusterFile struct {
 	Text string `json:"text"`
+	// Restore names the restore that the machine's cluster comes from, if any. POST /cluster does without it.
+	Restore string `json:"restore,omitempty"`
 	// The rest is only in the answer.
 	Build build.Info `json:"build"` // the supervisor's
 	Size  share.Size `json:"size"`
