@@ -20,6 +20,7 @@
 package host
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -66,10 +67,12 @@ func (d dir) create() error {
 	)
 }
 
-// writeFile replaces a file atomically and durably.
+// writeFile replaces a file atomically and durably. It does not fail for one that has the content already, so that a machine starts on a full disk.
 func (d dir) writeFile(name string, content []byte) error {
 	if err := renameio.WriteFile(name, content, privateFile, renameio.WithTempDir(string(d))); err != nil {
-		return err
+		if old, unread := os.ReadFile(name); unread != nil || !bytes.Equal(old, content) {
+			return err
+		}
 	}
 	return disk.OS().SyncDir(string(d))
 }

@@ -82,7 +82,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 			break
 		}
 	}
-	snapshot, err := c.takeSnapshot(ctx, (*state.Store).Snapshot)
+	snapshot, err := c.takeSnapshot(ctx, (*state.Store).Snapshot, nil)
 	if err != nil {
 		return errors.New("this replica is applying nothing")
 	}

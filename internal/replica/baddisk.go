@@ -45,7 +45,7 @@ func (l unwritableLog) Standing() wal.Standing {
 	return s
 }
 
-// awaitRoom answers the peers' questions, and frees what it can, until the disk has room or ctx ends.
+// awaitRoom answers the peers' questions, and frees what it can, until the disk has room, a file is lost or ctx ends.
 func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	c, err := newCore(p, log, false)
 	if err != nil {
@@ -56,8 +56,9 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	defer p.unwritable.Store(nil)
 	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.shrinkLoop, func() {
 		for c.await(time.After(reopenEvery)) {
-			c.applyJobs.put(applyJob{nudge: true}) // no new entry will come
-			if log.CheckRoom() == nil {
+			if damage := log.CheckFiles(); damage != nil {
+				c.fail(damage)
+			} else if log.CheckRoom() == nil {
 				c.fail(errors.New("the disk has room again"))
 			}
 		}
@@ -116,6 +117,13 @@ func (c *core) replaceFiles(take func(*state.Store) *state.Snapshot) error {
 		return err
 	}
 	if err := c.save(take); err != nil {
+		return err
+	}
+	if err := c.log.Truncate(math.MaxUint64); err != nil || c.log.CheckFiles() == nil {
+		return err
+	}
+	// A lost segment has entries after the snapshot, and without a quorum no later one will cover them.
+	if err := c.log.Rewrite(); err != nil {
 		return err
 	}
 	return c.log.Truncate(math.MaxUint64)

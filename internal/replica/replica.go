@@ -178,16 +178,18 @@ func (p *process) standing() (leads, holdsCopies bool) {
 func (p *process) now() time.Duration { return time.Since(p.started) }
 
 func (p *process) keepOpen(ctx context.Context) error {
+	var refused int64
 	for first, readableAt := true, p.now(); ; first = false {
 		log, err := wal.Open(wal.Options{
 			FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first,
-			GiveUpUnreadable: p.now()-readableAt > unreadableFor && p.othersCommit(ctx),
+			GiveUpUnreadable: p.now()-readableAt > unreadableFor && p.othersCommit(ctx), RoomBytes: refused,
 		})
 		if _, diskFailed := errors.AsType[syscall.Errno](err); err != nil && !diskFailed {
 			return err // the files are not ours to use, and waiting will not change that
 		}
 		if err == nil {
 			err = errors.Join(p.serve(ctx, log), log.Close())
+			refused = log.Refused()
 		}
 		if !errors.Is(err, wal.ErrUnreadable) {
 			readableAt = p.now()

@@ -32,6 +32,7 @@ const (
 
 	snapshotCheckEvery = time.Second
 	snapshotRetryAfter = 10 * time.Second
+	nudgeEvery         = 500 * time.Millisecond // since no entry comes without a quorum, or to a full disk
 )
 
 // A takenSnapshot is the state at one position. Writing it fails if the state is replaced meanwhile.
@@ -47,14 +48,18 @@ type snapshotOrder struct {
 	taken chan<- takenSnapshot
 }
 
-// takeSnapshot asks the applier for the state as it is after the next entry. The caller closes it.
-func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.Snapshot) (takenSnapshot, error) {
+// takeSnapshot asks the applier for the state as it is after the next entry, or the next of the nudges, which may be nil. The caller closes it.
+func (c *core) takeSnapshot(ctx context.Context, take func(*state.Store) *state.Snapshot, nudges <-chan time.Time) (takenSnapshot, error) {
 	taken := make(chan takenSnapshot, 1)
-	select {
-	case c.snapshotOrders <- snapshotOrder{take, taken}:
-		return <-taken, nil
-	case <-ctx.Done():
-		return takenSnapshot{}, ctx.Err()
+	for {
+		select {
+		case c.snapshotOrders <- snapshotOrder{take, taken}:
+			return <-taken, nil
+		case <-nudges:
+			c.applyJobs.put(applyJob{nudge: true})
+		case <-ctx.Done():
+			return takenSnapshot{}, ctx.Err()
+		}
 	}
 }
 
@@ -146,7 +151,7 @@ func leanPromises(s state.Stats) bool {
 }
 
 func (c *core) save(take func(*state.Store) *state.Snapshot) error {
-	snapshot, err := c.takeSnapshot(c.ctx, take)
+	snapshot, err := c.takeSnapshot(c.ctx, take, time.Tick(nudgeEvery))
 	if err != nil {
 		return err
 	}

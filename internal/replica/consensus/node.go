@@ -133,7 +133,7 @@ func New(c Config) (*Node, error) {
 	n.timeout, n.policy.Placement = n.minTimeout, c.Placement
 	n.unsynced.handedOut = snapshot.GetMetadata().GetIndex()
 	n.unsynced.released = n.unsynced.handedOut
-	n.storage = &storage{Log: c.Log}
+	n.storage = &storage{Log: c.Log, applied: &n.applied}
 	n.configured = slices.Sorted(slices.Values(c.Members))
 	n.setConf(conf, snapshot.GetMetadata().GetIndex())
 	if n.last.Index, err = c.Log.LastIndex(); err != nil {

@@ -1,6 +1,9 @@
 package consensus
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // storage is the log as the Raft library sees it.
 //
@@ -10,6 +13,7 @@ import "go.etcd.io/raft/v3/raftpb"
 type storage struct {
 	Log
 	campaigning bool
+	applied     *Position // the Node's
 }
 
 func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -17,7 +21,12 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	if s.campaigning {
 		return s.Outline(lo, min(hi, lo+pageEntries))
 	}
-	return s.Log.Entries(lo, hi, maxSize)
+	entries, err := s.Log.Entries(lo, hi, maxSize)
+	if err != nil && lo <= s.applied.Index {
+		// Only a follower needs these, and a snapshot serves it as well. The library panics on any other error.
+		return nil, raft.ErrCompacted
+	}
+	return entries, err
 }
 
 // stepLibrary gives Raft a message. One that starts a campaign makes it send and apply no

@@ -1,5 +1,10 @@
 package disk
 
+import "syscall"
+
+// ErrBadStructure is how a file system reports damage to its own records.
+const ErrBadStructure = syscall.EIO
+
 // Push is a whole sync here: macOS cannot write out a file's data alone.
 func (f osFile) Push() error { return f.Sync() }
 

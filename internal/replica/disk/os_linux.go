@@ -26,3 +26,6 @@ func (f osFile) Push() error {
 func (f osFile) Uncache(size int64) {
 	_ = unix.Fadvise(int(f.Fd()), 0, size, unix.FADV_DONTNEED) // advice that fails costs only speed
 }
+
+// ErrBadStructure is how a file system reports damage to its own records.
+const ErrBadStructure = unix.EUCLEAN

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"io/fs"
 	"sync/atomic"
 	"syscall"
@@ -55,6 +56,9 @@ func (f reservedFile) WriteAt(b []byte, offset int64) (int, error) {
 	const checkEveryBytes = 1 << 20
 	if r := f.fs; r.unchecked.Add(-int64(len(b))) < 0 {
 		free, err := r.Free(r.dir)
+		if errors.Is(err, fs.ErrNotExist) { // the open file still takes writes, until its directory is made again
+			return f.File.WriteAt(b, offset)
+		}
 		if err == nil && free-int64(len(b)) < r.leave[f.use] {
 			err = f.checkGrowth(offset+int64(len(b)), free)
 		}

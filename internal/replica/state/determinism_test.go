@@ -63,8 +63,9 @@ func randomRead(r *randomreq.Source) (shardapi.Op, []byte) {
 // one builds no replies and never frees history, and one gets each command again
 // and again. All must answer alike, and end with the same snapshot.
 func TestReplicasAgree(t *testing.T) {
-	for seed := range uint64(8) {
-		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+	for run := range uint64(16) {
+		seed, session := run/2, 1+run%2 // with and without HoldsHistory
+		t.Run(fmt.Sprint("seed ", seed, " session ", session), func(t *testing.T) {
 			t.Parallel()
 			r := randomreq.New(seed)
 			plain, restored, quiet, repeated := newShard(t), newShard(t), newShard(t), newShard(t)
@@ -73,7 +74,7 @@ func TestReplicasAgree(t *testing.T) {
 			defer quiet.Snapshot().Close()
 			var sent []shardapi.Command
 			var answers []shardapi.Reply
-			rebuilt, session := 0, 1+seed%2 // with and without HoldsHistory
+			rebuilt := 0
 			for range 500 {
 				commands := []shardapi.Command{{Session: session, Op: shardapi.OpOpenSession}}
 				for range r.IntN(6) {

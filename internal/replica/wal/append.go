@@ -1,7 +1,9 @@
 package wal
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"sync"
 
@@ -106,7 +108,11 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 		}
 	}
 	if c.endsSegment {
-		if err := l.dir.createSegment(t.nextWrite+1, t.version, nil); err != nil {
+		err := l.dir.createSegment(t.nextWrite+1, t.version, nil)
+		if errors.Is(err, fs.ErrNotExist) && l.reclaim() == nil { // failing would drop the state, which may be the last copy
+			err = l.dir.createSegment(t.nextWrite+1, t.version, nil)
+		}
+		if err != nil {
 			return nil, 0, err
 		}
 	}
@@ -120,6 +126,9 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 		buf.sectors = append(buf.sectors, make([]byte, blankAhead(t.offset, size))...)
 	}
 	if _, err := t.file.WriteAt(buf.sectors, t.offset); err != nil {
+		if !l.view.proven {
+			l.refused.Store(int64(len(buf.sectors)))
+		}
 		return nil, 0, err
 	}
 	if err := t.file.Sync(); err != nil {

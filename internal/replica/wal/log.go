@@ -21,6 +21,8 @@ type Log struct {
 	witness      Witness
 	log          *slog.Logger
 	segmentBytes int64
+	roomBytes    int64
+	refused      atomic.Int64
 	run          uint64
 	temps        atomic.Uint64 // numbers the temporary files of snapshots
 	removing     sync.Mutex    // held by Truncate
@@ -53,6 +55,7 @@ type Log struct {
 		cache   entryCache
 		staged  []snapshotFile // received, and newer than snapshot
 		readers map[uint64]int // of snapshots, by index
+		spoilt  spoiltSegment  // the newest that could not be read
 		failure error          // once set, nothing more is written
 	}
 }

@@ -30,6 +30,9 @@ type Options struct {
 	WillReadSnapshot bool
 	// GiveUpUnreadable takes a file that the disk cannot read for damaged, if the disk can read a new one.
 	GiveUpUnreadable bool
+	// RoomBytes is the least that CheckRoom asks for. An unproven log costs its shard an election at
+	// each opening, so it should wait for room for the write that was last Refused.
+	RoomBytes int64
 }
 
 // claim makes and locks a replica's directory.
@@ -78,6 +81,7 @@ func Open(o Options) (*Log, error) {
 	l := &Log{
 		dir:          dir,
 		lock:         lock,
+		roomBytes:    o.RoomBytes,
 		witness:      cmp.Or[Witness](o.Witness, &MemWitness{}),
 		log:          cmp.Or(o.Log, slog.New(slog.DiscardHandler)),
 		segmentBytes: cmp.Or(o.SegmentBytes, 64<<20),

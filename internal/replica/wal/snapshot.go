@@ -72,13 +72,15 @@ func (d directory) verifySnapshot(id entryID, whole bool) (snapshotFile, error) 
 
 // SaveSnapshot stores what writeState writes as the state at an index of the
 // log. Appends go on meanwhile. It does nothing if the log has, or gets in the
-// meantime, a snapshot as new. If the file cannot be written the log stays usable.
+// meantime, a snapshot as new, unless saving that again replaces a lost file.
+// If the file cannot be written the log stays usable.
 func (l *Log) SaveSnapshot(meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) error {
 	id := idOf(meta)
 	l.view.Lock()
 	newest, err := l.view.manifest.snapshot.index, l.view.failure
 	l.view.Unlock()
-	if err != nil || id.index <= newest {
+	again := id.index == newest && l.needsSnapshotAgain()
+	if err != nil || id.index <= newest && !again {
 		return err
 	}
 	file, err := l.dir.writeSnapshot(l.temps.Add(1), meta, writeState)
@@ -88,7 +90,7 @@ func (l *Log) SaveSnapshot(meta *raftpb.SnapshotMetadata, writeState func(io.Wri
 	l.tail.Lock()
 	defer l.tail.Unlock()
 	c := change{manifest: l.view.manifest, file: &file}
-	if id.index <= c.snapshot.index {
+	if id.index < c.snapshot.index || id.index == c.snapshot.index && !again {
 		return nil
 	}
 	if term, err := l.termLocked(id.index); err != nil || term != id.term {

@@ -79,7 +79,8 @@ const entryOverheadBytes = 32
 func EntryBytes(e *raftpb.Entry) uint64 { return uint64(len(e.GetData())) + entryOverheadBytes }
 
 // Entries implements raft.Storage. Entries that are no longer cached are read
-// from their segments; damage found there is ErrCorrupt, and fails the log.
+// from their segments. Damage found there is ErrCorrupt, and CheckFiles reports it. It
+// also fails the log unless lo is committed, since no snapshot could take its place.
 func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	uncached, entries, err := l.locate(lo, hi, maxSize)
 	if err == nil && len(uncached) > 0 {
@@ -90,6 +91,12 @@ func (l *Log) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	}
 	if first, _ := l.FirstIndex(); lo < first {
 		return nil, raft.ErrCompacted // perhaps only since locate
+	}
+	l.view.Lock()
+	committed := lo <= l.view.commit
+	l.view.Unlock()
+	if committed {
+		return nil, err
 	}
 	return nil, l.noteDamage(err)
 }
@@ -145,7 +152,7 @@ func (l *Log) readPiece(firstIndex uint64, slots []slot, entries []*raftpb.Entry
 	first, last := slots[0], slots[len(slots)-1]
 	payload, err := l.dir.readPayload(first.segment, first.offset, last.offset+int64(last.size))
 	if err != nil {
-		return err
+		return l.noteSegmentDamage(first.segment, err)
 	}
 	for i, s := range slots {
 		entries[i] = &raftpb.Entry{Index: new(firstIndex + uint64(i)), Term: new(s.term)}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"path/filepath"
 	"slices"
 	"syscall"
@@ -16,13 +17,13 @@ var ErrUnreadable = errors.New("a file cannot be read")
 
 // isUnreadable reports whether a read's error is that of a bad sector, or of a file system's own checksum.
 func isUnreadable(err error) bool {
-	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG)
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EBADMSG) || errors.Is(err, disk.ErrBadStructure)
 }
 
 // CheckRoom returns an error unless the disk takes a new file, with room for some writes, and gives it back.
 func (l *Log) CheckRoom() error {
-	const probeBytes = 512 << 10
-	path, probe := l.dir.file(l.temps.Add(1), tempSuffix), make([]byte, probeBytes)
+	const leastBytes = 512 << 10
+	path, probe := l.dir.file(l.temps.Add(1), tempSuffix), make([]byte, max(leastBytes, l.roomBytes))
 	f, err := l.dir.fs.Create(path, disk.Foreground)
 	if err != nil {
 		return err
@@ -33,7 +34,10 @@ func (l *Log) CheckRoom() error {
 	return errors.Join(err, f.Close(), l.dir.fs.Remove(path))
 }
 
-// CheckFiles returns an error if the log could not be opened again, because a file has gone or its snapshot
+// Refused returns the size of a write that failed while the log was not proven, or 0. See Options.RoomBytes.
+func (l *Log) Refused() int64 { return l.refused.Load() }
+
+// CheckFiles returns an error if the log could not be opened again, because a file has gone or
 // was found damaged. The log still takes writes. Reclaim, a newer snapshot and Truncate replace such files.
 func (l *Log) CheckFiles() error {
 	l.view.Lock()
@@ -50,13 +54,43 @@ func (l *Log) CheckFiles() error {
 			return corrupt(filepath.Join(l.dir.path, name), 0, "the file is missing")
 		}
 	}
+	if spoilt := l.view.spoilt; spoilt.number >= l.view.segments[0].number {
+		return spoilt.err
+	}
 	return l.view.snapshot.damage
+}
+
+// needsSnapshotAgain reports whether saving the newest snapshot once more would replace a lost file: its own, or the tail's.
+func (l *Log) needsSnapshotAgain() bool {
+	v := &l.view
+	v.Lock()
+	snapshot, tail := v.manifest.snapshot.index, v.segments[len(v.segments)-1].number
+	damaged := v.snapshot.damage != nil
+	v.Unlock()
+	names, err := l.dir.fs.List(l.dir.path)
+	return damaged || err == nil && (!slices.Contains(names, fileName(snapshot, snapshotSuffix)) || !slices.Contains(names, fileName(tail, segmentSuffix)))
+}
+
+// Rewrite writes the entries after the snapshot once more, if they are all cached, so that Truncate can give up their segments.
+func (l *Log) Rewrite() error {
+	l.tail.Lock()
+	defer l.tail.Unlock()
+	uncached, entries, err := l.locate(l.view.manifest.snapshot.index+1, l.lastIndexLocked()+1, math.MaxUint64)
+	if err != nil || len(uncached) > 0 || len(entries) == 0 {
+		return err
+	}
+	return l.write(change{manifest: l.view.manifest, entries: entries})
 }
 
 // Reclaim makes and locks the log's directory again, which may have been removed.
 func (l *Log) Reclaim() error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
+	return l.reclaim()
+}
+
+// reclaim needs the tail's lock.
+func (l *Log) reclaim() error {
 	_, lock, err := claim(l.dir.fs, l.dir.path, l.dir.id)
 	if errors.Is(err, disk.ErrLocked) { // by this Log
 		return nil
@@ -74,6 +108,23 @@ func (l *Log) noteSnapshotDamage(index uint64, err error) error {
 		defer l.view.Unlock()
 		if l.view.manifest.snapshot.index == index {
 			l.view.snapshot.damage = err
+		}
+	}
+	return err
+}
+
+type spoiltSegment struct {
+	number uint64
+	err    error
+}
+
+// noteSegmentDamage returns err. If that shows a segment to be damaged, CheckFiles reports it until it is truncated.
+func (l *Log) noteSegmentDamage(number uint64, err error) error {
+	if errors.Is(err, ErrCorrupt) || isUnreadable(err) {
+		l.view.Lock()
+		defer l.view.Unlock()
+		if number > l.view.spoilt.number {
+			l.view.spoilt = spoiltSegment{number, err}
 		}
 	}
 	return err

@@ -1,0 +1,98 @@
+package replica_test
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func TestAFullReplicaWhoseDirectoryIsRemovedIsRebuilt(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	full := s.follower()
+	s.disk(full).noWrites.Store(true)
+	s.churn()
+	s.await("it to wait for room", func() bool { return strings.Contains(s.statusOf(full).Waiting, ".tmp: no space") })
+	s.await("its directory to go", func() bool { return os.RemoveAll(s.dataDir(full)) == nil })
+	s.disk(full).noWrites.Store(false)
+	s.awaitReady(full)
+}
+
+func TestALeaderWithASpoiltSectorKeepsItsDataWhileItRebuildsAPeer(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.mustPut("key", "value")
+	wiped, leader := s.follower(), s.leader()
+	s.wipe(wiped)
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	for i := range 36 { // more than the log caches, and all live, so that no snapshot is due
+		s.await("a large put", func() bool { return s.put(strings.Repeat("k", i+1), value).Code == shardapi.OK })
+	}
+	segment, err := os.OpenFile(s.files(leader, "*.log")[0], os.O_WRONLY, 0)
+	s.must(err)
+	_, err = segment.WriteAt([]byte("spoilt"), 512<<10)
+	s.must(err)
+	s.must(segment.Close())
+	s.start(wiped)
+	s.awaitReady(s.replicas()...)
+	s.wantValue("value")
+	if old := s.files(leader, "*.old"); len(old) > 0 {
+		t.Errorf("%v were set aside", old)
+	}
+}
+
+func TestAReplicaWithoutAQuorumReplacesItsLostFiles(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.mustPut("key", "value")
+	lone := s.leader()
+	for _, r := range s.replicas() {
+		if r != lone {
+			s.stop(r)
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	body, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: []byte("never committed")})
+	s.client.Do(ctx, shardapi.OpPut, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
+	for _, pattern := range []string{"*.log", "*.snap", "*.log"} {
+		for _, name := range s.files(lone, pattern) {
+			s.must(os.Remove(name))
+		}
+		s.await("whole files", func() bool { return s.opensWhole(lone) })
+	}
+}
+
+func TestAnUnreadableFileKeepsNoShardDownAfterAPowerCut(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.mustPut("key", "value")
+	bad := s.follower()
+	for _, r := range s.replicas() {
+		s.stop(r)
+		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
+	}
+	s.disk(bad).unreadable.Store(&s.files(bad, "*.log")[0])
+	for _, r := range s.replicas() {
+		s.start(r)
+	}
+	time.Sleep(15 * time.Second)
+	var down error
+	if !s.client.View().Healthy {
+		down = errors.New("two sound replicas have no leader after 15 s")
+	}
+	knownbug.Shows(t, "an unreadable file and a total power cut keep a shard down", down)
+}

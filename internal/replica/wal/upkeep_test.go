@@ -1,0 +1,58 @@
+package wal
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/replica/disk"
+)
+
+func TestWritesGoOnWhenTheDirectoryIsRemoved(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "replica")
+	o := Options{FS: disk.Leaving(disk.OS(), dir, 1, 1), Dir: dir, Identity: testID, SegmentBytes: 2 << 20}
+	must(t, Found(o.FS, dir, testID, []uint64{1, 2, 3}, stateAt(1)))
+	l, err := Open(o)
+	must(t, err)
+	must(t, os.RemoveAll(dir))
+	for range 4 {
+		appendEntries(t, l, 2, 1<<20)
+	}
+	if l.CheckFiles() == nil {
+		t.Fatal("the loss is not reported")
+	}
+	must(t, l.SaveSnapshot(metaAt(5, 2), stateAt(5)))
+	must(t, errors.Join(l.Truncate(6), l.CheckFiles(), l.Close()))
+	l, err = Open(o)
+	must(t, err)
+	if last, _ := l.LastIndex(); last != 5 || l.Standing().Lost {
+		t.Errorf("last index %d, %+v", last, l.Standing())
+	}
+	must(t, l.Close())
+}
+
+// A crampedFS always has the same room.
+type crampedFS struct{ disk.FS }
+
+func (crampedFS) Free(string) (int64, error) { return 800 << 10, nil }
+
+func TestAnUnprovenLogAsksForRoomForTheWriteThatFailed(t *testing.T) {
+	o := Options{FS: disk.Leaving(crampedFS{foundedMachine(t, 1).disk}, testDir, 1, 1), Dir: testDir, Identity: testID}
+	l, err := Open(o)
+	must(t, err)
+	must(t, l.CheckRoom())
+	if err := l.Append([]*raftpb.Message{entriesMessage(2, 2, 1400<<10)}); !errors.Is(err, syscall.ENOSPC) {
+		t.Fatalf("a large write: %v", err)
+	}
+	must(t, l.Close())
+	o.RoomBytes = l.Refused()
+	l, err = Open(o)
+	must(t, err)
+	if err := l.CheckRoom(); !errors.Is(err, syscall.ENOSPC) {
+		t.Errorf("CheckRoom: %v", err)
+	}
+}

@@ -1,0 +1,14 @@
+# A spoilt sector crashed a leader
+
+**Found by** an independent test of the fixes for disks.
+
+**How it showed.** A leader read an old part of its log for a peer that was being rebuilt. It panicked and set its files aside, so two of three replicas had lost data.
+
+**Cause.** The Raft library panics on any error of a read but ErrCompacted, and the damage also failed the log, though the state in memory was sound.
+
+**Fix.** A failed read of applied entries is ErrCompacted to the library, which sends a snapshot. The log notes the segment, and the replica replaces it with a snapshot as it does a lost file.
+EUCLEAN now counts as unreadable, like EIO; that has no test.
+
+**Test.** `TestALeaderWithASpoiltSectorKeepsItsDataWhileItRebuildsAPeer`.
+
+**Cost.** The old snapshot may be sent in vain until the new one is saved. A failed read of entries that the replica has yet to apply still ends the process, which then opens its log again.
