@@ -24,8 +24,8 @@ func TestLargeAnswersWaitForASlowRouter(t *testing.T) {
 	conn, err := link.Dial(t.Context(), leader.Address, nil, link.Hello{Cluster: s.cluster.ID, Shard: leader.Shard.Name, To: leader.RaftID, Purpose: link.Reads})
 	s.must(err)
 	defer conn.Close()
-	for range reads {
-		conn.Send(shardapi.FrameRead, shardapi.ReadRequest{Op: shardapi.OpReadTxn, MinRevision: written.Revision, Body: body}.Append)
+	for id := range uint64(reads) {
+		conn.Send(shardapi.FrameRead, shardapi.ReadRequest{ID: id, Op: shardapi.OpReadTxn, MinRevision: written.Revision, Body: body}.Append)
 	}
 	time.Sleep(2 * time.Second) // for a replica that does not wait to overflow
 	for i := range reads {
