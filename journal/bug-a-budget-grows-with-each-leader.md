@@ -4,8 +4,10 @@
 
 **Cause.** Each key of a full shard may grow a little, so that renewals and deletion timestamps pass. The leader alone remembers how far, and that room had no ceiling.
 
-**Fix.** A quarter past the budget nothing grows but a regular key's renewal, which is bounded in size and number. Tenants' shared room now ends a ninth past the budget,
+**Fix.** A quarter past the budget nothing grows but a renewal, by 32 bytes a key under each leader. Tenants' shared room now ends a ninth past the budget,
 so that under one leader every key still has its own eighth below the ceiling.
+
+Our first fix exempted only regular keys. A second reader saw that leader elections renew too often to be regular, and would be refused for one byte.
 
 **Options.** No rule without memory can give every key room and bound the sum: whatever size a key has, it must allow one byte more. Keeping each key's limit in the state would cost memory for every key, and a format.
 

@@ -90,9 +90,10 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 		return shardapi.Reply{Code: shardapi.Underpriced, Work: int(quote.Work)}
 	}
 	var firstPut []byte
+	renews := w.Regular || in.self.Shard.Class.Policy().Protected && r.Swaps() && len(w.Command.Body)+len(w.Command.Packed) <= admission.RenewalBytes
 	for i := range r.Ops {
 		if put := &r.Ops[i]; put.Kind == etcdwire.Put && !in.Cluster.EveryShardKey(put.Key) {
-			if retryAfter, ok := in.withinBudget(stats, put, r.Creates(i), w.Regular); !ok {
+			if retryAfter, ok := in.withinBudget(stats, put, r.Creates(i), renews); !ok {
 				return shardapi.Reply{Code: shardapi.NoSpace, RetryAfter: retryAfter}
 			}
 			if firstPut == nil {
@@ -150,11 +151,11 @@ func (in *intake) affordLease(asker admission.Flow) shardapi.Reply {
 
 // withinBudget says whether the shard has room for a put. A flood is of creates,
 // and would be held to the speed of the store's lock if each were looked up.
-func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates, regular bool) (retryAfter time.Duration, ok bool) {
+func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates, renews bool) (retryAfter time.Duration, ok bool) {
 	if !in.budget().Tight(stats.Used()) || put.IgnoreValue {
 		return 0, true
 	}
-	store, g := in.store.Load(), quota.Growth{Key: put.Key, Regular: regular}
+	store, g := in.store.Load(), quota.Growth{Key: put.Key, Renews: renews}
 	g.Tenant, g.Held = store.Tenant(put.Key)
 	var known bool
 	if g.TTL, known = in.ttls[put.Lease]; !creates || !known {

@@ -50,7 +50,7 @@ type Growth struct {
 	Replaces int64 // 0 if the key is new
 	// ReplacesPlain and PlainBytes are Replaces and Bytes as they would be with no packing.
 	ReplacesPlain, PlainBytes int64
-	Regular                   bool // the put is a regular key's renewal
+	Renews                    bool // the put is a regular key's renewal, or a small swap on a critical shard
 }
 
 // A Budget decides whose writes may grow a shard that is nearly full.

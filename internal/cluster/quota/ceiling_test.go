@@ -23,9 +23,13 @@ func TestNewLeadersTakeAShardNoFurtherThanAQuarterPastItsBudget(t *testing.T) {
 	if full := float64(s.used-step) / s.bytes; full > 1+mostOverdrawn {
 		t.Errorf("the shard is at %.2f of its budget", full)
 	}
-	renewal := Growth{Tenant: tenant, Held: s.held[tenant], Bytes: 1, Key: []byte("node"), Replaces: 700, Regular: true}
+	renewal := Growth{Tenant: tenant, Held: s.held[tenant], Bytes: 1, Key: []byte("node"), Replaces: 700, Renews: true}
 	if _, ok := s.Allow(s.now, s.used, renewal); !ok {
-		t.Error("a node's renewal is refused")
+		t.Error("a renewal is refused")
+	}
+	renewal.Bytes = 2 * renewalRoom
+	if _, ok := s.Allow(s.now, s.used, renewal); ok {
+		t.Error("a renewal grows by more than its timestamps could")
 	}
 }
 

@@ -9,8 +9,9 @@ import (
 const (
 	// A tenant may overdraw by one part in overdraftParts of what it held. After that, so may each of its keys.
 	overdraftParts = 8
-	// Once the shard is this far over its budget only regular keys' renewals grow, since a new leader knows no earlier loans.
+	// Once the shard is this far over its budget only renewals grow, and by renewalRoom, since a new leader knows no earlier loans.
 	mostOverdrawn = 0.25
+	renewalRoom   = 32
 	// Past mostShared, what is left is for the keys' own room.
 	mostShared = (1+mostOverdrawn)/(1+1.0/overdraftParts) - 1
 
@@ -57,7 +58,7 @@ func (o *overdraft) draw(g Growth, over float64) bool {
 	if shared && l.drawn+g.Bytes <= l.base/overdraftParts {
 		return true
 	}
-	asPacked := g.Bytes <= slightGrowth && (over < mostOverdrawn || g.Regular)
+	asPacked := g.Bytes <= slightGrowth && (over < mostOverdrawn || g.Renews)
 	asPlain := g.PlainBytes <= slightGrowth && shared && g.ReplacesPlain > 0
 	if !asPacked && !asPlain {
 		return false
@@ -69,6 +70,9 @@ func (o *overdraft) draw(g Growth, over float64) bool {
 	limit, known := l.keyLimits[key]
 	if !known {
 		limit = keyLimit{withOwnRoom(g.Replaces), withOwnRoom(g.ReplacesPlain)}
+		if over >= mostOverdrawn {
+			limit.packed = min(limit.packed, g.Replaces+renewalRoom)
+		}
 		l.keyLimits[key] = limit
 	}
 	return asPacked && g.Replaces+g.Bytes <= limit.packed || asPlain && g.ReplacesPlain+g.PlainBytes <= max(limit.plain, g.ReplacesPlain)

@@ -151,14 +151,32 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func TestPace(t *testing.T) {
+type paceCase struct {
+	name    string
+	disk    *device
+	maxP99  time.Duration
+	minMiBs float64
+}
+
+// files returns a new disk of the case's kind, as a critical replica and a bulk one see it.
+func (c paceCase) files() (critical, bulk FS) {
+	shared, d := &bucket{}, &device{
+		mibs: c.disk.mibs, burst: c.disk.burst, stop: c.disk.stop, noise: c.disk.noise, noiseEvery: c.disk.noiseEvery,
+		latency: c.disk.latency + 200*time.Microsecond, rand: rand.New(rand.NewPCG(1, 1)),
+	}
+	return newPacedFS(d, shared, Options{Critical: true}), newPacedFS(d, shared, Options{Bulk: true})
+}
+
+func (c paceCase) expect(t *testing.T, p99 time.Duration, mibs float64) {
+	t.Logf("critical p99 %v, bulk %.0f MiB/s", p99, mibs)
+	if p99 > c.maxP99 || mibs < c.minMiBs {
+		t.Errorf("want a p99 of at most %v and at least %.0f MiB/s", c.maxP99, c.minMiBs)
+	}
+}
+
+func paceCases() []paceCase {
 	const ms = time.Millisecond
-	for _, c := range []struct {
-		name    string
-		disk    *device
-		maxP99  time.Duration
-		minMiBs float64
-	}{
+	return []paceCase{
 		{"a slow disk is shared", &device{mibs: 125}, 10 * ms, 85},
 		{"a capped disk is shared", &device{mibs: 125, burst: 100 * ms, stop: 10 * ms}, 10 * ms, 85},
 		{"a capped disk with long stops is shared", &device{mibs: 125, burst: time.Second, stop: 100 * ms}, 25 * ms, 85},
@@ -168,20 +186,17 @@ func TestPace(t *testing.T) {
 		{"syncs that are always slow are not blamed on bulk", &device{mibs: 500, latency: 5 * ms}, 30 * ms, 350},
 		{"nor are frequent stalls", &device{mibs: 2000, noise: 20 * ms, noiseEvery: 50 * ms}, 50 * ms, 1200},
 		{"nor rare ones", &device{mibs: 2000, noise: 30 * ms, noiseEvery: 500 * ms}, 50 * ms, 1200},
-	} {
-		for _, headStart := range []time.Duration{0, 100 * ms} {
+	}
+}
+
+func TestPace(t *testing.T) {
+	for _, c := range paceCases() {
+		for _, headStart := range []time.Duration{0, 100 * time.Millisecond} {
 			t.Run(fmt.Sprintf("%s, critical log %v first", c.name, headStart), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
-					shared, d := &bucket{}, &device{
-						mibs: c.disk.mibs, burst: c.disk.burst, stop: c.disk.stop, noise: c.disk.noise, noiseEvery: c.disk.noiseEvery,
-						latency: c.disk.latency + 200*time.Microsecond, rand: rand.New(rand.NewPCG(1, 1)),
-					}
-					critical, bulk := newPacedFS(d, shared, Options{Critical: true}), newPacedFS(d, shared, Options{Bulk: true})
+					critical, bulk := c.files()
 					p99, mibs := contend(t, "", critical, bulk, headStart, 2*time.Minute)
-					t.Logf("critical p99 %v, bulk %.0f MiB/s", p99, mibs)
-					if p99 > c.maxP99 || mibs < c.minMiBs {
-						t.Errorf("want a p99 of at most %v and at least %.0f MiB/s", c.maxP99, c.minMiBs)
-					}
+					c.expect(t, p99, mibs)
 				})
 			})
 		}
