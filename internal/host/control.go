@@ -157,7 +157,7 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 		return err
 	}
 	l.take(to, given)
-	l.dropped, l.doubt, l.sittingOut = false, "", nil
+	l.dropped, l.doubt, l.sittingOut, l.oldCopies = false, "", nil, nil
 	l.log.Info("the cluster changed", "generation", l.cluster.Generation)
 	return nil
 }

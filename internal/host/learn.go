@@ -171,7 +171,7 @@ func (l *Local) keepLearning(ctx context.Context) {
 			l.noteDoubt(cmp.Or(err, l.follow(lesson), waiting))
 		}
 		if round >= loneRounds {
-			l.releaseLoners(lesson.oldCopies)
+			l.releaseLoners()
 		}
 		l.mu.Unlock()
 	}
@@ -212,6 +212,7 @@ func (l *Local) follow(lesson lesson) error {
 		l.stopInOrder(l.processes())
 	}
 	if lesson.file == nil {
+		l.barOldCopies(lesson.oldCopies)
 		return nil
 	}
 	return l.changeTo(lesson, func(m topology.Process) bool {
@@ -234,18 +235,18 @@ func (s *site) askedIn(round int) (asked []*topology.Machine) {
 	return asked
 }
 
-// offerTo shows this machine's file to those with replicas that run an older one, which may name nobody to ask.
+// offerTo shows this machine's file to those that have answered with an older one, which may name nobody to ask.
+// One that has no replica now may have had one in that file.
 func (c asker) offerTo(ctx context.Context, answers map[string]adminapi.MachineFile) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	stores := adminapi.Stores(c.Cluster)
-	if !slices.ContainsFunc(stores, c.site.runs) {
+	if !slices.ContainsFunc(adminapi.Stores(c.Cluster), c.site.runs) {
 		return
 	}
-	for _, m := range stores {
-		if a, answered := answers[m.Name]; answered && !a.Unconfirmed && a.Generation < c.Cluster.Generation {
+	for name, a := range answers {
+		if !a.Unconfirmed && a.Generation < c.Cluster.Generation {
 			if text, err := c.Cluster.Encode(); err == nil {
-				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Restore: c.site.Restore}, nil) // the next round tries again
+				_ = c.Post(ctx, c.Cluster.Machine(name).AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Restore: c.site.Restore}, nil) // the next round tries again
 			}
 		}
 	}

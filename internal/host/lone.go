@@ -10,14 +10,15 @@ import (
 )
 
 // A shard's only replica has nobody to prove its disk with. After a reboot that disk may be a copy from before
-// the shard grew, whose file may not even name the other machines. So the replica sits out the first rounds of
-// asking, in which those offer their file. If they are all out of reach, nothing tells this from a power cut.
+// the shard grew, and a founding may be a second one, by a file that does not even name the other machines.
+// So the replica sits out the first rounds of asking, in which those offer their file.
+// If they are all out of reach, nothing tells this from a power cut.
 const loneRounds = 3
 
-// unprovenLoners returns the site's replicas that are alone in their shard, and have not run since the machine booted.
-func (s *site) unprovenLoners() (ids []string) {
+// unprovenLoners returns the site's replicas that are alone in their shard, and are new or have not run since the machine booted.
+func (s *site) unprovenLoners(founding bool) (ids []string) {
 	for _, m := range s.processes() {
-		if isReplica(m) && len(m.Shard.Replicas) == 1 && !s.ranSinceBoot(m) {
+		if isReplica(m) && len(m.Shard.Replicas) == 1 && (founding || !s.ranSinceBoot(m)) {
 			ids = append(ids, m.ID)
 		}
 	}
@@ -49,10 +50,21 @@ func (c asker) outgrown(ctx context.Context, given, later *topology.Cluster) (id
 	return ids
 }
 
+// barOldCopies stops replicas that their shard has outgrown, though too few machines answer for its file to be taken.
+func (l *Local) barOldCopies(ids []string) {
+	for _, id := range ids {
+		if !slices.Contains(l.oldCopies, id) {
+			l.log.Error("the shard has grown and gone on without this directory, so its replica here waits for the cluster's file", "id", id)
+			l.oldCopies, l.sittingOut = append(l.oldCopies, id), append(l.sittingOut, id)
+			l.stopInOrder([]topology.Process{l.cluster.Replica(id).Process()})
+		}
+	}
+}
+
 // releaseLoners starts the lone replicas that have sat out, but for those that are known to be old copies.
-func (l *Local) releaseLoners(oldCopies []string) {
+func (l *Local) releaseLoners() {
 	if l.cancel != nil && len(l.sittingOut) > 0 {
-		l.sittingOut = slices.DeleteFunc(l.sittingOut, func(id string) bool { return !slices.Contains(oldCopies, id) })
+		l.sittingOut = slices.DeleteFunc(l.sittingOut, func(id string) bool { return !slices.Contains(l.oldCopies, id) })
 		l.startMissing()
 	}
 }

@@ -1,8 +1,10 @@
 package host
 
 import (
+	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -34,6 +36,25 @@ func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
 	expectRules(t, "a push of the same rules", lifted.given(denyOne, false), noRules)
 	expectRules(t, "a push of others", lifted.given(denyBoth, false), denyBoth)
 	expectRules(t, "a push to a new directory", openRulebook(&topology.Cluster{Admission: denyTwo}, nil).given(denyOne, true), denyBoth)
+}
+
+func TestARefusedEditIsReportedAsAnError(t *testing.T) {
+	cluster, err := topology.Parse([]byte("admission: {rules: [{prefix: /one/, deny: true}]}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	var log strings.Builder
+	l := &Local{log: slog.New(slog.NewTextHandler(&log, nil)), cancel: func() {}}
+	l.site = site{dir: dir(t.TempDir()), cluster: cluster, Rules: (&rulebook{}).given(denyOne, false)}
+	err = l.takeAdmissionRules(denyTwo)
+	if said := log.String(); err != nil || !strings.Contains(said, "level=ERROR") || !strings.Contains(said, "/one/") {
+		t.Errorf("a file that never had the rule gave the error %v, and logged %q", err, said)
+	}
+	expectRules(t, "a file that never had the rule", l.Rules, denyBoth)
+	if err := l.takeAdmissionRules(access.Config{Rules: []access.Rule{{Identity: "one", Deny: true}}}); err == nil {
+		t.Error("a rule that names a client without TLS gave no error")
+	}
+	expectRules(t, "a rule that names a client without TLS", l.Rules, denyBoth)
 }
 
 func TestAnEarlierBuildsDirectoryKeepsItsRules(t *testing.T) {

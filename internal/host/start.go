@@ -166,6 +166,8 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if o.Found != nil {
 		if o.Layout != "" {
 			l.nameRestore(o.Layout)
+		} else {
+			l.sittingOut = l.unprovenLoners(true)
 		}
 		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
 		return l.start(ctx, last, o.Found, nil)
@@ -195,7 +197,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 			return err
 		}
 		l.cluster = lesson.file
-		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(), lesson.oldCopies), nil
+		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(false), lesson.oldCopies), nil
 	}
 	if before != nil {
 		l.Relocated, l.Renumbered = before.Relocated, before.Renumbered

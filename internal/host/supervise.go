@@ -48,6 +48,7 @@ type Local struct {
 	dropped    bool     // the cluster's file lacks this machine, so it runs nothing
 	doubt      string   // why it last could not take the cluster's file
 	sittingOut []string // see lone.go
+	oldCopies  []string // those of them that their shard is known to have outgrown
 	workers    map[string]*worker
 	held       []io.Closer        // locks, reservations and servers, kept until Stop
 	cancel     context.CancelFunc // ends the tasks; nil unless processes are running
