@@ -8,7 +8,7 @@ changed or its chain's end has come, and hangs up if it would now be refused.
 **Test.** `TestAConnectionEndsWithItsCertificate`, on all three ports. `TestAuthorityRotatesUnderWrites` had its writer keep the old authority's certificate to the end, which
 only the bug allowed. It now changes certificates as the manual says, and still no write may fail.
 
-**Cost.** Connections, those between machines too, are made again when the certificate that opened them ends, even if it has been renewed since. Calls on them can fail once.
+**Cost.** Connections, those between machines too, are made again when the certificate that opened them ends, even if it has been renewed since. Clients' calls on them failed at first: see [the drain](bug-rotation-fails-writes.md).
 
 **Still open: any peer's certificate passes for any other's.** This was thought through and not built. Checking a server's name keeps nobody out by itself, since every peer may read and change
 all data through the admin ports, and the manual does not require a machine's certificate to list its own address. It would take a name for each machine that its certificate must carry, a check of that against the

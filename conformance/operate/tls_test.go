@@ -12,7 +12,6 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -116,17 +115,24 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 
 	ctx, stop := context.WithCancel(t.Context())
 	defer stop()
-	var writer atomic.Pointer[clientv3.Client]
-	leases := c.Endpoints("leases")
-	writer.Store(c.Dial(oldClient, leases...))
-	failure := make(chan error)
-	go func() {
-		var err error
-		for ; ctx.Err() == nil && err == nil; time.Sleep(5 * time.Millisecond) {
-			_, err = writer.Load().Put(t.Context(), "/registry/leases/a", "1")
-		}
-		failure <- err
-	}()
+	// The writer keeps the connection that its old certificate opened for as long as the router lets it.
+	var certificate atomic.Pointer[tls.Certificate]
+	certificate.Store(&oldClient.Certificates[0])
+	writer := c.Dial(&tls.Config{
+		RootCAs:              oldClient.RootCAs,
+		GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate.Load(), nil },
+	}, c.Endpoints("leases")...)
+	const writers = 16 // so that some write is always in flight
+	failure := make(chan error, writers)
+	for range writers {
+		go func() {
+			var err error
+			for ; ctx.Err() == nil && err == nil; time.Sleep(5 * time.Millisecond) {
+				_, err = writer.Put(t.Context(), "/registry/leases/a", "1")
+			}
+			failure <- err
+		}()
+	}
 	oldWatch, err := pb.NewWatchClient(c.Dial(oldClient, endpoint).ActiveConnection()).Watch(patient(t), grpc.WaitForReady(true))
 	check(t, err)
 
@@ -153,7 +159,7 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 	if !accepts(oldClient, endpoint) || !accepts(newClient, endpoint) {
 		t.Error("a mismatched pair, with both authorities trusted, shut a client out")
 	}
-	writer.Store(c.Dial(newClient, leases...))
+	certificate.Store(&newClient.Certificates[0])
 	step("peer-local.key", fromNext("peer-local.key"), "TLS files loaded")
 	step("ca.crt", fromNext("ca.crt"), "TLS files loaded")
 	if accepts(oldClient, endpoint) {
@@ -168,7 +174,9 @@ func TestAuthorityRotatesUnderWrites(t *testing.T) {
 		}
 	}
 	stop()
-	check(t, <-failure)
+	for range writers {
+		check(t, <-failure)
+	}
 
 	c.Kill(c.Leader("leases")) // its peers and the routers must connect anew
 	c.WaitReady()

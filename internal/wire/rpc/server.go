@@ -42,6 +42,8 @@ type limits struct {
 	stall time.Duration
 	// notice is how long a server that is shutting down still takes new calls.
 	notice time.Duration
+	// grace, which includes the notice, is how long streams go on after Hold has hung up their connection.
+	grace time.Duration
 }
 
 var defaultLimits = limits{
@@ -53,13 +55,14 @@ var defaultLimits = limits{
 	handshake:      30 * time.Second,
 	stall:          15 * time.Second,
 	notice:         100 * time.Millisecond,
+	grace:          500 * time.Millisecond,
 }
 
 // ServerOptions configures a Server.
 type ServerOptions struct {
 	// TLS is nil for plaintext.
 	TLS *tls.Config
-	// Hold, if not nil, is given each connection for as long as that lasts, and may hang it up.
+	// Hold, if not nil, is given each connection for as long as that lasts, and may hang it up, which drains it.
 	Hold func(state *tls.ConnectionState, hangUp func()) (release func())
 	// MaxRequestBytes limits one received message. Zero means DefaultMaxRequestBytes.
 	MaxRequestBytes int

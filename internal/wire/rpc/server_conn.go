@@ -18,6 +18,8 @@ import (
 // statusNotRead is Unavailable, never a refusal, because the call has run.
 var statusNotRead = status.New(codes.Unavailable, "the reply was dropped because the client is not reading")
 
+var statusDismissed = status.New(codes.Unavailable, "the connection's certificate no longer holds: connect again")
+
 // serverConn is the server's end of a connection.
 type serverConn struct {
 	t      transport
@@ -83,6 +85,22 @@ func (c *serverConn) drain() {
 		c.t.draining = true
 		c.t.wordsFrameLocked(http2.FrameGoAway, 0, c.t.lastAcceptedID, uint32(http2.ErrCodeNo))
 	}
+}
+
+// dismiss drains a connection whose client may ask for no more. Calls that have arrived whole are answered,
+// so that no write is left in doubt. All else ends after a grace, in which the client can connect again.
+func (c *serverConn) dismiss() {
+	c.giveNotice()
+	time.AfterFunc(c.server.limits.grace, func() {
+		c.t.mu.Lock()
+		defer c.t.unlock()
+		for _, s := range c.t.streams {
+			if _, unary := s.exchange.(*Call); !unary || !s.peerEnded {
+				s.exchange.abortLocked(statusDismissed)
+			}
+		}
+	})
+	time.AfterFunc(c.server.limits.stall, func() { _ = c.t.socket.Close() }) // for a client that does not read
 }
 
 func (c *serverConn) greetedLocked() { c.greetTimer.Stop() }

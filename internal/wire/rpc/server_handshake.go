@@ -34,21 +34,27 @@ func (s *Server) serveSocket(socket net.Conn) {
 	closeOnDrain := context.AfterFunc(s.draining, closeSocket)
 	conn, peer, opening, err := s.handshake(socket)
 	closeOnDrain()
-	if err == nil && s.options.Hold != nil {
-		defer s.options.Hold(peer.TLS, closeSocket)()
-	}
 	switch {
 	case err != nil:
 		closeSocket()
 	case string(opening) == http2.ClientPreface:
 		c := s.newConn(conn, socket, peer, greetTimer)
 		c.t.pacer = pacer
+		defer s.hold(peer, c.dismiss)()
 		c.serve()
 	case s.options.HTTP != nil:
+		defer s.hold(peer, closeSocket)()
 		s.serveHTTP1(conn, opening)
 	default:
 		closeSocket()
 	}
+}
+
+func (s *Server) hold(peer Peer, hangUp func()) (release func()) {
+	if s.options.Hold == nil {
+		return func() {}
+	}
+	return s.options.Hold(peer.TLS, hangUp)
 }
 
 // handshake sets up TLS if there is any, and reads until it has HTTP/2's
