@@ -106,7 +106,7 @@ func openSite(path string) (*site, error) {
 	_, unmarked := os.Stat(d.path(unconfirmedMark))
 	s.unconfirmed = unmarked == nil
 	s.readAfter, _ = os.Stat(d.clusterFile()) // Load reports a failure
-	s.cluster, err = topology.Load(d.clusterFile())
+	s.cluster, err = topology.LoadSaved(d.clusterFile())
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("there is no cluster in %s: name its directory with --dir", d)
 	} else if err != nil {

@@ -65,7 +65,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	if err != nil || sameFile(info, f.seen) {
 		return f.latest, err
 	}
-	latest, err := topology.Load(f.site.dir.clusterFile())
+	latest, err := topology.LoadSaved(f.site.dir.clusterFile())
 	if err != nil {
 		return nil, err
 	}

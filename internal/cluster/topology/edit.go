@@ -37,7 +37,7 @@ func Plan(text []byte, edits ...Edit) ([]byte, error) {
 }
 
 func plan(text []byte, reserved []string) (*yaml.Node, *Cluster, error) {
-	s, err := decode(text)
+	s, err := decode(text, byHand)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -2,7 +2,6 @@ package topology
 
 import (
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -139,7 +138,15 @@ var decoderWords = []struct {
 	{regexp.MustCompile(`found where`), "found a list or mapping where"},
 }
 
-func decode(text []byte) (*source, error) {
+// An author is who wrote a cluster file.
+type author int
+
+const (
+	byHand  author = iota
+	byBuild        // this one or an earlier one, which saved {deny: false} as {}
+)
+
+func decode(text []byte, by author) (*source, error) {
 	var s source
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
 	decoder.KnownFields(true)
@@ -151,7 +158,10 @@ func decode(text []byte) (*source, error) {
 		err = errors.Join(yaml.Unmarshal(text, &s.root), expectEnd(decoder))
 	}
 	if err == nil {
-		err = cmp.Or(checkEntries(&s.root), s.checkBlanks())
+		err = checkEntries(&s.root)
+	}
+	if err == nil && by == byHand {
+		err = s.checkBlanks()
 	}
 	if err != nil {
 		message := err.Error()

@@ -21,7 +21,7 @@ const DefaultPort = 2379
 type Local struct {
 	Port                  int           // the first port; it is a unified one
 	ID                    string        // replaces the file's
-	KeepPlacement         bool          // if the file has this first port already
+	KeepPlacement         bool          // Encode wrote the file, so its placement is kept if it has this first port already
 	WatchProgressInterval time.Duration // replaces the file's unless it is 0
 }
 
@@ -29,14 +29,20 @@ type Local struct {
 func NewID() string { return strings.ToLower(rand.Text()) }
 
 // Load reads a cluster file. An error names the file, the line and the cause.
-func Load(name string) (*Cluster, error) { return load(name, nil) }
+func Load(name string) (*Cluster, error) { return load(name, byHand, nil) }
+
+// LoadSaved is Load for a file that Encode wrote, in this build or an earlier one.
+func LoadSaved(name string) (*Cluster, error) { return load(name, byBuild, nil) }
 
 // LoadLocal is Load with every machine moved to loopback. An empty name gives the default layout.
 func LoadLocal(name string, local Local) (*Cluster, error) {
 	if name == "" {
 		return build(&source{}, "", &local)
 	}
-	return load(name, &local)
+	if local.KeepPlacement {
+		return load(name, byBuild, &local)
+	}
+	return load(name, byHand, &local)
 }
 
 // Default returns the default layout on loopback, from port on, with a new ID.
@@ -50,14 +56,17 @@ func Default(port int) *Cluster {
 }
 
 // Parse is Load for a file's content. Relative paths start at the working directory.
-func Parse(text []byte) (*Cluster, error) { return parse(text, ".", nil) }
+func Parse(text []byte) (*Cluster, error) { return parse(text, byHand, ".", nil) }
 
-func load(name string, local *Local) (*Cluster, error) {
+// ParseSaved is LoadSaved for a file's content.
+func ParseSaved(text []byte) (*Cluster, error) { return parse(text, byBuild, ".", nil) }
+
+func load(name string, by author, local *Local) (*Cluster, error) {
 	text, err := os.ReadFile(name)
 	if err != nil {
 		return nil, fmt.Errorf("read the cluster file: %w", err)
 	}
-	c, err := parse(text, filepath.Dir(name), local)
+	c, err := parse(text, by, filepath.Dir(name), local)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", name, err)
 	}
@@ -65,8 +74,8 @@ func load(name string, local *Local) (*Cluster, error) {
 	return c, nil
 }
 
-func parse(text []byte, dir string, local *Local) (*Cluster, error) {
-	s, err := decode(text)
+func parse(text []byte, by author, dir string, local *Local) (*Cluster, error) {
+	s, err := decode(text, by)
 	if err != nil {
 		return nil, err
 	}
@@ -96,7 +105,7 @@ func (c *Cluster) Encode() ([]byte, error) { return encode(c.file) }
 
 // ParseAdmission returns the checked admission section of a cluster file.
 func ParseAdmission(text []byte) (access.Config, error) {
-	s, err := decode(text)
+	s, err := decode(text, byHand)
 	if err != nil {
 		return access.Config{}, err
 	}
@@ -105,7 +114,7 @@ func ParseAdmission(text []byte) (access.Config, error) {
 
 // ParseProtection returns how a cluster file, of this build or an earlier one, keeps clients out.
 func ParseProtection(text []byte) (tls bool, rules access.Config, err error) {
-	s, err := decode(text)
+	s, err := decode(text, byBuild)
 	if err != nil {
 		return false, rules, err
 	}
@@ -130,7 +139,7 @@ func (c *Cluster) WithTLSOf(own *Cluster) (*Cluster, error) {
 	if err != nil || own.file.TLS == nil {
 		return c, err
 	}
-	s, err := decode(text)
+	s, err := decode(text, byBuild)
 	if err != nil {
 		return nil, err
 	}
@@ -152,7 +161,7 @@ func (c *Cluster) WithGeneration(generation int) *Cluster {
 // ParseLater reads another file of c's cluster. It keeps c's
 // tls section, whose paths mean something only on the machine that read them.
 func (c *Cluster) ParseLater(text []byte) (*Cluster, error) {
-	s, err := decode(text)
+	s, err := decode(text, byBuild)
 	switch {
 	case err != nil:
 		return nil, err

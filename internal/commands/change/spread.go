@@ -33,7 +33,7 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 		c := parsed[files[i].Text]
 		if c == nil {
 			var err error
-			if c, err = topology.Parse([]byte(files[i].Text)); err != nil {
+			if c, err = topology.ParseSaved([]byte(files[i].Text)); err != nil {
 				return fmt.Errorf("the cluster file of %s: %w", m.Name, err)
 			}
 			parsed[files[i].Text] = c

@@ -50,7 +50,7 @@ func (c *Client) checkRunningFiles(ctx context.Context) error {
 		if err != nil {
 			continue // a command need not have every machine
 		}
-		running, err := topology.Parse([]byte(file.Text))
+		running, err := topology.ParseSaved([]byte(file.Text))
 		if err != nil {
 			return fmt.Errorf("the cluster file of %s: %w", r.Machine.Name, err)
 		}
