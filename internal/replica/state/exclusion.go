@@ -21,6 +21,15 @@ type exclusion struct {
 	returnedAt time.Duration // unless 0, when the last exclusion ended, which the stripe has yet to settle
 }
 
+// A skip is what a SkipEntries dropped. It outlasts the directive, for a survivor that was behind.
+type skip struct {
+	number         uint64 // the directive's
+	after, through shardapi.Mark
+}
+
+// A ledger keeps so many skips. Each takes an exclusion, and so at least awayAfter.
+const mostSkips = 1024
+
 func (s *Store) exclude(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	number := r.Int()
@@ -50,7 +59,8 @@ func (s *Store) orderOrSkip(l *ledger, r shardapi.Report) {
 func (l *ledger) skip(through shardapi.Mark) {
 	if through.Index > l.ordered.Index {
 		l.issue(shardapi.Directive{Kind: shardapi.SkipEntries, Through: through})
-		l.ordered = through
+		l.skips = append(l.skips, skip{number: l.issued, after: l.ordered, through: through})
+		l.skips, l.ordered = l.skips[max(len(l.skips)-mostSkips, 0):], through
 	}
 }
 

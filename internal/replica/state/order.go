@@ -28,6 +28,7 @@ type ledger struct {
 	orphaned bool
 	claimed  *shardapi.Report // with which it waits for other orphans to rejoin; never changed
 	exclusion
+	skips []skip // oldest first; only appended to and cut at the front
 
 	issued uint64
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it

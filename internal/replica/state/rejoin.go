@@ -208,10 +208,21 @@ func (s *Store) learnLeases(claimants []*ledger) {
 	}
 }
 
-// remembered returns the queue, after those range deletes that have left it.
+// remembered returns the queue, after those range deletes and skips that have left it.
+// Each skip follows a RunEntries up to where it began, since the directives that ran those entries may be gone.
 func (l *ledger) remembered() []shardapi.Directive {
 	logged := l.issued - uint64(len(l.queue))
-	return append(slices.DeleteFunc(slices.Clone(l.deletes), func(d shardapi.Directive) bool { return d.Number > logged }), l.queue...)
+	all := slices.DeleteFunc(slices.Clone(l.deletes), func(d shardapi.Directive) bool { return d.Number > logged })
+	all = append(all, l.queue...)
+	// The queue does not say where its skips begin, so they too are taken from l.skips.
+	all = slices.DeleteFunc(all, func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries })
+	for _, k := range l.skips {
+		all = append(all,
+			shardapi.Directive{Number: k.number, Kind: shardapi.RunEntries, Through: k.after},
+			shardapi.Directive{Number: k.number, Kind: shardapi.SkipEntries, Through: k.through})
+	}
+	slices.SortStableFunc(all, func(a, b shardapi.Directive) int { return cmp.Compare(a.Number, b.Number) })
+	return all
 }
 
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.

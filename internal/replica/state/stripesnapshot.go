@@ -22,9 +22,10 @@ const (
 	claimRecord     // of the last ledger; since format 4
 	exclusionRecord // likewise
 	deletesRecord   // likewise
+	skipRecord      // likewise
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= deletesRecord }
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= skipRecord }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -68,6 +69,10 @@ func (p striping) write(out *blockWriter) {
 		}
 		if l.exclusion != (exclusion{}) {
 			out.record(exclusionRecord, etcdwire.Flag(l.excluded), int64(l.returnedAt))
+		}
+		for _, k := range l.skips {
+			out.record(skipRecord, int64(k.number))
+			out.block = k.through.Append(k.after.Append(out.block))
 		}
 		if l.keepsDeletes {
 			out.record(deletesRecord)
@@ -119,6 +124,8 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		l.owedLeases[id] = r.Int()
 	case exclusionRecord:
 		l.exclusion = exclusion{excluded: r.Int() != 0, returnedAt: time.Duration(r.Int())}
+	case skipRecord:
+		l.skips = append(l.skips, skip{number: r.Uint(), after: shardapi.ReadMark(r), through: shardapi.ReadMark(r)})
 	case deletesRecord:
 		l.deletes, ok = shardapi.ReadDirectives(r)
 		l.keepsDeletes, l.deleteBytes = true, sizeOfDirectives(l.deletes...)
