@@ -25,5 +25,6 @@ but would not say which of a stripe's held writes came before the delete.
 | Of a lease whose end the survivor missed, if the end has left the queue and its ID has been granted again | Keeping ends of leases likewise. They are far more frequent |
 
 **Tests.** `TestAStripeThatWasBehindGetsItsRangeDeletesAgain` and the two beside it. The rows on range deletes and on an ID's first grant in `TestRecoveryKeepsWhatAnyGroupHolds`.
+`TestDeletedKeysStayAwayAfterARecovery` shows the first and last cases of the table, as a known bug.
 
 **Cost.** A record in snapshots of format 4. Up to 1 MiB for each stripe in the ordering group's snapshot, and a little more in its memory.
