@@ -165,7 +165,7 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 // take makes a file the site's, in memory. given is the one that the machine was last given, or nil.
 func (s *site) take(to lesson, given *topology.Cluster) {
 	s.cluster, s.unconfirmed, s.disregarded = to.file, false, -1
-	s.Rules = s.Rules.given(to.file.Admission, given == nil)
+	s.Rules = s.Rules.given(to.file.Admission, given == nil || to.missed)
 	s.noteRelocations(given, to.relocated...)
 }
 

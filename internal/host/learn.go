@@ -63,6 +63,7 @@ type lesson struct {
 	relocated []string          // as the machines that confirmed a new directory have it
 	oldCopies []string          // replicas here whose shard has grown and gone on without this directory
 	absentIn  *topology.Cluster // the cluster's file, if that lacks this machine
+	missed    bool              // file came from other machines, and not from a command
 }
 
 // learn chooses among files that other machines run. given is the one that this machine was last given, or nil.
@@ -86,6 +87,7 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 		if err := c.checkAdoption(ctx, given, file, self, answers); err != nil {
 			return l, fmt.Errorf("the cluster runs generation %d, but %w", file.Generation, err)
 		}
+		l.missed = true
 		if l.file, l.oldCopies = file, c.outgrown(ctx, given, file); own {
 			l.file = c.Cluster.WithGeneration(file.Generation).WithAdmission(file.Admission)
 		}

@@ -46,9 +46,10 @@ func (b rulebook) reading(file access.Config) *rulebook {
 	return &b
 }
 
-// given returns the book after the machine has been given a cluster file, perhaps its first.
-func (b rulebook) given(cluster access.Config, first bool) *rulebook {
-	if first || !cluster.Equal(b.Cluster) {
+// given returns the book after the machine has been given a cluster file. afresh says that it is its first,
+// or ends changes that it missed. One of those may have been an `apply`, so no edit goes on lifting a denial.
+func (b rulebook) given(cluster access.Config, afresh bool) *rulebook {
+	if afresh || !cluster.Equal(b.Cluster) {
 		b.Cluster, b.Edited, b.Alone = cluster, b.Edited && !cluster.Equal(b.File), false
 	}
 	return &b
