@@ -12,7 +12,9 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -219,5 +221,39 @@ func TestTheLockServicesWorkOnStripes(t *testing.T) {
 	_, err = elections(client).Resign(within(t), &v3electionpb.ResignRequest{Leader: won})
 	if err != nil || inLine(t, client, eventKey) != 0 {
 		t.Errorf("the leader has not resigned: %v", err)
+	}
+}
+
+func TestAnObserverThatReadsLateSkipsNoLeader(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	client := cluster.Client("")
+	narrow, err := grpc.NewClient(cluster.Endpoints("")[0], grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+	must(t, err)
+	defer narrow.Close()
+	var changes v3electionpb.Election_ObserveClient
+	var want []string
+	for turn := range 4 {
+		won, err := campaign(within(t), client, "e", grant(t, client, 600))
+		must(t, err)
+		if turn == 0 {
+			changes, err = v3electionpb.NewElectionClient(narrow).Observe(within(t), &v3electionpb.LeaderRequest{Name: []byte("e")})
+			must(t, err)
+			_, err = changes.Recv()
+			must(t, err)
+		} else {
+			want = append(want, string(won.Key))
+		}
+		_, err = elections(client).Proclaim(within(t), &v3electionpb.ProclaimRequest{Leader: won, Value: make([]byte, 1<<20)})
+		must(t, err)
+		if want = append(want, string(won.Key)); turn < 3 {
+			_, err = elections(client).Resign(within(t), &v3electionpb.ResignRequest{Leader: won})
+			must(t, err)
+		}
+	}
+	for i, key := range want {
+		if seen, err := changes.Recv(); err != nil || string(seen.Kv.Key) != key {
+			t.Fatalf("change %d is of %s, not %s: %v", i, seen.GetKv().GetKey(), key, err)
+		}
 	}
 }

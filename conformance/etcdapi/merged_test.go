@@ -102,3 +102,27 @@ func TestACompactAfterAnOutageKeepsLaterHistoryOfOtherShards(t *testing.T) {
 	})
 	get(t, client, podKey, clientv3.WithRev(later))
 }
+
+func TestAFarClientsCompactKeepsLaterHistoryOfOtherShards(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	near := cluster.Client("")
+	far, line := dialHeld(t, cluster, cluster.Endpoints("")[0])
+	put(t, far, podKey, "")
+	line.lag.Store(int64(450 * time.Millisecond))
+	older := put(t, near, defaultKey, "")
+	time.Sleep(300 * time.Millisecond)
+	later := put(t, near, podKey, "")
+	compacted := make(chan error, 1)
+	go func() {
+		_, err := far.Compact(within(t), older)
+		compacted <- err
+	}()
+	for len(compacted) == 0 { // reads make a write wait for its client
+		put(t, near, podKey, "")
+		get(t, near, podKey)
+		time.Sleep(10 * time.Millisecond)
+	}
+	must(t, <-compacted)
+	get(t, near, podKey, clientv3.WithRev(later))
+}

@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -28,7 +29,7 @@ func (p *port) compact(call *rpc.Call) {
 	c.serve(call, func(ctx context.Context) (response, error) {
 		reply := p.home.client.Do(ctx, shardapi.OpCompact, encodeInts(revision), c.ticket)
 		if reply.Code == shardapi.OK {
-			p.compactOthers(ctx, revision)
+			p.compactOthers(presence.Detach(ctx), revision) // the age would go stale while they waited for the client
 		}
 		return p.home.respond(reply)
 	})

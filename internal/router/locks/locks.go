@@ -6,6 +6,7 @@
 package locks
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -186,34 +187,39 @@ func (c *call) leader() error {
 // observe is leader, again at every change.
 func (c *call) observe() error {
 	l, err := c.line()
-	for err == nil {
-		err = c.observeOneLeader(l)
+	for at := int64(0); err == nil; {
+		at, err = c.observeOneLeader(l, at)
 	}
 	return err
 }
 
-func (c *call) observeOneLeader(l line) error {
-	found, err := c.look(l.first())
+// observeOneLeader follows whoever leads at a revision, or next, and returns the revision that ends its turn. 0 is the latest.
+func (c *call) observeOneLeader(l line, at int64) (ended int64, err error) {
+	first := l.first()
+	first.Revision = at
+	found, err := c.look(first)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	header, leader := found.Header, new(mvccpb.KeyValue)
-	if len(found.Kvs) > 0 {
+	if header.Revision = cmp.Or(at, header.Revision); len(found.Kvs) > 0 {
 		leader = found.Kvs[0]
 	} else if err := c.follow(l.key, l.end, header.Revision, func(h *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
 		header, leader = h, change.Kv
 		header.Revision = leader.ModRevision
 		return false, nil
 	}); err != nil {
-		return err
+		return 0, err
 	}
 	if err := c.reply(nil, header, leader); err != nil {
-		return err
+		return 0, err
 	}
-	return c.follow(leader.Key, nil, header.Revision, func(h *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
+	err = c.follow(leader.Key, nil, header.Revision, func(h *pb.ResponseHeader, change *mvccpb.Event) (bool, error) {
 		if change.Type == mvccpb.Event_DELETE {
+			ended = change.Kv.ModRevision
 			return false, nil
 		}
 		return true, c.reply(nil, h, change.Kv)
 	})
+	return ended, err
 }
