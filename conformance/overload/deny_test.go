@@ -43,7 +43,17 @@ func TestARuleThatDeniesReachesOpenWatchesAndLeases(t *testing.T) {
 	if response := <-watches[denied]; len(response.Events) > 0 || !strings.Contains(response.Err().Error(), "permission denied") {
 		t.Errorf("the denied watch got %v, %v", response.Events, response.Err())
 	}
-	if response := <-watches[allowed]; len(response.Events) != 1 {
-		t.Errorf("the allowed watch got %v, %v", response.Events, response.Err())
+	// clientv3 resumes a watch that has had no event at the revision of its creation, which here is that of the key's put.
+	for deleted := false; !deleted; {
+		response := <-watches[allowed]
+		if len(response.Events) == 0 || response.Err() != nil {
+			t.Fatalf("the allowed watch got %v, %v", response.Events, response.Err())
+		}
+		for _, event := range response.Events {
+			if deleted || event.Kv.Version > 1 {
+				t.Errorf("the allowed watch got %v", response.Events)
+			}
+			deleted = event.Type == clientv3.EventTypeDelete
+		}
 	}
 }

@@ -169,6 +169,9 @@ func (s *Store) adopt(c, replaced shardapi.LeaseCopy) shardapi.Code {
 	if held, exists := s.leases.get(c.ID); exists && !held.is(c) && !held.is(replaced) {
 		return shardapi.LeaseExists
 	}
+	if s.sparesKeysOf(c.ID) {
+		return shardapi.Fenced
+	}
 	s.leases.set(lease{id: c.ID, serial: c.Serial})
 	return shardapi.OK
 }

@@ -170,6 +170,8 @@ func (s *Store) grant(id, ttl int64, skippedSerials uint64) (shardapi.Code, int6
 		return shardapi.LeaseTTLTooLarge, 0
 	case s.leaseExists(id) || len(s.leases.copiesOf(id)) > 0:
 		return shardapi.LeaseExists, 0
+	case s.sparesKeysOf(id):
+		return shardapi.Fenced, 0
 	}
 	s.leases.lastSerial += 1 + skippedSerials
 	s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl}, s.clock)

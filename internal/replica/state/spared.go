@@ -20,6 +20,11 @@ func (g *guard) spares(key []byte) bool {
 	})
 }
 
+// sparesKeysOf reports whether a lease has ended and left keys, which a new one with its ID would take for its own.
+func (s *Store) sparesKeysOf(id int64) bool {
+	return s.guard.sparesAny() && s.db.HasKeys(id) && !s.leaseExists(id)
+}
+
 // deleteLeased deletes in one revision the keys of a lease that has ended, and returns their number.
 func (s *Store) deleteLeased(id int64) (deleted int64) {
 	if s.guard.sparesAny() {

@@ -34,3 +34,18 @@ func TestKeysThatAreLeavingOutlastTheirLease(t *testing.T) {
 		})
 	}
 }
+
+func TestAKeyThatOutlastsItsLeaseJoinsNoOther(t *testing.T) {
+	leaving := shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte("m"), End: []byte("n")}, Level: shardapi.Leaving}
+	s := newShard(t)
+	s.grant(1, 5, shardapi.OK)
+	s.put("moves", nil, 1)
+	s.do(shardapi.OpStep, shardapi.Step{Op: shardapi.OpFence, Lapse: time.Minute, Body: leaving.Append(nil)}.Append(nil), shardapi.OK)
+	s.pass(10 * time.Second)
+	s.grant(1, 600, shardapi.Fenced)
+	s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: 1, Serial: 7}.Append(nil), shardapi.Fenced)
+	s.grant(2, 600, shardapi.OK)
+	s.pass(time.Minute)
+	s.grant(1, 600, shardapi.OK)
+	same(t, "keys", s.Stats().Keys, int64(0))
+}
