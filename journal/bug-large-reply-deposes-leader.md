@@ -24,3 +24,7 @@ A first version marked pieces by the reply's code and number. A large answer tha
 There the race detector took 6.6 s over its copies of 120 MB and the write timed out, in 7 runs of 7 on 32 cores. So it now makes the same call and the same checks on real processes.
 
 **Cost.** Two more copies of such a reply, and a new protocol. A leader whose applying hangs in such an entry is found 2 s later. One that takes over 7 s to arrive still times out.
+
+**A fourth cause,** found when a second tester ran that test on busy cores. The leader went silent for seconds and lost an election. It grew the reply by doubling, and then cloned it, in copies of up to 120 MB
+that the runtime cannot interrupt, so a collection stopped the whole process until they ended. The reply now gets its measured room first, as a read's does, and is copied in pieces.
+With three copies of the test at once on three busy cores, 14 of 15 runs failed before, and none of 15 after. A reply that is built again for a re-sent write still grows by doubling.

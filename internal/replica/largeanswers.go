@@ -1,8 +1,9 @@
 package replica
 
 import (
-	"bytes"
 	"context"
+	"runtime"
+	"slices"
 	"sync/atomic"
 
 	"example.com/keyspace.git/internal/wire/link"
@@ -25,7 +26,13 @@ func (l *largeAnswers) put(a shardapi.WriteAnswer) {
 		l.conn.Close()
 		return
 	}
-	a.Reply.Body = bytes.Clone(a.Reply.Body)
+	// The runtime cannot interrupt one long copy, and a collection would stop the heartbeats until its end.
+	body := make([]byte, 0, len(a.Reply.Body))
+	for piece := range slices.Chunk(a.Reply.Body, shardapi.PieceBytes) {
+		body = append(body, piece...)
+		runtime.Gosched()
+	}
+	a.Reply.Body = body
 	l.waiting.put(a)
 }
 

@@ -72,8 +72,12 @@ func (x *execution) write() (code shardapi.Code, detail int64) {
 	if x.visitsTooMuch() || x.unpacksTooMuch() {
 		return shardapi.TooMuchWork, 0
 	}
+	x.expected = 0
 	if code := x.prepare(); code != shardapi.OK {
 		return code, 0
+	}
+	if !x.quiet {
+		x.makeRoom()
 	}
 	x.perform(0)
 	if x.changes > 0 {
