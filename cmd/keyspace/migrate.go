@@ -54,8 +54,11 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 	flags.StringVar(&files.KeyFile, "etcd-key", "", "that certificate's private key")
 	cmd.MarkFlagsOneRequired(direction)
 	cmd.MarkFlagsRequiredTogether("etcd-cert", "etcd-key")
-	return onCluster(cmd, func(client *adminapi.Client, _ []string) (err error) {
+	moveCluster := onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		o.Cluster, o.Trust, o.Admin, o.Progress = client.Cluster, client.Trust, client, cmd.ErrOrStderr()
+		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return move(ctx, *o) })
+	}).RunE
+	cmd.RunE = func(_ *cobra.Command, args []string) (err error) { // the process that stands by reads none of the cluster's files
 		o.Etcds.Overrides = map[string][]string{}
 		for _, override := range overrides {
 			prefix, urls, _ := strings.Cut(override, "=")
@@ -70,10 +73,11 @@ func migrateCommand(direction string, move func(context.Context, migrate.Options
 			}
 		}
 		if alarm, _ := flags.GetUint64(standByFlag); alarm != 0 { // an export has no such flag
-			return migrate.StandBy(cmd.Context(), o.Etcds, alarm, cmd.InOrStdin())
+			return migrate.StandBy(cmd.Context(), o.Etcds, alarm, cmd.InOrStdin(), cmd.OutOrStdout())
 		}
-		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return move(ctx, *o) })
-	})
+		return moveCluster(cmd, args)
+	}
+	return cmd
 }
 
 // onAllShards calls do while no other command changes the cluster, if the client's file has all its shards.

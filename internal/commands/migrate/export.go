@@ -58,6 +58,11 @@ func Export(ctx context.Context, o Options) error {
 	if err := m.unfence(ctx); err != nil {
 		return err
 	}
+	if m.cutOver { // or between two shards' confirmations, and a lapse would supersede this run
+		if err := all(earlier.unconfirmed, func(s *shard) error { return s.Step(ctx, fenceStep(shardapi.NoWrites)) }); err != nil {
+			return err
+		}
+	}
 	inUse, err := m.readMarks(ctx)
 	if err == nil && m.cutOver {
 		err = m.checkSameEtcds(ctx, earlier.to)
@@ -79,9 +84,10 @@ func Export(ctx context.Context, o Options) error {
 
 // An exportState is what exports have left in the shards.
 type exportState struct {
-	fenced []*shard
-	closed int      // of those, by a cutover
-	to     handover // of that cutover
+	fenced      []*shard
+	unconfirmed []*shard // of those, with a fence that will lapse
+	closed      int      // of the fenced, by a cutover
+	to          handover // of that cutover
 }
 
 func (s *shardSide) exported(ctx context.Context) (found exportState, err error) {
@@ -104,6 +110,8 @@ func (s *shardSide) exported(ctx context.Context) (found exportState, err error)
 			if err := found.to.read(each, move); err != nil {
 				return found, err
 			}
+		} else if move.Run.LapsesAt != 0 {
+			found.unconfirmed = append(found.unconfirmed, each)
 		}
 	}
 	return found, nil

@@ -52,7 +52,7 @@ func (m *importer) alarms(ctx context.Context, e *etcd) (ids []uint64, err error
 
 func (m *importer) fence(ctx context.Context) (err error) {
 	alarm := m.cluster.EtcdID() + m.run
-	if m.standBy, err = startStandBy(m.options.StandBy(alarm)); err != nil {
+	if m.standBy, err = startStandBy(ctx, m.options.StandBy(alarm)); err != nil {
 		return err
 	}
 	err = all(m.etcds.all, func(e *etcd) error {

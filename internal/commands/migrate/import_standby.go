@@ -8,6 +8,7 @@ import (
 	"net"
 	"net/url"
 	"os/exec"
+	"strings"
 	"syscall"
 	"time"
 
@@ -34,11 +35,22 @@ type standBy struct {
 	input io.WriteCloser
 }
 
-func startStandBy(cmd *exec.Cmd) (*standBy, error) {
+// startStandBy returns once the process has said that it is ready.
+func startStandBy(ctx context.Context, cmd *exec.Cmd) (*standBy, error) {
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // out of reach of signals to the import's terminal or group
 	input, err := cmd.StdinPipe()
+	var output io.Reader
+	if err == nil {
+		output, err = cmd.StdoutPipe()
+	}
 	if err == nil {
 		err = cmd.Start()
+	}
+	if err == nil {
+		spare := context.AfterFunc(ctx, func() { _ = cmd.Process.Kill() }) // it may have ended
+		if _, silent := io.ReadFull(output, make([]byte, 1)); !spare() || silent != nil {
+			err = errors.Join(errors.New("it did not get ready; it reads etcd's certificates and key again, so they cannot be pipes"), cmd.Wait())
+		}
 	}
 	if err != nil {
 		return nil, fmt.Errorf("start the process that lifts the fence if this one is killed: %w", err)
@@ -49,8 +61,12 @@ func startStandBy(cmd *exec.Cmd) (*standBy, error) {
 // dismiss fails only if the process is gone, and then it lifts nothing either.
 func (s *standBy) dismiss() { _, _ = s.input.Write([]byte{0}) }
 
-// StandBy waits for input to end. Unless a byte has come, it then lifts an alarm, and keeps doing so while a member may still raise it.
-func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader) error {
+// StandBy writes a byte to ready, and waits for input to end.
+// Unless a byte has come, it then lifts an alarm, and keeps doing so while a member may still raise it.
+func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, ready io.Writer) error {
+	if _, err := ready.Write([]byte{0}); err != nil {
+		return err
+	}
 	if _, err := io.ReadFull(input, make([]byte, 1)); !errors.Is(err, io.EOF) {
 		return err
 	}
@@ -80,6 +96,10 @@ func awaitMember(ctx context.Context, config Etcds, member string) error {
 	if err != nil {
 		return err
 	}
+	network, at := "tcp", address.Host
+	if strings.HasPrefix(address.Scheme, "unix") {
+		network, at = "unix", address.Host+address.Path
+	}
 	e, err := dial([]string{member}, config.TLS)
 	if err != nil {
 		return err
@@ -88,9 +108,9 @@ func awaitMember(ctx context.Context, config Etcds, member string) error {
 	settled := func() bool {
 		ctx, cancel := context.WithTimeout(ctx, memberLimit)
 		defer cancel()
-		conn, err := new(net.Dialer).DialContext(ctx, "tcp", address.Host)
+		conn, err := new(net.Dialer).DialContext(ctx, network, at)
 		if err != nil {
-			return errors.Is(err, syscall.ECONNREFUSED)
+			return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)
 		}
 		_ = conn.Close() // nothing was sent
 		_, err = e.Get(ctx, exportMark)

@@ -32,7 +32,7 @@ type Options struct {
 	Insecure bool
 	// Empty names the resources of which an import need find no object.
 	Empty []string
-	// StandBy returns a command that calls StandBy for an import, with its standard input.
+	// StandBy returns a command that calls StandBy for an import, with its standard input and output.
 	StandBy  func(alarm uint64) *exec.Cmd
 	Progress io.Writer
 }

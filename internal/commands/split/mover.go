@@ -185,6 +185,10 @@ func (m *Mover) Purge(ctx context.Context) error {
 			return err
 		}
 	}
+	// Any step of fencing would make the fence of a later split last, if that has died in its freeze.
+	if fenced, err := m.fenced(ctx); !fenced {
+		return err
+	}
 	if _, err := livecopy.TakeOver(ctx, m.source); err != nil {
 		return err
 	}

@@ -1,0 +1,13 @@
+# An export's rerun was ended by the lapse of the killed run's fence
+
+**Found by** an independent test of moves. An export was killed between two shards' confirmations. A rerun that was under way 22 s after the first fence failed, and the closed shard served nobody until a third run.
+
+**Cause.** After a cutover a rerun lifts no fence, so the unconfirmed one kept its [lapse](bug-a-kill-in-the-freeze.md), and a lapse supersedes whichever run is current.
+
+**Fix.** Such a rerun first makes those fences last. Having a lapse spare later runs was not tried: it would let a fence lift under a run that relies on it.
+
+**Cost.** After such a rerun has begun, those shards take no writes until an export finishes or `keyspace reopen` is run.
+
+**What remains.** A lapse in the few calls between the rerun's take-over and that step still ends it. The next run then finishes.
+
+**Test.** `TestAnExportsRerunOutlastsAnUnconfirmedFence`.
