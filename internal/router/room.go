@@ -102,7 +102,7 @@ func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read
 // since other flows would wait behind all of their replies, and renewals behind all of their goroutines.
 func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response, error)) {
 	if c.startServing(call) {
-		c.shard.gets.Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
+		c.shard.gets.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {
 				r, err = work(call.Context())

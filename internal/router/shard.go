@@ -63,8 +63,8 @@ type shard struct {
 	readers   *readers
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
-	gets      *readroom.Pool // likewise
-	ration    *quota.Ration  // nil unless the shard rations work
+	gets      getTurns
+	ration    *quota.Ration // nil unless the shard rations work
 
 	writeReplies   *readroom.Pool
 	statusReads    *semaphore.Weighted
@@ -75,9 +75,9 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans), gets: readroom.NewPool(maxGets)}
+	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans), gets: newGetTurns(maxGets, len(of.Stripes))}
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
-		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), readroom.NewPool(rationedGets)
+		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), newGetTurns(rationedGets, len(of.Stripes))
 		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
 	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
