@@ -102,14 +102,19 @@ func (c *core) stripingRefuses(command *shardapi.Command) bool {
 func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Load()) }
 
 // strandingLoop notices that entries get no revisions, and keeps leadership from a replica that cannot ask for them.
+// It also has a slow stripe report between its commits.
 func (s *stripe) strandingLoop() {
 	var ran shardapi.Mark
+	var pace commitPace
 	for ranAt, reachedAt := s.now(), s.now(); s.await(time.After(strandingEvery)); {
 		now, patience := s.now(), strandedAfter
 		if p := s.progress(); p.Ran != ran || p.Ran == p.Held {
 			ran, ranAt = p.Ran, now
 		}
 		s.stalled.Store(int64(now - ranAt))
+		if pace.wantsReport(s.progress().Held.Index, now) {
+			s.reportAgain()
+		}
 		if s.order.View().Healthy {
 			reachedAt = now
 		}

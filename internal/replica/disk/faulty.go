@@ -56,6 +56,9 @@ func (f faultyFile) Sync() error {
 	if f.panel.On(faults.SlowSync) {
 		time.Sleep(faults.SlowSyncDelay)
 	}
+	if f.panel.On(faults.LateSync) {
+		time.Sleep(faults.LateSyncDelay)
+	}
 	if f.panel.On(faults.FailSync) {
 		return &fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}
 	}

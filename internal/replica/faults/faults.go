@@ -20,6 +20,7 @@ type Switch string
 const (
 	HangSync  Switch = "hang-sync"  // syncs wait until the switch is off
 	SlowSync  Switch = "slow-sync"  // syncs take SlowSyncDelay longer
+	LateSync  Switch = "late-sync"  // syncs take LateSyncDelay longer
 	SlowWrite Switch = "slow-write" // a file takes SlowWriteRate bytes a second
 	FailSync  Switch = "fail-sync"  // syncs fail with EIO
 	DiskFull  Switch = "disk-full"  // making or lengthening a file fails with ENOSPC
@@ -29,6 +30,7 @@ const (
 // How slow the slow faults are.
 const (
 	SlowSyncDelay = time.Second
+	LateSyncDelay = 1700 * time.Millisecond
 	SlowWriteRate = 4 << 20
 )
 

@@ -1,0 +1,37 @@
+package faults
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/conformance/harness"
+	switches "example.com/keyspace.git/internal/replica/faults"
+)
+
+// A get has a stripe excluded that does not report, and this one commits less often than that allows.
+func TestGetsDoNotKeepASlowStripeFromWriting(t *testing.T) {
+	play(t, layout{stripes: 2, rate: 20}, func(s *stage) {
+		slow, client, key, other := s.groups()[0], s.Client(s.shard), s.keyIn(0, "slow"), s.keyIn(1, "other")
+		flipAll := func(on ...switches.Switch) {
+			for _, id := range slow {
+				s.flip(id, on...)
+			}
+		}
+		ctx, cancel := context.WithTimeout(s.t.Context(), harness.Patience)
+		var clients sync.WaitGroup
+		defer clients.Wait()
+		defer cancel()
+		flipAll(switches.LateSync)
+		defer flipAll()
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = client.Get(ctx, other) // only its effect on the other stripe matters
+				time.Sleep(50 * time.Millisecond)
+			}
+		})
+		time.Sleep(2 * switches.LateSyncDelay)
+		s.eventually("the slow stripe takes a write", func() bool { return s.putWithin(10*time.Second, client, key, "") == nil })
+	})
+}

@@ -1,0 +1,24 @@
+# Gets kept a stripe with slow disks from ever writing
+
+**Fixed for commits of up to 2 s, and open beyond that.** It came with [the fix that has a get settle every stripe](bug-read-of-one-stripe-settles-no-other.md).
+
+**Found by** an independent test of that fix.
+
+**How it showed.** Every sync of one stripe took 1.7 s, and one client got a key of another. The slow stripe stored 0 of 32 puts. Without the gets it stored nearly all.
+
+**Cause.** A stripe reported only when it committed, and a get has one excluded that has not reported for 1.5 s. So it was excluded between any two commits, and skipped every write.
+
+**Fix.** For 10 s after a commit that took 1 to 2 s, a stripe's leader repeats its report every 0.4 s, until it has waited 2 s for a commit. The ordering group's rules are unchanged.
+
+| Option | Result |
+|---|---|
+| Always report while waiting | Not built: a stripe whose disks hang would never be excluded |
+| Report for up to 3.5 or 4.8 s | With syncs of 2.2 s the stripe stored 27 of 43 and 22 of 41 puts. But once it was in, 5 of 5 gets of the other stripe's key failed, in both runs. That is worse than the bug |
+
+With syncs of 1.7 s the stripe now stored 39 of 47 puts in 55 s, and 11 of 21 in 25 s. No get failed.
+
+**Still open.** A stripe whose commits take over 2 s stores nothing while linearizable gets go on. A full fix must let a get settle a stripe without waiting for its commits.
+
+**Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. `TestOnlyASlowStripeReportsBetweenCommits` shows the open part, as a known bug.
+
+**Cost.** Linearizable gets of all keys wait some seconds for such a stripe. If it then hangs, it is excluded after 3.5 s and not 1.5. Its first writes after it turns slow may still be skipped.
