@@ -57,7 +57,9 @@ Fewer events were stored in six of the eight pairs, but the drill's own measure 
 
 ## What cannot be settled
 
-These proofs await a second reader.
+A second reader found that proof 2 holds, also for deadlines. Proofs 1 and 3 hold for cancels and lost connections, but are not shown for deadlines:
+a request that follows a ping's answer has a known earliest deadline, and a write that is never appended after that needs no read to settle it.
+Nor does proof 3 cover a swap that fails, which could count as a read. So [that case](bug-failed-swap-does-not-settle.md) is open, and not impossible.
 
 1. **No time limit is enough.** Let E be the last bytes heard from a client before its write is appended. In one run the client still waits, and a stranger's read is answered between E and the append.
    In another the client gave up just after E, its cancel is delayed, and the read is its own, through another router. The servers see the same in both.

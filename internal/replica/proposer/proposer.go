@@ -199,6 +199,7 @@ func (p *Proposer) Committed(entries []*raftpb.Entry, now time.Duration) []*Batc
 		if len(p.proposed) > 0 && p.proposed[0].index == e.GetIndex() && p.proposed[0].term == e.GetTerm() {
 			batches[i] = p.proposed[0]
 			batches[i].committedAt = now
+			p.recalls.commits.add(now - batches[i].proposedAt)
 			p.proposed = slices.Delete(p.proposed, 0, 1)
 		}
 	}

@@ -8,14 +8,6 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-const (
-	// Reads wait this long for a router to answer a recall, or twice as long as it has lately taken.
-	// One late answer, as after a pause, raises that by no more than a factor, and it falls again by halves.
-	leastSlack, mostSlack = 50 * time.Millisecond, 5 * time.Second
-	slackGrowth           = 8
-	slackHalfLife         = 4 * time.Second
-)
-
 // recalls is a leader's side of the rule at shardapi.Stamp. Reads go on in rounds, each with one stamp.
 //
 // Only passed keeps answers right. Whom reads wait for, and how long, decides just how often a write has to be sent again.
@@ -23,6 +15,7 @@ type recalls struct {
 	issued, passed shardapi.Stamp // the latest, and the latest whose reads have gone on
 	inRound, next  []func(ok bool)
 	writing        []*Router // those that have lately sent a client's write, and missed no recall since
+	commits        delays
 }
 
 // recalled is what recalls knows of one router.
@@ -33,11 +26,8 @@ type recalled struct {
 	awaitedUntil time.Duration // 0 unless the round waits for it
 	answered     shardapi.Stamp
 
-	slack, slackAt time.Duration
-}
-
-func (r *recalled) slackNow(now time.Duration) time.Duration {
-	return max(r.slack>>((now-r.slackAt)/slackHalfLife), leastSlack)
+	answers delays
+	resends int // the bytes of its overtaken writes that have yet to come again
 }
 
 // ReadAfterWrites calls done(true) once the state shows the outcome of every write that has been received,
@@ -55,7 +45,7 @@ func (p *Proposer) ReadAfterWrites(n *consensus.Node, now time.Duration, done fu
 // and no router is writing. That counts as a read.
 func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign, now time.Duration) bool {
 	k := &p.recalls
-	if k.dropIdle(now); len(k.writing)+len(k.inRound) > 0 || p.holds() || !n.Vouches(r) {
+	if p.dropIdle(now); len(k.writing)+len(k.inRound) > 0 || p.holds() || !n.Vouches(r) {
 		return false
 	}
 	k.passed = k.issue(now)
@@ -65,22 +55,21 @@ func (p *Proposer) Vouches(n *consensus.Node, r shardapi.Reign, now time.Duratio
 // Held takes a router's answer to a recall. The writes that it sent before that must have been enqueued.
 func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now time.Duration) {
 	r := &from.recalled
-	slack := r.slackNow(now)
-	if wanted := 2 * (now - time.Duration(h.Stamp)); h.Stamp > r.answered && wanted > slack {
-		r.slack, r.slackAt = min(wanted, slackGrowth*slack, mostSlack), now
+	if h.Stamp > r.answered {
+		r.answers.add(now - time.Duration(h.Stamp))
 	}
 	if r.answered = h.Stamp; h.Stamp != p.recalls.issued || r.awaitedUntil == 0 {
 		return
 	}
 	if r.awaitedUntil = 0; h.For > 0 {
-		r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+slack, now
+		r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+p.slack(from), now
 	}
 	p.Tick(n, now)
 }
 
 // Tick lets reads go on that have waited long enough for routers. Call it every few tens of milliseconds.
 func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
-	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; k.beginRound(now) {
+	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; p.beginRound(now) {
 		k.drop(func(r *Router) bool { return r.awaitedUntil != 0 && now >= r.awaitedUntil })
 		if slices.ContainsFunc(k.writing, func(r *Router) bool { return r.awaitedUntil != 0 }) {
 			return
@@ -93,15 +82,16 @@ func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 }
 
 // beginRound recalls the routers for the reads that are next, if there are any.
-func (k *recalls) beginRound(now time.Duration) {
+func (p *Proposer) beginRound(now time.Duration) {
+	k := &p.recalls
 	clear(k.inRound)
 	if k.inRound, k.next = k.next, k.inRound[:0]; len(k.inRound) == 0 {
 		return
 	}
 	stamp := k.issue(now)
-	k.dropIdle(now)
+	p.dropIdle(now)
 	for _, r := range k.writing {
-		r.awaitedUntil = now + r.slackNow(now)
+		r.awaitedUntil = now + p.slack(r)
 		r.Conn.Queue(shardapi.FrameRecall, stamp.Append)
 		r.Conn.Flush()
 	}
@@ -121,20 +111,23 @@ func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 		from.writing, k.writing = true, append(k.writing, from)
 	}
 	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
+	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {
 		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
 	}
+	taken := len(received.commands)
+	from.resends = max(from.resends-taken, size-taken)
 }
 
-func (k *recalls) dropIdle(now time.Duration) {
-	k.drop(func(r *Router) bool { return r.awaitedUntil == 0 && now-r.wroteAt > idleAfter+r.slackNow(now) })
+func (p *Proposer) dropIdle(now time.Duration) {
+	p.recalls.drop(func(r *Router) bool { return r.awaitedUntil == 0 && now-r.wroteAt > idleAfter+p.slack(r) })
 }
 
 // drop stops recalling some routers, until they write again.
 func (k *recalls) drop(unwanted func(*Router) bool) {
 	k.writing = slices.DeleteFunc(k.writing, func(r *Router) bool {
 		if unwanted(r) {
-			r.writing, r.awaitedUntil = false, 0
+			r.writing, r.awaitedUntil, r.resends = false, 0, 0
 		}
 		return !r.writing
 	})

@@ -88,12 +88,18 @@ func (w *Writer) Heard(line presence.Line, open bool, now time.Duration) {
 	w.Pump(now)
 }
 
+// lastCall reports whether a refusal must leave now to reach a far client by its deadline, which came here half a round trip late.
+func (w *Writer) lastCall(c *client, write *Write, now time.Duration) bool {
+	trip := c.line.Seen().RoundTrip
+	return trip > mostPatience && !write.Deadline.IsZero() && now+trip+maxDeadlineMargin+sweepEvery >= write.Deadline.Sub(w.options.Epoch)
+}
+
 // sweepClients ends the parked writes whose time is up, and forgets the clients that have nothing left.
 func (w *Writer) sweepClients(now time.Duration) {
 	cs := &w.clients
 	cs.list = slices.DeleteFunc(cs.list, func(c *client) bool {
 		c.parked = slices.DeleteFunc(c.parked, func(write *Write) bool {
-			over := now >= write.progress.sendBy || w.failFast
+			over := now >= write.progress.sendBy || w.failFast || w.lastCall(c, write, now)
 			if over {
 				cs.parked--
 				w.end(write, shardapi.Reply{Code: w.refusal()})
