@@ -19,7 +19,7 @@ and a replica whose later peers hold data is stopped even if too few machines an
 
 **What no fix can do.** If the file names one machine and every other is out of reach, the copy's disk, memory and network are exactly those of a one-machine cluster after a power cut, which must serve.
 Likewise `--init` with that file sees just what it saw at the first founding. Such a replica serves alone until a machine of the grown shard reaches it, and the row `copy alone` shows that as a known bug.
-A machine that the cluster's file no longer names is never reached.
+A machine that the cluster's file no longer names is never reached. A directory that an earlier release founded takes no offer, since it may be a restored one.
 
 **What is a choice.** This journal once claimed the same of every second founding, wrongly. With a file that names other machines, `--init` could wait until they answer, or ask for a flag.
 It does not, so that machines can be founded in any order, and with all of them out of reach it serves alone too. Machines without replicas get their offers in turns, three a round,

@@ -12,9 +12,10 @@ import (
 
 func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"replaced", "still named", "lone"} {
+	for _, how := range []string{"replaced", "still named", "lone", "replaced, nameless", "still named, nameless", "lone, nameless"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
+			how, nameless := strings.CutSuffix(how, ", nameless")
 			f := foundOneShard(t)
 			saved, restored := filepath.Join(t.TempDir(), "backup"), read(t, f.ConfigFile)
 			run(t, f.Cluster, "backup", saved, "--config", f.ConfigFile)
@@ -48,12 +49,15 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 			}
 			client := f.Dial(nil, f.file().Endpoints(nil)...)
 			put(t, client, "key", "restored")
+			if nameless {
+				f.forgetRestore(stores)
+			}
 
 			f.startFrom(abandoned, "b")
 			f.startFrom(abandoned, "c")
 			for _, reboot := range []bool{false, true} {
 				if reboot {
-					f.stop("a")
+					f.stopEach(stores)
 					check(t, host.Release(filepath.Join(f.Dir, "a")))
 					f.start("a")
 				}
@@ -61,10 +65,30 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 				if own := read(t, filepath.Join(f.Dir, "a", "cluster.yaml")); strings.Contains(own, "generation: 1") {
 					t.Fatal("a has taken the abandoned file:\n", own)
 				}
+				if reboot { // a was without its peers until now
+					f.startEach(stores[1:])
+				}
 				expect(t, client, "key", "restored")
 			}
 		})
 	}
+}
+
+func TestAMachineWithoutReplicasLearnsAcrossARestoreThatItMissed(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	f.add("d")
+	f.change("apply")
+	f.stop("d")
+	saved := filepath.Join(f.Dir, "d", "host.json")
+	write(t, saved, strings.Replace(read(t, saved), "{", `{"restore":"an earlier one",`, 1))
+	old := read(t, f.ConfigFile)
+	f.edit("shards: [default]", "shards: [{name: default, budget: 600MiB}]")
+	f.change("apply", "--force")
+	f.startFrom(old, "d")
+	f.waitUntil("d to take the later file", func() bool {
+		return strings.Contains(read(t, filepath.Join(f.Dir, "d", "cluster.yaml")), fmt.Sprintln("generation:", f.file().Generation))
+	})
 }
 
 // placesOn returns the places that a file gives b and c, for d and e. If those two are still named, so are their supervisors.
@@ -78,4 +102,26 @@ func placesOn(file, how string) (places string) {
 		}
 	}
 	return places
+}
+
+// forgetRestore leaves machines as if an earlier release had restored them.
+func (f *fleet) forgetRestore(names []string) {
+	f.stopEach(names)
+	for _, name := range names {
+		saved := filepath.Join(f.Dir, name, "host.json")
+		write(f.t, saved, strings.Replace(read(f.t, saved), `"restore"`, `"unknown"`, 1))
+	}
+	f.startEach(names)
+}
+
+func (f *fleet) stopEach(names []string) {
+	for _, name := range names {
+		f.stop(name)
+	}
+}
+
+func (f *fleet) startEach(names []string) {
+	for _, name := range names {
+		f.start(name)
+	}
 }

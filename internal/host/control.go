@@ -96,7 +96,7 @@ func readClusterFile(r *http.Request, parse func([]byte) (*topology.Cluster, err
 
 func (l *Local) takeOffer(r *http.Request) (any, error) {
 	file, err := readClusterFile(r, l.cluster.ParseLater)
-	if l.heeds(file.ClusterFile) {
+	if l.takesOffer(file.ClusterFile) {
 		l.offered.Store(file.Cluster)
 	}
 	return nil, err

@@ -93,6 +93,7 @@ type site struct {
 	Renumbered []string `json:"renumbered,omitempty"` // see renumber.go
 	Relocated  []string `json:"relocated,omitempty"`  // see arrive.go
 	Restore    string   `json:"restore,omitempty"`    // see restored.go
+	Original   bool     `json:"original,omitempty"`   // founded by --init; earlier releases did not say
 
 	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
 }

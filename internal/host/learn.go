@@ -193,8 +193,8 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 	}
 	all := client.askAll(ctx, now.askedIn(round), after)
 	answers := now.heeded(all)
-	heard := filesIn(answers)
-	if offered := l.offered.Load(); len(heard) == 0 && offered != nil && offered.Generation > after && !now.isUpheld(answers) {
+	heard := now.candidates(answers)
+	if offered := l.offered.Load(); len(heard) == 0 && offered != nil && offered.Generation > after && now.isOnlyStore() {
 		heard = append(heard, offered)
 	}
 	switch {

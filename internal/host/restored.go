@@ -8,11 +8,12 @@ import (
 	"os"
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // A restore keeps the cluster's ID and takes its generation back, so machines that it left behind may run
-// a file that looks later. So each restore has a name, and a machine that has one heeds no machine that lacks it.
+// a file that looks later. So each restore has a name, and a machine with replicas heeds no machine that lacks its name.
 // Machines that were not restored themselves take the name from their peers.
 
 // nameRestore gives the machines of one restore the same name, though each restores alone. layout is the backup's file.
@@ -32,42 +33,52 @@ func (s *site) nameRestore(layout string) {
 	s.Restore = fmt.Sprintf("%x", sha256.Sum256(fmt.Append(text, places)))
 }
 
-func (s *site) heeds(theirs adminapi.ClusterFile) bool {
-	return s.Restore == "" || theirs.Restore == s.Restore || theirs.Unconfirmed
-}
-
-// heeded returns the answers that count here.
+// heeded returns the answers that count here. A machine without replicas has nothing to lose,
+// and may have missed a restore, so it heeds its file's machines with replicas whatever their name.
 func (s *site) heeded(answers map[string]adminapi.MachineFile) map[string]adminapi.MachineFile {
-	answers = maps.Clone(answers)
-	maps.DeleteFunc(answers, func(_ string, a adminapi.MachineFile) bool { return !s.heeds(a.ClusterFile) })
+	answers, holdsData := maps.Clone(answers), s.isStore(s.Machines[0])
+	maps.DeleteFunc(answers, func(name string, a adminapi.MachineFile) bool {
+		return s.Restore != "" && a.Restore != s.Restore && !a.Unconfirmed && (holdsData || !s.isStore(name))
+	})
 	return answers
 }
 
-// alike returns the restore of each other machine with replicas that runs the site's generation.
-func (s *site) alike(answers map[string]adminapi.MachineFile) (restores []string) {
-	for _, m := range adminapi.Stores(s.cluster) {
-		if a, answered := answers[m.Name]; answered && !a.Unconfirmed && a.Generation == s.cluster.Generation {
-			restores = append(restores, a.Restore)
-		}
+// candidates returns the files among answers that the site may take. Not every restore has a name of its own,
+// so one of several machines with replicas hears of a file only from the others, unless it was never restored.
+func (s *site) candidates(answers map[string]adminapi.MachineFile) []*topology.Cluster {
+	if !s.unconfirmed && !s.Original && s.isStore(s.Machines[0]) && !s.isOnlyStore() {
+		answers = maps.Clone(answers)
+		maps.DeleteFunc(answers, func(name string, _ adminapi.MachineFile) bool { return !s.isStore(name) })
 	}
-	return restores
+	return filesIn(answers)
 }
 
-// isUpheld reports whether the site's file has a majority of its own machines with replicas, and not by this one alone.
-func (s *site) isUpheld(answers map[string]adminapi.MachineFile) bool {
-	stores, agreeing := adminapi.Stores(s.cluster), len(s.alike(answers))
-	if agreeing > 0 && slices.ContainsFunc(stores, s.runs) {
-		agreeing++
-	}
-	return !s.unconfirmed && 2*agreeing > len(stores)
+// takesOffer reports whether the site may follow a machine that it did not ask. Only a sole machine with replicas
+// needs to, and it must know that the offer is not from before a restore.
+func (s *site) takesOffer(offer adminapi.ClusterFile) bool {
+	return s.isOnlyStore() && (s.Original || s.Restore != "" && offer.Restore == s.Restore)
+}
+
+// isStore reports whether the site's file puts a replica on a machine.
+func (s *site) isStore(name string) bool {
+	return slices.Contains(adminapi.Stores(s.cluster), s.cluster.Machine(name))
+}
+
+func (s *site) isOnlyStore() bool {
+	return len(adminapi.Stores(s.cluster)) == 1 && s.isStore(s.Machines[0])
 }
 
 // restoreOfPeers returns the name that the site should have. It takes a first one from any peer, and another only from a majority.
 func (s *site) restoreOfPeers(answers map[string]adminapi.MachineFile) string {
 	votes := map[string]int{}
-	for _, name := range s.alike(answers) {
-		if votes[name]++; name != "" && (s.Restore == "" || 2*votes[name] > len(adminapi.Stores(s.cluster))) {
-			return name
+	stores := adminapi.Stores(s.cluster)
+	for _, m := range stores {
+		a := answers[m.Name]
+		if a.Restore == "" || a.Unconfirmed || a.Generation != s.cluster.Generation {
+			continue
+		}
+		if votes[a.Restore]++; s.Restore == "" || 2*votes[a.Restore] > len(stores) {
+			return a.Restore
 		}
 	}
 	return s.Restore

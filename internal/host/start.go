@@ -167,14 +167,14 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		if o.Layout != "" {
 			l.nameRestore(o.Layout)
 		} else {
-			l.sittingOut = l.unprovenLoners(true)
+			l.Original, l.sittingOut = true, l.unprovenLoners(true)
 		}
 		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
 		return l.start(ctx, last, o.Found, nil)
 	}
 	l.Rules = openRulebook(own, before)
 	if before != nil {
-		l.Restore = before.Restore
+		l.Restore, l.Original = before.Restore, before.Original
 	}
 	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
 	given, err := l.lastGiven(before, last != nil)
@@ -236,7 +236,7 @@ func (s *site) learnAtStart(ctx context.Context, given *topology.Cluster) (lesso
 	if given != nil {
 		after = given.Generation
 	}
-	return client.learn(ctx, given, filesIn(client.filesOn(ctx, s.informants(), after)))
+	return client.learn(ctx, given, s.candidates(client.filesOn(ctx, s.informants(), after)))
 }
 
 // editOf returns the machine's own file, if that is an edit of the given one which it may take by itself.
