@@ -4,10 +4,10 @@
 
 **Cause.** After a cutover a rerun lifts no fence, so the unconfirmed one kept its [lapse](bug-a-kill-in-the-freeze.md), and a lapse supersedes whichever run is current.
 
-**Fix.** Such a rerun first makes those fences last. Having a lapse spare later runs was not tried: it would let a fence lift under a run that relies on it.
+**Fix.** Such a rerun first sets every fence again, with no lapse. The first fix did so only for shards that report a lapse, and missed stripes, since a striped shard reports its ordering group's state. Having a lapse spare later runs was not tried: it would let a fence lift under a run that relies on it.
 
 **Cost.** After such a rerun has begun, those shards take no writes until an export finishes or `keyspace reopen` is run.
 
-**What remains.** A lapse in the few calls between the rerun's take-over and that step still ends it. The next run then finishes.
+**What remains.** A lapse in the few calls between the rerun's take-over and that step still ends it. The next run then finishes. `TestAFenceThatLapsesAsAnExportsRerunBegins` may show it.
 
 **Test.** `TestAnExportsRerunOutlastsAnUnconfirmedFence`.

@@ -2,8 +2,12 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 	"os/exec"
 	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -12,8 +16,16 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
+
+const striped = "shards: [leases, {name: events, stripes: 2}]"
+
+func lastStripe(t *testing.T, cluster *harness.Cluster) string {
+	return must(host.OpenDir(cluster.Dir))(t).Cluster.Shard("events").Stripes[1].Name
+}
 
 // leaveFence leaves in a shard what a move does that is killed behind its fence.
 func leaveFence(t *testing.T, cluster *harness.Cluster, name string, fence shardapi.Fence, lapse time.Duration) *livecopy.Shard {
@@ -41,10 +53,14 @@ func TestRepeatingASplitLeavesTheLapseOfAnother(t *testing.T) {
 func TestAnExportsRerunOutlastsAnUnconfirmedFence(t *testing.T) {
 	t.Parallel()
 	const lapse = 5 * time.Second
-	cluster := start(t, small)
+	cluster := start(t, striped)
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
-	ours.fill(t, 400, 10)
+	for i := range 40 {
+		must(ours.main.Put(t.Context(), fmt.Sprint(prefixes[i%2], i), ""))(t)
+	}
 	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	leaveFence(t, cluster, "events", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	leaveFence(t, cluster, lastStripe(t, cluster), shardapi.Fence{Level: shardapi.NoWrites}, lapse)
 	leaveFence(t, cluster, "leases", shardapi.Fence{Level: shardapi.NoWrites}, lapse)
 	lapsed := time.Now().Add(lapse + time.Second)
 	slow := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
@@ -54,9 +70,55 @@ func TestAnExportsRerunOutlastsAnUnconfirmedFence(t *testing.T) {
 		return c.send(ctx)
 	})
 	succeed(t, cluster, "export", "--to", slow, "--cut-over")
-	if exported := single(cluster.Dial(nil, endpoint)).contents(t); len(exported) != 400 || ours.writable(t) {
-		t.Errorf("etcd has %d keys of 400, or the cluster is not fenced", len(exported))
+	if exported := single(cluster.Dial(nil, endpoint)).contents(t); len(exported) != 40 || ours.writable(t) {
+		t.Errorf("etcd has %d keys of 40, or the cluster is not fenced", len(exported))
 	}
+}
+
+func TestAFenceThatLapsesAsAnExportsRerunBegins(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(bump)
+	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	for lapse := 2 * time.Millisecond; lapse < 200*time.Millisecond; lapse += lapse / 2 {
+		fence := shardapi.Fence{Level: shardapi.NoWrites}
+		leases := leaveFence(t, cluster, "leases", fence, time.Hour)
+		shorten := sync.OnceValue(func() error { // at the call to etcd that comes just before the take-over
+			return leases.Step(t.Context(), shardapi.Step{Op: shardapi.OpFence, Body: fence.Append(nil), Lapse: lapse})
+		})
+		timed := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+			if err := shorten(); err != nil {
+				return nil, err
+			}
+			return c.send(ctx)
+		})
+		output, err := command{args: []string{"export", "--to", timed}}.run(t, cluster)
+		if err != nil && !strings.Contains(output, "another run has taken over") {
+			t.Fatalf("%v\n%s", err, output)
+		}
+		knownbug.MayShow(t, "an export's rerun fails if the old fence lapses just as it begins", err)
+	}
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+}
+
+func TestStatusOfAShardWithOneStripeWhoseFenceHasLapsed(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, striped)
+	leaveFence(t, cluster, "events", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	leaveFence(t, cluster, lastStripe(t, cluster), shardapi.Fence{Level: shardapi.Open}, 0)
+	var problem string
+	cluster.WaitFor("the fence to show", func(status adminapi.Status) bool {
+		problem = status.Shards[slices.IndexFunc(status.Shards, func(s adminapi.ShardStatus) bool { return s.Name == "events" })].Problem
+		return problem != ""
+	})
+	var untrue error
+	client := cluster.Client("")
+	for i := range 16 {
+		if _, err := client.Put(t.Context(), fmt.Sprint(events, i), ""); err == nil && strings.Contains(problem, "takes no write") {
+			untrue = fmt.Errorf("a put succeeded, and status says: %s", problem)
+		}
+	}
+	knownbug.Shows(t, "status says that a partly fenced shard takes no write", untrue)
 }
 
 // The import fences only once the process that stands by is ready, and that cannot read the pipe again.

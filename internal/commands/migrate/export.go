@@ -58,8 +58,8 @@ func Export(ctx context.Context, o Options) error {
 	if err := m.unfence(ctx); err != nil {
 		return err
 	}
-	if m.cutOver { // or between two shards' confirmations, and a lapse would supersede this run
-		if err := all(earlier.unconfirmed, func(s *shard) error { return s.Step(ctx, fenceStep(shardapi.NoWrites)) }); err != nil {
+	if m.cutOver { // or between two groups' confirmations, and a lapse would supersede this run
+		if err := all(earlier.fenced, func(s *shard) error { return s.Step(ctx, fenceStep(earlier.level[s])) }); err != nil {
 			return err
 		}
 	}
@@ -84,13 +84,14 @@ func Export(ctx context.Context, o Options) error {
 
 // An exportState is what exports have left in the shards.
 type exportState struct {
-	fenced      []*shard
-	unconfirmed []*shard // of those, with a fence that will lapse
-	closed      int      // of the fenced, by a cutover
-	to          handover // of that cutover
+	fenced []*shard
+	level  map[*shard]shardapi.FenceLevel // of each one's fence; a striped shard has its ordering group's
+	closed int                            // of the fenced, by a cutover
+	to     handover                       // of that cutover
 }
 
 func (s *shardSide) exported(ctx context.Context) (found exportState, err error) {
+	found.level = map[*shard]shardapi.FenceLevel{}
 	for _, each := range s.all {
 		move, err := each.MoveState(ctx)
 		if err != nil {
@@ -105,13 +106,12 @@ func (s *shardSide) exported(ctx context.Context) (found exportState, err error)
 		if len(move.Fences) == 0 {
 			continue
 		}
+		found.level[each] = move.Fences[0].Level
 		if found.fenced = append(found.fenced, each); move.Fences[0].Level == shardapi.NoAccess {
 			found.closed++
 			if err := found.to.read(each, move); err != nil {
 				return found, err
 			}
-		} else if move.Run.LapsesAt != 0 {
-			found.unconfirmed = append(found.unconfirmed, each)
 		}
 	}
 	return found, nil
