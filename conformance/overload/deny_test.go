@@ -44,13 +44,13 @@ func TestARuleThatDeniesReachesOpenWatchesAndLeases(t *testing.T) {
 		t.Errorf("the denied watch got %v, %v", response.Events, response.Err())
 	}
 	// clientv3 resumes a watch that has had no event at the revision of its creation, which here is that of the key's put.
-	for deleted := false; !deleted; {
+	for deleted, seen := false, 0; !deleted; {
 		response := <-watches[allowed]
 		if len(response.Events) == 0 || response.Err() != nil {
 			t.Fatalf("the allowed watch got %v, %v", response.Events, response.Err())
 		}
 		for _, event := range response.Events {
-			if deleted || event.Kv.Version > 1 {
+			if seen++; deleted || seen > 2 || event.Kv.Version > 1 {
 				t.Errorf("the allowed watch got %v", response.Events)
 			}
 			deleted = event.Type == clientv3.EventTypeDelete

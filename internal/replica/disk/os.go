@@ -80,7 +80,14 @@ func (osFS) Lock(dir string) (io.Closer, error) {
 		}
 		return nil, errors.Join(&fs.PathError{Op: "lock", Path: dir, Err: err}, d.Close())
 	}
-	return d, nil
+	return dirLock{d}, nil
+}
+
+type dirLock struct{ dir *os.File }
+
+// Close unlocks first, since a program that is just being started shares the descriptor, and would keep the lock.
+func (l dirLock) Close() error {
+	return errors.Join(syscall.Flock(int(l.dir.Fd()), syscall.LOCK_UN), l.dir.Close())
 }
 
 func (f osFile) Size() (int64, error) {
