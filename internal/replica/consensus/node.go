@@ -316,6 +316,9 @@ func (n *Node) flush() {
 		}
 		n.applyUnsynced()
 		n.checkProof()
+		if err := n.storage.failed; err != nil && !n.retired {
+			n.leave(func(Log) error { return err })
+		}
 	}
 }
 

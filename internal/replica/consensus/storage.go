@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -14,6 +16,7 @@ type storage struct {
 	Log
 	campaigning bool
 	applied     *Position // the Node's
+	failed      error     // a read of entries that the Node has yet to apply
 }
 
 func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
@@ -22,11 +25,14 @@ func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 		return s.Outline(lo, min(hi, lo+pageEntries))
 	}
 	entries, err := s.Log.Entries(lo, hi, maxSize)
-	if err != nil && lo <= s.applied.Index {
-		// Only a follower needs these, and a snapshot serves it as well. The library panics on any other error.
-		return nil, raft.ErrCompacted
+	switch {
+	case err == nil || errors.Is(err, raft.ErrCompacted):
+		return entries, err
+	case lo <= s.applied.Index:
+		return nil, raft.ErrCompacted // only a follower needs these, and a snapshot serves it as well
 	}
-	return entries, err
+	s.failed = err // the library would panic on it; flush ends the Node instead
+	return nil, nil
 }
 
 // stepLibrary gives Raft a message. One that starts a campaign makes it send and apply no

@@ -1,6 +1,8 @@
 package consensus
 
 import (
+	"errors"
+	"syscall"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -49,5 +51,27 @@ func TestACampaignReadsNoEntriesButHeedsAChangeOfMembers(t *testing.T) {
 		if r.read >= last || (r.asked > 0) != (lastKind == raftpb.EntryNormal) {
 			t.Errorf("with a last entry of %v it read %d entries, and asked for %d votes", lastKind, r.read, r.asked)
 		}
+	}
+}
+
+// An unreadableReplica cannot read its entries, and keeps the jobs that it is given.
+type unreadableReplica struct {
+	stuckReplica
+	jobs []DiskJob
+}
+
+func (*unreadableReplica) Entries(_, _, _ uint64) ([]*raftpb.Entry, error) { return nil, syscall.EIO }
+func (r *unreadableReplica) Persist(job DiskJob)                           { r.jobs = append(r.jobs, job) }
+
+func TestANodeThatCannotReadWhatItMustApplyAsksToBeClosed(t *testing.T) {
+	log, term, index := newProvenLog(t), new(uint64(1)), new(uint64(2))
+	must(t, log.Append([]*raftpb.Message{{Term: term, Commit: index, Entries: []*raftpb.Entry{{Term: term, Index: index}}}}))
+	r := &unreadableReplica{stuckReplica: stuckReplica{Log: log}}
+	n := newNode(t, r, r)
+	for range 10 * electionTicks {
+		n.Tick()
+	}
+	if err := Write(log, r.jobs); !errors.Is(err, syscall.EIO) || r.asked > 0 {
+		t.Errorf("its jobs ended with %v, and it asked for %d votes", err, r.asked)
 	}
 }
