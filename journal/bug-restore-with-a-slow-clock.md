@@ -20,4 +20,4 @@ A second reader found that this holds only when nothing but an unchanged backup 
 | A restore marks its starting revision in the backup's directory | Read-only backups, other copies, other backups, and recoveries |
 | A router saves its highest revision, which it now has only in memory | Routers whose disks are gone too |
 
-**Test.** `TestARestoreWithAClockThatIsBehind`.
+**Test.** `TestARestoreWithAClockThatIsBehind`, whose third restore shows the open case, as a known bug.

@@ -10,18 +10,24 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
-func TestAWatchOverShardsEndsBehindTheProxyToo(t *testing.T) {
-	t.Parallel()
+// behindProxy returns a client of etcd's grpc-proxy, before the unified port of a new cluster.
+func behindProxy(t *testing.T) *clientv3.Client {
 	cluster := harness.Start(t, harness.Options{Config: "shards: [pods]"})
 	port, reservation, err := host.ReservePorts()
 	must(t, err)
-	defer reservation.Close()
+	t.Cleanup(func() { reservation.Close() })
 	proxy := fmt.Sprint("127.0.0.1:", port)
 	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+cluster.Endpoints("")[0], "--listen-addr="+proxy,
 		"--advertise-client-url="+proxy, "--data-dir="+t.TempDir())
-	client := cluster.Dial(nil, proxy)
+	return cluster.Dial(nil, proxy)
+}
+
+func TestAWatchOverShardsEndsBehindTheProxyToo(t *testing.T) {
+	t.Parallel()
+	client := behindProxy(t)
 	put(t, client, podKey, "first")
 	narrow := client.Watch(within(t), podKey)
 	for range 2 { // the proxy must not join the second to the first
@@ -33,4 +39,21 @@ func TestAWatchOverShardsEndsBehindTheProxyToo(t *testing.T) {
 	if heard := <-narrow; len(heard.Events) != 1 {
 		t.Errorf("a watch beside it got the error %v", heard.Err())
 	}
+}
+
+func TestACompactBehindTheProxySparesAnotherShardsRevision(t *testing.T) {
+	t.Parallel()
+	client := behindProxy(t)
+	current := put(t, client, podKey, "kept")
+	var revision int64
+	for revision <= current {
+		revision = put(t, client, "key", "value")
+	}
+	_, err := client.Compact(within(t), revision)
+	must(t, err)
+	_, err = client.Get(within(t), podKey, clientv3.WithRev(current), clientv3.WithSerializable())
+	if !errors.Is(err, rpctypes.ErrCompacted) {
+		must(t, err)
+	}
+	knownbug.Shows(t, "the proxy's cache has one compaction revision for all shards", err)
 }

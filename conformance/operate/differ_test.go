@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
@@ -8,6 +9,7 @@ import (
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -15,6 +17,7 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -66,6 +69,21 @@ func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 			finish()
 		})
 	}
+}
+
+func TestAReplicaThatDiffersAnswersNoClient(t *testing.T) {
+	t.Parallel()
+	const odd = "default-2"
+	c := harness.Start(t, harness.Options{Config: small})
+	foundDiffering(t, c, odd)
+	run(t, c, "move-leader", odd, "--dir", c.Dir)
+	swap, err := c.Client("").Txn(patient(t)).If(clientv3.Compare(clientv3.Value("key"), "=", "right")).Then(clientv3.OpPut("other", "")).Commit()
+	check(t, err)
+	var wrong error
+	if !swap.Succeeded {
+		wrong = fmt.Errorf("%s answered by its own value", odd)
+	}
+	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
 }
 
 // A leader that differs passes that on with a snapshot. A follower that rebuilt before it would only copy it again.

@@ -11,6 +11,8 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // The backup's manifest is edited, in place of the clock: first so that a restore begins a day ahead, and then so that the next is a day behind it.
@@ -22,10 +24,11 @@ func TestARestoreWithAClockThatIsBehind(t *testing.T) {
 	run(t, f.Cluster, "backup", dir, "--config", f.ConfigFile)
 	name := filepath.Join(dir, "manifest.json")
 	manifest := read(t, name)
-	restore := func(manifest string) {
+	restore := func(manifest string, routers ...string) {
 		write(t, name, manifest)
-		f.wipe("a", "b", "c")
-		for _, machine := range []string{"a", "b", "c"} {
+		machines := append([]string{"a", "b", "c"}, routers...)
+		f.wipe(machines...)
+		for _, machine := range machines {
 			f.start(machine, "--restore", dir)
 		}
 		f.waitReady()
@@ -44,6 +47,16 @@ func TestARestoreWithAClockThatIsBehind(t *testing.T) {
 	if check(t, err); written.Header.Revision <= abandoned.Header.Revision {
 		t.Errorf("revision %d follows %d", written.Header.Revision, abandoned.Header.Revision)
 	}
+
+	check(t, client.Close())
+	restore(manifest, "edge") // nothing outlives this one
+	again, err := f.Dial(nil, client.Endpoints()...).Put(patient(t), leaseKey, "again")
+	check(t, err)
+	var reissued error
+	if again.Header.Revision <= written.Header.Revision {
+		reissued = fmt.Errorf("revision %d follows %d", again.Header.Revision, written.Header.Revision)
+	}
+	knownbug.Shows(t, "a restore with a clock that is behind issues revisions again", reissued)
 
 	write(t, name, regexp.MustCompile(`"taken": ".*"`).ReplaceAllString(manifest, `"taken": "`+tomorrow.Format(time.RFC3339)+`"`))
 	f.wipe("a", "b", "c")

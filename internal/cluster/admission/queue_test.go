@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"pgregory.net/rapid"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const (
@@ -107,6 +109,18 @@ func TestQuietTenantsPassACrowdThatFollowsOneFlood(t *testing.T) {
 	if quiet.refused > 0 {
 		t.Errorf("%d quiet requests were refused", quiet.refused)
 	}
+}
+
+func TestQuietTenantsPassTheOnsetOfACrowd(t *testing.T) {
+	crowd := &source{level: Bulk, flows: 10_000, cost: eventCost, rate: 100_000, next: 2}
+	quiet := &source{level: Bulk, flows: 500, cost: eventCost, rate: 100}
+	s := newSimulation(13, 10_000*eventCost, crowd, quiet)
+	s.run(4 * time.Second)
+	var slow error
+	if longest := slices.Max(quiet.waits); longest > 50*ms {
+		slow = fmt.Errorf("a quiet request waited %v", longest)
+	}
+	knownbug.Shows(t, "quiet tenants wait as a crowd begins to flood", slow)
 }
 
 func TestGreedyFlowsGetEqualCost(t *testing.T) {
