@@ -9,14 +9,13 @@ import (
 )
 
 func runReplica(ctx context.Context, p host.Process) error {
-	return replica.Run(ctx, replica.Options{
+	o := replica.Options{
 		Cluster: p.Cluster, ID: p.ID, DataDir: p.DataDir, RunDir: p.RunDir,
 		Share: p.Share,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
-		Beside: func(ctx context.Context, standing func() (leads, holdsCopies bool)) {
-			if shard := p.Cluster.Replica(p.ID).Shard; shard.Whole == nil { // a stripe's leases are its ordering group's
-				leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log, Standing: standing})
-			}
-		},
-	})
+	}
+	if shard := p.Cluster.Replica(p.ID).Shard; shard.Whole == nil { // a stripe's leases are its ordering group's
+		o.Copies = leasecopy.New(leasecopy.Options{Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log})
+	}
+	return replica.Run(ctx, o)
 }

@@ -134,7 +134,7 @@ func TestARevokeDeletesNoDeniedKey(t *testing.T) {
 	knownbug.MayShow(t, "a revoke races with a denied key in another shard", revokesDeniedKey(t, unified, "/registry/pods/bank/"))
 }
 
-func TestATimedOutRevokeIsSettledByItsLease(t *testing.T) {
+func TestATimedOutRevokeIsSettledByItsLeaseOrItsKey(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
 	client := cluster.Client("")
@@ -151,11 +151,59 @@ func TestATimedOutRevokeIsSettledByItsLease(t *testing.T) {
 		t.Errorf("a grant of its ID, while its keys may remain: %v", err)
 	}
 	cluster.Resume("pods-1")
-	var late error
-	if get(t, client, podKey).Count > 0 {
-		late = errors.New("a read found the key after the revoke had timed out")
+	if found, prompt := findsPromptly(t, client, podKey); found && prompt {
+		t.Error("a read found the key after the revoke had timed out")
 	}
 	eventually(t, "the key to go", func() bool { return get(t, client, podKey).Count == 0 })
 	must(t, grantID(within(t), client, int64(id), 600))
-	knownbug.MayShow(t, "a timed-out revoke reaches other shards later", late)
+}
+
+// findsPromptly reads a key. On a starved machine its shard may have given up on the lender, which takes most of a second.
+func findsPromptly(t *testing.T, client *clientv3.Client, key string) (found, prompt bool) {
+	began := time.Now()
+	return get(t, client, key).Count > 0, time.Since(began) < 500*time.Millisecond
+}
+
+func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [pods, {name: events, stripes: 2, replicas: 1}]\n" +
+		"lanes: [{name: main, unified: true}, {name: own, shards: [default]}]"})
+	unified := cluster.Client("")
+	revokers := []*clientv3.Client{unified, cluster.Client("default")}
+	found := map[string]clientv3.LeaseID{}
+	for i := range 120 {
+		id, key := grant(t, unified, 600), fmt.Sprint([]string{podKey, "/registry/events/ns/e"}[i%2], i)
+		put(t, unified, key, "", clientv3.WithLease(id))
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Duration(i/4)*100*time.Microsecond, cancel)
+		_, _ = pb.NewLeaseClient(revokers[i/2%2].ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(id)}) // the read tells
+		if there, prompt := findsPromptly(t, unified, key); !prompt {
+			break
+		} else if there {
+			found[key] = id
+		}
+	}
+	for key, id := range found {
+		if left, err := unified.TimeToLive(within(t), id); err != nil || left.TTL == -1 {
+			t.Errorf("a read found %s, and the revoke was applied all the same: %v", key, err)
+		}
+	}
+}
+
+func TestAHolderAnswersReadsWhileItsLenderIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	client := cluster.Client("")
+	put(t, client, podKey, "", clientv3.WithLease(grant(t, client, 600)))
+	cluster.Pause("default-1")
+	defer cluster.Resume("default-1")
+	began := time.Now()
+	for range 20 {
+		if get(t, client, podKey).Count == 0 {
+			t.Fatal("the key of a lease that lives is gone")
+		}
+	}
+	if took := time.Since(began); took > 10*time.Second {
+		t.Errorf("20 reads took %v, though only the first should wait", took)
+	}
 }

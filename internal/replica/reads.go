@@ -57,7 +57,7 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk, open: openReads{ctx: ctx, cancels: map[uint64]context.CancelFunc{}},
 		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
 	}
-	var linearizable []question // those that came together share one barrier
+	var linearizable, afterLenders []question // those that came together share one barrier
 	for {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -74,6 +74,9 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 		case !q.Linearizable:
 			r.start(q, c.readable.Load())
+		case c.dependsOnLenders(q.Op):
+			q.Body = bytes.Clone(q.Body)
+			afterLenders = append(afterLenders, q)
 		case q.Reign.Leader == c.self.RaftID && c.vouches(q.Reign):
 			r.start(q, true)
 		default:
@@ -82,7 +85,8 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		}
 		if !conn.More() {
 			r.startAfterWrites(linearizable)
-			linearizable = nil
+			r.startAfterLenders(afterLenders)
+			linearizable, afterLenders = nil, nil
 			conn.Flush()
 		}
 	}
@@ -100,6 +104,25 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		q.ctx = r.open.begin(q.ID)
 	}
 	return q, err
+}
+
+// dependsOnLenders reports whether a read could show keys, or a revision, from before the end of another shard's lease.
+func (c *core) dependsOnLenders(op shardapi.Op) bool {
+	switch op {
+	case shardapi.OpRevision, shardapi.OpRange, shardapi.OpReadTxn, shardapi.OpChanges, shardapi.OpDirectives:
+		return c.Copies != nil && c.store.Load().HoldsCopies()
+	default:
+		return false
+	}
+}
+
+func (r *reader) startAfterLenders(group []question) {
+	if len(group) > 0 {
+		go func() {
+			r.Copies.CatchUp(r.open.ctx)
+			r.startAfterWrites(group)
+		}()
+	}
 }
 
 func (r *reader) startAfterWrites(group []question) {
