@@ -15,7 +15,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // In this layout the default shard's port is on routers that serve no other shard.
@@ -99,29 +103,41 @@ func TestCopiesWithNoKeyLeaveTheirShardRoom(t *testing.T) {
 	put(t, client, leaseKey, "a new node")
 }
 
-// revokesDeniedKey has a client that may not delete a key revoke leases while that key is being put on them.
-func revokesDeniedKey(t *testing.T, client *clientv3.Client, key string) error {
-	for i := range 300 {
+// revokesDeniedKey has a client that may not delete a key revoke leases while that key is being put on them. It may delete the other key.
+func revokesDeniedKey(t *testing.T, client *clientv3.Client, key, other string) {
+	t.Parallel()
+	var took time.Duration // by a revoke that nothing got in the way of
+	for i := range 40 {
 		id, key := grant(t, client, 600), fmt.Sprint(key, i)
-		put(t, client, podKey, "", clientv3.WithLease(id)) // so that the pod shard has its copy
+		put(t, client, other, "", clientv3.WithLease(id)) // so that the shard has its copy
 		var attached error
 		var attaching sync.WaitGroup
-		attaching.Go(func() {
-			time.Sleep(time.Duration(i%30) * 100 * time.Microsecond)
-			_, attached = client.Put(within(t), key, "", clientv3.WithLease(id))
-		})
+		began := time.Now()
+		if i%20 > 0 {
+			attaching.Go(func() {
+				time.Sleep(time.Duration(i%20-1) * took / 20)
+				_, attached = client.Put(within(t), key, "", clientv3.WithLease(id))
+			})
+		}
 		_, revoked := client.Revoke(within(t), id)
-		if attaching.Wait(); attached == nil && revoked == nil {
-			return fmt.Errorf("%s was written, and deleted by the revoke", key)
+		if attaching.Wait(); i%20 == 0 {
+			must(t, revoked)
+			took = time.Since(began)
+		} else if revoked == nil && !errors.Is(attached, rpctypes.ErrLeaseNotFound) {
+			t.Fatalf("the put of %s gave %v, and the revoke %v", key, attached, revoked)
+		} else if revoked != nil {
+			put(t, client, other, "", clientv3.WithLease(id))
 		}
 	}
-	return nil
 }
+
+const deniedDeletes = `admission: {rules: [{prefix: /registry/pods/bank/, verbs: [delete], deny: true},
+  {prefix: /registry/events/bank/, verbs: [delete], deny: true}, {prefix: /registry/secrets/, verbs: [delete], deny: true}]}`
 
 func TestARevokeDeletesNoDeniedKey(t *testing.T) {
 	t.Parallel()
-	const rules = "admission: {rules: [{prefix: /registry/pods/bank/, verbs: [delete], deny: true}, {prefix: /registry/secrets/, verbs: [delete], deny: true}]}"
-	cluster := harness.Start(t, harness.Options{Config: lanesApart + rules})
+	const layout = "shards: [pods, nodes, {name: events, stripes: 2, replicas: 1}]\nlanes: [{name: main, unified: true}, {name: own, shards: [default, events]}]\n"
+	cluster := harness.Start(t, harness.Options{Config: layout + deniedDeletes})
 	unified, own := cluster.Client(""), cluster.Client("default")
 	for key, want := range map[string]error{"/registry/pods/bank/a": rpctypes.ErrPermissionDenied, nodeKey: nil} {
 		id := grant(t, unified, 600)
@@ -130,8 +146,43 @@ func TestARevokeDeletesNoDeniedKey(t *testing.T) {
 			t.Errorf("revoking the lease of %s on the default shard's port: %v", key, err)
 		}
 	}
-	must(t, revokesDeniedKey(t, unified, "/registry/secrets/ns/"))
-	knownbug.MayShow(t, "a revoke races with a denied key in another shard", revokesDeniedKey(t, unified, "/registry/pods/bank/"))
+	t.Run("in the lease's shard", func(t *testing.T) { revokesDeniedKey(t, unified, "/registry/secrets/ns/", nodeKey) })
+	t.Run("in another", func(t *testing.T) { revokesDeniedKey(t, unified, "/registry/pods/bank/", podKey) })
+	t.Run("in a striped one", func(t *testing.T) { revokesDeniedKey(t, unified, "/registry/events/bank/a", "/registry/events/ns/a") })
+	t.Run("on a striped one's port", func(t *testing.T) {
+		revokesDeniedKey(t, cluster.Client("events"), "/registry/events/bank/b", "/registry/events/ns/b")
+	})
+}
+
+func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]"})
+	dir, err := host.OpenDir(cluster.Dir)
+	must(t, err)
+	client, planned := cluster.Client(""), dir.Cluster
+	do := func(shard string, op shardapi.Op, body []byte) shardapi.Reply {
+		s := livecopy.Connect(planned, planned.Shard(shard), nil)
+		defer s.Client.Close()
+		reply, _ := s.Do(within(t), op, body) // the code tells
+		return reply
+	}
+	const event = "/registry/events/ns/a"
+	for _, key := range []string{event, "/in/default"} {
+		id := grant(t, client, 600)
+		put(t, client, event, "", clientv3.WithLease(id))
+		own := shardapi.LeaseCopy{ID: int64(id)}
+		copies, err := shardapi.ParseLeaseCopies(do("default", shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: own.ID, Shard: "events"}.Append(nil)).Body)
+		must(t, err)
+		sealed := codec.NewReader(do("default", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: own}.Append(nil)).Body)
+		number := sealed.Int()
+		if code := do("events", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
+			t.Fatalf("sealing the copy gave code %d", code)
+		}
+		put(t, client, key, "", clientv3.WithLease(id))
+		if code := do("default", shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, own.ID), 2, number)).Code; code != shardapi.LeaseChanged {
+			t.Errorf("after a put of %s, the late revoke gave code %d", key, code)
+		}
+	}
 }
 
 func TestATimedOutRevokeIsSettledByItsLeaseOrItsKey(t *testing.T) {

@@ -93,7 +93,7 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	}
 	// A renewal keeps the lease's keys, as putting them again would.
 	if identity := trust.Identity(stream.Peer().TLS); p.restricts(identity, access.Put) {
-		if _, err := p.checkLease(stream.Context(), r.claim.ticket, identity, access.Put, id); err != nil {
+		if err := p.checkLease(stream.Context(), r.claim.ticket, identity, access.Put, id); err != nil {
 			r.claim.count(outcomeOf(err).code)
 			return nil, err
 		}

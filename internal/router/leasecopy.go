@@ -99,17 +99,21 @@ func (s *shard) heldCopy(ctx context.Context, id int64) (shardapi.LeaseCopy, err
 }
 
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.
-// The first attempt changed nothing, so whatever fails here, the write is not in doubt.
 func (w *write) adoptAndResend() {
-	owner := w.lender
-	w.lender = nil
+	w.adopted = true
+	w.resendAfter(func(id int64) error { return w.claim.shard.adoptOnce(w.lender, id, w.claim.ticket.Flow) })
+}
+
+// resendAfter runs a write again once each lease that it names has been prepared.
+// The last attempt changed nothing, so whatever fails here, the write is not in doubt.
+func (w *write) resendAfter(prepare func(id int64) error) {
 	var request etcdwire.Request
 	err := request.Parse(w.Op, w.Body)
 	var tried []int64
 	for _, span := range request.Spans() {
 		if err == nil && span.Lease != 0 && !slices.Contains(tried, span.Lease) {
 			tried = append(tried, span.Lease)
-			err = w.claim.shard.adoptOnce(owner, span.Lease, w.claim.ticket.Flow)
+			err = prepare(span.Lease)
 		}
 	}
 	switch o := outcomeOf(err); o.code {

@@ -51,44 +51,57 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	})
 }
 
-// revokeIfPermitted revokes a lease on condition that it has gained no key here, and no copy, since its keys were checked.
-func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identity string, id int64) shardapi.Reply {
-	for range revokeChecks {
-		condition, err := p.checkRevoke(ctx, t, identity, id)
-		if o := outcomeOf(err); err != nil {
-			return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}
+// revokeIfPermitted revokes a lease on condition that it has gained no key since its keys were checked.
+func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identity string, id int64) (reply shardapi.Reply) {
+	sealed := map[*shard]bool{}
+	try := func() error {
+		if err := p.checkLease(ctx, t, identity, access.Delete, id); err != nil { // so that a client which is denied all along holds up no write
+			return err
 		}
-		if reply := p.home.client.Do(ctx, shardapi.OpLeaseRevoke, condition, t); reply.Code != shardapi.LeaseChanged {
-			return reply
+		seal, err := p.seal(ctx, t, id, sealed)
+		if err != nil {
+			return err
 		}
+		if err := p.checkLease(ctx, t, identity, access.Delete, id); err != nil {
+			return err
+		}
+		reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id, seal), t)
+		return errorOf(reply)
 	}
-	return shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter}
+	o := outcome{code: shardapi.LeaseChanged}
+	for i := 0; i < revokeChecks && o.code == shardapi.LeaseChanged; i++ {
+		o = outcomeOf(try())
+	}
+	switch o.code {
+	case shardapi.OK:
+		return reply
+	case shardapi.LeaseNotFound:
+		clear(sealed)
+	case shardapi.LeaseChanged:
+		o = outcome{shardapi.Refused, crowdedRetryAfter}
+	case shardapi.StripeAway:
+		o.code = shardapi.NoLeader
+	}
+	for s := range sealed {
+		go func() { _ = s.unseal(p.home, id, t.Flow) }() // or else the next write does
+	}
+	return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}
 }
 
-// checkRevoke returns the body of the revoke, unless the client may not delete one of the lease's keys.
-func (p *port) checkRevoke(ctx context.Context, t admission.Ticket, identity string, id int64) ([]byte, error) {
-	before := p.home.readLatest(ctx, shardapi.OpRevision, nil)
-	if err := errorOf(before); err != nil {
-		return nil, err
-	}
-	copies, err := p.checkLease(ctx, t, identity, access.Delete, id)
-	return encodeInts(id, before.Revision, int64(copies)), err
-}
-
-// checkLease returns how many copies a lease has, unless verb is denied on one of its keys.
-func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (int, error) {
+// checkLease fails if verb is denied on one of a lease's keys.
+func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) error {
 	copies, err := p.home.copiesOf(ctx, id)
 	if err != nil {
-		return 0, err
+		return err
 	}
 	for _, c := range copies {
 		// This port cannot list the keys there, so the client must be free to touch any.
 		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, verb) {
-			return 0, outcome{code: shardapi.Denied}
+			return outcome{code: shardapi.Denied}
 		}
 	}
 	_, err = p.leaseWithKeys(ctx, t, identity, verb, id)
-	return len(copies), err
+	return err
 }
 
 // endOrphans returns once the copies of a lease that has ended are gone, with their keys, and forgotten.

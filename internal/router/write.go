@@ -27,6 +27,8 @@ type write struct {
 	// writes, whose callers would otherwise send all those bytes again at once.
 	mayRetry  bool
 	regranted bool // see grantAgain
+	adopted   bool // see adoptAndResend
+	unseals   int  // see unsealAndResend
 	// work is what the shard has quoted for it, which includes its reply. If that is much, it holds room.
 	work   int
 	room   *readroom.Pass
@@ -42,7 +44,7 @@ var writes = sync.Pool{New: func() any { return new(write) }}
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
 	w.claim, w.call, w.lender, w.mayRetry = c, call, lender, c.ticket.Cost >= retryCost || c.rationed()
-	w.regranted, w.work = false, 0
+	w.regranted, w.adopted, w.unseals, w.work = false, false, 0, 0
 	w.send(op, body)
 }
 
@@ -128,8 +130,11 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.mayRetry = false
 		time.AfterFunc(min(reply.RetryAfter, w.spareTime()), func() { w.send(w.Op, w.Body) })
 		return
-	case reply.Code == shardapi.LeaseNotFound && w.lender != nil:
+	case reply.Code == shardapi.LeaseNotFound && w.lender != nil && !w.adopted:
 		go w.adoptAndResend()
+		return
+	case reply.Code == shardapi.LeaseSealed:
+		go w.unsealAndResend()
 		return
 	case reply.Code == shardapi.LeaseExists && w.Op == shardapi.OpLeaseGrant && !w.regranted:
 		go w.grantAgain()

@@ -253,6 +253,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code, o.detail = s.changeLease(c)
 	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget:
 		o.code, o.detail = s.changeLeaseCopy(c)
+	case shardapi.OpLeaseSeal, shardapi.OpLeaseUnseal:
+		o.code, o.detail = s.changeSeal(c)
 	default:
 		o.code = shardapi.Malformed
 	}

@@ -158,6 +158,7 @@ func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
 		c.Serial = s.leases.lastSerial
 	}
 	s.leases.shared.Set(c)
+	s.unseal(c.ID)
 	return shardapi.OK, int64(c.Serial)
 }
 

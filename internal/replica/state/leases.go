@@ -36,7 +36,8 @@ type leases struct {
 	byID       *btree.BTreeG[lease]
 	byDeadline *btree.BTreeG[lease] // without the copies
 	lastSerial uint64
-	began      func(lease) // unless nil, is told of each new ID
+	seals      map[int64]int64 // their numbers, by the IDs of leases and copies
+	began      func(lease)     // unless nil, is told of each new ID
 	copyRecords
 }
 
@@ -48,6 +49,7 @@ func newLeases() leases {
 	return leases{
 		byID:        newTree(func(a, b lease) int { return cmp.Compare(a.id, b.id) }),
 		byDeadline:  newTree(func(a, b lease) int { return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id)) }),
+		seals:       map[int64]int64{},
 		copyRecords: newCopyRecords(),
 	}
 }
@@ -93,6 +95,7 @@ func (s *Store) leaseExists(id int64) bool {
 func (s *Store) endLease(l lease) int64 {
 	s.leases.byID.Delete(l)
 	s.leases.byDeadline.Delete(l)
+	delete(s.leases.seals, l.id)
 	s.leases.orphanCopies(l.id)
 	if s.ledgers != nil {
 		s.announceLeaseEnd(l.id)
@@ -136,7 +139,7 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 		if !ok || l.isCopy() {
 			return shardapi.LeaseNotFound, 0
 		}
-		if !s.isAsChecked(id, c.Body) {
+		if seal, _ := etcdwire.Int(c.Body, 2); seal != 0 && seal != s.leases.seals[id] {
 			return shardapi.LeaseChanged, 0
 		}
 		s.endLease(l)
@@ -148,18 +151,6 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 		}
 	}
 	return shardapi.OK, ttl
-}
-
-// isAsChecked reports whether the condition of a revoke holds, if it has one.
-func (s *Store) isAsChecked(id int64, revoke []byte) bool {
-	revision, _ := etcdwire.Int(revoke, 2)
-	if revision == 0 {
-		return true
-	}
-	copies, _ := etcdwire.Int(revoke, 3)
-	keys, _ := s.db.LeasedKeys(id, math.MaxInt)
-	return int64(len(s.leases.copiesOf(id))) == copies &&
-		!slices.ContainsFunc(keys, func(key []byte) bool { return s.db.Latest(key).ModRevision() > revision })
 }
 
 func (s *Store) grant(id, ttl int64, skippedSerials uint64) (shardapi.Code, int64) {
@@ -189,7 +180,7 @@ func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 		shared := shardapi.ReadLeaseCopy(&r)
 		shared.Serial = uint64(detail)
 		return shared.Append(b)
-	case shardapi.OpLeaseEndCopy:
+	case shardapi.OpLeaseEndCopy, shardapi.OpLeaseSeal:
 		return codec.AppendInt(b, detail)
 	default:
 		return b

@@ -187,7 +187,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpEndedLeases:
 		x.out = x.store.leases.appendOrphans(x.out, string(body))
 		return shardapi.OK
-	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies:
+	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies, shardapi.OpLeaseSealOf:
 		return x.readByNumber(op, body)
 	default:
 		return shardapi.Malformed
@@ -205,6 +205,8 @@ func (x *execution) readByNumber(op shardapi.Op, body []byte) shardapi.Code {
 		return x.revisionAge(number)
 	case shardapi.OpHeldCopies:
 		x.listHeldCopies(number)
+	case shardapi.OpLeaseSealOf:
+		x.appendSeal(number)
 	default:
 		for _, c := range x.store.leases.copiesOf(number) {
 			x.out = c.Append(x.out)

@@ -155,6 +155,9 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		}
 	case endedCopyRecord:
 		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
+	case sealRecord:
+		id := r.Int()
+		s.leases.seals[id] = r.Int()
 	case moveStateRecord:
 		return rs.readMoveState(r)
 	case runRecord:

@@ -52,7 +52,8 @@ const (
 	dictionaryRecord // of any other, before the first version that needs it
 	packedVersionRecord
 	packedLoadedVersionRecord
-	runRecord // left out if there is none; since format 4
+	runRecord  // left out if there is none; since format 4
+	sealRecord // since format 4
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -63,7 +64,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case moveStateRecord, runRecord, ownershipRecord, openDictionaryRecord:
+	case moveStateRecord, runRecord, sealRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -83,6 +84,7 @@ type Snapshot struct {
 	leases             *btree.BTreeG[lease]
 	shared             *btree.BTreeG[shardapi.LeaseCopy]
 	ended              []endedCopy
+	seals              map[int64]int64
 	open, dictionaries packing.Set
 	striping           striping
 	sure               bool // to become complete
@@ -101,8 +103,8 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	return &Snapshot{
 		store: s, guard: s.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
-		striping: s.copyStriping(),
-		open:     s.open, dictionaries: s.Dictionaries(),
+		striping: s.copyStriping(), seals: maps.Clone(s.leases.seals),
+		open: s.open, dictionaries: s.Dictionaries(),
 	}
 }
 
@@ -149,6 +151,9 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	}
 	for _, e := range p.ended {
 		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
+	}
+	for _, id := range slices.Sorted(maps.Keys(p.seals)) {
+		out.record(sealRecord, id, p.seals[id])
 	}
 	if p.guard.Load != "" || len(p.guard.Fences)+len(p.guard.Advisories) > 0 {
 		out.record(moveStateRecord, p.guard.loadedRevision)

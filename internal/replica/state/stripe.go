@@ -212,6 +212,8 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 	switch {
 	case d.Kind == shardapi.AddLeases:
 		return s.change(func() { s.addLeases(d.Leases) })
+	case d.Kind == shardapi.SealLease:
+		return s.change(func() { s.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
 	case d.Kind == shardapi.SkipEntries:
 		return s.skipHeld(d, answerer)
 	case d.Revision < s.revision || d.Revision == s.revision && d.Kind != shardapi.RunEntries:
@@ -296,10 +298,12 @@ func (s *Store) dropLease(id, revision int64) {
 	if l, ok := s.leases.byID.Delete(lease{id: id}); ok {
 		s.leases.byDeadline.Delete(l)
 	}
+	delete(s.leases.seals, id)
 	s.db.DeleteLeased(id, revision)
 }
 
 func (s *Store) resetLeases(leases []shardapi.LeaseTTL, revision int64) {
+	clear(s.leases.seals)
 	exists := make(map[int64]bool, len(leases))
 	for _, l := range leases {
 		exists[l.ID] = true

@@ -24,3 +24,22 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 	}
 	return copies, nil
 }
+
+// A LeaseSeal keeps keys off a lease from when they are checked against the access rules until the lease is revoked.
+//
+// The owner numbers the seal, holders of copies are given that number, and the revoke names it. So the revoke fails once the owner's
+// seal is lifted, which any OpLeaseShare does. A holder's is lifted only after that, and only if it still has the number that it had before.
+type LeaseSeal struct {
+	LeaseCopy // of which only the ID is set for the owner, and to lift a seal
+	Number    int64
+}
+
+// Append appends the seal's encoding to b.
+func (s LeaseSeal) Append(b []byte) []byte { return codec.AppendInt(s.LeaseCopy.Append(b), s.Number) }
+
+// ParseLeaseSeal decodes what LeaseSeal.Append wrote.
+func ParseLeaseSeal(b []byte) (LeaseSeal, error) {
+	r := codec.NewReader(b)
+	s := LeaseSeal{LeaseCopy: ReadLeaseCopy(&r), Number: r.Int()}
+	return s, r.Err()
+}

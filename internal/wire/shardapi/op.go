@@ -24,7 +24,7 @@ const (
 	OpTxn                          // etcd's
 	OpCompact                      // etcd's
 	OpLeaseGrant                   // etcd's; the router has filled in the ID
-	OpLeaseRevoke                  // etcd's, perhaps with a condition: that no key of it is later than field 2, and that it has field 3's number of copies
+	OpLeaseRevoke                  // etcd's, perhaps with a condition: that the lease has the seal whose number is field 2
 	OpLeaseKeepAlive               // etcd's
 	OpCompactByAge                 // Age: compacts to the newest revision at least that old
 	OpLeaseShare                   // LeaseCopy, to the owner; replies with a Serial, which is not the one given
@@ -43,6 +43,8 @@ const (
 	OpStep                         // Step
 	OpLeap                         // Leap; only in a Step
 	OpPassRevision                 // a varint: if the shard is below that revision, it goes to the next epoch's first, with no history
+	OpLeaseSeal                    // LeaseSeal; replies with its number, as a varint
+	OpLeaseUnseal                  // LeaseSeal: lifts the seal if it has that number
 )
 
 // Reads are answered from one replica's memory.
@@ -65,6 +67,7 @@ const (
 	OpVouch                          // no body either way; OK if the replica vouches for ReadRequest.Reign, or else Resend
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
 	OpOwnLeases                      // no body; replies with an OwnLease for each lease that the shard times
+	OpLeaseSealOf                    // a varint lease ID; replies with the number of its seal or 0, and whether it is a copy
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
@@ -99,6 +102,7 @@ const (
 	AlarmedCorrupt
 	Superseded   // a later run has taken the move over, or the run's fence has lapsed
 	LeaseChanged // the condition of a revoke does not hold
+	LeaseSealed  // a put names a lease that has a LeaseSeal
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

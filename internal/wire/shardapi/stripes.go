@@ -122,7 +122,8 @@ const (
 	DeleteKeys                             // delete Keys at Revision
 	ResetLeases                            // only Leases exist; delete the keys of any other at Revision
 	SkipEntries                            // drop the entries up to Through unrun
-	lastDirective = SkipEntries
+	SealLease                              // Leases[0] has the LeaseSeal whose number is in its TTL, or none if that is 0
+	lastDirective = SealLease
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
@@ -166,7 +167,7 @@ func ReadDirective(r *codec.Reader) (Directive, bool) {
 	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte()), Revision: r.Int(), Compacted: r.Int(), Through: ReadMark(r)}
 	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
 	d.Leases = readLeaseTTLs(r)
-	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease || len(d.Leases) == 1)
+	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease && d.Kind != SealLease || len(d.Leases) == 1)
 }
 
 // AppendDirectives appends a list that ends with the directive that brings it to about a page.

@@ -1,0 +1,46 @@
+package state
+
+import (
+	"testing"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func TestASealOutlastsASnapshotAndTheStepsOfAnEarlierOne(t *testing.T) {
+	owner, holder := newShard(t), newShard(t)
+	own := shardapi.LeaseCopy{ID: 5}
+	share := func() shardapi.LeaseCopy {
+		r := codec.NewReader(owner.do(shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: 5, Shard: "pods"}.Append(nil), shardapi.OK).Body)
+		return shardapi.ReadLeaseCopy(&r)
+	}
+	step := func(s *shard, op shardapi.Op, c shardapi.LeaseCopy, number int64) int64 {
+		r := codec.NewReader(s.do(op, shardapi.LeaseSeal{LeaseCopy: c, Number: number}.Append(nil), shardapi.OK).Body)
+		return r.Int()
+	}
+	revoke := func(seal int64, want shardapi.Code) {
+		owner.do(shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, 5), 2, seal), want)
+	}
+	owner.grant(5, 60, shardapi.OK)
+	first := step(owner, shardapi.OpLeaseSeal, own, 0)
+	same(t, "the seal of a second revoke", step(owner, shardapi.OpLeaseSeal, own, 0), first)
+	copied := share()
+	revoke(first, shardapi.LeaseChanged)
+
+	second := step(owner, shardapi.OpLeaseSeal, own, 0)
+	step(holder, shardapi.OpLeaseSeal, copied, second)
+	holder.do(shardapi.OpLeaseAdopt, copied.Append(nil), shardapi.OK)
+	step(holder, shardapi.OpLeaseSeal, copied, first)
+	step(holder, shardapi.OpLeaseUnseal, own, first)
+	for _, s := range []*shard{owner, holder} {
+		s.restore(s.save(s.Snapshot()))
+		s.expect(s.apply(putCommand("k", nil, 5))[0], shardapi.LeaseSealed)
+	}
+	step(holder, shardapi.OpLeaseUnseal, own, second)
+	holder.put("k", nil, 5)
+	revoke(first, shardapi.LeaseChanged)
+	revoke(second, shardapi.OK)
+	owner.grant(5, 60, shardapi.OK)
+	owner.put("k", nil, 5)
+}

@@ -1,0 +1,81 @@
+package router
+
+import (
+	"context"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// This is a router's side of the rule at shardapi.LeaseSeal.
+
+const (
+	// A write that meets a seal leaves the revoke this long to finish, and then lifts the seal. It does so up to mostUnseals times.
+	sealPatience = 100 * time.Millisecond
+	mostUnseals  = revokeChecks + 1
+)
+
+// seal keeps further keys off a lease in every shard that the port serves. It returns the seal's number, and adds to sealed the shards that may have it.
+func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed map[*shard]bool) (int64, error) {
+	sealed[p.home] = true
+	reply := p.home.client.Do(ctx, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: id}}.Append(nil), t)
+	if err := errorOf(reply); err != nil {
+		return 0, err
+	}
+	r := codec.NewReader(reply.Body)
+	number := r.Int()
+	copies, err := p.home.copiesOf(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	var sealing errgroup.Group
+	for _, c := range copies {
+		holder := p.shards[p.cluster.Shard(c.Shard)]
+		if holder == nil || !p.serves(holder.Shard) {
+			continue // checkLease judges that shard as a whole
+		}
+		sealed[holder] = true
+		sealing.Go(func() error {
+			reply := holder.client.Do(ctx, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: c, Number: number}.Append(nil), housekeeping())
+			if reply.Code == shardapi.LeaseNotFound || reply.Code == shardapi.LeaseExists {
+				return nil // that copy can get no key
+			}
+			return errorOf(reply)
+		})
+	}
+	return number, sealing.Wait()
+}
+
+// unseal lifts any seal that s has on a lease. That of a copy stays, and the error is LeaseNotFound, unless lender has the lease.
+func (s *shard) unseal(lender *shard, id int64, flow admission.Flow) error {
+	ctx := context.Background() // each step times out by itself
+	reply := s.readLatest(ctx, shardapi.OpLeaseSealOf, codec.AppendInt(nil, id))
+	r := codec.NewReader(reply.Body)
+	number, isCopy := r.Int(), r.Bool()
+	switch {
+	case reply.Code != shardapi.OK || number == 0:
+		return errorOf(reply)
+	case isCopy && lender == nil:
+		return outcome{code: shardapi.LeaseNotFound}
+	case isCopy:
+		if err := s.adopt(lender, id, flow); err != nil {
+			return err
+		}
+	}
+	seal := shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: id}, Number: number}
+	return errorOf(s.client.Do(ctx, shardapi.OpLeaseUnseal, seal.Append(nil), housekeeping()))
+}
+
+// unsealAndResend runs a write again that has met a seal.
+func (w *write) unsealAndResend() {
+	if w.unseals++; w.unseals > mostUnseals {
+		w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter})
+		return
+	}
+	time.Sleep(min(sealPatience, w.spareTime()))
+	w.resendAfter(func(id int64) error { return w.claim.shard.unseal(w.lender, id, w.claim.ticket.Flow) })
+}
