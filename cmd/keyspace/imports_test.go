@@ -67,7 +67,7 @@ var mayImport = map[string]string{
 	"statustable": "adminapi",
 	"host":        "adminapi adminserver gctune",
 	"kubeflags":   "topology",
-	"leasecopy":   "shardclient",
+	"leasecopy":   "rounds shardclient",
 	"livecopy":    "stripes",
 	"purge":       "shardapi",
 	"split":       "livecopy purge",

@@ -41,6 +41,7 @@ func TestASealOutlastsASnapshotAndTheStepsOfAnEarlierOne(t *testing.T) {
 	holder.put("k", nil, 5)
 	revoke(first, shardapi.LeaseChanged)
 	revoke(second, shardapi.OK)
+	owner.do(shardapi.OpLeaseForget, copied.Append(nil), shardapi.OK)
 	owner.grant(5, 60, shardapi.OK)
 	owner.put("k", nil, 5)
 }
