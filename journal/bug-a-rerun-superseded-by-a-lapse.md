@@ -8,6 +8,7 @@
 
 **Cost.** After such a rerun has begun, those shards take no writes until an export finishes or `keyspace reopen` is run.
 
-**What remains.** A lapse in the few calls between the rerun's take-over and that step still ends it. The next run then finishes. `TestAFenceThatLapsesAsAnExportsRerunBegins` may show it.
+**A second way.** A lapse in the few calls between the rerun's take-over and that step still ended it. The take-over itself now puts any lapse off until 10 s later, for splits and `reopen` too.
+Canceling the lapse there would leave the fence for good if the rerun were killed next.
 
-**Test.** `TestAnExportsRerunOutlastsAnUnconfirmedFence`.
+**Tests.** `TestAnExportsRerunOutlastsAnUnconfirmedFence`, `TestAFenceThatLapsesAsAnExportsRerunBegins`, `TestATakeOverPutsALapseOffAndKeepsIt`.

@@ -9,7 +9,11 @@ or a late one would make a live etcd look like an unfinished copy. The shards go
 
 **Tests.** `TestLateWritesOfAnExportChangeNothing` replays every Txn after the cutover. `TestALaterRunEndsTheStepsOfAnEarlierOne`.
 
-**What remains.** etcd has no conditional grant or revoke. A late grant can bring an ended lease back, without keys. A late revoke can hit a lease whose chosen ID was granted again after the run sent it.
-Only an ended or replaced lease is ever revoked, and the request is not retried. Waiting for every member to answer would close this, but no export could then pass a dead member.
+**Revokes.** etcd has no conditional grant or revoke, so a late revoke could still hit a lease whose chosen ID was granted again. Waiting for every member in every run was rejected, since no export could then pass a dead member.
+Now a run notes each revoke in etcd, by a conditional Txn, until it is answered. A later run that finds the note grants none of those IDs. And it cuts over, after which a client could grant one,
+only once the members that got the revoke have answered or been stopped for 10 s, which is the import's rule for a late alarm. Refusing that etcd for good would need no such rule, but any kill in that step would then cost a whole new copy.
+`TestAnExportGrantsNoLeaseThatALateRevokeWouldEnd` and `TestAnExportCutsOverOnlyAfterALateRevoke` show both.
 
-**Cost.** Two new operations in the log.
+**What remains.** A late grant can bring an ended lease back, without keys. The wait does not see a request that a load balancer or the network still holds while its endpoint answers. That can hit only an ID that a client grants after the cutover, and the second test shows it as a known bug.
+
+**Cost.** Two new operations in the log. Two more Txns in the freeze if leases have ended, and 10 s for a cutover after a run that was interrupted in its revokes.

@@ -2,6 +2,8 @@
 
 **Found by** an independent test of moves. An export was killed between two stripes' confirmations, and one stripe's fence lapsed. `status` called the shard FENCED while it took 4 of 6 puts. The rerun copied them.
 
-**Cause.** `status` judges a striped shard by the first leader among its stripes.
+**Cause.** `status` took the first problem among a striped shard's groups for the whole shard's.
 
-**Not fixed.** No fix was tried, for lack of time. `TestStatusOfAShardWithOneStripeWhoseFenceHasLapsed` shows it.
+**Fix.** It names the stripes that still take writes, and says to repeat the export or reopen. The shard still counts as fenced and unhealthy, as one does with a split's fence around a part.
+
+**Test.** `TestStatusOfAShardWithOneStripeWhoseFenceHasLapsed`.

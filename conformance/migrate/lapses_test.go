@@ -17,7 +17,6 @@ import (
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -92,11 +91,7 @@ func TestAFenceThatLapsesAsAnExportsRerunBegins(t *testing.T) {
 			}
 			return c.send(ctx)
 		})
-		output, err := command{args: []string{"export", "--to", timed}}.run(t, cluster)
-		if err != nil && !strings.Contains(output, "another run has taken over") {
-			t.Fatalf("%v\n%s", err, output)
-		}
-		knownbug.MayShow(t, "an export's rerun fails if the old fence lapses just as it begins", err)
+		succeed(t, cluster, "export", "--to", timed)
 	}
 	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 }
@@ -107,18 +102,19 @@ func TestStatusOfAShardWithOneStripeWhoseFenceHasLapsed(t *testing.T) {
 	leaveFence(t, cluster, "events", shardapi.Fence{Level: shardapi.NoAccess}, 0)
 	leaveFence(t, cluster, lastStripe(t, cluster), shardapi.Fence{Level: shardapi.Open}, 0)
 	var problem string
-	cluster.WaitFor("the fence to show", func(status adminapi.Status) bool {
+	cluster.WaitFor("the fence to show as a partial one", func(status adminapi.Status) bool {
 		problem = status.Shards[slices.IndexFunc(status.Shards, func(s adminapi.ShardStatus) bool { return s.Name == "events" })].Problem
-		return problem != ""
+		return strings.Contains(problem, "writes still reach "+lastStripe(t, cluster)+":")
 	})
-	var untrue error
-	client := cluster.Client("")
+	client, taken := cluster.Client(""), 0
 	for i := range 16 {
-		if _, err := client.Put(t.Context(), fmt.Sprint(events, i), ""); err == nil && strings.Contains(problem, "takes no write") {
-			untrue = fmt.Errorf("a put succeeded, and status says: %s", problem)
+		if _, err := client.Put(t.Context(), fmt.Sprint(events, i), ""); err == nil {
+			taken++
 		}
 	}
-	knownbug.Shows(t, "status says that a partly fenced shard takes no write", untrue)
+	if taken == 0 || taken == 16 {
+		t.Errorf("%d of 16 puts succeeded, and status says: %s", taken, problem)
+	}
 }
 
 // The import fences only once the process that stands by is ready, and that cannot read the pipe again.

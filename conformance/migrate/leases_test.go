@@ -4,12 +4,18 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -66,6 +72,73 @@ func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
 	expectEnded(t, fresh, 1)
 	expectLease(t, fresh, 2, 3600)
 	expectLease(t, fresh, 3, 600)
+}
+
+// pausesAtRevoke returns a member of an etcd that pauses with a revoke in its socket, and what wakes it.
+func pausesAtRevoke(t *testing.T, cluster *harness.Cluster, endpoint string) (member string, wake func()) {
+	var held recording
+	var asleep atomic.Bool
+	member = relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseRevoke") {
+			held.add(c)
+			asleep.Store(true)
+		}
+		if asleep.Load() {
+			return nil, rpctypes.ErrGRPCTimeout
+		}
+		return c.send(ctx)
+	})
+	return member, func() {
+		for _, c := range held.calls {
+			_, _ = c.send(t.Context()) // the lease may be gone
+		}
+		asleep.Store(false)
+	}
+}
+
+func TestAnExportGrantsNoLeaseThatALateRevokeWouldEnd(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	member, _ := pausesAtRevoke(t, cluster, endpoint)
+	leased(t, ours, 1, 300, "/a")
+	succeed(t, cluster, "export", "--to", endpoint)
+	must(ours.Revoke(t.Context(), 1))(t)
+	leased(t, ours, 1, 600, "/a")
+	refuse(t, cluster, "timed out", "export", "--to", member)
+	refuse(t, cluster, "may still revoke the lease 1", "export", "--to", endpoint)
+	must(ours.Revoke(t.Context(), 1))(t)
+	succeed(t, cluster, "export", "--to", endpoint)
+}
+
+func TestAnExportCutsOverOnlyAfterALateRevoke(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	member, wake := pausesAtRevoke(t, cluster, endpoint)
+	leased(t, ours, 1, 600, "/a")
+	succeed(t, cluster, "export", "--to", endpoint)
+	must(ours.Revoke(t.Context(), 1))(t)
+	refuse(t, cluster, "called off", "export", "--to", member, "--cut-over")
+
+	var waking sync.WaitGroup
+	defer waking.Wait()
+	waking.Go(func() { time.Sleep(3 * time.Second); wake() })
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	leased(t, fresh, 1, 600, "/a")
+	waking.Wait()
+	expectLease(t, fresh, 1, 600)
+	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {
+		t.Errorf("the export left %v", left.Kvs)
+	}
+
+	wake() // as if the network had held the request, while the member answered others
+	var late error
+	if must(fresh.Get(t.Context(), "/a"))(t).Count == 0 {
+		late = errors.New("the revoke deleted a key that was written after the cutover")
+	}
+	knownbug.Shows(t, "an export's revoke that the network holds lands after the cutover", late)
 }
 
 func TestAnImportRevivesNoLease(t *testing.T) {

@@ -16,6 +16,8 @@ const (
 	MaxFreeze = 20 * time.Second
 	// FenceLapse is how long a shard keeps the fence of a run that neither cuts over nor gives up.
 	FenceLapse = MaxFreeze + 2*time.Second
+	// A lapse would supersede a run that has just taken over. It has this long to lift or confirm an earlier one's fence.
+	takeOverGrace = 10 * time.Second
 )
 
 // TakeOver begins a run, and returns its number, which is above any earlier one's. From
@@ -31,7 +33,7 @@ func TakeOver(ctx context.Context, shards ...*Shard) (run uint64, err error) {
 	run = (run>>drawnBits+1)<<drawnBits | rand.Uint64N(1<<drawnBits)
 	return run, Each(ctx, ParallelCalls, shards, func(ctx context.Context, s *Shard) error {
 		s.run = run
-		return s.Step(ctx, shardapi.Step{})
+		return s.Step(ctx, shardapi.Step{Lapse: takeOverGrace})
 	})
 }
 

@@ -72,6 +72,8 @@ type etcd struct {
 	*clientv3.Client
 	id   uint64
 	mark int64 // in an export, the revision at which this run wrote exportMark
+
+	revokes revokes
 }
 
 type etcdSide struct {

@@ -79,6 +79,9 @@ func Export(ctx context.Context, o Options) error {
 	if err := m.claimEtcds(ctx); err != nil {
 		return err
 	}
+	if err := all(etcds.all, func(e *etcd) error { return e.takeOverRevokes(ctx, o) }); err != nil {
+		return err
+	}
 	return run(ctx, o, m.transfer, m)
 }
 
@@ -243,6 +246,6 @@ func (m *exporter) removeMarks(ctx context.Context) error {
 		if e.mark == 0 {
 			return nil
 		}
-		return e.Write(ctx, []keyValue{{Key: []byte(exportMark)}})
+		return e.Write(ctx, []keyValue{{Key: []byte(exportMark)}, {Key: []byte(revokesKey)}})
 	})
 }

@@ -69,6 +69,9 @@ func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (*gran
 // grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
 func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 	const endedTTL = 60 // for a lease that has just ended, whose keys' deletions are on their way
+	if err := l.checkNotRevoked(); err != nil && ttl > 0 {
+		return err
+	}
 	create := func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
 		reply, err := clientv3.RetryLeaseClient(l.in.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: cmp.Or(ttl, endedTTL)})
 		return reply, rpctypes.Error(err)
@@ -84,22 +87,10 @@ func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 	case err != nil || ttl == 0 || old.TTL == ttl:
 		return err
 	}
-	if err := l.revoke(ctx); err != nil {
+	if err := l.in.revoke(ctx, l.id); err != nil {
 		return err
 	}
 	_, err = call(ctx, l.in, create)
-	return err
-}
-
-// revoke is the one write that can delete keys and takes no condition, so it is never sent twice.
-func (l etcdLease) revoke(ctx context.Context) error {
-	_, err := call(ctx, l.in, func(ctx context.Context) (*pb.LeaseRevokeResponse, error) {
-		reply, err := pb.NewLeaseClient(l.in.ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: l.id})
-		return reply, rpctypes.Error(err)
-	})
-	if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-		return nil
-	}
 	return err
 }
 
@@ -194,7 +185,12 @@ func (m *exporter) dropEndedLeases(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		ended := slices.DeleteFunc(listed, func(l clientv3.LeaseStatus) bool { return m.lasting[int64(l.ID)] })
-		return each(ctx, ended, func(ctx context.Context, l clientv3.LeaseStatus) error { return etcdLease{e, int64(l.ID)}.revoke(ctx) })
+		var ended []int64
+		for _, l := range listed {
+			if !m.lasting[int64(l.ID)] {
+				ended = append(ended, int64(l.ID))
+			}
+		}
+		return e.revoke(ctx, ended...)
 	})
 }

@@ -32,18 +32,22 @@ type side interface {
 	bounds() [][]byte
 }
 
-// exportMark is the key that marks an etcd as the target of an unfinished export.
-const exportMark = "keyspace_export_key"
+const (
+	// exportMark is the key that marks an etcd as the target of an unfinished export.
+	exportMark = "keyspace_export_key"
+	// revokesKey lists the revokes to which that export has had no answer.
+	revokesKey = "keyspace_export_revokes"
+)
 
 // staysBehind reports whether a key describes a store, and so means nothing in another.
 func (t *transfer) staysBehind(key []byte) bool {
-	return t.cluster.EveryShardKey(key) || string(key) == exportMark
+	return t.cluster.EveryShardKey(key) || string(key) == exportMark || string(key) == revokesKey
 }
 
 // stretches cuts all keys into ranges within which neither side changes hands.
 func (t *transfer) stretches() (ranges []shardapi.KeyRange) {
 	bounds := slices.Concat([][]byte{{0}}, t.from.bounds(), t.to.bounds())
-	for _, key := range append(t.cluster.EveryShardKeys(), exportMark) {
+	for _, key := range append(t.cluster.EveryShardKeys(), exportMark, revokesKey) {
 		bounds = append(bounds, []byte(key), []byte(key+"\x00"))
 	}
 	slices.SortFunc(bounds, bytes.Compare)

@@ -21,6 +21,8 @@ const (
 
 const staleFile = "this cluster file is out of date, since the shard has given keys to another: use cluster.yaml from a machine that is current"
 
+const exported = "`keyspace export` has fenced it, so it takes no write: `keyspace reopen` lifts that"
+
 // judgeAccess says what keeps clients from a shard, as its leader tells.
 func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 	i := slices.IndexFunc(s.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleLeader })
@@ -37,7 +39,7 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 	case access.MoveState.Loading:
 		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over"
 	case slices.ContainsFunc(fences, wholeShard):
-		s.Obstacle, s.Problem = fenced, "`keyspace export` has fenced it, so it takes no write: `keyspace reopen` lifts that"
+		s.Obstacle, s.Problem = fenced, exported
 	case len(access.MoveState.Advisories.Alarms()) > 0:
 		s.Obstacle, s.Problem = fenced, "a client has raised an alarm, so it refuses writes: `etcdctl alarm disarm` on its port lifts that"
 	case len(fences) > 0:

@@ -32,11 +32,14 @@ func joinStripes(c *topology.Cluster, groups []ShardStatus) (shards []ShardStatu
 func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 	orders := s.Committing
 	s.Stripes, s.Order, s.Replicas = len(stripes), s.Replicas, nil
-	var down, unordered []string
+	var down, unordered, open []string
 	for number, stripe := range stripes {
 		for _, r := range stripe.Replicas {
 			r.Stripe = &number
 			s.Replicas = append(s.Replicas, r)
+		}
+		if stripe.Committing && stripe.Obstacle == "" {
+			open = append(open, stripe.Name)
 		}
 		if !stripe.Committing {
 			down = append(down, stripe.Name)
@@ -53,6 +56,8 @@ func (s *ShardStatus) addStripes(stripes []ShardStatus) {
 		s.Problem = fmt.Sprintf("%d of its %d stripes cannot commit (%s), which stops their keys and all lists", len(down), len(stripes), Abridge(down, false))
 	case len(unordered) > 0:
 		s.Problem = fmt.Sprintf("the writes of %s get no revisions: check the links to the ordering group, and if they are sound run `keyspace recover`", Abridge(unordered, false))
+	case s.Problem == exported && len(open) > 0:
+		s.Problem = fmt.Sprintf("an unfinished export has fenced a part of it, and writes still reach %s: repeat `keyspace export`, or run `keyspace reopen`", Abridge(open, false))
 	}
 }
 

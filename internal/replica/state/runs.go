@@ -38,10 +38,13 @@ func (s *Store) step(body []byte) (code shardapi.Code) {
 	if run.Number = step.Run; step.Outcome != "" {
 		run.Outcome = step.Outcome
 	}
-	if step.Op == shardapi.OpFence {
-		if run.LapsesAt = 0; step.Lapse > 0 {
-			run.LapsesAt = s.clock + min(step.Lapse, math.MaxInt64-s.clock)
-		}
+	switch lapsesAt := s.clock + min(step.Lapse, math.MaxInt64-s.clock); {
+	case step.Op == shardapi.OpFence && step.Lapse == 0:
+		run.LapsesAt = 0
+	case step.Op == shardapi.OpFence:
+		run.LapsesAt = lapsesAt
+	case step.Op == 0 && run.LapsesAt != 0:
+		run.LapsesAt = max(run.LapsesAt, lapsesAt)
 	}
 	return shardapi.OK
 }

@@ -46,3 +46,14 @@ func TestAFenceEitherLapsesOrIsConfirmed(t *testing.T) {
 		s.expect(s.apply(putCommand("a", nil, 0))[0], writing)
 	}
 }
+
+func TestATakeOverPutsALapseOffAndKeepsIt(t *testing.T) {
+	s := newShard(t)
+	s.takeStep(shardapi.Step{Run: 1, Op: shardapi.OpFence, Body: shardapi.Fence{Level: shardapi.NoWrites}.Append(nil), Lapse: time.Second}, shardapi.OK)
+	s.takeStep(shardapi.Step{Run: 2, Lapse: 10 * time.Second}, shardapi.OK)
+	s.pass(9 * time.Second)
+	s.takeStep(shardapi.Step{Run: 2}, shardapi.OK)
+	s.expect(s.apply(putCommand("a", nil, 0))[0], shardapi.Fenced)
+	s.pass(time.Second)
+	s.put("a", nil, 0)
+}

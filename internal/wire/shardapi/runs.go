@@ -30,6 +30,7 @@ type Step struct {
 	// Op is OpFence, OpBeginLoad, OpLoad, OpEndLoad or OpLeap, or 0 to do no more than supersede earlier runs.
 	Op Op
 	// Lapse, for OpFence, is how long the shard's fences last unless a later OpFence confirms them. At 0 they stay.
+	// With no Op, fences that will lapse do so no sooner than this.
 	Lapse time.Duration
 	// Outcome, unless it is empty, becomes the Run's.
 	Outcome string
