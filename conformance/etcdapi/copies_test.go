@@ -178,6 +178,9 @@ func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
 		if code := do("events", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
 			t.Fatalf("sealing the copy gave code %d", code)
 		}
+		if _, err := cluster.Client("events").Put(within(t), event, "", clientv3.WithLease(id)); !errors.Is(err, rpctypes.ErrTooManyRequests) {
+			t.Errorf("a put on a port that has no way to the lender: %v", err)
+		}
 		put(t, client, key, "", clientv3.WithLease(id))
 		if code := do("default", shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, own.ID), 2, number)).Code; code != shardapi.LeaseChanged {
 			t.Errorf("after a put of %s, the late revoke gave code %d", key, code)

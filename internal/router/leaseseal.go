@@ -50,7 +50,7 @@ func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed ma
 	return number, sealing.Wait()
 }
 
-// unseal lifts any seal that s has on a lease. That of a copy stays, and the error is LeaseNotFound, unless lender has the lease.
+// unseal lifts any seal that s has on a lease. That of a copy stays unless lender has the lease.
 func (s *shard) unseal(lender *shard, id int64, flow admission.Flow) error {
 	ctx := context.Background() // each step times out by itself
 	reply := s.readLatest(ctx, shardapi.OpLeaseSealOf, codec.AppendInt(nil, id))
@@ -60,7 +60,7 @@ func (s *shard) unseal(lender *shard, id int64, flow admission.Flow) error {
 	case reply.Code != shardapi.OK || number == 0:
 		return errorOf(reply)
 	case isCopy && lender == nil:
-		return outcome{code: shardapi.LeaseNotFound}
+		return outcome{shardapi.Refused, crowdedRetryAfter}
 	case isCopy:
 		if err := s.adopt(lender, id, flow); err != nil {
 			return err
