@@ -79,6 +79,12 @@ func TestAFenceThatLapsesAsAnExportsRerunBegins(t *testing.T) {
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(bump)
 	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	lapsing := leaveFence(t, cluster, "leases", shardapi.Fence{Level: shardapi.NoWrites}, 5*time.Second)
+	before := must(lapsing.MoveState(t.Context()))(t).Run.LapsesAt
+	must(livecopy.TakeOver(t.Context(), lapsing))(t)
+	if after := must(lapsing.MoveState(t.Context()))(t).Run.LapsesAt; after != 0 && after <= before { // on a starved machine it may have lapsed
+		t.Errorf("a take-over left the lapse at %v", after)
+	}
 	for lapse := 2 * time.Millisecond; lapse < 200*time.Millisecond; lapse += lapse / 2 {
 		fence := shardapi.Fence{Level: shardapi.NoWrites}
 		leases := leaveFence(t, cluster, "leases", fence, time.Hour)
