@@ -5,7 +5,6 @@ import (
 	"io/fs"
 	"math/rand/v2"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
 	"strings"
@@ -146,10 +145,7 @@ func TestAFullDiskKeepsNoShardDownAfterAPowerCut(t *testing.T) {
 	s.stop(full)
 	s.disk(full).noWrites.Store(true)
 	s.mustPut("key", "value")
-	for _, r := range s.replicas() {
-		s.stop(r)
-		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
-	}
+	s.cutPower()
 	for _, r := range s.replicas() {
 		s.start(r)
 	}
@@ -260,25 +256,15 @@ func TestAnUnreadableFileIsGivenUpOnlyWhileThePeersCommit(t *testing.T) {
 	for _, r := range s.replicas() {
 		s.stop(r)
 	}
-	var admins [4]atomic.Pointer[http.ServeMux]
-	for _, r := range s.replicas() {
-		admins[r.RaftID].Store(http.NewServeMux())
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) { admins[r.RaftID].Load().ServeHTTP(w, q) }))
-		t.Cleanup(server.Close)
-		r.AdminAddress = server.Listener.Addr().String()
-	}
-	start := func(r *topology.Replica) {
-		s.start(r)
-		admins[r.RaftID].Store(s.running[r].admin)
-	}
+	s.serveAdmins()
 	s.disk(bad).unreadable.Store(&s.files(bad, "*.log")[0])
-	start(bad)
-	start(peer)
+	s.start(bad)
+	s.start(peer)
 	time.Sleep(12 * time.Second)
 	if old, why := s.files(bad, "*.old"), s.statusOf(bad).Waiting; len(old) > 0 || !strings.Contains(why, "input/output") {
 		t.Fatalf("with no leader it set %v aside, and says %q", old, why)
 	}
-	start(s.replicas()[2])
+	s.start(s.replicas()[2])
 	s.awaitReady(bad)
 	s.wantValue("value")
 }

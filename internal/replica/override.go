@@ -1,16 +1,12 @@
 package replica
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"strconv"
-	"syscall"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/wire/link"
 )
 
 // standDownFor is long enough for a recovery to begin, and undoes one that was interrupted before that.
@@ -24,24 +20,10 @@ func (p *process) addOverrideRoutes() {
 		c.drive(func(n *consensus.Node) { n.StandDown(int(standDownFor / tickEvery)) })
 		return nil
 	}))
-	p.Admin.HandleFunc("POST /vouch", p.verb(func(c *core, r *http.Request) (err error) {
-		stopped := c.stoppedPeers(r.Context())
-		c.drive(func(n *consensus.Node) { err = n.Vouch(stopped...) })
+	p.Admin.HandleFunc("POST /vouch", p.verb(func(c *core, _ *http.Request) (err error) {
+		c.drive(func(n *consensus.Node) { err = n.Vouch() })
 		return err
 	}))
-}
-
-// stoppedPeers returns those whose machines say that nothing listens at their address.
-func (c *core) stoppedPeers(ctx context.Context) (ids []uint64) {
-	const askEachFor = 250 * time.Millisecond
-	for id, p := range c.peers {
-		ctx, cancel := context.WithTimeout(ctx, askEachFor)
-		if _, _, err := c.dial(ctx, p.Replica, link.Bulk); errors.Is(err, syscall.ECONNREFUSED) {
-			ids = append(ids, id)
-		}
-		cancel()
-	}
-	return ids
 }
 
 // override makes a handler for an order that takes one number.

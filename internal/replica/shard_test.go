@@ -38,6 +38,7 @@ type testShard struct {
 	stalls    atomic.Int64 // leaders that logged that they had fallen behind
 	running   map[*topology.Replica]*testReplica
 	disks     [8]diskFaults // by Raft ID
+	admins    [8]atomic.Pointer[http.ServeMux]
 }
 
 type testReplica struct {
@@ -56,7 +57,7 @@ func startShardOfClass(t *testing.T, budget int64, class topology.Class) *testSh
 	s := &testShard{t: t, cluster: topology.Default(2379), dir: t.TempDir(), budget: budget, running: map[*topology.Replica]*testReplica{}}
 	s.cluster.Default().Class = class
 	for _, r := range s.replicas() {
-		r.Address = freeAddress(t)
+		r.Address, r.AdminAddress = freeAddress(t), freeAddress(t)
 		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))
 	}
 	t.Cleanup(func() {
@@ -94,7 +95,7 @@ func (s *testShard) relist(count int) {
 	s.cluster, err = topology.Parse(fmt.Appendf(nil, "id: %q\nshards: [leases, events, pods, nodes, {name: default, replicas: %d}]", s.cluster.ID, count))
 	s.must(err)
 	for i, r := range s.replicas() {
-		if r.Address = freeAddress(s.t); i < len(old) {
+		if r.Address, r.AdminAddress = freeAddress(s.t), freeAddress(s.t); i < len(old) {
 			r.Address = old[i].Address
 		}
 	}
@@ -152,6 +153,7 @@ func (s *testShard) start(r *topology.Replica) {
 			s.t.Error(err)
 		}
 	}()
+	s.admins[r.RaftID].Store(admin)
 	s.running[r] = &testReplica{admin: admin, metrics: metrics, stop: func() { cancel(); <-stopped }}
 }
 
@@ -171,6 +173,27 @@ func (s *testShard) admin(r *topology.Replica, method, target string) *httptest.
 	w := httptest.NewRecorder()
 	s.running[r].admin.ServeHTTP(w, httptest.NewRequestWithContext(s.t.Context(), method, target, nil))
 	return w
+}
+
+// serveAdmins lets the replicas ask each other's status.
+func (s *testShard) serveAdmins() {
+	for _, r := range s.replicas() {
+		l, err := (&net.ListenConfig{}).Listen(s.t.Context(), "tcp", r.AdminAddress)
+		s.must(err)
+		server := &httptest.Server{Listener: l, Config: &http.Server{Handler: http.HandlerFunc(func(w http.ResponseWriter, q *http.Request) {
+			s.admins[r.RaftID].Load().ServeHTTP(w, q)
+		})}}
+		server.Start()
+		s.t.Cleanup(server.Close)
+	}
+}
+
+// cutPower stops every replica, and leaves them no witness.
+func (s *testShard) cutPower() {
+	for _, r := range s.replicas() {
+		s.stop(r)
+		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
+	}
 }
 
 func (s *testShard) await(what string, holds func() bool) {

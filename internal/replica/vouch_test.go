@@ -7,7 +7,8 @@ import (
 	"testing"
 )
 
-func TestVouchWaitsForAKeeperThatMayRunAndNotForOneThatHasStopped(t *testing.T) {
+// A firewall can refuse connections for a keeper that runs, so only an answer shows that its token is gone.
+func TestVouchWaitsForAKeeperThatIsSilentOrRefusesConnections(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, roomy)
 	sealed, keeper, other := s.replicas()[0], s.replicas()[1], s.replicas()[2]
@@ -26,13 +27,17 @@ func TestVouchWaitsForAKeeperThatMayRunAndNotForOneThatHasStopped(t *testing.T) 
 	s.start(sealed)
 	s.start(other)
 	s.await("it to ask its peers", func() bool { return strings.Contains(s.statusOf(sealed).Waiting, "which may hold writes") })
-	if answer := s.admin(sealed, http.MethodPost, "/vouch"); !strings.Contains(answer.Body.String(), "kept by "+keeper.ID) {
-		t.Fatalf("vouch answers %q", answer.Body)
+	wantRefusal := func() {
+		t.Helper()
+		if answer := s.admin(sealed, http.MethodPost, "/vouch"); !strings.Contains(answer.Body.String(), "kept by "+keeper.ID) {
+			t.Fatalf("vouch answers %q", answer.Body)
+		}
 	}
+	wantRefusal()
 	s.must(paused.Close())
-	for _, r := range []int{0, 2} {
-		s.await("vouch to be taken", func() bool { return s.admin(s.replicas()[r], http.MethodPost, "/vouch").Code == http.StatusOK })
-	}
+	wantRefusal()
+	s.start(keeper)
 	s.mustPut("other", "value")
+	s.awaitReady(sealed)
 	s.wantValue("value")
 }

@@ -22,7 +22,7 @@ import (
 //   - If it rejoins by the seal, the witness or all replicas' reports, a keeper has answered that start,
 //     and tells its token to no other.
 //   - If it rejoins by a welcome, a keeper has followed a newly elected leader, and dropped its tokens then.
-//   - If an operator vouches for it, a keeper has answered that start or has stopped, or the tokens have expired.
+//   - If an operator vouches for it, a keeper has answered that start, or the tokens have expired.
 //
 // A change of members could make a quorum with no keeper, so it drops them too.
 // journal/sealing-a-disk.md has the whole argument.
@@ -181,8 +181,7 @@ func (n *Node) weighSeal(reports map[uint64]heardReport) {
 }
 
 // Vouch is the operator's word that this disk is the one that the replica last used, and has lost nothing.
-// stopped are peers whose processes are known not to run.
-func (n *Node) Vouch(stopped ...uint64) error {
+func (n *Node) Vouch() error {
 	switch r := &n.recovery; {
 	case r.stage == proven || r.marking:
 	case r.lost:
@@ -192,7 +191,7 @@ func (n *Node) Vouch(stopped ...uint64) error {
 	case r.forced || n.leader != 0 || slices.ContainsFunc(n.others, func(id uint64) bool { return r.reports[id].Leads }):
 		return errors.New("it is rejoining by itself")
 	default:
-		if err := n.checkSealIsVoid(stopped); err != nil {
+		if err := n.checkSealIsVoid(); err != nil {
 			return err
 		}
 		n.prove("an operator vouches for it")
@@ -201,13 +200,14 @@ func (n *Node) Vouch(stopped ...uint64) error {
 }
 
 // checkSealIsVoid returns an error while a copy of this disk could still be proven by its seal.
-func (n *Node) checkSealIsVoid(stopped []uint64) error {
+// A refused connection does not show that a keeper has stopped, since a firewall can send the refusal.
+func (n *Node) checkSealIsVoid() error {
 	s, seal := &n.sealing, n.recovery.seal
-	if n.recovery.stage != silent || seal.Keepers == 0 || s.voided || slices.ContainsFunc(stopped, Set(seal.Keepers).Has) {
+	if n.recovery.stage != silent || seal.Keepers == 0 || s.voided {
 		return nil
 	}
 	if left := tokensGoneAfter - s.clock().Sub(s.startedAt); left > 0 {
-		return fmt.Errorf("its seal is kept by %s, which may still run and would trust a copy of this disk: bring that back, stop its service, or vouch again in %v",
+		return fmt.Errorf("its seal is kept by %s, which may still run and would trust a copy of this disk: start that, even with an empty directory, or vouch again in %v",
 			n.names(n.keepersOf(seal)), left.Round(time.Second))
 	}
 	return nil

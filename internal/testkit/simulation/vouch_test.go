@@ -52,7 +52,7 @@ func TestVouchingLeavesNoSealThatStillOpens(t *testing.T) {
 	}
 }
 
-func TestVouchingNeedsNoWaitOnceAKeeperHasStopped(t *testing.T) {
+func TestVouchingNeedsNoWaitOnceAKeeperHasAnswered(t *testing.T) {
 	eachBareQuorum(t, func(w *world, live, dead []*machine, seed uint64) {
 		m := live[0]
 		m.stopAndWait()
@@ -62,10 +62,14 @@ func TestVouchingNeedsNoWaitOnceAKeeperHasStopped(t *testing.T) {
 		for _, returning := range append(slices.Clip(dead), m) {
 			returning.startAfter(0)
 		}
-		if w.runFor(time.Second); m.process.node.Vouch(dead[0].id) == nil {
-			t.Fatalf("seed %d: the end of a replica that kept no token was enough", seed)
+		if w.runFor(time.Second); m.process.node.Vouch() == nil {
+			t.Fatalf("seed %d: the answer of a replica that kept no token was enough", seed)
 		}
-		if must(m.process.node.Vouch(live[1].id)); !w.serves() {
+		live[1].cutPower() // so that it can elect nobody
+		live[1].startAfter(0)
+		w.runFor(time.Second)
+		live[1].kill()
+		if must(m.process.node.Vouch()); !w.serves() {
 			t.Fatalf("seed %d: %+v", seed, m.process.node.Status())
 		}
 	})
