@@ -33,6 +33,8 @@ type Status struct {
 	Healthy bool   `json:"healthy"`           // it is applying new entries
 	// LogClosed says that it is reading its log, or cannot, so the figures below are unknown.
 	LogClosed bool `json:"log_closed,omitempty"`
+	// Intact says that its log holds more than it was founded with, and is not known to have lost anything.
+	Intact bool `json:"intact,omitempty"`
 	// AwaitsOrder says that a stripe has begun an epoch, and has had no directive since.
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
 	// Disowned says that the ordering group refused the last report of a stripe's leader.
@@ -129,7 +131,7 @@ func (p *process) status() Status {
 	s.Epoch, s.Term, s.LastTerm, s.LastIndex, s.Applied = max(node.Epoch, stats.Epoch), node.Term, node.Last.Term, node.Last.Index, node.Applied.Index
 	s.Revision, s.Keys, s.Bytes, s.DiskBytes = stats.Revision, stats.Keys, stats.Used()+stats.HistoryBytes, c.log.Sizes().Total
 	s.CompactRevision, s.SnapshotBytes = stats.CompactRevision, c.log.Sizes().Snapshot
-	s.Access = c.access(stats)
+	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
 		s.Unordered = c.stripe != nil && c.stripe.stalledFor() > strandedAfter

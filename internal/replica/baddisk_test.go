@@ -248,7 +248,7 @@ func TestALeaderWhoseSnapshotIsDamagedKeepsItsDataWhileItRebuildsAPeer(t *testin
 	}
 }
 
-func TestAnUnreadableFileIsGivenUpOnlyWhileThePeersCommit(t *testing.T) {
+func TestAnUnreadableFileIsGivenUpOnlyWhileAMajorityHoldsTheData(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, roomy)
 	s.mustPut("key", "value")

@@ -2,7 +2,6 @@ package replica_test
 
 import (
 	"context"
-	"errors"
 	"math/rand/v2"
 	"os"
 	"strings"
@@ -13,8 +12,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/replica/wal"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -79,20 +76,34 @@ func TestAReplicaWithoutAQuorumReplacesItsLostFiles(t *testing.T) {
 func TestAnUnreadableFileKeepsNoShardDownAfterAPowerCut(t *testing.T) {
 	t.Parallel()
 	s := startShard(t, roomy)
+	s.serveAdmins()
 	s.mustPut("key", "value")
 	bad := s.follower()
-	for _, r := range s.replicas() {
-		s.stop(r)
-		s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: r.Shard.Name, Replica: r.RaftID}, s.dataDir(r)))
-	}
+	s.cutPower()
 	s.disk(bad).unreadable.Store(&s.files(bad, "*.log")[0])
 	for _, r := range s.replicas() {
 		s.start(r)
 	}
-	time.Sleep(15 * time.Second)
-	var down error
-	if !s.client.View().Healthy {
-		down = errors.New("two sound replicas have no leader after 15 s")
+	s.awaitReady(s.replicas()...)
+	s.wantValue("value")
+}
+
+// The unreadable file may be all that is left of a write that the wiped replica acknowledged.
+func TestAnUnreadableFileIsKeptWhileAPeerHasLostData(t *testing.T) {
+	t.Parallel()
+	s := startShard(t, roomy)
+	s.serveAdmins()
+	behind, wiped, bad := s.replicas()[0], s.replicas()[1], s.replicas()[2]
+	s.stop(behind)
+	s.mustPut("key", "value")
+	s.cutPower()
+	s.wipe(wiped)
+	s.disk(bad).unreadable.Store(&s.files(bad, "*.log")[0])
+	for _, r := range s.replicas() {
+		s.start(r)
 	}
-	knownbug.Shows(t, "an unreadable file and a total power cut keep a shard down", down)
+	time.Sleep(12 * time.Second)
+	s.disk(bad).unreadable.Store(nil)
+	s.awaitReady(s.replicas()...)
+	s.wantValue("value")
 }
