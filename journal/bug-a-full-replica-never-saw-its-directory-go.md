@@ -6,7 +6,7 @@
 
 **Cause.** It left its wait only when it could make a file in that directory.
 
-**Fix.** It also leaves when a file of its log has gone, opens the log again, and is rebuilt.
+**Fix.** It also leaves when a file of its log has gone, [saves its state](bug-lost-files-were-not-always-replaced.md) or is rebuilt, and opens the log again.
 
 **Test.** `TestAFullReplicaWhoseDirectoryIsRemovedIsRebuilt`.
 

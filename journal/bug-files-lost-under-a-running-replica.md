@@ -8,7 +8,7 @@ And a leader that found its snapshot damaged, as it rebuilt a peer, gave up its 
 **Cause.** Nothing looked at the files while they were open, and all damage was met by rebuilding from peers.
 
 **Fix.** Each second the replica checks that its files are there. If one is not, or its snapshot proves unfit to send, it makes the directory again, saves a whole snapshot and drops the log before it.
-Only if that fails three times does it close its log and rebuild.
+Only if that fails three times does it close its log, and [keep the state until it can be saved](bug-lost-files-were-not-always-replaced.md).
 
 The first proposal was to fail the log at once. But a cleaner of `*.log` files runs on every machine, and the state in memory is then the last copy.
 

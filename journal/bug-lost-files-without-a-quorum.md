@@ -12,4 +12,4 @@ The first two alone were tried, and the tester's case still failed: its replica 
 
 **Test.** `TestAReplicaWithoutAQuorumReplacesItsLostFiles`.
 
-**Cost.** None measured. If the entries after the snapshot are more than the cache holds, the segment is still replaced only once they commit.
+**Cost.** None measured. If the entries after the snapshot are more than the cache holds, they must commit within three tries, or the replica [counts as having lost data](bug-lost-files-were-not-always-replaced.md).

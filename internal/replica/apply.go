@@ -44,6 +44,7 @@ type applier struct {
 
 func (c *core) applyLoop() {
 	a, switches := applier{core: c}, faults.For(c.RunDir, c.DataDir)
+	defer func() { c.endedAt = a.metadata() }()
 	for jobs := range c.applyJobs.batches(c.ctx) {
 		switches.Wait(faults.HangApply)
 		if a.stripe == nil { // a stripe's entries are decoded when they run
@@ -51,6 +52,7 @@ func (c *core) applyLoop() {
 		}
 		for _, job := range jobs {
 			if err := a.run(job); err != nil {
+				a.conf = nil // the state may have part of an entry
 				c.fail(err)
 			}
 			if c.ctx.Err() != nil {
@@ -162,6 +164,14 @@ func (a *applier) restore() error {
 	a.at = consensus.Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
 	a.Log.Info("restored a snapshot", "index", a.at.Index, "keys", a.store.Load().Stats().Keys, "took", a.now()-began)
 	return nil
+}
+
+// metadata describes a snapshot of the state as it is, or is nil if the members are unknown.
+func (a *applier) metadata() *raftpb.SnapshotMetadata {
+	if a.conf == nil {
+		return nil
+	}
+	return &raftpb.SnapshotMetadata{Index: new(a.at.Index), Term: new(a.at.Term), ConfState: a.conf}
 }
 
 func (a *applier) offerSnapshot() {

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"net/http"
 	"slices"
@@ -15,14 +14,10 @@ import (
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
-// What a replica does while its disk is full, cannot be read, or has lost files.
+// What a replica does while its disk is full or cannot be read.
 
-const (
-	// unreadableFor is how long a file must fail to be read before it is taken for damaged.
-	unreadableFor = 10 * time.Second
-	// mendTries may fail in a row, as when files are still being removed.
-	mendTries = 3
-)
+// giveUpAfter is how long a file must fail to be read, or a state to be saved, before the peers may rebuild the replica.
+const giveUpAfter = 10 * time.Second
 
 // makeRoom returns an error if the disk takes no writes, even without the log that the snapshot covers.
 func makeRoom(log *wal.Log) error {
@@ -54,6 +49,7 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	defer context.AfterFunc(ctx, func() { c.fail(ctx.Err()) })()
 	p.unwritable.Store(c)
 	defer p.unwritable.Store(nil)
+	defer c.closeState(ctx)
 	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.shrinkLoop, func() {
 		for c.await(time.After(reopenEvery)) {
 			if damage := log.CheckFiles(); damage != nil {
@@ -67,11 +63,8 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 
 // shrinkLoop replaces the log of a replica that awaits room with a snapshot, if that is much smaller.
 func (c *core) shrinkLoop() {
-	hard, _, _ := c.log.InitialState() // which has no error
 	for wait := reopenEvery; c.await(time.After(wait)); {
-		var replayed bool
-		c.drive(func(n *consensus.Node) { replayed = n.Status().Applied.Index >= hard.GetCommit() })
-		if replayed && c.snapshotDue() {
+		if c.replayed() && c.snapshotDue() {
 			// With no new entries, no compaction's grace would end.
 			if err := c.replaceFiles((*state.Store).CompactedSnapshot); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
@@ -97,42 +90,4 @@ func (p *process) othersHoldAll(ctx context.Context) bool {
 		}
 		return s.Role == RoleLeader && s.Healthy || intact[s.History] > len(replicas)/2
 	})
-}
-
-// mendFiles replaces missing or damaged files with a snapshot of the state, which may be their last copy.
-// If that cannot be done it closes the core, and the peers rebuild the replica.
-func (c *core) mendFiles(damage error) {
-	c.Log.Error("saving the state in place of lost files", "cause", damage)
-	for failures := 0; c.log.CheckFiles() != nil; {
-		err := errors.New("the state is not ready to be saved")
-		if c.readable.Load() {
-			err = c.replaceFiles((*state.Store).Snapshot)
-		}
-		if err != nil {
-			if failures++; failures == mendTries {
-				c.fail(fmt.Errorf("%w; %w", damage, err))
-			}
-		}
-		// Entries that the snapshot does not cover may keep a lost segment in use until the next.
-		if !c.await(time.After(snapshotCheckEvery)) {
-			return
-		}
-	}
-}
-
-func (c *core) replaceFiles(take func(*state.Store) *state.Snapshot) error {
-	if err := c.log.Reclaim(); err != nil {
-		return err
-	}
-	if err := c.save(take); err != nil {
-		return err
-	}
-	if err := c.log.Truncate(math.MaxUint64); err != nil || c.log.CheckFiles() == nil {
-		return err
-	}
-	// A lost segment has entries after the snapshot, and without a quorum no later one will cover them.
-	if err := c.log.Rewrite(); err != nil {
-		return err
-	}
-	return c.log.Truncate(math.MaxUint64)
 }

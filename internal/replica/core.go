@@ -53,6 +53,9 @@ type core struct {
 	compactTo      atomic.Int64 // a revision for the next entry to compact to, or 0
 	learner        learner
 	freeing        freeing
+	replayTo       uint64 // the commit index that the log was opened with
+	// endedAt is where the applier left the state, or nil if that is unfit to save.
+	endedAt *raftpb.SnapshotMetadata
 
 	ctx     context.Context // ends when the core must close; its cause says why
 	fail    context.CancelCauseFunc
@@ -86,6 +89,8 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 	if !writable {
 		c.ahead.Log = unwritableLog{log}
 	}
+	hard, _, _ := log.InitialState() // which has no error
+	c.replayTo = hard.GetCommit()
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
 	c.store.Store(state.New())
 	c.tickedAt.Store(int64(p.now()))
@@ -115,6 +120,7 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
+	defer c.closeState(ctx)
 	return c.runLoops(ctx, c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop)
 }
 
@@ -138,7 +144,6 @@ func (c *core) runLoops(ctx context.Context, loops ...func()) error {
 	c.readable.Store(false)
 	c.mu.Unlock()
 	c.workers.Wait()
-	c.store.Load().Close()
 	return context.Cause(c.ctx)
 }
 

@@ -1,17 +1,12 @@
 package replica_test
 
 import (
-	"context"
 	"math/rand/v2"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
-
-	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -48,28 +43,6 @@ func TestALeaderWithASpoiltSectorKeepsItsDataWhileItRebuildsAPeer(t *testing.T) 
 	s.wantValue("value")
 	if old := s.files(leader, "*.old"); len(old) > 0 {
 		t.Errorf("%v were set aside", old)
-	}
-}
-
-func TestAReplicaWithoutAQuorumReplacesItsLostFiles(t *testing.T) {
-	t.Parallel()
-	s := startShard(t, roomy)
-	s.mustPut("key", "value")
-	lone := s.leader()
-	for _, r := range s.replicas() {
-		if r != lone {
-			s.stop(r)
-		}
-	}
-	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-	defer cancel()
-	body, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: []byte("never committed")})
-	s.client.Do(ctx, shardapi.OpPut, body, admission.Ticket{Level: admission.Normal, Cost: admission.Cost(len(body))})
-	for _, pattern := range []string{"*.log", "*.snap", "*.log"} {
-		for _, name := range s.files(lone, pattern) {
-			s.must(os.Remove(name))
-		}
-		s.await("whole files", func() bool { return s.opensWhole(lone) })
 	}
 }
 

@@ -188,7 +188,7 @@ func (p *process) keepOpen(ctx context.Context) error {
 	for first, readableAt := true, p.now(); ; first = false {
 		log, err := wal.Open(wal.Options{
 			FS: p.files, Dir: p.DataDir, Identity: identity(p.Cluster, p.self), Witness: p.witness, Log: p.Log, WillReadSnapshot: first,
-			GiveUpUnreadable: p.now()-readableAt > unreadableFor && p.othersHoldAll(ctx), RoomBytes: refused,
+			GiveUpUnreadable: p.now()-readableAt > giveUpAfter && p.othersHoldAll(ctx), RoomBytes: refused,
 		})
 		if _, diskFailed := errors.AsType[syscall.Errno](err); err != nil && !diskFailed {
 			return err // the files are not ours to use, and waiting will not change that

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -36,6 +37,7 @@ type testShard struct {
 	budget    int64
 	client    *shardclient.Client
 	stalls    atomic.Int64 // leaders that logged that they had fallen behind
+	said      sync.Map     // has "ID: message" for all that was logged
 	running   map[*topology.Replica]*testReplica
 	disks     [8]diskFaults // by Raft ID
 	admins    [8]atomic.Pointer[http.ServeMux]
@@ -132,6 +134,9 @@ func (s *testShard) logger(name string) *slog.Logger {
 	count := func(_ []string, a slog.Attr) slog.Attr {
 		if strings.Contains(a.Value.String(), "fallen behind") {
 			s.stalls.Add(1)
+		}
+		if a.Key == slog.MessageKey {
+			s.said.Store(name+": "+a.Value.String(), true)
 		}
 		return a
 	}

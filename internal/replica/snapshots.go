@@ -67,16 +67,17 @@ func (c *core) snapshotLoop() {
 	ticker := time.NewTicker(snapshotCheckEvery)
 	defer ticker.Stop()
 	growth := logGrowth{at: c.now(), bytes: c.log.Sizes().SinceSnapshot}
+	var retryAt time.Duration
 	for c.await(ticker.C) {
 		if damage := c.log.CheckFiles(); damage != nil {
 			c.mendFiles(damage)
 		}
 		sizes := c.log.Sizes()
 		growth.observe(sizes.SinceSnapshot, c.diskPace.Saturated(), c.now())
-		if c.readable.Load() && (c.snapshotDue() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
+		if c.readable.Load() && c.now() >= retryAt && (c.snapshotDue() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
 			if err := c.freeing.by(c.saveSnapshot, c.now); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
-				c.await(time.After(snapshotRetryAfter))
+				retryAt = c.now() + snapshotRetryAfter
 			}
 		}
 	}
@@ -182,8 +183,13 @@ func (c *core) awaitUsable(snapshot takenSnapshot, takenAt time.Duration) error 
 		if (usable && logged) || err != nil {
 			return err
 		}
-		if !usable && c.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
-			return errNotCompacted
+		if !usable {
+			if damage := c.log.CheckFiles(); damage != nil {
+				return damage // a whole snapshot must replace the files now
+			}
+			if c.now()-takenAt > 2*snapshot.stats.HistoryAge+leanSpareTime {
+				return errNotCompacted
+			}
 		}
 		if !c.await(time.After(leanCheckEvery)) {
 			return c.ctx.Err()

@@ -3,6 +3,7 @@ package consensus
 import (
 	"errors"
 	"iter"
+	"math"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -128,6 +129,9 @@ func (n *Node) apply(job ApplyJob) {
 // Applied tells the Node that job is done and that the state now stands at the given position.
 func (n *Node) Applied(job ApplyJob, at Position) {
 	if n.retired {
+		if len(job.changes) > 0 {
+			n.confAt = math.MaxUint64 // so that Conf names no members that the state has left behind
+		}
 		return
 	}
 	n.health.apply.pop()

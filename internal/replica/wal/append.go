@@ -17,6 +17,7 @@ type change struct {
 	file    *snapshotFile   // of manifest.snapshot, if that is new
 	install bool            // drop all entries before these
 	prove   bool
+	again   bool // the log has these entries already
 }
 
 // Append stores Raft's MsgStorageAppend messages, in order, with one write and

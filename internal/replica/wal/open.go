@@ -65,7 +65,7 @@ func Found(fs disk.FS, path string, id Identity, voters []uint64, writeState fun
 	if _, err := dir.writeSnapshot(segmentTemp+1, meta, writeState); err != nil {
 		return err
 	}
-	return dir.createLog(manifest{term: first.term, commit: first.index, snapshot: first, base: first, firstWrite: 1})
+	return dir.createLog(manifest{term: first.term, commit: first.index, snapshot: first, base: first, firstWrite: 1}, nil)
 }
 
 // Open locks a directory and recovers its log; Standing says with what result.
@@ -138,6 +138,7 @@ func (l *Log) recover(wholeSnapshot, giveUpUnreadable bool) error {
 		return l.write(change{manifest: m})
 	}
 	l.tail.commit = m.commit
+	l.cacheAfter(m.commit)
 	l.view.proven = verdict == current && seen.Proven && !m.lost
 	return l.witness.Store(Testimony{Write: h.lastWrite(), Run: m.run, Proven: l.view.proven})
 }
@@ -232,9 +233,13 @@ func (l *Log) resume(h history) error {
 	return l.syncHeader(last.version)
 }
 
-// startAfresh replaces the log with an empty one that is Lost. The new segment
-// takes the highest number, so that the switch is atomic. Opening it sets the other files aside.
+// startAfresh replaces the log with an empty one that is Lost. Opening it sets the other files aside.
 func (l *Log) startAfresh(h History) error {
+	return l.replace(manifest{lineage: Lineage{History: h}, lost: true}, nil, false)
+}
+
+// replace voids all writes with one that comes after m.firstWrite. Its segment takes the highest number, so that the switch is atomic.
+func (l *Log) replace(m manifest, entries []*raftpb.Entry, proven bool) error {
 	numbers, err := l.dir.numbers(segmentSuffix)
 	if err != nil {
 		return err
@@ -244,9 +249,9 @@ func (l *Log) startAfresh(h History) error {
 		return err
 	}
 	// Past the witness too, so that a copy of the old log will be behind it.
-	m := manifest{run: l.run, firstWrite: slices.Max(append(numbers, seen.Write)) + 1, lineage: Lineage{History: h}, lost: true}
-	if err := l.dir.createLog(m); err != nil {
+	m.run, m.firstWrite = l.run, slices.Max(append(numbers, seen.Write, m.firstWrite))+1
+	if err := l.dir.createLog(m, entries); err != nil {
 		return err
 	}
-	return l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run})
+	return l.witness.Store(Testimony{Write: m.firstWrite, Run: m.run, Proven: proven})
 }

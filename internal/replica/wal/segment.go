@@ -6,6 +6,8 @@ import (
 	"io/fs"
 	"slices"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"example.com/keyspace.git/internal/replica/disk"
 )
 
@@ -21,9 +23,9 @@ func (d directory) createSegment(number, version uint64, sectors []byte) error {
 }
 
 // createLog publishes a segment whose one write voids all earlier ones.
-func (d directory) createLog(m manifest) error {
+func (d directory) createLog(m manifest, entries []*raftpb.Entry) error {
 	var buf sectorBuffer
-	encodeRecord(&buf, m, nil, m.firstWrite, headerBytes, nil)
+	encodeRecord(&buf, m, entries, m.firstWrite, headerBytes, nil)
 	buf.finish(m.firstWrite, headerBytes)
 	return d.createSegment(m.firstWrite, formatVersion, buf.sectors)
 }

@@ -71,15 +71,27 @@ func (l *Log) needsSnapshotAgain() bool {
 	return damaged || err == nil && (!slices.Contains(names, fileName(snapshot, snapshotSuffix)) || !slices.Contains(names, fileName(tail, segmentSuffix)))
 }
 
-// Rewrite writes the entries after the snapshot once more, if they are all cached, so that Truncate can give up their segments.
+// cacheAfter reads the entries that no state will hold until they commit, so that they outlast their file. Only Open calls it.
+func (l *Log) cacheAfter(commit uint64) {
+	lo := max(commit, l.view.manifest.snapshot.index) + 1
+	uncached, entries, err := l.locate(lo, l.lastIndexLocked()+1, math.MaxUint64)
+	if err == nil && l.readEntries(lo, uncached, entries) == nil {
+		l.view.cache.update(l.view.base.index, true, entries)
+	}
+}
+
+// Rewrite writes the entries after the snapshot once more, so that Truncate can give up their segments. They must all be cached.
 func (l *Log) Rewrite() error {
 	l.tail.Lock()
 	defer l.tail.Unlock()
 	uncached, entries, err := l.locate(l.view.manifest.snapshot.index+1, l.lastIndexLocked()+1, math.MaxUint64)
-	if err != nil || len(uncached) > 0 || len(entries) == 0 {
+	if err != nil || len(entries) == 0 {
 		return err
 	}
-	return l.write(change{manifest: l.view.manifest, entries: entries})
+	if len(uncached) > 0 {
+		return errors.New("entries after the snapshot are not in memory")
+	}
+	return l.write(change{manifest: l.view.manifest, entries: entries, again: true})
 }
 
 // Reclaim makes and locks the log's directory again, which may have been removed.
