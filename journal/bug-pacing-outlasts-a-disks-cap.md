@@ -20,7 +20,8 @@ So the time between trials is both the delay of this bug and what keeps the leas
 | 8 s | The same | 48, 60 |
 | 12 s | At the first stall, nearly never measuring | 43, 50 |
 | 8 s | The same | 37, 37 |
+| 7 s at first, and an eighth longer after each trial | After two stalls | 52, 56 |
 
-The last two also left a low estimate in place: 9 MiB/s of a 20 MiB/s disk, where 12 are required. Each option buys a flood's speed with the renewals' latency, which is the wrong way round, so none was kept.
+The last row meets the marked test, since a young cap is tried often. The two before it also left a low estimate in place: 9 MiB/s of a 20 MiB/s disk, where 12 are required. Each option buys a flood's speed with the renewals' latency, which is the wrong way round, so none was kept.
 
 **Test.** `TestADiskIsUsedInFullSoonAfterItsCapIsLifted`, marked as a known bug.

@@ -19,6 +19,7 @@ import (
 type device struct {
 	FS
 	mibs int64
+	ops  int64 // a second, or 0 for any number
 
 	// With a burst the device is a cloud's: fast until it is that far ahead of its
 	// rate, and then stopped for a time.
@@ -67,6 +68,9 @@ func (f *deviceFile) Sync() error {
 	d := f.device
 	d.mu.Lock()
 	cost := time.Duration(f.unsynced * int64(time.Second) / (d.mibs << 20))
+	if d.ops > 0 {
+		cost = max(cost, time.Second/time.Duration(d.ops))
+	}
 	d.free = latest(time.Now(), d.free).Add(7) // no two wake at one instant, so that a run repeats
 	if d.noise > 0 && d.free.After(d.nextNoise) {
 		d.free = d.free.Add(time.Duration(d.rand.Int64N(int64(d.noise))))
