@@ -30,6 +30,7 @@ own rule for late writes. Reads share rounds. A lender that takes over 1 s is le
 
 **Cost.** A linearizable read of a shard with copies also takes one of the lender, and the lender's writers pay as for any reader. When the lender fails, such reads stall once, for up to 1 s.
 Writes, serializable reads and shards with no copies pay nothing.
+In three runs of 1,000 gets by one client, on a machine that was busy with other work, the median was 1.24 to 1.44 ms in a shard with a copy, and 0.68 to 0.81 ms in one without.
 
 **Tests.** `TestAReadOfItsKeySettlesACanceledRevoke`: without the fix 105 of 120 canceled Revokes deleted a key that a read had found, 51 of them on stripes. `TestATimedOutRevokeIsSettledByItsLeaseOrItsKey` pauses the holder.
 `TestAHolderAnswersReadsWhileItsLenderIsDown` bounds the cost. `TestAHolderThatIsCutFromItsLenderMissesARevoke` shows what is open.
