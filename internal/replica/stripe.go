@@ -42,12 +42,13 @@ type stripe struct {
 	order *shardclient.Client
 
 	unreported   chan struct{}
-	reported     atomic.Uint64                // the index of the last entry that has been reported, or is being
-	compactTo    atomic.Int64                 // for the next report, or 0
-	disowned     atomic.Bool                  // the ordering group refused the last report
-	stalled      atomic.Int64                 // for how long it has held entries and run none
-	settled      atomic.Int64                 // for the next reports
-	fresh, quick *rounds.Asker[shardapi.Code] // pull: fresh does so linearizably, and quick does not
+	reported     atomic.Uint64                   // the index of the last entry that has been reported, or is being
+	compactTo    atomic.Int64                    // for the next report, or 0
+	disowned     atomic.Bool                     // the ordering group refused the last report
+	stalled      atomic.Int64                    // for how long it has held entries and run none
+	settled      atomic.Int64                    // for the next reports
+	everywhere   atomic.Pointer[shardapi.Report] // an earlier one, all of whose entries every replica has
+	fresh, quick *rounds.Asker[shardapi.Code]    // pull: fresh does so linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -102,10 +103,11 @@ func (c *core) stripingRefuses(command *shardapi.Command) bool {
 func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Load()) }
 
 // strandingLoop notices that entries get no revisions, and keeps leadership from a replica that cannot ask for them.
-// It also has a slow stripe report between its commits.
+// It also has a slow stripe report between its commits, and finds how far all replicas have come.
 func (s *stripe) strandingLoop() {
 	var ran shardapi.Mark
 	var pace commitPace
+	spreading := s.progress().Report
 	for ranAt, reachedAt := s.now(), s.now(); s.await(time.After(strandingEvery)); {
 		now, patience := s.now(), strandedAfter
 		if p := s.progress(); p.Ran != ran || p.Ran == p.Held {
@@ -115,6 +117,7 @@ func (s *stripe) strandingLoop() {
 		if pace.wantsReport(s.progress().Held.Index, now) {
 			s.reportAgain()
 		}
+		spreading = s.followSpread(spreading)
 		if s.order.View().Healthy {
 			reachedAt = now
 		}
@@ -125,6 +128,20 @@ func (s *stripe) strandingLoop() {
 			s.drive((*consensus.Node).Stranded)
 		}
 	}
+}
+
+// followSpread notes whether every replica has come as far as an earlier report, and returns the one to ask about next.
+func (s *stripe) followSpread(earlier shardapi.Report) shardapi.Report {
+	s.mu.Lock()
+	held := s.node.HeldByAll()
+	s.mu.Unlock()
+	now := s.progress().Report
+	if held >= earlier.Held.Index {
+		s.everywhere.Store(&earlier)
+	} else if earlier.Epoch == now.Epoch && held > 0 {
+		return earlier
+	}
+	return now
 }
 
 // wrap makes the stripe's entry for a batch.
@@ -207,6 +224,9 @@ func (s *stripe) reportLoop() {
 			continue
 		}
 		report.Compact, report.Settled = s.compactTo.Swap(0), settled
+		if all := s.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
+			report.Everywhere = all.Logged
+		}
 		reply := s.order.Do(s.ctx, shardapi.OpReport, report.Append(nil), ticket)
 		if store := s.store.Load(); reply.Code == shardapi.ClaimWanted && store.Progress() != nil {
 			reply = s.order.Do(s.ctx, shardapi.OpReport, store.Claim().Append(nil), ticket)

@@ -78,6 +78,16 @@ func (n *Node) NeededFrom() uint64 {
 	return from
 }
 
+// HeldByAll returns the index through which every member has this leader's log. On any other replica it is 0.
+func (n *Node) HeldByAll() uint64 {
+	if n.role != raft.StateLeader {
+		return 0
+	}
+	held := n.last.Index
+	n.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) { held = min(held, p.Match) })
+	return held
+}
+
 // Unsent returns the committed entries [lo, hi) that this leader has yet to send
 // a follower, if that is far behind. Otherwise both are 0.
 func (n *Node) Unsent(follower uint64) (lo, hi uint64) {

@@ -62,16 +62,50 @@ func TestAStripeThatWasBehindGetsItsRangeDeletesAgain(t *testing.T) {
 	}
 }
 
-func TestAnOrderingGroupKeepsOnlyAPageOfOldRangeDeletes(t *testing.T) {
+// deleteElsewhere makes range deletes of about so many bytes, which match no key.
+func (s *stripedShard) deleteElsewhere(size int) {
+	for range size / (shardapi.PageBytes / 2) {
+		s.do(shardapi.OpDeleteAcross, encode(&pb.DeleteRangeRequest{Key: bytes.Repeat([]byte("x"), shardapi.PageBytes/2-100), RangeEnd: []byte("y")}), shardapi.OK)
+		for _, st := range s.stripes {
+			s.report(st)
+			st.commit()
+		}
+	}
+	s.settle()
+}
+
+func TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas(t *testing.T) {
 	s := newStripedShard(t, 1)
 	s.settle()
-	for range 24 {
-		s.do(shardapi.OpDeleteAcross, encode(&pb.DeleteRangeRequest{Key: bytes.Repeat([]byte("a"), shardapi.PageBytes/8), RangeEnd: []byte("z")}), shardapi.OK)
-		s.settle()
+	s.deleteElsewhere(mostPastBytes + shardapi.PageBytes)
+	if size := len(s.disk()); size > mostPastBytes+shardapi.PageBytes/8 {
+		t.Errorf("while a replica is away, its snapshot has %d bytes", size)
 	}
+	r := s.stripes[0].Progress().Report
+	r.Everywhere = r.Logged
+	s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
 	if size := len(s.disk()); size > shardapi.PageBytes*9/8 {
 		t.Errorf("its snapshot has %d bytes", size)
 	}
+}
+
+// The ordering group's survivor and the first stripe's have both missed the delete, and the second stripe has only its snapshot.
+func TestARangeDeleteThatOnlyAnotherStripeHoldsKeepsItsPlace(t *testing.T) {
+	s := newStripedShard(t, 2)
+	s.write(0, "ran", 0)
+	s.settle()
+	st, oldOrder := s.stripes[0], s.disk()
+	st.commit(putCommand("earlier", nil, 0))
+	s.orderUnheard()
+	s.deleteAll()
+	st.commit(putCommand("later", nil, 0))
+	old := st.disk()
+	s.settle()
+	s.stripes[1].restore(s.stripes[1].disk())
+	s.recoverStripe(st, old)
+	s.recoverOrder(oldOrder)
+	s.settle()
+	same(t, "the shard", s.contents(), "later[]")
 }
 
 // A replica that replays them must end up like one that loads that build's snapshot.
@@ -81,4 +115,5 @@ func TestAnEarlierBuildsRangeDeletesAreNotKept(t *testing.T) {
 	s.deleteAll()
 	s.settle()
 	same(t, "deletes", len(s.ledgers[0].deletes), 0)
+	same(t, "the stripe's deletes", len(s.stripes[0].Progress().deletes), 0)
 }

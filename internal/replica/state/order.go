@@ -33,9 +33,9 @@ type ledger struct {
 	issued uint64
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it
 
-	// Range deletes outlast the queue, for a survivor that was behind. An earlier build's are not kept, since its snapshots lack them.
-	keepsDeletes bool
-	latestDeletes
+	// These outlast the queue, for a survivor that was behind. An earlier build's are not kept, since its snapshots lack them.
+	keepsPast             bool
+	deletes, leaseChanges past
 
 	// What became of leases while it was away. The ends come first, so an ID may be in both.
 	owedEnds   []int64
@@ -66,23 +66,23 @@ func cloneLedgers(ledgers []ledger) []ledger {
 
 func (l *ledger) issue(d shardapi.Directive) {
 	l.issued++
-	d.Number = l.issued
+	if d.Number = l.issued; d.Kind == shardapi.AddLeases && l.keepsPast {
+		d.Through = l.ordered
+	}
 	l.queue = append(l.queue, d)
+	l.remember(d)
 }
 
 // issueChange issues a directive that may change keys at its revision.
 func (l *ledger) issueChange(d shardapi.Directive) {
 	l.last, d.Through = d.Revision, l.ordered
 	l.issue(d)
-	if d.Kind == shardapi.DeleteKeys && l.keepsDeletes {
-		l.rememberDelete(l.queue[len(l.queue)-1])
-	}
 }
 
 // sizeOfDirectives is about their size in memory, apart from any leases.
 func sizeOfDirectives(list ...shardapi.Directive) (size int) {
 	for i := range list {
-		size += 64 + len(list[i].Keys.Start) + len(list[i].Keys.End)
+		size += 64 + len(list[i].Keys.Start) + len(list[i].Keys.End) + 8*len(list[i].Places)
 	}
 	return size
 }
@@ -130,7 +130,8 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
 		return shardapi.StripeAway
 	}
-	l.heardAt, l.keepsDeletes = s.clock, !r.Unclaimed
+	l.heardAt, l.keepsPast = s.clock, !r.Unclaimed
+	l.forget(r.Everywhere)
 	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
 		l.queue = l.queue[1:]
 	}
@@ -215,8 +216,14 @@ func (s *Store) deleteAcross(body []byte) shardapi.Code {
 	}
 	keys := etcdwire.KeyRange(bytes.Clone(request.Ops[0].Key), bytes.Clone(request.Ops[0].End))
 	s.advance()
+	deletion := shardapi.Directive{Kind: shardapi.DeleteKeys, Revision: s.revision, Keys: keys}
+	if slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.keepsPast }) {
+		for i := range s.ledgers {
+			deletion.Places = append(deletion.Places, s.ledgers[i].ordered)
+		}
+	}
 	for i := range s.ledgers {
-		s.ledgers[i].issueChange(shardapi.Directive{Kind: shardapi.DeleteKeys, Revision: s.revision, Keys: keys})
+		s.ledgers[i].issueChange(deletion)
 	}
 	return shardapi.OK
 }

@@ -1,11 +1,8 @@
 package state
 
 import (
-	"bytes"
 	"fmt"
 	"testing"
-
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -53,21 +50,45 @@ func TestAnExclusionThatHasEndedDropsNoWriteInARecovery(t *testing.T) {
 }
 
 func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
+	grantAgain := func(s *stripedShard) {
+		s.revoke(1)
+		s.grant(1, 30, shardapi.OK)
+	}
 	for name, c := range map[string]struct {
-		// play deletes the first stripe's key, which has lease 1.
-		play func(s *stripedShard)
-		want string
+		// play deletes the first stripe's key, which has lease 1. It may take a later disk for that stripe's survivor.
+		play     func(s *stripedShard, survivor *[]byte)
+		want     string
+		orderToo bool // its survivor is from before play
+		open     bool
 	}{
-		"a lease whose ID is granted again": {want: "[{1 30}]", play: func(s *stripedShard) {
+		"a lease whose ID is granted again": {want: "[{1 30}]", play: func(s *stripedShard, _ *[]byte) { grantAgain(s) }},
+		"held writes on both grants of an ID": {want: "second[{1 30}]", play: func(s *stripedShard, survivor *[]byte) {
+			st := s.stripes[0]
+			st.commit(putCommand("first", nil, 1))
+			s.orderUnheard()
 			s.revoke(1)
+			st.commit(putCommand("refused", nil, 1))
+			s.orderUnheard()
 			s.grant(1, 30, shardapi.OK)
+			st.commit(putCommand("second", nil, 1))
+			*survivor = st.disk()
 		}},
-		"a range delete before a page of others": {want: "[{1 60}]", play: func(s *stripedShard) {
+		"a range delete before a page of others": {want: "[{1 60}]", play: func(s *stripedShard, _ *[]byte) {
 			s.deleteAll()
-			for range 9 {
-				s.do(shardapi.OpDeleteAcross, encode(&pb.DeleteRangeRequest{Key: bytes.Repeat([]byte("x"), shardapi.PageBytes/8), RangeEnd: []byte("y")}), shardapi.OK)
-				s.settle()
-			}
+			s.deleteElsewhere(2 * shardapi.PageBytes)
+		}},
+		"a range delete that outlasts one recovery": {want: "[{1 60}]", play: func(s *stripedShard, _ *[]byte) {
+			s.deleteAll()
+			s.settle()
+			s.recoverStripe(s.stripes[0], s.stripes[0].disk())
+		}},
+		"a range delete before more than is kept": {want: "[{1 60}]", open: true, play: func(s *stripedShard, _ *[]byte) {
+			s.deleteAll()
+			s.deleteElsewhere(mostPastBytes + shardapi.PageBytes)
+		}},
+		"an ID whose end the ordering group has lost too": {want: "[{1 60}]", orderToo: true, open: true, play: func(s *stripedShard, _ *[]byte) {
+			s.revoke(1)
+			s.grant(1, 60, shardapi.OK)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,13 +96,18 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 			s.settle()
 			s.grant(1, 60, shardapi.OK)
 			s.write(0, "deleted", 1)
-			old := s.stripes[0].disk()
-			c.play(s)
+			old, oldOrder := s.stripes[0].disk(), s.disk()
+			c.play(s, &old)
 			s.settle()
 			same(t, "before the loss", s.contents(), c.want)
-			s.recoverStripe(s.stripes[0], old)
-			s.settle()
-			knownbug.Shows(t, "deleted keys come back after a stripe's recovery", s.has(c.want))
+			if s.recoverStripe(s.stripes[0], old); c.orderToo {
+				s.recoverOrder(oldOrder)
+			}
+			if s.settle(); c.open {
+				knownbug.Shows(t, "deleted keys come back after a stripe's recovery", s.has(c.want))
+			} else if err := s.has(c.want); err != nil {
+				t.Error(err)
+			}
 		})
 	}
 }

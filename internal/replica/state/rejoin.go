@@ -16,23 +16,9 @@ import (
 // unknownSerial is that of a copy which only the stripes remembered. It passes for any grant with its ID, until an audit has the true one.
 const unknownSerial = math.MaxUint64
 
-// hindsight is what a replica of a stripe has seen since it loaded its snapshot, and needs only for a Claim.
+// hindsight is what a replica of a stripe has seen since it loaded its snapshot.
 type hindsight struct {
 	informed int64
-	latestDeletes
-}
-
-// latestDeletes is about a page of range deletes, oldest first.
-type latestDeletes struct {
-	deletes     []shardapi.Directive // only appended to and cut at the front, so it may be shared
-	deleteBytes int
-}
-
-func (h *latestDeletes) rememberDelete(d shardapi.Directive) {
-	h.deletes, h.deleteBytes = append(h.deletes, d), h.deleteBytes+sizeOfDirectives(d)
-	for len(h.deletes) > 1 && h.deleteBytes > shardapi.PageBytes {
-		h.deletes, h.deleteBytes = h.deletes[1:], h.deleteBytes-sizeOfDirectives(h.deletes[0])
-	}
 }
 
 // Claim returns the report with which a stripe rejoins. A stripe's log must first have all that it has done, or its replicas would start from different states.
@@ -42,7 +28,8 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Deletes: p.deletes}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed}
+	r.Claim.Deletes, _ = p.deletes.upTo(r.Done)
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
 			r.Claim.Waiting = append(r.Claim.Waiting, e.mark)
@@ -134,11 +121,15 @@ func (s *Store) rejoinClaimants() {
 	}
 	s.learnLeases(claimants)
 	for _, l := range claimants {
-		known := max(l.last, l.claimed.Claim.Revision)
-		s.reissue(l)
+		r := l.claimed
+		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
+		s.reissue(l, &waiting)
 		for _, revision := range slices.Sorted(maps.Keys(deletes)) {
-			if revision > known { // only other stripes remember it
-				s.issueAnew(l, deletes[revision])
+			if d := deletes[revision]; revision > known && len(d.Places) == len(s.ledgers) { // only other stripes remember it
+				if l.exclusion == (exclusion{}) {
+					s.order(l, waiting.take(d.Places[r.Stripe]))
+				}
+				s.issueAnew(l, d)
 			}
 		}
 	}
@@ -151,7 +142,7 @@ func (s *Store) rejoinClaimants() {
 
 func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
 	s.advance()
-	change.Revision = s.revision
+	change.Revision, change.Places = s.revision, nil
 	l.issueChange(change)
 }
 
@@ -208,12 +199,10 @@ func (s *Store) learnLeases(claimants []*ledger) {
 	}
 }
 
-// remembered returns the queue, after those range deletes and skips that have left it.
+// remembered returns the queue, after those range deletes, changes of leases and skips that have left it.
 // Each skip follows a RunEntries up to where it began, since the directives that ran those entries may be gone.
 func (l *ledger) remembered() []shardapi.Directive {
-	logged := l.issued - uint64(len(l.queue))
-	all := slices.DeleteFunc(slices.Clone(l.deletes), func(d shardapi.Directive) bool { return d.Number > logged })
-	all = append(all, l.queue...)
+	all := append(l.pastUpTo(l.issued-uint64(len(l.queue))), l.queue...)
 	// The queue does not say where its skips begin, so they too are taken from l.skips.
 	all = slices.DeleteFunc(all, func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries })
 	for _, k := range l.skips {
@@ -225,26 +214,32 @@ func (l *ledger) remembered() []shardapi.Directive {
 	return all
 }
 
+// unrun has the marks of the entries that a claimant holds. It may lack an entry that a directive names, so its own marks are used.
+type unrun []shardapi.Mark
+
+// take removes the marks through m, and returns the last of those, or the zero Mark.
+func (u *unrun) take(m shardapi.Mark) (last shardapi.Mark) {
+	for ; len(*u) > 0 && (*u)[0].Within(m); *u = (*u)[1:] {
+		last = (*u)[0]
+	}
+	return last
+}
+
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
-func (s *Store) reissue(l *ledger) {
+func (s *Store) reissue(l *ledger, waiting *unrun) {
 	old, r := *l, l.claimed
-	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsDeletes: true}
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true}
 	if old.overtaken() {
 		return
 	}
 	if !old.orphaned && r.Done <= old.issued { // or else what has no revision here may have had one
 		l.exclusion = old.exclusion
 	}
-	// The stripe may lack an entry that a directive names, so its own marks are used.
-	waiting := r.Claim.Waiting
-	own := func(m shardapi.Mark) shardapi.Mark {
-		through := l.ordered
-		for ; len(waiting) > 0 && waiting[0].Index <= m.Index && waiting[0].Term <= m.Term; waiting = waiting[1:] {
-			through = waiting[0]
-		}
-		return through
+	for _, d := range old.pastUpTo(r.Done) { // another replica may be further behind
+		l.remember(d)
 	}
-	if r.Done+uint64(len(old.queue)) < old.issued { // only its lost replicas had the next few, which may have added leases
+	// If only its lost replicas had the next few, those may have added leases that are forgotten.
+	if first := old.leaseChanges.first(); r.Done+uint64(len(old.queue)) < old.issued && (first == 0 || first > r.Done+1) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
 	}
 	for _, d := range old.remembered() {
@@ -252,10 +247,10 @@ func (s *Store) reissue(l *ledger) {
 			continue
 		}
 		if d.Kind == shardapi.SkipEntries {
-			l.skip(own(d.Through))
+			l.skip(waiting.take(d.Through))
 			continue
 		}
-		s.order(l, own(d.Through))
+		s.order(l, waiting.take(d.Through))
 		switch {
 		case d.Kind == shardapi.AddLeases:
 			l.issue(d)
@@ -263,7 +258,7 @@ func (s *Store) reissue(l *ledger) {
 			s.issueAnew(l, d)
 		}
 	}
-	s.order(l, own(old.ordered))
+	s.order(l, waiting.take(old.ordered))
 	l.owedEnds, l.owedLeases = old.owedEnds, old.owedLeases
 	s.payOwed(l)
 }

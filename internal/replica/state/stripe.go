@@ -21,6 +21,9 @@ import (
 // clients' commands, the directives that the leader has done and the log may lack, and an ordinary entry.
 const stripeEntry byte = 0x40
 
+// A Claim takes a page of range deletes, with a byte before each.
+const claimedDeleteBytes = shardapi.PageBytes * 7 / 8
+
 // A stripe is the part of a Store that only a stripe has. It is the writer's, apart from progress.
 type stripe struct {
 	stripeRecords
@@ -37,6 +40,7 @@ type stripeRecords struct {
 	done, logged uint64
 	epochBegan   uint64               // done, when the last epoch began
 	unlogged     []shardapi.Directive // after logged, through done
+	deletes      past                 // the latest page of those that have Places, for a Claim
 }
 
 // A backlog has the sizes of a stripe's lists.
@@ -60,6 +64,7 @@ type Progress struct {
 	backlog
 	waiting  []heldEntry
 	unlogged []shardapi.Directive
+	deletes  past
 }
 
 // An Answerer returns Apply's answer function for the entry with an index, or nil, and what to call once that entry has run.
@@ -86,7 +91,7 @@ func (s *Store) publishProgress() {
 	old := st.progress.Swap(&Progress{
 		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged},
 		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, waiting: st.waiting, unlogged: st.unlogged,
+		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, waiting: st.waiting, unlogged: st.unlogged, deletes: st.deletes,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -225,7 +230,9 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 		switch d.Kind {
 		case shardapi.DeleteKeys:
 			s.db.DeleteRange(d.Keys, d.Revision)
-			s.stripe.rememberDelete(*d)
+			if d.Places != nil {
+				s.stripe.deletes.add(d, claimedDeleteBytes)
+			}
 		case shardapi.EndLease:
 			s.dropLease(d.Leases[0].ID, d.Revision)
 		default:

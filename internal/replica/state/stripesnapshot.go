@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -21,11 +22,12 @@ const (
 	owedLeaseRecord // of the last ledger
 	claimRecord     // of the last ledger; since format 4
 	exclusionRecord // likewise
-	deletesRecord   // likewise
+	pastRecord      // likewise
 	skipRecord      // likewise
+	deletesRecord   // of the stripe; since format 4
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= skipRecord }
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= deletesRecord }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -56,6 +58,10 @@ func (p striping) write(out *blockWriter) {
 			out.block = codec.AppendBytes(e.mark.Append(out.block), e.entry)
 		}
 		writeDirectives(st.unlogged)
+		if len(st.deletes) > 0 {
+			out.record(deletesRecord)
+			out.block = codec.AppendBytes(out.block, st.deletes)
+		}
 	}
 	for _, l := range p.ledgers {
 		out.record(ledgerRecord, int64(l.epoch), l.last, int64(l.heardAt), etcdwire.Flag(l.orphaned), int64(l.issued))
@@ -74,9 +80,9 @@ func (p striping) write(out *blockWriter) {
 			out.record(skipRecord, int64(k.number))
 			out.block = k.through.Append(k.after.Append(out.block))
 		}
-		if l.keepsDeletes {
-			out.record(deletesRecord)
-			out.block = shardapi.AppendDirectives(out.block, l.deletes)
+		if l.keepsPast {
+			out.record(pastRecord)
+			out.block = codec.AppendBytes(codec.AppendBytes(out.block, l.deletes), l.leaseChanges)
 		}
 		if l.claimed != nil {
 			out.record(claimRecord)
@@ -97,6 +103,8 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		d, ok := shardapi.ReadDirective(r)
 		st.unlogged = append(st.unlogged, d)
 		return ok
+	case kind == deletesRecord && st != nil:
+		return st.deletes.read(r)
 	case kind == ledgerRecord && st == nil:
 		s.ledgers = append(s.ledgers, ledger{
 			epoch: r.Uint(), last: r.Int(), heardAt: time.Duration(r.Int()), orphaned: r.Int() != 0, issued: r.Uint(), ordered: shardapi.ReadMark(r),
@@ -126,10 +134,9 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		l.exclusion = exclusion{excluded: r.Int() != 0, returnedAt: time.Duration(r.Int())}
 	case skipRecord:
 		l.skips = append(l.skips, skip{number: r.Uint(), after: shardapi.ReadMark(r), through: shardapi.ReadMark(r)})
-	case deletesRecord:
-		l.deletes, ok = shardapi.ReadDirectives(r)
-		l.keepsDeletes, l.deleteBytes = true, sizeOfDirectives(l.deletes...)
-		return ok
+	case pastRecord:
+		l.keepsPast = true
+		return l.deletes.read(r) && l.leaseChanges.read(r)
 	case claimRecord:
 		report, err := shardapi.ParseReport(r.Bytes())
 		l.claimed = &report
@@ -138,6 +145,12 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		return false
 	}
 	return true
+}
+
+func (p *past) read(r *codec.Reader) bool {
+	*p = bytes.Clone(r.Bytes())
+	_, ok := p.upTo(math.MaxUint64)
+	return ok
 }
 
 // finishStriping reports whether the records agree with each other.

@@ -44,8 +44,26 @@ func (m Mark) Append(b []byte) []byte {
 	return codec.AppendInt(codec.AppendUint(codec.AppendUint(b, m.Index), m.Term), m.Slots)
 }
 
+// Within reports whether a log that reaches end has the entry at m too, as far as two marks can tell.
+func (m Mark) Within(end Mark) bool { return m.Index <= end.Index && m.Term <= end.Term }
+
 // ReadMark reads what Mark.Append wrote.
 func ReadMark(r *codec.Reader) Mark { return Mark{Index: r.Uint(), Term: r.Uint(), Slots: r.Int()} }
+
+func appendMarks(b []byte, marks []Mark) []byte {
+	b = codec.AppendUint(b, uint64(len(marks)))
+	for _, m := range marks {
+		b = m.Append(b)
+	}
+	return b
+}
+
+func readMarks(r *codec.Reader) (marks []Mark) {
+	for range r.Count() {
+		marks = append(marks, ReadMark(r))
+	}
+	return marks
+}
 
 // A Report says how far a stripe has come. It tells only of what is committed, so one that is late or repeated does no harm.
 type Report struct {
@@ -54,7 +72,8 @@ type Report struct {
 	Held, Ran Mark
 	// Done directives have been carried out by the replica that reports, and Logged ones are in the stripe's own log.
 	Done, Logged uint64
-	Compact      int64 // a revision that the stripe needs the shard compacted to, or 0
+	Everywhere   uint64 // so many are in the log of every replica, or more
+	Compact      int64  // a revision that the stripe needs the shard compacted to, or 0
 	Claim        *Claim
 	// Settled, unless it is 0, repeats Directives.Settle. Held then covers every write whose client had given up by that answer.
 	Settled time.Duration
@@ -79,15 +98,9 @@ func (p Report) Append(b []byte) []byte {
 		return b
 	}
 	if b = codec.AppendBool(b, p.Claim != nil); p.Claim == nil {
-		if p.Settled != 0 {
-			b = codec.AppendInt(b, int64(p.Settled))
-		}
-		return b
+		return codec.AppendUint(codec.AppendInt(b, int64(p.Settled)), p.Everywhere)
 	}
-	b = codec.AppendUint(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), uint64(len(p.Claim.Waiting)))
-	for _, m := range p.Claim.Waiting {
-		b = m.Append(b)
-	}
+	b = appendMarks(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), p.Claim.Waiting)
 	return AppendDirectives(appendLeaseTTLs(b, p.Claim.Leases), p.Claim.Deletes)
 }
 
@@ -96,17 +109,13 @@ func ParseReport(b []byte) (Report, error) {
 	r := codec.NewReader(b)
 	p := Report{Stripe: int(r.Int()), Epoch: r.Uint(), Held: ReadMark(&r), Ran: ReadMark(&r), Done: r.Uint(), Logged: r.Uint(), Compact: r.Int()}
 	if p.Unclaimed = r.Len() == 0; !p.Unclaimed && r.Bool() {
-		p.Claim = &Claim{Revision: r.Int(), Informed: r.Int()}
-		for range r.Count() {
-			p.Claim.Waiting = append(p.Claim.Waiting, ReadMark(&r))
-		}
-		p.Claim.Leases = readLeaseTTLs(&r)
+		p.Claim = &Claim{Revision: r.Int(), Informed: r.Int(), Waiting: readMarks(&r), Leases: readLeaseTTLs(&r)}
 		var ok bool
 		if p.Claim.Deletes, ok = ReadDirectives(&r); !ok {
 			return p, codec.ErrMalformed
 		}
 	} else if r.Len() > 0 {
-		p.Settled = time.Duration(r.Int())
+		p.Settled, p.Everywhere = time.Duration(r.Int()), r.Uint()
 	}
 	return p, r.Err()
 }
@@ -135,7 +144,11 @@ type Directive struct {
 	Through   Mark  // with a change, the last entry that runs before it
 	Keys      KeyRange
 	Leases    []LeaseTTL
+	Places    []Mark // with a range delete as it is first issued, every stripe's Through
 }
+
+// withPlaces is added to the kind of an encoded directive that has Places.
+const withPlaces DirectiveKind = 0x80
 
 // A LeaseTTL names a TTL lease, and gives its TTL in seconds.
 type LeaseTTL struct{ ID, TTL int64 }
@@ -157,14 +170,23 @@ func readLeaseTTLs(r *codec.Reader) (leases []LeaseTTL) {
 
 // Append appends the directive's encoding to b.
 func (d *Directive) Append(b []byte) []byte {
-	b = codec.AppendInt(append(codec.AppendUint(b, d.Number), byte(d.Kind)), d.Revision)
+	if b = codec.AppendUint(b, d.Number); d.Places == nil {
+		b = append(b, byte(d.Kind))
+	} else {
+		b = appendMarks(append(b, byte(d.Kind|withPlaces)), d.Places)
+	}
+	b = codec.AppendInt(b, d.Revision)
 	b = d.Through.Append(codec.AppendInt(b, d.Compacted))
 	return appendLeaseTTLs(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases)
 }
 
 // ReadDirective reads what Directive.Append wrote, and reports whether it is well formed. The result shares no memory with r.
 func ReadDirective(r *codec.Reader) (Directive, bool) {
-	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte()), Revision: r.Int(), Compacted: r.Int(), Through: ReadMark(r)}
+	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte())}
+	if d.Kind&withPlaces != 0 {
+		d.Kind, d.Places = d.Kind&^withPlaces, readMarks(r)
+	}
+	d.Revision, d.Compacted, d.Through = r.Int(), r.Int(), ReadMark(r)
 	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
 	d.Leases = readLeaseTTLs(r)
 	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease && d.Kind != SealLease || len(d.Leases) == 1)
