@@ -8,8 +8,10 @@
 
 **Fix.** Those reads leave out the watches that need a stripe which does not answer, and a catch-up reads for them separately.
 A watch of a range must still wait: the missing change has a revision and may be in its range, and nobody alive knows its key.
-A progress request also waits, even on a stream that watches only live stripes' keys, since it is answered by the feed.
 
-**Test.** `TestAWatchOfOneKeyNeedsOnlyItsStripe` in `conformance/etcdapi`. Its current watch fails without the fix. Its resumed one passed either way.
+That fix left progress requests waiting for the feed. Now each of those reads also wakes the streams that have one, and a stream answers it if all its watches of the shard have passed the request's revision.
+A stream that also has a watch which needs the dead stripe still waits, as one notice speaks for all its watches.
+
+**Test.** `TestAWatchOfOneKeyNeedsOnlyItsStripe` in `conformance/etcdapi`. Its current watch and its progress request each fail without their fix. Its resumed one passed either way.
 
 **Cost.** None known.

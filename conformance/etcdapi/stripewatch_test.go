@@ -1,14 +1,11 @@
 package etcdapi
 
 import (
-	"errors"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
@@ -49,9 +46,12 @@ func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
 	<-progress
 	must(t, alone.RequestProgress(t.Context()))
 	select {
-	case <-progress:
-	case <-time.After(2 * time.Second):
-		knownbug.MayShow(t, "a progress request waits for a dead stripe", errors.New("a stream with one key of a live stripe got no answer"))
+	case got := <-progress:
+		if !got.IsProgressNotify() || got.Header.Revision < written {
+			t.Errorf("a progress request after revision %d got %+v", written, got)
+		}
+	case <-within(t).Done():
+		t.Error("a stream with one key of a live stripe got no answer to its progress request")
 	}
 
 	cluster.Restart("events-s1-1")

@@ -21,6 +21,8 @@ type barrier struct {
 
 	read milestone
 	fed  milestone // the feed has reached revision, or has nobody to feed
+
+	overtaken bool // a pass has alarmed those that wait for fed; guarded by Hub.mu
 }
 
 type milestone struct {

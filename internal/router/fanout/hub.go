@@ -103,6 +103,7 @@ type Hub struct {
 
 	unfed      []*barrier // read, and waiting for head to reach them; about ascending
 	needLeader map[*stream]struct{}
+	needPass   map[*stream]struct{} // their progress requests were still unanswered after the last one
 }
 
 // NewHub returns a running hub. It reads nothing until it has a watcher.
@@ -121,6 +122,7 @@ func NewHub(o Options) *Hub {
 		recent:       history{limit: o.HistoryBytes},
 		lent:         history{limit: o.HistoryBytes},
 		needLeader:   make(map[*stream]struct{}),
+		needPass:     make(map[*stream]struct{}),
 	}
 	h.running.Go(func() { h.feedWork.serve(ctx, h.poll) })
 	for range barrierReaders {
@@ -183,6 +185,9 @@ func (h *Hub) tick(ctx context.Context) {
 		var alarmed []*stream
 		h.mu.Lock()
 		h.narrowCoverLocked()
+		if len(h.unfed) == 0 {
+			clear(h.needPass)
+		}
 		h.ticks++
 		h.recent.trim(h.ticks)
 		h.lent.trim(h.ticks)

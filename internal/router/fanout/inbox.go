@@ -20,6 +20,7 @@ type alarm uint8
 const (
 	notifyDue alarm = 1 << iota
 	leaderLost
+	overtook // a pass may have taken its watchers past what the feed has yet to bring
 )
 
 // Starting a thread for each connection costs more than a few events do. So whoever wakes streams may also take

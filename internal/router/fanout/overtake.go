@@ -43,6 +43,7 @@ func (h *Hub) overtake(ctx context.Context) bool {
 			return false
 		}
 		h.judge(h.pass(ctx, quiet), loud)
+		raise(overtook, h.takeAwaitingPass())
 		if len(marked) > 0 && time.Since(heardAt) >= hearingPause {
 			slices.SortFunc(marked, func(a, b *interest) int { return loud[a].hearing.Compare(loud[b].hearing) })
 			h.judge(h.pass(ctx, marked[:min(len(marked), maxOvertakers)]), loud)
@@ -52,6 +53,28 @@ func (h *Hub) overtake(ctx context.Context) bool {
 			return false
 		}
 	}
+}
+
+// awaitPass has s alarmed after the next pass.
+func (h *Hub) awaitPass(s *stream) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.needPass[s] = struct{}{}
+}
+
+// takeAwaitingPass returns the streams whose progress requests wait for the feed.
+func (h *Hub) takeAwaitingPass() []*stream {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	streams := slices.Collect(maps.Keys(h.needPass))
+	clear(h.needPass)
+	for _, b := range slices.Backward(h.unfed) {
+		if b.overtaken {
+			break
+		}
+		b.overtaken, streams = true, append(streams, b.fed.waiting...)
+	}
+	return streams
 }
 
 // parkedInterests returns those that have a parked watcher: the quiet ones and the loud ones that may be heard. It rids loud of any that have gone.

@@ -38,13 +38,29 @@ func (s *stream) requestProgress() {
 	}
 }
 
-func (s *stream) answerProgressRequests() {
+func (s *stream) answerProgressRequests(overtook bool) {
 	for _, u := range s.hubs {
-		for len(u.progress) > 0 && u.progress[0].fed.reached.Load() {
+		for len(u.progress) > 0 && (u.progress[0].fed.reached.Load() || overtook && s.hasPassed(u.hub, u.progress[0])) {
 			s.answerProgress(u, u.progress[0].revision)
 			u.progress = u.progress[1:]
 		}
+		if overtook && len(u.progress) > 0 {
+			u.hub.awaitPass(s)
+		}
 	}
+}
+
+// hasPassed reports whether all the stream's watches of a hub have come through a barrier, and so need not wait for the feed.
+func (s *stream) hasPassed(h *Hub, b *barrier) bool {
+	if !b.read.reached.Load() {
+		return false
+	}
+	for _, w := range s.watchers {
+		if w.hub == h && w.start <= b.revision && s.deliver(w).through < b.revision {
+			return false
+		}
+	}
+	return true
 }
 
 // answerProgress tells the hub's watches that they have everything through at

@@ -107,7 +107,7 @@ func (s *stream) turn(roomBytes int, hurried bool) (modestBytes int, declined bo
 		s.notifyIdle()
 	}
 	unread := s.handleRequests()
-	s.answerProgressRequests()
+	s.answerProgressRequests(alarms&overtook != 0)
 	if unread || s.inbox.hasReady() {
 		s.conn.Wake()
 	}
