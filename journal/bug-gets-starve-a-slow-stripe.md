@@ -17,7 +17,13 @@
 
 With syncs of 1.7 s the stripe now stored 39 of 47 puts in 55 s, and 11 of 21 in 25 s. No get failed.
 
-**Still open.** A stripe whose commits take over 2 s stores nothing while linearizable gets go on. A full fix must let a get settle a stripe without waiting for its commits.
+**Still open.** A stripe whose commits take over 2 s stores nothing while linearizable gets go on. A full fix must let a get settle a stripe without waiting for its commits. These designs were worked through, and none was built:
+
+| Design | Obstacle |
+|---|---|
+| Reserve revisions for the entries that are not yet committed | Watches of ranges would wait for each of the slow stripe's commits, and for ever if it then hung |
+| Have routers confirm that no write in the stripe's log has been given up | One that has been given up still forces an exclusion, and at such a pace many time out |
+| Skip only the writes that have been given up | The likely fix. Routers must confirm each logged write after every exclusion, and a directive must name single commands, so it changes how writes are sent, held and recovered |
 
 **Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. `TestOnlyASlowStripeReportsBetweenCommits` shows the open part, as a known bug.
 

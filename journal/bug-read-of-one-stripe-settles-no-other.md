@@ -19,10 +19,10 @@ exclude it, which it does once the stripe has not reported for 1.5 s. The exclus
 reaches. The ordering group has it skip all through there that has no revision. So a write that was given up before the read has its revision by the read's, or never gets one.
 Routers send a skipped write again if its client still waits. Only the new command excludes, so old logs replay as they ran.
 
-An exclusion outlasts the stripe's recovery, [as does its skip](bug-recovery-skips-the-wrong-writes.md). It [does not outlast the ordering group's](bug-order-recovery-runs-a-settled-write.md), which cannot know what it had ordered, and keeps the writes.
+An exclusion outlasts the stripe's recovery, [as does its skip](bug-recovery-skips-the-wrong-writes.md). At first it [did not outlast the ordering group's](bug-order-recovery-runs-a-settled-write.md).
 
 **Tests.** `TestAReadOfOneStripeSettlesTheWritesOfAll` in `conformance/faults`, and `TestAnExcludedStripesWritesNeverRun` in `internal/replica/state`. The simulation excludes stripes at random:
 600 seeds passed, with 219 returns from an exclusion.
 
 **Cost.** A linearizable get waits for the slowest stripe, and for two or three rounds where it had one: 6.3 ms against 2.8 on three idle stripes, in one run on a crowded machine. When a stripe fails, such gets of all keys pause until it has a leader or is excluded.
-They [fail through a router that cannot reach a stripe](bug-router-cut-from-one-stripe.md) which still reports. A new command, directive and snapshot record.
+At first they [failed through a router that could not reach a stripe](bug-router-cut-from-one-stripe.md) which still reported. A new command, directive and snapshot record.

@@ -13,18 +13,28 @@ directive before it may have gone with the lost replicas. Keeping the old revisi
 **That fix was incomplete.** A second independent test paused one replica of a stripe during the delete, and then took the other two disks. 115 of 300 keys came back.
 The lost replicas had logged the directive, so it had left the queue. The other stripes remembered it, but are asked only when they rejoin too, and even then a delete that the ledger had issued was passed over.
 
-Each stripe's ledger now keeps its last page of range deletes, and issues again those that the survivor has not followed. One list for all stripes would be smaller,
+Each stripe's ledger then kept its last page of range deletes, and issued again those that the survivor had not followed. One list for all stripes would be smaller,
 but would not say which of a stripe's held writes came before the delete.
+
+**That left three cases**, which the author of that fix listed:
+
+| Keys came back | Fix |
+|---|---|
+| Of a delete older than that page | A stripe's leader reports how many directives are in every replica's log. The ledger forgets no others, up to 8 MiB |
+| Of a lease whose end had left the queue, and whose ID was granted again | The ledger keeps grants and ends likewise, in a list of their own so that they push no delete out. Without the grants, a held write on the second grant would be refused |
+| Of a delete that the ordering group's survivor had missed too, if the other stripes had restarted, or if the stripe held earlier writes with no revision | A delete says where it falls in every stripe, and a stripe's snapshot has its latest page of deletes |
+
+A recovery also emptied the ledger's list, so a second one from a replica that was further behind found nothing. It now keeps what the first survivor had.
 
 **What can still come back**, after `recover --accept-data-loss`:
 
-| Keys | What it would take |
+| Keys | Why |
 |---|---|
-| Of a delete older than that page (1 MiB), or from before the upgrade | Keeping each delete until every replica of the stripe has it, however long one is away |
-| Of a delete that the ordering group's survivor missed too. It is carried out if another stripe has run it since loading its snapshot, but before the writes that the survivor holds with no revision | Each stripe would have to log and save where the delete falls in every other |
-| Of a lease whose end the survivor missed, if the end has left the queue and its ID has been granted again | Keeping ends of leases likewise. They are far more frequent |
+| Of a delete or an end that is followed by 8 MiB of others which the survivor missed too, or from before the upgrade | No replica holds it any longer. Without a bound, one dead replica would fill the ordering group's memory. Refusing range deletes at the bound would let one dead replica stop them, and ends of leases cannot be refused |
+| Of a lease whose end both the stripe's survivor and the ordering group's missed, if its ID was granted again | Stripes do not know one grant of an ID from another. Giving them serials was considered and not built: a recovery renumbers grants, and copies have another shard's, so a wrong comparison would delete live keys |
 
-**Tests.** `TestAStripeThatWasBehindGetsItsRangeDeletesAgain` and the two beside it. The rows on range deletes and on an ID's first grant in `TestRecoveryKeepsWhatAnyGroupHolds`.
-`TestDeletedKeysStayAwayAfterARecovery` shows the first and last cases of the table, as a known bug.
+**Tests.** `TestDeletedKeysStayAwayAfterARecovery`, which also shows those two as known bugs. `TestARangeDeleteThatOnlyAnotherStripeHoldsKeepsItsPlace` and the others in its file.
+The rows on range deletes and on an ID's first grant in `TestRecoveryKeepsWhatAnyGroupHolds`. With real processes, `TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed`, in which 10 keys came back before.
 
-**Cost.** A record in snapshots of format 4. Up to 1 MiB for each stripe in the ordering group's snapshot, and a little more in its memory.
+**Cost.** Records in snapshots of format 4, and a field in reports. For each stripe the ordering group keeps about 1 MiB, and up to 16 MiB while one of the stripe's replicas is away. A stripe keeps up to 1 MiB.
+A range delete's directive grows by about 10 bytes for each stripe.

@@ -48,3 +48,22 @@ func TestAReadOfOneStripeSettlesTheWritesOfAll(t *testing.T) {
 		}
 	})
 }
+
+func TestARouterThatIsCutFromOneStripeReadsTheOthers(t *testing.T) {
+	play(t, layout{stripes: 2, rate: 20, proxied: true}, func(s *stage) {
+		endpoints, key := s.Endpoints(s.shard), s.keyIn(1, "reached")
+		cutOff, other := s.Dial(nil, endpoints[0]), s.Dial(nil, endpoints[1])
+		s.separate(s.routers[:1], s.groups()[0])
+		for range 3 {
+			ctx, cancel := context.WithTimeout(s.t.Context(), harness.Patience)
+			written, err := other.Put(ctx, s.keyIn(0, "unreached"), "")
+			s.must(err)
+			got, err := cutOff.Get(ctx, key)
+			if s.must(err); got.Header.Revision < written.Header.Revision {
+				s.t.Errorf("a get at revision %d followed a put at %d", got.Header.Revision, written.Header.Revision)
+			}
+			cancel()
+		}
+		s.heal()
+	})
+}

@@ -6,7 +6,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
@@ -126,4 +128,44 @@ func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
 	seen = list(t, client, leaseKey).Header.Revision
 	loseTwo("leases", "leases-s0", "leases-s1")
 	recovers(seen, 10)
+}
+
+func TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client, ctx := c.Client("leases"), t.Context()
+	lease, err := client.Grant(ctx, 3600)
+	check(t, err)
+	for i := range 10 {
+		put(t, client, fmt.Sprint(leaseKey, "/deleted/", i), "v")
+		put(t, client, fmt.Sprint(leaseKey, "/kept/", i), "v")
+		_, err = client.Put(ctx, fmt.Sprint(leaseKey, "/leased/", i), "v", clientv3.WithLease(lease.ID))
+		check(t, err)
+	}
+	run(t, c, "move-leader", "leases-s0-3", "--dir", c.Dir)
+	run(t, c, "move-leader", "leases-s0-1", "--dir", c.Dir)
+	c.Kill("leases-s0-3")
+
+	_, err = client.Revoke(ctx, lease.ID)
+	check(t, err)
+	_, err = pb.NewLeaseClient(client.ActiveConnection()).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: int64(lease.ID), TTL: 3600})
+	check(t, err)
+	_, err = client.Delete(ctx, leaseKey+"/deleted/", clientv3.WithPrefix())
+	check(t, err)
+	for range 6 { // more than is kept once every replica has them
+		_, err = client.Delete(ctx, leaseKey+strings.Repeat("x", 128<<10), clientv3.WithPrefix())
+		check(t, err)
+		put(t, client, leaseKey+"/kept/0", "v")
+	}
+	time.Sleep(time.Second) // for the stripe to log them, and report that
+
+	c.Kill("leases-s0-1", "leases-s0-2")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-s0-1")))
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-s0-2")))
+	c.Restart("leases-s0-1", "leases-s0-2", "leases-s0-3")
+	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	c.WaitReady()
+	if all, kept := list(t, client, leaseKey).Count, list(t, client, leaseKey+"/kept/").Count; all != 10 || kept != 10 {
+		t.Errorf("the shard has %d keys, and %d of the 10 that were not deleted", all, kept)
+	}
 }

@@ -41,14 +41,14 @@ type stripe struct {
 	*core
 	order *shardclient.Client
 
-	unreported   chan struct{}
-	reported     atomic.Uint64                   // the index of the last entry that has been reported, or is being
-	compactTo    atomic.Int64                    // for the next report, or 0
-	disowned     atomic.Bool                     // the ordering group refused the last report
-	stalled      atomic.Int64                    // for how long it has held entries and run none
-	settled      atomic.Int64                    // for the next reports
-	everywhere   atomic.Pointer[shardapi.Report] // an earlier one, all of whose entries every replica has
-	fresh, quick *rounds.Asker[shardapi.Code]    // pull: fresh does so linearizably, and quick does not
+	unreported        chan struct{}
+	reported          atomic.Uint64                   // the index of the last entry that has been reported, or is being
+	compactTo         atomic.Int64                    // for the next report, or 0
+	disowned          atomic.Bool                     // the ordering group refused the last report
+	stalled           atomic.Int64                    // for how long it has held entries and run none
+	settled, answered atomic.Int64                    // for the next reports
+	everywhere        atomic.Pointer[shardapi.Report] // an earlier one, all of whose entries every replica has
+	fresh, quick      *rounds.Asker[shardapi.Code]    // pull: fresh does so linearizably, and quick does not
 
 	unanswered map[uint64]*proposer.Batch // by the index of their entries; the applier's
 	unrun      atomic.Int64               // the size of unanswered
@@ -218,12 +218,12 @@ func (s *stripe) leads() bool {
 func (s *stripe) reportLoop() {
 	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
 	for s.awaitSignal(s.unreported) {
-		settled := time.Duration(s.settled.Load()) // first, so that Held is no older
+		settled, answered := time.Duration(s.settled.Load()), s.answered.Load() // first, so that Held is no older
 		report := s.progress().Report
 		if !s.leads() || s.reported.Swap(report.Held.Index) == report.Held.Index {
 			continue
 		}
-		report.Compact, report.Settled = s.compactTo.Swap(0), settled
+		report.Compact, report.Settled, report.Answered = s.compactTo.Swap(0), settled, answered
 		if all := s.everywhere.Load(); all != nil && all.Epoch == report.Epoch {
 			report.Everywhere = all.Logged
 		}
@@ -238,7 +238,10 @@ func (s *stripe) reportLoop() {
 				s.quick.Next()
 			}
 			if d.Settle != 0 && d.Settle != settled {
-				s.settle(d.Settle)
+				s.settle(&s.settled, int64(d.Settle))
+			}
+			if d.Asked != 0 && d.Asked != answered {
+				s.settle(&s.answered, d.Asked)
 			}
 		} else if reply.Code != shardapi.StripeAway && s.await(time.After(reportRetry)) {
 			s.reportAgain()
@@ -251,11 +254,11 @@ func (s *stripe) reportAgain() {
 	signal(s.unreported)
 }
 
-// settle does what the ordering group asks of a stripe that it had excluded. If that fails, the next report is asked again.
-func (s *stripe) settle(token time.Duration) {
+// settle does what the ordering group asks of a stripe that it had excluded, or that a router cannot reach. If that fails, the next report is asked again.
+func (s *stripe) settle(reported *atomic.Int64, token int64) {
 	s.readAfterWrites(func(ok bool) {
 		if ok {
-			s.settled.Store(int64(token))
+			reported.Store(token)
 			s.reportAgain()
 		}
 	})

@@ -218,7 +218,7 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	case shardapi.OpReport:
 		o.code = s.takeReport(c.Body)
 	case shardapi.OpExclude:
-		o.code = s.exclude(c.Body)
+		o.code, o.detail = s.exclude(c.Body)
 	case shardapi.OpDeleteAcross:
 		o.code = s.deleteAcross(c.Body)
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
@@ -279,6 +279,8 @@ func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
 	switch o.code {
 	case shardapi.Compacted:
 		x.out = codec.AppendInt(x.out, max(s.compacted, 0))
+	case shardapi.StripeReports:
+		x.out = codec.AppendInt(x.out, o.detail)
 	case shardapi.OK:
 		if x.out = appendLeaseReply(x.out, c, o.detail); c.Op == shardapi.OpReport && !x.quiet {
 			x.appendDirectives(c.Body)

@@ -1,10 +1,10 @@
 package state
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
-	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -14,11 +14,29 @@ import (
 //
 // The exclusion ends with the stripe's next report. The stripe then does what it would for a linearizable read, so that every write
 // whose client has given up is in its log or never will be, and reports that. The ordering group has it skip those entries.
+//
+// A recovered ordering group must know whether an exclusion that it finds in its log is still in force. So a read relies on one
+// only after a second command, which proves that the first was committed. And no entry runs that precedes the skip in the stripe's
+// log, so a stripe that has not followed the skip holds nothing that has run since.
+//
+// A stripe that reports is not excluded. The ordering group asks it to settle on the router's behalf, and skips nothing.
 
 // An exclusion is a ledger's part in this.
 type exclusion struct {
 	excluded   bool
+	relied     bool          // a read may have been answered, and the skip is yet to be issued
 	returnedAt time.Duration // unless 0, when the last exclusion ended, which the stripe has yet to settle
+	ending     uint64        // unless 0, the number of the skip, which the stripe has yet to log
+}
+
+// tickets number the requests that a stripe settle. They are never below the revision, so a recovery does not issue one again.
+type tickets struct{ asked, answered int64 }
+
+func (t tickets) awaited() int64 {
+	if t.asked > t.answered {
+		return t.asked
+	}
+	return 0
 }
 
 // A skip is what a SkipEntries dropped. It outlasts the directive, for a survivor that was behind.
@@ -30,30 +48,56 @@ type skip struct {
 // A ledger keeps so many skips. Each takes an exclusion, and so at least awayAfter.
 const mostSkips = 1024
 
-func (s *Store) exclude(body []byte) shardapi.Code {
-	r := codec.NewReader(body)
-	number := r.Int()
-	switch {
-	case r.Err() != nil || number < 0 || number >= int64(len(s.ledgers)):
-		return shardapi.Malformed
-	case s.clock-s.ledgers[number].heardAt <= awayAfter:
-		return shardapi.StripeReports
+func (s *Store) exclude(body []byte) (code shardapi.Code, ticket int64) {
+	e, err := shardapi.ParseExclusion(body)
+	if err != nil || e.Stripe < 0 || e.Stripe >= len(s.ledgers) {
+		return shardapi.Malformed, 0
 	}
-	s.ledgers[number].excluded = true
-	return shardapi.OK
+	switch l := &s.ledgers[e.Stripe]; {
+	case e.Ticket != 0 && e.Ticket <= l.answered:
+		return shardapi.OK, 0
+	case s.clock-l.heardAt <= awayAfter:
+		if e.Ticket == 0 || e.Ticket > l.asked {
+			l.asked = max(l.asked+1, s.revision)
+			return shardapi.StripeReports, l.asked
+		}
+		return shardapi.StripeReports, e.Ticket
+	case l.relied || l.excluded && e.Begun:
+		l.excluded, l.relied = true, true
+		return shardapi.OK, 0
+	default:
+		l.excluded = true
+		return shardapi.StripeAway, 0
+	}
 }
 
 // orderOrSkip decides what becomes of the entries that a stripe reports.
 func (s *Store) orderOrSkip(l *ledger, r shardapi.Report) {
 	switch {
 	case l.excluded:
-		l.exclusion = exclusion{returnedAt: s.clock}
-	case l.returnedAt == 0:
+		l.exclusion = exclusion{relied: l.relied, returnedAt: s.clock}
+	case l.returnedAt != 0:
+		if l.returnedAt == r.Settled && r.Held.Index > l.ordered.Index {
+			l.skip(r.Held)
+			l.exclusion = exclusion{ending: l.issued}
+		}
+	case r.Logged >= l.ending:
+		if l.ending != 0 {
+			l.ending = 0
+			l.skip(cmp.Or(r.BeforeSkip, r.Held))
+		}
 		s.order(l, r.Held)
-	case l.returnedAt == r.Settled:
-		l.returnedAt = 0
-		l.skip(r.Held)
+		l.answered = max(l.answered, min(r.Answered, l.asked))
 	}
+}
+
+// outlasting returns what is left of a ledger's exclusion when its claimant rejoins.
+func (l *ledger) outlasting() exclusion {
+	r, e := l.claimed, l.exclusion
+	if e.ending = 0; !l.orphaned && r.Done <= l.issued || e.relied && r.Ran.Within(l.ordered) {
+		return e
+	}
+	return exclusion{} // what has no revision here may have had one
 }
 
 func (l *ledger) skip(through shardapi.Mark) {

@@ -2,6 +2,7 @@ package state
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 func (s *stripedShard) excludeFirst() {
 	s.Helper()
 	s.pass(2 * awayAfter)
-	s.do(shardapi.OpExclude, codec.AppendInt(nil, 0), shardapi.OK)
+	if s.apply(shardapi.Command{Op: shardapi.OpExclude, Body: shardapi.Exclusion{}.Append(nil)})[0].Code != shardapi.OK {
+		s.do(shardapi.OpExclude, shardapi.Exclusion{Begun: true}.Append(nil), shardapi.OK)
+	}
 	s.restore(s.disk())
 }
 
@@ -69,7 +72,7 @@ func TestAnExcludedStripesWritesNeverRun(t *testing.T) {
 			st := s.stripes[0]
 			s.write(0, "before", 0)
 			s.settle()
-			s.do(shardapi.OpExclude, codec.AppendInt(nil, 0), shardapi.StripeReports)
+			s.do(shardapi.OpExclude, shardapi.Exclusion{}.Append(nil), shardapi.StripeReports)
 			st.commit(putCommand("held", nil, 0))
 			s.excludeFirst()
 			play(s, st)
@@ -80,4 +83,137 @@ func TestAnExcludedStripesWritesNeverRun(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnExclusionOutlastsTheOrderingGroupsRecovery(t *testing.T) {
+	for name, play := range map[string]func(s *stripedShard, st *loneStripe) (survivor []byte){
+		"the stripe is still away": func(s *stripedShard, _ *loneStripe) []byte { return s.disk() },
+		"it has returned": func(s *stripedShard, st *loneStripe) []byte {
+			s.reportSettled(st, 0)
+			return s.disk()
+		},
+		"it has followed directives that are lost": func(s *stripedShard, st *loneStripe) []byte {
+			old := s.disk()
+			s.grant(1, 60, shardapi.OK)
+			s.reportSettled(st, 0)
+			s.revoke(1)
+			s.settle()
+			return old
+		},
+		"a second recovery": func(s *stripedShard, _ *loneStripe) []byte {
+			s.recoverOrder(s.disk())
+			s.settle()
+			return s.disk()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStripedShard(t, 2)
+			s.settle()
+			st := s.stripes[0]
+			st.commit(putCommand("settled", nil, 0))
+			s.excludeFirst()
+			s.recoverOrder(play(s, st))
+			s.endExclusion()
+			s.write(0, "later", 0)
+			if got := s.contents(); !strings.HasPrefix(got, "later[") {
+				t.Errorf("the shard has %s", got)
+			}
+		})
+	}
+}
+
+// endExclusion has the first stripe do all that the ordering group asks.
+func (s *stripedShard) endExclusion() {
+	s.settle()
+	settle, _ := s.reportSettled(s.stripes[0], 0)
+	s.reportSettled(s.stripes[0], settle)
+	s.settle()
+}
+
+// Each time the ordering group's survivor has an exclusion, and the stripe's has an acknowledged write with no directive.
+func TestAnExclusionThatIsNotInForceDropsNoWriteInARecovery(t *testing.T) {
+	for name, play := range map[string]func(s *stripedShard, st *loneStripe) (survivor []byte){
+		"it has ended": func(s *stripedShard, st *loneStripe) []byte {
+			s.excludeFirst()
+			old := s.disk()
+			settle, _ := s.reportSettled(st, 0)
+			s.reportSettled(st, settle)
+			st.commit()
+			s.reportSettled(st, settle)
+			return old
+		},
+		"it was never committed": func(s *stripedShard, _ *loneStripe) []byte {
+			committed := s.disk()
+			s.pass(2 * awayAfter)
+			s.do(shardapi.OpExclude, shardapi.Exclusion{}.Append(nil), shardapi.StripeAway)
+			defer s.restore(committed)
+			return s.disk()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newStripedShard(t, 2)
+			s.settle()
+			st := s.stripes[0]
+			old := play(s, st)
+			st.commit(putCommand("acknowledged", nil, 0))
+			restarted := st.disk()
+			s.report(st)
+			same(t, "before the loss", s.contents(), "acknowledged[]")
+			st.restore(restarted)
+			s.recoverOrder(old)
+			s.endExclusion()
+			same(t, "after the recovery", s.contents(), "acknowledged[]")
+		})
+	}
+}
+
+// A survivor whose log ended with such an entry could not show that its exclusion had ended.
+func TestNoEntryRunsThatPrecedesTheSkipInTheLog(t *testing.T) {
+	for want, restarts := range map[string]bool{"after[]": false, "[]": true} {
+		s := newStripedShard(t, 1)
+		s.settle()
+		st := s.stripes[0]
+		st.commit(putCommand("held", nil, 0))
+		s.excludeFirst()
+		r := st.Progress().Report
+		r.Settled, _ = s.reportSettled(st, 0)
+		s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
+		st.commit(putCommand("between", nil, 0))
+		s.report(st)
+		if st.commit(putCommand("after", nil, 0)); restarts {
+			st.restore(st.disk())
+		}
+		s.settle()
+		same(t, "the shard", s.contents(), want)
+	}
+}
+
+func TestAStripeThatReportsIsAskedToSettle(t *testing.T) {
+	s := newStripedShard(t, 1)
+	s.settle()
+	st := s.stripes[0]
+	ask := func(ticket int64, want shardapi.Code) int64 {
+		t.Helper()
+		r := codec.NewReader(s.do(shardapi.OpExclude, shardapi.Exclusion{Ticket: ticket}.Append(nil), want).Body)
+		defer s.restore(s.disk())
+		return r.Int()
+	}
+	answer := func(ticket int64) (asked int64) {
+		r := st.Progress().Report
+		r.Answered = ticket
+		d, _ := shardapi.ParseDirectives(s.do(shardapi.OpReport, r.Append(nil), shardapi.OK).Body)
+		return d.Asked
+	}
+	first := ask(0, shardapi.StripeReports)
+	same(t, "what the stripe is asked", answer(0), first)
+	same(t, "the ticket", ask(first, shardapi.StripeReports), first)
+	second := ask(0, shardapi.StripeReports)
+	st.commit(putCommand("held", nil, 0))
+	same(t, "what the stripe is asked next", answer(first), second)
+	ask(first, shardapi.OK)
+	ask(second, shardapi.StripeReports)
+	same(t, "what is left", answer(second), int64(0))
+	ask(second, shardapi.OK)
+	s.settle()
+	same(t, "the shard", s.contents(), "held[]")
 }

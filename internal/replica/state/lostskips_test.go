@@ -33,19 +33,31 @@ func TestAStripeThatWasBehindSkipsWhatWasSkippedAndNoMore(t *testing.T) {
 			s.skipHeldWrites()
 			return old
 		}},
-		"writes around two skips": {want: "first second third[]", play: func(s *stripedShard, st *loneStripe) []byte {
+		"writes around two skips": {want: "first second[]", play: func(s *stripedShard, st *loneStripe) (survivor []byte) {
 			for _, key := range []string{"first", "second"} {
 				st.commit(putCommand(key, nil, 0))
 				s.orderUnheard()
 				st.commit(putCommand("skipped", nil, 0))
-				s.excludeFirst()
-				s.orderUnheard()
-				r := st.Progress().Report
-				r.Settled = s.ledgers[0].returnedAt
-				s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
+				survivor = st.disk()
+				s.skipHeldWrites()
 			}
-			st.commit(putCommand("third", nil, 0))
-			return st.disk()
+			return survivor
+		}},
+		"both skips of one exclusion": {want: "first[]", play: func(s *stripedShard, st *loneStripe) []byte {
+			st.commit(putCommand("first", nil, 0))
+			s.orderUnheard()
+			st.commit(putCommand("skipped", nil, 0))
+			s.excludeFirst()
+			s.orderUnheard()
+			r := st.Progress().Report
+			r.Settled = s.ledgers[0].returnedAt
+			s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
+			st.commit(putCommand("skipped next", nil, 0))
+			old := st.disk()
+			s.report(st)
+			st.commit()
+			s.orderUnheard()
+			return old
 		}},
 		"a range delete before the skip": {want: "later[]", play: func(s *stripedShard, st *loneStripe) []byte {
 			st.commit(putCommand("earlier", nil, 0))

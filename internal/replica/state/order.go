@@ -28,6 +28,7 @@ type ledger struct {
 	orphaned bool
 	claimed  *shardapi.Report // with which it waits for other orphans to rejoin; never changed
 	exclusion
+	tickets
 	skips []skip // oldest first; only appended to and cut at the front
 
 	issued uint64
@@ -244,7 +245,7 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 	}
 	x.out = shardapi.Directives{
 		List: list, Epoch: l.epoch, Issued: l.issued, Revision: s.revision, Compacted: s.compacted,
-		Owed: len(l.owedEnds)+len(l.owedLeases) > 0, Settle: l.returnedAt,
+		Owed: len(l.owedEnds)+len(l.owedLeases) > 0, Settle: l.returnedAt, Asked: l.awaited(),
 	}.Append(x.out)
 	return shardapi.OK
 }

@@ -15,40 +15,6 @@ func (s *stripedShard) has(want string) error {
 	return nil
 }
 
-func TestAnExclusionOutlastsTheOrderingGroupsRecovery(t *testing.T) {
-	s := newStripedShard(t, 2)
-	s.settle()
-	st := s.stripes[0]
-	st.commit(putCommand("settled", nil, 0))
-	s.excludeFirst()
-	s.recoverOrder(s.disk())
-	s.settle()
-	settle, _ := s.reportSettled(st, 0)
-	s.reportSettled(st, settle)
-	knownbug.Shows(t, "recovering an ordering group runs a settled write", s.has("[]"))
-}
-
-// The survivors' disks are like those of the test above, so to keep that exclusion is to drop this write.
-func TestAnExclusionThatHasEndedDropsNoWriteInARecovery(t *testing.T) {
-	s := newStripedShard(t, 2)
-	s.settle()
-	st := s.stripes[0]
-	s.excludeFirst()
-	old := s.disk()
-	settle, _ := s.reportSettled(st, 0)
-	s.reportSettled(st, settle)
-	st.commit(putCommand("acknowledged", nil, 0))
-	restarted := st.disk()
-	s.report(st)
-	same(t, "before the loss", s.contents(), "acknowledged[]")
-	st.restore(restarted)
-	s.recoverOrder(old)
-	s.settle()
-	settle, _ = s.reportSettled(st, 0)
-	s.reportSettled(st, settle)
-	same(t, "after the recovery", s.contents(), "acknowledged[]")
-}
-
 func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 	grantAgain := func(s *stripedShard) {
 		s.revoke(1)
@@ -110,4 +76,15 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnExclusionTheSurvivorMissedIsLost(t *testing.T) {
+	s := newStripedShard(t, 2)
+	s.settle()
+	old := s.disk()
+	s.stripes[0].commit(putCommand("settled", nil, 0))
+	s.excludeFirst()
+	s.recoverOrder(old)
+	s.endExclusion()
+	knownbug.Shows(t, "recovering an ordering group from before a read runs a write that it settled", s.has("[]"))
 }

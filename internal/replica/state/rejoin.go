@@ -18,7 +18,8 @@ const unknownSerial = math.MaxUint64
 
 // hindsight is what a replica of a stripe has seen since it loaded its snapshot.
 type hindsight struct {
-	informed int64
+	informed   int64
+	beforeSkip shardapi.Mark
 }
 
 // Claim returns the report with which a stripe rejoins. A stripe's log must first have all that it has done, or its replicas would start from different states.
@@ -228,12 +229,9 @@ func (u *unrun) take(m shardapi.Mark) (last shardapi.Mark) {
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
 func (s *Store) reissue(l *ledger, waiting *unrun) {
 	old, r := *l, l.claimed
-	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true}
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
 	if old.overtaken() {
 		return
-	}
-	if !old.orphaned && r.Done <= old.issued { // or else what has no revision here may have had one
-		l.exclusion = old.exclusion
 	}
 	for _, d := range old.pastUpTo(r.Done) { // another replica may be further behind
 		l.remember(d)

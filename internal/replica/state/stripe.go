@@ -3,6 +3,7 @@ package state
 import (
 	"fmt"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -89,7 +90,7 @@ func (s *Store) Progress() *Progress {
 func (s *Store) publishProgress() {
 	st := s.stripe
 	old := st.progress.Swap(&Progress{
-		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged},
+		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, BeforeSkip: st.beforeSkip},
 		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
 		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, waiting: st.waiting, unlogged: st.unlogged, deletes: st.deletes,
 	})
@@ -124,6 +125,9 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 		last := directives[n-1].Number
 		if last > st.done {
 			return fmt.Errorf("%w: directive %d cannot follow %d", ErrCorrupt, last, st.done)
+		}
+		if slices.ContainsFunc(st.unlogged[:last-st.logged], func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries }) {
+			st.beforeSkip = st.held
 		}
 		st.unloggedBytes -= sizeOfDirectives(st.unlogged[:last-st.logged]...)
 		st.unlogged, st.logged = st.unlogged[last-st.logged:], last

@@ -73,8 +73,8 @@ func (p striping) write(out *blockWriter) {
 		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
 			out.record(owedLeaseRecord, id, l.owedLeases[id])
 		}
-		if l.exclusion != (exclusion{}) {
-			out.record(exclusionRecord, etcdwire.Flag(l.excluded), int64(l.returnedAt))
+		if l.exclusion != (exclusion{}) || l.asked != 0 {
+			out.record(exclusionRecord, etcdwire.Flag(l.excluded), etcdwire.Flag(l.relied), int64(l.returnedAt), int64(l.ending), l.asked, l.answered)
 		}
 		for _, k := range l.skips {
 			out.record(skipRecord, int64(k.number))
@@ -131,7 +131,8 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		id := r.Int()
 		l.owedLeases[id] = r.Int()
 	case exclusionRecord:
-		l.exclusion = exclusion{excluded: r.Int() != 0, returnedAt: time.Duration(r.Int())}
+		l.exclusion = exclusion{excluded: r.Int() != 0, relied: r.Int() != 0, returnedAt: time.Duration(r.Int()), ending: r.Uint()}
+		l.tickets = tickets{asked: r.Int(), answered: r.Int()}
 	case skipRecord:
 		l.skips = append(l.skips, skip{number: r.Uint(), after: shardapi.ReadMark(r), through: shardapi.ReadMark(r)})
 	case pastRecord:

@@ -73,13 +73,13 @@ type Client struct {
 	resting            restingTails
 	silent             []atomic.Bool // for each stripe, whether it failed to answer the last request for its changes
 
-	settler  *rounds.Asker[shardapi.Reply]
-	excluded []atomic.Bool // for each stripe, whether it was when the ordering group was last asked
+	settler *rounds.Asker[shardapi.Reply]
+	unheard []atomic.Bool // for each stripe, whether the ordering group had to settle it the last time
 }
 
 // New returns a Client, which takes over the clients of the groups.
 func New(order Shard, stripes []Shard) *Client {
-	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[shardapi.Reply](), excluded: make([]atomic.Bool, len(stripes))}
+	c := &Client{order: order, stripes: stripes, settler: rounds.NewAsker[shardapi.Reply](), unheard: make([]atomic.Bool, len(stripes))}
 	c.ctx, c.stop = context.WithCancel(context.Background())
 	c.silent = make([]atomic.Bool, len(stripes))
 	c.itemBytes.Store(1 << 10)

@@ -13,8 +13,8 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// The ordering group is asked this often to exclude a stripe that does not answer.
-const excludeEvery = 200 * time.Millisecond
+// The ordering group is asked to settle a stripe that has not answered for excludeAfter, and again at the other interval.
+const excludeAfter, excludeEvery = 200 * time.Millisecond, 50 * time.Millisecond
 
 // readOne answers a read that needs the keys of one stripe. A linearizable one is at a revision that settles the timed-out
 // writes of all stripes: kube-apiserver takes the revision for a list from its cache with a read of one key.
@@ -47,7 +47,7 @@ func (c *Client) settle() shardapi.Reply {
 	return outcome
 }
 
-// settleStripe waits until a stripe answers or is excluded. Package state has the protocol.
+// settleStripe waits until a stripe answers, or the ordering group has settled it. Package state has the protocol.
 func (c *Client) settleStripe(ctx context.Context, number int) shardapi.Reply {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -60,21 +60,30 @@ func (c *Client) settleStripe(ctx context.Context, number int) shardapi.Reply {
 			}
 		}
 	}()
-	patience := excludeEvery
-	if c.excluded[number].Load() {
+	patience := excludeAfter
+	if c.unheard[number].Load() {
 		patience = 0
 	}
-	for ; ; patience = excludeEvery {
+	for request := (shardapi.Exclusion{Stripe: number}); ; {
 		select {
 		case reply := <-answer:
+			c.unheard[number].Store(false)
 			return reply
 		case <-ctx.Done():
 			return shardapi.Reply{Code: shardapi.NoLeader}
 		case <-time.After(patience):
 		}
-		reply := c.order.Do(ctx, shardapi.OpExclude, codec.AppendInt(nil, int64(number)), admission.Ticket{Level: admission.System, Cost: admission.Cost(0)})
-		if c.excluded[number].Store(reply.Code == shardapi.OK); reply.Code == shardapi.OK || reply.Code == shardapi.NoLeader {
+		reply := c.order.Do(ctx, shardapi.OpExclude, request.Append(nil), admission.Ticket{Level: admission.System, Cost: admission.Cost(0)})
+		patience, request.Begun = excludeEvery, reply.Code == shardapi.StripeAway
+		switch reply.Code {
+		case shardapi.OK, shardapi.NoLeader:
+			c.unheard[number].Store(reply.Code == shardapi.OK)
 			return reply
+		case shardapi.StripeAway:
+			patience = 0
+		case shardapi.StripeReports:
+			ticket := codec.NewReader(reply.Body)
+			request.Ticket = ticket.Int()
 		}
 	}
 }

@@ -2,25 +2,28 @@ package stripes
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"testing/synctest"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/shardclient"
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// An excludingGroup is an ordering group that has one answer to every request for an exclusion.
+// An excludingGroup is an ordering group that settles a stripe once it is asked in the right way.
 type excludingGroup struct {
 	strandedGroup
-	answer shardapi.Code
+	first shardapi.Reply
+	wants shardapi.Exclusion
 }
 
-func (g excludingGroup) Do(context.Context, shardapi.Op, []byte, admission.Ticket) shardapi.Reply {
-	return shardapi.Reply{Code: g.answer, Revision: g.revision}
+func (g excludingGroup) Do(_ context.Context, _ shardapi.Op, body []byte, _ admission.Ticket) shardapi.Reply {
+	if e, err := shardapi.ParseExclusion(body); err != nil || e != g.wants {
+		return g.first
+	}
+	return shardapi.Reply{Revision: g.revision}
 }
 
 // A lendingGroup is a strandedGroup that a get can read.
@@ -32,19 +35,16 @@ func (g lendingGroup) Borrow(ctx context.Context, q shardclient.Read) (shardapi.
 
 func TestAGetGoesOnWhileAnotherStripeIsOutOfReach(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		get := func(exclusion shardapi.Code) error {
-			live := strandedGroup{revision: 7}
-			c := New(excludingGroup{live, exclusion}, []Shard{lendingGroup{live}, stuckGroup{}})
-			defer c.Close()
-			reply, _ := c.readOne(t.Context(), c.stripes[0], shardapi.OK, shardclient.Read{Op: shardapi.OpRange, Linearizable: true})
-			if reply.Code != shardapi.OK {
-				return fmt.Errorf("the get ended with code %d", reply.Code)
+		live := strandedGroup{revision: 7}
+		for name, order := range map[string]excludingGroup{
+			"is down":       {live, shardapi.Reply{Code: shardapi.StripeAway}, shardapi.Exclusion{Stripe: 1, Begun: true}},
+			"still reports": {live, shardapi.Reply{Code: shardapi.StripeReports, Body: codec.AppendInt(nil, 5)}, shardapi.Exclusion{Stripe: 1, Ticket: 5}},
+		} {
+			c := New(order, []Shard{lendingGroup{live}, stuckGroup{}})
+			if reply, _ := c.readOne(t.Context(), c.stripes[0], shardapi.OK, shardclient.Read{Op: shardapi.OpRange, Linearizable: true}); reply.Code != shardapi.OK {
+				t.Errorf("with a stripe that %s, the get ended with code %d", name, reply.Code)
 			}
-			return nil
+			c.Close()
 		}
-		if err := get(shardapi.OK); err != nil {
-			t.Errorf("with a stripe that is down: %v", err)
-		}
-		knownbug.Shows(t, "a router that is cut from one stripe fails the gets of all", get(shardapi.StripeReports))
 	})
 }

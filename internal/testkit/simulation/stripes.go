@@ -14,7 +14,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
-	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -93,7 +92,7 @@ func (s *stripedShard) work() {
 	case !c.open || c.calls >= mostCalls:
 	case n == 35:
 		for number := range s.stripes {
-			c.router.submit(shardapi.OpExclude, codec.AppendInt(nil, int64(number)), time.Second, func(shardapi.Reply) {})
+			c.router.submit(shardapi.OpExclude, shardapi.Exclusion{Stripe: number, Begun: true}.Append(nil), time.Second, func(shardapi.Reply) {})
 		}
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(s.through)}, func(shardapi.Reply) {})
 	case n == 36:

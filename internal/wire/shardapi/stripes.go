@@ -10,7 +10,7 @@ import (
 const (
 	OpReport       Op = iota + 40 // Report; replies with Directives
 	OpDeleteAcross                // etcd's DeleteRange; only Reply.Revision, which is the deletion's
-	OpExclude                     // the number of a stripe that is away, as an Int; its writes that have no revision will get none
+	OpExclude                     // Exclusion; OK means that the stripe is settled through Reply.Revision
 )
 
 // Reads that only an ordering group answers.
@@ -25,12 +25,12 @@ const (
 	OpLookUp                  // Lookup; replies with the key-values of its first keys, up to about a page
 )
 
-// Outcomes in a striped shard. They changed nothing.
+// Outcomes in a striped shard. They changed no key.
 const (
 	StripeAway    Code = iota + 40 // a stripe that the request needs has stopped reporting
 	AcrossStripes                  // the request needs the keys of several stripes
 	ClaimWanted                    // the report is of a new epoch, and must have a Claim
-	StripeReports                  // the stripe is not away, and so cannot be excluded
+	StripeReports                  // the stripe is not away, and has been asked to settle; the body is the Exclusion.Ticket, as an Int
 )
 
 // A Mark is a place in a stripe's log.
@@ -65,6 +65,25 @@ func readMarks(r *codec.Reader) (marks []Mark) {
 	return marks
 }
 
+// An Exclusion asks the ordering group to settle a stripe that a router cannot hear. It is repeated, with what the answers bring, until one is OK.
+type Exclusion struct {
+	Stripe int
+	Ticket int64 // from the first answer that was StripeReports, or 0
+	Begun  bool  // the last answer was StripeAway, so the exclusion is committed
+}
+
+// Append appends the request's encoding to b.
+func (e Exclusion) Append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, int64(e.Stripe)), e.Ticket), e.Begun)
+}
+
+// ParseExclusion decodes what Exclusion.Append wrote.
+func ParseExclusion(b []byte) (Exclusion, error) {
+	r := codec.NewReader(b)
+	e := Exclusion{Stripe: int(r.Int()), Ticket: r.Int(), Begun: r.Bool()}
+	return e, r.Err()
+}
+
 // A Report says how far a stripe has come. It tells only of what is committed, so one that is late or repeated does no harm.
 type Report struct {
 	Stripe    int
@@ -76,7 +95,10 @@ type Report struct {
 	Compact      int64  // a revision that the stripe needs the shard compacted to, or 0
 	Claim        *Claim
 	// Settled, unless it is 0, repeats Directives.Settle. Held then covers every write whose client had given up by that answer.
-	Settled time.Duration
+	Settled  time.Duration
+	Answered int64 // the same for Directives.Asked
+	// BeforeSkip is the last entry before the one that logged its latest SkipEntries, or zero if the replica does not know.
+	BeforeSkip Mark
 	// Unclaimed is set in the reports of earlier builds, whose stripes rejoined without a Claim.
 	Unclaimed bool
 }
@@ -98,7 +120,7 @@ func (p Report) Append(b []byte) []byte {
 		return b
 	}
 	if b = codec.AppendBool(b, p.Claim != nil); p.Claim == nil {
-		return codec.AppendUint(codec.AppendInt(b, int64(p.Settled)), p.Everywhere)
+		return p.BeforeSkip.Append(codec.AppendInt(codec.AppendUint(codec.AppendInt(b, int64(p.Settled)), p.Everywhere), p.Answered))
 	}
 	b = appendMarks(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), p.Claim.Waiting)
 	return AppendDirectives(appendLeaseTTLs(b, p.Claim.Leases), p.Claim.Deletes)
@@ -115,7 +137,7 @@ func ParseReport(b []byte) (Report, error) {
 			return p, codec.ErrMalformed
 		}
 	} else if r.Len() > 0 {
-		p.Settled, p.Everywhere = time.Duration(r.Int()), r.Uint()
+		p.Settled, p.Everywhere, p.Answered, p.BeforeSkip = time.Duration(r.Int()), r.Uint(), r.Int(), ReadMark(&r)
 	}
 	return p, r.Err()
 }
@@ -221,11 +243,12 @@ type Directives struct {
 	Revision, Compacted int64
 	Owed                bool          // leases have changed that the stripe is to hear of when it next reports
 	Settle              time.Duration // unless it is 0, the stripe was excluded, and nothing runs until it reports that it has settled
+	Asked               int64         // unless it is 0, a router waits for the stripe to settle, and its writes go on
 }
 
 // Append appends the answer's encoding to b. It may leave out the end of List.
 func (d Directives) Append(b []byte) []byte {
-	b = codec.AppendInt(AppendDirectives(b, d.List), int64(d.Settle))
+	b = codec.AppendInt(codec.AppendInt(AppendDirectives(b, d.List), int64(d.Settle)), d.Asked)
 	b = codec.AppendUint(codec.AppendUint(b, d.Epoch), d.Issued)
 	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, d.Revision), d.Compacted), d.Owed)
 }
@@ -237,7 +260,7 @@ func ParseDirectives(b []byte) (Directives, error) {
 	if !ok {
 		return Directives{}, codec.ErrMalformed
 	}
-	d := Directives{List: list, Settle: time.Duration(r.Int()), Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
+	d := Directives{List: list, Settle: time.Duration(r.Int()), Asked: r.Int(), Epoch: r.Uint(), Issued: r.Uint(), Revision: r.Int(), Compacted: r.Int(), Owed: r.Bool()}
 	return d, r.Err()
 }
 
