@@ -22,7 +22,7 @@ A recovery keeps an exclusion that has had both commands, unless the stripe has 
 **What is left.** If the survivor's log ends before the exclusion, no replica knows of the read. The stripe's disks are then the same as if the write had been acknowledged, so it runs.
 
 **Tests.** `TestAnExclusionOutlastsTheOrderingGroupsRecovery`, `TestAnExclusionThatIsNotInForceDropsNoWriteInARecovery`, which is the kind that the first attempt failed, and `TestNoEntryRunsThatPrecedesTheSkipInTheLog`.
-`TestAnExclusionTheSurvivorMissedIsLost` shows what is left, as a known bug. The striped simulation passed 300 seeds.
+With real processes, `TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled`. `TestAnExclusionTheSurvivorMissedIsLost` shows what is left, as a known bug. The striped simulation passed 300 seeds.
 
 **Cost.** One more commit of the ordering group when a stripe is first excluded. When it returns, the writes of an entry or two more are sent again.
 With syncs of 1.7 s, a stripe stored its first put about 10.7 s into the test in 7 of 7 runs. Before, that took 7.3 s in 4 of 7 and 10.7 s in the rest. On a crowded machine it twice took over 20 s.

@@ -1,9 +1,11 @@
 package operate
 
 import (
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
@@ -168,4 +171,47 @@ func TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed(t *testing.T) {
 	if all, kept := list(t, client, leaseKey).Count, list(t, client, leaseKey+"/kept/").Count; all != 10 || kept != 10 {
 		t.Errorf("the shard has %d keys, and %d of the 10 that were not deleted", all, kept)
 	}
+}
+
+func TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := c.Dial(nil, c.Endpoints("leases")[0]) // one router, since a first write needs the ordering group to open its session
+	order, stripe := []string{"leases-1", "leases-2", "leases-3"}, []string{"leases-s0-1", "leases-s0-2", "leases-s0-3"}
+	var keys [2]string // by stripe
+	for i := 0; keys[0] == "" || keys[1] == ""; i++ {
+		key := fmt.Sprint(leaseKey, i)
+		keys[topology.StripeOf([]byte(key), 2)] = key
+		put(t, client, key, "old")
+	}
+	c.Kill(order...)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := client.Put(ctx, keys[0], "settled"); err == nil {
+		t.Fatal("a put needs no ordering group")
+	}
+	c.Kill(stripe...)
+	c.Restart(order...)
+	c.WaitFor("a get in the other stripe", func(adminapi.Status) bool {
+		_, err := client.Get(t.Context(), keys[1])
+		return err == nil
+	})
+
+	run(t, c, "move-leader", order[2], "--dir", c.Dir)
+	c.Kill(order[:2]...)
+	for _, id := range order[:2] {
+		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", id)))
+	}
+	c.Restart(append(stripe, order[:2]...)...)
+	c.WaitFor("the stripe to have a leader", func(status adminapi.Status) bool {
+		return slices.ContainsFunc(harness.Shard(status, "leases").Replicas[:3], func(r adminapi.ReplicaStatus) bool { return r.Role == "leader" })
+	})
+	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	c.WaitReady()
+	for _, kv := range list(t, client, leaseKey).Kvs {
+		if string(kv.Value) != "old" {
+			t.Errorf("%s has the value %s", kv.Key, kv.Value)
+		}
+	}
+	put(t, client, keys[0], "later")
 }
