@@ -21,7 +21,7 @@ but would not say which of a stripe's held writes came before the delete.
 | Keys came back | Fix |
 |---|---|
 | Of a delete older than that page | A stripe's leader reports how many directives are in every replica's log. The ledger forgets no others, up to 8 MiB |
-| Of a lease whose end had left the queue, and whose ID was granted again | The ledger keeps grants and ends likewise, in a list of their own so that they push no delete out. Without the grants, a held write on the second grant would be refused |
+| Of a lease whose end had left the queue, and whose ID was granted again | The ledger keeps grants and ends likewise, in a list of their own so that they push no delete out. Without the grants, a held write on the second grant would be refused. Seals are repeated too, or a write that one had refused would run |
 | Of a delete that the ordering group's survivor had missed too, if the other stripes had restarted, or if the stripe held earlier writes with no revision | A delete says where it falls in every stripe, and a stripe's snapshot has its latest page of deletes |
 
 A recovery also emptied the ledger's list, so a second one from a replica that was further behind found nothing. It now keeps what the first survivor had.

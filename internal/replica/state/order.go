@@ -67,11 +67,16 @@ func cloneLedgers(ledgers []ledger) []ledger {
 
 func (l *ledger) issue(d shardapi.Directive) {
 	l.issued++
-	if d.Number = l.issued; d.Kind == shardapi.AddLeases && l.keepsPast {
+	if d.Number = l.issued; changesOnlyLeases(d) && l.keepsPast {
 		d.Through = l.ordered
 	}
 	l.queue = append(l.queue, d)
 	l.remember(d)
+}
+
+// changesOnlyLeases reports whether a directive changes no key and takes no revision. It still has a place among a stripe's entries.
+func changesOnlyLeases(d shardapi.Directive) bool {
+	return d.Kind == shardapi.AddLeases || d.Kind == shardapi.SealLease
 }
 
 // issueChange issues a directive that may change keys at its revision.

@@ -39,6 +39,12 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 			st.commit(putCommand("second", nil, 1))
 			*survivor = st.disk()
 		}},
+		"a held write that a seal refused": {want: "[{1 60}]", play: func(s *stripedShard, survivor *[]byte) {
+			s.deleteAll()
+			s.do(shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: 1}}.Append(nil), shardapi.OK)
+			s.stripes[0].commit(putCommand("refused", nil, 1))
+			*survivor = s.stripes[0].disk()
+		}},
 		"a range delete before a page of others": {want: "[{1 60}]", play: func(s *stripedShard, _ *[]byte) {
 			s.deleteAll()
 			s.deleteElsewhere(2 * shardapi.PageBytes)

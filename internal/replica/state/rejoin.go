@@ -250,7 +250,7 @@ func (s *Store) reissue(l *ledger, waiting *unrun) {
 		}
 		s.order(l, waiting.take(d.Through))
 		switch {
-		case d.Kind == shardapi.AddLeases:
+		case changesOnlyLeases(d):
 			l.issue(d)
 		case d.Kind != shardapi.RunEntries && d.Revision > r.Claim.Revision:
 			s.issueAnew(l, d)
