@@ -13,14 +13,23 @@ That fix was incomplete, as a second independent test showed with the others in 
 and for 2 to 3 s if it was founded again with all peers up. So the file is offered to machines without replicas too, a founding sits out as well,
 and a replica whose later peers hold data is stopped even if too few machines answer for their file to be taken.
 
-**Tests.** `TestALoneReplicaDoesNotServeBesideItsGrownShard`, `TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone`.
+Four more cases were closed after that:
 
-**Cost.** A shard of one replica serves 6 s later after a reboot or `--init`. `keyspace up` does not wait.
+| Case | Fix |
+|---|---|
+| The first machine has left `machines` | The `apply` that grows a shard notes that machine's address, which goes with the file in `host.json`. Machines with replicas ask it every round, and only ever tell it |
+| Among many machines, its turn for an offer came late | The same |
+| An earlier release founded the directory, so it might have been a restored one | It takes an offer if its log has the history of the offered file's replicas |
+| `--init` with a file whose other machines are all out of reach | The lone replica waits until one answers, through restarts too |
 
-**What no fix can do.** If the file names one machine and every other is out of reach, the copy's disk, memory and network are exactly those of a one-machine cluster after a power cut, which must serve.
-Likewise `--init` with that file sees just what it saw at the first founding. Such a replica serves alone until a machine of the grown shard reaches it, and the row `copy alone` shows that as a known bug.
-A machine that the cluster's file no longer names is never reached. A directory that an earlier release founded takes no offer, since it may be a restored one.
+**Tests.** `TestALoneReplicaDoesNotServeBesideItsGrownShard`, `TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone`, `TestALoneReplicaIsFoundedOnlyOnceAnotherMachineAnswers`.
 
-**What is a choice.** This journal once claimed the same of every second founding, wrongly. With a file that names other machines, `--init` could wait until they answer, or ask for a flag.
-It does not, so that machines can be founded in any order, and with all of them out of reach it serves alone too. Machines without replicas get their offers in turns, three a round,
-so among more than about ten machines a former first machine may serve for some seconds before its turn.
+**Cost.** A shard of one replica serves 6 s later after a reboot or `--init`. `keyspace up` does not wait. The first machine's address is asked every 2 s for ever.
+
+**What no fix can do.** If no other machine is heard, the copy's disk, memory and network are exactly those of the cluster before its growth, after a power cut that the other machines have not come back from.
+That cluster has all its replicas and must serve, and a program cannot act in two ways on one input. Likewise `--init` with a file of one machine sees just what it saw at the first founding.
+Such a replica serves alone until a machine of the grown shard reaches it, and the row `copy alone` shows that as a known bug.
+If an earlier release grew the shard and the first machine has left, neither side has the other's address.
+
+**Not built.** If the other machines' supervisors hang while their replicas run, as in that row, those replicas still dial the copy, which could take that as a sign.
+It would need a second way of sitting out, inside the replica, which must also tell such a call from one during a real growth.

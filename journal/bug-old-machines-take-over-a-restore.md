@@ -5,23 +5,28 @@ The first took their file, the new ones stopped as dropped, and 200 of 200 write
 
 **Cause.** The fix for a lone replica beside its grown shard let machines offer their file to one that does not name them. A restore keeps the ID and takes the generation back, so the abandoned file looked later.
 
-**Fix.** A restore has a name, kept in `host.json` and sent with each answer and offer. A machine that has one heeds no machine without it. Machines restore alone, so the name is a hash of the backup's file and the replicas' places,
-and random if there is one machine with replicas. Others take it from peers of their generation.
+**First fix, since replaced.** Each restore got a name in `host.json`, and a machine that had one heeded no machine without it. A restore by an earlier release has no name, and two restores to the same places shared one.
+A second independent test lost 200 of 200 writes that way. Guards on who may take an offer narrowed it, and left a restored machine following machines that its file still named.
+Names also had no order, so machines without replicas needed an exception, and peers had to vote on a name.
 
-That was not enough, as a second independent test showed. A restore by an earlier release has no name, and two restores to the same places can share one. For those, an offer was refused only while a majority of the machine's own file answered,
-so a machine that was without its peers for 10 s took it, and again 200 of 200 writes were lost. That guard is gone. Now an offer is taken only by a file's sole machine with replicas,
-and only if this release founded its directory with `--init` or the offer has its restore's name. One of several machines with replicas hears of a file only from the others, unless it was founded so.
+**Fix.** Every release has written the answer into the logs: a restore begins a later epoch. A supervisor reads its logs' epoch once, when it restores or first meets an earlier release's directory.
+It keeps that in `host.json`, and takes a higher one from machines that run the same generation with the same places, or with a file that it learns or is sent. It heeds no machine of an earlier epoch than the latest that it has heard of.
+A restore that hears a machine with a later generation goes above that one's epoch, whatever the clocks say. The names, their votes and the exception are gone.
 
-The names also kept a router's machine from ever learning a file, if it missed a second restore or a quick move left the new machines nameless, and it took denied writes.
-A machine without replicas now heeds its file's machines with replicas whatever their name. Using names only for offers was dropped on paper: old machines that the file still names would be followed.
+Commands had the same mistake: with the abandoned file only one generation ahead, `split` took it for the cluster's. They now refuse a newest file that only machines of an earlier epoch run.
 
-Dropped on paper: naming a restore by the clock, which machines do not share, and a jump in generation, which would outdate the operator's file.
+Dropped on paper:
 
-**Tests.** `TestMachinesLeftBehindByARestoreDoNotTakeItOver`, `TestAMachineWithoutReplicasLearnsAcrossARestoreThatItMissed`.
+| Option | Why not |
+|---|---|
+| A jump in generation | It would outdate the operator's file, and mends no earlier restore |
+| Order files by epoch, so that machines left behind follow the restore | One trial restore on a named machine would take the real cluster over |
+| Follow the replicas' epoch for as long as they run | A machine left behind whose replica rejoins the restored shard would look current, with its abandoned file |
 
-**Cost.** Two fields in `host.json` and one in `/cluster`. A machine with replicas that this release did not found, and whose peers have all left while it was away, does not learn that by itself.
-An old copy of a lone replica that an earlier release founded takes no offer, so it serves alone as it did in that release. A machine that is restored alone into a cluster of a later generation no longer catches up by itself: wipe it.
+**Tests.** `TestMachinesLeftBehindByARestoreDoNotTakeItOver`, `TestMachinesLeftBehindByTheLastReleasesRestoreDoNotTakeItOver`, `TestAMachineWithoutReplicasLearnsAcrossARestoreThatItMissed`.
 
-**Left**, by reading and with no test. A sole machine with replicas that an earlier release restored follows machines left behind if its own file still names them, as that release did at its next start.
-Machines left behind can also be followed if the restored file gives them replicas and the restore has no name of its own. A quick move can still lose a name, and a machine that keeps both it and a replica then ignores the nameless.
-Generations are still only numbers, so a machine without a name, such as a new directory, tells two files of one generation apart only by their likeness to its own.
+**Cost.** The first start on an earlier release's directory reads each log's last segment. An earlier release's supervisor tells no epoch, so in a cluster that was once restored or recovered, upgraded machines learn no file from it.
+A machine that is restored alone into a cluster of a later generation does not catch up, and commands are refused until it is wiped.
+
+**Limits**, by reading. Epochs go by the clock, so this rests on what a restore's revisions rest on: see [the slow clock](bug-restore-with-a-slow-clock.md).
+A machine without logs has no epoch until one restored machine has answered it. If it hears only machines that were left behind, and its own file names them, nothing tells it of the restore.

@@ -82,6 +82,7 @@ func changeCommand(use, short string, arguments int, edits func(c *topology.Clus
 				}
 				return replaceFile(config, stamped)
 			}
+			o.OnlyMoves = edits != nil
 			return change.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
 		},
 	}

@@ -11,7 +11,7 @@ import (
 
 func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"moved copy", "moved init", "init", "init with a peer down"} {
+	for _, how := range []string{"moved copy", "moved init", "init", "init with a peer down", "earlier copy", "dropped copy"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t)
@@ -27,17 +27,24 @@ func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 			f.add("b", "c")
 			f.edit("replicas: 1", "replicas: 3")
 			f.change("apply")
-			if strings.HasPrefix(how, "moved") {
+			switch how {
+			case "moved copy", "moved init":
 				f.add("d")
 				f.change("move-replica", "default-1", "d")
+			case "dropped copy":
+				f.add("d")
+				f.change("replace-machine", "a", "d", "--force")
+			case "earlier copy":
+				f.asAnEarlierRelease(saved)
 			}
-			put(t, f.Dial(nil, endpoints...), "key", "new")
+			current := f.Dial(nil, f.file().Endpoints(nil)...)
+			put(t, current, "key", "new")
 			f.wipe("a")
 			down := how == "init with a peer down"
 			if down {
 				f.stop("c")
 			}
-			if how == "moved copy" {
+			if strings.HasSuffix(how, "copy") {
 				check(t, os.CopyFS(home, os.DirFS(saved)))
 				f.startFrom(first, "a")
 			} else {
@@ -57,7 +64,25 @@ func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 				f.start("c")
 			}
 			f.waitReady()
+			if how == "dropped copy" {
+				client = current
+			}
 			expect(t, client, "key", "new")
 		})
 	}
+}
+
+func TestALoneReplicaIsFoundedOnlyOnceAnotherMachineAnswers(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit(small, "shards: [{name: default, replicas: 1}]\nlanes: [{name: main, unified: true, routers: 1, machines: [a]}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	f.start("a", "--init")
+	f.stop("a")
+	f.start("a")
+	for range 2 { // longer than it would sit out
+		f.expectNeverStarts(f.file().Replica("default-1").Address)
+	}
+	f.start("b", "--init")
+	put(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "first")
 }

@@ -1,21 +1,23 @@
 package operate
 
 import (
+	"encoding/json"
 	"fmt"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
 )
 
 func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"replaced", "still named", "lone", "replaced, nameless", "still named, nameless", "lone, nameless"} {
+	for _, how := range []string{"replaced", "still named", "lone", "replaced, earlier", "still named, earlier", "lone, earlier", "lone and named, earlier"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
-			how, nameless := strings.CutSuffix(how, ", nameless")
+			how, earlier := strings.CutSuffix(how, ", earlier") // release
 			f := foundOneShard(t)
 			saved, restored := filepath.Join(t.TempDir(), "backup"), read(t, f.ConfigFile)
 			run(t, f.Cluster, "backup", saved, "--config", f.ConfigFile)
@@ -28,18 +30,14 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 
 			write(t, f.ConfigFile, restored)
 			stores := []string{"a", "d", "e"}
-			f.replace(`(?m)^.*: [bc]:\d+\n`, "")
-			switch how {
-			case "lone":
+			if strings.HasPrefix(how, "lone") {
 				stores = stores[:1]
-				f.replace(`(?m)^ *main-a.*\n`, "")
-				f.edit(fmt.Sprint("port: ", f.Port), fmt.Sprint("port: ", f.Port+100)) // clear of those that b and c have
-				f.edit(machine("b")+machine("c"), "")
-				f.edit("shards: [default]", "shards: [{name: default, replicas: 1}]\nlanes: [{name: main, unified: true, routers: 1}]")
-			case "replaced":
-				f.edit(machine("b")+machine("c"), "")
-				fallthrough
-			default:
+				f.shrinkToA(how == "lone and named")
+			} else {
+				f.replace(`(?m)^.*: [bc]:\d+\n`, "")
+				if how == "replaced" {
+					f.edit(machine("b")+machine("c"), "")
+				}
 				f.replace(`(?m)^placement:\n`, "placement:\n"+placesOn(restored, how))
 				f.edit("\nmachines:\n", "\nmachines:\n"+strings.ReplaceAll(machine("d")+machine("e"), "127.0.0.1", "127.0.0.2"))
 			}
@@ -49,8 +47,8 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 			}
 			client := f.Dial(nil, f.file().Endpoints(nil)...)
 			put(t, client, "key", "restored")
-			if nameless {
-				f.forgetRestore(stores)
+			if earlier {
+				f.forgetHeritage(stores)
 			}
 
 			f.startFrom(abandoned, "b")
@@ -62,16 +60,69 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 					f.start("a")
 				}
 				time.Sleep(twoRoundsOfAsking)
-				if own := read(t, filepath.Join(f.Dir, "a", "cluster.yaml")); strings.Contains(own, "generation: 1") {
-					t.Fatal("a has taken the abandoned file:\n", own)
-				}
+				f.expectFirstGeneration("a")
 				if reboot { // a was without its peers until now
 					f.startEach(stores[1:])
 				}
 				expect(t, client, "key", "restored")
 			}
+			if strings.Contains(how, "named") {
+				refused(t, f.Cluster, "from before a restore", "split", "/other/", "other", "--dir", filepath.Join(f.Dir, "a"))
+			}
 		})
 	}
+}
+
+// The last release does all but the final start of a.
+func TestMachinesLeftBehindByTheLastReleasesRestoreDoNotTakeItOver(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	this := f.Executable
+	f.Executable = harness.Release(t, harness.SecondRelease)
+	f.foundOneShard()
+	saved, first := filepath.Join(t.TempDir(), "backup"), read(t, f.ConfigFile)
+	run(t, f.Cluster, "backup", saved, "--config", f.ConfigFile)
+	f.edit("shards: [default]", "shards: [{name: default, budget: 600MiB}]")
+	f.change("apply")
+	abandoned := read(t, f.ConfigFile)
+	f.stopEach([]string{"b", "c"})
+	f.wipe("a")
+	write(t, f.ConfigFile, first)
+	f.shrinkToA(true)
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	f.start("a", "--restore", saved)
+	client := f.Dial(nil, f.waitReady().Endpoints...)
+	put(t, client, "key", "restored")
+	f.stop("a")
+
+	f.startFrom(abandoned, "b")
+	f.startFrom(abandoned, "c")
+	f.Executable = this
+	f.start("a")
+	time.Sleep(twoRoundsOfAsking)
+	f.expectFirstGeneration("a")
+	f.waitReady()
+	expect(t, client, "key", "restored")
+}
+
+func (f *fleet) expectFirstGeneration(name string) {
+	f.t.Helper()
+	if own := read(f.t, filepath.Join(f.Dir, name, "cluster.yaml")); strings.Contains(own, "generation: 1") {
+		f.t.Fatal(name, "has taken the abandoned file:\n", own)
+	}
+}
+
+// shrinkToA leaves b and c no process, and takes them out of the file unless they stay named.
+func (f *fleet) shrinkToA(named bool) {
+	if named {
+		f.replace(`(?m)^ *(default|main)-.*: [bc]:\d+\n`, "")
+	} else {
+		f.replace(`(?m)^.*: [bc]:\d+\n`, "")
+		f.edit(machine("b")+machine("c"), "")
+	}
+	f.replace(`(?m)^ *main-a.*\n`, "")
+	f.edit(fmt.Sprint("port: ", f.Port), fmt.Sprint("port: ", f.Port+100)) // clear of those that b and c have
+	f.edit("shards: [default]", "shards: [{name: default, replicas: 1}]\nlanes: [{name: main, unified: true, routers: 1, machines: [a]}]")
 }
 
 func TestAMachineWithoutReplicasLearnsAcrossARestoreThatItMissed(t *testing.T) {
@@ -80,9 +131,13 @@ func TestAMachineWithoutReplicasLearnsAcrossARestoreThatItMissed(t *testing.T) {
 	f.add("d")
 	f.change("apply")
 	f.stop("d")
-	saved := filepath.Join(f.Dir, "d", "host.json")
-	write(t, saved, strings.Replace(read(t, saved), "{", `{"restore":"an earlier one",`, 1))
-	old := read(t, f.ConfigFile)
+	old, saved, stores := read(t, f.ConfigFile), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+	run(t, f.Cluster, "backup", saved, "--config", f.ConfigFile)
+	f.wipe(stores...)
+	for _, name := range stores {
+		f.start(name, "--restore", saved)
+	}
+	f.waitReady()
 	f.edit("shards: [default]", "shards: [{name: default, budget: 600MiB}]")
 	f.change("apply", "--force")
 	f.startFrom(old, "d")
@@ -104,14 +159,26 @@ func placesOn(file, how string) (places string) {
 	return places
 }
 
-// forgetRestore leaves machines as if an earlier release had restored them.
-func (f *fleet) forgetRestore(names []string) {
+// forgetHeritage restarts machines as if an earlier release had left their directories.
+func (f *fleet) forgetHeritage(names []string) {
 	f.stopEach(names)
 	for _, name := range names {
-		saved := filepath.Join(f.Dir, name, "host.json")
-		write(f.t, saved, strings.Replace(read(f.t, saved), `"restore"`, `"unknown"`, 1))
+		f.asAnEarlierRelease(filepath.Join(f.Dir, name))
 	}
 	f.startEach(names)
+}
+
+// asAnEarlierRelease leaves only what 29af93a kept in a directory's host.json.
+func (f *fleet) asAnEarlierRelease(dir string) {
+	var kept struct {
+		Executable string   `json:"executable"`
+		Machines   []string `json:"machines"`
+	}
+	saved := filepath.Join(dir, "host.json")
+	check(f.t, json.Unmarshal([]byte(read(f.t, saved)), &kept))
+	text, err := json.Marshal(kept)
+	check(f.t, err)
+	write(f.t, saved, string(text))
 }
 
 func (f *fleet) stopEach(names []string) {

@@ -25,13 +25,17 @@ const twoRoundsOfAsking = 5 * time.Second
 // foundOneShard founds a, b and c with the default shard alone.
 func foundOneShard(t *testing.T) *fleet {
 	f := newFleet(t)
+	f.foundOneShard()
+	return f
+}
+
+func (f *fleet) foundOneShard() {
 	f.edit(small, "shards: [default]\n")
-	run(t, f.Cluster, "plan", f.ConfigFile)
+	run(f.t, f.Cluster, "plan", f.ConfigFile)
 	for _, name := range []string{"a", "b", "c"} {
 		f.start(name, "--init")
 	}
 	f.waitReady()
-	return f
 }
 
 func (f *fleet) file() *topology.Cluster {
@@ -170,6 +174,9 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			run(t, f.Cluster, "plan", f.ConfigFile)
 			first, home, saved := read(t, f.ConfigFile), filepath.Join(f.Dir, "a"), filepath.Join(t.TempDir(), "a")
 			f.start("a", "--init")
+			if how == "init" {
+				f.startEach([]string{"b", "c"})
+			}
 			client := f.Dial(nil, f.waitReady().Endpoints...)
 			put(t, client, "key", "old")
 			f.stop("a")
@@ -177,9 +184,6 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			f.start("a")
 			if how != "init" {
 				f.add("b", "c")
-			} else {
-				f.start("b")
-				f.start("c")
 			}
 			f.edit("replicas: 1", "replicas: 3")
 			f.change("apply")
@@ -272,7 +276,7 @@ func TestAMachineThatMissedADenialStopsLettingClientsIn(t *testing.T) {
 			} else {
 				f.startFrom(own, victim)
 			}
-			if err != nil {
+			if unsure := strings.Contains(out, router.ID+" does not answer, and may still allow"); unsure != (how == "paused") || unsure != (err != nil) {
 				t.Fatal(err, out)
 			}
 			if how == "replaced" {

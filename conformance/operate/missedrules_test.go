@@ -1,15 +1,13 @@
 package operate
 
 import (
-	"errors"
 	"path/filepath"
+	"strings"
 	"testing"
-	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // firstRouter returns a router, a client of it alone, and the machines that it is not on.
@@ -34,37 +32,37 @@ func TestANewDirectoryLiftsNoDenial(t *testing.T) {
 	f.wipe(router.Machine.Name)
 	resume := f.pauseSupervisors(others...)
 	f.startFrom(founding, router.Machine.Name)
-	var broken error
-	if _, err := client.Get(patient(t), "/secret/a"); err == nil {
-		broken = errors.New("the new directory's router serves a key that the cluster denies")
-	}
-	knownbug.Shows(t, "a new directory serves by its own file's rules until it is confirmed", broken)
-
+	f.expectNeverStarts(router.Ports[0].Address)
 	resume()
-	f.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
+	expectDenied(t, client, "/secret/a", true)
 }
 
 func TestAMissedApplyRestoresALiftedDenial(t *testing.T) {
 	t.Parallel()
-	f := foundOneShard(t)
-	router, client, _ := f.firstRouter()
-	name, own := router.Machine.Name, filepath.Join(t.TempDir(), "own.yaml")
-	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
-	f.change("apply")
-	applied := read(t, f.ConfigFile)
-	write(t, own, applied)
-	f.stop(name)
-	f.start(name, "--config", own)
-	f.waitReady()
-	gate{fleet: f, own: own}.editOwn(hiding, noRules)
-	f.waitUntil("the edit", func() bool { return !isDenied(t, client, "/secret/a") })
+	for name, change := range map[string]string{"with a change": "watch_progress_interval: 3s\n", "with none": ""} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := foundOneShard(t)
+			router, client, _ := f.firstRouter()
+			name, own := router.Machine.Name, filepath.Join(t.TempDir(), "own.yaml")
+			write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+			f.change("apply")
+			applied := read(t, f.ConfigFile)
+			write(t, own, applied)
+			f.stop(name)
+			f.start(name, "--config", own)
+			f.waitReady()
+			gate{fleet: f, own: own}.editOwn(hiding, noRules)
+			f.waitUntil("the edit", func() bool { return !isDenied(t, client, "/secret/a") })
 
-	f.stop(name)
-	write(t, f.ConfigFile, applied+"watch_progress_interval: 3s\n")
-	f.change("apply")
-	f.start(name, "--config", own)
-	f.waitReady()
-	expectDenied(t, client, "/secret/a", true)
+			f.stop(name)
+			write(t, f.ConfigFile, applied+change)
+			f.change("apply")
+			f.start(name, "--config", own)
+			f.waitReady()
+			expectDenied(t, client, "/secret/a", true)
+		})
+	}
 }
 
 func TestAMissedDenialIsLearntWhileAnotherMachineIsDown(t *testing.T) {
@@ -77,13 +75,27 @@ func TestAMissedDenialIsLearntWhileAnotherMachineIsDown(t *testing.T) {
 	f.change("apply")
 	f.stop(others[0])
 	f.startFrom(founding, router.Machine.Name)
-	time.Sleep(twoRoundsOfAsking)
-	var broken error
-	if !isDenied(t, client, "/secret/a") {
-		broken = errors.New("the machine that came back serves a key that the cluster denies")
-	}
-	knownbug.Shows(t, "a machine that missed a denial does not learn it while another is down", broken)
+	expectDenied(t, client, "/secret/a", true)
+	expectDenied(t, client, "/open/a", false)
 
 	f.start(others[0])
-	f.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
+	f.waitReady()
+	write(t, f.ConfigFile, strings.Replace(read(t, f.ConfigFile), hiding, noRules, 1))
+	f.change("apply")
+	f.waitUntil("the denial to be lifted", func() bool { return !isDenied(t, client, "/secret/a") })
+}
+
+func TestAMachineThatHearsNoPeerAtItsStartLetsNoDeniedClientIn(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	founding := read(t, f.ConfigFile)
+	router, client, others := f.firstRouter()
+	f.stop(router.Machine.Name)
+	write(t, f.ConfigFile, founding+hiding)
+	f.change("apply")
+	resume := f.pauseSupervisors(others...)
+	f.startFrom(founding, router.Machine.Name)
+	f.expectNeverStarts(router.Ports[0].Address)
+	resume()
+	expectDenied(t, client, "/secret/a", true)
 }

@@ -78,6 +78,11 @@ func TestAWipedMachineThatCannotLearnServesNothingWrong(t *testing.T) {
 	f.wipe(victim)
 	resume := f.pauseSupervisors(others...)
 	f.start(victim)
+	for _, r := range f.statusOn(victim).Routers { // their supervisor holds them back, for fear of a missed denial
+		if r.Machine == victim {
+			f.Spawn(r.Argv...)
+		}
+	}
 	client := f.Dial(nil, endpoint)
 	put(t, client, "/registry/leases/a", "a shard that kept its keys is served")
 	f.waitUntil("status to call the file old", func() bool {

@@ -73,7 +73,10 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 }
 
 func (l *Local) showCluster(r *http.Request) (any, error) {
-	file := adminapi.ClusterFile{Build: build.This(), Generation: l.cluster.Generation, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated, Restore: l.Restore}
+	file := adminapi.ClusterFile{
+		Build: build.This(), ID: l.cluster.ID, Generation: l.cluster.Generation, Layout: adminapi.LayoutName(l.cluster), Heritage: l.Heritage,
+		Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
+	}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil
 	}
@@ -96,8 +99,12 @@ func readClusterFile(r *http.Request, parse func([]byte) (*topology.Cluster, err
 
 func (l *Local) takeOffer(r *http.Request) (any, error) {
 	file, err := readClusterFile(r, l.cluster.ParseLater)
-	if l.takesOffer(file.ClusterFile) {
-		l.offered.Store(file.Cluster)
+	switch {
+	case err != nil || l.unconfirmed:
+	case adminapi.LayoutName(file.Cluster) == adminapi.LayoutName(l.cluster):
+		err = l.addHeritage(file.Heritage)
+	case file.Heritage.Epoch >= l.Heritage.Epoch:
+		l.offered.Store(&file)
 	}
 	return nil, err
 }
@@ -127,7 +134,7 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, l.changeTo(lesson{file: cluster}, func(topology.Process) bool { return false }, unfounded)
+	return nil, l.changeTo(lesson{file: cluster, heritage: file.Heritage, pushed: true}, func(topology.Process) bool { return false }, unfounded)
 }
 
 // changeTo stops the processes that a file takes away and those that are due a restart,
@@ -158,6 +165,7 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 	}
 	l.take(to, given)
 	l.dropped, l.doubt, l.sittingOut, l.oldCopies = false, "", nil, nil
+	l.unbriefed = l.unbriefed && !to.pushed
 	l.log.Info("the cluster changed", "generation", l.cluster.Generation)
 	return nil
 }
@@ -166,6 +174,10 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 func (s *site) take(to lesson, given *topology.Cluster) {
 	s.cluster, s.unconfirmed, s.disregarded = to.file, false, -1
 	s.Rules = s.Rules.given(to.file.Admission, given == nil || to.missed)
+	if heard := s.Rules.Heard; heard != nil && (to.pushed || heard.Generation <= to.file.Generation) {
+		s.Rules.Heard = nil
+	}
+	s.Heritage, s.Unheard = s.Heritage.With(to.heritage), s.Unheard && !to.pushed && !to.missed
 	s.noteRelocations(given, to.relocated...)
 }
 

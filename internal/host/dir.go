@@ -32,6 +32,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/disk"
 )
 
@@ -92,8 +93,11 @@ type site struct {
 	Formerly   string   `json:"formerly,omitempty"`   // the machine's name, until a cluster.yaml that renames it is saved
 	Renumbered []string `json:"renumbered,omitempty"` // see renumber.go
 	Relocated  []string `json:"relocated,omitempty"`  // see arrive.go
-	Restore    string   `json:"restore,omitempty"`    // see restored.go
 	Original   bool     `json:"original,omitempty"`   // founded by --init; earlier releases did not say
+	Unheard    bool     `json:"unheard,omitempty"`    // see lone.go
+
+	Heritage  adminapi.Heritage `json:"heritage"`            // see heritage.go
+	Inherited bool              `json:"inherited,omitempty"` // this release has run here, so the logs have no more to tell
 
 	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
 }

@@ -111,12 +111,20 @@ func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
 			return fmt.Errorf("%w: leave out --init, and %s will copy its data from its peers", err, m.ID)
 		}
 	}
-	answers := client.filesOn(ctx, s.informants(), -1)
+	answers := client.askAll(ctx, s.informants(), -1)
 	for _, file := range filesIn(answers) {
 		if file.Generation > s.cluster.Generation && !restoring {
 			return fmt.Errorf("the cluster is already running, and has been changed since %s was written: leave out --init", s.cluster.Path)
 		}
 		s.disregarded = max(s.disregarded, file.Generation) // a restore abandons it
+	}
+	if restoring {
+		s.Heritage = heritageOf(s.cluster, answers)
+	}
+	for _, a := range answers {
+		if a.Generation > s.cluster.Generation && len(s.ownReplicas()) > 0 { // whatever the clocks say
+			s.Heritage.Epoch = max(s.Heritage.Epoch, a.Heritage.Epoch+1)
+		}
 	}
 	return client.checkSamePlaces(answers)
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -29,17 +30,19 @@ const (
 // An asker is a client with which a site asks the other machines.
 type asker struct {
 	*adminapi.Client
-	site *site
+	site  *site
+	epoch *uint64 // the latest that it has heard of
 }
 
 func (s *site) asker() (asker, error) {
 	client, err := s.client()
-	return asker{client, s}, err
+	epoch := s.Heritage.Epoch
+	return asker{client, s, &epoch}, err
 }
 
 // filesOn returns the answers of the machines that this one heeds.
 func (c asker) filesOn(ctx context.Context, machines []*topology.Machine, after int) map[string]adminapi.MachineFile {
-	return c.site.heeded(c.askAll(ctx, machines, after))
+	return c.heeded(c.askAll(ctx, machines, after))
 }
 
 // askAll is FilesOn for the machines other than this one.
@@ -64,6 +67,9 @@ type lesson struct {
 	oldCopies []string          // replicas here whose shard has grown and gone on without this directory
 	absentIn  *topology.Cluster // the cluster's file, if that lacks this machine
 	missed    bool              // file came from other machines, and not from a command
+	pushed    bool              // file came from a command
+	heritage  adminapi.Heritage // of those that run file
+	latest    *topology.Cluster // of all that were heard of, or nil; its denials count even if it cannot be taken
 }
 
 // learn chooses among files that other machines run. given is the one that this machine was last given, or nil.
@@ -87,7 +93,7 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 		if err := c.checkAdoption(ctx, given, file, self, answers); err != nil {
 			return l, fmt.Errorf("the cluster runs generation %d, but %w", file.Generation, err)
 		}
-		l.missed = true
+		l.missed, l.heritage = true, heritageOf(file, answers)
 		if l.file, l.oldCopies = file, c.outgrown(ctx, given, file); own {
 			l.file = c.Cluster.WithGeneration(file.Generation).WithAdmission(file.Admission)
 		}
@@ -170,7 +176,7 @@ func (l *Local) keepLearning(ctx context.Context) {
 		lesson, err := l.askAround(ctx, &now, round, commanded)
 		l.mu.Lock()
 		if l.cancel != nil && l.cluster.Generation == now.cluster.Generation && l.unconfirmed == now.unconfirmed { // or a command has been here
-			l.noteDoubt(cmp.Or(err, l.follow(lesson), waiting))
+			l.noteDoubt(cmp.Or(err, l.follow(lesson), l.hearOf(lesson.latest), waiting))
 		}
 		if round >= loneRounds {
 			l.releaseLoners()
@@ -191,21 +197,34 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 	if now.unconfirmed {
 		given, after = nil, now.disregarded
 	}
-	all := client.askAll(ctx, now.askedIn(round), after)
-	answers := now.heeded(all)
-	heard := now.candidates(answers)
-	if offered := l.offered.Load(); len(heard) == 0 && offered != nil && offered.Generation > after && now.isOnlyStore() {
-		heard = append(heard, offered)
+	asked := slices.Concat(now.askedIn(round), now.formerLoners())
+	all := client.askAll(ctx, asked, after)
+	named := maps.Clone(all) // a machine that has left is only told, since it may have been put to another use
+	maps.DeleteFunc(named, func(name string, _ adminapi.MachineFile) bool { return now.cluster.Machine(name) == nil })
+	answers := client.heeded(named)
+	unsaved := l.noteHeard(len(named) > 0)
+	if given != nil {
+		unsaved = errors.Join(unsaved, l.inherit(now, heritageOf(given, named)))
 	}
+	heard, latest := now.candidates(answers), latestOf(filesIn(answers))
+	if offer := l.offered.Load(); len(heard) == 0 && offer != nil && offer.Cluster.Generation > after && offer.Heritage.Epoch >= *client.epoch {
+		if latest = cmp.Or(latest, offer.Cluster); client.takesOffer(ctx, offer.Cluster) {
+			heard = append(heard, offer.Cluster)
+		}
+	}
+	var learnt lesson
 	switch {
-	case commanded:
-	case len(heard) > 0 || after < 0:
-		return client.learn(ctx, given, heard)
-	case now.unconfirmed:
-		return lesson{}, nil // it still waits to be added
+	case (len(heard) > 0 || after < 0) && !commanded:
+		learnt, err = client.learn(ctx, given, heard)
+	case now.unconfirmed: // it still waits to be added
+	default:
+		client.offerTo(ctx, asked, all)
+		err = l.forgetRelocations(now, client.settled(ctx))
 	}
-	client.offerTo(ctx, answers)
-	return lesson{}, errors.Join(l.joinRestore(now, now.restoreOfPeers(all)), l.forgetRelocations(now, client.settled(ctx)))
+	if !commanded {
+		learnt.latest = latest
+	}
+	return learnt, errors.Join(err, unsaved)
 }
 
 // follow acts on a lesson while the machine runs.
@@ -239,19 +258,28 @@ func (s *site) askedIn(round int) (asked []*topology.Machine) {
 
 // offerTo shows this machine's file to those that have answered with an older one, which may name nobody to ask.
 // One that has no replica now may have had one in that file.
-func (c asker) offerTo(ctx context.Context, answers map[string]adminapi.MachineFile) {
+func (c asker) offerTo(ctx context.Context, asked []*topology.Machine, answers map[string]adminapi.MachineFile) {
+	if slices.ContainsFunc(adminapi.Stores(c.Cluster), c.site.runs) {
+		c.offer(ctx, slices.DeleteFunc(slices.Clone(asked), func(m *topology.Machine) bool {
+			a, answered := answers[m.Name]
+			return !answered || a.Unconfirmed || a.Generation >= c.Cluster.Generation || a.Heritage.Epoch > c.site.Heritage.Epoch
+		}))
+	}
+}
+
+// offer reports no failure, since a later round makes up for it.
+func (c asker) offer(ctx context.Context, machines []*topology.Machine) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	if !slices.ContainsFunc(adminapi.Stores(c.Cluster), c.site.runs) {
-		return
-	}
-	for name, a := range answers {
-		if !a.Unconfirmed && a.Generation < c.Cluster.Generation {
+	var offering sync.WaitGroup
+	for _, m := range machines {
+		offering.Go(func() {
 			if text, err := c.Cluster.Encode(); err == nil {
-				_ = c.Post(ctx, c.Cluster.Machine(name).AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Restore: c.site.Restore}, nil) // the next round tries again
+				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Heritage: c.site.Heritage}, nil)
 			}
-		}
+		})
 	}
+	offering.Wait()
 }
 
 // noteAbsence tells a machine that the cluster has dropped from one that it has yet to add.

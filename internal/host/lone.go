@@ -1,7 +1,9 @@
 package host
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -12,13 +14,14 @@ import (
 // A shard's only replica has nobody to prove its disk with. After a reboot that disk may be a copy from before
 // the shard grew, and a founding may be a second one, by a file that does not even name the other machines.
 // So the replica sits out the first rounds of asking, in which those offer their file.
-// If they are all out of reach, nothing tells this from a power cut.
+// If they are all out of reach, nothing tells this from a power cut. But a founding
+// by a file that names other machines goes on waiting, through restarts too, until one of them has been heard.
 const loneRounds = 3
 
 // unprovenLoners returns the site's replicas that are alone in their shard, and are new or have not run since the machine booted.
-func (s *site) unprovenLoners(founding bool) (ids []string) {
+func (s *site) unprovenLoners() (ids []string) {
 	for _, m := range s.processes() {
-		if isReplica(m) && len(m.Shard.Replicas) == 1 && (founding || !s.ranSinceBoot(m)) {
+		if isReplica(m) && len(m.Shard.Replicas) == 1 && (s.Unheard || !s.ranSinceBoot(m)) {
 			ids = append(ids, m.ID)
 		}
 	}
@@ -61,9 +64,34 @@ func (l *Local) barOldCopies(ids []string) {
 	}
 }
 
+// noteHeard ends a founding's wait for another machine. answered says that one has.
+func (l *Local) noteHeard(answered bool) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if !l.Unheard || l.cancel == nil || !answered && len(l.cluster.Machines) > 1 {
+		return nil
+	}
+	l.Unheard = false
+	return l.saveHost()
+}
+
+// formerLoners returns the first machines of the shards that have grown, which the file may no longer name. They go by their addresses.
+func (s *site) formerLoners() (machines []*topology.Machine) {
+	for _, address := range s.Heritage.FirstMachines {
+		if m := s.cluster.MachineAt(address); s.isStore(s.Machines[0]) && (m == nil || !s.runs(m)) {
+			machines = append(machines, cmp.Or(m, &topology.Machine{Name: address, AdminAddress: address}))
+		}
+	}
+	return machines
+}
+
 // releaseLoners starts the lone replicas that have sat out, but for those that are known to be old copies.
 func (l *Local) releaseLoners() {
-	if l.cancel != nil && len(l.sittingOut) > 0 {
+	switch {
+	case l.cancel == nil || len(l.sittingOut) == 0:
+	case l.Unheard:
+		l.noteDoubt(errors.New("a shard of one replica is founded once another machine of the file answers, since it may have grown there"))
+	default:
 		l.sittingOut = slices.DeleteFunc(l.sittingOut, func(id string) bool { return !slices.Contains(l.oldCopies, id) })
 		l.startMissing()
 	}

@@ -25,16 +25,27 @@ type rulebook struct {
 	File    access.Config `json:"file"`   // as last read
 	Edited  bool          `json:"edited"` // the file's rules count
 	Alone   bool          `json:"alone"`  // the file had the cluster's rules before it was edited, so it may lift them
+
+	Heard *heardRules `json:"heard,omitempty"`
+}
+
+// heardRules are those of a later file that the machine has heard of, and not taken. They only add denials.
+type heardRules struct {
+	Generation int           `json:"generation"`
+	Rules      access.Config `json:"rules"`
 }
 
 func (b rulebook) inForce() access.Config {
-	switch {
-	case !b.Edited:
-		return b.Cluster
-	case b.Alone:
-		return b.File
+	rules := b.Cluster
+	if b.Edited && b.Alone {
+		rules = b.File
+	} else if b.Edited {
+		rules = b.File.And(b.Cluster)
 	}
-	return b.File.And(b.Cluster)
+	if b.Heard != nil {
+		return rules.And(b.Heard.Rules)
+	}
+	return rules
 }
 
 // reading returns the book after the machine's own file has been read.

@@ -164,18 +164,21 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		return err
 	}
 	if o.Found != nil {
-		if o.Layout != "" {
-			l.nameRestore(o.Layout)
-		} else {
-			l.Original, l.sittingOut = true, l.unprovenLoners(true)
+		if o.Layout == "" {
+			l.Original, l.Unheard = true, true
+			l.sittingOut = l.unprovenLoners()
 		}
 		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
 		return l.start(ctx, last, o.Found, nil)
 	}
-	l.Rules = openRulebook(own, before)
+	l.Rules, l.unbriefed = openRulebook(own, before), true
 	if before != nil {
-		l.Restore, l.Original = before.Restore, before.Original
+		l.Original, l.Unheard, l.Heritage = before.Original, before.Unheard, before.Heritage
 	}
+	if before != nil && !before.Inherited {
+		l.inheritFromLogs()
+	}
+	l.Inherited = true
 	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
 	given, err := l.lastGiven(before, last != nil)
 	if err != nil {
@@ -197,7 +200,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 			return err
 		}
 		l.cluster = lesson.file
-		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(false), lesson.oldCopies), nil
+		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(), lesson.oldCopies), nil
 	}
 	if before != nil {
 		l.Relocated, l.Renumbered = before.Relocated, before.Renumbered
@@ -342,6 +345,8 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder, oldCop
 		if err := l.found(founder); err != nil {
 			return err
 		}
+		l.inheritFromLogs()
+		l.announceEpoch(ctx)
 	}
 	if err := l.setAsideLeavers(oldCopies); err != nil {
 		return err

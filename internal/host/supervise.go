@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/pause"
 )
 
@@ -40,12 +41,13 @@ type Local struct {
 
 	changing commandLock // an operator's command holds the cluster's lock here
 	tasks    sync.WaitGroup
-	offered  atomic.Pointer[topology.Cluster] // a file that another machine says is later
+	offered  atomic.Pointer[adminapi.MachineFile] // a file that another machine says is later
 
 	// mu is held across each whole start, stop or change. It guards site.cluster and the fields below.
 	mu sync.Mutex
 	site
 	dropped    bool     // the cluster's file lacks this machine, so it runs nothing
+	unbriefed  bool     // see briefing.go
 	doubt      string   // why it last could not take the cluster's file
 	sittingOut []string // see lone.go
 	oldCopies  []string // those of them that their shard is known to have outgrown
@@ -89,6 +91,9 @@ func (l *Local) supervise() error {
 	if !l.whole {
 		l.tasks.Go(func() { l.keepLearning(ctx) })
 	}
+	if l.unbriefed {
+		l.tasks.Go(func() { l.awaitBriefing(ctx) })
+	}
 	if l.config != "" {
 		l.tasks.Go(func() { l.followAdmissionRules(ctx) })
 	}
@@ -98,7 +103,8 @@ func (l *Local) supervise() error {
 // startMissing gives a worker to every process that the site may run.
 func (l *Local) startMissing() {
 	for _, m := range l.processes() {
-		barred := l.dropped || isReplica(m) && (l.unconfirmed || slices.Contains(l.sittingOut, m.ID) || slices.Contains(l.Renumbered, m.ID))
+		barred := l.dropped || !isReplica(m) && l.unbriefed ||
+			isReplica(m) && (l.unconfirmed || slices.Contains(l.sittingOut, m.ID) || slices.Contains(l.Renumbered, m.ID))
 		if l.workers[m.ID] == nil && !barred {
 			ctx, cancel := context.WithCancel(context.Background())
 			w := &worker{cancel: cancel, done: make(chan struct{})}

@@ -35,6 +35,29 @@ func (s *session) checkNewestIsReal(ctx context.Context) error {
 	return nil
 }
 
+// checkNewestEpoch refuses the newest file if only machines of an earlier epoch than another's run it.
+func (s *session) checkNewestEpoch() error {
+	var holders, later []string
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		isLatest := s.supervisors[name].Heritage.Epoch == s.heritage.Epoch
+		switch holds := adminapi.LayoutName(s.running[name]) == adminapi.LayoutName(s.cluster); {
+		case s.isNew(name):
+		case holds && isLatest:
+			return nil
+		case holds:
+			holders = append(holders, name)
+		case isLatest:
+			later = append(later, name)
+		}
+	}
+	if len(later) == 0 {
+		return nil
+	}
+	return fmt.Errorf("the file of %s, generation %d, is from before a restore or recovery that %s took part in. "+
+		"Stop `keyspace host` on the machines whose data you have given up, and start them with new directories",
+		adminapi.Abridge(holders, false), s.cluster.Generation, adminapi.Abridge(later, false))
+}
+
 // overturns reports whether the cluster works by an old file, and the newest goes further from that than an
 // interrupted step does. Such a step stops a replica before anybody hears of its move, and adds a shard before it gets keys.
 func (s *session) overturns(ctx context.Context, old *topology.Cluster) bool {

@@ -17,8 +17,9 @@ import (
 
 // ApplyOptions change how far Apply goes.
 type ApplyOptions struct {
-	DryRun bool // only say what would change, and whether that would be refused
-	Force  bool // go on although budgets do not fit or clients would be cut off
+	DryRun    bool // only say what would change, and whether that would be refused
+	Force     bool // go on although budgets do not fit or clients would be cut off
+	OnlyMoves bool // the command is one that moves processes, and is not asked to apply rules
 }
 
 // Apply changes the running cluster until it is target. Before a machine gets a
@@ -42,7 +43,8 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return nil
 	}
 	caps := s.gatherCaps(ctx)
-	edited := s.editsToDrop(target)
+	edited, denying := s.editsToDrop(target), s.isDenying(target, o)
+	s.renew = denying && slices.ContainsFunc(target.Machines, func(m *topology.Machine) bool { return s.running[m.Name] == nil }) // for it to learn
 	// The first step moves no replica, and finishes a step that was interrupted.
 	if err := s.step(ctx, target, nil, stamp); err != nil {
 		return err
@@ -67,7 +69,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	s.conclude(before)
-	return s.checkEnforced(ctx, before)
+	return s.checkEnforced(ctx, before, denying)
 }
 
 // review says what a change will do, and refuses one that would cause an outage.

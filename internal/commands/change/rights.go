@@ -7,7 +7,9 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // checkRoles refuses a file that seems to take a role away. A machine has roles only from its own file.
@@ -83,18 +85,47 @@ func (s *session) dropEdits(ctx context.Context, machines []string) error {
 	return nil
 }
 
-// checkEnforced fails if a router that answers allows what the cluster's rules deny, as one does whose supervisor is dead.
-func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster) error {
-	routers := map[string]*topology.Router{}
-	for _, r := range slices.Concat(before.Routers, s.cluster.Routers) {
-		routers[r.AdminAddress] = r
+// isDenying reports whether a command may take a right away. An `apply` of any denial may, since it can be the repeat of one that did not finish.
+func (s *session) isDenying(target *topology.Cluster, o ApplyOptions) bool {
+	before := access.Config{}
+	if o.OnlyMoves {
+		before = s.cluster.Admission
 	}
-	answers := s.client.RulesAt(ctx, slices.Collect(maps.Keys(routers)))
+	return target.Admission.LiftedBy(before) != ""
+}
+
+// checkEnforced fails if a router allows what the cluster's rules deny, as one does whose supervisor is dead.
+// If the command is denying, it also fails unless every router that runs, or will start, is sure to deny.
+func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, denying bool) error {
+	type place struct {
+		what, machine string
+		stays         bool // or the operator has given it up
+	}
+	places := map[string]place{}
+	for _, r := range slices.Concat(before.Routers, s.cluster.Routers) {
+		places[r.AdminAddress] = place{r.ID, r.Machine.Name, slices.Contains(s.cluster.Routers, r)}
+		if denying && s.running[r.Machine.Name] == nil { // it may have come up since, and be about to start its routers
+			places[r.Machine.AdminAddress] = place{"the supervisor of " + r.Machine.Name, r.Machine.Name, slices.Contains(s.cluster.Routers, r)}
+		}
+	}
+	answers, silent := s.client.RulesAt(ctx, slices.Collect(maps.Keys(places)))
+	if denying && len(silent) > 0 { // it may only have been busy, or stopping
+		var more map[string]access.Config
+		more, silent = s.client.RulesAt(ctx, silent)
+		maps.Copy(answers, more)
+	}
 	var open []error
-	for _, address := range slices.Sorted(maps.Keys(answers)) {
-		if allowed := s.cluster.Admission.LiftedBy(answers[address]); allowed != "" {
-			r := routers[address]
-			open = append(open, fmt.Errorf("%s still allows %s: see that `keyspace host` runs on %s, and run the command again", r.ID, allowed, r.Machine.Name))
+	for _, address := range slices.Sorted(maps.Keys(places)) {
+		rules, answered := answers[address]
+		if p, allowed := places[address], s.cluster.Admission.LiftedBy(rules); answered && allowed != "" {
+			open = append(open, fmt.Errorf("%s still allows %s: see that `keyspace host` runs on %s, and run the command again", p.what, allowed, p.machine))
+		} else if denying && p.stays && slices.Contains(silent, address) {
+			open = append(open, fmt.Errorf("%s does not answer, and may still allow what the file denies, though the change is made: bring %s back, drain it or replace it, and run the command again", p.what, p.machine))
+		}
+	}
+	for _, shard := range s.cluster.Shards {
+		if denying && !adminapi.MostOf(shard, func(m *topology.Machine) bool { return s.running[m.Name] != nil }) {
+			open = append(open, fmt.Errorf("most machines of %s lack the rules, so a machine that starts could miss them: start `keyspace host` there, and run the command again", shard.Name))
 		}
 	}
 	return errors.Join(append(open, ctx.Err())...)

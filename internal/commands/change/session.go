@@ -11,6 +11,7 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,7 +49,9 @@ type session struct {
 	running map[string]*topology.Cluster
 	// supervisors has what else each of those said.
 	supervisors map[string]adminapi.ClusterFile
-	installed   build.Info // as the last census found
+	heritage    adminapi.Heritage // all that those know
+	renew       bool              // the next file gets a new generation, even if it changes nothing
+	installed   build.Info        // as the last census found
 }
 
 // begin takes the cluster's lock and finds out what is running.
@@ -70,7 +73,7 @@ func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*sessio
 	}
 	// Look again: now nobody else is changing it.
 	if err = s.survey(ctx, machines); err == nil {
-		err = s.checkNewestIsReal(ctx)
+		err = cmp.Or(s.checkNewestIsReal(ctx), s.checkNewestEpoch())
 	}
 	if err != nil {
 		s.lock.Close()

@@ -46,6 +46,7 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 			continue
 		}
 		votes[c]++
+		s.heritage = s.heritage.With(files[i].Heritage)
 		if s.cluster == nil || c.Generation > s.cluster.Generation || c.Generation == s.cluster.Generation && votes[c] > votes[s.cluster] {
 			s.cluster = c
 		}
@@ -67,7 +68,7 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 	upToDate := map[*topology.Cluster]bool{}
 	for name, running := range s.running {
 		if _, known := upToDate[running]; !known {
-			upToDate[running] = running.SameLayout(next)
+			upToDate[running] = running.SameLayout(next) && !s.renew
 		}
 		leaves, joins := s.movesAt(name, next)
 		switch {
@@ -90,7 +91,8 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 	if err := stamp(next.Generation); err != nil {
 		return err
 	}
-	s.cluster = next
+	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next)})
+	s.cluster, s.renew = next, false
 	if err := s.push(ctx, losers); err != nil {
 		return err
 	}
@@ -106,6 +108,16 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		}
 	}
 	return s.push(ctx, gainers)
+}
+
+// firstMachines returns the supervisors' addresses of the replicas that are alone in from, and not in to.
+func firstMachines(from, to *topology.Cluster) (addresses []string) {
+	for _, shard := range from.Shards {
+		if grown := to.Shard(shard.Name); len(shard.Replicas) == 1 && grown != nil && len(grown.Replicas) > 1 {
+			addresses = append(addresses, shard.Replicas[0].Machine.AdminAddress)
+		}
+	}
+	return addresses
 }
 
 // isNew reports whether a machine's directory is new, so that it runs no replica whatever its file says.
@@ -154,7 +166,7 @@ func (s *session) push(ctx context.Context, machines []string) error {
 		return err
 	}
 	err = s.onEach(machines, func(address string) error {
-		return s.tell(ctx, address, "/cluster", adminapi.ClusterFile{Text: string(text)})
+		return s.tell(ctx, address, "/cluster", adminapi.ClusterFile{Text: string(text), Heritage: s.heritage})
 	})
 	for _, name := range machines {
 		said := s.supervisors[name]

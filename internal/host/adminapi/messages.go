@@ -10,14 +10,15 @@ import (
 
 // ClusterFile is what a supervisor's GET /cluster answers, and its POST /cluster takes.
 type ClusterFile struct {
-	Text string `json:"text"`
-	// Restore names the restore that the machine's cluster comes from, if any. POST /cluster does without it.
-	Restore string `json:"restore,omitempty"`
+	Text     string   `json:"text"`
+	Heritage Heritage `json:"heritage,omitzero"`
 	// The rest is only in the answer.
 	Build build.Info `json:"build"` // the supervisor's
 	Size  share.Size `json:"size"`
 
-	Generation int `json:"generation"`
+	ID         string `json:"id,omitempty"` // the cluster's
+	Generation int    `json:"generation"`
+	Layout     string `json:"layout,omitempty"` // see LayoutName
 	// Unconfirmed says that the directory is new, and the file only the one that it was started with. Doubt says what it waits for.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 	Doubt       string `json:"doubt,omitempty"`

@@ -2,28 +2,34 @@ package adminapi
 
 import (
 	"context"
+	"errors"
 	"sync"
+	"syscall"
 
 	"example.com/keyspace.git/internal/cluster/access"
 )
 
 // RulesAt returns, by admin address, the admission rules in force at each router or supervisor that answers.
-func (c *Client) RulesAt(ctx context.Context, addresses []string) map[string]access.Config {
+// silent has the addresses at which one may be running all the same.
+func (c *Client) RulesAt(ctx context.Context, addresses []string) (answers map[string]access.Config, silent []string) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	answers := map[string]access.Config{}
+	answers = map[string]access.Config{}
 	for _, address := range addresses {
 		asking.Go(func() {
 			var rules access.Config
-			if c.Get(ctx, address, "/rules", &rules) == nil {
-				mu.Lock()
-				defer mu.Unlock()
+			err := c.Get(ctx, address, "/rules", &rules)
+			mu.Lock()
+			defer mu.Unlock()
+			if refused := new(refusal); err == nil {
 				answers[address] = rules
+			} else if !errors.Is(err, syscall.ECONNREFUSED) && !errors.As(err, &refused) {
+				silent = append(silent, address)
 			}
 		})
 	}
 	asking.Wait()
-	return answers
+	return answers, silent
 }

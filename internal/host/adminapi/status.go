@@ -102,6 +102,9 @@ func (r ReplicaStatus) Voting() bool {
 	return r.Role == replica.RoleLeader || r.Role == replica.RoleFollower
 }
 
+// Holds reports whether the replica is up, with data of the history that has a name.
+func (r ReplicaStatus) Holds(history uint64) bool { return r.Applied > 1 && r.history == history }
+
 // RouterStatus describes a router.
 type RouterStatus struct {
 	ProcessStatus

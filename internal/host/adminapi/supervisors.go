@@ -24,6 +24,12 @@ func Stores(c *topology.Cluster) []*topology.Machine {
 	return found[:min(len(found), MostAsked)]
 }
 
+// MostOf reports whether most of a shard's replicas are on machines that count.
+func MostOf(shard *topology.Shard, counts func(*topology.Machine) bool) bool {
+	counted := slices.DeleteFunc(slices.Clone(shard.Replicas), func(r *topology.Replica) bool { return !counts(r.Machine) })
+	return 2*len(counted) > len(shard.Replicas)
+}
+
 // NoteBackup tells machines that a backup has just been finished, for their metrics. It reports whether any heard.
 func (c *Client) NoteBackup(ctx context.Context) (heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, supervisorTimeout)
@@ -60,7 +66,7 @@ func (c *Client) FilesOn(ctx context.Context, machines []*topology.Machine, afte
 	asking.Wait()
 	files, parsed := map[string]MachineFile{}, map[string]*topology.Cluster{}
 	for i, a := range answers {
-		if errs[i] != nil {
+		if errs[i] != nil || a.ID != "" && a.ID != c.Cluster.ID {
 			continue
 		}
 		if a.Text != "" {

@@ -1,5 +1,11 @@
 package wal
 
+import (
+	"cmp"
+
+	"example.com/keyspace.git/internal/replica/disk"
+)
+
 // A History names one line of a shard's life. Each founding, restore and forced
 // recovery begins another. Logs of two histories have nothing to do with each other,
 // whatever terms and indexes they share.
@@ -20,6 +26,19 @@ type Lineage struct {
 // SetLineage durably stores what Standing reports.
 func (l *Log) SetLineage(lineage Lineage) error {
 	return l.amend(func(c *change) { c.lineage = lineage })
+}
+
+// PeekHistory returns the history of the log in a directory, which may be in use. It changes no file.
+func PeekHistory(fs disk.FS, path string, id Identity) (History, error) {
+	d := directory{fs, path, id}
+	numbers, err := d.numbers(segmentSuffix)
+	for s, unread := range d.scanBackward(numbers) {
+		if unread == nil && len(s.records) > 0 {
+			return s.records[len(s.records)-1].lineage.History, nil
+		}
+		err = cmp.Or(err, unread)
+	}
+	return History{}, cmp.Or(err, errNoSegments)
 }
 
 // Name returns one number that tells this history from others.

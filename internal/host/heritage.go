@@ -1,0 +1,115 @@
+package host
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/replica/wal"
+)
+
+// A restore keeps the cluster's ID and takes its generation back, so machines that it left behind may run a file
+// that looks later. But it begins a later epoch in every log, whichever release made it. So a machine takes the epoch
+// of its logs once, shares it with those that run the same file, and heeds no machine of an earlier one than it knows of.
+
+// historyOf returns what a replica's log here belongs to. ok is false if that cannot be read.
+func (s *site) historyOf(r *topology.Replica) (history wal.History, ok bool) {
+	history, err := wal.PeekHistory(disk.OS(), s.dir.dataDir(r.ID), s.identity(r.Process()))
+	return history, err == nil
+}
+
+// ownReplicas returns the replicas that the site's file puts on its machine.
+func (s *site) ownReplicas() []*topology.Replica {
+	return replicasOn(s.cluster, s.cluster.Machine(s.Machines[0]))
+}
+
+// inheritFromLogs is for a directory that has just been founded, or that an earlier release has left.
+func (s *site) inheritFromLogs() {
+	s.Inherited = true
+	for _, r := range s.ownReplicas() {
+		history, _ := s.historyOf(r) // its peers know
+		s.Heritage.Epoch = max(s.Heritage.Epoch, history.Epoch)
+	}
+}
+
+// announceEpoch tells the machines that were restored before this one, whose epoch may be lower, in case it is gone before they ask.
+func (l *Local) announceEpoch(ctx context.Context) {
+	if client, err := l.asker(); err == nil && l.Heritage.Epoch > 0 && !l.whole {
+		defer client.Close()
+		client.offer(ctx, slices.DeleteFunc(adminapi.Stores(l.cluster), l.runs))
+	}
+}
+
+// heritageOf returns all that is known to the machines that run a file.
+func heritageOf(file *topology.Cluster, answers map[string]adminapi.MachineFile) (known adminapi.Heritage) {
+	name := adminapi.LayoutName(file)
+	for _, a := range answers {
+		if !a.Unconfirmed && a.Layout == name {
+			known = known.With(a.Heritage)
+		}
+	}
+	return known
+}
+
+// inherit saves what the machine's peers know, unless its file has changed since it was as then.
+func (l *Local) inherit(then *site, more adminapi.Heritage) error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cancel == nil || l.cluster.Generation != then.cluster.Generation {
+		return nil
+	}
+	return l.addHeritage(more)
+}
+
+func (l *Local) addHeritage(more adminapi.Heritage) error {
+	all := l.Heritage.With(more)
+	if all.Equal(l.Heritage) {
+		return nil
+	}
+	l.Heritage = all
+	return l.saveHost()
+}
+
+// heeded returns the answers that count here: all but those of an earlier epoch than the asker has heard of.
+func (c asker) heeded(answers map[string]adminapi.MachineFile) map[string]adminapi.MachineFile {
+	for _, a := range answers {
+		*c.epoch = max(*c.epoch, a.Heritage.Epoch)
+	}
+	answers = maps.Clone(answers)
+	maps.DeleteFunc(answers, func(_ string, a adminapi.MachineFile) bool { return !a.Unconfirmed && a.Heritage.Epoch < *c.epoch })
+	return answers
+}
+
+// candidates returns the files among answers that the site may take. A cluster that is founded anew with its old ID begins no later epoch,
+// so one of several machines with replicas hears of a file only from the others, unless it is known to come from --init, which may be a slip.
+func (s *site) candidates(answers map[string]adminapi.MachineFile) []*topology.Cluster {
+	if !s.unconfirmed && !s.Original && s.isStore(s.Machines[0]) && !s.isOnlyStore() {
+		answers = maps.Clone(answers)
+		maps.DeleteFunc(answers, func(name string, _ adminapi.MachineFile) bool { return !s.isStore(name) })
+	}
+	return filesIn(answers)
+}
+
+// takesOffer reports whether the site may follow a machine that it did not ask: if their
+// data has one history, or if the site's --init may have been a second one.
+func (c asker) takesOffer(ctx context.Context, offered *topology.Cluster) bool {
+	return c.site.Original && c.site.isOnlyStore() || slices.ContainsFunc(c.site.ownReplicas(), func(r *topology.Replica) bool {
+		own, ok := c.site.historyOf(r)
+		shard := offered.Shard(r.Shard.Name)
+		return ok && shard != nil && slices.ContainsFunc(c.Patient().DescribeShard(ctx, shard).Replicas, func(peer adminapi.ReplicaStatus) bool {
+			return peer.ID != r.ID && peer.Holds(own.Name())
+		})
+	})
+}
+
+// isStore reports whether the site's file puts a replica on a machine.
+func (s *site) isStore(name string) bool {
+	return slices.Contains(adminapi.Stores(s.cluster), s.cluster.Machine(name))
+}
+
+func (s *site) isOnlyStore() bool {
+	return len(adminapi.Stores(s.cluster)) == 1 && s.isStore(s.Machines[0])
+}
