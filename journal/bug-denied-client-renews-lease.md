@@ -1,9 +1,19 @@
-# A denied client kept denied keys alive
+# A denied client keeps denied keys alive (open)
 
-Found by going through every call of the API for ways to a denied key. A client could list leases and renew one that held keys denied to it, so that a dead owner's lock never ended.
+Found by going through every call of the API for ways to a denied key. A client can list leases and renew one that holds keys denied to it, so that a dead owner's lock never ends. It reads and changes no key.
 
-**Cause.** A keep-alive was checked only as the verb `lease`, which has no key.
+**Cause.** A keep-alive is checked only as the verb `lease`, which has no key.
 
-**Fix.** For a client that is denied any put, the router first checks the lease's keys, as it does for a revoke. The check is not atomic with the renewal, so a key attached in between gains one more TTL at most.
+**Tried.** Both checked the lease's keys in the router, for a client that is denied any put. Leases had a TTL of 10 s, on one clientv3 and 4 shared cores.
 
-**Test.** `TestADeniedClientKeepsNoKeyAlive`. **Cost.** Such a client's keep-alives each take two or more reads first, one after another on a stream, and fail while a shard with keys of the lease is down. Other clients pay nothing.
+| Check | Outcome |
+|---|---|
+| Before each renewal, as for a revoke | [It ended live leases](bug-a-deny-rule-ends-live-leases.md), and was taken out |
+| In each renewal's own goroutine, and skipped if it fails or takes 0.2 s | None of 6,000 leases ended, but 3,758 of 20,000 did (one run each) |
+
+A cheaper check would not be enough. etcd's protocol cannot refuse one keep-alive: the only error ends the stream, which carries all of the client's leases.
+So one lease with a denied key cuts off the others. And while a shard with keys of the lease is down, a check must either pass the denied client or end the allowed one's lease.
+
+**Not tried.** Record who granted a lease, never check that identity, and check only others. That needs a new field in the log and the state, and does nothing for imported leases or clients without certificates.
+
+**Test.** `TestADeniedClientKeepsNoKeyAlive`, marked as a known bug.

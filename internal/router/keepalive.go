@@ -10,7 +10,6 @@ import (
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/trust"
 )
 
 // maxRenewals is how many keep-alives of one stream may be on their way through the log.
@@ -91,13 +90,7 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	if r.claim, err = p.admit(stream.Peer(), p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err
 	}
-	// A renewal keeps the lease's keys, as putting them again would.
-	if identity := trust.Identity(stream.Peer().TLS); p.restricts(identity, access.Put) {
-		if err := p.checkLease(stream.Context(), r.claim.ticket, identity, access.Put, id); err != nil {
-			r.claim.count(outcomeOf(err).code)
-			return nil, err
-		}
-	}
+	// The lease's keys are not checked against the rules: a refusal or a wait would hit every lease of the stream.
 	r.Write = session.Write{
 		Op: shardapi.OpLeaseKeepAlive, Body: encodeInts(id), Deadline: stream.Deadline(), Ticket: r.claim.ticket, Caller: r,
 	}

@@ -55,14 +55,14 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identity string, id int64) (reply shardapi.Reply) {
 	sealed := map[*shard]bool{}
 	try := func() error {
-		if err := p.checkLease(ctx, t, identity, access.Delete, id); err != nil { // so that a client which is denied all along holds up no write
+		if err := p.checkLease(ctx, t, identity, id); err != nil { // so that a client which is denied all along holds up no write
 			return err
 		}
 		seal, err := p.seal(ctx, t, id, sealed)
 		if err != nil {
 			return err
 		}
-		if err := p.checkLease(ctx, t, identity, access.Delete, id); err != nil {
+		if err := p.checkLease(ctx, t, identity, id); err != nil {
 			return err
 		}
 		reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id, seal), t)
@@ -88,19 +88,19 @@ func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identi
 	return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}
 }
 
-// checkLease fails if verb is denied on one of a lease's keys.
-func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) error {
+// checkLease fails if a client may not delete one of a lease's keys.
+func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity string, id int64) error {
 	copies, err := p.home.copiesOf(ctx, id)
 	if err != nil {
 		return err
 	}
 	for _, c := range copies {
 		// This port cannot list the keys there, so the client must be free to touch any.
-		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, verb) {
+		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, access.Delete) {
 			return outcome{code: shardapi.Denied}
 		}
 	}
-	_, err = p.leaseWithKeys(ctx, t, identity, verb, id)
+	_, err = p.leaseWithKeys(ctx, t, identity, access.Delete, id)
 	return err
 }
 
