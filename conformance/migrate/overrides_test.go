@@ -61,3 +61,18 @@ func TestAClusterInUseMustHaveItsUsualResources(t *testing.T) {
 	}
 	knownbug.Shows(t, "an import cannot notice every forgotten override", unnoticed)
 }
+
+func TestAnImportLeavesNoKeyInAnOverridesEtcd(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	other := cluster.StartEtcd(0)
+	for _, key := range []string{"compact_rev_key", "/registry/events/shop/a", "/registry/ingress/shop/a"} {
+		must(cluster.Dial(nil, other).Put(t.Context(), key, "x"))(t)
+	}
+	importing := []string{"import", "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over", "--override", events + "=" + other, "--override"}
+	refuse(t, cluster, `"/registry/ingress/shop/a"`, append(importing, "/registry/ingresses/="+other)...)
+	succeed(t, cluster, append(importing, "/registry/ingress/="+other)...)
+	if must(cluster.Client("").Get(t.Context(), "/registry/ingress/shop/a"))(t).Count != 1 {
+		t.Error("the Ingress was left behind")
+	}
+}

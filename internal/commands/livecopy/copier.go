@@ -41,6 +41,8 @@ type Copier struct {
 	Hold func(ctx context.Context, use LeaseUse) error
 	// Vet, unless it is nil, refuses a key that the target could not serve as the source does.
 	Vet func(*KeyValue) error
+	// Note, unless it is nil, is shown each key and deletion, from many goroutines. After a CatchUp, the last for a key is what the target has.
+	Note func(*KeyValue)
 	// Say reports progress.
 	Say func(format string, args ...any)
 
@@ -161,7 +163,7 @@ func (c *Copier) admit(ctx context.Context, r Route, kvs []KeyValue) error {
 			byLease[kv.Lease] = append(byLease[kv.Lease], kv)
 		}
 	}
-	return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(byLease)), func(ctx context.Context, id int64) error {
+	err := Each(ctx, ParallelCalls, slices.Collect(maps.Keys(byLease)), func(ctx context.Context, id int64) error {
 		err := c.HoldOnce(ctx, LeaseUse{r.From, r.To, id})
 		if !errors.Is(err, ErrNoLease) {
 			return err
@@ -171,6 +173,12 @@ func (c *Copier) admit(ctx context.Context, r Route, kvs []KeyValue) error {
 		}
 		return nil
 	})
+	if c.Note != nil {
+		for i := range kvs {
+			c.Note(&kvs[i])
+		}
+	}
+	return err
 }
 
 // HoldOnce calls Hold, unless the lease is held already.

@@ -144,9 +144,13 @@ func (m *exporter) check(ctx context.Context) error { return m.settle(ctx) }
 // clockSlack allows for the shards' clocks and etcd's running at different rates.
 const clockSlack = time.Second
 
-// settle makes each lease outlast any renewal that the cluster has confirmed. It leaves alone those that do so already.
+// settle puts the locks in order, and makes each lease outlast any renewal that the cluster has confirmed.
+// It leaves alone those that do so already.
 func (m *exporter) settle(ctx context.Context) error {
 	if _, err := m.shards.exported(ctx); err != nil {
+		return err
+	}
+	if err := m.orderLocks(ctx); err != nil {
 		return err
 	}
 	wanted, err := m.wantedLeases(ctx)

@@ -62,6 +62,9 @@ func Import(ctx context.Context, o Options) error {
 	if err := m.checkLeases(ctx); err != nil {
 		return err
 	}
+	if err := m.checkOverridesAreWhole(ctx); err != nil {
+		return err
+	}
 	if m.Vet, err = m.newVetter(ctx); err != nil {
 		return err
 	}

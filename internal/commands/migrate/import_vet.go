@@ -10,9 +10,11 @@ import (
 	"strings"
 
 	"github.com/dustin/go-humanize"
+	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -83,6 +85,27 @@ func (m *importer) checkNoneLeftOut(ctx context.Context, empty []string) error {
 	}
 	return fmt.Errorf("etcd holds a control plane with no %s. If the apiservers have --etcd-servers-overrides, add --override %s%s/=URLS for each. If there really are none, add --empty %[1]s",
 		strings.Join(missing, ","), m.cluster.EtcdPrefix, missing[0])
+}
+
+// checkOverridesAreWhole refuses an override's etcd with keys under none of its prefixes, which would be fenced and not moved.
+// The main etcd may have such keys, from before the override.
+func (m *importer) checkOverridesAreWhole(ctx context.Context) error {
+	for _, e := range m.etcds.all[1:] {
+		for _, r := range m.Routes {
+			if r.From == e {
+				continue
+			}
+			found, err := e.get(ctx, string(r.Keys.Start), clientv3.WithRange(string(livecopy.RangeEnd(r.Keys))), clientv3.WithLimit(1), clientv3.WithKeysOnly())
+			if err != nil {
+				return err
+			}
+			if len(found.Kvs) > 0 {
+				return fmt.Errorf("%v holds the key %q, which would be taken from %v: if they are one etcd, name it by the same endpoints throughout. "+
+					"If not, add an --override for that key's prefix, or delete the keys there that nobody uses", e, found.Kvs[0].Key, r.From)
+			}
+		}
+	}
+	return nil
 }
 
 // An item of --etcd-servers-overrides is "group/resource#URLS". It is plain text in a pod, be that JSON or protobuf.

@@ -1,0 +1,96 @@
+package migrate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	"google.golang.org/protobuf/proto"
+)
+
+// queueUp puts a lease in a lock's line, as clientv3 and the Lock service do.
+func queueUp(t *testing.T, client *clientv3.Client, name string, id clientv3.LeaseID) {
+	key := fmt.Sprintf("%s/%x", name, id)
+	must(client.Delete(t.Context(), key))(t)
+	must(client.Put(t.Context(), key, "candidate", clientv3.WithLease(id)))(t)
+}
+
+// lineOf returns a lock's keys, the holder's first.
+func lineOf(t *testing.T, client *clientv3.Client, name string) (line []string) {
+	t.Helper()
+	kvs := must(client.Get(t.Context(), name+"/", clientv3.WithPrefix(), clientv3.WithSort(clientv3.SortByCreateRevision, clientv3.SortAscend)))(t).Kvs
+	for i, kv := range kvs {
+		if i > 0 && kv.CreateRevision == kvs[i-1].CreateRevision {
+			t.Errorf("%s and %s have the same turn", kvs[i-1].Key, kv.Key)
+		}
+		line = append(line, fmt.Sprintf("%s=%s on %x", kv.Key, kv.Value, kv.Lease))
+	}
+	return line
+}
+
+func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, layout)
+	oldAt, freshAt := cluster.StartEtcd(0), cluster.StartEtcd(bump)
+	old, ours, fresh := cluster.Dial(nil, oldAt), cluster.Client(""), cluster.Dial(nil, freshAt)
+	names := []string{"/still", "/nested", "/rejoined", "/late", "/registry/secrets/striped"}
+	lines := func(client *clientv3.Client) (all []string) {
+		for _, name := range names {
+			all = append(all, lineOf(t, client, name)...)
+		}
+		return all
+	}
+	for _, id := range []clientv3.LeaseID{3, 1, 4, 2} {
+		leased(t, old, id, 600)
+		for _, name := range []string{"/still", fmt.Sprint("/nested", []string{"", "/in"}[id%2]), "/rejoined", "/registry/secrets/striped"} {
+			queueUp(t, old, name, id)
+		}
+	}
+	succeed(t, cluster, "import", "--from", oldAt, "--cut-over")
+	if got, want := lines(ours), lines(old); !slices.Equal(got, want) {
+		t.Fatalf("the import gave %q, want %q", got, want)
+	}
+
+	succeed(t, cluster, "export", "--to", freshAt)
+	queueUp(t, ours, "/rejoined", 3) // which changes neither its value nor its lease
+	var mu sync.Mutex
+	want := lines(ours)
+	late := sync.OnceFunc(func() {
+		for _, id := range []clientv3.LeaseID{4, 2, 3} {
+			queueUp(t, ours, "/late", id)
+		}
+		queueUp(t, ours, "/rejoined", 1)
+		must(ours.Delete(t.Context(), "/rejoined/2"))(t)
+		mu.Lock()
+		defer mu.Unlock()
+		want = lines(ours)
+	})
+	// The passes find nothing to write, so these changes come after them, and are applied as the cutover nears.
+	link := relay(t, cluster, freshAt, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "/rejoined/") {
+			late()
+		}
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	mu.Lock()
+	defer mu.Unlock()
+	if len(lineOf(t, fresh, "/late")) == 0 {
+		t.Error("no line changed during the export")
+	}
+	if got := lines(fresh); !slices.Equal(got, want) {
+		t.Errorf("the export gave %q, want %q", got, want)
+	}
+	waiter := must(concurrency.NewSession(fresh, concurrency.WithLease(1)))(t)
+	defer waiter.Orphan()
+	if err := concurrency.NewMutex(waiter, "/still").TryLock(t.Context()); !errors.Is(err, concurrency.ErrLocked) {
+		t.Errorf("a waiter that tries a held lock gets %v", err)
+	}
+}
