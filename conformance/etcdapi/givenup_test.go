@@ -172,6 +172,42 @@ func TestNoCallThatWasGivenUpLongAgoIsApplied(t *testing.T) { settleEachCall(t, 
 
 func TestAReadSettlesACallThatWasJustGivenUp(t *testing.T) { settleEachCall(t, 0) }
 
+func TestWhatATxnReadsSettlesAPutThatWasJustGivenUp(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	endpoints := cluster.Endpoints("")
+	elsewhere := cluster.Dial(nil, endpoints[1])
+	const other, large = defaultKey + "/other", defaultKey + "/large"
+	put(t, elsewhere, large, string(make([]byte, 200_000)))
+	exists := func(key string) clientv3.Cmp { return clientv3.Compare(clientv3.Version(key), ">", 0) }
+	write := clientv3.OpPut(other, "")
+	for name, reading := range map[string]func(txn clientv3.Txn, key string) clientv3.Txn{
+		"a swap that fails": func(txn clientv3.Txn, key string) clientv3.Txn {
+			return txn.If(exists(key)).Then(write).Else(clientv3.OpGet(key))
+		},
+		"one with no get": func(txn clientv3.Txn, key string) clientv3.Txn { return txn.If(exists(key)).Then(write) },
+		"one with a large reply": func(txn clientv3.Txn, key string) clientv3.Txn {
+			return txn.If(exists(key)).Then(write).Else(clientv3.OpGet(large))
+		},
+		"a get beside a put": func(txn clientv3.Txn, key string) clientv3.Txn { return txn.Then(write, clientv3.OpGet(key)) },
+		"a get beside a put that follows a failure": func(txn clientv3.Txn, key string) clientv3.Txn {
+			return txn.If(exists(key)).Then(write).Else(write, clientv3.OpGet(key))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, line := dialHeld(t, cluster, endpoints[0])
+			key := defaultKey + t.Name()
+			put(t, client, defaultKey, "") // so that the router has just heard from the client
+			request := line.giveUp(t, func(ctx context.Context) { _, _ = client.Put(ctx, key, "") })
+			_, err := reading(elsewhere.Txn(within(t)), key).Commit()
+			must(t, err)
+			if line.pass(request); get(t, elsewhere, key).Count > 0 {
+				t.Error("it was applied after the Txn had missed it")
+			}
+		})
+	}
+}
+
 // Each write needs an answer from its client that is newer than the latest read, and here many reads come in each round trip.
 func TestReadsDoNotStarveAFarClientsWrites(t *testing.T) {
 	t.Parallel()

@@ -25,6 +25,7 @@ type claim struct {
 	// renews marks a renewal, or what would be one if its Lease were smaller. keepsAlive says that its key
 	// may be a node's. It is then never rationed, so that no node is declared dead for its Lease's size.
 	renews, keepsAlive bool
+	reading            etcdwire.Reading // of a write, until a linearizable read has been made for it
 }
 
 // admit classifies a routed request of the given size. Every request that

@@ -59,7 +59,7 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 		if err := p.admitWrite(&c, request, spans, len(call.Body())); err != nil {
 			return err
 		}
-		if s == p.home {
+		if c.reading = request.Reading(); s == p.home {
 			submit(call, c, op, call.Body(), nil)
 		} else {
 			p.submitWithCopies(call, c, op, spans)

@@ -50,6 +50,10 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 
 func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Ticket: w.claim.ticket, Caller: w}
+	if w.claim.reading == etcdwire.MayRead {
+		w.readThenSend()
+		return
+	}
 	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // a small delete is not rationed: the writes of its keys were
 	if s := w.claim.shard; !w.claim.rationed() || clearsUp {
 		w.submitInRoom()
@@ -104,11 +108,15 @@ func (w *write) Canceled() bool { return w.call.Canceled() }
 // Done answers the client.
 func (w *write) Done(reply shardapi.Reply) {
 	room := w.room
-	if w.room = nil; room != nil && (reply.Code != shardapi.OK || len(reply.Body) <= freeReplyBytes) {
+	unsettled := reply.Code == shardapi.OK && w.claim.reading == etcdwire.ReadsIfFails && !succeeded(reply.Body)
+	if w.room = nil; room != nil && (reply.Code != shardapi.OK || unsettled || len(reply.Body) <= freeReplyBytes) {
 		room.Leave()
 		room = nil
 	}
 	switch {
+	case unsettled:
+		w.failAgain(reply.Body)
+		return
 	case reply.Code == shardapi.OK:
 		w.claim.count(shardapi.OK)
 		if w.claim.renews && !w.claim.ticket.Regular && succeeded(reply.Body) {

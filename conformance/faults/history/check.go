@@ -76,7 +76,7 @@ func (h *History) Check() []Violation {
 		c.leased[l.Key] = true
 	}
 	for _, op := range h.Ops {
-		if !op.IsWrite() && op.Outcome == Answered && !op.Stale {
+		if (!op.IsWrite() || op.Kind == Swap && !op.Wrote) && op.Outcome == Answered && !op.Stale {
 			c.reads[op.Key] = append(c.reads[op.Key], op)
 		}
 	}

@@ -2,7 +2,6 @@ package session
 
 import (
 	"errors"
-	"fmt"
 	"testing"
 	"time"
 
@@ -33,21 +32,4 @@ func TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime(t *testing.T) {
 		}
 	}
 	knownbug.Shows(t, "reads starve the writes of a far client", broken)
-}
-
-// Only a linearizable read would stop this write. The Get of a swap that fails is not one.
-func TestAQuietConnectionsWriteIsNotSentAfterItsDeadline(t *testing.T) {
-	const trip, timeout = 50 * time.Millisecond, 62 * time.Millisecond
-	s := newRecallScene(trip)
-	write := aPut(patientCaller{presence.Tie{Line: s, EarliestDeadline: time.Time{}.Add(timeout)}}) // last pinged a minute ago
-	write.Deadline = time.Time{}.Add(s.now + timeout)
-	gaveUpAt := s.now - trip/2 + timeout
-	s.w.Submit(write, nil, s.now)
-	s.pass(trip)
-	s.clientAnswers()
-	var broken error
-	if len(s.attempts) > 0 && s.now > gaveUpAt {
-		broken = fmt.Errorf("it was sent %v after its client's deadline", s.now-gaveUpAt)
-	}
-	knownbug.Shows(t, "a failed swap does not settle a write that passed its deadline", broken)
 }

@@ -1,0 +1,48 @@
+package router
+
+import (
+	"example.com/keyspace.git/internal/router/readroom"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// What a Txn reads must settle the writes that were given up before it began, as a Get does. Its place in the log does not:
+// such a write may still follow it. So a Txn that reads is answered by a linearizable read, or runs after one.
+// A swap pays for that only when it fails.
+
+// readThenSend runs the Txn after a read.
+func (w *write) readThenSend() {
+	const countOnly = 9
+	w.read(shardapi.OpRange, etcdwire.AppendInt(etcdwire.AppendBytes(nil, 1, w.claim.key), countOnly, 1))
+}
+
+// failAgain repeats, as a read, a Txn whose compares have failed. If they now hold, it runs after all.
+func (w *write) failAgain(firstReply []byte) {
+	if len(firstReply) > freeReplyBytes {
+		w.readThenSend() // only a write waits for room for its reply
+	} else {
+		w.read(shardapi.OpReadTxn, etcdwire.WithoutSuccess(w.Body))
+	}
+}
+
+// read sends the write after a linearizable read, unless that fails or has the Txn's answer. The write has changed nothing so far.
+func (w *write) read(op shardapi.Op, body []byte) {
+	c := &w.claim
+	c.shard.gets.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
+		if err != nil {
+			w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: outcomeOf(err).retryAfter})
+			return
+		}
+		reply, buffer := c.shard.read(w.call.Context(), c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true})
+		defer buffer.Recycle()
+		if turn.Leave(); reply.Code == shardapi.OK {
+			c.reading = etcdwire.NeverReads
+		}
+		if reply.Code != shardapi.OK || op == shardapi.OpReadTxn && !succeeded(reply.Body) && len(reply.Body) <= freeReplyBytes {
+			w.Done(reply)
+		} else {
+			w.send(w.Op, w.Body)
+		}
+	})
+}
