@@ -28,6 +28,7 @@ type recalled struct {
 
 	answers delays
 	resends int // the bytes of its overtaken writes that have yet to come again
+	turn    turn
 }
 
 // ReadAfterWrites calls done(true) once the state shows the outcome of every write that has been received,
@@ -57,6 +58,9 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 	r := &from.recalled
 	if h.Stamp > r.answered {
 		r.answers.add(now - time.Duration(h.Stamp))
+	}
+	if h.More {
+		r.wroteAt = now
 	}
 	if r.answered = h.Stamp; h.Stamp != p.recalls.issued || r.awaitedUntil == 0 {
 		return
@@ -116,11 +120,19 @@ func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
 	}
 	taken := len(received.commands)
-	from.resends = max(from.resends-taken, size-taken)
+	if from.resends = max(from.resends-taken, size-taken); taken < size {
+		from.beginTurn(now)
+	}
 }
 
 func (p *Proposer) dropIdle(now time.Duration) {
-	p.recalls.drop(func(r *Router) bool { return r.awaitedUntil == 0 && now-r.wroteAt > idleAfter+p.slack(r) })
+	p.recalls.drop(func(r *Router) bool {
+		quiet := idleAfter
+		if r.resends > 0 {
+			quiet = shardapi.LongestHold // their clients must be heard from first
+		}
+		return r.awaitedUntil == 0 && now-r.wroteAt > quiet+p.slack(r)
+	})
 }
 
 // drop stops recalling some routers, until they write again.

@@ -1,12 +1,10 @@
 package proposer
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -89,9 +87,54 @@ func TestReadsWaitOnceForALargeWriteThatTheyOvertook(t *testing.T) {
 func TestALargeWriteCrossesAThinLinkToACriticalShardThatIsRead(t *testing.T) {
 	s := newRecallScene(t)
 	s.p.policy = topology.Critical.Policy()
-	var broken error
 	if !s.resendLarge(1500 * time.Millisecond) {
-		broken = errors.New("it was overtaken again")
+		t.Error("it was overtaken again")
 	}
-	knownbug.Shows(t, "reads starve the writes of a slow router on a critical shard", broken)
+}
+
+// The router sends a write every 10 ms, and repeats those that are overtaken. A read always waits.
+func TestASlowRouterAndACriticalShardsReadsTakeTurns(t *testing.T) {
+	const step, span = 10 * time.Millisecond, 20 * time.Second
+	for _, trip := range []time.Duration{150 * time.Millisecond, 700 * time.Millisecond} {
+		s := newRecallScene(t)
+		s.p.policy = topology.Critical.Policy()
+		due := map[time.Duration][]func(){}
+		var heard, recalled shardapi.Stamp // as the leader comes to see it, a round trip later
+		var slowest, free time.Duration
+		waiting := 0
+		var write func(began time.Duration)
+		write = func(began time.Duration) {
+			if s.write(heard) {
+				waiting, slowest = waiting-1, max(slowest, s.now-began)
+				return
+			}
+			passed := s.p.recalls.passed
+			due[s.now+trip] = append(due[s.now+trip], func() { heard = max(heard, passed); write(began) })
+		}
+		for start, asked := s.now, 0; s.now < start+span; s.now += step {
+			for _, arrive := range due[s.now] {
+				arrive()
+			}
+			if s.now < start+span/2 {
+				waiting++
+				write(s.now)
+			}
+			if s.answeredAfter(0) == asked {
+				asked++
+				s.read()
+			}
+			if stamp := s.router.recall; stamp != recalled {
+				recalled, due[s.now+trip] = stamp, append(due[s.now+trip], func() {
+					heard = max(heard, stamp)
+					s.p.Held(s.node, &s.router.Router, shardapi.Hold{Stamp: stamp}, s.now)
+				})
+			}
+			if s.now < start+span/2 && s.router.awaitedUntil <= time.Duration(s.p.recalls.issued)+leastSlack {
+				free += step
+			}
+		}
+		if waiting > 0 || slowest > 3*trip+longestRest || free < span/2/4 {
+			t.Errorf("at %v, %d writes never passed, one took %v, and reads ran freely for %v", trip, waiting, slowest, free)
+		}
+	}
 }

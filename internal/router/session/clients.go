@@ -12,6 +12,7 @@ import (
 type client struct {
 	line   presence.Line
 	unsent int      // its writes that have no attempt under way
+	missed int      // those of them that have missed a chance
 	parked []*Write // those that wait to hear from it, and are not in doubt
 
 	probed   bool // Heard will be called
@@ -40,12 +41,24 @@ func (cs *clients) addUnsent(p *progress) {
 		cs.byLine[c.line], cs.list = c, append(cs.list, c)
 	}
 	p.unsentOf = c
-	c.unsent++
+	if c.unsent++; p.missed {
+		c.missed++
+	}
+}
+
+// miss notes that a write which has no attempt under way has missed a chance.
+func (*clients) miss(p *progress) {
+	if p.unsentOf != nil && !p.missed {
+		p.missed = true
+		p.unsentOf.missed++
+	}
 }
 
 func (*clients) removeUnsent(p *progress) {
 	if p.unsentOf != nil {
-		p.unsentOf.unsent--
+		if p.unsentOf.unsent--; p.missed {
+			p.unsentOf.missed--
+		}
 		p.unsentOf = nil
 	}
 }
@@ -53,6 +66,9 @@ func (*clients) removeUnsent(p *progress) {
 // awaitClient keeps a numbered write until its client has been heard from. Unless it is in doubt, it takes no credit meanwhile.
 func (w *Writer) awaitClient(write *Write, now time.Duration) {
 	c := write.progress.unsentOf
+	if write.progress.parked || write.progress.inDoubt {
+		w.clients.miss(&write.progress)
+	}
 	if write.progress.inDoubt {
 		c.doubts = true
 	} else {
@@ -91,7 +107,7 @@ func (w *Writer) Heard(line presence.Line, open bool, now time.Duration) {
 // lastCall reports whether a refusal must leave now to reach a far client by its deadline, which came here half a round trip late.
 func (w *Writer) lastCall(c *client, write *Write, now time.Duration) bool {
 	trip := c.line.Seen().RoundTrip
-	return trip > mostPatience && !write.Deadline.IsZero() && now+trip+maxDeadlineMargin+sweepEvery >= write.Deadline.Sub(w.options.Epoch)
+	return trip > usualPatience && !write.Deadline.IsZero() && now+trip+maxDeadlineMargin+sweepEvery >= write.Deadline.Sub(w.options.Epoch)
 }
 
 // sweepClients ends the parked writes whose time is up, and forgets the clients that have nothing left.

@@ -1,35 +1,61 @@
 package session
 
 import (
-	"errors"
 	"testing"
 	"time"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-func TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime(t *testing.T) {
-	const trip, timeout = 600 * time.Millisecond, 4 * time.Second
-	s := newRecallScene(trip)
-	write, start := aPut(patientCaller{presence.Tie{Line: s}}), s.now
+// writeBesideReads has a new recall follow each release, until a write is sent or ends. Its client answers pings after trip.
+// It returns how long that took, and for how much of it reads were held.
+func (s *recallScene) writeBesideReads(trip, timeout time.Duration) (took, held time.Duration) {
+	write, start, done := aPut(patientCaller{presence.Tie{Line: s}}), s.now, len(s.w.ended)+len(s.attempts)
 	write.Deadline = time.Time{}.Add(start + timeout)
 	s.w.Submit(write, nil, s.now)
-	for len(s.w.ended)+len(s.attempts) == 0 {
-		if s.pass(time.Millisecond); (s.now-start)%(trip/2) == 0 {
+	for len(s.w.ended)+len(s.attempts) == done {
+		if s.pass(time.Millisecond); len(s.holds) == 0 || s.released() {
 			s.w.Recalled(s, shardapi.Stamp(s.now), s.now)
+		} else {
+			held += time.Millisecond
 		}
 		if s.now-s.probedAt == trip {
 			s.clientAnswers()
 		}
 	}
-	var broken error
-	if len(s.attempts) == 0 {
-		broken = errors.New("the write was never sent")
-		if code, took := s.w.ended[0].Reply.Code, s.now-start; code != shardapi.Refused || took+trip >= timeout {
-			t.Errorf("it ended as %v after %v", code, took)
+	if len(s.attempts) > 0 {
+		s.w.Answered(s, shardapi.WriteAnswer{Seq: s.last().Command.Seq, Term: 1}, s.now)
+	}
+	return s.now - start, held
+}
+
+func TestAFarClientAndReadsTakeTurns(t *testing.T) {
+	for _, trip := range []time.Duration{600 * time.Millisecond, 1900 * time.Millisecond} {
+		s := newRecallScene(trip)
+		for sent := 1; sent <= 3; sent++ {
+			if took, held := s.writeBesideReads(trip, MaxWait); len(s.attempts) != sent || took > 2*trip || held > trip {
+				t.Fatalf("at %v there were %d attempts after %v, and reads were held for %v", trip, len(s.attempts), took, held)
+			}
 		}
 	}
-	knownbug.Shows(t, "reads starve the writes of a far client", broken)
+}
+
+// As one that is short of CPU does, it answers each ping after a time that the last says little of.
+func TestAClientThatBecomesSlowStillWrites(t *testing.T) {
+	s := newRecallScene(time.Millisecond)
+	for i, trip := range []time.Duration{900, 5, 300, 1500, 40, 700} {
+		if took, _ := s.writeBesideReads(trip*time.Millisecond, MaxWait); len(s.attempts) != i+1 || took > 2*trip*time.Millisecond {
+			t.Fatalf("at %d ms there were %d attempts after %v", trip, len(s.attempts), took)
+		}
+	}
+}
+
+func TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime(t *testing.T) {
+	const trip, timeout = mostPatience + 100*time.Millisecond, 6 * time.Second
+	s := newRecallScene(trip)
+	took, held := s.writeBesideReads(trip, timeout)
+	if len(s.w.ended) != 1 || s.w.ended[0].Reply.Code != shardapi.Refused || took+trip >= timeout || held > 0 {
+		t.Errorf("it ended as %+v after %v, and reads were held for %v", s.w.ended, took, held)
+	}
 }

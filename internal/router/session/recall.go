@@ -6,9 +6,9 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// Reads are held for a client's answer to a probe for leastPatience and two of its round trips, up to mostPatience.
-// They are never held for a client that takes longer. Its writes pass only while no read comes.
-const leastPatience, mostPatience = 50 * time.Millisecond, shardapi.LongestHold / 2
+// Reads are held for a client's answer to a probe for leastPatience and two of its round trips, up to usualPatience.
+// For a client that takes longer they are held only once a write of its has missed a chance, so they run freely for one of its round trips in two.
+const leastPatience, usualPatience, mostPatience = 50 * time.Millisecond, 500 * time.Millisecond, shardapi.LongestHold
 
 // A mark is a leader's stamp, and when it was heard. A write may carry that stamp if its client has answered a probe that left since.
 type mark struct {
@@ -37,7 +37,7 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 			continue
 		}
 		if w.probe(c, now); c.worthWaiting(now) {
-			r.awaited, r.releaseBy = append(r.awaited, c), max(r.releaseBy, now+2*c.patience()) // for a probe under way, and one more
+			r.awaited, r.releaseBy = append(r.awaited, c), max(r.releaseBy, now+min(2*c.patience(), mostPatience)) // for a probe under way, and one more
 		}
 	}
 	if len(r.awaited) > 0 {
@@ -57,11 +57,14 @@ func (w *Writer) covers(asked time.Time, m mark) bool {
 }
 
 func (c *client) patience() time.Duration {
-	trip := c.line.Seen().RoundTrip
-	if trip > mostPatience {
+	trip, most := c.line.Seen().RoundTrip, usualPatience
+	if c.missed > 0 {
+		most = mostPatience
+	}
+	if trip > most {
 		return 0
 	}
-	return min(leastPatience+2*trip, mostPatience)
+	return min(leastPatience+2*trip, most)
 }
 
 func (c *client) worthWaiting(now time.Duration) bool { return now < c.probedAt+c.patience() }
@@ -91,6 +94,7 @@ func (w *Writer) adopt(m mark) {
 
 // tell sends a Hold behind the writes so far.
 func (w *Writer) tell(h shardapi.Hold, now time.Duration) {
+	h.More = w.clients.parked > 0
 	w.conn.Queue(shardapi.FrameHold, h.Append)
 	w.unflushed++
 	w.flush(now)

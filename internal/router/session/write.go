@@ -62,6 +62,7 @@ type progress struct {
 	roundTrip time.Duration // of its last attempt
 
 	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
+	missed  bool // a read has overtaken it, or an answer of its caller's was of no use to it
 	inDoubt bool // an earlier attempt was given up without an answer
 }
 

@@ -340,6 +340,7 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 	}
 	if code == shardapi.Overtaken || code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
 		if w.clients.addUnsent(p); code == shardapi.Overtaken && w.leader != nil {
+			w.clients.miss(p)
 			w.attempt(write, now)
 		} else {
 			w.unsent = true

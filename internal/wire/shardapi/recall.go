@@ -24,7 +24,7 @@ const (
 const Overtaken Code = 96
 
 // LongestHold bounds Hold.For.
-const LongestHold = time.Second
+const LongestHold = 2 * time.Second
 
 // A Stamp names the linearizable reads that had reached a leader by a time on its own clock.
 type Stamp time.Duration
@@ -43,14 +43,17 @@ func ParseStamp(b []byte) (Stamp, error) {
 type Hold struct {
 	Stamp Stamp
 	For   time.Duration // how long the reads should wait
+	More  bool          // writes still wait for their clients, so the router wants the next recall too
 }
 
 // Append appends the hold's encoding to b.
-func (h Hold) Append(b []byte) []byte { return codec.AppendInt(h.Stamp.Append(b), int64(h.For)) }
+func (h Hold) Append(b []byte) []byte {
+	return codec.AppendBool(codec.AppendInt(h.Stamp.Append(b), int64(h.For)), h.More)
+}
 
 // ParseHold decodes what Hold.Append wrote.
 func ParseHold(b []byte) (Hold, error) {
 	r := codec.NewReader(b)
-	h := Hold{Stamp: Stamp(r.Int()), For: time.Duration(r.Int())}
+	h := Hold{Stamp: Stamp(r.Int()), For: time.Duration(r.Int()), More: r.Bool()}
 	return h, r.Err()
 }
