@@ -1,11 +1,8 @@
 package faults
 
 import (
-	"fmt"
 	"testing"
 	"time"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // The routers still hear the leader's beacons, and only their writes are held.
@@ -14,12 +11,12 @@ func TestWritesGoOnWhenTheLeaderCannotHearItsRouters(t *testing.T) {
 		leader, began := s.leader(), time.Now()
 		s.drop(s.routers, []string{leader})
 		s.eventually("another replica leads", func() bool { return s.leader() != leader })
-		var slow error
 		if took := time.Since(began); took > time.Second {
-			slow = fmt.Errorf("leadership moved after %v", took)
+			s.t.Errorf("leadership moved after %v", took)
+		} else {
+			s.t.Logf("leadership moved after %v", took)
 		}
 		s.servesEverywhere()
 		s.heal()
-		knownbug.MayShow(s.t, "a cut that passes a leader's beacons is noticed late", slow)
 	})
 }

@@ -154,7 +154,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 		if !all && r.beaconAt != 0 && now-r.beaconAt < beaconEvery {
 			continue
 		}
-		r.beaconAt = now
+		r.beaconAt, beacon.SilentFor = now, r.conn.SilentFor()
 		r.conn.Send(shardapi.FrameBeacon, beacon.Append)
 	}
 }

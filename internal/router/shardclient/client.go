@@ -255,7 +255,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			pieces = append(pieces, piece.Body...)
 			answers = c.takeAnswers(r, conn, answers)
 			c.update(func(now time.Duration) {
-				r.contact.heardAt = now
+				r.contact.hearAnswer(now)
 				c.writer.Arriving(piece.Seq)
 				c.writer.Pump(now)
 			})
@@ -278,7 +278,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 func (c *Client) takeAnswers(r *replica, conn *link.Conn, answers []shardapi.WriteAnswer) []shardapi.WriteAnswer {
 	if len(answers) > 0 {
 		c.update(func(now time.Duration) {
-			r.contact.heardAt = now
+			r.contact.hearAnswer(now)
 			for _, answer := range answers {
 				c.writer.Answered(conn, answer, now)
 			}

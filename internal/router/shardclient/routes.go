@@ -25,6 +25,8 @@ type contact struct {
 	conn    *link.Conn // nil until its first beacon
 	beacon  shardapi.Beacon
 	heardAt time.Duration
+	// reachedAt is when it was last known to hear the router too, as of that news' arrival.
+	reachedAt time.Duration
 
 	earlierRevision int64 // in the beacon before
 	clock           session.PeerClock
@@ -35,7 +37,11 @@ func (c *contact) hear(conn *link.Conn, beacon shardapi.Beacon, now time.Duratio
 	c.clock.Hear(beacon.Clock, now)
 	c.earlierRevision = c.beacon.Revision
 	c.conn, c.beacon, c.heardAt = conn, beacon, now
+	c.reachedAt = max(c.reachedAt, now-beacon.SilentFor)
 }
+
+// hearAnswer notes a frame that shows the link to work both ways.
+func (c *contact) hearAnswer(now time.Duration) { c.heardAt, c.reachedAt = now, now }
 
 // routes says where requests go. It is never changed once published.
 type routes struct {
@@ -53,7 +59,7 @@ type routes struct {
 
 func (c *Client) forgiveSilenceLocked(now time.Duration) {
 	for _, r := range c.replicas {
-		r.contact.heardAt = now
+		r.contact.hearAnswer(now)
 	}
 	c.writer.Forgive(now)
 }

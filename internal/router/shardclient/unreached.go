@@ -1,6 +1,7 @@
 package shardclient
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -14,6 +15,8 @@ import (
 // only starts a roll call. It is unreached once it has answered nothing while each of the others answered
 // several calls in a row, which takes as much longer as the network and this process are slow. The others also
 // say how much longer than usual they would now wait for a leader, and the Client waits that too.
+//
+// A link may also fail towards the leader alone. So its beacons count only as far as they say that the router's bytes arrive.
 const (
 	overdueAfter  = 250 * time.Millisecond // for a leader that has writes, or a replica that is being dialed
 	rollCalls     = 4
@@ -27,12 +30,25 @@ type attendance struct {
 	awaited  bool
 	answered [rollCalls]time.Duration // when the last calls that it answered were made, oldest first
 	slack    time.Duration
+	trips    [2]time.Duration // of the last two calls, or 0
 }
 
 func (c *contact) hearPresent(slack, now time.Duration) {
 	a := &c.attendance
 	copy(a.answered[:], a.answered[1:])
-	a.answered[rollCalls-1], a.awaited, a.slack, c.heardAt = a.calledAt, false, slack, now
+	a.answered[rollCalls-1], a.awaited, a.slack = a.calledAt, false, slack
+	trip := max(now-a.calledAt, 1)
+	a.trips = [2]time.Duration{trip, cmp.Or(a.trips[0], trip)}
+	c.hearAnswer(now)
+}
+
+// unheardFrom returns from when a leader that has writes counts as silent.
+func (c *contact) unheardFrom(unusedAt time.Duration) time.Duration {
+	heard := max(c.heardAt, unusedAt)
+	if trips := c.attendance.trips; trips[0] != 0 { // the news that bytes have arrived takes a round trip
+		return min(heard, max(c.reachedAt, unusedAt)+2*min(trips[0], trips[1]))
+	}
+	return heard
 }
 
 // A lookout decides whom to call, and of whom to complain. It reads no clock.
@@ -47,7 +63,7 @@ func (l *lookout) dueAt(r *replica) time.Duration {
 	case k.conn == nil:
 		return r.dialedAt + overdueAfter
 	case k.beacon.Serving:
-		return min(k.heardAt+silentAfter, max(k.heardAt, l.unusedAt)+overdueAfter)
+		return min(k.heardAt+silentAfter, k.unheardFrom(l.unusedAt)+overdueAfter)
 	default:
 		return k.heardAt + silentAfter
 	}
@@ -59,6 +75,9 @@ func (l *lookout) look(replicas []*replica, writing bool, now time.Duration) (ca
 		l.unusedAt = now
 	}
 	for _, missing := range replicas {
+		if missing.contact.attendance.trips[0] == 0 {
+			call |= 1 << missing.id // to learn its round trip
+		}
 		due := l.dueAt(missing)
 		if now <= due {
 			continue

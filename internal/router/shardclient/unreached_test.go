@@ -17,6 +17,7 @@ type scene struct {
 	writing  bool
 	slack    time.Duration
 	delay    func(id uint64) time.Duration // of a frame, one way
+	deafAt   time.Duration                 // if set, nothing that the router sends from then on reaches the leader
 	runs     func() bool                   // whether one of the router's goroutines has a core just now
 	inFlight [4][]frame                    // by replica, to the router
 }
@@ -24,6 +25,7 @@ type scene struct {
 type frame struct {
 	at      time.Duration
 	present bool
+	silent  time.Duration // as in a beacon
 }
 
 func newScene(writing bool) *scene {
@@ -43,12 +45,14 @@ func (s *scene) play(span time.Duration) (shardapi.Unreached, time.Duration) {
 	for began, tickAt := s.now, s.now; s.now < began+span; s.now += time.Millisecond {
 		for _, r := range s.replicas {
 			queue := &s.inFlight[r.id]
-			if (s.now+time.Duration(r.id)*70*time.Millisecond)%(250*time.Millisecond) == 0 || r.id == 1 && s.writing {
-				*queue = append(*queue, frame{at: s.now + s.delay(r.id)})
+			if (s.now+time.Duration(r.id)*70*time.Millisecond)%(250*time.Millisecond) == 0 || r.id == 1 && s.writing && s.silence(r.id) == 0 {
+				*queue = append(*queue, frame{at: s.now + s.delay(r.id), silent: s.silence(r.id)})
 			}
 			for runs := s.runs(); runs && len(*queue) > 0 && (*queue)[0].at <= s.now; *queue = (*queue)[1:] {
-				if r.contact.heardAt = s.now; (*queue)[0].present {
-					r.contact.hearPresent(s.slack, s.now)
+				if k, f := &r.contact, (*queue)[0]; f.present {
+					k.hearPresent(s.slack, s.now)
+				} else {
+					k.hear(k.conn, shardapi.Beacon{Serving: k.beacon.Serving, SilentFor: f.silent}, s.now)
 				}
 			}
 		}
@@ -61,12 +65,19 @@ func (s *scene) play(span time.Duration) (shardapi.Unreached, time.Duration) {
 			return unreached, s.now - began
 		}
 		for _, r := range s.replicas {
-			if call.Has(r.id) {
-				s.inFlight[r.id] = append(s.inFlight[r.id], frame{s.now + s.delay(r.id) + s.delay(r.id), true})
+			if call.Has(r.id) && s.silence(r.id) == 0 {
+				s.inFlight[r.id] = append(s.inFlight[r.id], frame{at: s.now + s.delay(r.id) + s.delay(r.id), present: true})
 			}
 		}
 	}
 	return 0, span
+}
+
+func (s *scene) silence(id uint64) time.Duration {
+	if id != 1 || s.deafAt == 0 {
+		return 0
+	}
+	return s.now - s.deafAt
 }
 
 // holdUntil keeps back what one replica sends until a time.
@@ -91,6 +102,31 @@ func TestACutIsReportedAsSoonEachTime(t *testing.T) {
 				s.play(end - s.now)
 			}
 		}
+	}
+}
+
+func TestACutThatPassesBeaconsIsReportedAsSoon(t *testing.T) {
+	for phase := time.Duration(0); phase < 250*time.Millisecond; phase += 10 * time.Millisecond {
+		s := newScene(true)
+		s.play(time.Second + phase)
+		s.deafAt = s.now
+		if unreached, took := s.play(2 * time.Second); unreached != 1<<1 || took > 350*time.Millisecond {
+			t.Errorf("the complaint is of %b, after %v", unreached, took)
+		}
+	}
+}
+
+// Its beacons say that nothing comes, until the first write has arrived and they have come back.
+func TestALeaderThatAloneIsFarIsNoCut(t *testing.T) {
+	const oneWay = 400 * time.Millisecond
+	s := newScene(false)
+	s.delay = func(id uint64) time.Duration { return map[uint64]time.Duration{1: oneWay}[id] }
+	s.play(3 * time.Second)
+	s.writing, s.deafAt = true, s.now-time.Second
+	first, _ := s.play(oneWay)
+	s.deafAt = 0
+	if then, _ := s.play(time.Second); first|then != 0 {
+		t.Errorf("it complains of %b", first|then)
 	}
 }
 

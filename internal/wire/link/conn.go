@@ -53,23 +53,24 @@ const (
 var (
 	castagnoli = crc32.MakeTable(crc32.Castagnoli)
 	errBacklog = errors.New("link: the peer has stopped reading")
+	epoch      = time.Now()
 )
 
 // A Conn is one framed connection.
 type Conn struct {
 	TLS *tls.ConnectionState // of an accepted connection; nil for plaintext
 
-	socket   net.Conn      // the TCP connection
-	quick    *quick.Socket // the same, or nil if it is of another kind
-	stream   net.Conn      // socket, or TLS on top of it
-	remote   bool
-	frames   frameReader
-	packed   frameReader // what is left of the last pack
-	open     atomic.Bool // set once the handshake is over
-	packs    atomic.Bool
-	received atomic.Int64 // bytes
-	wake     chan struct{}
-	closed   chan struct{}
+	socket net.Conn      // the TCP connection
+	quick  *quick.Socket // the same, or nil if it is of another kind
+	stream net.Conn      // socket, or TLS on top of it
+	remote bool
+	frames frameReader
+	packed frameReader // what is left of the last pack
+	open   atomic.Bool // set once the handshake is over
+	packs  atomic.Bool
+	intake intake
+	wake   chan struct{}
+	closed chan struct{}
 
 	writing sync.Mutex // held from taking pending until that is written, and guards the next two
 	taken   []byte
@@ -93,7 +94,7 @@ func newConn(socket net.Conn, secure func(net.Conn) net.Conn) *Conn {
 	if secure != nil {
 		c.stream = secure(c.stream)
 	}
-	c.frames = frameReader{source: impatientReader{c.stream, &c.received}, limit: maxHelloBytes}
+	c.frames = frameReader{source: impatientReader{c.stream, &c.intake}, limit: maxHelloBytes}
 	c.mu.written.L = &c.mu
 	go c.writeLoop()
 	return c
@@ -222,7 +223,15 @@ func (c *Conn) More() bool {
 func (c *Conn) Remote() bool { return c.remote }
 
 // ReceivedBytes returns how much has come from the peer, as it crossed the network.
-func (c *Conn) ReceivedBytes() int64 { return c.received.Load() }
+func (c *Conn) ReceivedBytes() int64 { return c.intake.bytes.Load() }
+
+// SilentFor returns how long Receive has been waiting for the peer's next bytes, or 0 if it is not.
+func (c *Conn) SilentFor() time.Duration {
+	if since := c.intake.waitingSince.Load(); since != 0 {
+		return time.Since(epoch) - time.Duration(since)
+	}
+	return 0
+}
 
 // Closed returns a channel that is closed when the connection is.
 func (c *Conn) Closed() <-chan struct{} { return c.closed }
@@ -330,17 +339,26 @@ func appendFrame(b []byte, kind Kind, payload func([]byte) []byte) []byte {
 	return b
 }
 
+// An intake is what other goroutines can see of the receiving one.
+type intake struct {
+	bytes        atomic.Int64
+	waitingSince atomic.Int64 // counted from epoch, or 0
+}
+
 // An impatientReader fails a read that gets nothing for silenceLimit.
 type impatientReader struct {
-	conn     net.Conn
-	received *atomic.Int64
+	conn net.Conn
+	*intake
 }
 
 func (r impatientReader) Read(p []byte) (int, error) {
-	if err := r.conn.SetReadDeadline(time.Now().Add(silenceLimit)); err != nil {
+	now := time.Now()
+	if err := r.conn.SetReadDeadline(now.Add(silenceLimit)); err != nil {
 		return 0, err
 	}
+	r.waitingSince.Store(int64(now.Sub(epoch)))
 	n, err := r.conn.Read(p)
-	r.received.Add(int64(n))
+	r.waitingSince.Store(0)
+	r.bytes.Add(int64(n))
 	return n, err
 }

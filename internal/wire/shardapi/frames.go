@@ -173,13 +173,14 @@ type Beacon struct {
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
 	Bytes, BudgetBytes int64
-	SentPerSecond      int64      // the bytes that its whole machine sends
-	Dictionary         packing.ID // to pack values with, or 0
+	SentPerSecond      int64         // the bytes that its whole machine sends
+	Dictionary         packing.ID    // to pack values with, or 0
+	SilentFor          time.Duration // how long it has been waiting for this router's next bytes
 }
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
-	b = codec.AppendUint(b, uint64(n.Dictionary))
+	b = codec.AppendInt(codec.AppendUint(b, uint64(n.Dictionary)), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.Relays)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
@@ -190,8 +191,8 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
-		Dictionary: packing.ID(r.Uint()),
-		History:    r.Uint(), Term: r.Uint(), Index: r.Uint(),
+		Dictionary: packing.ID(r.Uint()), SilentFor: time.Duration(r.Int()),
+		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), Relays: r.Bool(),
 		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
 		Revision: r.Int(), Bytes: r.Int(), BudgetBytes: r.Int(),
