@@ -210,6 +210,15 @@ func TestWhatATxnReadsSettlesAPutThatWasJustGivenUp(t *testing.T) {
 
 // Each write needs an answer from its client that is newer than the latest read, and here many reads come in each round trip.
 func TestReadsDoNotStarveAFarClientsWrites(t *testing.T) {
+	writeBesideReads(t, 100*time.Millisecond, 5)
+}
+
+// Reads wait for this one only after they have overtaken its write.
+func TestReadsDoNotStarveAVeryFarClientsWrites(t *testing.T) {
+	writeBesideReads(t, 550*time.Millisecond, 2)
+}
+
+func writeBesideReads(t *testing.T, lag time.Duration, writes int) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
 	endpoints := cluster.Endpoints("")
@@ -219,7 +228,7 @@ func TestReadsDoNotStarveAFarClientsWrites(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	line.lag.Store(int64(100 * time.Millisecond))
+	line.lag.Store(int64(lag))
 	for _, endpoint := range endpoints {
 		reader := cluster.Dial(nil, endpoint)
 		running.Go(func() {
@@ -230,7 +239,7 @@ func TestReadsDoNotStarveAFarClientsWrites(t *testing.T) {
 			}
 		})
 	}
-	for range 5 {
+	for range writes {
 		put(t, far, defaultKey, "")
 	}
 }
