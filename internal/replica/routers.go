@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
@@ -11,7 +12,11 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-const beaconEvery = 250 * time.Millisecond
+const (
+	beaconEvery = 250 * time.Millisecond
+	// While a large write crosses a thin link, roll calls wait behind it, and only beacons tell its router that there is no cut.
+	arrivingBeaconEvery, arrivingBytes = 100 * time.Millisecond, 1 << 10
+)
 
 // A router is one router's write connection.
 type router struct {
@@ -19,6 +24,13 @@ type router struct {
 	conn     *link.Conn
 	claim    *claim
 	beaconAt time.Duration // guarded by the core's lock
+	// accounted is how much had been received at the last frame's end or the last beacon.
+	accounted atomic.Int64
+}
+
+func (r *router) beaconDue(now time.Duration) bool {
+	since := now - r.beaconAt
+	return r.beaconAt == 0 || since >= beaconEvery || since >= arrivingBeaconEvery && r.conn.ReceivedBytes()-r.accounted.Load() >= arrivingBytes
 }
 
 // serveRouter takes a router's writes until the connection ends.
@@ -43,7 +55,7 @@ func (c *core) serveRouter(conn *link.Conn, cl *claim) {
 	in := intake{core: c, from: r, ttls: map[int64]time.Duration{}}
 	for {
 		kind, payload, err := conn.Receive()
-		if err == nil {
+		if r.accounted.Store(conn.ReceivedBytes()); err == nil {
 			err = in.take(kind, payload)
 		}
 		if err != nil {
@@ -151,10 +163,11 @@ func (c *core) sendBeaconsLocked(all bool) {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() {
 			beacon.SentPerSecond = c.link.sentPerSecond(now)
 		}
-		if !all && r.beaconAt != 0 && now-r.beaconAt < beaconEvery {
+		if !all && !r.beaconDue(now) {
 			continue
 		}
 		r.beaconAt, beacon.SilentFor = now, r.conn.SilentFor()
+		r.accounted.Store(r.conn.ReceivedBytes())
 		r.conn.Send(shardapi.FrameBeacon, beacon.Append)
 	}
 }

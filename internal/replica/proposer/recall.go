@@ -14,7 +14,7 @@ import (
 type recalls struct {
 	issued, passed shardapi.Stamp // the latest, and the latest whose reads have gone on
 	inRound, next  []func(ok bool)
-	writing        []*Router // those that have lately sent a client's write, and missed no recall since
+	writing        []*Router // those that have lately sent a client's write or said that one waits, and missed no recall since
 	commits        delays
 }
 
@@ -59,8 +59,8 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 	if h.Stamp > r.answered {
 		r.answers.add(now - time.Duration(h.Stamp))
 	}
-	if h.More {
-		r.wroteAt = now
+	if h.More && p.serving {
+		p.recalls.enlist(from, now)
 	}
 	if r.answered = h.Stamp; h.Stamp != p.recalls.issued || r.awaitedUntil == 0 {
 		return
@@ -106,14 +106,19 @@ func (k *recalls) issue(now time.Duration) shardapi.Stamp {
 	return k.issued
 }
 
+// enlist has the next reads wait for a router.
+func (k *recalls) enlist(r *Router, now time.Duration) {
+	if r.wroteAt = now; !r.writing {
+		r.writing, k.writing = true, append(k.writing, r)
+	}
+}
+
 // admit takes out of a router's writes those that a read has overtaken, and has later reads wait for that router.
 func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 	if !slices.ContainsFunc(received.writes, func(w pendingWrite) bool { return w.tied }) {
 		return
 	}
-	if from.wroteAt = now; !from.writing {
-		from.writing, k.writing = true, append(k.writing, from)
-	}
+	k.enlist(from, now)
 	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
 	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {

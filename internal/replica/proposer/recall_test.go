@@ -98,6 +98,16 @@ func TestASilentRouterDelaysReadsOnceAndBriefly(t *testing.T) {
 	}
 }
 
+func TestARouterWhoseWritesWaitIsRecalledThoughItWasLate(t *testing.T) {
+	s := newRecallScene(t)
+	s.read()
+	s.answeredAfter(leastSlack)
+	s.p.Held(s.node, &s.router.Router, shardapi.Hold{Stamp: s.router.recall, More: true}, s.now)
+	if s.read(); s.answeredAfter(0) != 1 {
+		t.Error("the next read did not wait for it")
+	}
+}
+
 func TestReadsComeToWaitForAFarRouter(t *testing.T) {
 	const roundTrip = time.Second
 	s := newRecallScene(t)

@@ -27,9 +27,10 @@ func (d *delays) usual() time.Duration { return min(d.last, d.before) }
 type turn struct{ until, restUntil time.Duration }
 
 // beginTurn follows an overtaken write. In one round trip all that are on their way are overtaken too, and in another they come again.
+// Two more are for those that waited for credit meanwhile.
 func (r *recalled) beginTurn(now time.Duration) {
 	if now >= r.turn.restUntil {
-		length := r.needs()
+		length := r.needs() + 2*r.answers.usual()
 		r.turn = turn{until: now + length, restUntil: now + length + r.answers.usual() + min(length, longestRest)}
 	}
 }
