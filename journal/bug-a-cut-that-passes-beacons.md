@@ -1,12 +1,19 @@
-# A cut that passes a leader's beacons holds writes for 1.5 s
+# A cut that passed a leader's beacons held writes for 1.5 s
 
-**Found by** our own tests of sick machines, and measured by an independent one. **Open, and not yet attempted.**
+**Found by** our own tests of sick machines, and measured by an independent one.
 
-**How it shows.** The path from the routers to the leader loses everything, or only large packets, while the way back works. Writes wait 1.5 s, where a full cut costs 350 ms. None failed in either test.
+**How it showed.** The path from the routers to the leader loses everything, or only large packets, while the way back works. Writes waited 1.5 s, where a full cut costs 350 ms. None failed in either test.
 
-**Cause.** A router calls a leader overdue only when it hears nothing from it, and beacons still come. The cut is noticed when the link's own pings give up.
+**Cause.** A router called a leader overdue only when it heard nothing from it, and beacons still came.
 
-**What a fix needs.** A roll call that goes unanswered is no proof, since it waits behind the writes on a thin link, and a slow network must move no leader.
-The beacon would have to say how many bytes the leader has read from that router, so that no progress can be told from slow progress.
+**Fix.** A beacon says how long the leader has been waiting for that router's bytes, and counts as a sign of life only up to then. The router allows two of the link's round trips on top,
+which it learns from a roll call on each new connection. Leadership moved after 382 to 469 ms in five runs.
 
-**Test.** `TestWritesGoOnWhenTheLeaderCannotHearItsRouters`, marked as a known bug.
+| Option | Verdict |
+|---|---|
+| An unanswered roll call as proof | It waits behind the writes on a thin link. Not built |
+| A count of the bytes that the leader has read | It also stands still while the leader is busy with a write, and shows a cut up to a beacon later. Not built |
+
+**Cost.** A delay of over 350 ms that suddenly strikes only the way to the leader now moves it, as one on the way back did already.
+
+**Tests.** `TestWritesGoOnWhenTheLeaderCannotHearItsRouters`, and in `shardclient`, `TestACutThatPassesBeaconsIsReportedAsSoon` and `TestALeaderThatAloneIsFarIsNoCut`.

@@ -1,4 +1,4 @@
-# Reads overtook a large put on a thin link until it timed out (partly open)
+# Reads overtook a large put on a thin link until it timed out
 
 **Found by** an independent test of [settled writes](bug-late-write-after-read.md), whose fix had caused it.
 
@@ -11,8 +11,15 @@
 
 **Cost.** Such a put crosses the link twice (3 s), and reads wait for the second crossing (1.5 s).
 
-**Still open.**
-- 3 of 12 such puts still timed out. In the one that was traced, the router twice began again under a new term or connection while the write was on the link. Why was not found, and no test shows it.
-- A critical shard [limits the wait](bug-sick-router-stalls-reads.md), so there the put still starves: `TestALargeWriteCrossesAThinLinkToACriticalShardThatIsRead`, marked as a known bug.
+**Two more causes** were left after that, and 3 of 12 such puts still timed out.
+- A critical shard limited the wait. It no longer does in [a router's turn](bug-sick-router-stalls-reads.md): `TestALargeWriteCrossesAThinLinkToACriticalShardThatIsRead`.
+- An idle leader ticks every 200 ms, so its beacons come every 400 ms, and the router's roll call waited behind the write. The router took that for a cut, the leader moved, and the write began again.
+  A beacon is now due after 100 ms while a frame is arriving: `TestBeaconsComeSoonerWhileALargeFrameArrives`.
 
-The leader could keep the bytes and take only a new stamp, which would hold no read. That needs a new frame, and was not built.
+| Four puts of 1.4 MB at 8 Mbit/s to the lease shard, beside 50 gets a second | Stored | New terms |
+|---|---|---|
+| Before | 0 | 8 |
+| With turns | 1, after 6.8 s | 9 |
+| With the beacons too | 4, after 2.8 s each. Gets waited up to 1.4 s | 0 |
+
+Each is one run, and the machine was less busy in the last. The leader could keep the bytes and take only a new stamp, which would hold no read. That needs a new frame, and was not built.

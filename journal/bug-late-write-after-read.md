@@ -33,7 +33,7 @@ The fault tests' checker has lost its second of grace. Since fewer reads are now
 
 **Cost.** A new protocol. A linearizable read of a shard that is being written waits for a round trip to the writing routers and for pings, and cannot ask the followers itself.
 One far client that keeps writing slows all such reads of its shard by up to two of its round trips in each round of reads. A client whose pings take over 0.5 s
-cannot write to a shard that is read all the time. By proof 1, one of those two has to happen.
+could not write to a shard that is read all the time, and [now takes turns with the reads](bug-far-client-cannot-write.md). By proof 1, one of those two has to happen.
 
 Every run is below, in pairs, on 22 cores that other work kept at a load of 25 to 190. The drills had `--scale 0.25 --duration 15s`.
 The drill makes no linearizable reads, so some runs add a client that reads the event and lease shards without pause.
@@ -59,7 +59,7 @@ Fewer events were stored in six of the eight pairs, but the drill's own measure 
 
 A second reader found that proof 2 holds, also for deadlines. Proofs 1 and 3 hold for cancels and lost connections, but are not shown for deadlines:
 a request that follows a ping's answer has a known earliest deadline, and a write that is never appended after that needs no read to settle it.
-Nor does proof 3 cover a swap that fails, which could count as a read. So [that case](bug-failed-swap-does-not-settle.md) is open, and not impossible.
+Nor does proof 3 cover a swap that fails, which [now counts as a read](bug-failed-swap-does-not-settle.md).
 
 1. **No time limit is enough.** Let E be the last bytes heard from a client before its write is appended. In one run the client still waits, and a stranger's read is answered between E and the append.
    In another the client gave up just after E, its cancel is delayed, and the read is its own, through another router. The servers see the same in both.

@@ -20,5 +20,17 @@ Each new figure is from one run. A read can wait for the round before its own to
 
 **Tests.** `TestARouterThatKeepsPausingCostsReadsLittleEachTime` and `TestACriticalShardWaitsForASlowRouterOnlyIfItsReplicasAreAsSlow` failed before.
 
-**Cost.** On a critical shard, the writes of a router that is steadily slower than the limit pass only between reads. With the full uplink and 50 gets a second,
-none of its 796 puts failed, but the worst took 3.7 s. On other shards such a router still slows reads by its round trip.
+**That limit starved writes.** A router that was steadily slower could write to a critical shard only between reads. So an overtaken write now begins a *turn* of four round trips,
+in which the limit does not hold, and a rest of up to 1 s follows. A router that only pauses has a short usual round trip, and so gains nothing by a turn.
+The test is `TestASlowRouterAndACriticalShardsReadsTakeTurns`. The table above is from before turns; a full uplink will again slow reads during them.
+
+| 100 puts a second, beside 50 gets a second elsewhere. One run each | Puts failed | Puts' p50 | Gets' p50 and p99 |
+|---|---|---|---|
+| A router 150 ms away, no turns | All 1,555 | | 43 and 94 ms |
+| Turns of two round trips | 0 of 1,547 | 0.35 s | 43 and 325 ms |
+| 700 ms away, no turns | All 1,530 | | 41 and 108 ms |
+| Turns of two round trips | 755 of 1,535: each turn passed only one credit's worth | 5.5 s | 67 ms and 1.4 s |
+| Turns of four, kept, on a less busy machine | 0 of 1,600 | 1.4 s | 61 ms and 1.4 s |
+
+**Cost.** While such a router writes, a critical shard's reads wait for one or two of its round trips, half of the time or more. On other shards they always do.
+A write can need several round trips, so with round trips over about 1 s some may not fit into their 7 s. That was not measured.

@@ -28,9 +28,9 @@ type router struct {
 	accounted atomic.Int64
 }
 
-func (r *router) beaconDue(now time.Duration) bool {
+func (r *router) beaconDue(received int64, now time.Duration) bool {
 	since := now - r.beaconAt
-	return r.beaconAt == 0 || since >= beaconEvery || since >= arrivingBeaconEvery && r.conn.ReceivedBytes()-r.accounted.Load() >= arrivingBytes
+	return r.beaconAt == 0 || since >= beaconEvery || since >= arrivingBeaconEvery && received-r.accounted.Load() >= arrivingBytes
 }
 
 // serveRouter takes a router's writes until the connection ends.
@@ -163,7 +163,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() {
 			beacon.SentPerSecond = c.link.sentPerSecond(now)
 		}
-		if !all && !r.beaconDue(now) {
+		if !all && !r.beaconDue(r.conn.ReceivedBytes(), now) {
 			continue
 		}
 		r.beaconAt, beacon.SilentFor = now, r.conn.SilentFor()
