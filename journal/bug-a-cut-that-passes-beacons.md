@@ -4,7 +4,7 @@
 
 **How it showed.** The path from the routers to the leader loses everything, or only large packets, while the way back works. Writes waited 1.5 s, where a full cut costs 350 ms. None failed in either test.
 
-**Cause.** A router called a leader overdue only when it heard nothing from it, and beacons still came.
+**Cause.** A router called a leader overdue only when it heard nothing from it, and beacons still came. The 1.5 s fit a leader that goes idle after 1 s, and then sends them 400 ms apart.
 
 **Fix.** A beacon says how long the leader has been waiting for that router's bytes, and counts as a sign of life only up to then. The router allows two of the link's round trips on top,
 which it learns from a roll call on each new connection. Leadership moved after 382 to 469 ms in five runs.
@@ -17,3 +17,5 @@ which it learns from a roll call on each new connection. Leadership moved after 
 **Cost.** A delay of over 350 ms that suddenly strikes only the way to the leader now moves it, as one on the way back did already.
 
 **Tests.** `TestWritesGoOnWhenTheLeaderCannotHearItsRouters`, and in `shardclient`, `TestACutThatPassesBeaconsIsReportedAsSoon` and `TestALeaderThatAloneIsFarIsNoCut`.
+The first had a limit of 1 s, which two overloaded cores miss with the fix (0.8 to 1.15 s). It now also cuts one router alone, which without the fix lasts until the link's own limit of 4 s, and checks against that.
+The second holds the 350 ms, on a clock of its own.

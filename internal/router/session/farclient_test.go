@@ -46,9 +46,10 @@ func TestAFarClientAndReadsTakeTurns(t *testing.T) {
 // As one that is short of CPU does, it answers each ping after a time that the last says little of.
 func TestAClientThatBecomesSlowStillWrites(t *testing.T) {
 	s := newRecallScene(time.Millisecond)
-	for i, trip := range []time.Duration{900, 5, 300, 1500, 40, 700} {
-		if took, _ := s.writeBesideReads(trip*time.Millisecond, MaxWait); len(s.attempts) != i+1 || took > 2*trip*time.Millisecond {
-			t.Fatalf("at %d ms there were %d attempts after %v", trip, len(s.attempts), took)
+	for i, ms := range []int{900, 5, 300, 1500, 40, 700} {
+		trip := time.Duration(ms) * time.Millisecond
+		if took, _ := s.writeBesideReads(trip, MaxWait); len(s.attempts) != i+1 || took > 2*trip {
+			t.Fatalf("at %v there were %d attempts after %v", trip, len(s.attempts), took)
 		}
 	}
 }
