@@ -2,11 +2,15 @@ package migrate
 
 import (
 	"context"
+	"fmt"
+	"net/http"
+	"strings"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 const pod = "/registry/pods/ns/a"
@@ -83,6 +87,47 @@ func TestAWatcherThatAnExportLeavesBehindIsTold(t *testing.T) {
 			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 			if heard := <-watch; heard.CompactRevision == 0 || heard.CompactRevision >= bump {
 				t.Errorf("the watcher heard %+v", heard)
+			}
+		})
+	}
+}
+
+func TestAnExportedClusterTakesNoWatchAndFailsItsProbes(t *testing.T) {
+	t.Parallel()
+	for name, layout := range podLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, layout)
+			client, port := cluster.Client(""), strings.TrimPrefix(cluster.Endpoints("pods")[0], "http://")
+			expectProbes := func(want int) {
+				t.Helper()
+				for _, path := range []string{"/health", "/readyz"} {
+					cluster.WaitFor(fmt.Sprint(path, " to give ", want), func(adminapi.Status) bool {
+						reply, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+port+path, nil))(t))
+						must(0, err)(t)
+						defer reply.Body.Close()
+						return reply.StatusCode == want
+					})
+				}
+			}
+			succeed(t, cluster, "export", "--to", cluster.StartEtcd(bump), "--cut-over")
+			if _, err := client.Put(t.Context(), pod, "left behind"); !isFenced(err) {
+				t.Fatalf("a put gives %v", err)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+			defer cancel()
+			if heard := <-client.Watch(ctx, pod); heard.CompactRevision == 0 {
+				t.Fatalf("a new watcher heard %+v", heard)
+			}
+			expectProbes(http.StatusServiceUnavailable)
+
+			succeed(t, cluster, "reopen")
+			expectProbes(http.StatusOK)
+			watch := client.Watch(ctx, pod, clientv3.WithCreatedNotify())
+			<-watch
+			must(client.Put(t.Context(), pod, "back"))(t)
+			if heard := <-watch; len(heard.Events) != 1 {
+				t.Errorf("after reopen a watcher heard %+v", heard)
 			}
 		})
 	}

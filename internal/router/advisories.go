@@ -11,6 +11,8 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -27,7 +29,22 @@ func (s *shard) readAdvisories(ctx context.Context) (advisories shardapi.Advisor
 	}
 	state, err := shardapi.ParseMoveState(reply.Body)
 	s.lastAdvisories.Store(&state.Advisories)
+	s.movedOut.Store(state.MovedOut())
 	return state.Advisories, reply.Revision, err
+}
+
+// hasMovedOut reads whether an export has cut over. It needs no stripe.
+func (s *shard) hasMovedOut(ctx context.Context) (bool, error) {
+	read := s.client.Read
+	if striped, ok := s.client.(*stripes.Client); ok {
+		read = striped.ReadOrder
+	}
+	reply := read(ctx, shardclient.Read{Op: shardapi.OpMoveState, Linearizable: true})
+	if err := errorOf(reply); err != nil {
+		return false, err
+	}
+	state, err := shardapi.ParseMoveState(reply.Body)
+	return state.MovedOut(), err
 }
 
 // knownAdvisories are those that the router last read.

@@ -50,9 +50,13 @@ func (p *port) alarms(ctx context.Context) shardapi.Advisories {
 	return p.home.knownAdvisories().Alarms()
 }
 
-func (p *port) noCorruptAlarm(ctx context.Context) error {
+// notFenced fails if an alarm or an export has stopped the port's shard for good.
+func (p *port) notFenced(ctx context.Context) error {
 	if p.alarms(ctx).Has(shardapi.CorruptAlarm) {
 		return errors.New("alarm activated: CORRUPT")
+	}
+	if p.home.movedOut.Load() {
+		return outcome{code: shardapi.Fenced}
 	}
 	return nil
 }
@@ -72,6 +76,9 @@ func (p *port) handleHealth(mux *http.ServeMux) {
 				code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "ALARM " + name}
 			}
 		}
+		if p.home.movedOut.Load() {
+			code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "MOVED OUT"}
+		}
 		text, _ := json.Marshal(verdict) // strings always can be
 		w.Header().Set("Content-Type", "application/json")
 		w.WriteHeader(code)
@@ -81,7 +88,7 @@ func (p *port) handleHealth(mux *http.ServeMux) {
 	absent := func(context.Context) error { return nil }
 	handleChecks(mux, "/livez", map[string]check{"serializable_read": absent})
 	handleChecks(mux, "/readyz", map[string]check{
-		"serializable_read": p.serializableRead, "linearizable_read": p.linearizableRead, "data_corruption": p.noCorruptAlarm, "non_learner": absent,
+		"serializable_read": p.serializableRead, "linearizable_read": p.linearizableRead, "data_corruption": p.notFenced, "non_learner": absent,
 	})
 }
 

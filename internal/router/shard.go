@@ -69,6 +69,7 @@ type shard struct {
 	writeReplies   *readroom.Pool
 	statusReads    *semaphore.Weighted
 	lastAdvisories atomic.Pointer[shardapi.Advisories]
+	movedOut       atomic.Bool // as read with those
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }
@@ -92,7 +93,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{
-		Source: s.client, Header: s.appendHeader, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
+		Source: s.client, Header: s.appendHeader, MovedOut: s.hasMovedOut, ProgressInterval: r.cluster.WatchProgressInterval, HistoryBytes: r.historyBytes, Log: log,
 	})
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())

@@ -18,6 +18,7 @@ const barrierReaders = 4
 // requests that arrived before it began. It is retried until it succeeds.
 type barrier struct {
 	revision, compacted int64 // set before read is
+	movedOut            bool  // likewise
 
 	read milestone
 	fed  milestone // the feed has reached revision, or has nobody to feed
@@ -77,7 +78,9 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 		reply := h.options.Source.Read(ctx, shardclient.Read{Op: shardapi.OpChanges, Body: body, Linearizable: true})
 		if c, err := shardapi.ParseChanges(reply.Body); reply.Code == shardapi.OK && err == nil {
 			b.revision, b.compacted = reply.Revision, c.Compacted
-			break
+			if b.movedOut, err = h.movedOut(ctx, c.Compacted); err == nil {
+				break
+			}
 		}
 		h.dropEndedWaiters()
 		if !pause.For(ctx, retryPause) {
@@ -96,6 +99,18 @@ func (h *Hub) readBarrier(ctx context.Context) bool {
 	b.read.announce()
 	announceFed(fed)
 	return true
+}
+
+// movedOut asks only once for each compaction. A shard that moves out ends its watches with one.
+func (h *Hub) movedOut(ctx context.Context, compacted int64) (bool, error) {
+	if h.options.MovedOut == nil || h.presentAt.Load() == compacted {
+		return false, nil
+	}
+	moved, err := h.options.MovedOut(ctx)
+	if err == nil && !moved {
+		h.presentAt.Store(compacted)
+	}
+	return moved, err
 }
 
 // dropEndedWaiters keeps streams that come and go during an outage from piling up.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/router/shardclient"
@@ -48,6 +49,8 @@ type Options struct {
 	Source Source
 	// Header appends a response's header field.
 	Header func(b []byte, revision int64) []byte
+	// MovedOut, unless it is nil, reads whether the keys have gone to another store, so that no watch would hear of them.
+	MovedOut func(context.Context) (bool, error)
 	// ProgressInterval is the time between notices to an idle watch that asked for them. Default 5 s.
 	ProgressInterval time.Duration
 	// HistoryBytes bounds recent history, and separately what catch-up has read. They
@@ -79,6 +82,8 @@ type Hub struct {
 	feedWork, catchUpWork, overtakeWork, barrierWork signal
 
 	notices calendar
+
+	presentAt atomic.Int64 // a compaction revision at which the shard had not moved out
 
 	nextMu      sync.Mutex
 	nextBarrier *barrier // not yet begun

@@ -159,7 +159,7 @@ func (s *stream) create(r *request, reply response) {
 	reply.id = w.id
 	s.send(reply)
 	// History may outlast a compaction for the sake of watches under way, but no new one may start in it.
-	if compacted := r.barrier.compacted; w.start != 0 && w.start < compacted {
+	if compacted := r.barrier.compacted; w.start != 0 && w.start < compacted || r.barrier.movedOut {
 		s.drop(w)
 		s.send(response{hub: w.hub, id: w.id, canceled: true, compacted: compacted})
 		return

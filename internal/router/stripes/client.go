@@ -217,6 +217,11 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 	}
 }
 
+// ReadOrder asks the ordering group alone.
+func (c *Client) ReadOrder(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	return c.order.Read(ctx, q)
+}
+
 // askAll asks every stripe at once. The outcome is the first failure, or else OK with the highest revision.
 func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, number int) shardapi.Reply) (replies []shardapi.Reply, outcome shardapi.Reply) {
 	ctx, cancel := context.WithCancel(ctx)

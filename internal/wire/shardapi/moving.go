@@ -1,6 +1,8 @@
 package shardapi
 
 import (
+	"slices"
+
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
@@ -43,6 +45,11 @@ type MoveState struct {
 	Run        Run        `json:"-"`
 	// Opening says that a striped shard's load has ended in its ordering group, and not yet in every stripe.
 	Opening bool `json:"-"`
+}
+
+// MovedOut reports whether an export has cut over, after which the shard serves none of its keys.
+func (m MoveState) MovedOut() bool {
+	return slices.ContainsFunc(m.Fences, func(f Fence) bool { return f.Level == NoAccess && len(f.Keys.Start)+len(f.Keys.End) == 0 })
 }
 
 // Append appends the reply to OpMoveState.
