@@ -25,11 +25,12 @@ type rulebook struct {
 	File    access.Config `json:"file"`   // as last read
 	Edited  bool          `json:"edited"` // the file's rules count
 	Alone   bool          `json:"alone"`  // the file had the cluster's rules before it was edited, so it may lift them
+	First   bool          `json:"first"`  // the file is as the directory began with it, so its levels and flows may be old
 
 	Heard *heardRules `json:"heard,omitempty"`
 }
 
-// heardRules are those of a later file that the machine has heard of, and not taken. They only add denials.
+// heardRules are those of a later file that the machine has heard of, and not taken. They lift no denial, and replace no level or flow.
 type heardRules struct {
 	Generation int           `json:"generation"`
 	Rules      access.Config `json:"rules"`
@@ -37,9 +38,13 @@ type heardRules struct {
 
 func (b rulebook) inForce() access.Config {
 	rules := b.Cluster
-	if b.Edited && b.Alone {
+	switch {
+	case !b.Edited:
+	case b.Alone:
 		rules = b.File
-	} else if b.Edited {
+	case b.First:
+		rules = b.Cluster.And(b.File)
+	default:
 		rules = b.File.And(b.Cluster)
 	}
 	if b.Heard != nil {
@@ -52,7 +57,7 @@ func (b rulebook) inForce() access.Config {
 func (b rulebook) reading(file access.Config) *rulebook {
 	if !file.Equal(b.File) {
 		b.Alone = b.Alone || b.File.Equal(b.Cluster)
-		b.File, b.Edited = file, !file.Equal(b.Cluster)
+		b.File, b.Edited, b.First = file, !file.Equal(b.Cluster), false
 	}
 	return &b
 }
@@ -70,7 +75,7 @@ func (b rulebook) given(cluster access.Config, afresh bool) *rulebook {
 func openRulebook(own *topology.Cluster, before *site) *rulebook {
 	switch {
 	case before == nil:
-		return &rulebook{Cluster: own.Admission, File: own.Admission, Edited: true}
+		return &rulebook{Cluster: own.Admission, File: own.Admission, Edited: true, First: true}
 	case before.Rules != nil:
 		return before.Rules.reading(own.Admission)
 	}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 )
 
@@ -36,6 +37,32 @@ func TestAnEditLiftsOnlyItsOwnFilesDenials(t *testing.T) {
 	expectRules(t, "a push of the same rules", lifted.given(denyOne, false), noRules)
 	expectRules(t, "a push of others", lifted.given(denyBoth, false), denyBoth)
 	expectRules(t, "a push to a new directory", openRulebook(&topology.Cluster{Admission: denyTwo}, nil).given(denyOne, true), denyBoth)
+}
+
+func TestAppliedLevelsOutliveANewDiskAndAnEdit(t *testing.T) {
+	level := func(name string) access.Config {
+		return access.Config{Rules: []access.Rule{{Prefix: "/vip/", Level: name}}}
+	}
+	newDisk := func(own access.Config) *rulebook {
+		return openRulebook(&topology.Cluster{Admission: own}, nil).given(level("critical"), true)
+	}
+	for what, c := range map[string]struct {
+		book *rulebook
+		want admission.Level
+	}{
+		"a new disk":                   {newDisk(noRules), admission.Critical},
+		"a new disk with an old level": {newDisk(level("bulk")), admission.Critical},
+		"a saved denial":               {(&rulebook{}).given(level("critical"), false).reading(denyOne), admission.Critical},
+		"a saved level":                {newDisk(noRules).reading(level("bulk")), admission.Bulk},
+	} {
+		rules, err := access.NewRules(c.book.inForce(), "/registry/")
+		if err != nil {
+			t.Fatal(err)
+		}
+		if ticket, _ := rules.Classify("", 0, access.Put, []byte("/vip/a"), 1); ticket.Level != c.want {
+			t.Errorf("%s left the level %v, want %v", what, ticket.Level, c.want)
+		}
+	}
 }
 
 func TestARefusedEditIsReportedAsAnError(t *testing.T) {

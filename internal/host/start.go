@@ -151,7 +151,7 @@ func laterOf(own *topology.Cluster, o MachineOptions) (*topology.Cluster, error)
 		return nil, fmt.Errorf("%s is older than the backup, whose layout has no machine %s: give every machine an edited copy of %s", o.Config, o.Machine, o.Layout)
 	}
 	fmt.Fprintf(cmp.Or(o.Output, io.Discard), "%s is older than the backup, so the cluster is restored as in %s\n", o.Config, o.Layout)
-	return saved.WithAdmission(own.Admission.And(saved.Admission)), nil
+	return saved.WithAdmission(saved.Admission.And(own.Admission)), nil
 }
 
 func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topology.Cluster, before *site) error {

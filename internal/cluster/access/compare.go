@@ -52,26 +52,46 @@ func describe(identity string, verb Verb, prefix string) string {
 	return words
 }
 
-// And returns rules that deny whatever c or other does. Levels and flows go by c first.
+// And returns rules that deny whatever c or other does. A request gets its level and flow from c, or from other if c gives it neither.
 func (c Config) And(other Config) Config {
-	if other.LiftedBy(c) == "" {
+	if c.Equal(other) || other.addsNothingTo(c) {
 		return c
+	} else if c.addsNothingTo(other) {
+		return other
 	}
-	rules := slices.DeleteFunc(slices.Concat(c.Rules, other.Rules), Rule.decidesAccess)
-	if c.LiftedBy(other) == "" {
-		return Config{append(rules, other.accessRules()...)}
-	}
-	for _, ours := range c.accessRules() {
-		if !ours.Deny { // what it lets in must still pass the other rules
-			for _, theirs := range other.accessRules() {
+	var both Config
+	for _, ours := range c.Rules {
+		if ours.decidesAccess() && !ours.Deny { // what it lets in must still pass the other rules
+			for _, theirs := range other.Rules {
 				if narrowed, ok := theirs.within(ours); ok {
-					rules = append(rules, narrowed)
+					both.add(narrowed)
 				}
 			}
 		}
-		rules = append(rules, ours)
+		both.add(ours)
 	}
-	return Config{append(rules, other.accessRules()...)}
+	for _, theirs := range other.Rules {
+		both.add(theirs)
+	}
+	return both
+}
+
+func (c Config) addsNothingTo(other Config) bool {
+	return len(c.accessRules()) == len(c.Rules) && c.LiftedBy(other) == ""
+}
+
+// add appends a rule, unless an earlier one leaves it nothing to decide. Such a denial would still stop a range.
+func (c *Config) add(r Rule) {
+	if !slices.ContainsFunc(c.Rules, func(earlier Rule) bool { return earlier.covers(r) && (earlier.decidesAccess() || !r.decidesAccess()) }) {
+		c.Rules = append(c.Rules, r)
+	}
+}
+
+// covers reports whether r matches every request that other does.
+func (r Rule) covers(other Rule) bool {
+	lacks := func(verb string) bool { return !slices.Contains(r.Verbs, verb) }
+	return (r.Identity == "" || r.Identity == other.Identity) && strings.HasPrefix(other.Prefix, r.Prefix) &&
+		(len(r.Verbs) == 0 || len(other.Verbs) > 0 && !slices.ContainsFunc(other.Verbs, lacks))
 }
 
 func (r Rule) decidesAccess() bool { return r.Level == "" && r.Flow == "" }
@@ -82,7 +102,7 @@ func (c Config) accessRules() []Rule {
 
 // within narrows r to the requests that also match bound. ok is false if there are none.
 func (r Rule) within(bound Rule) (narrowed Rule, ok bool) {
-	narrowed = Rule{Identity: cmp.Or(r.Identity, bound.Identity), Prefix: max(r.Prefix, bound.Prefix), Deny: r.Deny}
+	narrowed = Rule{Identity: cmp.Or(r.Identity, bound.Identity), Prefix: max(r.Prefix, bound.Prefix), Level: r.Level, Flow: r.Flow, Deny: r.Deny}
 	if bound.Identity != "" && bound.Identity != narrowed.Identity || !strings.HasPrefix(narrowed.Prefix, min(r.Prefix, bound.Prefix)) {
 		return narrowed, false
 	}
