@@ -29,7 +29,7 @@ func TakeOver(id Identity, address, dir string) (err error) {
 	defer func() { err = errors.Join(err, note.Close()) }()
 	last, err := io.ReadAll(note)
 	if err == nil && len(last) > 0 && string(last) != own {
-		err = errors.Join(unprove(string(last)), unprove(own))
+		err = errors.Join(carryOver(directory{disk.OS(), dir, id}, string(last), own), unprove(string(last)), unprove(own))
 	}
 	if err == nil {
 		_, err = note.WriteAt([]byte(own), 0) // all such paths have one length
@@ -41,15 +41,43 @@ func notePath(id Identity, address string) string {
 	return disk.VolatilePath(id.String(), "-"+address+".last")
 }
 
+// carryOver is for a directory that was renamed to a path whose witness tells of another log. That testimony
+// is replaced only if the log is, to its last write, the one that the replica last ran with and had proven.
+func carryOver(d directory, lastWitness, ownWitness string) error {
+	return useWitness(lastWitness, func(_ Witness, seen Testimony) error {
+		if !seen.Proven || !d.endsWith(seen) {
+			return nil
+		}
+		seen.Proven = false
+		return useWitness(ownWitness, func(own Witness, _ Testimony) error { return own.Store(seen) })
+	})
+}
+
+// endsWith reports whether a witness would call the log current. Open reports what cannot be read.
+func (d directory) endsWith(seen Testimony) bool {
+	numbers, err := d.numbers(segmentSuffix)
+	if err != nil || len(numbers) == 0 {
+		return false
+	}
+	h, _, err := d.readHistory(numbers)
+	return err == nil && h.against(seen) == current
+}
+
 func unprove(witnessPath string) error {
-	f, err := disk.OpenOwn(witnessPath)
+	return useWitness(witnessPath, func(w Witness, seen Testimony) error {
+		seen.Proven = false
+		return w.Store(seen)
+	})
+}
+
+func useWitness(path string, use func(Witness, Testimony) error) error {
+	f, err := disk.OpenOwn(path)
 	if err != nil {
 		return err
 	}
 	seen, err := fileWitness{f}.Load()
 	if err == nil {
-		seen.Proven = false
-		err = fileWitness{f}.Store(seen)
+		err = use(fileWitness{f}, seen)
 	}
 	return errors.Join(err, f.Close())
 }
