@@ -72,6 +72,34 @@ func TestRecoverIsExplicitAndMakesClientsRelist(t *testing.T) {
 	expect(t, client, leaseKey, "kept")
 }
 
+func TestRecoverBeginsALoneReplicasLostShardEmpty(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, replicas: 1}, default]", Args: []string{"--no-restart"}})
+	client, other := c.Client("leases"), c.Client("default")
+	put(t, other, "other", "kept")
+	for range 2 { // the second loss takes the first recovery's epoch with it
+		lost, err := client.Put(patient(t), leaseKey, "lost")
+		check(t, err)
+		c.Kill("leases-1")
+		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-1")))
+		c.Restart("leases-1")
+		refused(t, c, "with no keys, repeat with --accept-data-loss", "recover", "--shard", "leases", "--dir", c.Dir)
+		run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+		c.WaitReady()
+		found, err := client.Get(patient(t), leaseKey)
+		if check(t, err); found.Count != 0 {
+			t.Errorf("the empty shard has %v", found.Kvs)
+		}
+		mustRelist(t, client, lost.Header.Revision)
+	}
+	put(t, client, leaseKey, "kept")
+	c.Kill("leases-1")
+	c.Restart("leases-1")
+	c.WaitReady()
+	expect(t, client, leaseKey, "kept")
+	expect(t, other, "other", "kept")
+}
+
 // mustRelist checks that a client that had seen a revision can neither resume from it nor meet it again.
 func mustRelist(t *testing.T, client *clientv3.Client, seen int64) {
 	t.Helper()

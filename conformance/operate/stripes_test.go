@@ -133,6 +133,25 @@ func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
 	recovers(seen, 10)
 }
 
+func TestRecoverOfALoneOrderingReplicaKeepsTheKeys(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2, replicas: 1}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := c.Client("leases")
+	for i := range 10 {
+		put(t, client, fmt.Sprint(leaseKey, i), "v")
+	}
+	seen := list(t, client, leaseKey).Header.Revision
+	c.Kill("leases-1")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-1")))
+	c.Restart("leases-1")
+	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	c.WaitReady()
+	if got := list(t, client, leaseKey).Count; got != 10 {
+		t.Errorf("%d keys are left of 10", got)
+	}
+	mustRelist(t, client, seen)
+}
+
 func TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})

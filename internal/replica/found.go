@@ -16,14 +16,18 @@ func Found(cluster *topology.Cluster, id, dataDir string) error {
 	if err != nil {
 		return err
 	}
-	store := EmptyState(self.Shard)
-	defer store.Close()
-	return FoundFrom(cluster, id, dataDir, 0, func(w io.Writer) error {
+	return FoundFrom(cluster, id, dataDir, 0, writeEmpty(self.Shard))
+}
+
+func writeEmpty(group *topology.Shard) func(io.Writer) error {
+	return func(w io.Writer) error {
+		store := EmptyState(group)
+		defer store.Close()
 		snapshot := store.Snapshot()
 		defer snapshot.Close()
 		_, err := snapshot.WriteTo(w)
 		return err
-	})
+	}
 }
 
 // FoundFrom is Found for a shard that starts with the state that writeState writes.

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/replica/wal"
 )
 
 // standDownFor is long enough for a recovery to begin, and undoes one that was interrupted before that.
@@ -14,8 +15,11 @@ const standDownFor = 20 * time.Second
 
 // addOverrideRoutes serves the orders by which an operator restarts a shard that is down.
 func (p *process) addOverrideRoutes() {
-	p.Admin.HandleFunc("POST /force", p.override("epoch", (*consensus.Node).Force))
-	p.Admin.HandleFunc("POST /yield", p.override("epoch", (*consensus.Node).Yield))
+	p.Admin.HandleFunc("POST /force", p.override(func(c *core, epoch uint64) error { return c.node.Force(epoch) }))
+	p.Admin.HandleFunc("POST /yield", p.override(func(c *core, epoch uint64) error { return c.node.Yield(epoch) }))
+	p.Admin.HandleFunc("POST /begin-empty", p.override(func(c *core, epoch uint64) error {
+		return c.node.BeginEmpty(epoch, func(h wal.History) error { return c.log.Refound(h, members(c.self.Shard), writeEmpty(c.self.Shard)) })
+	}))
 	p.Admin.HandleFunc("POST /stand-down", p.verb(func(c *core, _ *http.Request) error {
 		c.drive(func(n *consensus.Node) { n.StandDown(int(standDownFor / tickEvery)) })
 		return nil
@@ -26,14 +30,14 @@ func (p *process) addOverrideRoutes() {
 	}))
 }
 
-// override makes a handler for an order that takes one number.
-func (p *process) override(parameter string, order func(*consensus.Node, uint64) error) http.HandlerFunc {
+// override makes a handler for an order that takes an epoch, and runs under the core's lock.
+func (p *process) override(order func(c *core, epoch uint64) error) http.HandlerFunc {
 	return p.verb(func(c *core, r *http.Request) error {
-		value, err := strconv.ParseUint(r.FormValue(parameter), 10, 64)
+		epoch, err := strconv.ParseUint(r.FormValue("epoch"), 10, 64)
 		if err != nil {
-			return fmt.Errorf("%s: %w", parameter, err)
+			return fmt.Errorf("epoch: %w", err)
 		}
-		c.drive(func(n *consensus.Node) { err = order(n, value) })
+		c.drive(func(*consensus.Node) { err = order(c, epoch) })
 		return err
 	})
 }

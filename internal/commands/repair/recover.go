@@ -51,6 +51,8 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	switch quorum := len(statuses)/2 + 1; {
 	case best < 0 && from != "":
 		return fmt.Errorf("%q is not a replica of %s that answers and holds data", from, shard.Name)
+	case best < 0 && answering == 1 && len(statuses) == 1:
+		return beginEmpty(ctx, client, shard, epoch, acceptLoss, say)
 	case best < 0:
 		return errors.New("no replica that answers holds any data: start one that does, or restore a backup")
 	case answering < quorum:
@@ -66,6 +68,30 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 	}
 	yieldTo(ctx, client, shard, statuses, best, epoch, say)
 	say("restarting %s from the log of %s; the others are copying it", shard.Name, statuses[best].ID)
+	return awaitRecovery(ctx, client, shard, say)
+}
+
+// beginEmpty restarts a shard whose only replica has lost everything.
+func beginEmpty(ctx context.Context, client *adminapi.Client, shard *topology.Shard, epoch uint64, acceptLoss bool, say func(string, ...any)) error {
+	if !acceptLoss {
+		return fmt.Errorf("%w: the only replica of %s holds no data: to restart the shard with no keys, repeat with --accept-data-loss", errUnconfirmed, shard.Name)
+	}
+	// Its own epoch has gone with its disk. If a restore began that, the other shards know of it, whatever the clock says.
+	for _, other := range client.Cluster.Shards {
+		for _, s := range survey(ctx, client, other) {
+			if s != nil {
+				epoch = max(epoch, s.Epoch+1)
+			}
+		}
+	}
+	if err := client.Post(ctx, shard.Replicas[0].AdminAddress, fmt.Sprint("/begin-empty?epoch=", epoch), nil, nil); err != nil {
+		return err
+	}
+	say("restarting %s with no keys", shard.Name)
+	return awaitRecovery(ctx, client, shard, say)
+}
+
+func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {
 	for {
 		leader, status, err := AwaitLeader(ctx, client, shard)
 		if err == nil {

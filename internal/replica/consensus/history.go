@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
@@ -129,7 +131,7 @@ func (n *Node) Force(epoch uint64) error {
 	}
 	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
 	n.enter(wal.History{Epoch: epoch, ID: n.rand.Uint64() | 1}, func() {
-		n.recovery.forced, n.deafUntil = true, 0
+		n.recovery.forced, n.deafUntil, n.election.abstainUntil = true, 0, 0
 		if !slices.Contains(n.voters, n.id) {
 			n.enfranchiseAll()
 		}
@@ -138,11 +140,31 @@ func (n *Node) Force(epoch uint64) error {
 	return nil
 }
 
+// BeginEmpty is the operator's override for a shard whose only replica has lost everything.
+// refound must put a newly founded log in place of this one, in the history that it is given.
+func (n *Node) BeginEmpty(epoch uint64, refound func(wal.History) error) error {
+	switch {
+	case n.changing || n.retired:
+		return errors.New("this replica is changing its standing: try again")
+	case n.last.Index != 0 || len(n.configured) > 1:
+		return errors.New("this replica holds data, or has peers that may")
+	case epoch <= n.Epoch:
+		return fmt.Errorf("this replica is in epoch %d already", n.Epoch)
+	}
+	n.log.Warn("an operator chose to begin the shard again, empty", "epoch", epoch)
+	n.leave(func(Log) error { return errors.Join(refound(wal.History{Epoch: epoch}), ErrSuperseded) })
+	return nil
+}
+
 // StandDown makes this replica ignore Raft's messages for some ticks, or until it is forced.
 // Once most replicas have been told, a shard that was well has no leader, and an operator can Force it.
 func (n *Node) StandDown(ticks int) {
 	n.log.Warn("an operator told this replica to stand down")
 	n.deafUntil = n.now + ticks
+	if len(n.configured) == 1 && n.role == raft.StateLeader { // it has no quorum to lose
+		n.resign("an operator told it to")
+		n.election.abstainUntil = n.deafUntil
+	}
 }
 
 var errLed = errors.New("the shard has a leader")

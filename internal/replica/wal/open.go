@@ -60,12 +60,37 @@ func Found(fs disk.FS, path string, id Identity, voters []uint64, writeState fun
 	} else if len(names) > 0 {
 		return fmt.Errorf("cannot found a shard in %s, which is not empty", path)
 	}
-	first := entryID{index: 1, term: 1}
-	meta := &raftpb.SnapshotMetadata{Index: &first.index, Term: &first.term, ConfState: &raftpb.ConfState{Voters: voters}}
-	if _, err := dir.writeSnapshot(segmentTemp+1, meta, writeState); err != nil {
+	m, err := dir.writeFirstSnapshot(segmentTemp+1, voters, writeState)
+	if err != nil {
 		return err
 	}
-	return dir.createLog(manifest{term: first.term, commit: first.index, snapshot: first, base: first, firstWrite: 1}, nil)
+	return dir.createLog(m, nil)
+}
+
+// Refound is Found for an open log that holds nothing, in the given history. This Log must then be closed.
+func (l *Log) Refound(h History, voters []uint64, writeState func(io.Writer) error) error {
+	l.tail.Lock()
+	defer l.tail.Unlock()
+	if err := l.Err(); err != nil {
+		return err
+	} else if l.lastIndexLocked() != 0 {
+		return fmt.Errorf("cannot found a shard in %s, which holds data", l.dir.path)
+	}
+	l.fail(ErrClosed)
+	m, err := l.dir.writeFirstSnapshot(l.temps.Add(1), voters, writeState)
+	if err != nil {
+		return err
+	}
+	m.lineage.History, m.firstWrite = h, l.tail.nextWrite
+	return l.replace(m, nil, false)
+}
+
+// writeFirstSnapshot returns the manifest of a log that holds only that snapshot.
+func (d directory) writeFirstSnapshot(temp uint64, voters []uint64, writeState func(io.Writer) error) (manifest, error) {
+	first := entryID{index: 1, term: 1}
+	meta := &raftpb.SnapshotMetadata{Index: &first.index, Term: &first.term, ConfState: &raftpb.ConfState{Voters: voters}}
+	_, err := d.writeSnapshot(temp, meta, writeState)
+	return manifest{term: first.term, commit: first.index, snapshot: first, base: first, firstWrite: 1}, err
 }
 
 // Open locks a directory and recovers its log; Standing says with what result.
