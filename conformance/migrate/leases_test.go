@@ -187,3 +187,32 @@ func TestAKeyWhoseLeaseEtcdLacksStopsTheImport(t *testing.T) {
 	must(old.Put(t.Context(), "/registry/leases/ns/a", "x"))(t)
 	succeed(t, cluster, "import", "--from", forgetful, "--cut-over")
 }
+
+// A run that is killed in a revoke bars that ID from later runs.
+func TestAnExportRevokesNoLeaseThatLapsesAsItBegins(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(bump)
+	target := cluster.Dial(nil, endpoint)
+	leased(t, cluster.Client("default"), 1, 600, "/a")
+	succeed(t, cluster, "export", "--to", endpoint)
+	var lapsed atomic.Bool
+	member := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseRevoke") {
+			t.Error("the export revoked a lease that lives in the cluster")
+		}
+		reply, err := c.send(ctx)
+		if c.is("LeaseGrant") && err != nil {
+			_, failure := target.Revoke(ctx, 1)
+			lapsed.Store(failure == nil)
+		}
+		return reply, err
+	})
+	if succeed(t, cluster, "export", "--to", member, "--cut-over"); !lapsed.Load() {
+		t.Fatal("the export did not meet the earlier run's lease")
+	}
+	expectLease(t, target, 1, 600)
+	if kvs := must(target.Get(t.Context(), "/a"))(t).Kvs; len(kvs) != 1 || kvs[0].Lease != 1 {
+		t.Errorf("the lease's key is %v", kvs)
+	}
+}

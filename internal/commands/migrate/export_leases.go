@@ -83,12 +83,13 @@ func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 		return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
 	})
 	switch {
-	case errors.Is(err, rpctypes.ErrLeaseNotFound):
+	case errors.Is(err, rpctypes.ErrLeaseNotFound): // it has just expired. A revoke with no answer would bar its ID from later runs
 	case err != nil || ttl == 0 || old.TTL == ttl:
 		return err
-	}
-	if err := l.in.revoke(ctx, l.id); err != nil {
-		return err
+	default:
+		if err := l.in.revoke(ctx, l.id); err != nil {
+			return err
+		}
 	}
 	_, err = call(ctx, l.in, create)
 	return err
