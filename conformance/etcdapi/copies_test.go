@@ -156,7 +156,8 @@ func TestARevokeDeletesNoDeniedKey(t *testing.T) {
 
 func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]"})
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]\n" +
+		"lanes: [{name: main, unified: true}, {name: own, shards: [events]}]"})
 	dir, err := host.OpenDir(cluster.Dir)
 	must(t, err)
 	client, planned := cluster.Client(""), dir.Cluster
@@ -167,7 +168,7 @@ func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
 		return reply
 	}
 	const event = "/registry/events/ns/a"
-	for _, key := range []string{event, "/in/default"} {
+	for _, by := range []struct{ port, key string }{{"", event}, {"", "/in/default"}, {"events", event}} {
 		id := grant(t, client, 600)
 		put(t, client, event, "", clientv3.WithLease(id))
 		own := shardapi.LeaseCopy{ID: int64(id)}
@@ -178,12 +179,9 @@ func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
 		if code := do("events", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
 			t.Fatalf("sealing the copy gave code %d", code)
 		}
-		if _, err := cluster.Client("events").Put(within(t), event, "", clientv3.WithLease(id)); !errors.Is(err, rpctypes.ErrTooManyRequests) {
-			t.Errorf("a put on a port that has no way to the lender: %v", err)
-		}
-		put(t, client, key, "", clientv3.WithLease(id))
+		put(t, cluster.Client(by.port), by.key, "", clientv3.WithLease(id))
 		if code := do("default", shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, own.ID), 2, number)).Code; code != shardapi.LeaseChanged {
-			t.Errorf("after a put of %s, the late revoke gave code %d", key, code)
+			t.Errorf("after a put of %s on the port %q, the late revoke gave code %d", by.key, by.port, code)
 		}
 	}
 }
@@ -212,10 +210,22 @@ func TestATimedOutRevokeIsSettledByItsLeaseOrItsKey(t *testing.T) {
 	must(t, grantID(within(t), client, int64(id), 600))
 }
 
-// findsPromptly reads a key. On a starved machine its shard may have given up on the lender, which takes most of a second.
+// findsPromptly reads a key. On a starved machine its shard may have given up on the lender, which takes over a third of a second.
 func findsPromptly(t *testing.T, client *clientv3.Client, key string) (found, prompt bool) {
 	began := time.Now()
-	return get(t, client, key).Count > 0, time.Since(began) < 500*time.Millisecond
+	return get(t, client, key).Count > 0, time.Since(began) < 350*time.Millisecond
+}
+
+// awaitPromptLender returns once the default shard and the shards of some keys have answered promptly for longer than it takes a holder to ask it again.
+func awaitPromptLender(ctx context.Context, t *testing.T, client *clientv3.Client, keys ...string) {
+	for since := time.Now(); time.Since(since) < time.Second; {
+		must(t, ctx.Err())
+		for _, key := range append(keys, "/in/default") {
+			if _, prompt := findsPromptly(t, client, key); !prompt {
+				since = time.Now()
+			}
+		}
+	}
 }
 
 func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {
@@ -225,15 +235,21 @@ func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {
 	unified := cluster.Client("")
 	revokers := []*clientv3.Client{unified, cluster.Client("default")}
 	found := map[string]clientv3.LeaseID{}
-	for i := range 120 {
-		id, key := grant(t, unified, 600), fmt.Sprint([]string{podKey, "/registry/events/ns/e"}[i%2], i)
+	keys := []string{podKey, "/registry/events/ns/e"}
+	patience, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer stop()
+	for i, try := 0, 0; i < 120; try++ {
+		id, key := grant(t, unified, 600), fmt.Sprint(keys[i%2], try)
 		put(t, unified, key, "", clientv3.WithLease(id))
 		ctx, cancel := context.WithCancel(t.Context())
 		time.AfterFunc(time.Duration(i/4)*100*time.Microsecond, cancel)
 		_, _ = pb.NewLeaseClient(revokers[i/2%2].ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(id)}) // the read tells
-		if there, prompt := findsPromptly(t, unified, key); !prompt {
-			break
-		} else if there {
+		there, prompt := findsPromptly(t, unified, key)
+		if !prompt { // which shows nothing, so this round is repeated
+			awaitPromptLender(patience, t, unified, keys...)
+			continue
+		}
+		if i++; there {
 			found[key] = id
 		}
 	}

@@ -47,10 +47,12 @@ func (p *port) leaseGrant(call *rpc.Call) {
 func (w *write) grantAgain() {
 	w.regranted = true
 	s := w.claim.shard
+	ctx, cancel := context.WithDeadline(w.call.Context(), w.deadline())
+	defer cancel()
 	ttl, _ := etcdwire.Int(w.call.Body(), 1)
 	if id, _ := etcdwire.Int(w.call.Body(), 2); id == 0 {
 		w.Body = encodeInts(ttl, s.newLeaseID(), int64(w.claim.ticket.Flow))
-	} else if s.endOrphans(w.call.Context(), id) != nil {
+	} else if s.endOrphans(ctx, id) != nil {
 		w.Done(shardapi.Reply{Code: shardapi.NoLeader})
 		return
 	}

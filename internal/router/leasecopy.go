@@ -43,9 +43,11 @@ func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, 
 	}
 	go func() {
 		defer c.stopWaiting()
+		ctx, cancel := context.WithDeadline(call.Context(), c.limit())
+		defer cancel()
 		for _, id := range leases {
-			if err := c.shard.checkLeaseIsOf(call.Context(), lender, id, c.ticket.Flow); err != nil {
-				c.fail(call, outcomeOf(err))
+			if err := c.shard.checkLeaseIsOf(ctx, lender, id, c.ticket.Flow); err != nil {
+				c.fail(call, notInDoubt(err))
 				return
 			}
 		}
@@ -65,11 +67,7 @@ func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64, flo
 	case len(s.router.cluster.Lenders(s.Shard)) < 2:
 		return nil
 	case left == -1: // the copy is made first, or another lender's could come before the write
-		err := s.adoptOnce(lender, id, flow)
-		if outcomeOf(err).code == shardapi.Unknown {
-			return outcome{code: shardapi.NoLeader} // the write itself is not in doubt
-		}
-		return err
+		return s.adoptOnce(ctx, lender, id, flow)
 	}
 	// A lender records a copy before it is made and until it has ended, so the record is read between two looks at the copy.
 	held, err := s.heldCopy(ctx, id)
@@ -101,48 +99,63 @@ func (s *shard) heldCopy(ctx context.Context, id int64) (shardapi.LeaseCopy, err
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.
 func (w *write) adoptAndResend() {
 	w.adopted = true
-	w.resendAfter(func(id int64) error { return w.claim.shard.adoptOnce(w.lender, id, w.claim.ticket.Flow) })
+	w.resendAfter(func(ctx context.Context, id int64) error {
+		return w.claim.shard.adoptOnce(ctx, w.lender, id, w.claim.ticket.Flow)
+	})
 }
 
 // resendAfter runs a write again once each lease that it names has been prepared.
 // The last attempt changed nothing, so whatever fails here, the write is not in doubt.
-func (w *write) resendAfter(prepare func(id int64) error) {
+func (w *write) resendAfter(prepare func(ctx context.Context, id int64) error) {
+	ctx, cancel := context.WithDeadline(context.Background(), w.deadline())
+	defer cancel()
 	var request etcdwire.Request
 	err := request.Parse(w.Op, w.Body)
 	var tried []int64
 	for _, span := range request.Spans() {
 		if err == nil && span.Lease != 0 && !slices.Contains(tried, span.Lease) {
 			tried = append(tried, span.Lease)
-			err = prepare(span.Lease)
+			err = prepare(ctx, span.Lease)
 		}
 	}
-	switch o := outcomeOf(err); o.code {
-	case shardapi.OK:
+	if o := notInDoubt(err); o.code == shardapi.OK {
 		w.send(w.Op, w.Body)
-	case shardapi.Unknown:
-		w.Done(shardapi.Reply{Code: shardapi.NoLeader})
-	default:
+	} else {
 		w.Done(shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter})
 	}
 }
 
+// notInDoubt returns the outcome of a write that has changed nothing, from that of a step before it.
+func notInDoubt(err error) outcome {
+	if o := outcomeOf(err); o.code != shardapi.Unknown {
+		return o
+	}
+	return outcome{code: shardapi.NoLeader}
+}
+
 // adoptOnce shares one adoption among the many writes that meet a new lease
 // together. A lease that does not exist is no error here: it may be in a branch that is not taken.
-func (s *shard) adoptOnce(owner *shard, id int64, flow admission.Flow) error {
+func (s *shard) adoptOnce(ctx context.Context, owner *shard, id int64, flow admission.Flow) error {
 	for range 2 { // the first may have begun before the lease was granted
-		_, err, shared := s.router.adoptions.Do(fmt.Sprint(s.Name, "/", owner.Name, "/", id), func() (any, error) { return nil, s.adopt(owner, id, flow) })
-		if outcomeOf(err).code != shardapi.LeaseNotFound {
-			return err
-		}
-		if !shared {
-			break
+		adoption := s.router.adoptions.DoChan(fmt.Sprint(s.Name, "/", owner.Name, "/", id), func() (any, error) {
+			return nil, s.adopt(context.Background(), owner, id, flow) // other writes wait for it too, and each step times out by itself
+		})
+		select {
+		case result := <-adoption:
+			if outcomeOf(result.Err).code != shardapi.LeaseNotFound {
+				return result.Err
+			}
+			if !result.Shared {
+				return nil
+			}
+		case <-ctx.Done():
+			return outcome{code: shardapi.NoLeader}
 		}
 	}
 	return nil
 }
 
-func (s *shard) adopt(owner *shard, id int64, flow admission.Flow) error {
-	ctx := context.Background() // other writes wait for it too, and each step times out by itself
+func (s *shard) adopt(ctx context.Context, owner *shard, id int64, flow admission.Flow) error {
 	// A client can name any number of leases that do not exist, so asking the owner is at its flow's expense.
 	ticket := admission.Ticket{Level: admission.High, Flow: flow, Cost: admission.Cost(0)}
 	wanted := shardapi.LeaseCopy{ID: id, Shard: s.Name}.Append(nil)

@@ -83,7 +83,7 @@ func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identi
 		o.code = shardapi.NoLeader
 	}
 	for s := range sealed {
-		go func() { _ = s.unseal(p.home, id, t.Flow) }() // or else the next write does
+		go func() { _ = s.unseal(context.Background(), p.home, id, t.Flow) }() // or else the next write does
 	}
 	return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}
 }

@@ -68,6 +68,7 @@ type router struct {
 	scheme              string // of the client URLs
 
 	shards    map[*topology.Shard]*shard // only those that some port serves
+	lenders   map[*topology.Shard]*shard // those and their lenders, of which one that no port serves has only a client
 	trust     *trust.Store
 	rules     *access.Rules
 	caps      *quota.Caps
@@ -94,6 +95,7 @@ func Run(ctx context.Context, o Options) error {
 		r.shards[s] = r.connect(s, o.Trust)
 		defer r.shards[s].close()
 	}
+	defer r.connectLenders()()
 	if err := r.startControls(ctx, o); err != nil {
 		return err
 	}

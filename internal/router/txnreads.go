@@ -1,6 +1,8 @@
 package router
 
 import (
+	"context"
+
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -34,7 +36,9 @@ func (w *write) read(op shardapi.Op, body []byte) {
 			w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: outcomeOf(err).retryAfter})
 			return
 		}
-		reply, buffer := c.shard.read(w.call.Context(), c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true})
+		ctx, cancel := context.WithDeadline(w.call.Context(), c.limit())
+		defer cancel()
+		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true})
 		defer buffer.Recycle()
 		if turn.Leave(); reply.Code == shardapi.OK {
 			c.reading = etcdwire.NeverReads

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -49,7 +48,7 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 }
 
 func (w *write) send(op shardapi.Op, body []byte) {
-	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Ticket: w.claim.ticket, Caller: w}
+	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Began: w.claim.start, Ticket: w.claim.ticket, Caller: w}
 	if w.claim.reading == etcdwire.MayRead {
 		w.readThenSend()
 		return
@@ -92,11 +91,16 @@ func succeeded(response []byte) bool {
 }
 
 // spareTime returns how long the write may wait here.
-func (w *write) spareTime() time.Duration {
-	if deadline := w.call.Deadline(); !deadline.IsZero() {
-		return time.Until(deadline) / 2
+func (w *write) spareTime() time.Duration { return time.Until(w.deadline()) / 2 }
+
+// limit returns when a write must have its outcome, however many attempts and other steps it takes.
+func (c *claim) limit() time.Time { return c.start.Add(session.MaxWait) }
+
+func (w *write) deadline() time.Time {
+	if deadline := w.call.Deadline(); !deadline.IsZero() && deadline.Before(w.claim.limit()) {
+		return deadline
 	}
-	return math.MaxInt64
+	return w.claim.limit()
 }
 
 // Tie is that of the call.

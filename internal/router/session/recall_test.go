@@ -112,3 +112,12 @@ func TestAWriteThatIsOvertakenOrMovedAsksItsClientAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestAWriteThatIsSubmittedAgainHasOnlyTheRestOfItsTime(t *testing.T) {
+	s := newRecallScene(0)
+	write := aPut(patientCaller{})
+	write.Began = s.w.options.Epoch.Add(s.now - MaxWait + time.Second)
+	if s.w.Submit(write, nil, s.now); write.progress.answerBy != s.now+time.Second {
+		t.Errorf("it may wait for %v, not for a second", write.progress.answerBy-s.now)
+	}
+}

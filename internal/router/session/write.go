@@ -34,6 +34,7 @@ type Write struct {
 	Op       shardapi.Op
 	Body     []byte
 	Deadline time.Time // zero for none
+	Began    time.Time // when MaxWait began to count, or zero for at Submit
 	Ticket   admission.Ticket
 	Caller   Caller
 

@@ -133,6 +133,9 @@ func (w *Writer) Bars(t admission.Ticket, now time.Duration) (retryAfter time.Du
 func (w *Writer) Submit(write *Write, packed *Packed, now time.Duration) {
 	p := progress{tie: write.Caller.Tie(), packed: packed}
 	wait := MaxWait
+	if !write.Began.IsZero() {
+		wait += min(write.Began.Sub(w.options.Epoch)-now, 0)
+	}
 	if !write.Deadline.IsZero() {
 		wait = min(wait, write.Deadline.Sub(w.options.Epoch)-now)
 	}
