@@ -19,7 +19,7 @@ A second reader found that this argument holds, and that the bug is wider than i
 settles only the pod shard's writes.
 
 **Fix.** Before a linearizable read, the leader of a shard that holds copies makes a linearizable read of each lender, and ends the copies that it lists. That read settles the Revoke by the lender's
-own rule for late writes. Reads share rounds. A lender that takes over 1 s is left out until it has answered. A stripe gets this through the read of its ordering group that it makes anyway.
+own rule for late writes. Reads share rounds. A lender that takes too long [is left out](bug-a-slow-lender-fails-reads.md). A stripe gets this through the read of its ordering group that it makes anyway.
 
 | Option | Verdict |
 |---|---|
@@ -28,7 +28,7 @@ own rule for late writes. Reads share rounds. A lender that takes over 1 s is le
 | Refuse the Revoke when a holder is known to be down | Only narrows the window, at the second cost above. Not built |
 | **Always ask.** Kept | Leaves only the case of the argument above |
 
-**Cost.** A linearizable read of a shard with copies also takes one of the lender, and the lender's writers pay as for any reader. When the lender fails, such reads stall once, for up to 1 s.
+**Cost.** A linearizable read of a shard with copies also takes one of the lender. When the lender fails, such reads stall once, for up to 0.5 s.
 Writes, serializable reads and shards with no copies pay nothing.
 In three runs of 1,000 gets by one client, on a machine that was busy with other work, the median was 1.24 to 1.44 ms in a shard with a copy, and 0.68 to 0.81 ms in one without.
 

@@ -19,7 +19,7 @@ So no clock decides anything, and a router that dies leaves nothing that the nex
 | Seal by marking the copy as ended, and unseal with a new serial | A router that died between the two shards would leave a copy that the lender cannot name. Not built |
 
 **Cost.** A restricted client's Revoke takes two checks, and up to two more commits in a row. One whose lease's keys keep changing may be told to try later.
-A put that lifts a copy's seal needs the lender, as the first put does. On the holder's own port, which has no way to the lender, it gets `too many requests` while the seal lasts.
+A put that lifts a copy's seal needs the lender, as the first put does. That holds [on the holder's own port too](bug-a-dead-routers-seal.md).
 The log has two new operations and a directive, and the snapshot a record.
 
 **Tests.** `TestARevokeDeletesNoDeniedKey`, `TestAWriteLiftsTheSealOfARevokeWhoseRouterDied` and `TestASealOutlastsASnapshotAndTheStepsOfAnEarlierOne`.

@@ -210,10 +210,10 @@ func TestATimedOutRevokeIsSettledByItsLeaseOrItsKey(t *testing.T) {
 	must(t, grantID(within(t), client, int64(id), 600))
 }
 
-// findsPromptly reads a key. On a starved machine its shard may have given up on the lender, which takes over a third of a second.
+// findsPromptly reads a key. On a starved machine its shard may have given up on the lender, which takes half a second.
 func findsPromptly(t *testing.T, client *clientv3.Client, key string) (found, prompt bool) {
 	began := time.Now()
-	return get(t, client, key).Count > 0, time.Since(began) < 350*time.Millisecond
+	return get(t, client, key).Count > 0, time.Since(began) < 500*time.Millisecond
 }
 
 // awaitPromptLender returns once the default shard and the shards of some keys have answered promptly for longer than it takes a holder to ask it again.

@@ -19,10 +19,14 @@ import (
 
 // besideLender starts a cluster in which some processes reach the default shard through a network that can be cut.
 func besideLender(t *testing.T, podReplicas int, ids ...string) *stage {
+	return besideLenders(t, fmt.Sprintf("shards: [{name: pods, replicas: %d}]", podReplicas), []string{"default-1", "default-2", "default-3"}, ids)
+}
+
+func besideLenders(t *testing.T, config string, lenders, ids []string) *stage {
 	t.Parallel()
 	s := &stage{
-		Cluster: harness.Start(t, harness.Options{Config: fmt.Sprintf("shards: [{name: pods, replicas: %d}]", podReplicas), Args: []string{"--no-restart"}}),
-		t:       t, members: []string{"default-1", "default-2", "default-3"}, routers: ids, pids: map[string]int{},
+		Cluster: harness.Start(t, harness.Options{Config: config, Args: []string{"--no-restart"}}),
+		t:       t, members: lenders, routers: ids, pids: map[string]int{},
 	}
 	s.Kill(s.everyone()...)
 	s.network = newNetwork(s)

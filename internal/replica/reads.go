@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
@@ -79,6 +80,9 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 			afterLenders = append(afterLenders, q)
 		case q.Reign.Leader == c.self.RaftID && c.vouches(q.Reign):
 			r.start(q, true)
+		case q.Op == shardapi.OpEndedLeases:
+			q.Body = bytes.Clone(q.Body)
+			r.startAfter((*proposer.Proposer).ReadAfterRevokes, []question{q})
 		default:
 			q.Body = bytes.Clone(q.Body)
 			linearizable = append(linearizable, q)
@@ -126,10 +130,14 @@ func (r *reader) startAfterLenders(group []question) {
 }
 
 func (r *reader) startAfterWrites(group []question) {
+	r.startAfter((*proposer.Proposer).ReadAfterWrites, group)
+}
+
+func (r *reader) startAfter(wait barrier, group []question) {
 	if len(group) == 0 {
 		return
 	}
-	r.readAfterWrites(func(ok bool) {
+	r.readAfter(wait, func(ok bool) {
 		go func() {
 			for _, q := range group {
 				r.start(q, ok)

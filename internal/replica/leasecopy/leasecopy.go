@@ -51,8 +51,7 @@ type Tender struct {
 	Options
 	standing func() (leads, holdsCopies bool)
 	holder   client
-	lenders  []client
-	askers   []*rounds.Asker[struct{}] // for each lender
+	lenders  []*lender
 	auditDue chan struct{}
 }
 
@@ -60,7 +59,7 @@ type Tender struct {
 func New(o Options) *Tender {
 	t := &Tender{Options: o, auditDue: make(chan struct{}, 1)}
 	for range o.Cluster.Lenders(o.Shard) {
-		t.askers = append(t.askers, rounds.NewAsker[struct{}]())
+		t.lenders = append(t.lenders, &lender{asker: rounds.NewAsker[<-chan struct{}]()})
 	}
 	return t
 }
@@ -68,20 +67,19 @@ func New(o Options) *Tender {
 // Run tends the shard's copies until ctx ends. standing reports whether this process leads the shard, and whether it holds any copy.
 func (t *Tender) Run(ctx context.Context, standing func() (leads, holdsCopies bool)) {
 	o := t.Options
-	if len(t.askers) == 0 {
+	if len(t.lenders) == 0 {
 		return
 	}
 	t.standing, t.holder = standing, connect(o, o.Shard)
 	defer t.holder.Close()
-	for _, s := range o.Cluster.Lenders(o.Shard) {
-		lender := connect(o, s)
-		defer lender.Close()
-		t.lenders = append(t.lenders, lender)
+	for i, s := range o.Cluster.Lenders(o.Shard) {
+		t.lenders[i].client = connect(o, s)
+		defer t.lenders[i].Close()
 	}
 	var working sync.WaitGroup
-	for i, lender := range t.lenders { // apart, so that one that is down delays no other
+	for _, lender := range t.lenders { // apart, so that one that is down delays no other
 		working.Go(func() { t.follow(ctx, lender) })
-		working.Go(func() { t.serveCatchUps(ctx, lender, t.askers[i]) })
+		working.Go(func() { t.serveCatchUps(ctx, lender) })
 	}
 	working.Go(func() { t.auditWhenDue(ctx) })
 	working.Wait()
@@ -91,22 +89,23 @@ func (t *Tender) Run(ctx context.Context, standing func() (leads, holdsCopies bo
 //
 // Only a restore or a recovery loses a record, and each brings a new leader, so that is when to audit.
 // The look once a minute finds a copy whose adoption was then under way, and a record whose copy was never made.
-func (t *Tender) follow(ctx context.Context, lender client) {
+func (t *Tender) follow(ctx context.Context, lender *lender) {
 	var audited shardclient.View
 	for looked, unfinished := time.Now(), false; pause.For(ctx, sweepEvery); {
 		leads, holdsCopies := t.standing()
+		due := lender.unforgotten.Swap(false) || holdsCopies
 		if !leads {
-			if audited = (shardclient.View{}); holdsCopies {
-				_ = t.sweep(ctx, lender, t.listEnded) // the next one makes up for it
+			if audited = (shardclient.View{}); due {
+				_ = t.sweep(ctx, lender.client) // the next one makes up for it
 			}
 			pause.For(ctx, followerSweepEvery-sweepEvery)
 			continue
 		}
 		lookDue := time.Since(looked) > lookEvery
-		if !holdsCopies && !unfinished && !lookDue {
+		if !due && !unfinished && !lookDue {
 			continue
 		}
-		unfinished = t.sweep(ctx, lender, t.listEnded) != nil
+		unfinished = t.sweep(ctx, lender.client) != nil
 		if now := lender.View(); lookDue || now.Term != audited.Term || now.Leader != audited.Leader {
 			audited, looked = now, time.Now()
 			t.wantAudit()
@@ -115,9 +114,9 @@ func (t *Tender) follow(ctx context.Context, lender client) {
 }
 
 // sweep ends the copies that the lender lists, and has it forget them.
-func (t *Tender) sweep(ctx context.Context, lender client, list func(context.Context, client) ([]shardapi.LeaseCopy, error)) error {
+func (t *Tender) sweep(ctx context.Context, lender client) error {
 	for {
-		ended, err := list(ctx, lender)
+		ended, err := t.listEnded(ctx, lender)
 		if len(ended) == 0 {
 			return err
 		}
