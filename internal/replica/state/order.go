@@ -37,6 +37,7 @@ type ledger struct {
 	// These outlast the queue, for a survivor that was behind. An earlier build's are not kept, since its snapshots lack them.
 	keepsPast             bool
 	deletes, leaseChanges past
+	lostThrough           uint64 // a recovery of this group may have lost some, up to this number
 
 	// What became of leases while it was away. The ends come first, so an ID may be in both.
 	owedEnds   []int64

@@ -84,6 +84,69 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 	}
 }
 
+// The first stripe's survivor is away through play, and through an earlier recovery.
+func TestARecoveryKeepsWhatAStripesAbsentReplicaLacks(t *testing.T) {
+	for name, c := range map[string]struct {
+		// play returns that survivor's disk.
+		play func(s *stripedShard, st *loneStripe) []byte
+		want string
+		// The stripe's other replicas remember it, so the ordering group's survivor may have missed it.
+		stripesKnow bool
+	}{
+		"a range delete": {want: "later[]", stripesKnow: true, play: func(s *stripedShard, st *loneStripe) []byte {
+			s.write(0, "deleted", 0)
+			s.deleteAll()
+			st.commit(putCommand("later", nil, 0))
+			return st.disk()
+		}},
+		"the end of an ID's first grant": {want: "[{1 30}]", play: func(s *stripedShard, st *loneStripe) []byte {
+			s.grant(1, 60, shardapi.OK)
+			s.write(0, "deleted", 1)
+			s.revoke(1)
+			s.grant(1, 30, shardapi.OK)
+			return st.disk()
+		}},
+		"a grant that a held write needs": {want: "held[{1 60}]", stripesKnow: true, play: func(s *stripedShard, st *loneStripe) []byte {
+			s.grant(1, 60, shardapi.OK)
+			st.commit(putCommand("held", nil, 1))
+			return st.disk()
+		}},
+		"a skip": {want: "[]", play: func(s *stripedShard, st *loneStripe) []byte {
+			st.commit(putCommand("skipped", nil, 0))
+			defer s.skipHeldWrites()
+			return st.disk()
+		}},
+	} {
+		for _, first := range []string{"stripe", "order", "order behind", "order from before"} {
+			if first == "order from before" && !c.stripesKnow {
+				continue
+			}
+			t.Run(name+"/"+first, func(t *testing.T) {
+				s := newStripedShard(t, 2)
+				s.settle()
+				s.grant(2, 60, shardapi.OK)
+				s.revoke(2)
+				s.settle()
+				st, before := s.stripes[0], s.disk()
+				survivor := c.play(s, st)
+				s.settle()
+				behind := s.disk()
+				s.settle()
+				if order, ok := map[string][]byte{"order": s.disk(), "order behind": behind, "order from before": before}[first]; ok {
+					s.recoverOrder(order)
+				} else {
+					s.recoverStripe(st, st.disk())
+				}
+				s.settle()
+				same(t, "after the first recovery", s.contents(), c.want)
+				s.recoverStripe(st, survivor)
+				s.settle()
+				same(t, "after the second", s.contents(), c.want)
+			})
+		}
+	}
+}
+
 func TestAnExclusionTheSurvivorMissedIsLost(t *testing.T) {
 	s := newStripedShard(t, 2)
 	s.settle()

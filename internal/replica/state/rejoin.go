@@ -226,18 +226,32 @@ func (u *unrun) take(m shardapi.Mark) (last shardapi.Mark) {
 	return last
 }
 
+// inherit keeps what a claimant has followed, since another of its replicas may be further behind.
+func (l *ledger) inherit(old *ledger) {
+	r := old.claimed
+	for _, d := range old.pastUpTo(r.Done) {
+		l.remember(d)
+	}
+	l.skips = slices.DeleteFunc(slices.Clone(old.skips), func(k skip) bool { return k.number > r.Done })
+	if l.lostThrough = min(old.lostThrough, r.Done); old.overtaken() {
+		l.lostThrough = r.Done
+	}
+	for _, d := range r.Claim.Deletes {
+		if d.Number > old.issued {
+			l.remember(d)
+		}
+	}
+}
+
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
 func (s *Store) reissue(l *ledger, waiting *unrun) {
 	old, r := *l, l.claimed
 	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
-	if old.overtaken() {
+	if l.inherit(&old); old.overtaken() {
 		return
 	}
-	for _, d := range old.pastUpTo(r.Done) { // another replica may be further behind
-		l.remember(d)
-	}
 	// If only its lost replicas had the next few, those may have added leases that are forgotten.
-	if first := old.leaseChanges.first(); r.Done+uint64(len(old.queue)) < old.issued && (first == 0 || first > r.Done+1) {
+	if first := old.leaseChanges.first(); r.Done+uint64(len(old.queue)) < old.issued && (first == 0 || first > r.Done+1 || old.lostThrough > r.Done) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
 	}
 	for _, d := range old.remembered() {

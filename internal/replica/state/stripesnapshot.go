@@ -81,7 +81,7 @@ func (p striping) write(out *blockWriter) {
 			out.block = k.through.Append(k.after.Append(out.block))
 		}
 		if l.keepsPast {
-			out.record(pastRecord)
+			out.record(pastRecord, int64(l.lostThrough))
 			out.block = codec.AppendBytes(codec.AppendBytes(out.block, l.deletes), l.leaseChanges)
 		}
 		if l.claimed != nil {
@@ -136,7 +136,7 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 	case skipRecord:
 		l.skips = append(l.skips, skip{number: r.Uint(), after: shardapi.ReadMark(r), through: shardapi.ReadMark(r)})
 	case pastRecord:
-		l.keepsPast = true
+		l.keepsPast, l.lostThrough = true, r.Uint()
 		return l.deletes.read(r) && l.leaseChanges.read(r)
 	case claimRecord:
 		report, err := shardapi.ParseReport(r.Bytes())
