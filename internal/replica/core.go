@@ -54,6 +54,8 @@ type core struct {
 	learner        learner
 	freeing        freeing
 	replayTo       uint64 // the commit index that the log was opened with
+	// bookkeepingBytes is what the last snapshot had beyond keys and values, such as leases and directives. The next will hardly free it.
+	bookkeepingBytes atomic.Int64
 	// endedAt is where the applier left the state, or nil if that is unfit to save.
 	endedAt *raftpb.SnapshotMetadata
 

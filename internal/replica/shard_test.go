@@ -56,8 +56,14 @@ func startShard(t *testing.T, budget int64) *testShard {
 
 func startShardOfClass(t *testing.T, budget int64, class topology.Class) *testShard {
 	t.Helper()
-	s := &testShard{t: t, cluster: topology.Default(2379), dir: t.TempDir(), budget: budget, running: map[*topology.Replica]*testReplica{}}
-	s.cluster.Default().Class = class
+	cluster := topology.Default(2379)
+	cluster.Default().Class = class
+	return startShardIn(t, budget, cluster)
+}
+
+func startShardIn(t *testing.T, budget int64, cluster *topology.Cluster) *testShard {
+	t.Helper()
+	s := &testShard{t: t, cluster: cluster, dir: t.TempDir(), budget: budget, running: map[*topology.Replica]*testReplica{}}
 	for _, r := range s.replicas() {
 		r.Address, r.AdminAddress = freeAddress(t), freeAddress(t)
 		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))

@@ -113,7 +113,7 @@ func slowToReplay(sizes wal.Sizes, leastBytes int64) bool {
 func (c *core) diskAllowance() int64 {
 	stats := c.store.Load().Stats()
 	// A state that is mostly history is soon replaced, so each snapshot of it buys little.
-	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes)
+	allowance := spareLogBytes + stats.LiveBytes + stats.HistoryBytes + max(0, stats.HistoryBytes-stats.LiveBytes) + c.bookkeepingBytes.Load()
 	return c.stagger(allowance)
 }
 
@@ -168,7 +168,9 @@ func (c *core) save(take func(*state.Store) *state.Snapshot) error {
 		return c.awaitUsable(snapshot, began)
 	})
 	if err == nil {
-		c.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", c.log.Sizes().Snapshot, "took", took.Round(time.Millisecond), "then_waited", (c.now() - began - took).Round(time.Millisecond))
+		size := c.log.Sizes().Snapshot
+		c.bookkeepingBytes.Store(max(0, size-snapshot.stats.LiveBytes-snapshot.stats.HistoryBytes))
+		c.Log.Info("saved a snapshot", "index", snapshot.at.Index, "bytes", size, "took", took.Round(time.Millisecond), "then_waited", (c.now() - began - took).Round(time.Millisecond))
 	}
 	return err
 }
