@@ -8,21 +8,42 @@ import (
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
+type pacedStripe struct {
+	pace  commitPace
+	index uint64
+	now   time.Duration
+}
+
+// commitFor returns how many reports came between commits, and when the last one did.
+func (s *pacedStripe) commitFor(gap time.Duration) (reports int, last time.Duration) {
+	s.index++
+	for began := s.now; s.now-began < gap; s.now += strandingEvery {
+		if s.pace.wantsReport(s.index, s.now) {
+			reports, last = reports+1, s.now-began
+		}
+	}
+	return reports, last
+}
+
+func TestASlowStripeGoesOnReportingUnlessItsCommitsStayLate(t *testing.T) {
+	const slow, late = 1700 * time.Millisecond, 2400 * time.Millisecond
+	var pace pacedStripe
+	for i, gap := range []time.Duration{time.Second / 2, slow, slow, late, slow, slow, late, late, slow, slow} {
+		if reports, _ := pace.commitFor(gap); i > 1 && reports < 3 {
+			t.Errorf("it reported %d times before commit %d", reports, i)
+		}
+	}
+	for range 4 {
+		pace.commitFor(late)
+	}
+	if reports, _ := pace.commitFor(late); reports > 0 {
+		t.Errorf("a stripe that is too slow for reads reported %d times", reports)
+	}
+}
+
 func TestOnlyASlowStripeReportsBetweenCommits(t *testing.T) {
 	const quick, slow = 500 * time.Millisecond, 1700 * time.Millisecond
-	var pace commitPace
-	var index uint64
-	var now time.Duration
-	// commitFor returns how many reports came between commits, and when the last one did.
-	commitFor := func(gap time.Duration) (reports int, last time.Duration) {
-		index++
-		for began := now; now-began < gap; now += strandingEvery {
-			if pace.wantsReport(index, now) {
-				reports, last = reports+1, now-began
-			}
-		}
-		return reports, last
-	}
+	commitFor := new(pacedStripe).commitFor
 	commitFor(quick)
 	if reports, _ := commitFor(slow); reports > 0 {
 		t.Errorf("a stripe that had been quick reported %d times while it hung", reports)
