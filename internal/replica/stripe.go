@@ -275,7 +275,11 @@ func (c *core) awaitSignal(wake <-chan struct{}) bool {
 
 // pull asks the ordering group for directives. It returns OK if the replica then has all that the shard had when it began.
 func (s *stripe) pull(linearizable bool) shardapi.Code {
-	ctx, cancel := context.WithTimeout(s.ctx, settleWithin)
+	patience := settleWithin
+	if linearizable { // it may have to wait for a far client's write, or for a lender
+		patience = shardapi.ResendWithin
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, patience)
 	defer cancel()
 	for {
 		before := s.progress()

@@ -1,0 +1,118 @@
+package replica_test
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func startOrderingGroup(t *testing.T, stripes int) *testShard {
+	t.Helper()
+	cluster, err := topology.Parse(fmt.Appendf(nil, "id: %q\nshards: [{name: default, stripes: %d}]", topology.Default(2379).ID, stripes))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return startShardIn(t, 8<<20, cluster)
+}
+
+// The test speaks for the stripes, which have logged nothing. So the snapshot is all range deletes, and has no key.
+func TestAnIdleOrderingGroupSavesNoSnapshots(t *testing.T) {
+	const stripes = 4
+	s := startOrderingGroup(t, stripes)
+	do := func(op shardapi.Op, body []byte) shardapi.Code {
+		return s.client.Do(t.Context(), op, body, admission.Ticket{Level: admission.System, Cost: admission.Cost(len(body))}).Code
+	}
+	key, random := make([]byte, shardapi.PageBytes/2), rand.NewChaCha8([32]byte{})
+	for range 6 {
+		_, _ = random.Read(key)
+		deletion, _ := proto.Marshal(&etcdserverpb.DeleteRangeRequest{Key: key, RangeEnd: []byte{0}})
+		s.await("a range delete", func() bool {
+			var reports sync.WaitGroup
+			for stripe := range stripes {
+				reports.Go(func() { do(shardapi.OpReport, shardapi.Report{Stripe: stripe}.Append(nil)) })
+			}
+			reports.Wait()
+			code := do(shardapi.OpDeleteAcross, deletion)
+			return code == shardapi.OK || code == shardapi.Unknown
+		})
+	}
+	saved := func() string {
+		names, _ := filepath.Glob(filepath.Join(s.dataDir(s.replicas()[0]), "*.snap"))
+		return strings.Join(names, " ")
+	}
+	founding := saved()
+	s.await("a snapshot", func() bool {
+		s.put("refused", key) // only to lengthen the log
+		time.Sleep(50 * time.Millisecond)
+		return saved() != founding
+	})
+	last, since := saved(), time.Now()
+	s.await("an end of the snapshots", func() bool {
+		if name := saved(); name != last {
+			last, since = name, time.Now()
+		}
+		return time.Since(since) > 4*time.Second
+	})
+}
+
+// holdReads is a router whose far client always has a write on its way.
+func (s *testShard) holdReads(length time.Duration) {
+	leader := s.leader()
+	conn, err := link.Dial(s.t.Context(), leader.Address, nil, link.Hello{Cluster: s.cluster.ID, Shard: leader.Shard.Name, To: leader.RaftID, Purpose: link.Writes})
+	s.must(err)
+	s.t.Cleanup(conn.Close)
+	go func() {
+		for last := shardapi.Stamp(0); ; {
+			conn.Send(shardapi.FrameHold, shardapi.Hold{Stamp: last, More: true}.Append)
+			kind, payload, err := conn.Receive()
+			if err != nil {
+				return
+			}
+			if kind == shardapi.FrameRecall {
+				last, _ = shardapi.ParseStamp(payload)
+				conn.Send(shardapi.FrameHold, shardapi.Hold{Stamp: last, For: shardapi.LongestHold, More: true}.Append)
+				time.Sleep(length)
+			}
+		}
+	}()
+}
+
+func TestAStripeAnswersReadsThatItsOrderingGroupHolds(t *testing.T) {
+	s := startOrderingGroup(t, 2)
+	stripe := s.cluster.Default().Stripes[0]
+	for _, r := range stripe.Replicas {
+		r.Address, r.AdminAddress = freeAddress(t), freeAddress(t)
+		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))
+	}
+	for _, r := range stripe.Replicas {
+		s.start(r)
+		defer func() {
+			s.stop(r)
+			s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: stripe.Name, Replica: r.RaftID}, s.dataDir(r)))
+		}()
+	}
+	client := shardclient.New(shardclient.Options{Cluster: s.cluster, Shard: stripe, Log: s.logger("stripe's client")})
+	defer client.Close()
+	read := func() bool {
+		return client.Read(t.Context(), shardclient.Read{Op: shardapi.OpRevision, Linearizable: true}).Code == shardapi.OK
+	}
+	s.await("a read", read)
+	s.holdReads(1500 * time.Millisecond)
+	time.Sleep(200 * time.Millisecond) // for the leader to hear of it
+	s.await("a read that is held", read)
+}
