@@ -17,7 +17,11 @@
 
 With syncs of 1.7 s the stripe now stored 39 of 47 puts in 55 s, and 11 of 21 in 25 s. No get failed.
 
-**Still open.** A stripe whose commits take over 2 s stores nothing while linearizable gets go on. A full fix must let a get settle a stripe without waiting for its commits. These designs were worked through, and none was built:
+**One late commit undid that**, as the fix's own test showed on a crowded machine. A commit of over 2 s ended the reports, and after an exclusion a stripe needs about five timely commits in a row to store a write.
+The stripe now goes by a running mean of about eight commits. With a random 0.2 s on average added to each sync of 1.7 s, the test's put was stored 12 to 34 s into it before, and 10 to 19 s now, in 9 runs each.
+A first comparison overloaded the disk, so that commits took up to 5 s for long stretches. There the old rule missed the test's 60 s in 2 of 12 runs. The new one missed it in none of 11, and a twelfth cluster never became ready.
+
+**Still open.** A stripe whose commits usually take over 2 s stores nothing while linearizable gets go on. A full fix must let a get settle a stripe without waiting for its commits. These designs were worked through, and none was built:
 
 | Design | Obstacle |
 |---|---|
@@ -25,6 +29,6 @@ With syncs of 1.7 s the stripe now stored 39 of 47 puts in 55 s, and 11 of 21 in
 | Have routers confirm that no write in the stripe's log has been given up | One that has been given up still forces an exclusion, and at such a pace many time out |
 | Skip only the writes that have been given up | The likely fix. Routers must confirm each logged write after every exclusion, and a directive must name single commands, so it changes how writes are sent, held and recovered |
 
-**Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. `TestOnlyASlowStripeReportsBetweenCommits` shows the open part, as a known bug.
+**Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. `TestASlowStripeGoesOnReportingUnlessItsCommitsStayLate`. `TestOnlyASlowStripeReportsBetweenCommits` shows the open part, as a known bug.
 
 **Cost.** Linearizable gets of all keys wait some seconds for such a stripe. If it then hangs, it is excluded after 3.5 s and not 1.5. Its first writes after it turns slow may still be skipped.
