@@ -25,8 +25,8 @@ Dropped on paper:
 
 **Tests.** `TestMachinesLeftBehindByARestoreDoNotTakeItOver`, `TestMachinesLeftBehindByTheLastReleasesRestoreDoNotTakeItOver`, `TestAMachineWithoutReplicasLearnsAcrossARestoreThatItMissed`.
 
-**Cost.** The first start on an earlier release's directory reads each log's last segment. An earlier release's supervisor tells no epoch, so in a cluster that was once restored or recovered, upgraded machines learn no file from it.
-A machine that is restored alone into a cluster of a later generation does not catch up, and commands are refused until it is wiped.
+**Cost.** The first start on an earlier release's directory reads each log's last segment.
+A machine that is restored alone into a cluster of a later generation does not catch up, and commands are refused until it, or all of its replicas, are wiped. [A later test](bug-epochs-deafen-machines.md) found five faults in these rules.
 
 **Limits**, by reading. Epochs go by the clock, so this rests on what a restore's revisions rest on: see [the slow clock](bug-restore-with-a-slow-clock.md).
 A machine without logs has no epoch until one restored machine has answered it. If it hears only machines that were left behind, and its own file names them, nothing tells it of the restore.

@@ -25,6 +25,7 @@ const maxClusterFileBytes = 16 << 20
 //	GET  /cluster     the cluster file that this machine runs; with ?after=, only if it is later than that generation
 //	POST /cluster     stop what a new file takes away, save it, and start what it adds
 //	POST /offer       consider a file that another machine runs
+//	POST /reserve     note that ?generation= is about to be given to a file
 //	GET  /rules       the admission rules in force here
 //	POST /drop-edit   set aside the rules of the machine's own file
 //	POST /restart?id= stop one process and start it again
@@ -37,6 +38,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("GET /cluster", l.control(l.showCluster))
 	routes.Handle("POST /cluster", l.control(l.changeCluster))
 	routes.Handle("POST /offer", l.control(l.takeOffer))
+	routes.Handle("POST /reserve", l.control(l.reserveGeneration))
 	routes.Handle("GET /rules", l.control(func(*http.Request) (any, error) { return l.Rules.inForce(), nil }))
 	routes.Handle("POST /drop-edit", l.control(l.dropEdit))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
@@ -74,8 +76,8 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 
 func (l *Local) showCluster(r *http.Request) (any, error) {
 	file := adminapi.ClusterFile{
-		Build: build.This(), ID: l.cluster.ID, Generation: l.cluster.Generation, Layout: adminapi.LayoutName(l.cluster), Heritage: l.Heritage,
-		Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
+		Build: build.This(), ID: l.cluster.ID, Generation: l.cluster.Generation, Layout: adminapi.LayoutName(l.cluster), Rules: adminapi.RulesName(l.cluster),
+		Heritage: l.Heritage, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
 	}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil
@@ -107,6 +109,14 @@ func (l *Local) takeOffer(r *http.Request) (any, error) {
 		l.offered.Store(&file)
 	}
 	return nil, err
+}
+
+func (l *Local) reserveGeneration(r *http.Request) (any, error) {
+	generation, err := strconv.Atoi(r.FormValue("generation"))
+	if err != nil {
+		return nil, err
+	}
+	return nil, l.addHeritage(adminapi.Heritage{Reserved: generation})
 }
 
 func (l *Local) changeCluster(r *http.Request) (any, error) {

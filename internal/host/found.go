@@ -129,6 +129,23 @@ func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
 	return client.checkSamePlaces(answers)
 }
 
+// isBeingFounded reports whether --init has founded a replica of a file, and none that answers has gone further.
+// A new directory must not join then: its replicas would start as ones that have lost their data, and --init be refused.
+func (c asker) isBeingFounded(ctx context.Context, file *topology.Cluster, known adminapi.Heritage) bool {
+	if file.Generation > 0 || known.Epoch > 0 || len(c.site.ownReplicas()) == 0 {
+		return false
+	}
+	var founders int
+	for _, shard := range file.Shards {
+		n, ran := c.Patient().DescribeShard(ctx, shard).Founders()
+		if ran {
+			return false
+		}
+		founders += n
+	}
+	return founders > 0
+}
+
 func (c asker) checkNeverRan(ctx context.Context, shard *topology.Shard) error {
 	for _, peer := range c.Patient().DescribeShard(ctx, shard).Replicas {
 		if peer.Applied > 1 {

@@ -2,7 +2,10 @@ package host
 
 import (
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
+	"os"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -13,7 +16,7 @@ import (
 
 // A restore keeps the cluster's ID and takes its generation back, so machines that it left behind may run a file
 // that looks later. But it begins a later epoch in every log, whichever release made it. So a machine takes the epoch
-// of its logs once, shares it with those that run the same file, and heeds no machine of an earlier one than it knows of.
+// of its logs once, shares it with those that run the same file, and heeds no machine of an earlier one than its own, or than a machine with replicas tells.
 
 // historyOf returns what a replica's log here belongs to. ok is false if that cannot be read.
 func (s *site) historyOf(r *topology.Replica) (history wal.History, ok bool) {
@@ -32,6 +35,18 @@ func (s *site) inheritFromLogs() {
 	for _, r := range s.ownReplicas() {
 		history, _ := s.historyOf(r) // its peers know
 		s.Heritage.Epoch = max(s.Heritage.Epoch, history.Epoch)
+	}
+}
+
+// forgetEmptiedEpoch is for a machine whose replicas' files have all been removed, as they are when its restore is given up.
+// Peers that run its file give the epoch back.
+func (s *site) forgetEmptiedEpoch() {
+	replicas := s.ownReplicas()
+	if len(replicas) > 0 && !s.isOnlyStore() && !slices.ContainsFunc(replicas, func(r *topology.Replica) bool {
+		entries, err := os.ReadDir(s.dir.dataDir(r.ID))
+		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
+	}) {
+		s.Heritage.Epoch = 0
 	}
 }
 
@@ -75,8 +90,10 @@ func (l *Local) addHeritage(more adminapi.Heritage) error {
 
 // heeded returns the answers that count here: all but those of an earlier epoch than the asker has heard of.
 func (c asker) heeded(answers map[string]adminapi.MachineFile) map[string]adminapi.MachineFile {
-	for _, a := range answers {
-		*c.epoch = max(*c.epoch, a.Heritage.Epoch)
+	for name, a := range answers {
+		if a.Heritage.Epoch > *c.epoch && c.site.isStore(name) { // another may be trying a backup out
+			*c.epoch = a.Heritage.Epoch
+		}
 	}
 	answers = maps.Clone(answers)
 	maps.DeleteFunc(answers, func(_ string, a adminapi.MachineFile) bool { return !a.Unconfirmed && a.Heritage.Epoch < *c.epoch })

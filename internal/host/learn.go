@@ -75,7 +75,7 @@ type lesson struct {
 // learn chooses among files that other machines run. given is the one that this machine was last given, or nil.
 func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topology.Cluster) (l lesson, err error) {
 	if given == nil && len(heard) == 0 {
-		return l, errors.New("no machine that has run the cluster answers; a new cluster needs --init")
+		return l, errors.New("no machine that has run the cluster answers: run `keyspace apply` if this one's file names none of them. Only a new cluster needs --init")
 	}
 	for _, file := range c.bestFirst(heard) {
 		self := c.selfIn(file)
@@ -89,6 +89,9 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 		if self == nil || !own && !c.site.runs(self) {
 			l.absentIn = file
 			return l, fmt.Errorf("the cluster runs generation %d, which has no machine %s at this address: `keyspace apply` adds one", file.Generation, c.site.Machines[0])
+		}
+		if given == nil && c.isBeingFounded(ctx, file, heritageOf(file, answers)) {
+			return l, errors.New("the other machines have been founded, and none that answers has run yet: a new cluster needs --init on each machine")
 		}
 		if err := c.checkAdoption(ctx, given, file, self, answers); err != nil {
 			return l, fmt.Errorf("the cluster runs generation %d, but %w", file.Generation, err)
@@ -107,6 +110,15 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 	return l, err
 }
 
+// lessons returns the files that the machine may have to learn, by the answers to a question for later ones.
+func (c asker) lessons(ctx context.Context, answers map[string]adminapi.MachineFile) []*topology.Cluster {
+	files := c.site.candidates(answers)
+	if file := c.outvotedBy(ctx, answers); file != nil {
+		files = append(files, file)
+	}
+	return files
+}
+
 // filesIn returns the files that confirmed machines have answered with.
 func filesIn(answers map[string]adminapi.MachineFile) (files []*topology.Cluster) {
 	for _, name := range slices.Sorted(maps.Keys(answers)) {
@@ -117,7 +129,7 @@ func filesIn(answers map[string]adminapi.MachineFile) (files []*topology.Cluster
 	return files
 }
 
-// bestFirst puts later files first. Those of one generation differ only if machines were started with edits.
+// bestFirst puts later files first. Those of one generation differ if machines were started with edits.
 func (c asker) bestFirst(files []*topology.Cluster) []*topology.Cluster {
 	unlike := func(file *topology.Cluster) int { return len(c.Cluster.Readdressed(file)) }
 	return slices.SortedStableFunc(slices.Values(files), func(a, b *topology.Cluster) int {
@@ -140,7 +152,7 @@ func (c asker) agreesWith(file *topology.Cluster) bool {
 	return c.site.written >= file.Generation && own.CheckChange(file) == nil && len(own.Readdressed(file)) == 0
 }
 
-// checkBacked keeps one machine that comes back from before a restore from being followed.
+// checkBacked keeps one machine that comes back from before a restore, or with an abandoned file, from being followed.
 // New directories have no say, so they count as agreeing where nobody disagrees.
 func (c asker) checkBacked(file *topology.Cluster, answers map[string]adminapi.MachineFile) error {
 	stores := adminapi.Stores(file)
@@ -150,7 +162,7 @@ func (c asker) checkBacked(file *topology.Cluster, answers map[string]adminapi.M
 		case a.Unconfirmed || c.site.unconfirmed && c.site.runs(m):
 			blank++
 		case !answered:
-		case a.Generation == file.Generation:
+		case backs(a, file):
 			agreeing++
 		default:
 			disputed = true
@@ -204,9 +216,15 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 	answers := client.heeded(named)
 	unsaved := l.noteHeard(len(named) > 0)
 	if given != nil {
-		unsaved = errors.Join(unsaved, l.inherit(now, heritageOf(given, named)))
+		known := heritageOf(given, named)
+		for _, a := range answers {
+			if a.Generation > given.Generation { // even if this machine never takes that file
+				known.Reserved = max(known.Reserved, a.Generation)
+			}
+		}
+		unsaved = errors.Join(unsaved, l.inherit(now, known))
 	}
-	heard, latest := now.candidates(answers), latestOf(filesIn(answers))
+	heard, latest := client.lessons(ctx, answers), latestOf(filesIn(answers))
 	if offer := l.offered.Load(); len(heard) == 0 && offer != nil && offer.Cluster.Generation > after && offer.Heritage.Epoch >= *client.epoch {
 		if latest = cmp.Or(latest, offer.Cluster); client.takesOffer(ctx, offer.Cluster) {
 			heard = append(heard, offer.Cluster)

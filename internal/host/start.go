@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -163,6 +164,9 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if err := l.checkMachine(ctx, o, before); err != nil {
 		return err
 	}
+	if o.Layout != "" && len(l.ownReplicas()) == 0 { // it has nothing to restore, and the others may have gone on
+		o.Found, l.disregarded, l.Heritage = nil, -1, adminapi.Heritage{}
+	}
 	if o.Found != nil {
 		if o.Layout == "" {
 			l.Original, l.Unheard = true, true
@@ -178,6 +182,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if before != nil && !before.Inherited {
 		l.inheritFromLogs()
 	}
+	l.forgetEmptiedEpoch()
 	l.Inherited = true
 	// Only a change that was pushed here or learnt counts, never a file that may be ahead of the cluster.
 	given, err := l.lastGiven(before, last != nil)
@@ -190,7 +195,8 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	switch {
 	case lesson.file != nil:
 		l.log.Info("this machine runs as its peers do", "generation", lesson.file.Generation)
-	case given == nil:
+	case given == nil || l.isAddedAgain(lesson.absentIn):
+		l.unconfirmed = true
 		l.log.Warn("the directory is new, so its replicas start once a machine of the cluster has confirmed its file; a new cluster needs --init")
 		l.cluster = l.cluster.WithGeneration(0)
 		l.noteAbsence(lesson)
@@ -209,6 +215,13 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	l.noteRenumbered(given)
 	l.noteAbsence(lesson)
 	return l.start(ctx, last, nil, lesson.oldCopies)
+}
+
+// isAddedAgain reports whether the cluster has dropped the machine, and its own file is for the `apply` that adds it back.
+// Its directory then counts as new. absentIn may be nil.
+func (l *Local) isAddedAgain(absentIn *topology.Cluster) bool {
+	return absentIn != nil && absentIn.Machine(l.Machines[0]) == nil && l.written >= absentIn.Generation &&
+		!slices.ContainsFunc(l.ownReplicas(), func(r *topology.Replica) bool { return absentIn.Replica(r.ID) != nil })
 }
 
 // lastGiven returns the file that the machine was last given, or nil if its directory is new.
@@ -239,7 +252,7 @@ func (s *site) learnAtStart(ctx context.Context, given *topology.Cluster) (lesso
 	if given != nil {
 		after = given.Generation
 	}
-	return client.learn(ctx, given, s.candidates(client.filesOn(ctx, s.informants(), after)))
+	return client.learn(ctx, given, client.lessons(ctx, client.filesOn(ctx, s.informants(), after)))
 }
 
 // editOf returns the machine's own file, if that is an edit of the given one which it may take by itself.

@@ -131,7 +131,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 			}
 		}
 		if grows {
-			if err := s.checkVoting(ctx, s.cluster.Shard(shard.Name), ""); err != nil {
+			if err := s.checkVoting(ctx, s.cluster.Shard(shard.Name)); err != nil {
 				return fmt.Errorf("the shard %s cannot gain replicas while %w: first bring it back, or replace its machine with the file as it was", shard.Name, err)
 			}
 		}
@@ -148,24 +148,37 @@ func (s *session) checkNewAddress(ctx context.Context, r *topology.Replica, addr
 		return nil
 	case len(r.Shard.Replicas) == 1:
 		return fmt.Errorf("%s is its shard's only copy, so it cannot start empty at a new address: bring its directory there", r.ID)
-	case !s.describe(ctx, r.Shard).Committing:
+	}
+	status, except := s.describe(ctx, r.Shard), []string{r.ID}
+	if !status.Committing {
 		return nil // a recovery needs it running, and its old directory is left as it is
 	}
-	if err := s.checkVoting(ctx, r.Shard, r.ID); err != nil {
+	var gone []string
+	for _, peer := range status.Replicas {
+		if peer.Role == adminapi.RoleDown && s.isNew(peer.Machine) {
+			gone = append(gone, peer.ID)
+		}
+	}
+	if slices.Contains(gone, r.ID) { // the shard commits without them all
+		except = gone
+	}
+	if err := s.checkVoting(ctx, r.Shard, except...); err != nil {
 		return fmt.Errorf("%s cannot start empty at a new address while %w", r.ID, err)
 	}
 	return nil
 }
 
-// checkVoting passes once all of a shard's members vote, but for the one with an ID. It does not wait for a dead machine.
-func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except string) error {
+// checkVoting passes once all of a shard's members vote, but for those with some IDs. It does not wait for a dead machine.
+func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except ...string) error {
 	patience := safeTimeout
-	if slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool { return r.ID != except && s.running[r.Machine.Name] == nil }) {
+	if slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool {
+		return !slices.Contains(except, r.ID) && s.running[r.Machine.Name] == nil
+	}) {
 		patience = 0
 	}
 	return s.await(ctx, patience, func() error {
 		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
-			if r.ID != except && !r.Voting() && (!r.Joining || r.Role == adminapi.RoleDown) {
+			if !slices.Contains(except, r.ID) && !r.Voting() && (!r.Joining || r.Role == adminapi.RoleDown) {
 				return fmt.Errorf("%s on %s is %s", r.ID, r.Machine, r.Role)
 			}
 		}

@@ -41,12 +41,17 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 		if c.ID != s.client.Cluster.ID || c.Machine(m.Name) == nil {
 			return fmt.Errorf("%s answers for another cluster or machine than %s", m.AdminAddress, m.Name)
 		}
+		if files[i].FromEarlierRelease() {
+			asking, cancel := context.WithTimeout(ctx, askTimeout)
+			files[i].Heritage.Epoch = s.client.EpochOn(asking, c, m.Name)
+			cancel()
+		}
 		s.running[m.Name], s.supervisors[m.Name] = c, files[i]
+		s.heritage.Reserved = max(s.heritage.Reserved, files[i].Heritage.Reserved)
 		if files[i].Unconfirmed {
 			continue
 		}
 		votes[c]++
-		s.heritage = s.heritage.With(files[i].Heritage)
 		if s.cluster == nil || c.Generation > s.cluster.Generation || c.Generation == s.cluster.Generation && votes[c] > votes[s.cluster] {
 			s.cluster = c
 		}
@@ -56,23 +61,32 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 	} else if s.cluster == nil {
 		return fmt.Errorf("no machine answers: %w", errs[0])
 	}
+	for name, running := range s.running {
+		if !s.isNew(name) && (s.isStore(name) || adminapi.LayoutName(running) == adminapi.LayoutName(s.cluster)) { // another may be trying a backup out
+			s.heritage = s.heritage.With(s.supervisors[name].Heritage)
+		}
+	}
 	return nil
+}
+
+// isStore reports whether the newest file or the caller's puts a replica on a machine.
+func (s *session) isStore(name string) bool {
+	return slices.ContainsFunc(slices.Concat(adminapi.Stores(s.cluster), adminapi.Stores(s.client.Cluster)), func(m *topology.Machine) bool { return m.Name == name })
 }
 
 // spread gives a file to every machine that answers. Machines that a replica
 // leaves go first, so that it can hand over, and those that it joins go last.
 // doomed are replicas on dead machines that a later step moves. A machine that needs the word of one is left for that step.
 func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func(generation int) error, doomed ...string) error {
+	if s.allRun(next) && !s.renew {
+		return nil
+	}
 	var losers, others, gainers []string
 	arriving := map[*topology.Replica]bool{}
-	upToDate := map[*topology.Cluster]bool{}
-	for name, running := range s.running {
-		if _, known := upToDate[running]; !known {
-			upToDate[running] = running.SameLayout(next) && !s.renew
-		}
+	for name := range s.running {
 		leaves, joins := s.movesAt(name, next)
 		switch {
-		case upToDate[running] && running.Generation == s.cluster.Generation && !s.isNew(name) || next.Machine(name) == nil:
+		case next.Machine(name) == nil:
 		case len(joins) > 0:
 			gainers = append(gainers, name)
 		case leaves:
@@ -84,11 +98,12 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 			arriving[r] = true
 		}
 	}
-	if len(losers)+len(others)+len(gainers) == 0 {
-		return nil
+	generation, err := s.reserve(ctx)
+	if err != nil {
+		return err
 	}
-	next = next.WithGeneration(s.cluster.Generation + 1)
-	if err := stamp(next.Generation); err != nil {
+	next = next.WithGeneration(generation)
+	if err := stamp(generation); err != nil {
 		return err
 	}
 	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next)})
@@ -108,6 +123,34 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		}
 	}
 	return s.push(ctx, gainers)
+}
+
+// allRun reports whether each of a file's machines that answers runs it, at the newest generation.
+func (s *session) allRun(file *topology.Cluster) bool {
+	same := map[*topology.Cluster]bool{}
+	for name, running := range s.running {
+		if file.Machine(name) == nil {
+			continue
+		}
+		if s.isNew(name) || running.Generation != s.cluster.Generation || !same[running] && !running.SameLayout(file) {
+			return false
+		}
+		same[running] = true
+	}
+	return true
+}
+
+// reserve returns a generation that no file has had. A command that is interrupted may leave its file on one machine
+// alone, which the next may not reach. So the machines that hold the lock note the number before any gets the file.
+func (s *session) reserve(ctx context.Context) (int, error) {
+	generation := max(s.cluster.Generation, s.client.Cluster.Generation, s.heritage.Reserved) + 1
+	s.heritage.Reserved = generation
+	stores := slices.DeleteFunc(slices.Collect(maps.Keys(s.running)), func(name string) bool {
+		return !s.isStore(name) || s.supervisors[name].FromEarlierRelease()
+	})
+	return generation, s.onEach(stores, func(address string) error {
+		return s.tell(ctx, address, fmt.Sprint("/reserve?generation=", generation), nil)
+	})
 }
 
 // firstMachines returns the supervisors' addresses of the replicas that are alone in from, and not in to.
@@ -179,7 +222,7 @@ func (s *session) push(ctx context.Context, machines []string) error {
 // tidy has every machine delete the replicas that left it, once no shard could need them.
 func (s *session) tidy(ctx context.Context) error {
 	for _, shard := range s.cluster.Shards {
-		if err := s.checkVoting(ctx, shard, ""); ctx.Err() != nil || s.lock.Err() != nil {
+		if err := s.checkVoting(ctx, shard); ctx.Err() != nil || s.lock.Err() != nil {
 			return err
 		} else if err != nil {
 			s.say("%v, so the files of replicas that have moved are kept until a later `keyspace apply`", err)

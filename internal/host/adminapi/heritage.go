@@ -1,17 +1,22 @@
 package adminapi
 
 import (
+	"context"
 	"crypto/sha256"
+	"encoding/json"
 	"fmt"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/replica"
 )
 
 // A Heritage is what a cluster knows of its past, which its file does not say. It goes with the file from machine to machine.
 type Heritage struct {
 	// Epoch is the latest that the cluster's replicas were seen in. A restore raises it, and may take the generation back.
 	Epoch uint64 `json:"epoch,omitempty"`
+	// Reserved is the latest generation that a command has set out to give a file. Some machine may run it, so no other file gets it.
+	Reserved int `json:"reserved,omitempty"`
 	// FirstMachines has the supervisors' addresses of the machines that held a shard's only replica when it grew.
 	FirstMachines []string `json:"first_machines,omitempty"`
 }
@@ -20,12 +25,32 @@ type Heritage struct {
 func (h Heritage) With(other Heritage) Heritage {
 	first := slices.Concat(h.FirstMachines, other.FirstMachines)
 	slices.Sort(first)
-	return Heritage{max(h.Epoch, other.Epoch), slices.Compact(first)}
+	return Heritage{max(h.Epoch, other.Epoch), max(h.Reserved, other.Reserved), slices.Compact(first)}
 }
 
 // Equal reports whether two know the same.
 func (h Heritage) Equal(other Heritage) bool {
-	return h.Epoch == other.Epoch && slices.Equal(h.FirstMachines, other.FirstMachines)
+	return h.Epoch == other.Epoch && h.Reserved == other.Reserved && slices.Equal(h.FirstMachines, other.FirstMachines)
+}
+
+// FromEarlierRelease reports whether the supervisor that gave an answer keeps no heritage.
+func (f ClusterFile) FromEarlierRelease() bool { return f.ID == "" }
+
+// EpochOn returns the latest epoch of the replicas that a file puts on a machine, for a supervisor that tells none.
+func (c *Client) EpochOn(ctx context.Context, file *topology.Cluster, machine string) (epoch uint64) {
+	for _, p := range file.Processes() {
+		var status replica.Status
+		if p.Kind == topology.ReplicaKind && p.Machine.Name == machine && c.Get(ctx, p.AdminAddress, "/status", &status) == nil {
+			epoch = max(epoch, status.Epoch)
+		}
+	}
+	return epoch
+}
+
+// RulesName tells a file from one with other admission rules.
+func RulesName(c *topology.Cluster) string {
+	text, _ := json.Marshal(c.Admission) // plain data
+	return fmt.Sprintf("%.8x", sha256.Sum256(text))
 }
 
 // LayoutName tells a file from one of another generation, or with its replicas elsewhere.

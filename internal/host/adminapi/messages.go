@@ -19,6 +19,7 @@ type ClusterFile struct {
 	ID         string `json:"id,omitempty"` // the cluster's
 	Generation int    `json:"generation"`
 	Layout     string `json:"layout,omitempty"` // see LayoutName
+	Rules      string `json:"rules,omitempty"`  // see RulesName
 	// Unconfirmed says that the directory is new, and the file only the one that it was started with. Doubt says what it waits for.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 	Doubt       string `json:"doubt,omitempty"`

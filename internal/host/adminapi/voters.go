@@ -63,14 +63,19 @@ func (s ShardStatus) CheckSpare(id string) error {
 
 // Unstarted reports whether the shard has never committed a write: a majority holds only what it was founded with, and nobody more.
 func (s ShardStatus) Unstarted() bool {
-	founders := 0
+	founders, _ := s.Founders()
+	return founders > len(s.Replicas)/2
+}
+
+// Founders counts the replicas that hold only what they were founded with. There are none once a replica shows that the shard has run.
+func (s ShardStatus) Founders() (founders int, ran bool) {
 	for _, r := range s.Replicas {
 		if r.Applied > 1 || r.Role == replica.RoleLeader {
-			return false
+			return 0, true
 		}
 		if r.lastIndex == 1 {
 			founders++
 		}
 	}
-	return founders > len(s.Replicas)/2
+	return founders, false
 }
