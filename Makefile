@@ -47,6 +47,7 @@ test-machines:
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)
+	@FIT=1 internal/testkit/simulation/sabotage.sh && FIT=1 conformance/faults/sabotage.sh
 
 lint: $(LINT)
 	@$(call each,$(LINT) run ./...)

@@ -75,7 +75,7 @@ groups:
           runbook: docs/monitoring.md#keyspacebudgetnearlyfull
 
       - alert: KeyspaceReplicasDiffer
-        expr: max by (shard) (max_over_time(keyspace_replica_differing[35m])) > 0 # a new leader compares within 30 minutes
+        expr: max by (shard) (max_over_time(keyspace_replica_differing[50m])) > 0 # a new leader compares within 45 minutes
         labels: {severity: page}
         annotations:
           summary: "The replicas of {{ $labels.shard }} do not hold the same keys"

@@ -1,4 +1,6 @@
 # Sourced by the sabotage scripts, from the repository's root.
+# With FIT=1 they only check that each patch still changes its file.
+fit=${FIT:-}
 scratch=$(mktemp -d)
 trap 'rm -rf "$scratch"' EXIT
 overlay=$scratch/overlay.json

@@ -8,6 +8,7 @@ cd "$(dirname "$0")/../.."
 # without WHAT TEST OBJECTION FILE SED-SCRIPT
 without() {
 	remove "$1" "$4" "$5"
+	[ -z "$fit" ] || return 0
 	go build -tags faults -overlay "$overlay" -o "$scratch/keyspace" ./cmd/keyspace
 	KEYSPACE_BINARY=$scratch/keyspace go -C conformance test ./faults -count 1 -long -run "$2" -rate 2000 >"$scratch/output" 2>&1 || true
 	judge "$1" "$3"

@@ -11,6 +11,7 @@ seeds=${1:-20000}
 # without WHAT FILE SED-SCRIPT
 without() {
 	remove "$@"
+	[ -z "$fit" ] || return 0
 	go test -vet=off -overlay "$overlay" -c -o "$scratch/simulation" ./internal/testkit/simulation
 	"$scratch/simulation" -test.run Seeds -test.timeout 0 -seeds "$seeds" -failures 1 >"$scratch/output" 2>&1 || true
 	judge "$1" 'seed [0-9]* at '
@@ -37,6 +38,6 @@ without "the refusal when most are lost" internal/replica/consensus/recovery.go 
 without "the floor of an election" internal/replica/consensus/recovery.go 's/r\.floor = floor//'
 without "the stalled leader's handover" internal/replica/consensus/election.go 's/n\.tickPolicy()//'
 without "all of a seal's keepers" internal/replica/consensus/seal.go 's/if confirmed == r\.seal {/if confirmed.Keepers != 0 {/'
-without "the lease clock's restart" internal/replica/consensus/clock.go 's/c\.value, c\.at = stamp, now/c.value = stamp/'
+without "the lease clock's restart" internal/replica/consensus/clock.go 's/ShardClock{stamp, now, stamp}/ShardClock{stamp, c.at, stamp}/'
 without "the wait before a lean snapshot is kept" internal/replica/state/lean.go 's/return now\.kept >= p\.heldFrom, nil/return true, nil/'
 exit $missed
