@@ -11,3 +11,5 @@
 **Cost.** Until the lender has forgotten a copy, each round ends it again, which is a write of the holder. The median read in that run took 393 ms.
 
 **Tests.** `TestAReadSettlesARevokeWhileLeasesKeepEnding`. `TestAReadOfItsKeySettlesACanceledRevoke` used to stop at its first slow read, and now repeats that round until it has checked all 120.
+
+**Since then** [Revokes seal their copies first](bug-a-revoke-is-finished-later.md), and reads no longer ask the lender. This fix has gone with that question.

@@ -8,7 +8,6 @@
 
 **Fix.** They follow from a Compact that has been applied, so they are no longer tied. A shard that is slow to take the write still moves the cut by that delay, which is at most a second.
 
-**Cost.** A Compact that is canceled once the default shard has applied it can compact another shard just after a read of that one. A later review saw this in the code, and nobody has shown it on a cluster.
-It was left: no key changes, a shard compacts by age at any time by itself, and tying these writes again would bring this bug back.
+**Cost.** A canceled Compact could then [reach another shard after a read](bug-a-canceled-compact-goes-on.md). The fix for that ties these writes again, with a revision in place of the age.
 
 **Test.** `TestAFarClientsCompactKeepsLaterHistoryOfOtherShards`.

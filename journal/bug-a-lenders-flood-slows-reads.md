@@ -14,3 +14,5 @@ A Revoke that is barred comes again, and passes because reads then recall the ro
 **Cost.** For 4 s after a Revoke, and once in each reign, a holder's reads still wait behind the lender's writes, for up to 0.5 s. The first Revoke after a quiet time may be sent twice.
 
 **Tests.** `TestAReadOfRevokesWaitsForNoOtherWrite` and `TestAReadOfRevokesBarsAnOlderOneAndThenWaitsForIt`.
+
+**Since then** [Revokes seal their copies first](bug-a-revoke-is-finished-later.md), and reads no longer ask the lender. This fix has gone with that question, and so have its tests.

@@ -1,36 +1,34 @@
 # A Revoke that timed out deletes keys in other shards later
 
-**Found by** our own review of the manual, and shown by an independent recorded check. **Fixed while the holder reaches the lender.** For one that is cut from it we see no fix within the other promises.
+**Found by** our own review of the manual, and shown by an independent recorded check. **Fixed**, at the second try.
 
 **How it shows.** The pod shard is paused. A Revoke on the unified port times out. The shard wakes, a linearizable read finds the pod, and a moment later it is deleted.
 
 **Cause.** The revoke commits in the default shard's log, and each holder deletes its keys afterwards.
 
-**Why a read of the key cannot settle it in a cut.** Take a holder that is cut from the lender. In one run the lender has committed the revoke, and in another it
-has not. The holder has seen the same in both, unless it was told to prepare before the lender committed.
-- If it was not, it must answer a read alike in both. Showing the key is this bug in the first run. Hiding it deletes a key of a live lease in the second. Waiting makes
-  every leased key of a shard's port depend on the default shard, which the manual rules out, and which would let that shard's outage stop the others.
-- If it was, it must hold reads of those keys until it hears the decision, for as long as the cut lasts. That is the same dependence, for fewer keys. And no lease could be
-  revoked while any of its holders was down, so a dead event shard would keep locks held.
+With no fault, 43 of 57 canceled Revokes deleted a pod after a read had found it.
 
-The brief promises nothing across shards. Within the lease's own shard the time-out is settled: TimeToLive shows whether the revoke was applied.
+**Something must wait.** Take a holder that is cut from the lender. In one run the lender has committed the revoke, and in another it has not. The holder has seen the same in both,
+unless it was told to prepare before the lender committed. So either every read of a leased key depends on the lender, or every Revoke depends on its holders.
 
-A second reader found that this argument holds, and that the bug is wider than it. With no fault, 43 of 57 canceled Revokes deleted a pod after a read had found it, because that read
-settles only the pod shard's writes.
-
-**Fix.** Before a linearizable read, the leader of a shard that holds copies makes a linearizable read of each lender, and ends the copies that it lists. That read settles the Revoke by the lender's
-own rule for late writes. Reads share rounds. A lender that takes too long [is left out](bug-a-slow-lender-fails-reads.md). A stripe gets this through the read of its ordering group that it makes anyway.
+**Fix.** The Revoke depends on its holders. It takes the path that a restricted client's already had: seal the lease, seal each copy, and revoke on condition of that seal.
+A lease with no copy is still revoked in one write, on that condition. The seal in a holder is the client's own write, so a read of that shard either sees it or bars it for good.
+A linearizable read names its keys, and the replica reports the sealed copies among them. The router waits until those seals are gone, with the copy or by being lifted, and reads again.
+It waits only for the seals of its first try, or a stream of Revokes could starve a list. It gives up its turn meanwhile, so other keys' reads pass.
+A router reaches shards that it does not serve for this.
 
 | Option | Verdict |
 |---|---|
-| The Revoke first tells each holder to expect it, and only then do reads ask the lender | Costs nothing without Revokes. But it misses a holder that the router does not serve or reach, and a copy made meanwhile. Not built |
-| Ask only if the answer has a key on a copy | Misses counts, later pages, and a revision that is read for a list or a watch. Not built |
-| Refuse the Revoke when a holder is known to be down | Only narrows the window, at the second cost above. Not built |
-| **Always ask.** Kept | Leaves only the case of the argument above |
+| Every linearizable read of a shard with copies first asks the lender, for up to 0.5 s | Built, and taken out. It [failed striped reads](bug-a-slow-lender-fails-reads.md), [slowed node leases' reads](bug-a-lenders-flood-slows-reads.md) and [gave up too soon](bug-a-busy-sweep-settles-no-revoke.md). With those mended, a lender that took over 0.5 s still gave the wrong answer |
+| Only reads of keys on copies ask, and wait without limit | Right, but an outage of the default shard would stop all reads of Events behind the unified port, with no Revoke anywhere. Not built |
+| Revoke all the same if a holder cannot be sealed | That holder then gives the wrong answer when it is back. Not built |
+| **Seal first.** Kept | Reads cost nothing while no Revoke runs |
 
-**Cost.** A linearizable read of a shard with copies also takes one of the lender. When the lender fails, such reads stall once, for up to 0.5 s.
-Writes, serializable reads and shards with no copies pay nothing.
-In three runs of 1,000 gets by one client, on a machine that was busy with other work, the median was 1.24 to 1.44 ms in a shard with a copy, and 0.68 to 0.81 ms in one without.
+**A wrong guess.** We had ruled the seal out because it "misses a holder that the router does not serve, and a copy made meanwhile". A router can dial any shard, and a new copy lifts the owner's seal.
 
-**Tests.** `TestAReadOfItsKeySettlesACanceledRevoke`: without the fix 105 of 120 canceled Revokes deleted a key that a read had found, 51 of them on stripes. `TestATimedOutRevokeIsSettledByItsLeaseOrItsKey` pauses the holder.
-`TestAHolderAnswersReadsWhileItsLenderIsDown` bounds the cost. `TestAHolderThatIsCutFromItsLenderMissesARevoke` shows what is open.
+**Cost.** While a shard with a copy is down, that lease cannot be revoked, so its locks last until it expires. Such a Revoke used to time out and take effect.
+A Revoke of a lease with copies takes three more commits and one more read. Puts used to lift a seal after 0.1 s, and now wait up to 1 s, or they would starve a Revoke with a slow holder.
+A read of other keys does not wait, so its revision can be from before the deletion.
+
+**Tests.** `TestAHolderThatIsCutFromItsLenderMissesNoRevoke`, `TestOnlyReadsOfItsKeysWaitForARevokeInDoubt`, `TestAReadOfItsKeySettlesACanceledRevoke` and `TestARevokeThatCannotReachAKeyIsNotApplied`.
+The last replaces a test that expected the Revoke to finish in the background, as one step of the test of an event outage did too.

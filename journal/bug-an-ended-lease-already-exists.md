@@ -13,4 +13,4 @@ The same step draws again when the router's own random ID was taken, which happe
 
 Granting while a holder is down would be wrong: a put there could later join the old copy, and go with it.
 
-**Tests.** `TestALeaseWithCopiesHasEndedInEveryAnswerOrInNone`. `TestATimedOutRevokeIsSettledByItsLease` has the refusal, and the grant that works once the holder is back.
+**Tests.** `TestALeaseWithCopiesHasEndedInEveryAnswerOrInNone`.

@@ -9,13 +9,14 @@ import (
 )
 
 func runReplica(ctx context.Context, p host.Process) error {
-	o := replica.Options{
+	return replica.Run(ctx, replica.Options{
 		Cluster: p.Cluster, ID: p.ID, DataDir: p.DataDir, RunDir: p.RunDir,
 		Share: p.Share,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
-	}
-	if shard := p.Cluster.Replica(p.ID).Shard; shard.Whole == nil { // a stripe's leases are its ordering group's
-		o.Copies = leasecopy.New(leasecopy.Options{Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log})
-	}
-	return replica.Run(ctx, o)
+		Beside: func(ctx context.Context, standing func() (leads, holdsCopies bool)) {
+			if shard := p.Cluster.Replica(p.ID).Shard; shard.Whole == nil { // a stripe's leases are its ordering group's
+				leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log, Standing: standing})
+			}
+		},
+	})
 }

@@ -154,77 +154,129 @@ func TestARevokeDeletesNoDeniedKey(t *testing.T) {
 	})
 }
 
-func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
+// sealedEvents is a cluster with a striped event shard, in which a test takes the steps of a Revoke whose router dies.
+type sealedEvents struct {
+	*harness.Cluster
+	t *testing.T
+}
+
+func startSealedEvents(t *testing.T) sealedEvents {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]\n" +
-		"lanes: [{name: main, unified: true}, {name: own, shards: [events]}]"})
-	dir, err := host.OpenDir(cluster.Dir)
-	must(t, err)
-	client, planned := cluster.Client(""), dir.Cluster
-	do := func(shard string, op shardapi.Op, body []byte) shardapi.Reply {
-		s := livecopy.Connect(planned, planned.Shard(shard), nil)
-		defer s.Client.Close()
-		reply, _ := s.Do(within(t), op, body) // the code tells
-		return reply
+	return sealedEvents{harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]\n" +
+		"lanes: [{name: main, unified: true}, {name: own, shards: [events]}]"}), t}
+}
+
+func (c sealedEvents) do(shard string, op shardapi.Op, body []byte) shardapi.Reply {
+	dir, err := host.OpenDir(c.Dir)
+	must(c.t, err)
+	s := livecopy.Connect(dir.Cluster, dir.Cluster.Shard(shard), nil)
+	defer s.Client.Close()
+	reply, _ := s.Do(within(c.t), op, body) // the code tells
+	return reply
+}
+
+// seal returns the last step.
+func (c sealedEvents) seal(id clientv3.LeaseID, holder string) (revoke func() shardapi.Code) {
+	own := shardapi.LeaseCopy{ID: int64(id)}
+	copies, err := shardapi.ParseLeaseCopies(c.do("default", shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: own.ID, Shard: holder}.Append(nil)).Body)
+	must(c.t, err)
+	sealed := codec.NewReader(c.do("default", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: own}.Append(nil)).Body)
+	number := sealed.Int()
+	if code := c.do(holder, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
+		c.t.Fatalf("sealing the copy gave code %d", code)
 	}
+	return func() shardapi.Code {
+		return c.do("default", shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, own.ID), 2, number)).Code
+	}
+}
+
+func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
+	cluster := startSealedEvents(t)
+	client := cluster.Client("")
 	const event = "/registry/events/ns/a"
 	for _, by := range []struct{ port, key string }{{"", event}, {"", "/in/default"}, {"events", event}} {
 		id := grant(t, client, 600)
 		put(t, client, event, "", clientv3.WithLease(id))
-		own := shardapi.LeaseCopy{ID: int64(id)}
-		copies, err := shardapi.ParseLeaseCopies(do("default", shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: own.ID, Shard: "events"}.Append(nil)).Body)
-		must(t, err)
-		sealed := codec.NewReader(do("default", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: own}.Append(nil)).Body)
-		number := sealed.Int()
-		if code := do("events", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
-			t.Fatalf("sealing the copy gave code %d", code)
-		}
+		revoke := cluster.seal(id, "events")
 		put(t, cluster.Client(by.port), by.key, "", clientv3.WithLease(id))
-		if code := do("default", shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, own.ID), 2, number)).Code; code != shardapi.LeaseChanged {
+		if code := revoke(); code != shardapi.LeaseChanged {
 			t.Errorf("after a put of %s on the port %q, the late revoke gave code %d", by.key, by.port, code)
 		}
 	}
 }
 
-func TestATimedOutRevokeIsSettledByItsLeaseOrItsKey(t *testing.T) {
+func TestOnlyReadsOfItsKeysWaitForARevokeInDoubt(t *testing.T) {
+	cluster := startSealedEvents(t)
+	unified, events := cluster.Client(""), cluster.Client("events")
+	const event, pod, prefix = "/registry/events/doubt/a", "/registry/pods/doubt/a", "/registry/events/sure/"
+	var revokes []func() shardapi.Code
+	put(t, unified, prefix+"leased", "", clientv3.WithLease(grant(t, unified, 600)))
+	put(t, unified, prefix+"plain", "")
+	for key, holder := range map[string]string{event: "events", pod: "pods"} {
+		id := grant(t, unified, 600)
+		put(t, unified, key, "", clientv3.WithLease(id))
+		revokes = append(revokes, cluster.seal(id, holder))
+	}
+	cluster.Pause("default-1")
+	var reading sync.WaitGroup
+	for name, read := range map[string]struct {
+		client *clientv3.Client
+		op     clientv3.Op
+	}{
+		"a get":              {unified, clientv3.OpGet(pod)},
+		"a count":            {unified, clientv3.OpGet("/registry/pods/", clientv3.WithPrefix(), clientv3.WithCountOnly())},
+		"a get beside a put": {unified, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, ""), clientv3.OpGet(pod)}, nil)},
+		"a swap that fails":  {unified, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(pod), "=", 0)}, []clientv3.Op{clientv3.OpPut(pod, "")}, nil)},
+		"a get of a stripe":  {events, clientv3.OpGet(event)},
+		"a list of stripes":  {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix())},
+	} {
+		reading.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			defer cancel()
+			if _, err := read.client.Do(ctx, read.op); err == nil {
+				t.Errorf("%s was answered, though its key's revoke is in doubt", name)
+			}
+		})
+	}
+	get(t, unified, podKey)
+	get(t, events, prefix+"leased")
+	if got := get(t, events, prefix, clientv3.WithPrefix()); got.Count != 2 {
+		t.Errorf("a list of other keys found %d", got.Count)
+	}
+	reading.Wait()
+	cluster.Resume("default-1")
+	if get(t, events, event).Count+get(t, unified, pod).Count != 2 {
+		t.Fatal("the key of a lease that lives is gone")
+	}
+	for _, revoke := range revokes {
+		if code := revoke(); code != shardapi.LeaseChanged {
+			t.Errorf("after a read had found its key, the late revoke gave code %d", code)
+		}
+	}
+}
+
+func TestARevokeThatCannotReachAKeyIsNotApplied(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
 	client := cluster.Client("")
-	id := grant(t, client, 600)
+	id, unshared := grant(t, client, 600), grant(t, client, 600)
 	put(t, client, podKey, "", clientv3.WithLease(id))
 	cluster.Pause("pods-1")
-	if _, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(within(t), &pb.LeaseRevokeRequest{ID: int64(id)}); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+	if _, err := pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(within(t), &pb.LeaseRevokeRequest{ID: int64(id)}); !errors.Is(err, rpctypes.ErrGRPCNoLeader) {
 		t.Fatalf("a revoke whose key cannot be deleted: %v", err)
 	}
-	if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL != -1 {
-		t.Fatalf("the lease does not show the revoke: %v, %v", left, err)
-	}
-	if err := grantID(within(t), client, int64(id), 600); !errors.Is(err, rpctypes.ErrNoLeader) {
-		t.Errorf("a grant of its ID, while its keys may remain: %v", err)
-	}
+	_, err := client.Revoke(within(t), unshared)
+	must(t, err)
 	cluster.Resume("pods-1")
-	if found, prompt := findsPromptly(t, client, podKey); found && prompt {
-		t.Error("a read found the key after the revoke had timed out")
+	if get(t, client, podKey).Count == 0 {
+		t.Fatal("the key of a refused revoke is gone")
 	}
-	eventually(t, "the key to go", func() bool { return get(t, client, podKey).Count == 0 })
-	must(t, grantID(within(t), client, int64(id), 600))
-}
-
-// findsPromptly reads a key. On a starved machine its shard may have given up on the lender, which takes half a second.
-func findsPromptly(t *testing.T, client *clientv3.Client, key string) (found, prompt bool) {
-	began := time.Now()
-	return get(t, client, key).Count > 0, time.Since(began) < 500*time.Millisecond
-}
-
-// awaitPromptLender returns once the default shard and the shards of some keys have answered promptly for longer than it takes a holder to ask it again.
-func awaitPromptLender(ctx context.Context, t *testing.T, client *clientv3.Client, keys ...string) {
-	for since := time.Now(); time.Since(since) < time.Second; {
-		must(t, ctx.Err())
-		for _, key := range append(keys, "/in/default") {
-			if _, prompt := findsPromptly(t, client, key); !prompt {
-				since = time.Now()
-			}
-		}
+	if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL == -1 {
+		t.Fatalf("a refused revoke has ended the lease: %v, %v", left, err)
+	}
+	_, err = client.Revoke(within(t), id)
+	if must(t, err); get(t, client, podKey).Count > 0 {
+		t.Error("the key outlives the revoke")
 	}
 }
 
@@ -236,20 +288,13 @@ func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {
 	revokers := []*clientv3.Client{unified, cluster.Client("default")}
 	found := map[string]clientv3.LeaseID{}
 	keys := []string{podKey, "/registry/events/ns/e"}
-	patience, stop := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer stop()
-	for i, try := 0, 0; i < 120; try++ {
-		id, key := grant(t, unified, 600), fmt.Sprint(keys[i%2], try)
+	for i := range 120 {
+		id, key := grant(t, unified, 600), fmt.Sprint(keys[i%2], i)
 		put(t, unified, key, "", clientv3.WithLease(id))
 		ctx, cancel := context.WithCancel(t.Context())
-		time.AfterFunc(time.Duration(i/4)*100*time.Microsecond, cancel)
+		time.AfterFunc(time.Duration(i/4)*300*time.Microsecond, cancel)
 		_, _ = pb.NewLeaseClient(revokers[i/2%2].ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(id)}) // the read tells
-		there, prompt := findsPromptly(t, unified, key)
-		if !prompt { // which shows nothing, so this round is repeated
-			awaitPromptLender(patience, t, unified, keys...)
-			continue
-		}
-		if i++; there {
+		if get(t, unified, key).Count > 0 {
 			found[key] = id
 		}
 	}
@@ -274,6 +319,6 @@ func TestAHolderAnswersReadsWhileItsLenderIsDown(t *testing.T) {
 		}
 	}
 	if took := time.Since(began); took > 10*time.Second {
-		t.Errorf("20 reads took %v, though only the first should wait", took)
+		t.Errorf("20 reads took %v, though none should wait", took)
 	}
 }

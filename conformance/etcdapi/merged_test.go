@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -125,4 +127,31 @@ func TestAFarClientsCompactKeepsLaterHistoryOfOtherShards(t *testing.T) {
 	}
 	must(t, <-compacted)
 	get(t, near, podKey, clientv3.WithRev(later))
+}
+
+func TestAReadOfAnotherShardSettlesACanceledCompact(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	near := cluster.Client("")
+	compacted := func(key string, revision int64) bool {
+		_, err := near.Get(within(t), key, clientv3.WithRev(revision))
+		if !errors.Is(err, rpctypes.ErrCompacted) {
+			must(t, err)
+		}
+		return err != nil
+	}
+	for i := range 20 {
+		older := put(t, near, podKey, "")
+		put(t, near, podKey, "")
+		time.Sleep(120 * time.Millisecond)
+		revision := put(t, near, defaultKey, "")
+		ctx, cancel := context.WithCancel(t.Context())
+		time.AfterFunc(time.Duration(i)*150*time.Microsecond, cancel)
+		_, _ = pb.NewKVClient(near.ActiveConnection()).Compact(ctx, &pb.CompactionRequest{Revision: revision}) // the reads tell
+		if !compacted(podKey, older) {
+			if time.Sleep(50 * time.Millisecond); compacted(podKey, older) {
+				t.Fatal("a revision was compacted after a read had found it")
+			}
+		}
+	}
 }

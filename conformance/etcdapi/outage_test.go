@@ -60,9 +60,15 @@ func TestEventShardDown(t *testing.T) {
 	if _, err := unified.Revoke(ctx, id); err == nil {
 		t.Error("a revoke succeeded while one of its keys could not be deleted")
 	}
-	eventually(t, "the lease's pod to go", func() bool { return get(t, unified, podKey).Count == 0 })
+	if get(t, unified, podKey).Count == 0 {
+		t.Error("a revoke that could not reach one of its keys has deleted another")
+	}
 
 	cluster.Resume(replicas...)
+	_, err = unified.Revoke(within(t), id)
+	if must(t, err); get(t, unified, podKey).Count > 0 {
+		t.Error("the lease's pod outlives the revoke")
+	}
 	if got := <-deletion; len(got.Events) != 1 || got.Events[0].Type != clientv3.EventTypeDelete {
 		t.Errorf("after the outage the watch gave %v, %v", got.Events, got.Err())
 	}

@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // besideLender starts a cluster in which some processes reach the default shard through a network that can be cut.
@@ -103,19 +102,18 @@ func TestALeasedKeyGoesThoughItsLeaderHearsNoLender(t *testing.T) {
 	}
 }
 
-func TestAHolderThatIsCutFromItsLenderMissesARevoke(t *testing.T) {
+func TestAHolderThatIsCutFromItsLenderMissesNoRevoke(t *testing.T) {
 	s := besideLender(t, 1, "pods-1")
 	client := s.Client("")
 	s.separate(s.members, s.routers)
-	var late error
-	for i := 0; i < 40 && late == nil; i++ {
+	for i := range 40 {
 		key := fmt.Sprint("/registry/pods/ns/p", i)
 		lease, err := client.Grant(t.Context(), 600)
 		s.must(err)
 		_, err = client.Put(t.Context(), key, "", clientv3.WithLease(lease.ID))
 		s.must(err)
 		ctx, cancel := context.WithCancel(t.Context())
-		time.AfterFunc(time.Duration(i)*200*time.Microsecond, cancel)
+		time.AfterFunc(time.Duration(i)*300*time.Microsecond, cancel)
 		_, _ = pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(lease.ID)}) // the reads tell
 		got, err := client.Get(t.Context(), key)
 		s.must(err)
@@ -124,8 +122,7 @@ func TestAHolderThatIsCutFromItsLenderMissesARevoke(t *testing.T) {
 		case got.Count == 0 && left.TTL != -1:
 			t.Fatal("the key of a lease that lives is gone")
 		case got.Count > 0 && left.TTL == -1:
-			late = errors.New("a read found the key of a lease that a canceled revoke has ended")
+			t.Fatal("a read found the key of a lease that a canceled revoke has ended")
 		}
 	}
-	knownbug.MayShow(t, "a canceled revoke reaches a shard later that is cut from the lease's", late)
 }

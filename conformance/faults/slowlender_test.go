@@ -68,35 +68,18 @@ func TestAReadSettlesARevokeWhileLeasesKeepEnding(t *testing.T) {
 	})
 	time.Sleep(2 * time.Second)
 	s.delay(delay)
-	// A read that is slower may have given up on the lender, and one that is quicker has not asked it.
-	get := func(key string) (found, asked, prompt bool) {
-		began := time.Now()
-		got, err := client.Get(ctx, key)
-		s.must(err)
-		return got.Count > 0, time.Since(began) >= 2*delay, time.Since(began) < 500*time.Millisecond
-	}
-	for checked, try, inTouch := 0, 0, 0; checked < 8; try++ {
-		for inTouch < 3 {
-			if _, asked, prompt := get("/registry/pods/ns/lasting"); asked && prompt {
-				inTouch++
-			} else {
-				inTouch = 0
-			}
-		}
+	for try := range 8 {
 		key := fmt.Sprint("/registry/pods/ns/p", try)
 		id, err := putLeased(ctx, client, key, 600)
 		s.must(err)
 		revoking, cancel := context.WithCancel(ctx)
-		time.AfterFunc(time.Duration(checked)*500*time.Microsecond, cancel)
+		time.AfterFunc(time.Duration(try)*time.Millisecond, cancel)
 		_, _ = pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(revoking, &pb.LeaseRevokeRequest{ID: int64(id)}) // the reads tell
-		found, _, prompt := get(key)
-		if !prompt {
-			inTouch = 0
-			continue
-		}
+		got, err := client.Get(ctx, key)
+		s.must(err)
 		left, err := client.TimeToLive(ctx, id)
 		s.must(err)
-		if checked++; found == (left.TTL == -1) {
+		if found := got.Count > 0; found == (left.TTL == -1) {
 			t.Errorf("a read of %s found it: %v, and then its lease had the TTL %d", key, found, left.TTL)
 		}
 	}

@@ -39,16 +39,9 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 // readAfterWrites calls done(true) once the state shows the outcome of every
 // write that has been received, or whose client has given up. Done runs under the core's lock.
 func (c *core) readAfterWrites(done func(ok bool)) {
-	c.readAfter((*proposer.Proposer).ReadAfterWrites, done)
-}
-
-// A barrier says which writes a read must settle.
-type barrier func(p *proposer.Proposer, n *consensus.Node, now time.Duration, done func(ok bool))
-
-func (c *core) readAfter(wait barrier, done func(ok bool)) {
 	c.drive(func(n *consensus.Node) {
 		if c.role.healthy {
-			wait(c.proposer.Proposer, n, c.now(), done)
+			c.proposer.ReadAfterWrites(n, c.now(), done)
 		} else {
 			done(false)
 		}

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
@@ -58,7 +57,7 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 		core: c, conn: conn, claim: cl, bulk: purpose == link.Bulk, open: openReads{ctx: ctx, cancels: map[uint64]context.CancelFunc{}},
 		quickAnswers: make(chan struct{}, maxQuickAnswers), otherAnswers: make(chan struct{}, maxOtherAnswers),
 	}
-	var linearizable, afterLenders []question // those that came together share one barrier
+	var linearizable []question // those that came together share one barrier
 	for {
 		kind, payload, err := conn.Receive()
 		if err != nil {
@@ -75,22 +74,15 @@ func (c *core) serveReads(conn *link.Conn, purpose link.Purpose, cl *claim) {
 			r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 		case !q.Linearizable:
 			r.start(q, c.readable.Load())
-		case c.dependsOnLenders(q.Op):
-			q.Body = bytes.Clone(q.Body)
-			afterLenders = append(afterLenders, q)
 		case q.Reign.Leader == c.self.RaftID && c.vouches(q.Reign):
 			r.start(q, true)
-		case q.Op == shardapi.OpEndedLeases:
-			q.Body = bytes.Clone(q.Body)
-			r.startAfter((*proposer.Proposer).ReadAfterRevokes, []question{q})
 		default:
 			q.Body = bytes.Clone(q.Body)
 			linearizable = append(linearizable, q)
 		}
 		if !conn.More() {
 			r.startAfterWrites(linearizable)
-			r.startAfterLenders(afterLenders)
-			linearizable, afterLenders = nil, nil
+			linearizable = nil
 			conn.Flush()
 		}
 	}
@@ -104,40 +96,18 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		return q, id.Err()
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
+	q.Keys = bytes.Clone(q.Keys)
 	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
 		q.ctx = r.open.begin(q.ID)
 	}
 	return q, err
 }
 
-// dependsOnLenders reports whether a read could show keys, or a revision, from before the end of another shard's lease.
-func (c *core) dependsOnLenders(op shardapi.Op) bool {
-	switch op {
-	case shardapi.OpRevision, shardapi.OpRange, shardapi.OpReadTxn, shardapi.OpChanges, shardapi.OpDirectives:
-		return c.Copies != nil && c.store.Load().HoldsCopies()
-	default:
-		return false
-	}
-}
-
-func (r *reader) startAfterLenders(group []question) {
-	if len(group) > 0 {
-		go func() {
-			r.Copies.CatchUp(r.open.ctx)
-			r.startAfterWrites(group)
-		}()
-	}
-}
-
 func (r *reader) startAfterWrites(group []question) {
-	r.startAfter((*proposer.Proposer).ReadAfterWrites, group)
-}
-
-func (r *reader) startAfter(wait barrier, group []question) {
 	if len(group) == 0 {
 		return
 	}
-	r.readAfter(wait, func(ok bool) {
+	r.readAfterWrites(func(ok bool) {
 		go func() {
 			for _, q := range group {
 				r.start(q, ok)
@@ -242,6 +212,9 @@ func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply
 	}
 	if q.ctx.Err() != nil {
 		return shardapi.Reply{Code: shardapi.Resend}
+	}
+	if seals := r.store.Load().SealsOn(q.Keys); len(seals) > 0 {
+		return shardapi.Reply{Code: shardapi.LeaseSealed, Body: seals}
 	}
 	if !r.isQuick(q.Op) {
 		asker.GoesOn = r.betweenSteps(q.ctx)

@@ -55,15 +55,9 @@ type Options struct {
 	Log             *slog.Logger
 	Admin           *http.ServeMux
 	Metrics         prometheus.Registerer
-	Copies          CopyTender // or nil
-}
-
-// A CopyTender ends a shard's copies of other shards' leases. Package leasecopy has one.
-type CopyTender interface {
-	// Run lasts as long as the replica. It can ask whether the replica leads, and whether the shard holds any copy.
-	Run(ctx context.Context, standing func() (leads, holdsCopies bool))
-	// CatchUp comes before a linearizable read of a shard that does.
-	CatchUp(context.Context)
+	// Beside, unless it is nil, runs for as long as the replica. It can ask whether
+	// the replica leads, and if so whether the shard holds copies of other shards' leases.
+	Beside func(ctx context.Context, standing func() (leads, holdsCopies bool))
 }
 
 // A process is what outlasts any one opening of the log.
@@ -107,8 +101,8 @@ func (p *process) run(ctx context.Context) error {
 		return fmt.Errorf("note which directory runs: %w", err)
 	}
 	go p.accept(listener)
-	if p.Copies != nil {
-		go p.Copies.Run(ctx, p.standing)
+	if p.Beside != nil {
+		go p.Beside(ctx, p.standing)
 	}
 
 	stopped := make(chan error, 1)

@@ -276,7 +276,7 @@ func (c *core) awaitSignal(wake <-chan struct{}) bool {
 // pull asks the ordering group for directives. It returns OK if the replica then has all that the shard had when it began.
 func (s *stripe) pull(linearizable bool) shardapi.Code {
 	patience := settleWithin
-	if linearizable { // it may have to wait for a far client's write, or for a lender
+	if linearizable { // it may have to wait for a far client's write
 		patience = shardapi.ResendWithin
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, patience)

@@ -199,7 +199,7 @@ func (s *shard) endCopies(ctx context.Context, copies []shardapi.LeaseCopy) erro
 	var ending errgroup.Group
 	for _, c := range copies {
 		ending.Go(func() error {
-			holder, body := s.router.shards[s.router.cluster.Shard(c.Shard)], c.Append(nil)
+			holder, body := s.router.reach(c.Shard), c.Append(nil)
 			if holder == nil {
 				return outcome{code: shardapi.WrongKey} // its own leader will end it
 			}

@@ -3,29 +3,31 @@ package router
 import (
 	"cmp"
 	"context"
-	"maps"
+	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // This is a router's side of the rule at shardapi.LeaseSeal.
 
 const (
-	// A write that meets a seal leaves the revoke this long to finish, and then lifts the seal. It does so up to mostUnseals times.
-	sealPatience = 100 * time.Millisecond
+	// A call that meets a seal leaves the revoke this long to finish, and then lifts the seal. A write does so up to mostUnseals times.
+	sealPatience = time.Second
 	mostUnseals  = revokeChecks + 1
-	// A router keeps no connection to a shard that it does not serve for longer than this.
-	lenderRestsAfter = 5 * time.Second
+	// Meanwhile it looks at the seal, at intervals that double.
+	firstSealPoll, lastSealPoll = time.Millisecond, 32 * time.Millisecond
 )
 
-// seal keeps further keys off a lease in every shard that the port serves. It returns the seal's number, and adds to sealed the shards that may have it.
+// seal seals a lease and all its copies. It returns the seal's number, and adds to sealed the shards that may have it.
 func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed map[*shard]bool) (int64, error) {
 	sealed[p.home] = true
 	reply := p.home.client.Do(ctx, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: id}}.Append(nil), t)
@@ -40,9 +42,10 @@ func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed ma
 	}
 	var sealing errgroup.Group
 	for _, c := range copies {
-		holder := p.shards[p.cluster.Shard(c.Shard)]
-		if holder == nil || !p.serves(holder.Shard) {
-			continue // checkLease judges that shard as a whole
+		holder := p.reach(c.Shard)
+		if holder == nil {
+			err = outcome{code: shardapi.NoLeader} // it has just been split off, and this router has yet to hear of it
+			break
 		}
 		sealed[holder] = true
 		sealing.Go(func() error {
@@ -53,29 +56,87 @@ func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed ma
 			return errorOf(reply)
 		})
 	}
-	return number, sealing.Wait()
+	return number, cmp.Or(sealing.Wait(), err)
 }
 
-// unseal lifts any seal that s has on a lease. That of a copy stays unless its lender has the lease. lender is nil if it is not known.
-func (s *shard) unseal(ctx context.Context, lender *shard, id int64, flow admission.Flow) (err error) {
+// sealOf returns the number of the seal that s has on a lease, or 0.
+func (s *shard) sealOf(ctx context.Context, id int64) (number int64, isCopy bool, err error) {
 	reply := s.readLatest(ctx, shardapi.OpLeaseSealOf, codec.AppendInt(nil, id))
 	r := codec.NewReader(reply.Body)
-	number, isCopy := r.Int(), r.Bool()
-	switch {
-	case reply.Code != shardapi.OK || number == 0:
-		return errorOf(reply)
-	case isCopy && lender == nil:
-		if lender, err = s.lenderOf(ctx, id); lender == nil {
-			return err
-		}
-		fallthrough
-	case isCopy:
+	return r.Int(), r.Bool(), errorOf(reply)
+}
+
+// unseal lifts any seal that s has on a lease. That of a copy stays unless its lender has the lease.
+func (s *shard) unseal(ctx context.Context, lender *shard, id int64, flow admission.Flow) error {
+	number, isCopy, err := s.sealOf(ctx, id)
+	if err != nil || number == 0 {
+		return err
+	}
+	if isCopy {
 		if err := s.adopt(ctx, lender, id, flow); err != nil {
 			return err
 		}
 	}
 	seal := shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: id}, Number: number}
 	return errorOf(s.client.Do(ctx, shardapi.OpLeaseUnseal, seal.Append(nil), housekeeping()))
+}
+
+// awaitSeals returns once the seals are gone that a call has met. Calls share the wait for each.
+func (s *shard) awaitSeals(ctx context.Context, seals []byte, flow admission.Flow) error {
+	var waits []<-chan singleflight.Result
+	for r := codec.NewReader(seals); r.Len() > 0 && r.Err() == nil; {
+		id, number := r.Int(), r.Int()
+		waits = append(waits, s.router.sealWaits.DoChan(fmt.Sprint(s.Name, "/", id, "/", number), func() (any, error) {
+			return nil, s.awaitSeal(id, number, flow)
+		}))
+	}
+	for _, wait := range waits {
+		select {
+		case result := <-wait:
+			if result.Err != nil {
+				return result.Err
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// awaitSeal returns once a sealed lease has ended, or the revoke that sealed it can no longer be applied.
+func (s *shard) awaitSeal(id, number int64, flow admission.Flow) error {
+	ctx, cancel := context.WithTimeout(context.Background(), session.MaxWait)
+	defer cancel()
+	for began, poll := time.Now(), firstSealPoll; pause.For(ctx, poll); poll = min(2*poll, lastSealPoll) {
+		now, isCopy, err := s.sealOf(ctx, id)
+		switch {
+		case now != number || time.Since(began) < sealPatience:
+		case isCopy:
+			err = s.settleSeal(ctx, id, flow)
+		default:
+			err = s.unseal(ctx, s, id, flow)
+		}
+		if err != nil || now != number {
+			return err
+		}
+	}
+	return ctx.Err()
+}
+
+// settleSeal lifts a copy's seal, or ends the copy if its lease has ended. The shard's own replicas may not reach the lender.
+func (s *shard) settleSeal(ctx context.Context, id int64, flow admission.Flow) error {
+	lender, err := s.lenderOf(ctx, id)
+	if lender == nil {
+		return err
+	}
+	if err := s.unseal(ctx, lender, id, flow); outcomeOf(err).code != shardapi.LeaseNotFound {
+		return err
+	}
+	orphans, err := lender.orphansOf(ctx, id)
+	if err != nil {
+		return err
+	}
+	return lender.endCopies(ctx, slices.DeleteFunc(orphans, func(c shardapi.LeaseCopy) bool { return c.Shard != s.Name }))
 }
 
 // lenderOf returns the shard that has s's copy of a lease on record, or nil if the copy has gone.
@@ -85,7 +146,7 @@ func (s *shard) lenderOf(ctx context.Context, id int64) (*shard, error) {
 		return nil, err
 	}
 	for _, planned := range s.router.cluster.Lenders(s.Shard) {
-		lender := s.router.lenders[planned]
+		lender := s.router.reach(planned.Name)
 		recorded, failure := lender.copiesOf(ctx, id)
 		if err = cmp.Or(err, failure); slices.Contains(recorded, held) {
 			return lender, nil
@@ -94,35 +155,17 @@ func (s *shard) lenderOf(ctx context.Context, id int64) (*shard, error) {
 	return nil, err
 }
 
-// connectLenders gives a router a way to its shards' lenders. It connects to one that it does not serve only to lift a seal.
-func (r *router) connectLenders() (disconnect func()) {
-	var unserved []*shardclient.Client
-	r.lenders = maps.Clone(r.shards)
-	for s := range r.shards {
-		for _, lender := range r.cluster.Lenders(s) {
-			if r.lenders[lender] == nil {
-				client := shardclient.New(shardclient.Options{
-					Cluster: r.cluster, Shard: lender, Trust: r.trust, Log: r.log.With("shard", lender.Name), RestAfter: lenderRestsAfter, Keyless: true,
-				})
-				r.lenders[lender], unserved = &shard{Shard: lender, router: r, client: client}, append(unserved, client)
-			}
-		}
-	}
-	return func() {
-		for _, client := range unserved {
-			client.Close()
-		}
-	}
-}
-
 // unsealAndResend runs a write again that has met a seal.
 func (w *write) unsealAndResend() {
 	if w.unseals++; w.unseals > mostUnseals {
 		w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: crowdedRetryAfter})
 		return
 	}
-	time.Sleep(min(sealPatience, w.spareTime()))
 	w.resendAfter(func(ctx context.Context, id int64) error {
-		return w.claim.shard.unseal(ctx, w.lender, id, w.claim.ticket.Flow)
+		number, _, err := w.claim.shard.sealOf(ctx, id)
+		if number == 0 {
+			return err
+		}
+		return w.claim.shard.awaitSeals(ctx, codec.AppendInt(codec.AppendInt(nil, id), number), w.claim.ticket.Flow)
 	})
 }

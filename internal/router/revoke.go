@@ -14,15 +14,15 @@ import (
 )
 
 const (
-	// revokeChecks is how often a lease's keys are checked against the rules, while others keep changing them.
+	// revokeChecks is how often a lease is sealed, while others keep lifting the seal.
 	revokeChecks = 3
-	// forgottenPoll is how often a router looks whether a shard that it does not serve has ended its copy.
+	// forgottenPoll is how often a router looks whether a shard that it does not know has ended its copy.
 	forgottenPoll = 20 * time.Millisecond
 )
 
 // lends reports whether other shards may hold copies of the leases of the port's home.
 func (p *port) lends() bool {
-	return p.reachesOthers || p.home.Shard == p.cluster.Default() && len(p.cluster.Shards) > 1
+	return p.reachesOthers || p.home.Shard == p.cluster.Default() && len(p.cluster.Latest().Shards) > 1
 }
 
 func (p *port) leaseRevoke(call *rpc.Call) {
@@ -37,11 +37,14 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 		return
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {
-		var reply shardapi.Reply
+		reply, check := shardapi.Reply{Code: shardapi.LeaseChanged}, func() error { return nil }
 		if restricted {
-			reply = p.revokeIfPermitted(ctx, c.ticket, identity, id)
+			check = func() error { return p.checkLease(ctx, c.ticket, identity, id) }
 		} else {
-			reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id), c.ticket)
+			reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id, shardapi.NoCopies), c.ticket)
+		}
+		if reply.Code == shardapi.LeaseChanged {
+			reply = p.revokeSealed(ctx, c.ticket, id, check)
 		}
 		// A client's retry waits for the copies too. They are read afterwards: until the lease has ended, there can be more.
 		if (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) && p.lends() && p.home.endOrphans(ctx, id) != nil {
@@ -51,19 +54,19 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	})
 }
 
-// revokeIfPermitted revokes a lease on condition that it has gained no key since its keys were checked.
-func (p *port) revokeIfPermitted(ctx context.Context, t admission.Ticket, identity string, id int64) (reply shardapi.Reply) {
+// revokeSealed revokes a lease on condition that it and all its copies have been sealed since check passed.
+func (p *port) revokeSealed(ctx context.Context, t admission.Ticket, id int64, check func() error) (reply shardapi.Reply) {
 	sealed := map[*shard]bool{}
 	try := func() error {
-		if err := p.checkLease(ctx, t, identity, id); err != nil { // so that a client which is denied all along holds up no write
-			return err
+		if err := check(); err != nil { // so that a client which is denied all along holds up no write
+			return notInDoubt(err)
 		}
 		seal, err := p.seal(ctx, t, id, sealed)
-		if err != nil {
-			return err
+		if err == nil {
+			err = check()
 		}
-		if err := p.checkLease(ctx, t, identity, id); err != nil {
-			return err
+		if err != nil {
+			return notInDoubt(err)
 		}
 		reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id, seal), t)
 		return errorOf(reply)

@@ -84,13 +84,13 @@ func (r *room) leave() {
 // serveRead is serve for a call whose answer may be large. It waits for the expected bytes before it reads.
 func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read func(context.Context, *room) (response, error)) {
 	if expected == 0 {
-		c.serveInTurn(call, func(context.Context) (response, error) { return c.readInRoom(call, pool, nil, 0, read) })
+		c.serveInTurn(call, func(ctx context.Context) (response, error) { return c.readInRoom(ctx, call, pool, nil, 0, read) })
 	} else if who := (reader{conn: call.Peer().ID}); c.startServing(call) {
 		c.shard.readers.begin(who)
 		pool.Ask(c.ticket, expected, func(pass *readroom.Pass, err error) {
 			var r response
 			if err == nil {
-				r, err = c.readInRoom(call, pool, pass, expected, read)
+				r, err = c.readInRoom(call.Context(), call, pool, pass, expected, read)
 			}
 			c.shard.readers.end(who)
 			c.answer(call, r, err)
@@ -105,7 +105,7 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 		c.shard.gets.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {
-				r, err = work(call.Context())
+				r, err = work(withTurn(call.Context(), turn))
 				turn.Leave()
 			}
 			c.answer(call, r, err)
@@ -114,8 +114,8 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 }
 
 // readInRoom takes over pass, which holds the expected bytes, or is nil if there are none.
-func (c *claim) readInRoom(call *rpc.Call, pool *readroom.Pool, pass *readroom.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
-	ctx, readers, who := call.Context(), c.shard.readers, reader{conn: call.Peer().ID}
+func (c *claim) readInRoom(ctx context.Context, call *rpc.Call, pool *readroom.Pool, pass *readroom.Pass, expected int, read func(context.Context, *room) (response, error)) (response, error) {
+	readers, who := c.shard.readers, reader{conn: call.Peer().ID}
 	for attempt := 1; ; attempt++ {
 		room := &room{pool: pool, ticket: c.ticket, pass: pass}
 		r, err := response{}, ctx.Err()

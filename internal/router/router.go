@@ -68,12 +68,13 @@ type router struct {
 	scheme              string // of the client URLs
 
 	shards    map[*topology.Shard]*shard // only those that some port serves
-	lenders   map[*topology.Shard]*shard // those and their lenders, of which one that no port serves has only a client
+	unserved  unserved
 	trust     *trust.Store
 	rules     *access.Rules
 	caps      *quota.Caps
 	merges    *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
 	adoptions singleflight.Group
+	sealWaits singleflight.Group
 
 	watchStreams sync.Map // a set of *rpc.Stream
 }
@@ -95,7 +96,7 @@ func Run(ctx context.Context, o Options) error {
 		r.shards[s] = r.connect(s, o.Trust)
 		defer r.shards[s].close()
 	}
-	defer r.connectLenders()()
+	defer r.unserved.close()
 	if err := r.startControls(ctx, o); err != nil {
 		return err
 	}

@@ -18,17 +18,12 @@ type read struct {
 // was in this leader's log, when Read was called. Waiting for the whole log, not
 // just its committed part, is what lets a read settle a write that timed out.
 // If the Node stops leading first, it calls done(false). Done must not call the Node.
-func (n *Node) Read(done func(ok bool)) { n.read(read{index: n.last.Index, done: done}) }
-
-// Confirm is Read for a caller that waits for no entry, but only for a quorum to confirm that the Node still leads.
-func (n *Node) Confirm(done func(ok bool)) { n.read(read{done: done}) }
-
-func (n *Node) read(r read) {
+func (n *Node) Read(done func(ok bool)) {
 	if !n.Serving() {
-		r.done(false)
+		done(false)
 		return
 	}
-	n.reads.next = append(n.reads.next, r)
+	n.reads.next = append(n.reads.next, read{index: n.last.Index, done: done})
 	n.startReadRound()
 	n.flush()
 }
@@ -58,14 +53,7 @@ func (n *Node) startReadRound() {
 
 func (n *Node) readRoundConfirmed() {
 	r := &n.reads
-	for _, read := range r.inRound {
-		if read.index == 0 {
-			read.done(true)
-		} else {
-			r.confirmed = append(r.confirmed, read)
-		}
-	}
-	r.inRound = nil
+	r.confirmed, r.inRound = append(r.confirmed, r.inRound...), nil
 	n.releaseReads()
 	n.startReadRound()
 }

@@ -22,28 +22,28 @@ const (
 	auditPause     = time.Second // between two audits
 )
 
-func (t *Tender) wantAudit() {
+func (t *tender) wantAudit() {
 	select {
 	case t.auditDue <- struct{}{}:
 	default:
 	}
 }
 
-func (t *Tender) auditWhenDue(ctx context.Context) {
+func (t *tender) auditWhenDue(ctx context.Context) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.auditDue:
 		}
-		if leads, holdsCopies := t.standing(); leads && holdsCopies && t.audit(ctx) != nil {
+		if leads, holdsCopies := t.Standing(); leads && holdsCopies && t.audit(ctx) != nil {
 			t.wantAudit()
 		}
 		pause.For(ctx, auditPause)
 	}
 }
 
-func (t *Tender) audit(ctx context.Context) error {
+func (t *tender) audit(ctx context.Context) error {
 	for from := int64(math.MinInt64); ; from++ {
 		held, err := t.holder.copies(ctx, shardclient.Read{Op: shardapi.OpHeldCopies, Body: codec.AppendInt(nil, from), Linearizable: true})
 		if len(held) == 0 {
@@ -62,7 +62,7 @@ func (t *Tender) audit(ctx context.Context) error {
 }
 
 // check ends a copy only once every lender has said, through its log, that it has no lease with that ID.
-func (t *Tender) check(ctx context.Context, c shardapi.LeaseCopy) error {
+func (t *tender) check(ctx context.Context, c shardapi.LeaseCopy) error {
 	for _, lender := range t.lenders {
 		recorded, err := lender.copies(ctx, shardclient.Read{Op: shardapi.OpLeaseCopies, Body: codec.AppendInt(nil, c.ID), Linearizable: true})
 		if err != nil || slices.Contains(recorded, c) {

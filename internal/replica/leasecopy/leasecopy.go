@@ -20,7 +20,6 @@ import (
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/pause"
-	"example.com/keyspace.git/internal/wire/rounds"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -32,7 +31,7 @@ const (
 	followerSweepEvery = 3 * sweepEvery
 	// A lender's leader may be cut off from here, which takes a second to notice.
 	leaderPatience = 100 * time.Millisecond
-	// What no event announces is looked for this often: see Tender.follow.
+	// What no event announces is looked for this often: see tender.follow.
 	lookEvery = time.Minute
 	// A shard with no copies keeps no connection to its lenders for longer than this.
 	restAfter = 5 * time.Second
@@ -44,42 +43,33 @@ type Options struct {
 	Shard   *topology.Shard
 	Trust   *trust.Store
 	Log     *slog.Logger
+	// Standing reports whether this process leads the shard, and whether it holds any copy.
+	Standing func() (leads, holdsCopies bool)
 }
 
-// A Tender is the work for one shard.
-type Tender struct {
+// A tender is the work for one shard.
+type tender struct {
 	Options
-	standing func() (leads, holdsCopies bool)
 	holder   client
-	lenders  []*lender
+	lenders  []client
 	auditDue chan struct{}
 }
 
-// New returns a Tender that waits for Run.
-func New(o Options) *Tender {
-	t := &Tender{Options: o, auditDue: make(chan struct{}, 1)}
-	for range o.Cluster.Lenders(o.Shard) {
-		t.lenders = append(t.lenders, &lender{asker: rounds.NewAsker[<-chan struct{}]()})
-	}
-	return t
-}
-
-// Run tends the shard's copies until ctx ends. standing reports whether this process leads the shard, and whether it holds any copy.
-func (t *Tender) Run(ctx context.Context, standing func() (leads, holdsCopies bool)) {
-	o := t.Options
-	if len(t.lenders) == 0 {
+// Run tends the shard's copies until ctx ends.
+func Run(ctx context.Context, o Options) {
+	if len(o.Cluster.Lenders(o.Shard)) == 0 {
 		return
 	}
-	t.standing, t.holder = standing, connect(o, o.Shard)
+	t := &tender{Options: o, holder: connect(o, o.Shard), auditDue: make(chan struct{}, 1)}
 	defer t.holder.Close()
-	for i, s := range o.Cluster.Lenders(o.Shard) {
-		t.lenders[i].client = connect(o, s)
-		defer t.lenders[i].Close()
+	for _, s := range o.Cluster.Lenders(o.Shard) {
+		lender := connect(o, s)
+		defer lender.Close()
+		t.lenders = append(t.lenders, lender)
 	}
 	var working sync.WaitGroup
 	for _, lender := range t.lenders { // apart, so that one that is down delays no other
 		working.Go(func() { t.follow(ctx, lender) })
-		working.Go(func() { t.serveCatchUps(ctx, lender) })
 	}
 	working.Go(func() { t.auditWhenDue(ctx) })
 	working.Wait()
@@ -89,23 +79,22 @@ func (t *Tender) Run(ctx context.Context, standing func() (leads, holdsCopies bo
 //
 // Only a restore or a recovery loses a record, and each brings a new leader, so that is when to audit.
 // The look once a minute finds a copy whose adoption was then under way, and a record whose copy was never made.
-func (t *Tender) follow(ctx context.Context, lender *lender) {
+func (t *tender) follow(ctx context.Context, lender client) {
 	var audited shardclient.View
 	for looked, unfinished := time.Now(), false; pause.For(ctx, sweepEvery); {
-		leads, holdsCopies := t.standing()
-		due := lender.unforgotten.Swap(false) || holdsCopies
+		leads, holdsCopies := t.Standing()
 		if !leads {
-			if audited = (shardclient.View{}); due {
-				_ = t.sweep(ctx, lender.client) // the next one makes up for it
+			if audited = (shardclient.View{}); holdsCopies {
+				_ = t.sweep(ctx, lender) // the next one makes up for it
 			}
 			pause.For(ctx, followerSweepEvery-sweepEvery)
 			continue
 		}
 		lookDue := time.Since(looked) > lookEvery
-		if !due && !unfinished && !lookDue {
+		if !holdsCopies && !unfinished && !lookDue {
 			continue
 		}
-		unfinished = t.sweep(ctx, lender.client) != nil
+		unfinished = t.sweep(ctx, lender) != nil
 		if now := lender.View(); lookDue || now.Term != audited.Term || now.Leader != audited.Leader {
 			audited, looked = now, time.Now()
 			t.wantAudit()
@@ -114,7 +103,7 @@ func (t *Tender) follow(ctx context.Context, lender *lender) {
 }
 
 // sweep ends the copies that the lender lists, and has it forget them.
-func (t *Tender) sweep(ctx context.Context, lender client) error {
+func (t *tender) sweep(ctx context.Context, lender client) error {
 	for {
 		ended, err := t.listEnded(ctx, lender)
 		if len(ended) == 0 {
@@ -140,7 +129,7 @@ func (t *Tender) sweep(ctx context.Context, lender client) error {
 }
 
 // listEnded asks the followers if the lender's leader is slow. An ended lease stays ended, so a stale list does no harm.
-func (t *Tender) listEnded(ctx context.Context, lender client) ([]shardapi.LeaseCopy, error) {
+func (t *tender) listEnded(ctx context.Context, lender client) ([]shardapi.LeaseCopy, error) {
 	list := shardclient.Read{Op: shardapi.OpEndedLeases, Body: []byte(t.Shard.Name)}
 	brief, cancel := context.WithTimeout(ctx, leaderPatience)
 	defer cancel()
@@ -156,7 +145,7 @@ func (t *Tender) listEnded(ctx context.Context, lender client) ([]shardapi.Lease
 	return lender.copies(ctx, list)
 }
 
-func (t *Tender) end(ctx context.Context, copies []shardapi.LeaseCopy) error {
+func (t *tender) end(ctx context.Context, copies []shardapi.LeaseCopy) error {
 	for len(copies) > 0 {
 		reply, err := t.holder.write(ctx, shardapi.OpLeaseEndCopy, copies...)
 		if err != nil {

@@ -16,8 +16,6 @@ type recalls struct {
 	inRound, next  []func(ok bool)
 	writing        []*Router // those that have lately sent a client's write or said that one waits, and missed no recall since
 	commits        delays
-	latest         shardapi.Stamp // of any read, in a round or not
-	revokes        revokes
 }
 
 // recalled is what recalls knows of one router.
@@ -104,13 +102,8 @@ func (p *Proposer) beginRound(now time.Duration) {
 }
 
 func (k *recalls) issue(now time.Duration) shardapi.Stamp {
-	k.issued = k.stamp(now)
+	k.issued = max(shardapi.Stamp(now), k.issued+1)
 	return k.issued
-}
-
-func (k *recalls) stamp(now time.Duration) shardapi.Stamp {
-	k.latest = max(shardapi.Stamp(now), k.latest+1)
-	return k.latest
 }
 
 // enlist has the next reads wait for a router.
@@ -122,20 +115,14 @@ func (k *recalls) enlist(r *Router, now time.Duration) {
 
 // admit takes out of a router's writes those that a read has overtaken, and has later reads wait for that router.
 func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
-	if slices.ContainsFunc(received.writes, pendingWrite.revokes) {
-		k.revokes.received++
-		k.revokes.receivedAt = now
-	}
 	if !slices.ContainsFunc(received.writes, func(w pendingWrite) bool { return w.tied }) {
 		return
 	}
 	k.enlist(from, now)
-	overtaken := func(w pendingWrite) bool {
-		return w.tied && (w.stamp < k.passed || w.revokes() && w.stamp < k.revokes.passed)
-	}
+	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
 	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {
-		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: max(k.passed, k.revokes.passed).Append(nil)})
+		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
 	}
 	taken := len(received.commands)
 	if from.resends = max(from.resends-taken, size-taken); taken < size {
@@ -169,6 +156,5 @@ func (k *recalls) end() {
 		done(false)
 	}
 	k.inRound, k.next = nil, nil
-	k.revokes.received++
 	k.drop(func(*Router) bool { return true })
 }

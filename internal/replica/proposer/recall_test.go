@@ -15,7 +15,6 @@ type paperRouter struct {
 	deafConn
 	recall    shardapi.Stamp
 	overtaken int
-	stamp     shardapi.Stamp // of the last read that overtook a write
 }
 
 func (r *paperRouter) Queue(kind link.Kind, payload func([]byte) []byte) {
@@ -23,7 +22,6 @@ func (r *paperRouter) Queue(kind link.Kind, payload func([]byte) []byte) {
 		r.recall, _ = shardapi.ParseStamp(payload(nil))
 	} else if answer, _ := shardapi.ParseWriteAnswer(payload(nil)); kind == shardapi.FrameWriteAnswer && answer.Reply.Code == shardapi.Overtaken {
 		r.overtaken++
-		r.stamp, _ = shardapi.ParseStamp(answer.Reply.Body)
 	}
 }
 

@@ -229,6 +229,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.compact(c.Body)
 	case shardapi.OpCompactByAge:
 		o.code = s.compactByAge(c.Body)
+	case shardapi.OpRevisionOfAge:
+		o.code, o.detail = s.revisionOfAge(c.Body)
 	case shardapi.OpNewEpoch:
 		o.code = s.newEpoch(c.Body)
 	case shardapi.OpPassRevision:

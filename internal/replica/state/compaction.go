@@ -103,14 +103,19 @@ func (s *Store) compact(body []byte) shardapi.Code {
 }
 
 func (s *Store) compactByAge(body []byte) shardapi.Code {
-	age, err := shardapi.ParseAge(body)
-	if err != nil || age < 0 {
-		return shardapi.Malformed
-	}
-	if revision := s.timeline.writtenBy(s.clock - time.Duration(age)); revision > max(s.compacted, 0) {
+	code, revision := s.revisionOfAge(body)
+	if revision > max(s.compacted, 0) {
 		s.compactTo(revision)
 	}
-	return shardapi.OK
+	return code
+}
+
+func (s *Store) revisionOfAge(body []byte) (code shardapi.Code, revision int64) {
+	age, err := shardapi.ParseAge(body)
+	if err != nil || age < 0 {
+		return shardapi.Malformed, 0
+	}
+	return shardapi.OK, s.timeline.writtenBy(s.clock - time.Duration(age))
 }
 
 func (s *Store) compactTo(revision int64) {

@@ -139,7 +139,7 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 		if !ok || l.isCopy() {
 			return shardapi.LeaseNotFound, 0
 		}
-		if seal, _ := etcdwire.Int(c.Body, 2); seal != 0 && seal != s.leases.seals[id] {
+		if seal, _ := etcdwire.Int(c.Body, 2); !s.leases.meets(id, seal) {
 			return shardapi.LeaseChanged, 0
 		}
 		s.endLease(l)
@@ -169,7 +169,7 @@ func (s *Store) grant(id, ttl int64, skippedSerials uint64) (shardapi.Code, int6
 	return shardapi.OK, ttl
 }
 
-// appendLeaseReply appends the body for a lease operation that succeeded. It appends nothing for any other.
+// appendLeaseReply appends the body for a lease operation or an OpRevisionOfAge that succeeded. It appends nothing for any other.
 func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 	switch c.Op {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseKeepAlive:
@@ -180,7 +180,7 @@ func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 		shared := shardapi.ReadLeaseCopy(&r)
 		shared.Serial = uint64(detail)
 		return shared.Append(b)
-	case shardapi.OpLeaseEndCopy, shardapi.OpLeaseSeal:
+	case shardapi.OpLeaseEndCopy, shardapi.OpLeaseSeal, shardapi.OpRevisionOfAge:
 		return codec.AppendInt(b, detail)
 	default:
 		return b

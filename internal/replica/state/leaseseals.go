@@ -1,7 +1,9 @@
 package state
 
 import (
+	"bytes"
 	"slices"
+	"sort"
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -61,4 +63,49 @@ func (s *Store) setSeal(id, number int64) {
 func (x *execution) appendSeal(id int64) {
 	l, _ := x.store.leases.get(id)
 	x.out = codec.AppendBool(codec.AppendInt(x.out, x.store.leases.seals[id]), l.isCopy())
+}
+
+// meets reports whether a lease meets the condition of a revoke.
+func (ls *leases) meets(id, condition int64) bool {
+	if condition == shardapi.NoCopies {
+		return len(ls.copiesOf(id)) == 0
+	}
+	return condition == 0 || condition == ls.seals[id]
+}
+
+// SealsOn returns the ID and the seal's number of each sealed copy that has one of a ReadRequest's Keys.
+func (s *Store) SealsOn(keys []byte) (seals []byte) {
+	if len(keys) == 0 {
+		return nil
+	}
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closed || len(s.leases.seals) == 0 {
+		return nil
+	}
+	covers := coverOf(keys)
+	for id, number := range s.leases.seals {
+		if l, _ := s.leases.get(id); l.isCopy() && s.db.HasKeyThat(id, covers) {
+			seals = codec.AppendInt(codec.AppendInt(seals, id), number)
+		}
+	}
+	return seals
+}
+
+// coverOf returns a test of whether a key is in a run of KeyRanges. A Txn can have thousands, so it is a search.
+func coverOf(run []byte) func(key []byte) bool {
+	var ranges []shardapi.KeyRange
+	for r := codec.NewReader(run); r.Len() > 0 && r.Err() == nil; {
+		ranges = append(ranges, shardapi.ReadKeyRange(&r))
+	}
+	slices.SortFunc(ranges, func(a, b shardapi.KeyRange) int { return bytes.Compare(a.Start, b.Start) })
+	for i := 1; i < len(ranges); i++ { // so that the last to start by a key reaches furthest
+		if before := ranges[i-1].End; len(ranges[i].End) > 0 && (len(before) == 0 || bytes.Compare(before, ranges[i].End) > 0) {
+			ranges[i].End = before
+		}
+	}
+	return func(key []byte) bool {
+		started := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].Start, key) > 0 })
+		return started > 0 && (len(ranges[started-1].End) == 0 || bytes.Compare(key, ranges[started-1].End) < 0)
+	}
 }

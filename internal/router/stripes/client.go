@@ -8,6 +8,7 @@ package stripes
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -250,7 +251,17 @@ func (c *Client) readAll(ctx context.Context, q shardclient.Read) (replies []sha
 
 // present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
 func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
-	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
+	seals := make([][]byte, len(c.stripes))
+	replies, outcome := c.askAll(ctx, func(ctx context.Context, number int) shardapi.Reply {
+		reply := c.stripes[number].Read(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Keys: q.Keys})
+		if reply.Code == shardapi.LeaseSealed { // the other stripes' are wanted too
+			seals[number], reply.Code = reply.Body, shardapi.OK
+		}
+		return reply
+	})
+	if all := slices.Concat(seals...); outcome.Code == shardapi.OK && len(all) > 0 {
+		return shardapi.Reply{Code: shardapi.LeaseSealed, Body: all}
+	}
 	if !q.Linearizable && c.order.View().LeaderlessFor > 0 { // the stripes that are behind may have nobody to ask
 		for _, reply := range replies {
 			outcome.Revision = min(outcome.Revision, reply.Revision)

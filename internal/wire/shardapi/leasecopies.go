@@ -25,7 +25,11 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 	return copies, nil
 }
 
-// A LeaseSeal keeps keys off a lease from when they are checked against the access rules until the lease is revoked.
+// NoCopies, in place of a seal's number, makes a revoke fail if the lease has a copy.
+const NoCopies = -1
+
+// A LeaseSeal comes before a revoke. It keeps further keys off the lease, so that they can be checked against the access rules.
+// In a holder it also stops linearizable reads of the lease's keys, since that shard cannot tell whether the revoke has been applied.
 //
 // The owner numbers the seal, holders of copies are given that number, and the revoke names it. So the revoke fails once the owner's
 // seal is lifted, which any OpLeaseShare does. A holder's is lifted only after that, and only if it still has the number that it had before.

@@ -24,7 +24,7 @@ const (
 	OpTxn                          // etcd's
 	OpCompact                      // etcd's
 	OpLeaseGrant                   // etcd's; the router has filled in the ID
-	OpLeaseRevoke                  // etcd's, perhaps with a condition: that the lease has the seal whose number is field 2
+	OpLeaseRevoke                  // etcd's, perhaps with a condition: that the lease has the seal whose number is field 2, or NoCopies
 	OpLeaseKeepAlive               // etcd's
 	OpCompactByAge                 // Age: compacts to the newest revision at least that old
 	OpLeaseShare                   // LeaseCopy, to the owner; replies with a Serial, which is not the one given
@@ -45,6 +45,7 @@ const (
 	OpPassRevision                 // a varint: if the shard is below that revision, it goes to the next epoch's first, with no history
 	OpLeaseSeal                    // LeaseSeal; replies with its number, as a varint
 	OpLeaseUnseal                  // LeaseSeal: lifts the seal if it has that number
+	OpRevisionOfAge                // Age: changes nothing, and replies with the revision that OpCompactByAge would compact to, as a varint
 )
 
 // Reads are answered from one replica's memory.
@@ -102,7 +103,7 @@ const (
 	AlarmedCorrupt
 	Superseded   // a later run has taken the move over, or the run's fence has lapsed
 	LeaseChanged // the condition of a revoke does not hold
-	LeaseSealed  // a put names a lease that has a LeaseSeal
+	LeaseSealed  // a put names a lease that has a LeaseSeal. For a read, Reply.Body is a run of varint IDs and seal numbers
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

@@ -2,6 +2,7 @@ package mvcc
 
 import (
 	"bytes"
+	"slices"
 
 	"example.com/keyspace.git/internal/replica/state/arena"
 )
@@ -59,6 +60,12 @@ func (db *DB) detach(v *Version) {
 
 // HasKeys reports whether any live key has the lease.
 func (db *DB) HasKeys(lease int64) bool { return db.leased[lease] != nil }
+
+// HasKeyThat reports whether any live key with the lease passes a test.
+func (db *DB) HasKeyThat(lease int64, passes func(key []byte) bool) bool {
+	m := db.leased[lease]
+	return m != nil && slices.ContainsFunc(m.refs, func(ref arena.Ref) bool { return ref&gapBit == 0 && passes(db.versions.at(ref).Key()) })
+}
 
 // LeasesInUse returns the number of leases that have a live key.
 func (db *DB) LeasesInUse() int64 { return int64(len(db.leased)) }
