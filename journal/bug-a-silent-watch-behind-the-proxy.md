@@ -8,4 +8,4 @@
 
 **Test.** `TestAWatchOverShardsEndsBehindTheProxyToo`.
 
-**Cost.** The error is not the true one, also for a direct clientv3 that asks for both. A client that lists again after a compaction polls, and so stays right. A denied watch is still silent behind the proxy.
+**Cost.** The error is not the true one, also for a direct clientv3 that asks for both. A client that lists again after a compaction polls, and so stays right. [Other refusals](bug-the-proxy-joins-watches-to-a-dead-one.md) were mended later.

@@ -15,7 +15,10 @@ import (
 
 // behindProxy returns a client of etcd's grpc-proxy, before the unified port of a new cluster.
 func behindProxy(t *testing.T) *clientv3.Client {
-	cluster := harness.Start(t, harness.Options{Config: "shards: [pods]"})
+	return proxyTo(t, harness.Start(t, harness.Options{Config: "shards: [pods]"}))
+}
+
+func proxyTo(t *testing.T, cluster *harness.Cluster) *clientv3.Client {
 	port, reservation, err := host.ReservePorts()
 	must(t, err)
 	t.Cleanup(func() { reservation.Close() })

@@ -227,6 +227,12 @@ func (m *model) read(s *modelStream, most int, wait time.Duration) {
 
 func (m *model) check(s *modelStream, r *pb.WatchResponse) {
 	w, revision := s.watches[r.WatchId], r.Header.Revision
+	if r.CompactRevision != 0 && w != nil && w.request.PrevKv && w.request.ProgressNotify {
+		if revision != pastEveryWatch {
+			m.t.Fatalf("a proxy would join later watches to %v", r)
+		}
+		revision = 0
+	}
 	switch {
 	case revision > m.revision:
 		m.t.Fatalf("%v is ahead of revision %d", r, m.revision)

@@ -144,10 +144,10 @@ func (s *stream) handle(r *request) bool {
 
 func (s *stream) create(r *request, reply response) {
 	w, err := s.newWatcher(r)
-	if status.Code(err) == codes.InvalidArgument && mayBeOfProxy(r.message.GetCreateRequest()) {
+	if err != nil && mayBeOfProxy(r.message.GetCreateRequest()) {
 		reply.id = s.freeID()
 		s.send(reply)
-		s.send(response{id: reply.id, canceled: true, compacted: 1, reason: status.Convert(err).Message()})
+		s.send(response{revision: pastEveryWatch, id: reply.id, canceled: true, compacted: 1, reason: status.Convert(err).Message()})
 		return
 	}
 	if err != nil {
@@ -160,8 +160,7 @@ func (s *stream) create(r *request, reply response) {
 	s.send(reply)
 	// History may outlast a compaction for the sake of watches under way, but no new one may start in it.
 	if compacted := r.barrier.compacted; w.start != 0 && w.start < compacted || r.barrier.movedOut {
-		s.drop(w)
-		s.send(response{hub: w.hub, id: w.id, canceled: true, compacted: compacted})
+		s.endAsCompacted(w, compacted)
 		return
 	}
 	if w.notify {
@@ -171,9 +170,22 @@ func (s *stream) create(r *request, reply response) {
 }
 
 // mayBeOfProxy knows the options of every watch by etcd's grpc-proxy. It passes on no end of a watch but a
-// compaction, so its client would wait for ever on one that the port cannot serve, such as a watch over shards.
+// compaction, so its client would wait for ever on one that is refused.
 func mayBeOfProxy(create *pb.WatchCreateRequest) bool {
 	return create.PrevKv && create.ProgressNotify && create.WatchId == 0
+}
+
+// pastEveryWatch heads the end of a proxy's watch. The proxy keeps an ended watch until its last
+// client has left, and joins to it every new one that starts after the revision of its last header.
+const pastEveryWatch = shardapi.NoOneRevision
+
+func (s *stream) endAsCompacted(w *watcher, compacted int64) {
+	s.drop(w)
+	notice := response{hub: w.hub, id: w.id, canceled: true, compacted: compacted}
+	if w.mayBeOfProxy {
+		notice.revision = pastEveryWatch
+	}
+	s.send(notice)
 }
 
 func (s *stream) freeID() int64 {
@@ -205,6 +217,7 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		fragment: create.Fragment,
 		notify:   create.ProgressNotify,
 
+		mayBeOfProxy:       mayBeOfProxy(create),
 		startsAtCompaction: create.StartRevision == r.barrier.compacted,
 	}
 	if err := r.hub.add(w, r.name); err != nil {

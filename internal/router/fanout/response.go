@@ -15,7 +15,7 @@ const (
 
 // A response is a WatchResponse but for its events.
 type response struct {
-	hub                         *Hub // supplies the header; without one it is empty
+	hub                         *Hub // supplies the header; without one it has only the revision
 	revision, id, compacted     int64
 	created, canceled, fragment bool
 	reason                      string
@@ -25,7 +25,7 @@ func (r response) append(b []byte) []byte {
 	if r.hub != nil {
 		b = r.hub.options.Header(b, r.revision)
 	} else {
-		b = etcdwire.AppendLength(b, 1, 0)
+		b = etcdwire.AppendHeader(b, 0, 0, r.revision, 0)
 	}
 	b = etcdwire.AppendInt(b, 2, r.id)
 	b = appendFlag(b, 3, r.created)

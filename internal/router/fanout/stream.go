@@ -123,8 +123,7 @@ func (s *stream) deliver(w *watcher) step {
 	st := w.hub.advance(w, s.room, e.runs)
 	e.runs, st.runs = st.runs, nil
 	if st.compacted != 0 {
-		s.drop(w)
-		s.send(response{hub: w.hub, id: w.id, canceled: true, compacted: st.compacted})
+		s.endAsCompacted(w, st.compacted)
 		return step{place: closed}
 	}
 	if e.sendEvents(w, st.through) {

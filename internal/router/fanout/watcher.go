@@ -19,6 +19,7 @@ type watcher struct {
 
 	// Fixed at creation.
 	noPut, noDelete, fragment, notify bool
+	mayBeOfProxy                      bool
 	startsAtCompaction                bool // so the versions that its first revision replaced are gone
 
 	ready bool // in stream.inbox.ready, whose lock guards this
