@@ -17,5 +17,6 @@ which it learns from a roll call on each new connection. Leadership moved after 
 **Cost.** A delay of over 350 ms that suddenly strikes only the way to the leader now moves it, as one on the way back did already.
 
 **Tests.** `TestWritesGoOnWhenTheLeaderCannotHearItsRouters`, and in `shardclient`, `TestACutThatPassesBeaconsIsReportedAsSoon` and `TestALeaderThatAloneIsFarIsNoCut`.
-The first had a limit of 1 s, which two overloaded cores miss with the fix (0.8 to 1.15 s). It now also cuts one router alone, which without the fix lasts until the link's own limit of 4 s, and checks against that.
+The first has a limit of 1 s, which two overloaded cores once missed with the fix (0.8 to 1.15 s). It also cuts one router alone, which without the fix lasts until the link's own limit of 4 s.
+Its limit was raised to those 4 s for a while, and [has been put back](bug-what-turns-cost-other-clients.md).
 The second holds the 350 ms, on a clock of its own.

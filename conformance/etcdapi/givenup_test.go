@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -219,10 +220,20 @@ func TestReadsDoNotStarveAVeryFarClientsWrites(t *testing.T) {
 }
 
 func writeBesideReads(t *testing.T, lag time.Duration, writes int) {
+	writeBeside(t, lag, writes, func(ctx context.Context, c *clientv3.Client) error {
+		_, err := c.Get(ctx, defaultKey)
+		return err
+	})
+}
+
+func writeBeside(t *testing.T, lag time.Duration, writes int, read func(context.Context, *clientv3.Client) error) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
 	endpoints := cluster.Endpoints("")
 	far, line := dialHeld(t, cluster, endpoints[0])
+	if lag > time.Second { // a router has no use for an answer that took over twice as long as the last
+		line.lag.Store(int64(lag * 2 / 3))
+	}
 	put(t, far, defaultKey, "")
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
@@ -233,7 +244,7 @@ func writeBesideReads(t *testing.T, lag time.Duration, writes int) {
 		reader := cluster.Dial(nil, endpoint)
 		running.Go(func() {
 			for ctx.Err() == nil {
-				if _, err := reader.Get(ctx, defaultKey); err != nil && ctx.Err() == nil {
+				if err := read(ctx, reader); err != nil && ctx.Err() == nil {
 					t.Error(err)
 				}
 			}
@@ -242,4 +253,21 @@ func writeBesideReads(t *testing.T, lag time.Duration, writes int) {
 	for range writes {
 		put(t, far, defaultKey, "")
 	}
+}
+
+// No read waits for a client whose pings take this long, so any read that barred all writes would have its put refused.
+func TestProbesAndConflictsDoNotStarveASlowClientsOtherKeys(t *testing.T) {
+	writeBeside(t, 2100*time.Millisecond, 1, func(ctx context.Context, c *clientv3.Client) error {
+		_, err := c.Get(ctx, "/registry/health")
+		return errors.Join(err, conflict(ctx, c, fmt.Sprintf("%s/%p", defaultKey, c)))
+	})
+}
+
+func TestConflictsDoNotStarveAFarClientsWritesOfTheirKey(t *testing.T) {
+	writeBeside(t, 100*time.Millisecond, 3, func(ctx context.Context, c *clientv3.Client) error { return conflict(ctx, c, defaultKey) })
+}
+
+func conflict(ctx context.Context, c *clientv3.Client, key string) error {
+	_, err := c.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(key), "=", 1)).Then(clientv3.OpPut(key, "")).Else(clientv3.OpGet(key)).Commit()
+	return err
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -96,7 +97,7 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		return q, id.Err()
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
-	q.Keys = bytes.Clone(q.Keys)
+	q.Keys, q.OnlyKey = bytes.Clone(q.Keys), bytes.Clone(q.OnlyKey)
 	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
 		q.ctx = r.open.begin(q.ID)
 	}
@@ -104,10 +105,20 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 }
 
 func (r *reader) startAfterWrites(group []question) {
+	r.startAfter(nil, slices.DeleteFunc(group, func(q question) bool {
+		if len(q.OnlyKey) > 0 {
+			r.startAfter(q.OnlyKey, []question{q})
+		}
+		return len(q.OnlyKey) > 0
+	}))
+}
+
+// startAfter starts reads after the writes of one key, or of all if that is nil.
+func (r *reader) startAfter(key []byte, group []question) {
 	if len(group) == 0 {
 		return
 	}
-	r.readAfterWrites(func(ok bool) {
+	r.readAfterWritesOf(key, func(ok bool) {
 		go func() {
 			for _, q := range group {
 				r.start(q, ok)

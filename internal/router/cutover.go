@@ -20,11 +20,12 @@ const maxPause = 5 * time.Second
 
 var errKeysMoved = status.Error(codes.Unavailable, "keyspace: watched keys have moved to another shard")
 
-// A detour is how to route a call again. It is zero unless a cutover was pending when the call came.
+// A detour is how to route a call again. Its cutover is nil unless one was pending when the call came.
 type detour struct {
 	cutover <-chan struct{}
 	port    *port
 	op      shardapi.Op
+	began   time.Time // when the call first came, if it has been routed before
 }
 
 // takeDetour reports whether it has taken charge of a call that changed nothing.
@@ -42,8 +43,8 @@ func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
 		defer paused.stopWaiting()
 		select {
 		case <-d.cutover:
-			d.port.keyValue(call, d.op)
-		case <-time.After(maxPause):
+			d.port.keyValue(call, d.op, paused.start)
+		case <-time.After(min(maxPause, time.Until(paused.limit()))):
 			paused.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
 		}
 	}(c.detour)

@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
@@ -15,10 +16,10 @@ import (
 
 var parsers = sync.Pool{New: func() any { return new(etcdwire.Request) }}
 
-// keyValue serves Range, Put, DeleteRange and Txn.
-func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
+// keyValue serves Range, Put, DeleteRange and Txn. began is zero unless the call has waited at a cutover.
+func (p *port) keyValue(call *rpc.Call, op shardapi.Op, began time.Time) {
 	request := parsers.Get().(*etcdwire.Request)
-	d := detour{p.cluster.PendingCutover(), p, op}
+	d := detour{p.cluster.PendingCutover(), p, op, began}
 	err := request.Parse(op, call.Body())
 	switch {
 	case err != nil:
@@ -33,7 +34,7 @@ func (p *port) keyValue(call *rpc.Call, op shardapi.Op) {
 	switch {
 	case err == nil:
 	case d.cutover != p.cluster.PendingCutover():
-		p.keyValue(call, op) // its keys changed owner while it was being routed
+		p.keyValue(call, op, began) // its keys changed owner while it was being routed
 	default:
 		reject(call, err)
 	}
@@ -58,6 +59,9 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 	if !request.ReadOnly() {
 		if err := p.admitWrite(&c, request, spans, len(call.Body())); err != nil {
 			return err
+		}
+		if !d.began.IsZero() {
+			c.start = d.began // so its limit stays
 		}
 		if c.reading = request.Reading(); s == p.home {
 			submit(call, c, op, call.Body(), nil)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"slices"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -48,10 +49,10 @@ func (p *port) newServer(ctx context.Context, config *tls.Config, files *semapho
 		Priority: priority, TLS: config, Hold: p.trust.Hold, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
 	})
 	unary := map[string]func(*rpc.Call){
-		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange) },
-		pb.KV_Put_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpPut) },
-		pb.KV_DeleteRange_FullMethodName:         func(c *rpc.Call) { p.keyValue(c, shardapi.OpDeleteRange) },
-		pb.KV_Txn_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpTxn) },
+		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange, time.Time{}) },
+		pb.KV_Put_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpPut, time.Time{}) },
+		pb.KV_DeleteRange_FullMethodName:         func(c *rpc.Call) { p.keyValue(c, shardapi.OpDeleteRange, time.Time{}) },
+		pb.KV_Txn_FullMethodName:                 func(c *rpc.Call) { p.keyValue(c, shardapi.OpTxn, time.Time{}) },
 		pb.KV_Compact_FullMethodName:             p.compact,
 		pb.Lease_LeaseGrant_FullMethodName:       p.leaseGrant,
 		pb.Lease_LeaseRevoke_FullMethodName:      p.leaseRevoke,

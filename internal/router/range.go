@@ -92,6 +92,9 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 	q.detour = d
 	if q.small() || q.pieces == nil && !q.op.InKeyOrder() {
 		read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
+		if len(q.op.End) == 0 && q.op.Revision <= 0 && p.cluster.IsHealthKey(q.op.Key) {
+			read.OnlyKey = q.op.Key // a probe must not fail for another client's slowness
+		}
 		q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) { return q.readOnePage(ctx, room, read) })
 		return nil
 	}

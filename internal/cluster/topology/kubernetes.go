@@ -22,6 +22,11 @@ func (b *builder) checkEtcdPrefix() error {
 	return nil
 }
 
+// IsHealthKey reports whether key is what etcdctl or kube-apiserver reads as a probe.
+func (c *Cluster) IsHealthKey(key []byte) bool {
+	return string(key) == healthKey || c.IsAPIServerHealthKey(key)
+}
+
 // IsAPIServerHealthKey reports whether key is what kube-apiserver reads from each backend for its own probes.
 func (c *Cluster) IsAPIServerHealthKey(key []byte) bool {
 	n := len(c.EtcdPrefix)
@@ -31,7 +36,7 @@ func (c *Cluster) IsAPIServerHealthKey(key []byte) bool {
 // EveryShardKey reports whether every shard's port keeps its own copy of key,
 // whoever owns it: kube-apiserver's compaction mark and the health checks' keys.
 func (c *Cluster) EveryShardKey(key []byte) bool {
-	return string(key) == compactionKey || string(key) == healthKey || c.IsAPIServerHealthKey(key)
+	return string(key) == compactionKey || c.IsHealthKey(key)
 }
 
 // EveryShardKeys lists the keys for which EveryShardKey is true.

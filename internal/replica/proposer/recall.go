@@ -8,14 +8,26 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+// While routers hold a round for their clients, the next begins after this long, so that no read waits for two holds in a row.
+const overlapAfter = 100 * time.Millisecond
+
+// A round is reads with one stamp.
+type round struct {
+	stamp shardapi.Stamp
+	reads []func(ok bool)
+}
+
 // recalls is a leader's side of the rule at shardapi.Stamp. Reads go on in rounds, each with one stamp.
 //
 // Only passed keeps answers right. Whom reads wait for, and how long, decides just how often a write has to be sent again.
 type recalls struct {
 	issued, passed shardapi.Stamp // the latest, and the latest whose reads have gone on
 	inRound, next  []func(ok bool)
+	earlier        []round   // still held, oldest first. They go on with inRound at the latest
 	writing        []*Router // those that have lately sent a client's write or said that one waits, and missed no recall since
 	commits        delays
+	latest         shardapi.Stamp // of any read, in a round or not
+	keys           keyReads
 }
 
 // recalled is what recalls knows of one router.
@@ -23,8 +35,8 @@ type recalled struct {
 	writing bool
 	wroteAt time.Duration
 
-	awaitedUntil time.Duration // 0 unless the round waits for it
-	answered     shardapi.Stamp
+	awaitedUntil       time.Duration  // 0 unless the round waits for it
+	answered, released shardapi.Stamp // the latest
 
 	answers delays
 	resends int // the bytes of its overtaken writes that have yet to come again
@@ -62,11 +74,13 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 	if h.More && p.serving {
 		p.recalls.enlist(from, now)
 	}
-	if r.answered = h.Stamp; h.Stamp != p.recalls.issued || r.awaitedUntil == 0 {
-		return
+	if r.answered = max(r.answered, h.Stamp); h.For == 0 {
+		r.released = h.Stamp
 	}
-	if r.awaitedUntil = 0; h.For > 0 {
-		r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+p.slack(from), now
+	if h.Stamp == p.recalls.issued && r.awaitedUntil != 0 {
+		if r.awaitedUntil = 0; h.For > 0 {
+			r.awaitedUntil, r.wroteAt = now+min(h.For, shardapi.LongestHold)+p.slack(from), now
+		}
 	}
 	p.Tick(n, now)
 }
@@ -75,13 +89,29 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 func (p *Proposer) Tick(n *consensus.Node, now time.Duration) {
 	for k := &p.recalls; len(k.inRound)+len(k.next) > 0; p.beginRound(now) {
 		k.drop(func(r *Router) bool { return r.awaitedUntil != 0 && now >= r.awaitedUntil })
-		if slices.ContainsFunc(k.writing, func(r *Router) bool { return r.awaitedUntil != 0 }) {
+		for ; len(k.earlier) > 0 && !k.awaits(func(r *Router) bool { return r.released < k.earlier[0].stamp }); k.earlier = slices.Delete(k.earlier, 0, 1) {
+			p.pass(n, k.earlier[0])
+		}
+		switch {
+		case !k.awaits(func(*Router) bool { return true }):
+			p.pass(n, round{k.issued, k.inRound})
+		case len(k.next) == 0 || now < time.Duration(k.issued)+overlapAfter || k.awaits(func(r *Router) bool { return r.answered < k.issued }):
 			return
+		default:
+			k.earlier = append(k.earlier, round{k.issued, slices.Clone(k.inRound)})
 		}
-		k.passed = k.issued
-		for _, done := range k.inRound {
-			p.readAfterQueue(n, done)
-		}
+	}
+}
+
+// awaits reports whether the latest round waits for a router of some kind.
+func (k *recalls) awaits(such func(*Router) bool) bool {
+	return slices.ContainsFunc(k.writing, func(r *Router) bool { return r.awaitedUntil != 0 && such(r) })
+}
+
+func (p *Proposer) pass(n *consensus.Node, r round) {
+	p.recalls.passed = r.stamp
+	for _, done := range r.reads {
+		p.readAfterQueue(n, done)
 	}
 }
 
@@ -95,15 +125,20 @@ func (p *Proposer) beginRound(now time.Duration) {
 	stamp := k.issue(now)
 	p.dropIdle(now)
 	for _, r := range k.writing {
-		r.awaitedUntil = now + p.slack(r)
+		r.awaitedUntil = max(r.awaitedUntil, now+p.slack(r))
 		r.Conn.Queue(shardapi.FrameRecall, stamp.Append)
 		r.Conn.Flush()
 	}
 }
 
 func (k *recalls) issue(now time.Duration) shardapi.Stamp {
-	k.issued = max(shardapi.Stamp(now), k.issued+1)
+	k.issued = k.stamp(now)
 	return k.issued
+}
+
+func (k *recalls) stamp(now time.Duration) shardapi.Stamp {
+	k.latest = max(shardapi.Stamp(now), k.latest+1)
+	return k.latest
 }
 
 // enlist has the next reads wait for a router.
@@ -122,7 +157,11 @@ func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
 	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {
-		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
+		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: k.passed}.Append(nil)})
+	}
+	barred := func(w pendingWrite) bool { return k.keys.bars(w, now) }
+	if slices.ContainsFunc(received.writes, barred) {
+		received.drop(barred, shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: k.latest, Alone: true}.Append(nil)})
 	}
 	taken := len(received.commands)
 	if from.resends = max(from.resends-taken, size-taken); taken < size {
@@ -152,9 +191,11 @@ func (k *recalls) drop(unwanted func(*Router) bool) {
 
 // end fails the reads that wait, at the end of a reign.
 func (k *recalls) end() {
-	for _, done := range slices.Concat(k.inRound, k.next) {
-		done(false)
+	for _, r := range append(k.earlier, round{reads: k.inRound}, round{reads: k.next}) {
+		for _, done := range r.reads {
+			done(false)
+		}
 	}
-	k.inRound, k.next = nil, nil
+	k.earlier, k.inRound, k.next = nil, nil, nil
 	k.drop(func(*Router) bool { return true })
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -15,6 +16,7 @@ type paperRouter struct {
 	deafConn
 	recall    shardapi.Stamp
 	overtaken int
+	stamp     shardapi.Stamp // of the last read that overtook a write
 }
 
 func (r *paperRouter) Queue(kind link.Kind, payload func([]byte) []byte) {
@@ -22,6 +24,8 @@ func (r *paperRouter) Queue(kind link.Kind, payload func([]byte) []byte) {
 		r.recall, _ = shardapi.ParseStamp(payload(nil))
 	} else if answer, _ := shardapi.ParseWriteAnswer(payload(nil)); kind == shardapi.FrameWriteAnswer && answer.Reply.Code == shardapi.Overtaken {
 		r.overtaken++
+		by, _ := shardapi.ParseOvertaking(answer.Reply.Body)
+		r.stamp = by.Stamp
 	}
 }
 
@@ -44,8 +48,15 @@ func newRecallScene(t *testing.T) *recallScene {
 
 // write reports whether a client's write with that stamp was appended.
 func (s *recallScene) write(stamp shardapi.Stamp) bool {
+	return s.offer(shardapi.WriteRequest{Stamp: stamp}, nil)
+}
+
+func (s *recallScene) offer(w shardapi.WriteRequest, request *etcdwire.Request) bool {
+	w.Term, w.AppendBy, w.Tied = s.node.Term(), time.Hour, true
 	received, overtaken := new(Batch), s.router.overtaken
-	received.Add(&s.router.Router, &shardapi.WriteRequest{Term: s.node.Term(), AppendBy: time.Hour, Tied: true, Stamp: stamp})
+	if received.Add(&s.router.Router, &w); request != nil {
+		received.NameKeys(request)
+	}
 	s.p.Enqueue(&s.router.Router, received, s.now)
 	appended := s.p.Take(s.node, s.now).Len() == 1
 	s.p.Propose(s.node, []byte("entry"), s.now)
@@ -82,6 +93,23 @@ func TestAReadWaitsForAHoldAndThenBarsOlderWrites(t *testing.T) {
 	}
 	if s.write(0) || !s.write(s.router.recall) {
 		t.Error("the stamp did not decide which write may follow the read")
+	}
+}
+
+func TestAReadDoesNotWaitForTheHoldsOfLaterReads(t *testing.T) {
+	s := newRecallScene(t)
+	var stamps []shardapi.Stamp
+	for range 3 {
+		s.read()
+		s.hold(shardapi.LongestHold)
+		stamps = append(stamps, s.router.recall)
+		s.answeredAfter(overlapAfter)
+	}
+	for i, stamp := range stamps {
+		s.p.Held(s.node, &s.router.Router, shardapi.Hold{Stamp: stamp}, s.now)
+		if s.answeredAfter(0) != i+1 || s.write(stamp-1) || !s.write(stamp) {
+			t.Fatalf("after release %d of %v, %d reads were answered, or the wrong writes barred", i+1, stamps, s.reads)
+		}
 	}
 }
 

@@ -98,7 +98,7 @@ func (w *Writer) Heard(line presence.Line, open bool, now time.Duration) {
 	for _, write := range parked {
 		w.enqueue(write, now)
 	}
-	if w.fill(now); w.recall.pending && w.lacksAnswer(c) {
+	if w.fill(now); len(w.recalls) > 0 && w.lacksAnswer(c, w.recalls[len(w.recalls)-1].mark) {
 		w.probe(c, now) // that probe had left before the recall
 	}
 	w.Pump(now)

@@ -67,3 +67,26 @@ func TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime(t *testing.T) {
 	}
 	knownbug.Shows(t, "reads starve the writes of a client over 2 s away", broken)
 }
+
+func TestARecallWaitsForOneAnswerOfASlowClientAndALaterRecallForTheNext(t *testing.T) {
+	const trip = 1500 * time.Millisecond
+	s := newRecallScene(trip)
+	other := &recallScene{now: s.now, seen: s.seen}
+	for i, line := range []*recallScene{s, other} {
+		write := aPut(patientCaller{presence.Tie{Line: line}})
+		line.now = s.now
+		s.w.Submit(write, nil, s.now)
+		s.w.clients.miss(&write.progress)
+		s.pass(trip / 6)
+		s.w.Recalled(s, shardapi.Stamp(i+1), s.now)
+		s.pass(trip / 3)
+	}
+	if s.clientAnswers(); s.holds[len(s.holds)-1] != (shardapi.Hold{Stamp: 1, More: true}) || len(s.attempts) != 1 {
+		t.Fatalf("after the first client's answer there were holds %v and %d attempts", s.holds, len(s.attempts))
+	}
+	s.pass(trip / 2)
+	other.now = s.now
+	if other.clientAnswers(); s.holds[len(s.holds)-1] != (shardapi.Hold{Stamp: 2}) || len(s.attempts) != 2 || s.last().Stamp != 1 {
+		t.Errorf("after the second's there were holds %v and attempts %+v", s.holds, s.attempts)
+	}
+}

@@ -1,6 +1,7 @@
 package session
 
 import (
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -19,7 +20,6 @@ type mark struct {
 // A recall is a router's side of the rule at shardapi.Stamp: reads that the leader holds for this Writer.
 type recall struct {
 	mark
-	pending   bool
 	releaseBy time.Duration
 	awaited   []*client // had unsent writes when it came
 }
@@ -29,26 +29,27 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 	if conn != w.conn {
 		return
 	}
-	r := &w.recall
-	clear(r.awaited)
-	*r = recall{mark: mark{stamp, now}, pending: true, releaseBy: now, awaited: r.awaited[:0]}
+	r := recall{mark: mark{stamp, now}, releaseBy: now}
+	if len(w.recalls) > 0 {
+		r.releaseBy = max(now, w.recalls[len(w.recalls)-1].releaseBy)
+	}
 	for _, c := range w.clients.list {
-		if !w.lacksAnswer(c) {
+		if !w.lacksAnswer(c, r.mark) {
 			continue
 		}
-		if w.probe(c, now); c.worthWaiting(now) {
+		if w.probe(c, now); r.waitsFor(c, now) {
 			r.awaited, r.releaseBy = append(r.awaited, c), max(r.releaseBy, now+min(2*c.patience(), mostPatience)) // for a probe under way, and one more
 		}
 	}
-	if len(r.awaited) > 0 {
+	if w.recalls = append(w.recalls, r); r.releaseBy > now {
 		w.tell(shardapi.Hold{Stamp: stamp, For: r.releaseBy - now}, now)
 	}
 	w.release(now)
 }
 
-// lacksAnswer reports whether a client has writes to send that could not carry the recall's stamp.
-func (w *Writer) lacksAnswer(c *client) bool {
-	return c.unsent > 0 && !c.gone && !w.covers(c.line.Seen().Asked, w.recall.mark)
+// lacksAnswer reports whether a client has writes to send that could not carry a mark's stamp.
+func (w *Writer) lacksAnswer(c *client, m mark) bool {
+	return c.unsent > 0 && !c.gone && !w.covers(c.line.Seen().Asked, m)
 }
 
 // covers reports whether a probe left after a mark.
@@ -67,22 +68,23 @@ func (c *client) patience() time.Duration {
 	return min(leastPatience+2*trip, most)
 }
 
-func (c *client) worthWaiting(now time.Duration) bool { return now < c.probedAt+c.patience() }
+// waitsFor reports whether a client's answer is worth waiting for. A slow one's is not if its probe left after the recall, which it then covers.
+func (r *recall) waitsFor(c *client, now time.Duration) bool {
+	return now < c.probedAt+c.patience() && (c.probedAt <= r.heardAt || c.line.Seen().RoundTrip <= usualPatience)
+}
 
-// release lets the reads of a recall go on, if no client is left to wait for.
+// release lets the reads of the oldest recalls go on, if no client is left to wait for.
 func (w *Writer) release(now time.Duration) {
-	r := &w.recall
-	if !r.pending {
-		return
-	}
-	for ; len(r.awaited) > 0 && now < r.releaseBy; r.awaited = r.awaited[:len(r.awaited)-1] {
-		if c := r.awaited[len(r.awaited)-1]; w.lacksAnswer(c) && c.worthWaiting(now) {
-			return
+	for ; len(w.recalls) > 0; w.recalls = slices.Delete(w.recalls, 0, 1) {
+		r := &w.recalls[0]
+		for ; len(r.awaited) > 0 && now < r.releaseBy; r.awaited = r.awaited[:len(r.awaited)-1] {
+			if c := r.awaited[len(r.awaited)-1]; w.lacksAnswer(c, r.mark) && r.waitsFor(c, now) {
+				return
+			}
 		}
+		w.adopt(r.mark)
+		w.tell(shardapi.Hold{Stamp: r.stamp}, now)
 	}
-	r.pending = false
-	w.adopt(r.mark)
-	w.tell(shardapi.Hold{Stamp: r.stamp}, now)
 }
 
 // adopt has writes carry a stamp from now on, unless they have a later one.
@@ -90,6 +92,14 @@ func (w *Writer) adopt(m mark) {
 	if m.stamp > w.mark.stamp {
 		w.mark = m
 	}
+}
+
+// markOf returns the mark whose stamp a write is to carry.
+func (w *Writer) markOf(p *progress) mark {
+	if p.mark.stamp > w.mark.stamp && p.mark.heardAt > w.followedAt { // another leader's stamps mean nothing
+		return p.mark
+	}
+	return w.mark
 }
 
 // tell sends a Hold behind the writes so far.

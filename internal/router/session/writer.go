@@ -10,6 +10,7 @@
 package session
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -54,6 +55,7 @@ type Writer struct {
 	leader       *PeerClock
 	conn         Conn
 	term         uint64
+	followedAt   time.Duration // when those changed
 	leaderLost   time.Duration
 	leaderlessAt time.Duration // when there was last none
 	trips        roundTrips
@@ -72,8 +74,8 @@ type Writer struct {
 	unsent      bool // some of numbered have no attempt under way
 
 	clients clients
-	mark    mark // what writes carry
-	recall  recall
+	mark    mark     // what writes carry
+	recalls []recall // not yet released, oldest first
 
 	credit  credit
 	ready   []*Write // have had their turn in the queue, and then waited to hear from their callers
@@ -104,7 +106,7 @@ func (w *Writer) HasWork() bool { return w.Waiting() || len(w.numbered) > 0 }
 
 // Waiting reports whether any write has yet to be sent, or reads wait for one. Tick should then be called every few milliseconds.
 func (w *Writer) Waiting() bool {
-	return w.queue.Len()+len(w.ready)+w.clients.parked > 0 || w.recall.pending
+	return w.queue.Len()+len(w.ready)+w.clients.parked > 0 || len(w.recalls) > 0
 }
 
 // LeaderLost returns when there was last a leader.
@@ -188,8 +190,8 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 	if w.leader == nil || (leader.Conn == w.conn && leader.Term == w.term) {
 		return
 	}
-	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit()
-	w.mark, w.recall = mark{heardAt: now}, recall{} // an earlier leader may have answered reads until now
+	w.conn, w.term, w.followedAt, w.credit = leader.Conn, leader.Term, now, newCredit()
+	w.mark, w.recalls = mark{heardAt: now}, nil // an earlier leader may have answered reads until now
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
 			write.progress.conn, write.progress.inDoubt = nil, true
@@ -310,7 +312,8 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 		Term:     w.term,
 		AppendBy: w.leader.at(until),
 		Tied:     p.tie.Line != nil,
-		Stamp:    w.mark.stamp,
+		Stamp:    w.markOf(p).stamp,
+		Again:    p.mark.stamp != 0 && now-p.overtakenAt > leastPatience,
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Regular:  write.Ticket.Regular,
@@ -338,8 +341,12 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 		w.session = 0
 	}
 	if code == shardapi.Overtaken {
-		stamp, _ := shardapi.ParseStamp(a.Reply.Body) // a wrong one only has the write overtaken again
-		w.adopt(mark{stamp, now})
+		by, _ := shardapi.ParseOvertaking(a.Reply.Body) // a wrong one only has the write overtaken again
+		if by.Alone {
+			p.mark, p.overtakenAt = mark{by.Stamp, now}, cmp.Or(p.overtakenAt, now)
+		} else {
+			w.adopt(mark{by.Stamp, now})
+		}
 	}
 	if code == shardapi.Overtaken || code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
 		if w.clients.addUnsent(p); code == shardapi.Overtaken && w.leader != nil {

@@ -217,6 +217,7 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 			answers = c.takeAnswers(r, conn, answers)
 			c.update(func(now time.Duration) {
 				r.contact.hear(conn, beacon, now)
+				r.contact.attendance.countResent(conn.Resent(), now)
 				c.chooseRoutesLocked(now)
 				c.writer.Pump(now)
 			})
@@ -226,7 +227,10 @@ func (c *Client) listen(r *replica, conn *link.Conn) {
 				return
 			}
 			answers = c.takeAnswers(r, conn, answers)
-			c.update(func(now time.Duration) { r.contact.hearPresent(present.Slack, now) })
+			c.update(func(now time.Duration) {
+				r.contact.hearPresent(present.Slack, now)
+				r.contact.attendance.countResent(conn.Resent(), now)
+			})
 		case shardapi.FrameGrant:
 			grant, err := shardapi.ParseGrant(payload)
 			if err != nil {

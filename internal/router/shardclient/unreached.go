@@ -2,6 +2,7 @@ package shardclient
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -17,11 +18,13 @@ import (
 // say how much longer than usual they would now wait for a leader, and the Client waits that too.
 //
 // A link may also fail towards the leader alone. So its beacons count only as far as they say that the router's bytes arrive.
+// That is not so while packets to all the others are lost too: TCP then stalls as long with no cut, and no move would help.
 const (
 	overdueAfter  = 250 * time.Millisecond // for a leader that has writes, or a replica that is being dialed
 	rollCalls     = 4
 	callEvery     = 25 * time.Millisecond
 	complainEvery = 100 * time.Millisecond
+	lossyFor      = 20 * time.Second // after a lost packet. An idle link sends one a second
 )
 
 // An attendance is how a replica has answered roll calls on its present connection.
@@ -31,6 +34,22 @@ type attendance struct {
 	answered [rollCalls]time.Duration // when the last calls that it answered were made, oldest first
 	slack    time.Duration
 	trips    [2]time.Duration // of the last two calls, or 0
+
+	resent     uint32 // segments
+	lossyUntil time.Duration
+}
+
+func (a *attendance) countResent(resent uint32, now time.Duration) {
+	if resent > a.resent {
+		a.resent, a.lossyUntil = resent, now+lossyFor
+	}
+}
+
+// losesToFollowers reports whether packets have lately been lost on the way to each follower that is connected.
+func losesToFollowers(replicas []*replica, now time.Duration) bool {
+	return !slices.ContainsFunc(replicas, func(r *replica) bool {
+		return r.contact.conn != nil && !r.contact.beacon.Serving && now >= r.contact.attendance.lossyUntil
+	})
 }
 
 func (c *contact) hearPresent(slack, now time.Duration) {
@@ -43,9 +62,9 @@ func (c *contact) hearPresent(slack, now time.Duration) {
 }
 
 // unheardFrom returns from when a leader that has writes counts as silent.
-func (c *contact) unheardFrom(unusedAt time.Duration) time.Duration {
+func (c *contact) unheardFrom(unusedAt time.Duration, lossy bool) time.Duration {
 	heard := max(c.heardAt, unusedAt)
-	if trips := c.attendance.trips; trips[0] != 0 { // the news that bytes have arrived takes a round trip
+	if trips := c.attendance.trips; trips[0] != 0 && !lossy { // the news that bytes have arrived takes a round trip
 		return min(heard, max(c.reachedAt, unusedAt)+2*min(trips[0], trips[1]))
 	}
 	return heard
@@ -55,6 +74,7 @@ func (c *contact) unheardFrom(unusedAt time.Duration) time.Duration {
 type lookout struct {
 	unusedAt     time.Duration // when no write was last waiting
 	complainedAt time.Duration
+	lossy        bool
 }
 
 // dueAt returns by when a replica should have been heard again.
@@ -63,7 +83,7 @@ func (l *lookout) dueAt(r *replica) time.Duration {
 	case k.conn == nil:
 		return r.dialedAt + overdueAfter
 	case k.beacon.Serving:
-		return min(k.heardAt+silentAfter, k.unheardFrom(l.unusedAt)+overdueAfter)
+		return min(k.heardAt+silentAfter, k.unheardFrom(l.unusedAt, l.lossy)+overdueAfter)
 	default:
 		return k.heardAt + silentAfter
 	}
@@ -74,6 +94,7 @@ func (l *lookout) look(replicas []*replica, writing bool, now time.Duration) (ca
 	if !writing {
 		l.unusedAt = now
 	}
+	l.lossy = losesToFollowers(replicas, now)
 	for _, missing := range replicas {
 		if missing.contact.attendance.trips[0] == 0 {
 			call |= 1 << missing.id // to learn its round trip

@@ -116,6 +116,24 @@ func TestACutThatPassesBeaconsIsReportedAsSoon(t *testing.T) {
 	}
 }
 
+// TCP waits 200 ms before it sends a lost packet again, and twice as long each further time.
+func TestAStallIsNoCutWhilePacketsToEveryFollowerAreLostToo(t *testing.T) {
+	for lossy, want := range []shardapi.Unreached{1 << 1, 1 << 1, 0} {
+		s := newScene(true)
+		s.play(time.Second)
+		for _, r := range s.replicas[1 : 1+lossy] {
+			r.contact.attendance.countResent(1, s.now)
+		}
+		s.deafAt = s.now
+		if unreached, _ := s.play(3 * time.Second); unreached != want {
+			t.Errorf("with loss to %d followers, the complaint is of %b", lossy, unreached)
+		}
+		if unreached, _ := s.play(lossyFor); unreached != 1<<1 {
+			t.Errorf("long after the loss, the complaint is of %b", unreached)
+		}
+	}
+}
+
 // Its beacons say that nothing comes, until the first write has arrived and they have come back.
 func TestALeaderThatAloneIsFarIsNoCut(t *testing.T) {
 	const oneWay = 400 * time.Millisecond

@@ -225,6 +225,14 @@ func (c *Conn) Remote() bool { return c.remote }
 // ReceivedBytes returns how much has come from the peer, as it crossed the network.
 func (c *Conn) ReceivedBytes() int64 { return c.intake.bytes.Load() }
 
+// Resent returns how many TCP segments were sent to the peer again, as far as the system tells.
+func (c *Conn) Resent() uint32 {
+	if c.quick == nil {
+		return 0
+	}
+	return c.quick.Resent()
+}
+
 // SilentFor returns how long Receive has been waiting for the peer's next bytes, or 0 if it is not.
 func (c *Conn) SilentFor() time.Duration {
 	if since := c.intake.waitingSince.Load(); since != 0 {

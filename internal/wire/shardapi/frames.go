@@ -31,6 +31,7 @@ type WriteRequest struct {
 	// A Tied write is a client's, which was still waiting after its router had heard of Stamp.
 	Tied    bool
 	Stamp   Stamp
+	Again   bool // reads of its key have kept it back for a while
 	Cost    int  // against the router's credit
 	InDoubt bool // an earlier attempt may have been appended
 	Command Command
@@ -40,7 +41,7 @@ type WriteRequest struct {
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
-	b = w.Stamp.Append(codec.AppendBool(b, w.Tied))
+	b = codec.AppendBool(w.Stamp.Append(codec.AppendBool(b, w.Tied)), w.Again)
 	if b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt)); w.Regular {
 		b = codec.AppendBool(b, true)
 	}
@@ -50,7 +51,7 @@ func (w WriteRequest) Append(b []byte) []byte {
 // ParseWriteRequest decodes what WriteRequest.Append wrote.
 func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
-	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int())}
+	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int()), Again: r.Bool()}
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	w.Regular = r.Len() > 0 && r.Bool()
 	return w, r.Err()
@@ -102,6 +103,8 @@ type ReadRequest struct {
 	Linearizable bool
 	Cheap        bool // if it is not, the answer is Underpriced
 	MinRevision  int64
+	// OnlyKey, if it is set, says that a linearizable read need settle only the writes that can change that key.
+	OnlyKey []byte
 	// Reign is what OpVouch asks about. On a linearizable read it says that the
 	// router is asking the followers, so a leader that vouches for it need not.
 	Reign Reign
@@ -127,6 +130,7 @@ func (q ReadRequest) Append(b []byte) []byte {
 	for _, id := range q.Dictionaries {
 		b = codec.AppendUint(b, uint64(id))
 	}
+	b = codec.AppendBytes(b, q.OnlyKey)
 	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	b = codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters))
@@ -141,8 +145,8 @@ func ParseReadRequest(b []byte) (ReadRequest, error) {
 		dictionaries = append(dictionaries, packing.ID(r.Uint()))
 	}
 	q := ReadRequest{
-		Dictionaries: dictionaries,
-		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
+		Dictionaries: dictionaries, OnlyKey: r.Bytes(),
+		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
 		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Keys: r.Bytes(), Body: r.Rest(),
 	}
 	return q, r.Err()
