@@ -6,14 +6,20 @@ trap 'rm -rf "$scratch"' EXIT
 overlay=$scratch/overlay.json
 missed=0
 
-# remove WHAT FILE SED-SCRIPT writes $overlay, with which go builds a patched copy of FILE.
+# remove WHAT FILE SUBSTITUTION... writes $overlay, with which go builds a patched copy of FILE.
 remove() {
-	sed "$3" "$2" >"$scratch/patched.go"
-	if cmp -s "$2" "$scratch/patched.go"; then
-		echo "the patch that removes $1 no longer fits $2" >&2
-		exit 2
-	fi
-	printf '{"Replace": {"%s": "%s"}}' "$PWD/$2" "$scratch/patched.go" >"$overlay"
+	what=$1 file=$2
+	shift 2
+	cp "$file" "$scratch/patched.go"
+	for substitution; do
+		mv "$scratch/patched.go" "$scratch/before.go"
+		sed "$substitution" "$scratch/before.go" >"$scratch/patched.go"
+		if cmp -s "$scratch/before.go" "$scratch/patched.go"; then
+			echo "the patch that removes $what no longer fits $file" >&2
+			exit 2
+		fi
+	done
+	printf '{"Replace": {"%s": "%s"}}' "$PWD/$file" "$scratch/patched.go" >"$overlay"
 }
 
 # judge WHAT OBJECTION looks for the objection in $scratch/output.

@@ -5,19 +5,21 @@ set -eu
 cd "$(dirname "$0")/../.."
 . scripts/sabotage-common.sh
 
-# without WHAT TEST OBJECTION FILE SED-SCRIPT
+# without WHAT TEST OBJECTION FILE SUBSTITUTION...
 without() {
-	remove "$1" "$4" "$5"
+	what=$1 test=$2 objection=$3
+	shift 3
+	remove "$what" "$@"
 	[ -z "$fit" ] || return 0
 	go build -tags faults -overlay "$overlay" -o "$scratch/keyspace" ./cmd/keyspace
-	KEYSPACE_BINARY=$scratch/keyspace go -C conformance test ./faults -count 1 -long -run "$2" -rate 2000 >"$scratch/output" 2>&1 || true
-	judge "$1" "$3"
+	KEYSPACE_BINARY=$scratch/keyspace go -C conformance test ./faults -count 1 -long -run "$test" -rate 2000 >"$scratch/output" 2>&1 || true
+	judge "$what" "$objection"
 }
 
 without "the duplicate check" 'NoWriteDoes/three' 'a write runs at most once' \
 	internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "the read barrier" 'SplitBrain|NoWriteDoes/three' 'BROKEN' \
-	internal/replica/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
+	internal/replica/consensus/reads.go 's/ Read(done func(ok bool)) {/& if true { done(n.Serving()); return };/'
 without "a lone read's second vouch" 'LoneCalls/five' 'BROKEN' \
 	internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 1/'
 without "a vouching follower's look at the term" 'LoneCalls/three' 'BROKEN' \
@@ -27,7 +29,7 @@ without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
 without "the log's sync" 'FailingDisk' 'a write was acknowledged' \
 	internal/replica/wal/append.go 's/t\.file\.Sync()/error(nil)/'
 without "a write's deadline and its tie to its client" 'MajorityIsLost' 'a read settles' \
-	internal/router/session/writer.go 's/now+wait, now+wait-margin/now+wait, now+wait+time.Minute-margin/; s/tie: write\.Caller\.Tie(), //; s/write\.Caller\.Canceled()/false/'
+	internal/router/session/writer.go 's/now+wait, now+wait-margin/now+wait, now+wait+time.Minute-margin/' 's/tie: write\.Caller\.Tie(), //' 's/write\.Caller\.Canceled()/false/'
 without "the doubt after an attempt" 'MajorityIsLost' 'a refused write' \
 	internal/router/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 without "a lease's last tenth of a second" 'Constantly' 'never ends early' \

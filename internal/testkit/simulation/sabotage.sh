@@ -8,7 +8,7 @@ cd "$(dirname "$0")/../../.."
 seeds=${1:-20000}
 . scripts/sabotage-common.sh
 
-# without WHAT FILE SED-SCRIPT
+# without WHAT FILE SUBSTITUTION...
 without() {
 	remove "$@"
 	[ -z "$fit" ] || return 0
@@ -19,7 +19,7 @@ without() {
 
 without "the log's sync" internal/replica/wal/append.go 's/t\.file\.Sync()/error(nil)/'
 without "the recovery rule" internal/replica/consensus/recovery.go 's/if s\.Proven && s\.Seal\.Keepers == 0 {/if true {/'
-without "the read barrier" internal/replica/consensus/reads.go 's/if !n\.Serving() {/if true {/; s/^\(		\)done(false)/\1done(n.Serving())/'
+without "the read barrier" internal/replica/consensus/reads.go 's/ Read(done func(ok bool)) {/& if true { done(n.Serving()); return };/'
 without "the duplicate check" internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "an attempt's time limit" internal/replica/proposer/batch.go 's/now > w\.appendBy ||//'
 without "the check that no read has overtaken a write" internal/replica/proposer/recall.go 's/w\.stamp < k\.passed/false/'
