@@ -11,7 +11,7 @@ import (
 
 func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"moved copy", "moved init", "init", "init with a peer down", "earlier copy", "dropped copy"} {
+	for _, how := range []string{"moved copy", "moved init", "init", "init with a peer down", "earlier copy", "dropped copy", "unsupervised copy"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t)
@@ -31,7 +31,11 @@ func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 			case "moved copy", "moved init":
 				f.add("d")
 				f.change("move-replica", "default-1", "d")
-			case "dropped copy":
+			case "dropped copy", "unsupervised copy":
+				if how == "unsupervised copy" { // and an earlier release grew the shard
+					f.forgetHeritage([]string{"a", "b", "c"})
+					f.waitReady()
+				}
 				f.add("d")
 				f.change("replace-machine", "a", "d", "--force")
 			case "earlier copy":
@@ -43,6 +47,10 @@ func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 			down := how == "init with a peer down"
 			if down {
 				f.stop("c")
+			}
+			resume := func() {}
+			if how == "unsupervised copy" {
+				resume = f.pauseSupervisors("b", "c", "d")
 			}
 			if strings.HasSuffix(how, "copy") {
 				check(t, os.CopyFS(home, os.DirFS(saved)))
@@ -60,11 +68,11 @@ func TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone(t *testing.T) {
 					t.Fatal("a serves a shard of its own")
 				}
 			}
-			if down {
+			if resume(); down {
 				f.start("c")
 			}
 			f.waitReady()
-			if how == "dropped copy" {
+			if how == "dropped copy" || how == "unsupervised copy" {
 				client = current
 			}
 			expect(t, client, "key", "new")

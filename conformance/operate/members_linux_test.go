@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -163,7 +164,7 @@ func TestAClusterIsRenumberedWhileItIsDown(t *testing.T) {
 
 func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"init", "copy", "copy alone"} {
+	for _, how := range []string{"init", "copy", "copy alone", "copy cut off"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t)
@@ -200,8 +201,24 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 					t.Fatal("the shard was founded again")
 				}
 			}
-			if how == "copy alone" {
+			switch how {
+			case "copy alone":
 				resume := f.pauseSupervisors("b", "c")
+				f.startFrom(first, "a")
+				for range 2 { // longer than it would sit out
+					f.expectNeverStarts(f.file().Replica("default-1").Address)
+				}
+				resume()
+			case "copy cut off":
+				others := map[string]adminapi.Status{"b": f.statusOn("b"), "c": f.statusOn("c")}
+				signal := func(sig syscall.Signal) {
+					for name, status := range others {
+						f.signalMachine(status, name, sig)
+					}
+				}
+				signal(syscall.SIGSTOP)
+				resume := sync.OnceFunc(func() { signal(syscall.SIGCONT) })
+				defer resume()
 				f.startFrom(first, "a")
 				f.waitReadyOn("a", 1)
 				got, err := f.Dial(nil, f.file().Endpoints(nil)...).Get(patient(t), "key")
@@ -213,7 +230,7 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 				resume()
 				f.waitUntil("the copy to be set aside", func() bool { return len(f.statusOn("a").Shards[0].Replicas) == 3 })
 				f.waitReady()
-			} else {
+			default:
 				f.startFrom(first, "a")
 			}
 			expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "new")

@@ -85,6 +85,18 @@ func (s *site) formerLoners() (machines []*topology.Machine) {
 	return machines
 }
 
+// possibleLoners is for a directory that an earlier release has left, which did not note where shards grew from.
+// It returns the supervisors' addresses of the machines that may have been a first one.
+func (s *site) possibleLoners() (addresses []string) {
+	if s.cluster.Generation == 0 { // no shard has grown
+		return nil
+	}
+	for _, m := range s.informants() {
+		addresses = append(addresses, m.AdminAddress)
+	}
+	return addresses
+}
+
 // releaseLoners starts the lone replicas that have sat out, but for those that are known to be old copies.
 func (l *Local) releaseLoners() {
 	switch {

@@ -97,6 +97,7 @@ func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Log
 		return err
 	}
 	defer server.Close()
+	go s.standIn(ctx, m)
 	log.Info("starting", "id", m.ID, "pid", os.Getpid(), "class", m.Class)
 	if err := run(ctx, p); err != nil && (ctx.Err() == nil || !errors.Is(err, context.Canceled)) {
 		return err

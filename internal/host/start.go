@@ -181,6 +181,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	}
 	if before != nil && !before.Inherited {
 		l.inheritFromLogs()
+		l.Heritage = l.Heritage.With(adminapi.Heritage{FirstMachines: before.possibleLoners()})
 	}
 	l.forgetEmptiedEpoch()
 	l.Inherited = true

@@ -17,7 +17,7 @@ type Heritage struct {
 	Epoch uint64 `json:"epoch,omitempty"`
 	// Reserved is the latest generation that a command has set out to give a file. Some machine may run it, so no other file gets it.
 	Reserved int `json:"reserved,omitempty"`
-	// FirstMachines has the supervisors' addresses of the machines that held a shard's only replica when it grew.
+	// FirstMachines has the supervisors' addresses of the machines that held a shard's only replica when it grew, or may have.
 	FirstMachines []string `json:"first_machines,omitempty"`
 }
 
