@@ -220,7 +220,9 @@ func TestTwoDeadMachinesOfFiveAreReplacedAtNewAddresses(t *testing.T) {
 	f.replace(`(name: [de], address:) 127.0.0.1`, "$1 127.0.0.2")
 	f.startEach(all[3:])
 	f.waitUntil("the other three to commit", func() bool { return harness.Shard(f.statusOn("a"), "default").Committing })
-	f.change("apply", "--force")
+	if strings.Contains(f.change("apply", "--force"), "left out") {
+		t.Error("apply says that it left out a replica that it started")
+	}
 	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "key", "saved")
 }
 

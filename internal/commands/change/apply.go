@@ -202,7 +202,12 @@ func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*
 
 // settle restarts the processes whose settings have changed, and gives all replicas of some shards their votes.
 func (s *session) settle(ctx context.Context, shards []*topology.Shard) error {
-	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }); err != nil {
+	down := func(r *topology.Replica) {
+		if s.running[r.Machine.Name] == nil { // or it may only just have been started, and complete waits for it
+			s.sayLeftOut(r)
+		}
+	}
+	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }, down); err != nil {
 		return err
 	}
 	for _, shard := range shards {

@@ -38,7 +38,8 @@ func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out
 	if err := prepare(ctx); err != nil {
 		return err
 	}
-	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return o.All || r.OldProgram || r.OldSettings }); err != nil {
+	due := func(r adminapi.ProcessReport) bool { return o.All || r.OldProgram || r.OldSettings }
+	if err := s.restartWhere(ctx, due, s.sayLeftOut); err != nil {
 		return err
 	}
 	for _, m := range s.cluster.Machines {
@@ -52,11 +53,13 @@ func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out
 	return nil
 }
 
-// restartWhere goes from bulk to critical, so that a bad build shows where it costs least.
-func (s *session) restartWhere(ctx context.Context, due func(adminapi.ProcessReport) bool) error {
+func (s *session) sayLeftOut(r *topology.Replica) { s.say("%s is down, and was left out", r.ID) }
+
+// restartWhere goes from bulk to critical, so that a bad build shows where it costs least. It only calls down for a replica that is.
+func (s *session) restartWhere(ctx context.Context, due func(adminapi.ProcessReport) bool, down func(*topology.Replica)) error {
 	shards := slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(b.Class, a.Class) })
 	for _, shard := range shards {
-		if err := s.restartShard(ctx, shard, due); err != nil {
+		if err := s.restartShard(ctx, shard, due, down); err != nil {
 			return err
 		}
 	}
@@ -95,14 +98,14 @@ func (s *session) restartRoutersWhere(ctx context.Context, due func(adminapi.Pro
 }
 
 // restartShard leaves the leader to the end, so that leadership moves once.
-func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due func(adminapi.ProcessReport) bool) error {
+func (s *session) restartShard(ctx context.Context, shard *topology.Shard, due func(adminapi.ProcessReport) bool, down func(*topology.Replica)) error {
 	var order, leader []*topology.Replica
 	for i, status := range s.client.DescribeShard(ctx, shard).Replicas {
 		switch status.Role {
 		case replica.RoleLeader:
 			leader = append(leader, shard.Replicas[i])
 		case adminapi.RoleDown:
-			s.say("%s is down, and was left out", status.ID)
+			down(shard.Replicas[i])
 		default:
 			order = append(order, shard.Replicas[i])
 		}
