@@ -22,14 +22,20 @@ Four more cases were closed after that:
 | An earlier release founded the directory, so it might have been a restored one | It takes an offer if its log has the history of the offered file's replicas |
 | `--init` with a file whose other machines are all out of reach | The lone replica waits until one answers, through restarts too |
 
+Then two more:
+
+| Case | Fix |
+|---|---|
+| The other machines' supervisors are dead or hung, and their replicas run | Each replica asks its own supervisor every 2 s. While that is silent, the replica offers the machine's file in its place. The first machine treats that as any offer |
+| An earlier release grew the shard, and this one takes the first machine out | At its first start in such a directory, a machine notes up to 32 others of its file, those with replicas first, as possible first machines. Not if the file was never changed |
+
+Having the copy listen for its peers' Raft connections was dropped on paper. It needs a second way of sitting out, and nobody dials a first machine whose replica has moved.
+
 **Tests.** `TestALoneReplicaDoesNotServeBesideItsGrownShard`, `TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone`, `TestALoneReplicaIsFoundedOnlyOnceAnotherMachineAnswers`.
 
-**Cost.** A shard of one replica serves 6 s later after a reboot or `--init`. `keyspace up` does not wait. The first machine's address is asked every 2 s for ever.
+**Cost.** A shard of one replica serves 6 s later after a reboot or `--init`. `keyspace up` does not wait. The first machine's address is asked every 2 s for ever, and so are those noted at an upgrade. Each replica makes one small request to its supervisor every 2 s.
 
 **What no fix can do.** If no other machine is heard, the copy's disk, memory and network are exactly those of the cluster before its growth, after a power cut that the other machines have not come back from.
 That cluster has all its replicas and must serve, and a program cannot act in two ways on one input. Likewise `--init` with a file of one machine sees just what it saw at the first founding.
-Such a replica serves alone until a machine of the grown shard reaches it, and the row `copy alone` shows that as a known bug.
-If an earlier release grew the shard and the first machine has left, neither side has the other's address.
-
-**Not built.** If the other machines' supervisors hang while their replicas run, as in that row, those replicas still dial the copy, which could take that as a sign.
-It would need a second way of sitting out, inside the replica, which must also tell such a call from one during a real growth.
+Such a replica serves alone until a supervisor or replica of the grown shard reaches it, and the row `copy cut off` shows that as a known bug.
+If an earlier release grew the shard and also took the first machine out, the copy's file names no other machine, and no file of the others names it. Neither can send the other anything, so this is the same case.

@@ -4,9 +4,17 @@
 
 **Cause.** It has nobody to ask, and a new directory takes no offer.
 
-**Not fixed.** Letting it take offers was dropped on paper. With no log and no epoch, it cannot tell its cluster from machines that a restore left behind, which have the same ID and still name it.
-If its real peers were down, it would join those, and its router would send clients to the abandoned data. That would trade a wait for wrong answers.
+**Why no fix is possible.** Take two runs. In both, a cluster on A, B and C replaces B and C by D and E. At the end B and C are silent, A starts with its first file and no data, and D and E commit and call it.
+In the first run nothing else has happened, and A should join them. In the second, D and E were down for a while, and the operator restored a backup on A, B and C with the first file. That is now the cluster, and D and E hold abandoned data.
+They never heard of the restore, and A has lost all record of it, so A has the same file, disk and messages in both runs. If it joins in the first, it joins in the second,
+and its router gives the restored cluster's clients old values and takes writes that will be dropped. So it must wait in both, for the operator's word: an `apply`, or the current file.
+
+| Option | Verdict |
+|---|---|
+| Take an offer whose shards commit, and that most of its machines back | D and E pass in both runs |
+| Take one from a cluster that once ran A's own file | The same |
+| Have D and E remember that they heard of a later epoch | They were down for all of it |
 
 `status` used to advise only `--init` here, and now names `keyspace apply` first.
 
-**Test.** `TestAWipedMachineWhoseFileNamesNoLivingPeer`, marked as a known bug.
+**Test.** `TestAWipedMachineWhoseFileNamesNoLivingPeer`, marked as a known bug, is the first run. `TestAWipedMachineDoesNotJoinThoseThatARestoreLeftBehind` is the second.

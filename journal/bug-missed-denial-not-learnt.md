@@ -10,10 +10,10 @@ until it takes a file as late or is sent one. Machines from before a restore are
 
 Two holes were left: a machine that hears nobody at its start, which [now holds its routers back](bug-new-directory-serves-old-rules.md), and one that is paused or cut off and goes on serving.
 No rule can reach that one, short of routers that stop whenever they are cut off. So `apply` no longer exits 0 then. It fails, with the change made, if the file denies anything and one of its routers is silent.
-A refused connection shows that nothing runs. It cannot go by whether the denial is new, since the command may be a repeat. `drain`, `replace-machine` and `move-replica` do go by that, so that a second dead machine does not fail them.
+It cannot go by whether the denial is new, since the command may be a repeat. `drain`, `replace-machine` and `move-replica` do go by that, so that a second dead machine does not fail them.
 
 **Tests.** `TestAMissedDenialIsLearntWhileAnotherMachineIsDown`, and the row `paused` of `TestAMachineThatMissedADenialStopsLettingClientsIn`, which used to require that `apply` succeed.
 
 **Cost.** In a cluster with denials, every `apply` fails while a machine with routers is switched off, until it is drained or replaced.
 
-**Limits.** A firewall that rejects connections looks like a stopped router. A machine that was replaced while it was paused serves by its old rules when it wakes, for the seconds until it hears that it was dropped.
+Two holes that this left are closed too: [a firewall that rejects connections, and a machine that was replaced while it was paused](bug-a-router-that-apply-cannot-see.md).

@@ -8,4 +8,4 @@
 
 **Test.** `TestTwoDeadMachinesOfFiveAreReplacedAtNewAddresses`.
 
-**Still open.** The same test saw `apply` say "is down, and was left out" of a replica that it had just started at a new address. It looks for processes to restart before that one listens. It waits for it afterwards, so only the message is wrong.
+The same test saw `apply` [name a replica as left out](bug-apply-leaves-out-a-replica-that-it-started.md) that it had just started.

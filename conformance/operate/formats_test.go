@@ -30,8 +30,7 @@ func TestEveryFormatStillOpens(t *testing.T) {
 			}
 		})
 		t.Run(filepath.Base(format)+" backup", func(t *testing.T) {
-			backup, err := filepath.Abs(filepath.Join(format, "backup"))
-			check(t, err)
+			backup := copyOf(t, filepath.Join(format, "backup"))
 			c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--restore", backup}})
 			run(t, c, "verify", backup)
 			expectTheWrites(t, c.Client(""))

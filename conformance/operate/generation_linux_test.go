@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -81,7 +82,7 @@ func TestAMachineWithAnotherFileOfTheSameGenerationIsOutvoted(t *testing.T) {
 			f.stop(odd)
 			if change == "denial" {
 				write(t, f.ConfigFile, common+hiding)
-				f.change("apply")
+				f.applyUnsure()
 			} else {
 				f.change("move-replica", moved, "d")
 			}
@@ -119,7 +120,7 @@ func TestAMachineWithoutReplicasTakesADenialThatFollowsARestore(t *testing.T) {
 				f.start(name, "--restore", saved)
 			}
 			write(t, f.ConfigFile, first+hiding)
-			f.change("apply")
+			f.applyUnsure()
 			write(t, f.ConfigFile, first)
 			if how == "restored last" {
 				f.start("edge", "--restore", saved)
@@ -267,4 +268,27 @@ func TestAWipedMachineWhoseFileNamesNoLivingPeer(t *testing.T) {
 	knownbug.Shows(t, "a machine with a new disk waits for `apply` if its file names no living machine", err)
 	f.change("apply")
 	f.waitReady()
+}
+
+// The wiped machine sees just what it sees in TestAWipedMachineWhoseFileNamesNoLivingPeer, and here it must wait.
+func TestAWipedMachineDoesNotJoinThoseThatARestoreLeftBehind(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	first, replicas, saved := filepath.Join(t.TempDir(), "first.yaml"), f.file().Default().Replicas, filepath.Join(t.TempDir(), "backup")
+	write(t, first, read(t, f.ConfigFile))
+	run(t, f.Cluster, "backup", saved, "--config", first)
+	f.add("d", "e")
+	f.change("replace-machine", "b", "d")
+	f.change("replace-machine", "c", "e")
+	f.stopEach([]string{"d", "e"})
+	f.wipe("a", "b", "c")
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--config", first, "--restore", saved)
+	}
+	f.waitReadyOn("a", 1)
+	f.stopEach([]string{"b", "c"})
+	f.wipe("a")
+	f.startEach([]string{"d", "e"})
+	f.start("a", "--config", first)
+	f.expectNeverStarts(replicas[slices.IndexFunc(replicas, func(r *topology.Replica) bool { return r.Machine.Name == "a" })].Address)
 }

@@ -66,3 +66,11 @@ func write(t *testing.T, name, text string) {
 	t.Helper()
 	check(t, os.WriteFile(name, []byte(text), 0o600))
 }
+
+// copyOf returns a copy of a directory, such as a backup in which a restore would leave its mark.
+func copyOf(t *testing.T, dir string) string {
+	t.Helper()
+	copied := t.TempDir()
+	check(t, os.CopyFS(copied, os.DirFS(dir)))
+	return copied
+}

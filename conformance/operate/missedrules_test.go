@@ -1,13 +1,19 @@
 package operate
 
 import (
+	"context"
+	"errors"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
+	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // firstRouter returns a router, a client of it alone, and the machines that it is not on.
@@ -20,6 +26,13 @@ func (f *fleet) firstRouter() (router *topology.Router, client *clientv3.Client,
 		}
 	}
 	return router, f.Dial(nil, router.Ports[0].Address), others
+}
+
+// applyUnsure applies a file with a denial while a machine with a router refuses connections.
+// That is all that the command sees of a running one behind a firewall too, so it must make the change and fail.
+func (f *fleet) applyUnsure() {
+	f.t.Helper()
+	refused(f.t, f.Cluster, "may still allow what the file denies, though the change is made", "apply", "--config", f.ConfigFile)
 }
 
 func TestANewDirectoryLiftsNoDenial(t *testing.T) {
@@ -57,7 +70,7 @@ func TestAMissedApplyRestoresALiftedDenial(t *testing.T) {
 
 			f.stop(name)
 			write(t, f.ConfigFile, applied+change)
-			f.change("apply")
+			f.applyUnsure()
 			f.start(name, "--config", own)
 			f.waitReady()
 			expectDenied(t, client, "/secret/a", true)
@@ -72,7 +85,7 @@ func TestAMissedDenialIsLearntWhileAnotherMachineIsDown(t *testing.T) {
 	router, client, others := f.firstRouter()
 	f.stop(router.Machine.Name)
 	write(t, f.ConfigFile, founding+hiding)
-	f.change("apply")
+	f.applyUnsure()
 	f.stop(others[0])
 	f.startFrom(founding, router.Machine.Name)
 	expectDenied(t, client, "/secret/a", true)
@@ -92,10 +105,62 @@ func TestAMachineThatHearsNoPeerAtItsStartLetsNoDeniedClientIn(t *testing.T) {
 	router, client, others := f.firstRouter()
 	f.stop(router.Machine.Name)
 	write(t, f.ConfigFile, founding+hiding)
-	f.change("apply")
+	f.applyUnsure()
 	resume := f.pauseSupervisors(others...)
 	f.startFrom(founding, router.Machine.Name)
 	f.expectNeverStarts(router.Ports[0].Address)
 	resume()
 	expectDenied(t, client, "/secret/a", true)
+}
+
+func TestARouterThatWasReplacedWhilePausedServesNobody(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	router, client, _ := f.firstRouter()
+	put(t, client, "/secret/a", "secret")
+	f.add("d")
+	name := router.Machine.Name
+	paused := f.statusOn(name)
+	f.signalMachine(paused, name, syscall.SIGSTOP)
+	defer f.signalMachine(paused, name, syscall.SIGCONT)
+	f.change("replace-machine", name, "d")
+	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+	f.change("apply")
+	check(t, syscall.Kill(harness.Find(paused, router.ID).PID, syscall.SIGCONT)) // not yet its supervisor, which would stop it
+	for range 4 {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		_, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable())
+		if cancel(); err == nil {
+			t.Fatal("it serves a denied key")
+		}
+	}
+	if log := read(t, filepath.Join(f.Dir, name, "logs", router.ID+".log")); !strings.Contains(log, "has no "+router.ID) {
+		t.Fatal("no replica refused it:\n", log)
+	}
+}
+
+func TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	router, client, _ := f.firstRouter()
+	f.add("d")
+	name := router.Machine.Name
+	argv := harness.Find(f.statusOn(name), router.ID).Argv
+	f.stop(name)
+	f.Spawn(argv...) // as if it had outlived its supervisor
+	put(t, client, "/secret/a", "secret")
+	expect(t, client, "/secret/a", "secret") // so that it has a connection for reads
+	f.change("replace-machine", name, "d", "--force")
+	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+	f.change("apply")
+	serves := func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if _, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable()); err != nil {
+			return nil
+		}
+		return errors.New("it serves a denied key")
+	}
+	knownbug.MayShow(t, "a dropped router serves by its old rules for some seconds", serves())
+	f.waitUntil("the replicas to hang up", func() bool { return errors.Join(serves(), serves()) == nil })
 }

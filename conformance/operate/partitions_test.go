@@ -38,9 +38,7 @@ import (
 const partitionsRefused = "take a backup with the build that wrote them"
 
 func partitionData(t *testing.T, name string) string {
-	path, err := filepath.Abs(filepath.Join("testdata", "partitions", name))
-	check(t, err)
-	return path
+	return filepath.Join(copyOf(t, filepath.Join("testdata", "partitions")), name)
 }
 
 // withPartitions returns the backup's cluster file, on the ports that are reserved for c.

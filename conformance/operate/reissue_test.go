@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"path/filepath"
 	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -15,48 +17,66 @@ import (
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
-// The backup's manifest is edited, in place of the clock: first so that a restore begins a day ahead, and then so that the next is a day behind it.
+// The backup's manifest is edited, in place of the clock: first so that a restore begins a day ahead, and then so that the others are a day behind it.
 func TestARestoreWithAClockThatIsBehind(t *testing.T) {
 	t.Parallel()
 	f, client := startFleet(t)
 	put(t, client, leaseKey, "saved")
 	dir, tomorrow := filepath.Join(t.TempDir(), "backup"), time.Now().Add(24*time.Hour)
 	run(t, f.Cluster, "backup", dir, "--config", f.ConfigFile)
-	name := filepath.Join(dir, "manifest.json")
-	manifest := read(t, name)
-	restore := func(manifest string, routers ...string) {
-		write(t, name, manifest)
-		machines := append([]string{"a", "b", "c"}, routers...)
+	name, unmarked := filepath.Join(dir, "manifest.json"), copyOf(t, dir)
+	manifest, stores, all := read(t, name), []string{"a", "b", "c"}, []string{"a", "b", "c", "edge"}
+	restore := func(from string, machines []string) {
 		f.wipe(machines...)
 		for _, machine := range machines {
-			f.start(machine, "--restore", dir)
+			f.start(machine, "--restore", from)
 		}
-		f.waitReady()
 	}
-	restore(strings.ReplaceAll(manifest, `"epoch": 0`, fmt.Sprint(`"epoch": `, tomorrow.Unix())))
-	abandoned, err := client.Put(patient(t), leaseKey, "abandoned")
-	check(t, err)
-	watch := client.Watch(patient(t), leaseKey, clientv3.WithRev(abandoned.Header.Revision))
-	<-watch
+	var highest int64
+	writeAgain := func() (reissued error) {
+		fresh := f.Dial(nil, f.waitReady().Endpoints...)
+		defer fresh.Close()
+		written, err := fresh.Put(patient(t), leaseKey, "again")
+		if check(t, err); written.Header.Revision <= highest {
+			return fmt.Errorf("revision %d follows %d", written.Header.Revision, highest)
+		}
+		highest = written.Header.Revision
+		return nil
+	}
+	write(t, name, strings.ReplaceAll(manifest, `"epoch": 0`, fmt.Sprint(`"epoch": `, tomorrow.Unix())))
+	restore(dir, stores)
+	check(t, writeAgain())
 
-	restore(manifest)
+	write(t, name, manifest)
+	restore(dir, all) // only the backup knows
+	check(t, writeAgain())
+
+	watch := client.Watch(patient(t), leaseKey, clientv3.WithRev(highest))
+	if got := <-watch; len(got.Events) == 0 {
+		t.Fatal("the watch ended:", got.Err())
+	}
+	restore(copyOf(t, unmarked), stores) // only a running router knows
+	f.waitReady()
 	if got := <-watch; !errors.Is(got.Err(), rpctypes.ErrCompacted) {
 		t.Fatalf("a watch that outlived the restore got %v, %v", got.Events, got.Err())
 	}
-	written, err := client.Put(patient(t), leaseKey, "new")
-	if check(t, err); written.Header.Revision <= abandoned.Header.Revision {
-		t.Errorf("revision %d follows %d", written.Header.Revision, abandoned.Header.Revision)
-	}
-
+	check(t, writeAgain())
 	check(t, client.Close())
-	restore(manifest, "edge") // nothing outlives this one
-	again, err := f.Dial(nil, client.Endpoints()...).Put(patient(t), leaseKey, "again")
-	check(t, err)
-	var reissued error
-	if again.Header.Revision <= written.Header.Revision {
-		reissued = fmt.Errorf("revision %d follows %d", again.Header.Revision, written.Header.Revision)
-	}
-	knownbug.Shows(t, "a restore with a clock that is behind issues revisions again", reissued)
+
+	f.waitUntil("the router to save the revision", func() bool {
+		saved, _ := filepath.Glob(filepath.Join(f.Dir, "edge", "run", "*.leases.revision"))
+		return slices.ContainsFunc(saved, func(name string) bool {
+			revision, _ := strconv.ParseInt(read(t, name), 10, 64)
+			return revision>>30 == highest>>30
+		})
+	})
+	f.stop("edge")
+	restore(copyOf(t, unmarked), stores) // only a router's directory knows
+	f.start("edge")
+	f.waitUntil("the revisions to move on", func() bool { return writeAgain() == nil })
+
+	restore(unmarked, all) // nothing knows
+	knownbug.Shows(t, "a restore with a clock that is behind issues revisions again", writeAgain())
 
 	write(t, name, regexp.MustCompile(`"taken": ".*"`).ReplaceAllString(manifest, `"taken": "`+tomorrow.Format(time.RFC3339)+`"`))
 	f.wipe("a", "b", "c")

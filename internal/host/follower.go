@@ -29,7 +29,8 @@ type follower struct {
 	program os.FileInfo
 	log     *slog.Logger
 
-	share atomic.Pointer[replica.Share]
+	share   atomic.Pointer[replica.Share]
+	callers callers
 
 	mu     sync.Mutex
 	seen   os.FileInfo // of the file that latest came from
@@ -37,7 +38,7 @@ type follower struct {
 }
 
 func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
-	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster}
+	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: callers{file: s.cluster, open: map[*caller]bool{}}}
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = share.Measure(s.dir.path("data"))
 	f.takeShare(s.cluster)
@@ -73,6 +74,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 		f.log.Info("a replica moved", "replica", id, "to", latest.Replica(id).Address)
 	}
 	f.takeShare(latest)
+	f.callers.follow(latest)
 	f.seen, f.latest = info, latest
 	return latest, nil
 }

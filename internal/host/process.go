@@ -31,6 +31,9 @@ type Process struct {
 	Log     *slog.Logger
 	Admin   *http.ServeMux // already being served
 	Metrics prometheus.Registerer
+
+	Caller      string                                                       // a router's name for itself
+	AdmitCaller func(name string, hangUp func()) (release func(), err error) // see replica.Options
 }
 
 // RunProcess turns the calling process into the one with that ID in a
@@ -83,6 +86,7 @@ func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Log
 		return err
 	}
 	p.Share = func() replica.Share { return *follower.share.Load() }
+	p.Caller, p.AdmitCaller = callerName(s.cluster, m), follower.callers.admit
 	_, _ = follower.refresh() // run reports a failure
 	debug.FreeOSMemory()      // reading a large cluster file leaves more garbage than an idle process makes in an hour
 	go follower.run(ctx)

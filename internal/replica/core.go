@@ -241,7 +241,9 @@ func (c *core) serveConnection(socket net.Conn) {
 		case h.Purpose == link.Raft || h.Purpose == link.Snapshots:
 			release, err = c.admitPeer(h, hangUp)
 		default:
-			claimed, err = c.admitRouter(h.Claim)
+			if claimed, err = c.admitRouter(h.Claim); err == nil && c.AdmitCaller != nil {
+				release, err = c.AdmitCaller(h.FromAddress, hangUp)
+			}
 		}
 		return err
 	})

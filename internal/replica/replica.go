@@ -58,6 +58,8 @@ type Options struct {
 	// Beside, unless it is nil, runs for as long as the replica. It can ask whether
 	// the replica leads, and if so whether the shard holds copies of other shards' leases.
 	Beside func(ctx context.Context, standing func() (leads, holdsCopies bool))
+	// AdmitCaller, unless it is nil, can refuse a router by the name in its Hello, or hang up on it later. It must not block.
+	AdmitCaller func(name string, hangUp func()) (release func(), err error)
 }
 
 // A process is what outlasts any one opening of the log.

@@ -2,19 +2,36 @@ package router
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"strconv"
 	"time"
+
+	"github.com/google/renameio/v2"
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+const revisionsPerEpoch = 1 << 30 // see package state
+
 // keepRevisionsRising has the shard jump if it is found below a revision that it has had. A restore begins
 // by the clock, so with one that is behind, a router that has outlived the old cluster is all that knows better.
-func (s *shard) keepRevisionsRising(ctx context.Context) {
-	for highest := int64(0); pause.For(ctx, 250*time.Millisecond); {
+// It saves the first revision that it sees of each epoch, so a restart takes little of that knowledge away.
+func (s *shard) keepRevisionsRising(ctx context.Context, runDir string) {
+	name := filepath.Join(runDir, s.router.self.ID+"."+s.Name+".revision")
+	text, _ := os.ReadFile(name) // none, before the first restore or recovery
+	saved, _ := strconv.ParseInt(string(text), 10, 64)
+	for highest := saved; pause.For(ctx, 250*time.Millisecond); {
 		view := s.client.View()
-		if highest = max(highest, view.Revision); !view.Healthy || view.Revision == highest {
+		if highest = max(highest, view.Revision); highest/revisionsPerEpoch > saved/revisionsPerEpoch {
+			saved = highest
+			if err := renameio.WriteFile(name, strconv.AppendInt(nil, saved, 10), 0o600); err != nil {
+				s.router.log.Warn("the shard's revision could not be saved", "shard", s.Name, "error", err)
+			}
+		}
+		if !view.Healthy || view.Revision == highest {
 			continue
 		}
 		// A new leader may only be catching up.

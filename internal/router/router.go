@@ -48,6 +48,7 @@ const (
 type Options struct {
 	Cluster *topology.Cluster
 	ID      string
+	Caller  string       // see shardclient.Options
 	RunDir  string       // for files that outlive the process
 	Trust   *trust.Store // nil for plaintext
 	Log     *slog.Logger
@@ -61,6 +62,7 @@ type Options struct {
 type router struct {
 	cluster             *topology.Cluster
 	self                *topology.Router
+	caller, runDir      string
 	log                 *slog.Logger
 	admin               http.Handler
 	clusterID, memberID uint64
@@ -141,6 +143,7 @@ func newRouter(o Options) (*router, error) {
 	}
 	r := &router{
 		cluster: o.Cluster, self: self, log: o.Log, admin: o.Admin, trust: o.Trust, scheme: "http://",
+		caller: o.Caller, runDir: o.RunDir,
 		clusterID: o.Cluster.EtcdID(), memberID: memberID(o.Cluster, self),
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),

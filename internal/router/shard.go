@@ -88,7 +88,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	}
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
 		return shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: group, Trust: store, Log: r.log.With("shard", group.Name),
+			Cluster: r.cluster, Shard: group, Caller: r.caller, Trust: store, Log: r.log.With("shard", group.Name),
 		})
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
@@ -97,7 +97,7 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	})
 	var ctx context.Context
 	ctx, s.stop = context.WithCancel(context.Background())
-	go s.keepRevisionsRising(ctx)
+	go s.keepRevisionsRising(ctx, r.runDir)
 	return s
 }
 

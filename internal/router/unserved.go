@@ -32,7 +32,7 @@ func (r *router) reach(name string) *shard {
 	}
 	if u.shards[planned] == nil {
 		u.shards[planned] = &shard{Shard: planned, router: r, client: shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: planned, Trust: r.trust, Log: r.log.With("shard", name), RestAfter: unservedRestsAfter, Keyless: true,
+			Cluster: r.cluster, Shard: planned, Caller: r.caller, Trust: r.trust, Log: r.log.With("shard", name), RestAfter: unservedRestsAfter, Keyless: true,
 		})}
 	}
 	return u.shards[planned]

@@ -6,6 +6,7 @@
 //	SHARD.state    a shard's whole state (package state's snapshot), as an s2 stream
 //	cluster.yaml   the layout that it was taken from
 //	manifest.json  the Manifest; written last, so that a backup without one is unfinished
+//	restored-N     empty; left by a restore that began in epoch N
 //
 // Each shard is consistent in itself. Different shards are taken at different moments.
 package backup

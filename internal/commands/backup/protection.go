@@ -48,7 +48,7 @@ func runningRules(ctx context.Context, client *adminapi.Client) access.Config {
 	for _, r := range client.Cluster.Routers {
 		addresses = append(addresses, r.AdminAddress)
 	}
-	answers, _ := client.RulesAt(ctx, addresses)
+	answers, _, _ := client.RulesAt(ctx, addresses)
 	if len(answers) == 0 {
 		return client.Cluster.Admission
 	}

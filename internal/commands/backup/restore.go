@@ -81,6 +81,7 @@ const clockSlack = time.Minute
 // the shard serves, its revision jumps past any that the old cluster can have
 // issued and its history is compacted, so that every client lists afresh.
 func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
+	var first uint64 // the same for all of the machine's replicas
 	return func(cluster *topology.Cluster, id, dataDir string) error {
 		if err := ctx.Err(); err != nil {
 			return err
@@ -100,6 +101,14 @@ func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *
 		if err := manifest.fits(cluster); err != nil {
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}
+		if first == 0 {
+			if first, err = manifest.firstEpoch(dir, time.Now()); err != nil {
+				return err
+			}
+			if err := manifest.leaveMark(dir, first); err != nil {
+				_, _ = fmt.Fprintf(progress, "the backup takes no note of this restore, so see that the clocks are right before the next: %v\n", err)
+			}
+		}
 		began, group := time.Now(), cluster.Replica(id).Shard
 		parts := manifest.parts(group.Served())
 		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
@@ -117,7 +126,7 @@ func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *
 		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
-		epoch := max(shard.Epoch+1, uint64(max(manifest.Taken.Unix(), began.Unix(), 0)))
+		epoch := max(shard.Epoch+1, first, uint64(max(began.Unix(), 0)))
 		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
 		if err == nil && len(parts) > 1 {
 			_, _ = fmt.Fprintf(progress, "restored %s from the %d files of %s, in %s\n", id, len(parts), group.Served().Name, time.Since(began).Round(time.Millisecond))

@@ -108,11 +108,16 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 			places[r.Machine.AdminAddress] = place{"the supervisor of " + r.Machine.Name, r.Machine.Name, slices.Contains(s.cluster.Routers, r)}
 		}
 	}
-	answers, silent := s.client.RulesAt(ctx, slices.Collect(maps.Keys(places)))
+	answers, silent, closed := s.client.RulesAt(ctx, slices.Collect(maps.Keys(places)))
 	if denying && len(silent) > 0 { // it may only have been busy, or stopping
-		var more map[string]access.Config
-		more, silent = s.client.RulesAt(ctx, silent)
+		more, still, ended := s.client.RulesAt(ctx, silent)
 		maps.Copy(answers, more)
+		silent, closed = still, append(closed, ended...)
+	}
+	for _, r := range s.cluster.Routers { // a firewall can refuse for one that runs, so only its supervisor can answer for it
+		if _, supervised := answers[r.Machine.AdminAddress]; !supervised && s.running[r.Machine.Name] == nil && slices.Contains(closed, r.AdminAddress) {
+			silent = append(silent, r.AdminAddress)
+		}
 	}
 	var open []error
 	for _, address := range slices.Sorted(maps.Keys(places)) {

@@ -10,8 +10,8 @@ import (
 )
 
 // RulesAt returns, by admin address, the admission rules in force at each router or supervisor that answers.
-// silent has the addresses at which one may be running all the same.
-func (c *Client) RulesAt(ctx context.Context, addresses []string) (answers map[string]access.Config, silent []string) {
+// silent has the addresses that give no sign, and closed those that refuse connections, as a firewall can for one that runs.
+func (c *Client) RulesAt(ctx context.Context, addresses []string) (answers map[string]access.Config, silent, closed []string) {
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	var mu sync.Mutex
@@ -25,11 +25,13 @@ func (c *Client) RulesAt(ctx context.Context, addresses []string) (answers map[s
 			defer mu.Unlock()
 			if refused := new(refusal); err == nil {
 				answers[address] = rules
-			} else if !errors.Is(err, syscall.ECONNREFUSED) && !errors.As(err, &refused) {
+			} else if errors.Is(err, syscall.ECONNREFUSED) {
+				closed = append(closed, address)
+			} else if !errors.As(err, &refused) {
 				silent = append(silent, address)
 			}
 		})
 	}
 	asking.Wait()
-	return answers, silent
+	return answers, silent, closed
 }

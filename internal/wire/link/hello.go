@@ -46,6 +46,7 @@ type Hello struct {
 	From    uint64 // the dialer, if it is a replica
 	Purpose Purpose
 	// FromAddress is where the dialer listens, if it is a replica. It tells a replica that has moved from its old self.
+	// A router gives a name in its place, to the same end.
 	FromAddress string
 	// Claim is the encoded shardapi.Ownership that the dialer takes the shard to have.
 	Claim string

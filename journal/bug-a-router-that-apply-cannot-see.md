@@ -1,0 +1,23 @@
+# `apply` succeeded while a router that it could not see kept the old rules
+
+**Found by** the reasoning behind [an earlier fix](bug-missed-denial-not-learnt.md), which left two such routers.
+
+| Router | Cause | Fix |
+|---|---|---|
+| Behind a firewall that rejects connections | `apply` took a refused connection to show that nothing runs | A refusal counts as silence, unless the router's supervisor has the file |
+| Replaced while paused or cut off, and then back | The file no longer has it, so `apply` does not ask it. It served until its supervisor heard that it was dropped | A router gives its ID, machine and generation when it dials. A replica whose file is later, and lacks it there, refuses it, and hangs up after 4 s on one that is connected |
+
+A paused router has lost its connections by the time that it is replaced. The name goes in a field of the Hello that only replicas used.
+
+| Option | Verdict |
+|---|---|
+| Ask the replicas whether the hidden router is connected, so that a stopped machine fails no `apply` | Misses a router that is cut off both ways, and comes back |
+| Replicas refuse every router with older rules | Each `apply` would cut off the leases' routers until their own machine had the file |
+| A router stops serving when it finds that it was paused | Misses a cut, and one that is short of CPU would refuse leases |
+| Replicas hang up at once | Would fail the calls that a router is finishing as it is drained |
+
+**Tests.** `TestARouterThatWasReplacedWhilePausedServesNobody` and `TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff`. For the firewall, five tests apply a denial while a router's machine refuses connections, which is all that the command can see of one. They used to require that it succeed, and now that it make the change and fail.
+
+**Cost.** Calls to a dropped router that still runs fail or time out. In a cluster with denials, `apply` now also fails, with the change made, while a machine with routers has its service stopped.
+
+**Still open.** If a machine is drained or replaced with `--force` while its supervisor alone is dead, its routers keep their rules for up to 5 s. The second test marks that as a known bug.
