@@ -16,4 +16,4 @@ One old disk and one dead machine are within what the store promises to survive 
 
 **What helps.** A clean stop [seals](sealing-a-disk.md) the disk, so one reboot at a time needs nobody. Five replicas outlast one dead machine and one power cut.
 
-**Tests.** `TestAnUnplannedRebootWaitsUntilTheOperatorVouches` and `TestRebootsWithOneMachineDead` show the wait, and the way on.
+**Tests.** `TestAPowerCutWithOneMachineDead` shows it as a known bug. `TestAnUnplannedRebootWaitsUntilTheOperatorVouches` and `TestRebootsWithOneMachineDead` show the wait, and the way on.

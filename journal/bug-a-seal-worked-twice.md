@@ -22,7 +22,7 @@ or the start is 10.5 minutes old. Until then it says which peer it waits for, an
 | Age tokens in ticks | A paused process has none |
 | A life of a minute | Shortens the wait, but most servers take longer to boot |
 
-**Tests.** `TestVouchingLeavesNoSealThatStillOpens`, `TestVouchingNeedsNoWaitOnceAKeeperHasAnswered`, `TestASealOutlastsAnOrdinaryReboot` and `TestVouchWaitsForAKeeperThatIsSilentOrRefusesConnections`.
+**Tests.** `TestVouchingLeavesNoSealThatStillOpens`, `TestVouchingNeedsNoWaitOnceAKeeperHasAnswered`, `TestASealOutlastsAnOrdinaryReboot`, `TestASealedReplicaIsVouchedForOnceItsKeeperAnswers` and `TestVouchWaitsForAKeeperThatIsSilentOrRefusesConnections`.
 
 **Cost.** A reboot of over 10 minutes with another machine down needs `vouch`, which is then taken at once. If every keeper is down, `vouch` waits up to 10.5 minutes.
 Where a keeper's machine is up, starting its replica ends the wait, even with an empty directory.

@@ -1,11 +1,16 @@
 package operate
 
 import (
+	"context"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
+	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // reboot starts a stopped machine with nothing left in its memory.
@@ -58,4 +63,37 @@ func TestRebootsWithOneMachineDead(t *testing.T) {
 	f.start("c")
 	f.waitReady()
 	expect(t, client, keys[0], "vouched")
+}
+
+func TestAPowerCutWithOneMachineDead(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	client := f.Dial(nil, f.file().Endpoints(nil)...)
+	f.stop("c")
+	put(t, client, "key", "saved")
+	onB := f.statusOn("b")
+	f.signalMachine(onB, "b", syscall.SIGSTOP) // so its supervisor restarts nothing
+	for _, p := range harness.Processes(onB) {
+		if p.PID != 0 {
+			check(t, syscall.Kill(p.PID, syscall.SIGKILL))
+		}
+	}
+	check(t, host.Release(filepath.Join(f.Dir, "b")))
+	f.hosts["b"].Signal(syscall.SIGCONT)
+	f.waitUntil("b's replica to wait for c, or to serve", func() bool {
+		return strings.Contains(run(t, f.Cluster, "status", "--config", f.ConfigFile), "which may hold writes") ||
+			harness.Shard(f.statusOn("b"), "default").Committing
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	defer cancel()
+	_, err := client.Get(ctx, "key")
+	knownbug.Shows(t, "with one machine of three dead, a power cut of a second stops the shard", err)
+
+	if out := f.change("vouch", "b"); !strings.Contains(out, "votes again") {
+		t.Fatal(out)
+	}
+	f.waitUntil("the shard to commit", func() bool { return harness.Shard(f.statusOn("b"), "default").Committing })
+	expect(t, client, "key", "saved")
+	f.start("c")
+	f.waitReady()
 }
