@@ -60,6 +60,18 @@ func TestRestoreDealsKeysToAnyNumberOfStripes(t *testing.T) {
 	c.WaitFor("the lease's keys to go", func(adminapi.Status) bool { return list(t, c.Client("events"), eventPrefix).Count == 30 })
 }
 
+func TestARestoreRefusesANewNameForAStripedShard(t *testing.T) {
+	t.Parallel()
+	const layout = "shards: [{name: %s, prefixes: [/a/], replicas: 1, stripes: %d}, {name: default, replicas: 1}]"
+	c, dir := harness.Start(t, harness.Options{Config: fmt.Sprintf(layout, "a", 2)}), filepath.Join(t.TempDir(), "backup")
+	run(t, c, "backup", dir, "--dir", c.Dir)
+	c.Stop()
+	for _, stripes := range []int{1, 2} {
+		c = harness.New(t, harness.Options{Config: fmt.Sprintf(layout, "b", stripes), Args: []string{"--restore", dir}})
+		refused(t, c, "has no shard b", c.UpArgs()...)
+	}
+}
+
 // One client writes its keys in turn, so a backup of one moment has no gap among them.
 func TestBackupOfStripesIsOfOneMoment(t *testing.T) {
 	t.Parallel()

@@ -146,7 +146,7 @@ func (m Manifest) fits(cluster *topology.Cluster) error {
 	var rebuilt []Shard
 	for _, shard := range cluster.Served() {
 		if parts := m.parts(shard); parts != nil {
-			if err := checkParts(parts); err != nil {
+			if err := checkParts(shard.Name, parts); err != nil {
 				return err
 			}
 			rebuilt = append(rebuilt, parts...)

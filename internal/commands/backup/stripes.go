@@ -89,8 +89,12 @@ func rebuild(dir string, parts []Shard, merged map[string]string, group *topolog
 	return err
 }
 
-// checkParts refuses a manifest from which some stripe or partition has been taken out.
-func checkParts(parts []Shard) error {
+// checkParts refuses a manifest from which some stripe or partition has been taken out,
+// and a new name for a striped shard, which others' records of its leases would not have.
+func checkParts(name string, parts []Shard) error {
+	if parts[0].isOrder() && parts[0].Name != name {
+		return fmt.Errorf("the backup has no shard %s: it calls the one with those keys %s", name, parts[0].Name)
+	}
 	var stripes int
 	if _, err := fmt.Sscanf(parts[0].Owns, orderOwns+"%d", &stripes); err == nil && len(parts) != 1+stripes || parts[0].isStripe() {
 		return fmt.Errorf("the backup does not have all the stripes of %s", parts[0].Name)
