@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -32,6 +33,12 @@ func vouchCommand() *cobra.Command {
 		if machine == nil {
 			return fmt.Errorf("the cluster has no machine named %q", args[0])
 		}
+		err := client.CheckPlaces(cmd.Context(), func(p topology.Process) bool {
+			return p.Shard != nil && slices.ContainsFunc(p.Shard.Replicas, func(r *topology.Replica) bool { return r.Machine.Name == machine.Name })
+		})
+		if err != nil {
+			return err
+		}
 		return repair.Vouch(cmd.Context(), client, machine, cmd.OutOrStdout())
 	})
 }
@@ -51,6 +58,9 @@ func recoverCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := client.CheckPlaces(cmd.Context(), replicasOf([]string{shards[0].Served().Name})); err != nil {
+			return err
+		}
 		if len(shards[0].Stripes) > 0 {
 			return repair.RecoverStriped(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
 		}
@@ -65,8 +75,18 @@ func checkCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		if err := client.CheckPlaces(cmd.Context(), replicasOf(args)); err != nil {
+			return err
+		}
 		return repair.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
 	})
+}
+
+// replicasOf picks the replicas of the shards with those names, as namedShards takes them.
+func replicasOf(names []string) func(topology.Process) bool {
+	return func(p topology.Process) bool {
+		return p.Shard != nil && (len(names) == 0 || slices.Contains(names, p.Shard.Name) || slices.Contains(names, p.Shard.Served().Name))
+	}
 }
 
 // namedShards returns the shards with those names, or all of them for none.

@@ -32,7 +32,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	}
 	defer s.lock.Close()
 	before := s.cluster
-	if err := cmp.Or(s.checkTarget(ctx, target), s.checkOneProtocol(ctx)); err != nil {
+	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkOneProtocol(ctx)); err != nil {
 		return err
 	}
 	if err := s.review(ctx, target, o.Force); err != nil {
@@ -102,7 +102,7 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 }
 
 // checkTarget refuses what cannot be done, before anything has changed.
-func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) error {
+func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o ApplyOptions) error {
 	if target.Generation < s.cluster.Generation {
 		return fmt.Errorf("the file is of generation %d and the cluster runs %d, so it could undo a change: start from the newer file, or from cluster.yaml in a machine's directory",
 			target.Generation, s.cluster.Generation)
@@ -110,7 +110,7 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster) err
 	if target.AdvancesSplit(s.cluster) {
 		return errors.New("only `keyspace split` can add a shard or change its `split`")
 	}
-	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(target)); err != nil {
+	if err := cmp.Or(target.WithGeneration(s.cluster.Generation+1).CheckChange(s.cluster), target.CheckMoves(s.cluster), target.CheckPorts(s.cluster), s.checkRoles(target), s.checkDenials(target, o)); err != nil {
 		return err
 	}
 	for _, shard := range target.Shards {

@@ -104,7 +104,7 @@ func TestADenialIsLiftedOnlyOnPurpose(t *testing.T) {
 	}
 	s := session{out: io.Discard, cluster: parse(""), running: map[string]*topology.Cluster{"a": parse(""), "b": parse(denial)}}
 	for target, allowed := range map[string]bool{"": true, denial + change: true, change: false} {
-		if err := s.checkDenials(parse(target)); (err == nil) != allowed {
+		if err := s.checkDenials(parse(target), ApplyOptions{}); (err == nil) != allowed {
 			t.Errorf("%q: %v", target, err)
 		}
 	}

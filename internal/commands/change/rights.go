@@ -38,7 +38,7 @@ func (s *session) isBehind(machine string) bool {
 
 // checkDenials keeps another change from lifting a denial by the way. One that was
 // written into a machine's own file is in force there, but need not be in the caller's.
-func (s *session) checkDenials(target *topology.Cluster) error {
+func (s *session) checkDenials(target *topology.Cluster, o ApplyOptions) error {
 	for _, name := range slices.Sorted(maps.Keys(s.running)) {
 		running, rules := s.running[name], s.running[name].Admission
 		if edit := s.supervisors[name].Edit; edit != nil {
@@ -48,7 +48,7 @@ func (s *session) checkDenials(target *topology.Cluster) error {
 		if lifted == "" || s.isBehind(name) {
 			continue
 		}
-		if !running.WithAdmission(target.Admission).SameLayout(target) {
+		if o.OnlyMoves || !running.WithAdmission(target.Admission).SameLayout(target) {
 			return fmt.Errorf("%s runs a rule that denies %s, and the file lacks it: add it, or first lift it with an apply that changes nothing else", name, lifted)
 		}
 		s.say("lifting a rule that denies %s on %s", lifted, name)

@@ -55,9 +55,13 @@ func SetCap(ctx context.Context, c *adminapi.Client, limit quota.Cap) error {
 	if limit.Shard != "" && !slices.ContainsFunc(c.Cluster.Shards, func(s *topology.Shard) bool { return s.Served().Name == limit.Shard }) {
 		return fmt.Errorf("the cluster file has no shard named %q", limit.Shard)
 	}
-	ctx, cancel := context.WithTimeout(ctx, capTimeout)
+	telling, cancel := context.WithTimeout(ctx, capTimeout)
 	defer cancel()
-	failures := askRouters(c, func(r *topology.Router) error { return c.Post(ctx, r.AdminAddress, "/caps", limit, nil) })
+	failures := askRouters(c, func(r *topology.Router) error { return c.Post(telling, r.AdminAddress, "/caps", limit, nil) })
+	// Only now, so that a machine that hangs delays no cap.
+	if err := c.CheckPlaces(ctx, func(p topology.Process) bool { return p.Kind == topology.RouterKind }); err != nil {
+		return fmt.Errorf("not every router took the change: %w", err)
+	}
 	if len(failures) > 0 {
 		return fmt.Errorf("%d of %d routers took the change; repeat it for the rest:\n%w",
 			len(c.Cluster.Routers)-len(failures), len(c.Cluster.Routers), errors.Join(failures...))

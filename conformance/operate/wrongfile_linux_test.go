@@ -1,0 +1,46 @@
+package operate
+
+import (
+	"path/filepath"
+	"testing"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+func TestRepairsRefuseAFileThatMisplacesAReplica(t *testing.T) {
+	t.Parallel()
+	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
+	old, ahead := filepath.Join(t.TempDir(), "old.yaml"), filepath.Join(t.TempDir(), "ahead.yaml")
+	write(t, old, read(t, f.ConfigFile))
+	f.edit("routers: 1, machines: [edge]}", "routers: 1, machines: [edge]}, {name: more, shards: [default], routers: 1, machines: [edge]}")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	f.change("move-replica", "default-1", "d")
+	back, err := f.edited(topology.MoveReplica("default-1", "a")).Encode()
+	check(t, err)
+	write(t, ahead, string(back))
+	refused(t, f.Cluster, "out of date", "cap", "shop", "--rate", "1", "--all-shards", "--config", old)
+
+	f.wipe("b", "c")
+	f.start("b")
+	f.start("c")
+	for file, words := range map[string]string{old: "out of date", ahead: "default-1 runs on d"} {
+		refused(t, f.Cluster, words, "recover", "--shard", "default", "--accept-data-loss", "--config", file)
+		refused(t, f.Cluster, words, "vouch", "b", "--config", file)
+		refused(t, f.Cluster, words, "check", "--config", file)
+	}
+	f.waitUntil("the recovery", func() bool {
+		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+		return err == nil
+	})
+	expectKey()
+}
+
+func TestAMoveWithNothingToDoLiftsNoDenial(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, noRules)
+	client := g.client(nil)
+	g.editOwn(noRules, hiding)
+	g.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
+	refused(t, g.Cluster, "runs a rule that denies", "move-replica", "default-1", "a", "--config", g.ConfigFile)
+	expectDenied(t, client, "/secret/a", true)
+}
