@@ -1,4 +1,4 @@
-# A denied client keeps denied keys alive (open)
+# A denied client keeps denied keys alive (fixed for others' leases)
 
 Found by going through every call of the API for ways to a denied key. A client can list leases and renew one that holds keys denied to it, so that a dead owner's lock never ends. It reads and changes no key.
 
@@ -14,6 +14,14 @@ Found by going through every call of the API for ways to a denied key. A client 
 A cheaper check would not be enough. etcd's protocol cannot refuse one keep-alive: the only error ends the stream, which carries all of the client's leases.
 So one lease with a denied key cuts off the others. And while a shard with keys of the lease is down, a check must either pass the denied client or end the allowed one's lease.
 
-**Not tried.** Record who granted a lease, never check that identity, and check only others. That needs a new field in the log and the state, and does nothing for imported leases or clients without certificates.
+**Fix.** A lease records a hash of the identity that granted it. A restricted client's renewal carries its own, and the shard renews at once unless both are known and differ.
+So an owner's renewal calls no other shard, and costs what it did. Only a stranger's is turned back. The router then lists the lease's keys in the shards that a rule covers, with reads that wait for no write, and sends it again or denies it.
+A denial ends the stream only if that has named no other lease. Otherwise the renewal gets no answer, and clientv3 gives that one lease up at its deadline.
+A check that cannot finish in 0.5 s passes, so that an outage ends no lease that was handed to another identity.
 
-**Test.** `TestADeniedClientKeepsNoKeyAlive`, marked as a known bug.
+**What stays open.** The granter's own renewals, and leases with no known granter. For a lease with one denied and one permitted key, any answer either keeps the first or deletes the second,
+so a rule would end its owner's live keys. We keep them.
+
+**Cost.** Eight bytes in each lease. A restricted stranger's renewal takes two commits and up to three reads in the usual layout. With 20,000 leases of 10 s, each with a key in another shard and all renewed by one such stranger, none ended in 25 s (one run, 4 shared cores).
+
+**Tests.** `TestADeniedClientKeepsNoKeyAlive`, whose last step is marked as a known bug, and `TestALeaseKnowsItsGranterAfterASnapshot`.

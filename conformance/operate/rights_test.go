@@ -28,11 +28,13 @@ type gate struct {
 	own, certs string
 }
 
-func foundGate(t *testing.T, settings string) gate {
+func foundGate(t *testing.T, settings string) gate { return foundGateOf(t, "default", settings) }
+
+func foundGateOf(t *testing.T, shards, settings string) gate {
 	f := &fleet{harness.New(t, harness.Options{Config: small}), t, map[string]*harness.Process{}}
 	folder := filepath.Dir(f.ConfigFile)
 	g := gate{f, filepath.Join(folder, "own.yaml"), filepath.Join(folder, "certs")}
-	write(t, f.ConfigFile, fmt.Sprintf("port: %d\nshards: [default]\nwatch_progress_interval: 4s\n%smachines:\n%s", f.Port, settings, machine("a")))
+	write(t, f.ConfigFile, fmt.Sprintf("port: %d\nshards: [%s]\nwatch_progress_interval: 4s\n%smachines:\n%s", f.Port, shards, settings, machine("a")))
 	run(t, f.Cluster, "plan", f.ConfigFile)
 	run(t, f.Cluster, "certs", "--config", f.ConfigFile, "--out", g.certs, "--client", "alice")
 	write(t, g.own, read(t, f.ConfigFile))
@@ -262,23 +264,44 @@ func TestAWriteReturnsNoValueThatIsDenied(t *testing.T) {
 
 func TestADeniedClientKeepsNoKeyAlive(t *testing.T) {
 	t.Parallel()
-	g := foundGate(t, "tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: /secret/, deny: true}]}\n")
+	const here, elsewhere = "/secret/", "/registry/leases/secret/"
+	g := foundGateOf(t, "leases, default", "tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: "+here+", deny: true}, {identity: alice, prefix: "+elsewhere+", deny: true}]}\n")
 	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
-	keepAlive := func(key string) error {
-		lease, err := owner.Grant(patient(t), 600)
+	leaseOf := func(granter *clientv3.Client, key string) clientv3.LeaseID {
+		lease, err := granter.Grant(patient(t), 600)
 		check(t, err)
 		_, err = owner.Put(patient(t), key, "1", clientv3.WithLease(lease.ID))
 		check(t, err)
-		_, err = alice.KeepAliveOnce(patient(t), lease.ID)
-		return err
+		return lease.ID
 	}
-	check(t, keepAlive("/open/a"))
+	open := leaseOf(owner, "/registry/leases/open/a")
+	var denied clientv3.LeaseID
+	for _, prefix := range []string{here, elsewhere} {
+		denied = leaseOf(owner, prefix+"a")
+		g.waitUntil("a refused renewal for "+prefix, func() bool { // on a busy machine one may pass unchecked
+			_, err := alice.KeepAliveOnce(patient(t), denied)
+			return errors.Is(err, rpctypes.ErrPermissionDenied)
+		})
+	}
+
+	stream, err := pb.NewLeaseClient(alice.ActiveConnection()).LeaseKeepAlive(patient(t))
+	check(t, err)
+	for _, id := range []clientv3.LeaseID{open, denied, open} {
+		check(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: int64(id)}))
+	}
+	for answered := 0; answered < 2; {
+		renewed, err := stream.Recv()
+		if check(t, err); renewed.ID == int64(open) && renewed.TTL == 600 {
+			answered++
+		}
+	}
+
 	var kept error
-	if err := keepAlive("/secret/a"); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+	if _, err := alice.KeepAliveOnce(patient(t), leaseOf(alice, here+"b")); !errors.Is(err, rpctypes.ErrPermissionDenied) {
 		check(t, err)
-		kept = errors.New("alice renewed the lease of /secret/a")
+		kept = errors.New("alice renewed the lease of /secret/b")
 	}
-	knownbug.Shows(t, "a denied client keeps denied keys alive", kept)
+	knownbug.Shows(t, "a denied client keeps denied keys alive on a lease that it granted", kept)
 	if _, err := alice.KeepAliveOnce(patient(t), 7); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		t.Errorf("keeping no lease alive gave %v", err)
 	}

@@ -39,7 +39,7 @@ func (p *port) leaseGrant(call *rpc.Call) {
 		c.fail(call, outcome{code: shardapi.LeaseExists})
 		return
 	}
-	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow), skip), nil)
+	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow), skip, granterOf(call)), nil)
 }
 
 // grantAgain repeats a grant whose ID was taken. The router's own choice is drawn again,
@@ -51,7 +51,7 @@ func (w *write) grantAgain() {
 	defer cancel()
 	ttl, _ := etcdwire.Int(w.call.Body(), 1)
 	if id, _ := etcdwire.Int(w.call.Body(), 2); id == 0 {
-		w.Body = encodeInts(ttl, s.newLeaseID(), int64(w.claim.ticket.Flow))
+		w.Body = encodeInts(ttl, s.newLeaseID(), int64(w.claim.ticket.Flow), 0, granterOf(w.call))
 	} else if s.endOrphans(ctx, id) != nil {
 		w.Done(shardapi.Reply{Code: shardapi.NoLeader})
 		return

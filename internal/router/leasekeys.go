@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -17,7 +18,7 @@ import (
 // readLease returns a lease of the port's home, with its keys in every shard that the port serves. In a split's cutover it waits, as a read of those keys would.
 func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
 	cutover := p.cluster.PendingCutover()
-	lease, err := p.home.leaseHere(ctx, t, id)
+	lease, err := p.home.leaseHere(ctx, t, id, true)
 	if err != nil || !p.reachesOthers {
 		return lease, err
 	}
@@ -39,7 +40,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 			taker = s
 			continue
 		}
-		held, err := s.leaseHere(ctx, t, id)
+		held, err := s.leaseHere(ctx, t, id, true)
 		if err != nil {
 			return nil, err
 		}
@@ -67,8 +68,9 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 }
 
 // leaseHere leaves out the keys that s has given to another shard, and has yet to discard.
-func (s *shard) leaseHere(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
-	r, err := s.answerLatest(ctx, t, shardapi.OpLeaseTimeToLive, encodeInts(id, etcdwire.Flag(true)))
+func (s *shard) leaseHere(ctx context.Context, t admission.Ticket, id int64, linearizable bool) (*pb.LeaseTimeToLiveResponse, error) {
+	reply, _ := s.read(ctx, t, shardclient.Read{Op: shardapi.OpLeaseTimeToLive, Body: encodeInts(id, etcdwire.Flag(true)), Linearizable: linearizable})
+	r, err := s.respond(reply)
 	if err != nil {
 		return nil, err
 	}

@@ -98,13 +98,18 @@ func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity stri
 		return err
 	}
 	for _, c := range copies {
-		// This port cannot list the keys there, so the client must be free to touch any.
-		if holder := p.cluster.Shard(c.Shard); holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, access.Delete) {
+		if p.hides(c, identity, access.Delete) {
 			return outcome{code: shardapi.Denied}
 		}
 	}
 	_, err = p.leaseWithKeys(ctx, t, identity, access.Delete, id)
 	return err
+}
+
+// hides reports whether a copy may have a key that is denied to a client, and which this port cannot list.
+func (p *port) hides(c shardapi.LeaseCopy, identity string, verb access.Verb) bool {
+	holder := p.cluster.Shard(c.Shard)
+	return holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, verb)
 }
 
 // endOrphans returns once the copies of a lease that has ended are gone, with their keys, and forgotten.

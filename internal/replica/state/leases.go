@@ -27,6 +27,7 @@ type lease struct {
 	serial   uint64        // the owner's number for this grant
 	ttl      int64         // seconds; 0 in a copy
 	deadline time.Duration // on the shard's clock; 0 in a copy
+	granter  int64         // stands for the identity of its client, or is 0
 }
 
 func (l lease) isCopy() bool { return l.ttl == 0 }
@@ -133,7 +134,8 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	case shardapi.OpLeaseGrant:
 		ttl, _ = etcdwire.Int(c.Body, 1)
 		skip, _ := etcdwire.Int(c.Body, 4) // its router's
-		return s.grant(id, max(ttl, minTTL), uint64(skip))
+		granter, _ := etcdwire.Int(c.Body, 5)
+		return s.grant(id, max(ttl, minTTL), uint64(skip), granter)
 	case shardapi.OpLeaseRevoke:
 		l, ok := s.leases.get(id)
 		if !ok || l.isCopy() {
@@ -146,6 +148,9 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	default:
 		// As in etcd, the keep-alive of a lease that is gone succeeds, with a TTL of 0.
 		if l, ok := s.leases.running(id, s.clock); ok {
+			if renewer, _ := etcdwire.Int(c.Body, 2); renewer != 0 && l.granter != 0 && renewer != l.granter {
+				return shardapi.LeaseChanged, 0
+			}
 			s.leases.renew(l, s.clock)
 			ttl = l.ttl
 		}
@@ -153,7 +158,7 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	return shardapi.OK, ttl
 }
 
-func (s *Store) grant(id, ttl int64, skippedSerials uint64) (shardapi.Code, int64) {
+func (s *Store) grant(id, ttl int64, skippedSerials uint64, granter int64) (shardapi.Code, int64) {
 	switch {
 	case id == 0:
 		return shardapi.LeaseNotFound, 0
@@ -165,7 +170,7 @@ func (s *Store) grant(id, ttl int64, skippedSerials uint64) (shardapi.Code, int6
 		return shardapi.Fenced, 0
 	}
 	s.leases.lastSerial += 1 + skippedSerials
-	s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl}, s.clock)
+	s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl, granter: granter}, s.clock)
 	return shardapi.OK, ttl
 }
 

@@ -45,3 +45,17 @@ func TestASealOutlastsASnapshotAndTheStepsOfAnEarlierOne(t *testing.T) {
 	owner.grant(5, 60, shardapi.OK)
 	owner.put("k", nil, 5)
 }
+
+func TestALeaseKnowsItsGranterAfterASnapshot(t *testing.T) {
+	s := newShard(t)
+	s.do(shardapi.OpLeaseGrant, etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, 60), 2, 5), 5, -7), shardapi.OK)
+	s.grant(6, 60, shardapi.OK)
+	s.restore(s.save(s.Snapshot()))
+	renew := func(id, renewer int64, want shardapi.Code) {
+		s.do(shardapi.OpLeaseKeepAlive, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, id), 2, renewer), want)
+	}
+	renew(5, 9, shardapi.LeaseChanged)
+	renew(5, -7, shardapi.OK)
+	renew(5, 0, shardapi.OK)
+	renew(6, 9, shardapi.OK)
+}

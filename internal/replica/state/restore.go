@@ -147,6 +147,11 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		rs.session.outcomes = append(rs.session.outcomes, o)
 	case leaseRecord:
 		s.leases.set(lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: instant()})
+	case granterRecord:
+		l, ok := s.leases.get(r.Int())
+		l.granter = r.Int()
+		s.leases.set(l)
+		return ok
 	case sharedCopyRecord:
 		c := shardapi.ReadLeaseCopy(r)
 		s.leases.shared.Set(c)

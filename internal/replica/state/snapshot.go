@@ -52,8 +52,9 @@ const (
 	dictionaryRecord // of any other, before the first version that needs it
 	packedVersionRecord
 	packedLoadedVersionRecord
-	runRecord  // left out if there is none; since format 4
-	sealRecord // since format 4
+	runRecord     // left out if there is none; since format 4
+	sealRecord    // since format 4
+	granterRecord // of a lease before it, unless that is 0; since format 4
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -64,6 +65,8 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
+	case granterRecord:
+		return leaseRecord
 	case moveStateRecord, runRecord, sealRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
@@ -144,6 +147,9 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	}
 	for l := range p.leases.Scan {
 		out.record(leaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline))
+		if l.granter != 0 {
+			out.record(granterRecord, l.id, l.granter)
+		}
 	}
 	for c := range p.shared.Scan {
 		out.record(sharedCopyRecord)

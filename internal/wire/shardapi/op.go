@@ -23,9 +23,9 @@ const (
 	OpDeleteRange                  // etcd's
 	OpTxn                          // etcd's
 	OpCompact                      // etcd's
-	OpLeaseGrant                   // etcd's; the router has filled in the ID
+	OpLeaseGrant                   // etcd's; the router has filled in the ID, and perhaps a number for the client's identity as field 5
 	OpLeaseRevoke                  // etcd's, perhaps with a condition: that the lease has the seal whose number is field 2, or NoCopies
-	OpLeaseKeepAlive               // etcd's
+	OpLeaseKeepAlive               // etcd's, perhaps with a condition: that no other identity than field 2 is known to have granted the lease
 	OpCompactByAge                 // Age: compacts to the newest revision at least that old
 	OpLeaseShare                   // LeaseCopy, to the owner; replies with a Serial, which is not the one given
 	OpLeaseAdopt                   // LeaseCopy, and perhaps the one that it replaces, to the shard that is to hold it
@@ -102,7 +102,7 @@ const (
 	AlarmedNoSpace // a client has raised that alarm
 	AlarmedCorrupt
 	Superseded   // a later run has taken the move over, or the run's fence has lapsed
-	LeaseChanged // the condition of a revoke does not hold
+	LeaseChanged // the condition of a revoke or a keep-alive does not hold
 	LeaseSealed  // a put names a lease that has a LeaseSeal. For a read, Reply.Body is a run of varint IDs and seal numbers
 )
 
