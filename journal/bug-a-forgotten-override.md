@@ -11,3 +11,6 @@ Refusing every empty resource was rejected, since most clusters have dozens, and
 **Tests.** `TestAnOverrideInAnApiserversPodMustBeNamed`, and `TestAClusterInUseMustHaveItsUsualResources`, which also shows what is open.
 
 **Cost.** A control plane that really has no Secrets or Deployments needs them in `--empty`.
+
+**A second reading.** It is a proof for a command that reads only the etcds that it is given: the two control planes give it the same input, and need different answers.
+It does not cover one that also asks the apiservers. That would need their credentials, and was not tried.

@@ -17,3 +17,7 @@ It writes a byte there before its first step of opening. If the pipe ends withou
 - Each shard decides for itself. A kill between two shards' confirmations leaves some fenced for good. The rerun fences the others again, and copies what they took.
 
 **Tests.** `TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService`, `TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService`, `TestAFenceEitherLapsesOrIsConfirmed`.
+
+**A second reading.** The kill after the decision is a proof, unless a move may be taken back: no survivor can tell whether the operator has heard, and moved a client.
+The lost machine is not. No fence in etcd lapses: an alarm has no lease, and stops the expiry of those that there are. But a stand-by on another machine could lift it, once it had superseded the run in every shard and found none open.
+That needs etcd's credentials on the supervisors, which have none, and was not tried.

@@ -5,7 +5,7 @@ Found by an independent test of clients. A lock had a holder and a waiter. After
 **Cause.** A lock belongs to the key that was created first, and clientv3 takes a tie for a win. etcd's API cannot set a revision, and the export wrote keys in batches, in the order of their names.
 A key that was deleted and put again with the same value also kept its old turn, since only values and leases are compared.
 
-**Fix.** The export notes the create revision of each key that ends in a slash and its own lease's ID, as those of clientv3 and of the Lock and Election services do (`export_locks.go`).
+**Fix.** The export notes the create revision of each key that ends in a slash and its own lease's ID, as those of clientv3 and of the Lock and Election services do.
 Before the freeze, and again in it for the lines that have gained a key, it reads their order in etcd. From the first key that is out of turn, it creates them again, one to a revision.
 A lock also waits for the keys of longer names, so those are one line.
 
@@ -17,5 +17,4 @@ An import, a split and a restore keep every create revision, so they do not have
 
 **Rejected.** Ordering every leased key: all Events have leases, and each would take a commit of etcd to itself. Revoking the leases: a holder would lose its lock before its TTL.
 
-**Left.** Locks and queues that name their keys otherwise, such as clientv3's experimental recipes, lose their order, and the manual says so.
-By its code, a clientv3 `Lock` that stalls between two of its calls for the whole cutover, and is then pointed at etcd, compares with its old revision and finds nobody ahead. That was not reproduced.
+**Since.** That left out every lock and queue that names its keys otherwise. [Ordering all keys](bug-an-export-loses-the-order-of-keys.md) has taken its place.

@@ -13,4 +13,7 @@ The client port's `/health` and `/readyz` already read the fences along with the
 
 **Tried.** Reading the fences only while the shard's revision equals its compaction revision failed the test.
 
-**Left.** TimeToLive is still served.
+**Leases too.** TimeToLive and Leases were still answered, with times that no longer ran, also for a lease that had since ended in etcd. A replica that has moved out now refuses both, at no cost to others.
+A repeated export needs the TTLs, and has a read of its own for them. `TestAnExportEndsTheWaitForALockAndTellsOfNoLease` shows it.
+
+**A wrong guess.** A `Lock` that waits across the cutover was thought to hang. In that test both clientv3's and the service's fail at once, and did so before this change.

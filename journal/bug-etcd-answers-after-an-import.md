@@ -15,3 +15,9 @@ Auth would trade this bug for two promises: that etcd's data can still be read, 
 Stopping etcd, the last step of the move, has the same effect.
 
 **Test.** `TestAClientThatStaysOnEtcdHearsOfNoChange`, marked as expected to fail.
+
+**A second reading,** of etcd 3.7.4's code, with nothing run. Alarms only wrap the applier, and neither a read nor a keep-alive passes through it, so `NOSPACE` adds nothing.
+Adding voters that do not exist, or removing members, would end keep-alives and linearizable reads by ending the quorum. But `alarm disarm` needs that quorum too, and serializable reads and watches would go on.
+Deleting the keys and leases would end the wrong answers, and the data to go back to.
+
+So this is a proof only for as long as both promises stand. A read that an operator can make of etcd's data is one that a missed client can make, unless Auth tells them apart, and then the way back needs a password.

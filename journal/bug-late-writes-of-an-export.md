@@ -17,3 +17,7 @@ only once the members that got the revoke have answered or been stopped for 10 s
 **What remains.** A late grant can bring an ended lease back, without keys. The wait does not see a request that a load balancer or the network still holds while its endpoint answers. That can hit only an ID that a client grants after the cutover, and the second test shows it as a known bug.
 
 **Cost.** Two new operations in the log. Two more Txns in the freeze if leases have ended, and 10 s for a cutover after a run that was interrupted in its revokes.
+
+**A second reading.** This is no proof. A revoke has no condition, and a request that the network holds has no bound on its age, so no wait can close the gap while that etcd is used.
+Doing without revokes would revive ended leases, since a lease's TTL cannot be shortened. But refusing an etcd whose note lists a revoke would close it, and was rejected only for its cost: an interrupted run could not always be repeated.
+The late grant would remain.

@@ -88,6 +88,9 @@ func moveThereAndBack(t *testing.T, layout string) {
 	if !ours.writable(t) || !maps.EqualFunc(ours.contents(t), exported, newer) {
 		t.Fatal("the cluster did not reopen, or its keys differ from the exported ones")
 	}
+	if !slices.Equal(historyOf(t, fresh.main, "/elsewhere/"), historyOf(t, ours.main, "/elsewhere/")) {
+		t.Error("the export changed the order of keys that are no objects of Kubernetes")
+	}
 }
 
 func TestLeasesKeepTheirTimeAndSpanShards(t *testing.T) {

@@ -43,6 +43,8 @@ type Copier struct {
 	Vet func(*KeyValue) error
 	// Note, unless it is nil, is shown each key and deletion, from many goroutines. After a CatchUp, the last for a key is what the target has.
 	Note func(*KeyValue)
+	// CaughtUp, unless it is nil, ends each CatchUp. It may write keys again, if it leaves their values and leases as they were.
+	CaughtUp func(context.Context) error
 	// Say reports progress.
 	Say func(format string, args ...any)
 
@@ -199,8 +201,8 @@ func (c *Copier) Held() (uses []LeaseUse) {
 	return uses
 }
 
-func (c *Copier) write(ctx context.Context, r Route, changes []KeyValue) error {
-	var batches [][]KeyValue
+// Batches cuts changes into what a Store's Write takes.
+func Batches(changes []KeyValue) (batches [][]KeyValue) {
 	for len(changes) > 0 {
 		n, size := 0, 0
 		for ; n < min(len(changes), MaxBatchKeys); n++ {
@@ -210,12 +212,20 @@ func (c *Copier) write(ctx context.Context, r Route, changes []KeyValue) error {
 		}
 		batches, changes = append(batches, changes[:n]), changes[n:]
 	}
-	return Each(ctx, parallelWrites, batches, r.To.Write)
+	return batches
+}
+
+func (c *Copier) write(ctx context.Context, r Route, changes []KeyValue) error {
+	return Each(ctx, parallelWrites, Batches(changes), r.To.Write)
 }
 
 // CloseIn catches up until a round takes less than short, so that about as little is left for clients to wait for.
+// CaughtUp may keep rounds from getting so short. After some, it then takes one that a freeze has room for.
 func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
-	for range maxRounds {
+	for round := range maxRounds {
+		if c.CaughtUp != nil && round == maxRounds/10 {
+			short = MaxFreeze / 4
+		}
 		began := time.Now()
 		if err := c.CatchUp(ctx); err != nil || time.Since(began) < short {
 			return err
@@ -226,7 +236,7 @@ func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 
 // CatchUp brings the targets up to the revisions that the sources have now, or later ones.
 func (c *Copier) CatchUp(ctx context.Context) error {
-	return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
+	err := Each(ctx, ParallelCalls, slices.Collect(maps.Keys(c.sources)), func(ctx context.Context, from Store) error {
 		now, err := from.Revision(ctx)
 		if s := c.sources[from]; err == nil && s.copied < now {
 			var latest map[string]KeyValue
@@ -236,6 +246,10 @@ func (c *Copier) CatchUp(ctx context.Context) error {
 		}
 		return err
 	})
+	if err != nil || c.CaughtUp == nil {
+		return err
+	}
+	return c.CaughtUp(ctx)
 }
 
 func (c *Copier) apply(ctx context.Context, from Store, latest map[string]KeyValue) error {

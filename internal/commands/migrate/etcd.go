@@ -279,7 +279,7 @@ func (e *etcd) watch(ctx context.Context, after int64, deliver func([]keyValue, 
 	return e.named(errors.New("its watch has ended"))
 }
 
-func (e *etcd) Write(ctx context.Context, batch []keyValue) error {
+func opsOf(batch []keyValue) []clientv3.Op {
 	ops := make([]clientv3.Op, len(batch))
 	for i, kv := range batch {
 		if kv.Version == 0 {
@@ -288,7 +288,11 @@ func (e *etcd) Write(ctx context.Context, batch []keyValue) error {
 			ops[i] = clientv3.OpPut(string(kv.Key), string(kv.Value), clientv3.WithLease(clientv3.LeaseID(kv.Lease)))
 		}
 	}
-	_, err := e.commit(ctx, markIsAt(e.mark), ops...)
+	return ops
+}
+
+func (e *etcd) Write(ctx context.Context, batch []keyValue) error {
+	_, err := e.commit(ctx, markIsAt(e.mark), opsOf(batch)...)
 	return err
 }
 

@@ -28,11 +28,11 @@ type exporter struct {
 	keepAlives context.Context // ends with the run
 	granted    sync.Map        // an etcdLease to its *grant
 	lasting    map[int64]bool  // the IDs of the leases that the fenced cluster has
-	places     places
+	lines      map[lineID]*line
 }
 
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
-// and get revisions above any that they have had. Locks keep their order.
+// and get revisions above any that they have had. All but Kubernetes' objects keep their order.
 func Export(ctx context.Context, o Options) error {
 	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")
@@ -45,8 +45,8 @@ func Export(ctx context.Context, o Options) error {
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx}
-	m.places.byKey = map[string]*place{}
-	m.Hold, m.Note = m.holdLease, m.places.note
+	m.lines = newLines(m.Routes)
+	m.Hold, m.Note, m.CaughtUp = m.holdLease, m.note, m.orderLines
 
 	if _, err := shards.takeOver(ctx); err != nil {
 		return err

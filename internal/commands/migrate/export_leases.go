@@ -44,7 +44,7 @@ func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	var left pb.LeaseTimeToLiveResponse
 	for _, s := range m.timers(use.From.(*shard)) {
 		if left.GrantedTTL == 0 {
-			if err := s.ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID}, &left); err != nil {
+			if err := s.ask(ctx, shardapi.OpMoveTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID}, &left); err != nil {
 				return err
 			}
 		}
@@ -145,13 +145,10 @@ func (m *exporter) check(ctx context.Context) error { return m.settle(ctx) }
 // clockSlack allows for the shards' clocks and etcd's running at different rates.
 const clockSlack = time.Second
 
-// settle puts the locks in order, and makes each lease outlast any renewal that the cluster has confirmed.
+// settle makes each lease outlast any renewal that the cluster has confirmed.
 // It leaves alone those that do so already.
 func (m *exporter) settle(ctx context.Context) error {
 	if _, err := m.shards.exported(ctx); err != nil {
-		return err
-	}
-	if err := m.orderLocks(ctx); err != nil {
 		return err
 	}
 	wanted, err := m.wantedLeases(ctx)

@@ -46,7 +46,7 @@ type cutover interface {
 	// fence stops the source's writes, and unfence undoes that.
 	fence(ctx context.Context) error
 	unfence(ctx context.Context) error
-	// settle gives the source's leases their time in the target, and its locks their order.
+	// settle gives the source's leases their time in the target.
 	settle(ctx context.Context) error
 	// dropEndedLeases ends the target's other leases, once the keys have been counted.
 	dropEndedLeases(ctx context.Context) error

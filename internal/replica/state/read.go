@@ -152,6 +152,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	if x.store.ledgers != nil && usesKeys(op) {
 		return shardapi.AcrossStripes
 	}
+	if (op == shardapi.OpLeaseTimeToLive || op == shardapi.OpLeaseLeases) && x.store.guard.MovedOut() {
+		return shardapi.Fenced
+	}
 	switch op {
 	case shardapi.OpDirectives:
 		return x.appendDirectives(body)
@@ -177,7 +180,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.readChanges(body)
 	case shardapi.OpHashKV:
 		return x.hash(body)
-	case shardapi.OpLeaseTimeToLive:
+	case shardapi.OpLeaseTimeToLive, shardapi.OpMoveTimeToLive:
 		return x.timeToLive(body)
 	case shardapi.OpLeaseLeases:
 		return x.listLeases()

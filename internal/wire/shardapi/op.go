@@ -69,6 +69,7 @@ const (
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
 	OpOwnLeases                      // no body; replies with an OwnLease for each lease that the shard times
 	OpLeaseSealOf                    // a varint lease ID; replies with the number of its seal or 0, and whether it is a copy
+	OpMoveTimeToLive                 // as OpLeaseTimeToLive of one group, but also once the shard has moved out
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.

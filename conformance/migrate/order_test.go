@@ -1,0 +1,195 @@
+package migrate
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
+	recipe "go.etcd.io/etcd/client/v3/experimental/recipes"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// historyOf returns, for each revision that keys under a prefix have, which of them it created and which it changed last.
+func historyOf(t *testing.T, client *clientv3.Client, prefix string) (history []string) {
+	at := map[int64]string{}
+	for _, kv := range must(client.Get(t.Context(), prefix, clientv3.WithPrefix()))(t).Kvs {
+		at[kv.CreateRevision] += fmt.Sprintf("+%s ", kv.Key)
+		at[kv.ModRevision] += fmt.Sprintf("%s=%.8s/%d on %x ", kv.Key, kv.Value, len(kv.Value), kv.Lease)
+	}
+	for _, revision := range slices.Sorted(maps.Keys(at)) {
+		history = append(history, at[revision])
+	}
+	return history
+}
+
+func TestAnExportKeepsTheOrderOfRevisions(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "shards: [{name: secrets, prefixes: [/registry/secrets/], stripes: 2}]")
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	fresh, whole, striped := cluster.Dial(nil, endpoint), "/jobs/", "/registry/secrets/"
+	leased(t, ours, 1, 600)
+	random := rand.New(rand.NewPCG(rand.Uint64(), 1))
+	change := func(times int) {
+		for range times {
+			key := fmt.Sprintf("%sns-%d/%d", []string{whole, striped}[random.IntN(2)], random.IntN(5), random.IntN(10))
+			put := clientv3.OpPut(key, strings.Repeat("x", []int{0, 1, 1, 20_000}[random.IntN(4)]), clientv3.WithLease(clientv3.LeaseID(random.IntN(2))))
+			ops := [][]clientv3.Op{{put}, {put}, {clientv3.OpDelete(key)}}
+			if strings.HasPrefix(key, whole) {
+				ops = append(ops, []clientv3.Op{put, clientv3.OpPut(key+"-tied", "")})
+			}
+			must(ours.Txn(t.Context()).Then(ops[random.IntN(len(ops))]...).Commit())(t)
+		}
+	}
+	histories := func(client *clientv3.Client) []string {
+		return append(historyOf(t, client, whole), historyOf(t, client, striped)...)
+	}
+	var wide []clientv3.Op
+	for i := range 128 {
+		wide = append(wide, clientv3.OpPut(fmt.Sprint(whole, "wide/", i), ""))
+	}
+	change(100)
+	must(ours.Txn(t.Context()).Then(wide...).Commit())(t)
+	change(50)
+	succeed(t, cluster, "export", "--to", endpoint)
+	if got, want := histories(fresh), histories(ours); !slices.Equal(got, want) {
+		t.Fatalf("the copy has %q, want %q", got, want)
+	}
+
+	before := must(fresh.Get(t.Context(), "any"))(t).Header.Revision
+	succeed(t, cluster, "export", "--to", endpoint)
+	if again := must(fresh.Get(t.Context(), "/", clientv3.WithPrefix(), clientv3.WithMinModRev(before+1)))(t).Kvs; len(again) > 0 {
+		t.Errorf("with no change, a rerun wrote %d keys", len(again))
+	}
+
+	change(50)
+	var mu sync.Mutex
+	var want []string
+	rounds := 0
+	// The command reads its mark in each round that has keys to put in order, so these changes come between rounds too.
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		mu.Lock()
+		if c.is("Range") && string(as(c.request, new(pb.RangeRequest)).Key) == "keyspace_export_key" && rounds < 12 && single(ours).writable(t) {
+			change(10)
+			want, rounds = histories(ours), rounds+1
+		}
+		mu.Unlock()
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	mu.Lock()
+	defer mu.Unlock()
+	if got := histories(fresh); !slices.Equal(got, want) {
+		t.Errorf("the export gave %q, want %q", got, want)
+	}
+}
+
+func TestAQueueComesOutOfAnExportInOrder(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	const jobs = 40
+	for i := range jobs { // as from producers whose clocks differ
+		must(ours.Put(t.Context(), fmt.Sprint("/queue/", 1000-i), fmt.Sprint(i)))(t)
+	}
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	queue := recipe.NewQueue(cluster.Dial(nil, endpoint), "/queue")
+	for i := range jobs {
+		if got := must(queue.Dequeue())(t); got != fmt.Sprint(i) {
+			t.Fatalf("job %s came out in place of %d", got, i)
+		}
+	}
+}
+
+// A movingKV is a client's way to the store, which is moved just before the client's first Get.
+type movingKV struct {
+	clientv3.KV
+	move func() clientv3.KV
+}
+
+func (m *movingKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	m.KV = m.move()
+	return m.KV.Get(ctx, key, options...)
+}
+
+func TestAClientThatRemembersANumberAcrossAnExport(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours, stalled := cluster.StartEtcd(bump), cluster.Client(""), cluster.Client("")
+	fresh := cluster.Dial(nil, endpoint)
+	for i := range 5 {
+		must(ours.Put(t.Context(), "/counter", fmt.Sprint(i)))(t)
+	}
+	leased(t, ours, 1, 600)
+	leased(t, ours, 2, 600)
+	queueUp(t, ours, "/lock", 1)
+	session := must(concurrency.NewSession(stalled, concurrency.WithLease(2)))(t)
+	defer session.Orphan()
+	stalled.KV = &movingKV{stalled.KV, sync.OnceValue(func() clientv3.KV {
+		succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+		return fresh.KV
+	})}
+	var held, swapped error
+	if concurrency.NewMutex(session, "/lock").Lock(t.Context()) == nil {
+		held = fmt.Errorf("the waiter got the lock, whose line is %q", lineOf(t, fresh, "/lock"))
+	}
+	knownbug.Shows(t, "a lock's waiter that is moved to etcd in mid-call finds nobody ahead", held)
+	if version := must(fresh.Get(t.Context(), "/counter"))(t).Kvs[0].Version; version < 5 {
+		swapped = fmt.Errorf("the key is at version %d again", version)
+	}
+	knownbug.Shows(t, "an export starts versions again", swapped)
+}
+
+func TestAnExportEndsTheWaitForALockAndTellsOfNoLease(t *testing.T) {
+	t.Parallel()
+	for name, layout := range podLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, layout)
+			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("pods")
+			ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
+			defer cancel()
+			for id := range clientv3.LeaseID(3) {
+				leased(t, ours, id+1, 600)
+			}
+			queueUp(t, ours, pod, 1)
+			session := must(concurrency.NewSession(ours, concurrency.WithLease(2)))(t)
+			defer session.Orphan()
+			ended, waiters := make(chan error, 2), 1
+			if name == "whole" { // clientv3's own lock needs a Txn across stripes
+				waiters++
+				go func() { ended <- concurrency.NewMutex(session, pod).Lock(ctx) }()
+			}
+			go func() {
+				_, err := v3lockpb.NewLockClient(ours.ActiveConnection()).Lock(ctx, &v3lockpb.LockRequest{Name: []byte(pod), Lease: 3})
+				ended <- err
+			}()
+			cluster.WaitFor("the waiters", func(adminapi.Status) bool { return len(lineOf(t, ours, pod)) == 1+waiters })
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+			for range waiters {
+				if err := <-ended; err == nil || ctx.Err() != nil {
+					t.Errorf("a waiter got %v", err)
+				}
+			}
+			ctx = t.Context()
+			_, plain := ours.TimeToLive(ctx, 1)
+			_, withKeys := ours.TimeToLive(ctx, 1, clientv3.WithAttachedKeys())
+			_, listed := ours.Leases(ctx)
+			if !isFenced(plain) || !isFenced(withKeys) || !isFenced(listed) {
+				t.Errorf("TimeToLive gives %v, with keys %v, and Leases %v", plain, withKeys, listed)
+			}
+		})
+	}
+}
