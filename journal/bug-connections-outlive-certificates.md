@@ -10,6 +10,10 @@ only the bug allowed. It now changes certificates as the manual says, and still 
 
 **Cost.** Connections, those between machines too, are made again when the certificate that opened them ends, even if it has been renewed since. Clients' calls on them failed at first: see [the drain](bug-rotation-fails-writes.md).
 
-**Still open: any peer's certificate passes for any other's.** This was thought through and not built. Checking a server's name keeps nobody out by itself, since every peer may read and change
-all data through the admin ports, and the manual does not require a machine's certificate to list its own address. It would take a name for each machine that its certificate must carry, a check of that against the
-replica in each hello, and admin rights that are no longer part of a peer's. The side that dials also does not check its server again. `TestAPeerPassesOnlyForItsOwnMachine` shows it, as a known bug.
+**The side that dials** did not check its server again either. Routers and replicas now hand their links to `HoldDialed` (`TestADialedConnectionEndsWithItsServersCertificate`).
+Commands, and supervisors that ask each other, do not: their connections are short.
+
+**Still open: a member's certificate passes for any other member's** (`TestAPeerPassesOnlyForItsOwnMachine`, a known bug). [A machine that has left](bug-a-removed-machine-stays-a-peer.md) is now shut out.
+Among members, checking names would keep nobody from anything. Any machine may run a router, which may read and write every key, and `--dir` commands administer with the machine's certificate.
+Nor can it be done with the certificates that exist: the manual lets an operator's own have any common name, list only a load balancer's address, and be shared by all machines. It would take
+a new certificate for each such machine, a check of its name against the replica in each hello, and an administrator's certificate for every command.

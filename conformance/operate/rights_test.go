@@ -47,12 +47,12 @@ func (g gate) open(more ...string) {
 	g.waitUntil("the machine", func() bool { return g.statusOn("a").Ready() })
 }
 
-func (g gate) as(holder string, args ...string) []string {
-	stem := filepath.Join(g.certs, holder)
+func (g gate) asOperator(args ...string) []string {
+	stem := filepath.Join(g.certs, "admin-operator")
 	return append(args, "--config", g.ConfigFile, "--cert", stem+".crt", "--key", stem+".key")
 }
 
-func (g gate) apply() { run(g.t, g.Cluster, g.as("admin-operator", "apply")...) }
+func (g gate) apply() { run(g.t, g.Cluster, g.asOperator("apply")...) }
 
 // outdateOwnFile makes a change, so that the machine's own file is of an older generation.
 func (g gate) outdateOwnFile() {
@@ -96,7 +96,7 @@ func TestARemovedAdministratorIsNone(t *testing.T) {
 	}
 	g.edit("[alice]", "[]")
 	g.editOwn("[alice]", "[]")
-	if out, err := g.Run(g.as("admin-operator", "apply")...); err == nil || !strings.Contains(out, "restart `keyspace host`") {
+	if out, err := g.Run(g.asOperator("apply")...); err == nil || !strings.Contains(out, "restart `keyspace host`") {
 		t.Errorf("apply gave %v, though it takes no role away:\n%s", err, out)
 	}
 	g.stop("a")

@@ -15,7 +15,6 @@ import (
 	"example.com/keyspace.git/internal/host/adminserver"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/host/share"
-	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const maxClusterFileBytes = 16 << 20
@@ -48,7 +47,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("POST /lock", &l.changing)
 	for _, name := range l.Machines {
 		machine := l.cluster.Machine(name)
-		store, err := trust.Open(machine.TLS)
+		store, err := l.openTrust(machine)
 		if err != nil {
 			return err
 		}

@@ -154,7 +154,7 @@ func (s *site) saveHost() error {
 	if err != nil {
 		return err
 	}
-	return s.dir.writeFile(s.dir.path("host.json"), text)
+	return errors.Join(s.dir.writeFile(s.dir.path("host.json"), text), s.saveRemoved())
 }
 
 func (d dir) saveCluster(c *topology.Cluster) error {

@@ -90,7 +90,7 @@ func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Log
 	_, _ = follower.refresh() // run reports a failure
 	debug.FreeOSMemory()      // reading a large cluster file leaves more garbage than an idle process makes in an hour
 	go follower.run(ctx)
-	if p.Trust, err = trust.Open(m.Machine.TLS); err != nil {
+	if p.Trust, err = s.openTrust(m.Machine); err != nil {
 		return err
 	}
 	go p.Trust.Watch(ctx, log)

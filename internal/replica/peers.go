@@ -53,6 +53,7 @@ func (c *core) dial(ctx context.Context, to *topology.Replica, purpose link.Purp
 		return nil, nil, err
 	}
 	context.AfterFunc(there, conn.Close)
+	context.AfterFunc(there, c.Trust.HoldDialed(conn.TLS, conn.Close))
 	return conn, release, nil
 }
 
@@ -84,6 +85,7 @@ func (c *core) admitPeer(h link.Hello, hangUp func()) (release func(), err error
 
 func (c *core) keepConnected(p *peer) {
 	link.Maintain(c.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
+		defer c.Trust.HoldDialed(conn.TLS, conn.Close)()
 		c.pace(conn, link.Raft)
 		c.mu.Lock()
 		p.conn = conn

@@ -106,7 +106,7 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 	if err := stamp(generation); err != nil {
 		return err
 	}
-	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next)})
+	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removed: dropped(s.cluster, next)})
 	s.cluster, s.renew = next, false
 	if err := s.push(ctx, losers); err != nil {
 		return err
@@ -161,6 +161,16 @@ func firstMachines(from, to *topology.Cluster) (addresses []string) {
 		}
 	}
 	return addresses
+}
+
+// dropped returns the machines of from that to lacks. One that only has a new name there may keep its certificate.
+func dropped(from, to *topology.Cluster) (names []string) {
+	for _, m := range from.Machines {
+		if to.Machine(m.Name) == nil && to.MachineAt(m.AdminAddress) == nil {
+			names = append(names, m.Name)
+		}
+	}
+	return names
 }
 
 // isNew reports whether a machine's directory is new, so that it runs no replica whatever its file says.

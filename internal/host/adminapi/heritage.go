@@ -19,18 +19,19 @@ type Heritage struct {
 	Reserved int `json:"reserved,omitempty"`
 	// FirstMachines has the supervisors' addresses of the machines that held a shard's only replica when it grew, or may have.
 	FirstMachines []string `json:"first_machines,omitempty"`
+	// Removed has the names of the machines that commands have dropped, also if they have been added again.
+	Removed []string `json:"removed,omitempty"`
 }
 
 // With returns all that h or other knows.
 func (h Heritage) With(other Heritage) Heritage {
-	first := slices.Concat(h.FirstMachines, other.FirstMachines)
-	slices.Sort(first)
-	return Heritage{max(h.Epoch, other.Epoch), max(h.Reserved, other.Reserved), slices.Compact(first)}
+	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	return Heritage{max(h.Epoch, other.Epoch), max(h.Reserved, other.Reserved), union(h.FirstMachines, other.FirstMachines), union(h.Removed, other.Removed)}
 }
 
 // Equal reports whether two know the same.
 func (h Heritage) Equal(other Heritage) bool {
-	return h.Epoch == other.Epoch && h.Reserved == other.Reserved && slices.Equal(h.FirstMachines, other.FirstMachines)
+	return h.Epoch == other.Epoch && h.Reserved == other.Reserved && slices.Equal(h.FirstMachines, other.FirstMachines) && slices.Equal(h.Removed, other.Removed)
 }
 
 // FromEarlierRelease reports whether the supervisor that gave an answer keeps no heritage.

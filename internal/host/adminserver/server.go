@@ -87,7 +87,9 @@ func holdIn(store *trust.Store) func(net.Conn, http.ConnState) {
 	return func(conn net.Conn, state http.ConnState) {
 		switch release, held := releases.Load(conn); {
 		case state == http.StateActive && !held:
-			releases.Store(conn, store.Hold(new(conn.(*tls.Conn).ConnectionState()), func() { _ = conn.Close() }))
+			if secured := new(conn.(*tls.Conn).ConnectionState()); !store.Removed(secured) { // guard lets that ask only what is soon answered
+				releases.Store(conn, store.Hold(secured, func() { _ = conn.Close() }))
+			}
 		case state == http.StateClosed && held:
 			releases.Delete(conn)
 			release.(func())()
@@ -113,7 +115,7 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 	this := build.String()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch path := r.URL.Path; {
-		case path != "/metrics" && path != "/readyz" && path != "/livez" && !store.Allows(r.TLS, trust.Admin):
+		case path != "/metrics" && path != "/readyz" && path != "/livez" && !store.Allows(r.TLS, trust.Admin) && !asksIfRemoved(store, r):
 			http.Error(w, "this needs an administrator's certificate", http.StatusForbidden)
 		case strings.HasPrefix(path, "/debug/") && !fromThisMachine(r):
 			http.Error(w, "profiles are served only to this machine", http.StatusForbidden)
@@ -122,6 +124,11 @@ func guard(store *trust.Store, next http.Handler) http.Handler {
 			next.ServeHTTP(w, r)
 		}
 	})
+}
+
+// asksIfRemoved reports whether a request is one by which a removed machine finds out that it must stop.
+func asksIfRemoved(store *trust.Store, r *http.Request) bool {
+	return store.Removed(r.TLS) && r.Method == http.MethodGet && (r.URL.Path == "/cluster" || r.URL.Path == "/status")
 }
 
 // RefuseOtherNames keeps out a web page whose own name has been made to resolve

@@ -167,6 +167,7 @@ func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 		return
 	}
 	defer conn.CloseWith(there)()
+	defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
 
 	l.mu.Lock()
 	l.conn = conn

@@ -34,8 +34,10 @@ func (c *Client) run() {
 		var links sync.WaitGroup
 		for _, r := range c.replicas {
 			links.Go(func() {
-				link.Maintain(awake, r.place, c.options.Trust.ClientTLS(), c.hello(r, link.Writes), c.options.Log,
-					func(conn *link.Conn) { c.listen(r, conn) })
+				link.Maintain(awake, r.place, c.options.Trust.ClientTLS(), c.hello(r, link.Writes), c.options.Log, func(conn *link.Conn) {
+					defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
+					c.listen(r, conn)
+				})
 			})
 		}
 		c.keepHouse()

@@ -58,7 +58,7 @@ var (
 
 // A Conn is one framed connection.
 type Conn struct {
-	TLS *tls.ConnectionState // of an accepted connection; nil for plaintext
+	TLS *tls.ConnectionState // nil for plaintext
 
 	socket net.Conn      // the TCP connection
 	quick  *quick.Socket // the same, or nil if it is of another kind

@@ -79,10 +79,14 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 		return nil, err
 	}
 	var secure func(net.Conn) net.Conn
+	var secured *tlsio.Conn
 	if config != nil {
 		config = config.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address) // it parses, since it dialed
-		secure = func(plain net.Conn) net.Conn { return tlsio.Client(plain, config) }
+		secure = func(plain net.Conn) net.Conn {
+			secured = tlsio.Client(plain, config)
+			return secured
+		}
 	}
 	c := newConn(socket, secure)
 	defer context.AfterFunc(ctx, c.Close)()
@@ -94,6 +98,9 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 	if err != nil {
 		c.Close()
 		return nil, err
+	}
+	if secured != nil {
+		c.TLS = new(secured.ConnectionState())
 	}
 	c.begin(hello.Purpose)
 	return c, nil

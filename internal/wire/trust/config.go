@@ -42,6 +42,8 @@ type Config struct {
 	Peers    []string `yaml:"peers,omitempty,flow"`
 	Admins   []string `yaml:"admins,omitempty,flow"`
 	Monitors []string `yaml:"monitors,omitempty,flow"`
+
+	removedFile string // see ShuttingOut
 }
 
 const (

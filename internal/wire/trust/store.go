@@ -2,8 +2,8 @@
 // administrators, and issues certificates.
 //
 // A Store's tls.Configs look up the certificate and the authorities at each
-// handshake, so both rotate without a restart. Servers hand their open
-// connections to Hold, to have them checked again. A Store is safe for concurrent use, and a nil
+// handshake, so both rotate without a restart. Open connections
+// are handed to Hold or HoldDialed, to have them checked again. A Store is safe for concurrent use, and a nil
 // Store stands for plaintext.
 package trust
 
@@ -34,12 +34,14 @@ type Store struct {
 	held    sync.Map // a set of *held
 }
 
-// material is one consistent reading of the three files.
+// material is one consistent reading of the files.
 type material struct {
 	pem   [3][]byte // authorities, certificate, key
 	roots *x509.CertPool
 	pair  tls.Certificate
 	until time.Time // when the certificate ends, or one that vouches for it
+
+	removed []string // see ShuttingOut
 }
 
 // Open reads the files that config names. For a nil config it returns a nil Store.
@@ -62,7 +64,16 @@ func readPEM(name string) ([]byte, error) {
 
 // Reload reads the files again. After an error the last good ones stay in use.
 func (s *Store) Reload() (changed bool, err error) {
-	var m material
+	removed, err := s.config.readRemoved()
+	if err != nil {
+		return false, err
+	}
+	if old := s.current.Load(); old != nil && !slices.Equal(old.removed, removed) { // whatever becomes of the other files
+		m := *old
+		m.removed = removed
+		s.current.Store(&m)
+	}
+	m := material{removed: removed}
 	for i, name := range []string{s.config.CA, s.config.Cert, s.config.Key} {
 		if m.pem[i], err = readPEM(name); err != nil {
 			return false, fmt.Errorf("read TLS file: %w", err)
@@ -171,7 +182,7 @@ func (s *Store) ClientTLS() *tls.Config {
 
 // Allows reports whether the other end of an accepted connection may act in role.
 func (s *Store) Allows(state *tls.ConnectionState, role Role) bool {
-	return s == nil || state != nil && s.config.roleOf(state.PeerCertificates[0]).includes(role)
+	return s == nil || state != nil && s.roleOf(state).includes(role)
 }
 
 // SameMachine reports whether a connection came over the loopback interface, as one from the server's own address does.
@@ -194,7 +205,10 @@ func (s *Store) verifier(usage x509.ExtKeyUsage, allowed []Role) func(tls.Connec
 		if _, err := s.current.Load().verify(state.PeerCertificates, usage); err != nil {
 			return err
 		}
-		if role := s.config.roleOf(state.PeerCertificates[0]); !slices.ContainsFunc(allowed, role.includes) {
+		if role := s.roleOf(&state); !slices.ContainsFunc(allowed, role.includes) {
+			if s.Removed(&state) {
+				return removedError(&state)
+			}
 			return fmt.Errorf("the certificate of %q has the role %s, and this connection needs one of %v", Identity(&state), role, allowed)
 		}
 		return nil

@@ -1,0 +1,55 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"slices"
+	"strings"
+)
+
+// ShuttingOut returns c with a file that names the machines which the cluster has dropped, one on each line. It returns nil if c is nil.
+// Their certificates are good only for what a monitor may do.
+func (c *Config) ShuttingOut(file string) *Config {
+	if c == nil {
+		return nil
+	}
+	own := *c
+	own.removedFile = file
+	return &own
+}
+
+func (c *Config) readRemoved() ([]string, error) {
+	text, err := os.ReadFile(c.removedFile)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("read the list of removed machines: %w", err)
+	}
+	return strings.Fields(string(text)), nil
+}
+
+// isRemoved goes by the subject as `keyspace certs` writes it. Another need not name its machine,
+// and a name that is in this process's own certificate is one that machines share.
+func (m *material) isRemoved(cert *x509.Certificate) bool {
+	name := cert.Subject.CommonName
+	return slices.Contains(m.removed, name) && slices.Contains(cert.Subject.OrganizationalUnit, Peer.unit()) && name != m.pair.Leaf.Subject.CommonName
+}
+
+// Removed reports whether the other end of a connection is a machine that the cluster has dropped.
+func (s *Store) Removed(state *tls.ConnectionState) bool {
+	return s != nil && state != nil && s.current.Load().isRemoved(state.PeerCertificates[0])
+}
+
+// roleOf returns what the other end of a connection may do.
+func (s *Store) roleOf(state *tls.ConnectionState) Role {
+	if s.Removed(state) {
+		return Monitor
+	}
+	return s.config.roleOf(state.PeerCertificates[0])
+}
+
+func removedError(state *tls.ConnectionState) error {
+	return fmt.Errorf("the machine %q has been removed from the cluster", Identity(state))
+}

@@ -1,0 +1,53 @@
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+)
+
+func TestARemovedMachineIsOnlyAMonitor(t *testing.T) {
+	a, list := newAuthority(t), filepath.Join(t.TempDir(), "removed")
+	if err := os.WriteFile(list, []byte("gone\nx\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	server := must(Open(new(must(a.Issue(Peer, "x"))).ShuttingOut(list)))
+	gone, namesake := must(Open(new(must(a.Issue(Peer, "gone"))))), must(Open(new(must(a.Issue(Admin, "gone")))))
+	for port := Client; port <= Peer; port++ {
+		if err := handshake(t, server.ServerTLS(port), gone.ClientTLS()); (err == nil) != (port == Monitor) {
+			t.Errorf("on a port for a %s: %v", port, err)
+		}
+	}
+	if handshake(t, gone.ServerTLS(Peer), server.ClientTLS()) == nil {
+		t.Error("it was taken for a server")
+	}
+	if err := handshake(t, server.ServerTLS(Admin), namesake.ClientTLS()); err != nil {
+		t.Error("an administrator of that name:", err)
+	}
+	if err := handshake(t, server.ServerTLS(Peer), server.ClientTLS()); err != nil {
+		t.Error("a certificate that machines share:", err)
+	}
+}
+
+func TestADialedConnectionEndsWithItsServersCertificate(t *testing.T) {
+	a := newAuthority(t)
+	dialer, ended := open(a, Peer), make(chan string, 2)
+	for name, server := range map[string]*Store{"trusted": open(a, Peer), "untrusted": open(newAuthority(t), Peer)} {
+		state := &tls.ConnectionState{PeerCertificates: []*x509.Certificate{server.current.Load().pair.Leaf}}
+		defer dialer.HoldDialed(state, func() { ended <- name })()
+	}
+	dialer.endUntrusted(slog.New(slog.DiscardHandler))
+	left := 0
+	for range dialer.held.Range {
+		left++
+	}
+	if left != 1 {
+		t.Fatalf("%d connections are left", left)
+	}
+	if name := <-ended; name != "untrusted" {
+		t.Errorf("the %s one ended", name)
+	}
+}
