@@ -29,6 +29,11 @@ A first comparison overloaded the disk, so that commits took up to 5 s for long 
 | Have routers confirm that no write in the stripe's log has been given up | One that has been given up still forces an exclusion, and at such a pace many time out |
 | Skip only the writes that have been given up | The likely fix. Routers must confirm each logged write after every exclusion, and a directive must name single commands, so it changes how writes are sent, held and recovered |
 
+Any design that lets an exclusion end without a skip must also replace the rule by which [a recovery knows that one is in force](bug-order-recovery-runs-a-settled-write.md).
+
+**The test depended on the machine's disk.** Its switch added 1.7 s to each real sync, so a disk that took 0.3 s itself put the stripe into the open case. The switch now makes a sync take 1.7 s in all.
+The test and its limits are unchanged. With real syncs of 0.6 s it failed in 1 run of 1 before, and passes in 2 of 2. It still fails if the stripe does not report between commits.
+
 **Tests.** `TestGetsDoNotKeepASlowStripeFromWriting` in `conformance/faults`. `TestASlowStripeGoesOnReportingUnlessItsCommitsStayLate`. `TestOnlyASlowStripeReportsBetweenCommits` shows the open part, as a known bug.
 
 **Cost.** Linearizable gets of all keys wait some seconds for such a stripe. If it then hangs, it is excluded after 3.5 s and not 1.5. Its first writes after it turns slow may still be skipped.

@@ -57,7 +57,8 @@ func (f faultyFile) Sync() error {
 		time.Sleep(faults.SlowSyncDelay)
 	}
 	if f.panel.On(faults.LateSync) {
-		time.Sleep(faults.LateSyncDelay)
+		late := time.After(faults.LateSyncDelay)
+		defer func() { <-late }()
 	}
 	if f.panel.On(faults.FailSync) {
 		return &fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO}

@@ -20,7 +20,7 @@ type Switch string
 const (
 	HangSync  Switch = "hang-sync"  // syncs wait until the switch is off
 	SlowSync  Switch = "slow-sync"  // syncs take SlowSyncDelay longer
-	LateSync  Switch = "late-sync"  // syncs take LateSyncDelay longer
+	LateSync  Switch = "late-sync"  // syncs take LateSyncDelay in all, so that the pace is the same on any sound disk
 	SlowWrite Switch = "slow-write" // a file takes SlowWriteRate bytes a second
 	FailSync  Switch = "fail-sync"  // syncs fail with EIO
 	DiskFull  Switch = "disk-full"  // making or lengthening a file fails with ENOSPC
