@@ -12,7 +12,7 @@ Every rejoin also dropped the skips that the stripe had followed, so after a sec
 
 Such a list of grants has a gap, and without a grant a held write that had been acknowledged would be refused. So the ledger notes how far the gap may reach, and a survivor from before it is first given all live leases.
 
-**What is left.** A skip, or the end of an ID that was granted again, which both the ordering group's survivor and the stripe's later one have missed. Both are known bugs with one recovery too.
+**What is left.** A skip, or the end of an ID that was granted again, which both the ordering group's survivor and the stripe's later one have missed. [Witnesses](bug-order-recovery-runs-a-settled-write.md) and [dates of grants](bug-stripe-recovery-undoes-a-range-delete.md) came later, for those.
 
 **Test.** `TestARecoveryKeepsWhatAStripesAbsentReplicaLacks`, of whose 14 cases 6 failed before.
 

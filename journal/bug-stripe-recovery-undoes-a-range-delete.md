@@ -26,15 +26,23 @@ but would not say which of a stripe's held writes came before the delete.
 
 A recovery also emptied the ledger's list, so a second one from a replica that was further behind found nothing. It now keeps what the first survivor had.
 
-**What can still come back**, after `recover --accept-data-loss`:
+**That left two more**, which stood in the known issues.
 
-| Keys | Why |
-|---|---|
-| Of a delete or an end that is followed by 8 MiB of others which the survivor missed too, or from before the upgrade | No replica holds it any longer. Without a bound, one dead replica would fill the ordering group's memory. Refusing range deletes at the bound would let one dead replica stop them, and ends of leases cannot be refused |
-| Of a lease whose end both the stripe's survivor and the ordering group's missed, if its ID was granted again | Stripes do not know one grant of an ID from another. Giving them serials was considered and not built: a recovery renumbers grants, and copies have another shard's, so a wrong comparison would delete live keys |
+*A lease whose ID was granted again*, when no group still held its end: it was followed by 8 MiB of others, or the ordering group's survivor had missed it too.
+Stripes did not know one grant of an ID from another. Serials were rejected for that, since a recovery renumbers grants and copies have another shard's, so a wrong comparison would delete live keys.
+A lease now has a *date*, the shard's revision at its grant. Revisions only rise, also through recoveries, and every key of a grant is newer than its date.
+So a rejoining stripe that is given a later date than it has deletes that lease's keys which are no newer. A recovered ordering group takes the latest date from its stripes, with that grant's TTL.
 
-**Tests.** `TestDeletedKeysStayAwayAfterARecovery`, which also shows those two as known bugs. `TestARangeDeleteThatOnlyAnotherStripeHoldsKeepsItsPlace` and the others in its file.
+Ending the lease outright was considered. Before the survivor's held writes, that changes what a held compare-and-swap finds. After them, it drops an acknowledged write on the second grant.
+With dates, a held write counts as made on the latest grant. No rule can do better: once the end's directive is gone, a put just before it and one just after the next grant leave the same disks.
+A lease from before the upgrade or a restore has no date, and counts as older than any that has.
+
+*A range delete that no group still holds.* Its bounds are gone, so nothing can repeat it. Without a limit on what is kept, one dead replica would fill the ordering group's memory, and refusing deletes at the limit would let it stop them.
+But the loss can be noticed. Each ledger and each stripe keeps the revision of the last delete that it has forgotten. `recover` refuses a survivor from before that, unless the operator names it with `--from`.
+It cannot check a stripe's survivor while no replica of the ordering group answers, and knows nothing of what was forgotten before the upgrade.
+
+**Tests.** `TestDeletedKeysStayAwayAfterARecovery`, `TestRecoverRefusesADeleteThatOnlyTheLostReplicasHeld` and, with real processes, `TestRecoverRefusesAStripesReplicaThatMissedAForgottenDelete`. `TestARangeDeleteThatOnlyAnotherStripeHoldsKeepsItsPlace` and the others in its file.
 The rows on range deletes and on an ID's first grant in `TestRecoveryKeepsWhatAnyGroupHolds`. With real processes, `TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed`, in which 10 keys came back before.
 
 **Cost.** Records in snapshots of format 4, and a field in reports. For each stripe the ordering group keeps about 1 MiB, and up to 16 MiB while one of the stripe's replicas is away. A stripe keeps up to 1 MiB.
-A range delete's directive grows by about 10 bytes for each stripe.
+A range delete's directive grows by about 10 bytes for each stripe. A date takes 8 bytes in each of two trees for every lease of any shard, and up to 10 in a striped shard's directives and snapshots.

@@ -204,7 +204,42 @@ func TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed(t *testing.T) {
 	}
 }
 
+func TestRecoverRefusesAStripesReplicaThatMissedAForgottenDelete(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := c.Client("leases")
+	put(t, client, leaseKey, "v")
+	run(t, c, "move-leader", "leases-s0-3", "--dir", c.Dir)
+	run(t, c, "move-leader", "leases-s0-1", "--dir", c.Dir)
+	c.Kill("leases-s0-3")
+	deleted := func() bool {
+		_, err := client.Delete(t.Context(), leaseKey+strings.Repeat("x", 128<<10), clientv3.WithPrefix())
+		return err == nil
+	}
+	for range 36 { // 9 MiB, with their ends
+		if !deleted() { // it is refused while a stripe is slow to log the earlier ones
+			c.WaitFor("a range delete", func(adminapi.Status) bool { return deleted() })
+		}
+	}
+	c.Kill("leases-s0-1", "leases-s0-2")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-s0-1")))
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-s0-2")))
+	c.Restart("leases-s0-1", "leases-s0-2", "leases-s0-3")
+	if out, err := c.Run("recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir); err == nil || !strings.Contains(out, "--shard leases-s0 --from leases-s0-3") {
+		t.Fatalf("recover: %v\n%s", err, out)
+	}
+	run(t, c, "recover", "--shard", "leases-s0", "--from", "leases-s0-3", "--accept-data-loss", "--dir", c.Dir)
+	c.WaitReady()
+	put(t, client, leaseKey, "later")
+}
+
 func TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled(t *testing.T) {
+	t.Parallel()
+	t.Run("its survivor knows of the read", func(t *testing.T) { recoverOrderAfterASettlingRead(t, false) })
+	t.Run("its survivor missed the read", func(t *testing.T) { recoverOrderAfterASettlingRead(t, true) })
+}
+
+func recoverOrderAfterASettlingRead(t *testing.T, missed bool) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
 	client := c.Dial(nil, c.Endpoints("leases")[0]) // one router, since a first write needs the ordering group to open its session
@@ -215,6 +250,7 @@ func TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled(t *testing.T) {
 		keys[topology.StripeOf([]byte(key), 2)] = key
 		put(t, client, key, "old")
 	}
+	run(t, c, "move-leader", order[2], "--dir", c.Dir)
 	c.Kill(order...)
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
@@ -222,18 +258,27 @@ func TestRecoverOfAnOrderingGroupRunsNoWriteThatAReadHasSettled(t *testing.T) {
 		t.Fatal("a put needs no ordering group")
 	}
 	c.Kill(stripe...)
-	c.Restart(order...)
+	if c.Restart(order[:2]...); !missed {
+		c.Restart(order[2])
+	}
 	c.WaitFor("a get in the other stripe", func(adminapi.Status) bool {
 		_, err := client.Get(t.Context(), keys[1])
 		return err == nil
 	})
 
-	run(t, c, "move-leader", order[2], "--dir", c.Dir)
+	restarted := slices.Concat(stripe, order[:2])
+	if missed { // the other stripe must have it on disk
+		witnesses := []string{"leases-s1-1", "leases-s1-2", "leases-s1-3"}
+		c.Kill(witnesses...)
+		restarted = slices.Concat(restarted, witnesses, order[2:])
+	} else {
+		run(t, c, "move-leader", order[2], "--dir", c.Dir)
+	}
 	c.Kill(order[:2]...)
 	for _, id := range order[:2] {
 		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", id)))
 	}
-	c.Restart(append(stripe, order[:2]...)...)
+	c.Restart(restarted...)
 	c.WaitFor("the stripe to have a leader", func(status adminapi.Status) bool {
 		return slices.ContainsFunc(harness.Shard(status, "leases").Replicas[:3], func(r adminapi.ReplicaStatus) bool { return r.Role == "leader" })
 	})

@@ -39,6 +39,8 @@ type Status struct {
 	AwaitsOrder bool `json:"awaits_order,omitempty"`
 	// Disowned says that the ordering group refused the last report of a stripe's leader.
 	Disowned bool `json:"disowned,omitempty"`
+	// ForgottenDelete is the revision of the last range delete that a stripe could not tell the others of.
+	ForgottenDelete int64 `json:"forgotten_delete,omitempty"`
 	// Unordered says that a stripe's entries are committed, and get no revisions.
 	Unordered bool `json:"unordered,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
@@ -86,6 +88,9 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
+	p.Admin.HandleFunc("GET /forgotten-deletes", p.withCore(func(c *core, w http.ResponseWriter, _ *http.Request) error {
+		return json.NewEncoder(w).Encode(c.store.Load().ForgottenDeletes())
+	}))
 	p.addOverrideRoutes()
 }
 
@@ -134,6 +139,7 @@ func (p *process) status() Status {
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
+		s.ForgottenDelete = p.ForgottenDelete
 		s.Unordered = c.stripe != nil && c.stripe.stalledFor() > strandedAfter
 	}
 	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {

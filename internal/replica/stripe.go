@@ -323,9 +323,9 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 	if !s.awaitSignal(pull.Done) || pull.Answer != shardapi.OK {
 		return false
 	}
-	for deadline := s.now() + settleWithin; ; {
+	for witnessed, deadline := s.progress().Witnessed, s.now()+settleWithin; ; {
 		p := s.progress()
-		if p.Ran.Slots >= held {
+		if p.Ran.Slots >= held && p.Logged >= witnessed {
 			return true
 		}
 		select {

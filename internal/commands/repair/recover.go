@@ -59,6 +59,8 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 		return fmt.Errorf("%d of the %d replicas must be running, if only with empty directories, and %d answer", quorum, len(statuses), answering)
 	case from == "" && slices.ContainsFunc(statuses, func(s *replica.Status) bool { return rivals(s, statuses[best]) }):
 		return errors.New("the replicas hold data from different foundings, restores or recoveries: name the one to keep with --from")
+	case from == "" && missedForgottenDelete(ctx, client, shard, statuses[best]):
+		return errDeleteForgotten(statuses[best].ID, shard, statuses[best].ID)
 	case !acceptLoss:
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}

@@ -7,37 +7,92 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 )
 
-func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
+func openCluster(t *testing.T, config string) *adminapi.Client {
 	file := filepath.Join(t.TempDir(), "cluster.yaml")
-	if err := os.WriteFile(file, []byte("shards: [default]"), 0o600); err != nil {
+	if err := os.WriteFile(file, []byte(config), 0o600); err != nil {
 		t.Fatal(err)
 	}
 	client, err := adminapi.OpenFile(file, "", "")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer client.Close()
+	t.Cleanup(client.Close)
+	return client
+}
+
+func openStriped(t *testing.T) (*adminapi.Client, *topology.Shard) {
+	client := openCluster(t, "shards: [{name: events, stripes: 2, replicas: 1}, default]")
+	return client, client.Cluster.Shards[slices.IndexFunc(client.Cluster.Shards, func(s *topology.Shard) bool { return len(s.Stripes) > 0 })]
+}
+
+// playReplica answers for a replica, and takes no orders.
+func playReplica(t *testing.T, r *topology.Replica, status func() replica.Status) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		if request.Method == http.MethodPost {
+			http.Error(w, "a log was chosen", http.StatusConflict)
+			return
+		}
+		s := status()
+		s.ID = r.ID
+		_ = json.NewEncoder(w).Encode(s)
+	}))
+	t.Cleanup(server.Close)
+	r.AdminAddress = server.Listener.Addr().String()
+}
+
+func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
+	client := openCluster(t, "shards: [default]")
 	shard := client.Cluster.Default()
 	for i, status := range []replica.Status{{LastTerm: 2, LastIndex: 5}, {}, {LogClosed: true, Waiting: "reading the log"}} {
-		status.ID, status.Role = shard.Replicas[i].ID, replica.RoleRecovering
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			if r.Method == http.MethodPost {
-				http.Error(w, "a log was chosen", http.StatusConflict)
-				return
-			}
-			_ = json.NewEncoder(w).Encode(status)
-		}))
-		defer server.Close()
-		shard.Replicas[i].AdminAddress = server.Listener.Addr().String()
+		status.Role = replica.RoleRecovering
+		playReplica(t, shard.Replicas[i], func() replica.Status { return status })
 	}
 	if err := Recover(t.Context(), client, shard, "", true, io.Discard); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestRecoverWaitsForAStripeWhileItsClaimIsWorkedOn(t *testing.T) {
+	for _, refused := range []bool{false, true} {
+		client, shard := openStriped(t)
+		const patience = 2 * askWithin
+		began := time.Now()
+		for _, group := range []*topology.Shard{shard, shard.Stripes[0]} {
+			playReplica(t, group.Replicas[0], func() replica.Status { return replica.Status{Role: replica.RoleLeader} })
+		}
+		playReplica(t, shard.Stripes[1].Replicas[0], func() replica.Status {
+			return replica.Status{Role: replica.RoleLeader, AwaitsOrder: time.Since(began) < patience*3/2, Disowned: refused}
+		})
+		if err := awaitRejoining(t.Context(), client, shard, patience, io.Discard); (err != nil) != refused {
+			t.Errorf("with refused=%v, got %v", refused, err)
+		}
+	}
+}
+
+func TestRecoverRefusesADeleteThatOnlyTheLostReplicasHeld(t *testing.T) {
+	for _, c := range []struct {
+		order, stripe int64 // their revisions
+		refused       bool
+	}{{5, 5, true}, {10, 5, false}, {5, 10, false}} {
+		client, shard := openStriped(t)
+		for group, s := range map[*topology.Shard]replica.Status{
+			shard: {Revision: c.order}, shard.Stripes[0]: {Revision: c.stripe}, shard.Stripes[1]: {Revision: 20, ForgottenDelete: 10},
+		} {
+			s.LastIndex = 2
+			playReplica(t, group.Replicas[0], func() replica.Status { return s })
+		}
+		if err := checkLostDeletes(t.Context(), client, shard); (err != nil) != c.refused {
+			t.Errorf("%+v: got %v", c, err)
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -39,12 +40,16 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 		if err := eachStripe(shard, progress, ifDown); err != nil {
 			return err
 		}
-		return awaitRejoining(ctx, client, shard)
+		return awaitRejoining(ctx, client, shard, leaderWithin, progress)
 	case !errors.Is(err, errUnconfirmed):
 		return err
 	case !acceptLoss:
 		_, _ = fmt.Fprintf(progress, "%s orders the writes of %d stripes, and each would also restart from its most current log\n", shard.Name, len(shard.Stripes))
 		return errors.Join(err, eachStripe(shard, progress, ifDown))
+	case from == "":
+		if err := checkLostDeletes(ctx, client, shard); err != nil {
+			return err
+		}
 	}
 	if err := eachStripe(shard, progress, func(stripe *topology.Shard, progress io.Writer) error {
 		err := restartStripe(ctx, client, stripe, progress)
@@ -58,18 +63,39 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 	if err := Recover(ctx, client, shard, from, true, progress); err != nil {
 		return err
 	}
-	return awaitRejoining(ctx, client, shard)
+	return awaitRejoining(ctx, client, shard, leaderWithin, progress)
 }
 
-func awaitRejoining(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
-	rejoined := func(s *replica.Status) bool { return !s.AwaitsOrder && !s.Disowned }
-	return eachStripe(shard, io.Discard, func(stripe *topology.Shard, _ io.Writer) error {
-		if !soon(ctx, func() bool { return leads(ctx, client, stripe, rejoined) }) {
+// awaitRejoining waits for as long as the ordering group works on a stripe's claim, since that time grows with the leases.
+// It runs out of patience only while the stripes that are left have no leader or are refused, or that group does not answer.
+func awaitRejoining(ctx context.Context, client *adminapi.Client, shard *topology.Shard, patience time.Duration, progress io.Writer) error {
+	var rejoined sync.Map
+	for workedAt, saidAt := time.Now(), time.Now(); ; time.Sleep(pollEvery) {
+		var claiming atomic.Bool
+		err := eachStripe(shard, io.Discard, func(stripe *topology.Shard, _ io.Writer) error {
+			if _, ok := rejoined.Load(stripe); ok || leads(ctx, client, stripe, func(s *replica.Status) bool {
+				claiming.CompareAndSwap(false, s.AwaitsOrder && !s.Disowned)
+				return !s.AwaitsOrder && !s.Disowned
+			}) {
+				rejoined.Store(stripe, nil)
+				return nil
+			}
 			return errors.New("it has not rejoined its ordering group, which may wait for another stripe: see `keyspace status`, and run the command again")
+		})
+		if claiming.Load() && leads(ctx, client, shard, always) {
+			workedAt = time.Now()
 		}
-		return nil
-	})
+		if err == nil || ctx.Err() != nil || time.Since(workedAt) > patience {
+			return err
+		}
+		if time.Since(saidAt) > patience {
+			saidAt = time.Now()
+			_, _ = fmt.Fprintf(progress, "still waiting for %s to take its stripes back; it is safe to interrupt\n", shard.Name)
+		}
+	}
 }
+
+func always(*replica.Status) bool { return true }
 
 // restartStripe gives a stripe a new epoch, even if it is well or has only just begun one.
 // The ordering group may have heard of that one, and would then never take the stripe back.
@@ -77,7 +103,7 @@ func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topolog
 	for _, r := range stripe.Replicas {
 		_ = client.Post(ctx, r.AdminAddress, "/stand-down", nil, nil) // Recover names those that do not answer
 	}
-	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, func(*replica.Status) bool { return true }) }) {
+	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, always) }) {
 		return errors.New("its leader does not stand down")
 	}
 	return Recover(ctx, client, stripe, "", true, progress)

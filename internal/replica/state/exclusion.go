@@ -3,6 +3,7 @@ package state
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -19,6 +20,9 @@ import (
 // only after a second command, which proves that the first was committed. And no entry runs that precedes the skip in the stripe's
 // log, so a stripe that has not followed the skip holds nothing that has run since.
 //
+// The ordering group's survivor may have missed the exclusion. So the other stripes are its witnesses, and none answers a
+// linearizable read before its own log has the exclusions that it has heard of.
+//
 // A stripe that reports is not excluded. The ordering group asks it to settle on the router's behalf, and skips nothing.
 
 // An exclusion is a ledger's part in this.
@@ -27,6 +31,7 @@ type exclusion struct {
 	relied     bool          // a read may have been answered, and the skip is yet to be issued
 	returnedAt time.Duration // unless 0, when the last exclusion ended, which the stripe has yet to settle
 	ending     uint64        // unless 0, the number of the skip, which the stripe has yet to log
+	witnessed  bool          // the other stripes have been told since it was last excluded, and since the last recovery
 }
 
 // tickets number the requests that a stripe settle. They are never below the revision, so a recovery does not issue one again.
@@ -45,7 +50,7 @@ type skip struct {
 	after, through shardapi.Mark
 }
 
-// A ledger keeps so many skips. Each takes an exclusion, and so at least awayAfter.
+// A ledger keeps so many skips, and a stripe so many absences. Each takes an exclusion, and so at least awayAfter.
 const mostSkips = 1024
 
 func (s *Store) exclude(body []byte) (code shardapi.Code, ticket int64) {
@@ -54,6 +59,8 @@ func (s *Store) exclude(body []byte) (code shardapi.Code, ticket int64) {
 		return shardapi.Malformed, 0
 	}
 	switch l := &s.ledgers[e.Stripe]; {
+	case s.hasOrphans() && !e.Unwitnessed: // entries that have no revision here may have had one, and no stripe serves yet
+		return shardapi.StripeReports, e.Ticket
 	case e.Ticket != 0 && e.Ticket <= l.answered:
 		return shardapi.OK, 0
 	case s.clock-l.heardAt <= awayAfter:
@@ -64,11 +71,46 @@ func (s *Store) exclude(body []byte) (code shardapi.Code, ticket int64) {
 		return shardapi.StripeReports, e.Ticket
 	case l.relied || l.excluded && e.Begun:
 		l.excluded, l.relied = true, true
+		s.callWitnesses(e)
 		return shardapi.OK, 0
 	default:
 		l.excluded = true
+		s.callWitnesses(e)
 		return shardapi.StripeAway, 0
 	}
+}
+
+func (s *Store) callWitnesses(e shardapi.Exclusion) {
+	l := &s.ledgers[e.Stripe]
+	if l.witnessed || e.Unwitnessed {
+		return
+	}
+	l.witnessed = true
+	d := shardapi.Directive{Kind: shardapi.Witness, Absence: &shardapi.Absence{Stripe: e.Stripe, Epoch: l.epoch, Ordered: l.ordered}}
+	for i := range s.ledgers {
+		if i != e.Stripe {
+			s.ledgers[i].issue(d)
+		}
+	}
+}
+
+func (st *stripe) witness(d *shardapi.Directive) {
+	st.absences = append(st.absences, *d.Absence)
+	st.absences, st.Witnessed = st.absences[max(len(st.absences)-mostSkips, 0):], d.Number
+}
+
+// missedSkip returns the entries of a claimant that an exclusion has ruled out, if others have witnessed one whose skip it has not followed.
+// Entries of a later epoch are not among them, since those may have run.
+func missedSkip(r *shardapi.Report, absences []shardapi.Absence) (missed skip, found bool) {
+	for _, a := range absences {
+		if a.Stripe != r.Stripe || !r.Ran.Within(a.Ordered) || found && missed.after.Within(a.Ordered) {
+			continue
+		}
+		if i := slices.IndexFunc(r.Claim.Epochs, func(e shardapi.EpochEnd) bool { return e.Epoch == a.Epoch }); i >= 0 {
+			missed, found = skip{after: a.Ordered, through: r.Claim.Epochs[i].Last}, true
+		}
+	}
+	return missed, found
 }
 
 // orderOrSkip decides what becomes of the entries that a stripe reports.
@@ -94,7 +136,7 @@ func (s *Store) orderOrSkip(l *ledger, r shardapi.Report) {
 // outlasting returns what is left of a ledger's exclusion when its claimant rejoins.
 func (l *ledger) outlasting() exclusion {
 	r, e := l.claimed, l.exclusion
-	if e.ending = 0; !l.orphaned && r.Done <= l.issued || e.relied && r.Ran.Within(l.ordered) {
+	if e.ending, e.witnessed = 0, false; !l.orphaned && r.Done <= l.issued || e.relied && r.Ran.Within(l.ordered) {
 		return e
 	}
 	return exclusion{} // what has no revision here may have had one

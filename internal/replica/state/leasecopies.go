@@ -167,13 +167,16 @@ func (s *Store) adopt(c, replaced shardapi.LeaseCopy) shardapi.Code {
 	if s.leases.endedSet[grantID{c.ID, c.Serial}] {
 		return shardapi.LeaseNotFound
 	}
-	if held, exists := s.leases.get(c.ID); exists && !held.is(c) && !held.is(replaced) {
+	held, exists := s.leases.get(c.ID)
+	if !exists {
+		held.date = s.dateOfGrant()
+	} else if !held.is(c) && !held.is(replaced) {
 		return shardapi.LeaseExists
 	}
 	if s.sparesKeysOf(c.ID) {
 		return shardapi.Fenced
 	}
-	s.leases.set(lease{id: c.ID, serial: c.Serial})
+	s.leases.set(lease{id: c.ID, serial: c.Serial, date: held.date})
 	return shardapi.OK
 }
 

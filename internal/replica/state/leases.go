@@ -28,6 +28,7 @@ type lease struct {
 	ttl      int64         // seconds; 0 in a copy
 	deadline time.Duration // on the shard's clock; 0 in a copy
 	granter  int64         // stands for the identity of its client, or is 0
+	date     int64         // shardapi.LeaseTTL.Granted; 0 unless the shard is striped
 }
 
 func (l lease) isCopy() bool { return l.ttl == 0 }
@@ -170,7 +171,7 @@ func (s *Store) grant(id, ttl int64, skippedSerials uint64, granter int64) (shar
 		return shardapi.Fenced, 0
 	}
 	s.leases.lastSerial += 1 + skippedSerials
-	s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl, granter: granter}, s.clock)
+	s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl, granter: granter, date: s.dateOfGrant()}, s.clock)
 	return shardapi.OK, ttl
 }
 

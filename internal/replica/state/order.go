@@ -38,6 +38,9 @@ type ledger struct {
 	keepsPast             bool
 	deletes, leaseChanges past
 	lostThrough           uint64 // a recovery of this group may have lost some, up to this number
+	// Once its reports are dated, so are new leases, and forgottenDelete is the revision of the last that has left deletes.
+	dated           bool
+	forgottenDelete int64
 
 	// What became of leases while it was away. The ends come first, so an ID may be in both.
 	owedEnds   []int64
@@ -137,7 +140,7 @@ func (s *Store) takeReport(body []byte) shardapi.Code {
 	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
 		return shardapi.StripeAway
 	}
-	l.heardAt, l.keepsPast = s.clock, !r.Unclaimed
+	l.heardAt, l.keepsPast, l.dated = s.clock, !r.Unclaimed, !r.Undated
 	l.forget(r.Everywhere)
 	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
 		l.queue = l.queue[1:]
@@ -172,15 +175,26 @@ func (s *Store) payOwed(l *ledger) {
 	if len(l.owedLeases) > 0 {
 		added := shardapi.Directive{Kind: shardapi.AddLeases}
 		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
-			added.Leases = append(added.Leases, shardapi.LeaseTTL{ID: id, TTL: l.owedLeases[id]})
+			owed, _ := s.leases.get(id)
+			added.Leases = append(added.Leases, shardapi.LeaseTTL{ID: id, TTL: l.owedLeases[id], Granted: owed.date})
 		}
 		l.issue(added)
 	}
 	l.owedEnds, l.owedLeases = nil, nil
 }
 
+// dateOfGrant returns shardapi.LeaseTTL.Granted for a lease that begins now.
+func (s *Store) dateOfGrant() int64 {
+	for i := range s.ledgers {
+		if s.ledgers[i].dated {
+			return s.revision
+		}
+	}
+	return 0
+}
+
 func (s *Store) announceLease(began lease) {
-	added := shardapi.Directive{Kind: shardapi.AddLeases, Leases: []shardapi.LeaseTTL{{ID: began.id, TTL: began.ttl}}}
+	added := shardapi.Directive{Kind: shardapi.AddLeases, Leases: []shardapi.LeaseTTL{{ID: began.id, TTL: began.ttl, Granted: began.date}}}
 	for i := range s.ledgers {
 		switch l := &s.ledgers[i]; {
 		case !l.away(s.clock):

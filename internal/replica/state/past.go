@@ -19,20 +19,24 @@ const (
 // A past is encoded directives, oldest first. It is only appended to and cut at the front, so it may be shared.
 type past []byte
 
-func (p *past) add(d *shardapi.Directive, mostBytes int) {
+// add returns what forget does.
+func (p *past) add(d *shardapi.Directive, mostBytes int) (forgotten int64) {
 	*p = d.Append(*p)
-	p.forget(math.MaxUint64, mostBytes)
+	return p.forget(math.MaxUint64, mostBytes)
 }
 
 // forget drops the oldest directives, up to a number, while there are more than so many bytes. The latest stays.
-func (p *past) forget(through uint64, leastBytes int) {
+// It returns the revision of the last that it dropped, or 0.
+func (p *past) forget(through uint64, leastBytes int) (forgotten int64) {
 	for len(*p) > leastBytes && p.first() <= through {
 		r := codec.NewReader(*p)
-		if shardapi.ReadDirective(&r); r.Len() == 0 {
-			return
+		d, _ := shardapi.ReadDirective(&r)
+		if r.Len() == 0 {
+			break
 		}
-		*p = r.Rest()
+		*p, forgotten = r.Rest(), d.Revision
 	}
+	return forgotten
 }
 
 // first returns the number of the oldest directive, or 0.
@@ -41,36 +45,57 @@ func (p past) first() uint64 {
 	return r.Uint()
 }
 
-// upTo decodes the directives up to a number, and reports whether they are well formed.
-func (p past) upTo(number uint64) (list []shardapi.Directive, ok bool) {
+// each decodes the directives up to a number, and reports whether they are well formed. As a list they would take ten times the memory.
+func (p past) each(number uint64, use func(shardapi.Directive)) (ok bool) {
 	for r := codec.NewReader(p); r.Len() > 0; {
 		d, ok := shardapi.ReadDirective(&r)
 		if !ok || d.Number > number {
-			return list, ok
+			return ok
 		}
-		list = append(list, d)
+		use(d)
 	}
-	return list, true
+	return true
 }
 
 func (l *ledger) remember(d shardapi.Directive) {
 	switch d.Places = nil; {
-	case !l.keepsPast || d.Kind == shardapi.RunEntries || d.Kind == shardapi.SkipEntries:
+	case !l.keepsPast || d.Kind == shardapi.RunEntries || d.Kind == shardapi.SkipEntries || d.Kind == shardapi.Witness:
 	case d.Kind == shardapi.DeleteKeys:
-		l.deletes.add(&d, mostPastBytes)
+		l.noteForgotten(l.deletes.add(&d, mostPastBytes))
 	default:
 		l.leaseChanges.add(&d, mostPastBytes)
 	}
 }
 
-// pastUpTo returns the range deletes up to a number, and then the changes of leases.
-func (l *ledger) pastUpTo(number uint64) []shardapi.Directive {
-	deletes, _ := l.deletes.upTo(number)
-	leaseChanges, _ := l.leaseChanges.upTo(number)
-	return append(deletes, leaseChanges...)
+// eachPast decodes the range deletes up to a number, and then the changes of leases.
+func (l *ledger) eachPast(number uint64, use func(shardapi.Directive)) {
+	l.deletes.each(number, use)
+	l.leaseChanges.each(number, use)
 }
 
 func (l *ledger) forget(through uint64) {
-	l.deletes.forget(through, leastDeleteBytes)
+	l.noteForgotten(l.deletes.forget(through, leastDeleteBytes))
 	l.leaseChanges.forget(through, leastLeaseBytes)
+}
+
+func (l *ledger) noteForgotten(revision int64) {
+	if l.dated {
+		l.forgottenDelete = max(l.forgottenDelete, revision)
+	}
+}
+
+// A ForgottenDelete has the revision of the last range delete that an ordering group cannot give a stripe again, or 0.
+type ForgottenDelete struct {
+	Revision int64  `json:"revision"`
+	Epoch    uint64 `json:"epoch"` // the stripe's, as that group knows it
+}
+
+// ForgottenDeletes returns one for each stripe of an ordering group.
+func (s *Store) ForgottenDeletes() (all []ForgottenDelete) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	for i := range s.ledgers {
+		all = append(all, ForgottenDelete{Revision: s.ledgers[i].forgottenDelete, Epoch: s.ledgers[i].epoch})
+	}
+	return all
 }

@@ -30,7 +30,7 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
 	s.guard.MoveState, s.leases.lastSerial = source.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
 	for l := range source.leases.byID.Scan {
-		switch {
+		switch l.date = 0; {
 		case s.stripe != nil:
 			l.serial, l.deadline = 0, math.MaxInt64
 		case !l.isCopy():

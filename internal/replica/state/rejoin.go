@@ -29,8 +29,8 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed}
-	r.Claim.Deletes, _ = p.deletes.upTo(r.Done)
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs}
+	p.deletes.each(r.Done, func(d shardapi.Directive) { r.Claim.Deletes = append(r.Claim.Deletes, d) })
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
 			r.Claim.Waiting = append(r.Claim.Waiting, e.mark)
@@ -43,8 +43,9 @@ func (s *Store) Claim() shardapi.Report {
 }
 
 func (s *Store) leaseTTLs() (all []shardapi.LeaseTTL) {
+	all = slices.Grow(all, s.leases.byID.Len())
 	for l := range s.leases.byID.Scan {
-		all = append(all, shardapi.LeaseTTL{ID: l.id, TTL: l.ttl})
+		all = append(all, shardapi.LeaseTTL{ID: l.id, TTL: l.ttl, Granted: l.date})
 	}
 	return all
 }
@@ -110,9 +111,12 @@ func (s *Store) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
 func (s *Store) rejoinClaimants() {
 	var claimants []*ledger
 	var epoch uint64
+	var absences []shardapi.Absence
 	deletes := map[int64]shardapi.Directive{}
 	for i := range s.ledgers {
-		if l := &s.ledgers[i]; l.claimed != nil {
+		l := &s.ledgers[i]
+		if l.witnessed = false; l.claimed != nil { // a witness may have lost what it was told
+			absences = append(absences, l.claimed.Claim.Absences...)
 			claimants, epoch = append(claimants, l), max(epoch, l.claimed.Epoch)
 			s.revision = max(s.revision, l.claimed.Claim.Revision)
 			for _, d := range l.claimed.Claim.Deletes {
@@ -125,6 +129,11 @@ func (s *Store) rejoinClaimants() {
 		r := l.claimed
 		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
 		s.reissue(l, &waiting)
+		missed, skips := missedSkip(r, absences)
+		var ruledOut unrun
+		if skips = skips && l.exclusion == (exclusion{}); skips {
+			ruledOut = waiting.cutAfter(missed.after)
+		}
 		for _, revision := range slices.Sorted(maps.Keys(deletes)) {
 			if d := deletes[revision]; revision > known && len(d.Places) == len(s.ledgers) { // only other stripes remember it
 				if l.exclusion == (exclusion{}) {
@@ -133,12 +142,14 @@ func (s *Store) rejoinClaimants() {
 				s.issueAnew(l, d)
 			}
 		}
+		if skips {
+			s.order(l, waiting.take(missed.after))
+			l.skip(ruledOut.take(missed.through))
+		}
 	}
 	// A watch that is current waits for the next revision. To jump further than the epoch would take a later restore's revisions.
 	s.restartAt(max(s.revision+2, int64(min(epoch, maxEpoch))<<epochShift))
-	for _, l := range claimants {
-		s.resetLeasesOf(l)
-	}
+	s.resetLeasesOf(claimants...)
 }
 
 func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
@@ -147,8 +158,11 @@ func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
 	l.issueChange(change)
 }
 
-func (s *Store) resetLeasesOf(l *ledger) {
-	l.issueChange(shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision, Leases: s.leaseTTLs()})
+func (s *Store) resetLeasesOf(ledgers ...*ledger) {
+	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision, Leases: s.leaseTTLs()}
+	for _, l := range ledgers {
+		l.issueChange(reset)
+	}
 }
 
 // overtaken reports whether the claimant has followed directives that the ledger has lost.
@@ -168,7 +182,7 @@ func (s *Store) learnLeases(claimants []*ledger) {
 	for id := range best.owedLeases {
 		lives[id] = true
 	}
-	granted := map[int64]int64{}
+	granted := map[int64]shardapi.LeaseTTL{}
 	for _, l := range witnesses {
 		claim, ended := l.claimed.Claim, map[int64]bool{}
 		for _, id := range l.owedEnds {
@@ -178,8 +192,8 @@ func (s *Store) learnLeases(claimants []*ledger) {
 			if l != best && claim.Revision < best.claimed.Claim.Informed {
 				break
 			}
-			if lives[held.ID] = true; !ended[held.ID] {
-				granted[held.ID] = held.TTL
+			if lives[held.ID] = true; !ended[held.ID] && held.Granted >= granted[held.ID].Granted {
+				granted[held.ID] = held
 			}
 		}
 	}
@@ -189,23 +203,34 @@ func (s *Store) learnLeases(claimants []*ledger) {
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(granted)) {
-		switch ttl := granted[id]; {
-		case s.leaseExists(id):
-		case ttl == 0:
-			s.leases.set(lease{id: id, serial: unknownSerial})
+		held := granted[id]
+		switch known, exists := s.leases.get(id); {
+		case exists && held.Granted <= known.date:
+			known.date = held.Granted
+			s.leases.set(known)
+		case held.TTL == 0:
+			s.leases.set(lease{id: id, serial: unknownSerial, date: held.Granted})
 		default:
 			s.leases.lastSerial++
-			s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: ttl}, s.clock)
+			s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: held.TTL, date: held.Granted}, s.clock)
 		}
 	}
 }
 
 // remembered returns the queue, after those range deletes, changes of leases and skips that have left it.
 // Each skip follows a RunEntries up to where it began, since the directives that ran those entries may be gone.
-func (l *ledger) remembered() []shardapi.Directive {
-	all := append(l.pastUpTo(l.issued-uint64(len(l.queue))), l.queue...)
-	// The queue does not say where its skips begin, so they too are taken from l.skips.
-	all = slices.DeleteFunc(all, func(d shardapi.Directive) bool { return d.Kind == shardapi.SkipEntries })
+func (l *ledger) remembered(wanted func(*shardapi.Directive) bool) (all []shardapi.Directive) {
+	var d shardapi.Directive
+	add := func(next shardapi.Directive) {
+		// The queue does not say where its skips begin, so they too are taken from l.skips. Witnesses are called anew.
+		if d = next; d.Kind != shardapi.SkipEntries && d.Kind != shardapi.Witness && wanted(&d) {
+			all = append(all, d)
+		}
+	}
+	l.eachPast(l.issued-uint64(len(l.queue)), add)
+	for _, d := range l.queue {
+		add(d)
+	}
 	for _, k := range l.skips {
 		all = append(all,
 			shardapi.Directive{Number: k.number, Kind: shardapi.RunEntries, Through: k.after},
@@ -226,12 +251,44 @@ func (u *unrun) take(m shardapi.Mark) (last shardapi.Mark) {
 	return last
 }
 
+// cutAfter removes the marks after m, and returns them.
+func (u *unrun) cutAfter(m shardapi.Mark) (later unrun) {
+	later = *u
+	later.take(m)
+	*u = (*u)[:len(*u)-len(later)]
+	return later
+}
+
+// neededBy returns a test of whether a claimant needs a directive again. Those that follow all its held entries need not
+// tell it of leases, since ResetLeases will. Only the first end of an ID that lives again must still delete what those entries put.
+func (s *Store) neededBy(r *shardapi.Report) func(*shardapi.Directive) bool {
+	var last shardapi.Mark
+	if n := len(r.Claim.Waiting); n > 0 {
+		last = r.Claim.Waiting[n-1]
+	}
+	ended := map[int64]bool{}
+	return func(d *shardapi.Directive) bool {
+		switch {
+		case d.Number <= r.Done:
+			return false
+		case r.Undated || !last.Within(d.Through):
+			return true
+		case d.Kind == shardapi.EndLease:
+			id := d.Leases[0].ID
+			if ended[id] || d.Revision <= r.Claim.Revision || !s.leaseExists(id) {
+				return false
+			}
+			ended[id] = true
+		}
+		return !changesOnlyLeases(*d)
+	}
+}
+
 // inherit keeps what a claimant has followed, since another of its replicas may be further behind.
 func (l *ledger) inherit(old *ledger) {
 	r := old.claimed
-	for _, d := range old.pastUpTo(r.Done) {
-		l.remember(d)
-	}
+	l.dated, l.forgottenDelete = !r.Undated, old.forgottenDelete
+	old.eachPast(r.Done, l.remember)
 	l.skips = slices.DeleteFunc(slices.Clone(old.skips), func(k skip) bool { return k.number > r.Done })
 	if l.lostThrough = min(old.lostThrough, r.Done); old.overtaken() {
 		l.lostThrough = r.Done
@@ -254,7 +311,7 @@ func (s *Store) reissue(l *ledger, waiting *unrun) {
 	if first := old.leaseChanges.first(); r.Done+uint64(len(old.queue)) < old.issued && (first == 0 || first > r.Done+1 || old.lostThrough > r.Done) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
 	}
-	for _, d := range old.remembered() {
+	for _, d := range old.remembered(s.neededBy(r)) {
 		if d.Number <= r.Done {
 			continue
 		}

@@ -113,7 +113,11 @@ func (s *stripedShard) contents() string {
 			s.Errorf("a stripe has the leases %v, and its ordering group %v", st.leaseTTLs(), s.leaseTTLs())
 		}
 	}
-	return fmt.Sprint(strings.Join(all, " "), s.leaseTTLs())
+	var leases []struct{ id, ttl int64 }
+	for _, l := range s.leaseTTLs() {
+		leases = append(leases, struct{ id, ttl int64 }{l.ID, l.TTL})
+	}
+	return fmt.Sprint(strings.Join(all, " "), leases)
 }
 
 func TestRecoveryKeepsWhatAnyGroupHolds(t *testing.T) {

@@ -147,6 +147,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		rs.session.outcomes = append(rs.session.outcomes, o)
 	case leaseRecord:
 		s.leases.set(lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: instant()})
+	case datedLeaseRecord:
+		s.leases.set(lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: instant(), date: r.Int()})
 	case granterRecord:
 		l, ok := s.leases.get(r.Int())
 		l.granter = r.Int()

@@ -65,7 +65,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case granterRecord:
+	case datedLeaseRecord, granterRecord:
 		return leaseRecord
 	case moveStateRecord, runRecord, sealRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
@@ -146,7 +146,11 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 		}
 	}
 	for l := range p.leases.Scan {
-		out.record(leaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline))
+		if l.date == 0 {
+			out.record(leaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline))
+		} else {
+			out.record(datedLeaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline), l.date)
+		}
 		if l.granter != 0 {
 			out.record(granterRecord, l.id, l.granter)
 		}

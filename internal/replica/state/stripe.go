@@ -42,12 +42,18 @@ type stripeRecords struct {
 	epochBegan   uint64               // done, when the last epoch began
 	unlogged     []shardapi.Directive // after logged, through done
 	deletes      past                 // the latest page of those that have Places, for a Claim
+	absences     []shardapi.Absence   // Claim.Absences
+	epochs       []shardapi.EpochEnd  // Claim.Epochs
+	// ForgottenDelete is the revision of the last that has left deletes, or 0.
+	ForgottenDelete int64
 }
 
-// A backlog has the sizes of a stripe's lists.
+// A backlog sums up a stripe's lists.
 type backlog struct {
 	WaitingBytes  int64 // of the entries that it holds and has not run
 	unloggedBytes int
+	// Witnessed is the number of the last Witness, if the log may lack that. A linearizable read must wait until it is logged.
+	Witnessed uint64
 }
 
 type heldEntry struct {
@@ -63,9 +69,7 @@ type Progress struct {
 	revision    int64
 	hindsight
 	backlog
-	waiting  []heldEntry
-	unlogged []shardapi.Directive
-	deletes  past
+	stripeRecords
 }
 
 // An Answerer returns Apply's answer function for the entry with an index, or nil, and what to call once that entry has run.
@@ -92,7 +96,7 @@ func (s *Store) publishProgress() {
 	old := st.progress.Swap(&Progress{
 		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, BeforeSkip: st.beforeSkip},
 		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, waiting: st.waiting, unlogged: st.unlogged, deletes: st.deletes,
+		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -132,6 +136,9 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 		st.unloggedBytes -= sizeOfDirectives(st.unlogged[:last-st.logged]...)
 		st.unlogged, st.logged = st.unlogged[last-st.logged:], last
 	}
+	if epoch > s.epoch && st.held != st.ran {
+		st.epochs = append(st.epochs, shardapi.EpochEnd{Epoch: s.epoch, Last: st.held})
+	}
 	st.held = shardapi.Mark{Index: index, Term: term, Slots: st.held.Slots + slots}
 	st.keep(heldEntry{st.held, r.Rest()})
 	if epoch > s.epoch {
@@ -149,7 +156,7 @@ func (st *stripe) keep(e heldEntry) {
 // wantsEntry is Behind for a stripe. An entry does no chores until it runs, so one that waits is enough.
 // The ordering group keeps every directive until an entry has brought it into the log.
 func (p *Progress) wantsEntry(chores bool) bool {
-	return len(p.waiting) == 0 && (chores || p.unloggedBytes >= shardapi.PageBytes/4)
+	return len(p.waiting) == 0 && (chores || p.Witnessed > p.Logged || p.unloggedBytes >= shardapi.PageBytes/4)
 }
 
 // HoldOrdered takes entries from the replica's log before Raft says that they are committed, if a directive proves that.
@@ -225,6 +232,9 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 		return s.change(func() { s.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
 	case d.Kind == shardapi.SkipEntries:
 		return s.skipHeld(d, answerer)
+	case d.Kind == shardapi.Witness:
+		s.stripe.witness(d)
+		return nil
 	case d.Revision < s.revision || d.Revision == s.revision && d.Kind != shardapi.RunEntries:
 		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, s.revision)
 	case d.Kind == shardapi.RunEntries:
@@ -235,7 +245,7 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 		case shardapi.DeleteKeys:
 			s.db.DeleteRange(d.Keys, d.Revision)
 			if d.Places != nil {
-				s.stripe.deletes.add(d, claimedDeleteBytes)
+				s.stripe.ForgottenDelete = max(s.stripe.ForgottenDelete, s.stripe.deletes.add(d, claimedDeleteBytes))
 			}
 		case shardapi.EndLease:
 			s.dropLease(d.Leases[0].ID, d.Revision)
@@ -279,6 +289,9 @@ func (st *stripe) takeHeld(d *shardapi.Directive, use func(heldEntry) error) err
 		st.waiting, st.ran = st.waiting[1:], next.mark
 		st.WaitingBytes -= int64(len(next.entry))
 	}
+	for len(st.epochs) > 0 && st.epochs[0].Last.Index <= st.ran.Index {
+		st.epochs = st.epochs[1:]
+	}
 	if st.ran != d.Through {
 		return fmt.Errorf("%w: directive %d is for other entries than this stripe's", ErrCorrupt, d.Number)
 	}
@@ -299,10 +312,18 @@ func (s *Store) reach(revision, compacted int64) error {
 }
 
 // addLeases adds TTL leases without deadlines, since the ordering group decides when they end.
+// One that is here already keeps its date, by which resetLeases finds the keys of an earlier grant.
 func (s *Store) addLeases(leases []shardapi.LeaseTTL) {
 	for _, l := range leases {
-		s.leases.set(lease{id: l.ID, ttl: l.TTL, deadline: math.MaxInt64})
+		if held, ok := s.leases.get(l.ID); ok {
+			l.Granted = held.date
+		}
+		s.setLease(l)
 	}
+}
+
+func (s *Store) setLease(l shardapi.LeaseTTL) {
+	s.leases.set(lease{id: l.ID, ttl: l.TTL, deadline: math.MaxInt64, date: l.Granted})
 }
 
 func (s *Store) dropLease(id, revision int64) {
@@ -324,5 +345,10 @@ func (s *Store) resetLeases(leases []shardapi.LeaseTTL, revision int64) {
 			s.dropLease(l.id, revision)
 		}
 	}
-	s.addLeases(leases)
+	for _, l := range leases {
+		if held, ok := s.leases.get(l.ID); ok && held.date < l.Granted {
+			s.db.DeleteLeasedBut(l.ID, revision, func(key []byte) bool { return s.db.Latest(key).Mod > l.Granted })
+		}
+		s.setLease(l)
+	}
 }

@@ -17,17 +17,23 @@ const (
 	stripeRecord    byte = iota + 40
 	heldEntryRecord      // of the stripe
 	ledgerRecord
-	directiveRecord // of the last ledger, or else of the stripe
-	owedEndRecord   // of the last ledger
-	owedLeaseRecord // of the last ledger
-	claimRecord     // of the last ledger; since format 4
-	exclusionRecord // likewise
-	pastRecord      // likewise
-	skipRecord      // likewise
-	deletesRecord   // of the stripe; since format 4
+	directiveRecord  // of the last ledger, or else of the stripe
+	owedEndRecord    // of the last ledger
+	owedLeaseRecord  // of the last ledger
+	claimRecord      // of the last ledger; since format 4
+	exclusionRecord  // likewise
+	pastRecord       // likewise
+	skipRecord       // likewise
+	deletesRecord    // of the stripe; since format 4
+	absenceRecord    // likewise
+	epochEndRecord   // likewise
+	forgottenRecord  // likewise
+	datedRecord      // of the last ledger; since format 4
+	witnessedRecord  // likewise
+	datedLeaseRecord // in place of a leaseRecord; since format 4
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= deletesRecord }
+func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= witnessedRecord }
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -62,6 +68,17 @@ func (p striping) write(out *blockWriter) {
 			out.record(deletesRecord)
 			out.block = codec.AppendBytes(out.block, st.deletes)
 		}
+		if st.ForgottenDelete != 0 {
+			out.record(forgottenRecord, st.ForgottenDelete)
+		}
+		for _, a := range st.absences {
+			out.record(absenceRecord)
+			out.block = a.Append(out.block)
+		}
+		for _, e := range st.epochs {
+			out.record(epochEndRecord)
+			out.block = e.Append(out.block)
+		}
 	}
 	for _, l := range p.ledgers {
 		out.record(ledgerRecord, int64(l.epoch), l.last, int64(l.heardAt), etcdwire.Flag(l.orphaned), int64(l.issued))
@@ -75,6 +92,12 @@ func (p striping) write(out *blockWriter) {
 		}
 		if l.exclusion != (exclusion{}) || l.asked != 0 {
 			out.record(exclusionRecord, etcdwire.Flag(l.excluded), etcdwire.Flag(l.relied), int64(l.returnedAt), int64(l.ending), l.asked, l.answered)
+		}
+		if l.witnessed {
+			out.record(witnessedRecord)
+		}
+		if l.dated || l.forgottenDelete != 0 {
+			out.record(datedRecord, etcdwire.Flag(l.dated), l.forgottenDelete)
 		}
 		for _, k := range l.skips {
 			out.record(skipRecord, int64(k.number))
@@ -105,6 +128,12 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		return ok
 	case kind == deletesRecord && st != nil:
 		return st.deletes.read(r)
+	case kind == forgottenRecord && st != nil:
+		st.ForgottenDelete = r.Int()
+	case kind == absenceRecord && st != nil:
+		st.absences = append(st.absences, shardapi.ReadAbsence(r))
+	case kind == epochEndRecord && st != nil:
+		st.epochs = append(st.epochs, shardapi.ReadEpochEnd(r))
 	case kind == ledgerRecord && st == nil:
 		s.ledgers = append(s.ledgers, ledger{
 			epoch: r.Uint(), last: r.Int(), heardAt: time.Duration(r.Int()), orphaned: r.Int() != 0, issued: r.Uint(), ordered: shardapi.ReadMark(r),
@@ -133,6 +162,10 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 	case exclusionRecord:
 		l.exclusion = exclusion{excluded: r.Int() != 0, relied: r.Int() != 0, returnedAt: time.Duration(r.Int()), ending: r.Uint()}
 		l.tickets = tickets{asked: r.Int(), answered: r.Int()}
+	case witnessedRecord:
+		l.witnessed = true
+	case datedRecord:
+		l.dated, l.forgottenDelete = r.Int() != 0, r.Int()
 	case skipRecord:
 		l.skips = append(l.skips, skip{number: r.Uint(), after: shardapi.ReadMark(r), through: shardapi.ReadMark(r)})
 	case pastRecord:
@@ -150,8 +183,7 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 
 func (p *past) read(r *codec.Reader) bool {
 	*p = bytes.Clone(r.Bytes())
-	_, ok := p.upTo(math.MaxUint64)
-	return ok
+	return p.each(math.MaxUint64, func(shardapi.Directive) {})
 }
 
 // finishStriping reports whether the records agree with each other.
@@ -164,6 +196,11 @@ func (s *Store) finishStriping() bool {
 		return true
 	}
 	st.unloggedBytes = sizeOfDirectives(st.unlogged...)
+	for _, d := range st.unlogged {
+		if d.Kind == shardapi.Witness {
+			st.Witnessed = d.Number
+		}
+	}
 	s.publishProgress()
 	return st.logged <= st.done && st.done-st.logged == uint64(len(st.unlogged))
 }

@@ -50,19 +50,19 @@ func (m Mark) Within(end Mark) bool { return m.Index <= end.Index && m.Term <= e
 // ReadMark reads what Mark.Append wrote.
 func ReadMark(r *codec.Reader) Mark { return Mark{Index: r.Uint(), Term: r.Uint(), Slots: r.Int()} }
 
-func appendMarks(b []byte, marks []Mark) []byte {
-	b = codec.AppendUint(b, uint64(len(marks)))
-	for _, m := range marks {
-		b = m.Append(b)
+func appendList[T interface{ Append([]byte) []byte }](b []byte, list []T) []byte {
+	b = codec.AppendUint(b, uint64(len(list)))
+	for _, item := range list {
+		b = item.Append(b)
 	}
 	return b
 }
 
-func readMarks(r *codec.Reader) (marks []Mark) {
+func readList[T any](r *codec.Reader, read func(*codec.Reader) T) (list []T) {
 	for range r.Count() {
-		marks = append(marks, ReadMark(r))
+		list = append(list, read(r))
 	}
-	return marks
+	return list
 }
 
 // An Exclusion asks the ordering group to settle a stripe that a router cannot hear. It is repeated, with what the answers bring, until one is OK.
@@ -70,19 +70,54 @@ type Exclusion struct {
 	Stripe int
 	Ticket int64 // from the first answer that was StripeReports, or 0
 	Begun  bool  // the last answer was StripeAway, so the exclusion is committed
+	// Unwitnessed is set in the requests of earlier builds, whose exclusions no other stripe heard of.
+	Unwitnessed bool
 }
 
 // Append appends the request's encoding to b.
 func (e Exclusion) Append(b []byte) []byte {
-	return codec.AppendBool(codec.AppendInt(codec.AppendInt(b, int64(e.Stripe)), e.Ticket), e.Begun)
+	if b = codec.AppendBool(codec.AppendInt(codec.AppendInt(b, int64(e.Stripe)), e.Ticket), e.Begun); e.Unwitnessed {
+		return b
+	}
+	return append(b, 0)
 }
 
 // ParseExclusion decodes what Exclusion.Append wrote.
 func ParseExclusion(b []byte) (Exclusion, error) {
 	r := codec.NewReader(b)
 	e := Exclusion{Stripe: int(r.Int()), Ticket: r.Int(), Begun: r.Bool()}
+	e.Unwitnessed = r.Len() == 0
 	return e, r.Err()
 }
+
+// An Absence says that a stripe was excluded, in an epoch of its own, when its entries had revisions through Ordered.
+type Absence struct {
+	Stripe  int
+	Epoch   uint64
+	Ordered Mark
+}
+
+// Append appends the absence's encoding to b.
+func (a Absence) Append(b []byte) []byte {
+	return a.Ordered.Append(codec.AppendUint(codec.AppendInt(b, int64(a.Stripe)), a.Epoch))
+}
+
+// ReadAbsence reads what Absence.Append wrote.
+func ReadAbsence(r *codec.Reader) Absence {
+	return Absence{Stripe: int(r.Int()), Epoch: r.Uint(), Ordered: ReadMark(r)}
+}
+
+// An EpochEnd has a stripe's last entry in an epoch.
+type EpochEnd struct {
+	Epoch uint64
+	Last  Mark
+}
+
+// Append appends the end's encoding to b.
+func (e EpochEnd) Append(b []byte) []byte { return e.Last.Append(codec.AppendUint(b, e.Epoch)) }
+
+// ReadEpochEnd reads what EpochEnd.Append wrote.
+func ReadEpochEnd(r *codec.Reader) EpochEnd { return EpochEnd{Epoch: r.Uint(), Last: ReadMark(r)} }
 
 // A Report says how far a stripe has come. It tells only of what is committed, so one that is late or repeated does no harm.
 type Report struct {
@@ -101,6 +136,8 @@ type Report struct {
 	BeforeSkip Mark
 	// Unclaimed is set in the reports of earlier builds, whose stripes rejoined without a Claim.
 	Unclaimed bool
+	// Undated is set in the reports of earlier builds, whose stripes did not know when a lease was granted.
+	Undated bool
 }
 
 // A Claim is what a stripe that has begun an epoch knows of the one before.
@@ -110,6 +147,8 @@ type Claim struct {
 	Waiting  []Mark // of the entries that earlier leaders have left unrun
 	Leases   []LeaseTTL
 	Deletes  []Directive // its latest range deletes
+	Absences []Absence   // the latest of other stripes, oldest first
+	Epochs   []EpochEnd  // of those in which it has left entries unrun
 }
 
 // Append appends the report's encoding to b.
@@ -120,10 +159,18 @@ func (p Report) Append(b []byte) []byte {
 		return b
 	}
 	if b = codec.AppendBool(b, p.Claim != nil); p.Claim == nil {
-		return p.BeforeSkip.Append(codec.AppendInt(codec.AppendUint(codec.AppendInt(b, int64(p.Settled)), p.Everywhere), p.Answered))
+		b = p.BeforeSkip.Append(codec.AppendInt(codec.AppendUint(codec.AppendInt(b, int64(p.Settled)), p.Everywhere), p.Answered))
+	} else {
+		b = appendList(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), p.Claim.Waiting)
+		b = AppendDirectives(appendList(b, p.Claim.Leases), p.Claim.Deletes)
 	}
-	b = appendMarks(codec.AppendInt(codec.AppendInt(b, p.Claim.Revision), p.Claim.Informed), p.Claim.Waiting)
-	return AppendDirectives(appendLeaseTTLs(b, p.Claim.Leases), p.Claim.Deletes)
+	switch {
+	case p.Undated:
+		return b
+	case p.Claim == nil:
+		return append(b, 0)
+	}
+	return appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs)
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -131,13 +178,16 @@ func ParseReport(b []byte) (Report, error) {
 	r := codec.NewReader(b)
 	p := Report{Stripe: int(r.Int()), Epoch: r.Uint(), Held: ReadMark(&r), Ran: ReadMark(&r), Done: r.Uint(), Logged: r.Uint(), Compact: r.Int()}
 	if p.Unclaimed = r.Len() == 0; !p.Unclaimed && r.Bool() {
-		p.Claim = &Claim{Revision: r.Int(), Informed: r.Int(), Waiting: readMarks(&r), Leases: readLeaseTTLs(&r)}
+		p.Claim = &Claim{Revision: r.Int(), Informed: r.Int(), Waiting: readList(&r, ReadMark), Leases: readList(&r, readLeaseTTL)}
 		var ok bool
 		if p.Claim.Deletes, ok = ReadDirectives(&r); !ok {
 			return p, codec.ErrMalformed
 		}
 	} else if r.Len() > 0 {
 		p.Settled, p.Everywhere, p.Answered, p.BeforeSkip = time.Duration(r.Int()), r.Uint(), r.Int(), ReadMark(&r)
+	}
+	if p.Undated = r.Len() == 0; !p.Undated && p.Claim != nil {
+		p.Claim.Absences, p.Claim.Epochs = readList(&r, ReadAbsence), readList(&r, ReadEpochEnd)
 	}
 	return p, r.Err()
 }
@@ -151,10 +201,11 @@ const (
 	AddLeases                              // Leases exist from now on
 	EndLease                               // delete Leases[0] and its keys at Revision
 	DeleteKeys                             // delete Keys at Revision
-	ResetLeases                            // only Leases exist; delete the keys of any other at Revision
+	ResetLeases                            // only Leases exist; delete the keys of any other, and of earlier grants, at Revision
 	SkipEntries                            // drop the entries up to Through unrun
 	SealLease                              // Leases[0] has the LeaseSeal whose number is in its TTL, or none if that is 0
-	lastDirective = SealLease
+	Witness                                // remember Absence
+	lastDirective = Witness
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
@@ -167,27 +218,32 @@ type Directive struct {
 	Keys      KeyRange
 	Leases    []LeaseTTL
 	Places    []Mark // with a range delete as it is first issued, every stripe's Through
+	Absence   *Absence
 }
 
 // withPlaces is added to the kind of an encoded directive that has Places.
 const withPlaces DirectiveKind = 0x80
 
 // A LeaseTTL names a TTL lease, and gives its TTL in seconds.
-type LeaseTTL struct{ ID, TTL int64 }
-
-func appendLeaseTTLs(b []byte, leases []LeaseTTL) []byte {
-	b = codec.AppendUint(b, uint64(len(leases)))
-	for _, l := range leases {
-		b = codec.AppendInt(codec.AppendInt(b, l.ID), l.TTL)
-	}
-	return b
+type LeaseTTL struct {
+	ID, TTL int64
+	Granted int64 // unless 0, the shard's revision at the grant; a key that is no newer had an earlier lease with this ID
 }
 
-func readLeaseTTLs(r *codec.Reader) (leases []LeaseTTL) {
-	for range r.Count() {
-		leases = append(leases, LeaseTTL{ID: r.Int(), TTL: r.Int()})
+// Append appends the lease's encoding to b. A negative TTL says that Granted follows.
+func (l LeaseTTL) Append(b []byte) []byte {
+	if b = codec.AppendInt(b, l.ID); l.Granted == 0 {
+		return codec.AppendInt(b, l.TTL)
 	}
-	return leases
+	return codec.AppendInt(codec.AppendInt(b, ^l.TTL), l.Granted)
+}
+
+func readLeaseTTL(r *codec.Reader) LeaseTTL {
+	l := LeaseTTL{ID: r.Int(), TTL: r.Int()}
+	if l.TTL < 0 {
+		l.TTL, l.Granted = ^l.TTL, r.Int()
+	}
+	return l
 }
 
 // Append appends the directive's encoding to b.
@@ -195,22 +251,27 @@ func (d *Directive) Append(b []byte) []byte {
 	if b = codec.AppendUint(b, d.Number); d.Places == nil {
 		b = append(b, byte(d.Kind))
 	} else {
-		b = appendMarks(append(b, byte(d.Kind|withPlaces)), d.Places)
+		b = appendList(append(b, byte(d.Kind|withPlaces)), d.Places)
 	}
 	b = codec.AppendInt(b, d.Revision)
 	b = d.Through.Append(codec.AppendInt(b, d.Compacted))
-	return appendLeaseTTLs(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases)
+	if b = appendList(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases); d.Kind == Witness {
+		return d.Absence.Append(b)
+	}
+	return b
 }
 
 // ReadDirective reads what Directive.Append wrote, and reports whether it is well formed. The result shares no memory with r.
 func ReadDirective(r *codec.Reader) (Directive, bool) {
 	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte())}
 	if d.Kind&withPlaces != 0 {
-		d.Kind, d.Places = d.Kind&^withPlaces, readMarks(r)
+		d.Kind, d.Places = d.Kind&^withPlaces, readList(r, ReadMark)
 	}
 	d.Revision, d.Compacted, d.Through = r.Int(), r.Int(), ReadMark(r)
 	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
-	d.Leases = readLeaseTTLs(r)
+	if d.Leases = readList(r, readLeaseTTL); d.Kind == Witness {
+		d.Absence = new(ReadAbsence(r))
+	}
 	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease && d.Kind != SealLease || len(d.Leases) == 1)
 }
 

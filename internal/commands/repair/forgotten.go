@@ -1,0 +1,62 @@
+package repair
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"slices"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/state"
+)
+
+// A recovery repeats the range deletes that a stripe has missed, but the groups keep only so many. Without one,
+// that stripe's keys would come back while the other stripes' stayed away. So that takes the operator's choice of a replica.
+
+// missedForgottenDelete reports whether a stripe's replica is from before a range delete that the ordering group cannot issue again.
+// One of a later epoch than that group knows has been chosen already.
+func missedForgottenDelete(ctx context.Context, client *adminapi.Client, group *topology.Shard, survivor *replica.Status) bool {
+	return group.Whole != nil && slices.ContainsFunc(group.Whole.Replicas, func(r *topology.Replica) bool {
+		ctx, cancel := context.WithTimeout(ctx, askWithin)
+		defer cancel()
+		var forgotten []state.ForgottenDelete
+		if client.Get(ctx, r.AdminAddress, "/forgotten-deletes", &forgotten) != nil || group.Stripe >= len(forgotten) {
+			return false
+		}
+		last := forgotten[group.Stripe]
+		return survivor.Revision < last.Revision && survivor.Epoch <= last.Epoch
+	})
+}
+
+// checkLostDeletes refuses to recover an ordering group if it and a stripe have both missed a range delete that the other stripes have forgotten.
+func checkLostDeletes(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
+	order := furthest(survey(ctx, client, shard))
+	stripes := make([]replica.Status, len(shard.Stripes))
+	_ = eachStripe(shard, io.Discard, func(stripe *topology.Shard, _ io.Writer) error {
+		stripes[stripe.Stripe] = furthest(survey(ctx, client, stripe))
+		return nil
+	})
+	for _, behind := range stripes {
+		if behind.ID != "" && slices.ContainsFunc(stripes, func(s replica.Status) bool { return s.ForgottenDelete > max(order.Revision, behind.Revision) }) {
+			return errDeleteForgotten(order.ID+" and "+behind.ID, shard, order.ID)
+		}
+	}
+	return nil
+}
+
+// furthest returns the status with the highest revision, or a zero one.
+func furthest(statuses []*replica.Status) (best replica.Status) {
+	for _, s := range statuses {
+		if s != nil && s.LastIndex > 0 && s.Revision >= best.Revision {
+			best = *s
+		}
+	}
+	return best
+}
+
+func errDeleteForgotten(who string, group *topology.Shard, from string) error {
+	return fmt.Errorf("%s missed a range delete that no group still holds, so its keys would come back: try again if a replica is still loading its data, "+
+		"start one that is more current, restore a backup, or go on with `--shard %s --from %s --accept-data-loss` and repeat your range deletes", who, group.Name, from)
+}
