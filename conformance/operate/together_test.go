@@ -126,3 +126,12 @@ func TestUpgradeSaysThatTheProgramIsInstalledNowhere(t *testing.T) {
 	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
 	refused(t, u.Cluster, "install it on every machine", "restart", "--together", "--config", u.ConfigFile)
 }
+
+func TestUpgradeAsksAgainWhenTheProgramIsSlowToStart(t *testing.T) {
+	t.Parallel()
+	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
+	once := t.TempDir() + "/once"
+	u.install(script(t, `[ "$1" = version ] && mkdir `+once+` 2>/dev/null && exec sleep 5; exec `+u.Executable+` "$@"`), upgraded...)
+	u.change("restart", "--together")
+	u.waitReady()
+}

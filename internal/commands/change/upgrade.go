@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -120,6 +121,9 @@ func (s *session) checkOneProtocol(ctx context.Context) error {
 	return err
 }
 
+// tooSlow ends what a process of any release says of a program that did not tell its version in time, as on a busy machine.
+const tooSlow = "signal: killed"
+
 // restartTogether takes every process to the installed program's protocol.
 func (s *session) restartTogether(ctx context.Context) error {
 	var c census
@@ -131,7 +135,10 @@ func (s *session) restartTogether(ctx context.Context) error {
 		if c, refusal = s.takeCensus(ctx); refusal == nil {
 			behind, refusal = c.behind()
 		}
-		if len(behind) == 0 { // also after a refusal, which no wait would change
+		if refusal != nil && strings.HasSuffix(refusal.Error(), tooSlow) {
+			return refusal
+		}
+		if len(behind) == 0 { // also after another refusal, which no wait would change
 			return nil
 		}
 		return c.checkMajorities(s.cluster)
