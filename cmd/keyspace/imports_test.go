@@ -55,8 +55,9 @@ var mayImport = map[string]string{
 	"shardclient": "session",
 	"stripes":     "rounds shardclient",
 	"fanout":      "shardclient",
+	"leaseaudit":  "shardclient",
 	"locks":       "etcdwire pause rpc",
-	"router":      "locks readroom fanout stripes rpc traffic",
+	"router":      "leaseaudit locks readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",
@@ -67,7 +68,7 @@ var mayImport = map[string]string{
 	"statustable": "adminapi",
 	"host":        "adminapi adminserver gctune",
 	"kubeflags":   "topology",
-	"leasecopy":   "rounds shardclient",
+	"leasecopy":   "leaseaudit rounds",
 	"livecopy":    "stripes",
 	"purge":       "shardapi",
 	"split":       "livecopy purge",

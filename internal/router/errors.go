@@ -30,6 +30,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.AlarmedCorrupt:   status.Convert(rpctypes.ErrGRPCCorrupt),
 	shardapi.Denied:           status.Convert(rpctypes.ErrGRPCPermissionDenied),
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
+	shardapi.Unaudited:        status.Convert(rpctypes.ErrGRPCNoLeader),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),
 	shardapi.TooMuchWork: status.New(codes.InvalidArgument,

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -30,33 +31,57 @@ func (p *port) leaseGrant(call *rpc.Call) {
 	if !ok {
 		return
 	}
-	// Another shard may grant a chosen ID too. Serials that skip at random keep a third from taking their copies for one.
-	ttl, id, skip := fields[0], fields[1], rand.Int64N(1<<24)
-	switch {
-	case id == 0:
-		id, skip = p.home.newLeaseID(), 0
-	case isDefaultShardsID(id) && p.home.Shard != p.cluster.Default():
+	ttl, id := fields[0], fields[1]
+	if isDefaultShardsID(id) && p.home.Shard != p.cluster.Default() {
 		c.fail(call, outcome{code: shardapi.LeaseExists})
 		return
 	}
-	submit(call, c, shardapi.OpLeaseGrant, encodeInts(ttl, id, int64(c.ticket.Flow), skip, granterOf(call)), nil)
+	submit(call, c, shardapi.OpLeaseGrant, p.home.grantOf(call, ttl, id, c.ticket.Flow), nil)
 }
 
-// grantAgain repeats a grant whose ID was taken. The router's own choice is drawn again,
-// and the client's may only be that of a lease which has ended and still has copies.
-func (w *write) grantAgain() {
-	w.regranted = true
+// grantOf returns the body of a grant. It draws an ID if the client chose none.
+func (s *shard) grantOf(call *rpc.Call, ttl, id int64, flow admission.Flow) []byte {
+	if id == 0 {
+		return encodeInts(ttl, s.newLeaseID(), int64(flow), 0, granterOf(call))
+	}
+	// Another shard may grant a chosen ID too. Serials that skip at random keep a third from taking their copies for one.
+	return needingAudits(encodeInts(ttl, id, int64(flow), rand.Int64N(1<<24), granterOf(call)), s.holders()...)
+}
+
+// grantAgain repeats a grant whose ID may be taken. The router's own choice is drawn again,
+// and the client's may only be that of a lease which has ended, or been lost, and still has copies.
+func (w *write) grantAgain(code shardapi.Code) {
 	s := w.claim.shard
 	ctx, cancel := context.WithDeadline(w.call.Context(), w.deadline())
 	defer cancel()
 	ttl, _ := etcdwire.Int(w.call.Body(), 1)
-	if id, _ := etcdwire.Int(w.call.Body(), 2); id == 0 {
-		w.Body = encodeInts(ttl, s.newLeaseID(), int64(w.claim.ticket.Flow), 0, granterOf(w.call))
-	} else if s.endOrphans(ctx, id) != nil {
-		w.Done(shardapi.Reply{Code: shardapi.NoLeader})
-		return
+	id, _ := etcdwire.Int(w.call.Body(), 2)
+	var err error
+	if code == shardapi.Unaudited {
+		err = s.awaitAudits(ctx, s.holders()...)
+	} else if id != 0 {
+		err = s.freeID(ctx, id)
 	}
-	w.send(w.Op, w.Body)
+	switch w.ungranted = err != nil; {
+	case err == nil:
+		w.send(w.Op, s.grantOf(w.call, ttl, id, w.claim.ticket.Flow))
+	case outcomeOf(err).code == shardapi.LeaseExists:
+		w.Done(shardapi.Reply{Code: shardapi.LeaseExists})
+	default:
+		w.Done(shardapi.Reply{Code: shardapi.NoLeader})
+	}
+}
+
+// freeID ends the copies that keep an ID from being granted, or fails if its lease lives.
+func (s *shard) freeID(ctx context.Context, id int64) error {
+	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id))
+	switch ttl, _ := etcdwire.Int(reply.Body, 3); {
+	case reply.Code != shardapi.OK:
+		return errorOf(reply)
+	case ttl != -1:
+		return outcome{code: shardapi.LeaseExists}
+	}
+	return s.endOrphans(ctx, id)
 }
 
 func (p *port) leaseTimeToLive(call *rpc.Call) {

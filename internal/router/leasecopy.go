@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/leaseaudit"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
@@ -57,7 +58,13 @@ func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, 
 
 // checkLeaseIsOf fails if s has a lease with that ID which is not a copy of lender's.
 func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64, flow admission.Flow) error {
-	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, encodeInts(id))
+	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, needingAudits(encodeInts(id), s.Name))
+	if reply.Code == shardapi.Unaudited { // its own recovery may have brought back the copy of an earlier grant
+		if err := s.awaitAudits(ctx, s.Name); err != nil {
+			return err
+		}
+		return s.checkLeaseIsOf(ctx, lender, id, flow)
+	}
 	left, _ := etcdwire.Int(reply.Body, 3)
 	switch granted, _ := etcdwire.Int(reply.Body, 4); {
 	case reply.Code != shardapi.OK:
@@ -158,18 +165,7 @@ func (s *shard) adoptOnce(ctx context.Context, owner *shard, id int64, flow admi
 func (s *shard) adopt(ctx context.Context, owner *shard, id int64, flow admission.Flow) error {
 	// A client can name any number of leases that do not exist, so asking the owner is at its flow's expense.
 	ticket := admission.Ticket{Level: admission.High, Flow: flow, Cost: admission.Cost(0)}
-	wanted := shardapi.LeaseCopy{ID: id, Shard: s.Name}.Append(nil)
-	for range 2 {
-		shared := owner.client.Do(ctx, shardapi.OpLeaseShare, wanted, ticket)
-		if err := errorOf(shared); err != nil {
-			return err
-		}
-		if adopted := s.client.Do(ctx, shardapi.OpLeaseAdopt, shared.Body, housekeeping()); adopted.Code != shardapi.LeaseNotFound {
-			return errorOf(adopted)
-		}
-		wanted = shared.Body // that copy has ended here, though a recovery of the owner may have brought its lease back
-	}
-	return outcome{code: shardapi.LeaseNotFound}
+	return errorOf(leaseaudit.Borrow(ctx, s.client, owner.client, shardapi.LeaseCopy{ID: id, Shard: s.Name}, ticket))
 }
 
 // copiesOf returns the copies that s has on record for a lease of its own, whether or not it has ended.

@@ -41,10 +41,13 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 		if restricted {
 			check = func() error { return p.checkLease(ctx, c.ticket, identity, id) }
 		} else {
-			reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id, shardapi.NoCopies), c.ticket)
+			reply = p.home.revoke(ctx, c.ticket, id, shardapi.NoCopies)
 		}
 		if reply.Code == shardapi.LeaseChanged {
 			reply = p.revokeSealed(ctx, c.ticket, id, check)
+		}
+		if restricted && reply.Code == shardapi.LeaseNotFound && p.home.awaitAudits(ctx, p.home.holders()...) != nil {
+			reply = shardapi.Reply{Code: shardapi.NoLeader} // a lease that was lost may still have keys
 		}
 		// A client's retry waits for the copies too. They are read afterwards: until the lease has ended, there can be more.
 		if (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) && p.lends() && p.home.endOrphans(ctx, id) != nil {
@@ -52,6 +55,19 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 		}
 		return p.home.respond(reply)
 	})
+}
+
+// revoke revokes a lease on a condition, once s has all its copies on record.
+func (s *shard) revoke(ctx context.Context, t admission.Ticket, id, condition int64) shardapi.Reply {
+	holders := s.holders()
+	body := needingAudits(encodeInts(id, condition), holders...)
+	if reply := s.client.Do(ctx, shardapi.OpLeaseRevoke, body, t); reply.Code != shardapi.Unaudited {
+		return reply
+	}
+	if s.awaitAudits(ctx, holders...) != nil {
+		return shardapi.Reply{Code: shardapi.NoLeader}
+	}
+	return s.client.Do(ctx, shardapi.OpLeaseRevoke, body, t)
 }
 
 // revokeSealed revokes a lease on condition that it and all its copies have been sealed since check passed.
@@ -68,7 +84,7 @@ func (p *port) revokeSealed(ctx context.Context, t admission.Ticket, id int64, c
 		if err != nil {
 			return notInDoubt(err)
 		}
-		reply = p.home.client.Do(ctx, shardapi.OpLeaseRevoke, encodeInts(id, seal), t)
+		reply = p.home.revoke(ctx, t, id, seal)
 		return errorOf(reply)
 	}
 	o := outcome{code: shardapi.LeaseChanged}

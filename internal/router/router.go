@@ -10,7 +10,7 @@
 // a goroutine of its own (call.go).
 //
 // The packages in this folder are a router's parts: session, shardclient and stripes reach the shards,
-// fanout serves watches, readroom bounds the memory of reads, and traffic counts requests.
+// leaseaudit checks copies of leases, fanout serves watches, readroom bounds the memory of reads, and traffic counts requests.
 package router
 
 import (
@@ -77,6 +77,7 @@ type router struct {
 	merges    *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
 	adoptions singleflight.Group
 	sealWaits singleflight.Group
+	audits    singleflight.Group
 
 	watchStreams sync.Map // a set of *rpc.Stream
 }

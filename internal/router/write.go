@@ -25,7 +25,7 @@ type write struct {
 	// mayRetry lets the router wait out one refusal and send the write again. It is set for costly
 	// writes, whose callers would otherwise send all those bytes again at once.
 	mayRetry  bool
-	regranted bool // see grantAgain
+	ungranted bool // grantAgain has given up
 	adopted   bool // see adoptAndResend
 	unseals   int  // see unsealAndResend
 	// work is what the shard has quoted for it, which includes its reply. If that is much, it holds room.
@@ -43,7 +43,7 @@ var writes = sync.Pool{New: func() any { return new(write) }}
 func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
 	w := writes.Get().(*write)
 	w.claim, w.call, w.lender, w.mayRetry = c, call, lender, c.ticket.Cost >= retryCost || c.rationed()
-	w.regranted, w.adopted, w.unseals, w.work = false, false, 0, 0
+	w.ungranted, w.adopted, w.unseals, w.work = false, false, 0, 0
 	w.send(op, body)
 }
 
@@ -148,8 +148,8 @@ func (w *write) Done(reply shardapi.Reply) {
 	case reply.Code == shardapi.LeaseSealed:
 		go w.unsealAndResend()
 		return
-	case reply.Code == shardapi.LeaseExists && w.Op == shardapi.OpLeaseGrant && !w.regranted:
-		go w.grantAgain()
+	case (reply.Code == shardapi.LeaseExists || reply.Code == shardapi.Unaudited) && w.Op == shardapi.OpLeaseGrant && !w.ungranted:
+		go w.grantAgain(reply.Code)
 		return
 	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class.Policy().Floods:
 		// On "no leader" clientv3 would repeat the grant for 3 s, while

@@ -80,11 +80,11 @@ func Run(ctx context.Context, o Options) {
 // Only a restore or a recovery loses a record, and each brings a new leader, so that is when to audit.
 // The look once a minute finds a copy whose adoption was then under way, and a record whose copy was never made.
 func (t *tender) follow(ctx context.Context, lender client) {
-	var audited shardclient.View
+	var seen shardclient.View
 	for looked, unfinished := time.Now(), false; pause.For(ctx, sweepEvery); {
 		leads, holdsCopies := t.Standing()
 		if !leads {
-			if audited = (shardclient.View{}); holdsCopies {
+			if seen = (shardclient.View{}); holdsCopies {
 				_ = t.sweep(ctx, lender) // the next one makes up for it
 			}
 			pause.For(ctx, followerSweepEvery-sweepEvery)
@@ -95,10 +95,12 @@ func (t *tender) follow(ctx context.Context, lender client) {
 			continue
 		}
 		unfinished = t.sweep(ctx, lender) != nil
-		if now := lender.View(); lookDue || now.Term != audited.Term || now.Leader != audited.Leader {
-			audited, looked = now, time.Now()
+		now := lender.View() // a lone replica that begins again empty may lead in the same term
+		if lookDue || now.Term != seen.Term || now.Leader != seen.Leader || now.Index < seen.Index {
+			looked = time.Now()
 			t.wantAudit()
 		}
+		seen = now
 	}
 }
 

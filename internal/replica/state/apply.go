@@ -253,8 +253,10 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.endLoad(c.Body)
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
 		o.code, o.detail = s.changeLease(c)
-	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget:
+	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget, shardapi.OpLeaseRecord:
 		o.code, o.detail = s.changeLeaseCopy(c)
+	case shardapi.OpAudited:
+		o.code = s.noteAudit(c.Body)
 	case shardapi.OpLeaseSeal, shardapi.OpLeaseUnseal:
 		o.code, o.detail = s.changeSeal(c)
 	default:
@@ -324,7 +326,7 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
-		s.sessions = sessions{}
+		s.sessions, s.leases.audited = sessions{}, nil
 	}
 	return shardapi.OK
 }

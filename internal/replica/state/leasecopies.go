@@ -27,6 +27,9 @@ type copyRecords struct {
 	// As the holder: the copies that have ended lately, oldest first and as a set.
 	ended    []endedCopy // only appended to and cut at the front, so a snapshot may share it
 	endedSet map[grantID]bool
+
+	// The shards, this one too, whose copies have been audited in this epoch. It is replaced and never changed.
+	audited []string
 }
 
 type grantID struct {
@@ -119,7 +122,7 @@ func (cr *copyRecords) forgetEndedCopies(now time.Duration) {
 }
 
 // changeLeaseCopy runs a step in the life of a shared lease. Each may be repeated.
-// For its reply, a share returns the serial, and an end the number of copies that it got through.
+// For its reply, a share returns the serial, an end the number of copies that it got through, and a record the number that it left out.
 func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, detail int64) {
 	copies, err := shardapi.ParseLeaseCopies(command.Body)
 	if err != nil || len(copies) == 0 || slices.ContainsFunc(copies, func(c shardapi.LeaseCopy) bool { return c.ID == 0 }) {
@@ -133,6 +136,8 @@ func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, 
 		return s.share(copies[0])
 	case shardapi.OpLeaseAdopt:
 		return s.adopt(copies[0], copies[len(copies)-1]), 0
+	case shardapi.OpLeaseRecord:
+		return shardapi.OK, s.record(copies)
 	case shardapi.OpLeaseEndCopy:
 		return shardapi.OK, s.endCopies(copies)
 	}

@@ -131,6 +131,9 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 	if s.guard.refusesLeaseOp(c.Op) {
 		return shardapi.Fenced, 0
 	}
+	if s.lacksAudits(c.Body) {
+		return shardapi.Unaudited, 0
+	}
 	switch c.Op {
 	case shardapi.OpLeaseGrant:
 		ttl, _ = etcdwire.Int(c.Body, 1)
@@ -186,7 +189,7 @@ func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 		shared := shardapi.ReadLeaseCopy(&r)
 		shared.Serial = uint64(detail)
 		return shared.Append(b)
-	case shardapi.OpLeaseEndCopy, shardapi.OpLeaseSeal, shardapi.OpRevisionOfAge:
+	case shardapi.OpLeaseEndCopy, shardapi.OpLeaseRecord, shardapi.OpLeaseSeal, shardapi.OpRevisionOfAge:
 		return codec.AppendInt(b, detail)
 	default:
 		return b
@@ -209,6 +212,9 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	if !ok {
 		x.out = etcdwire.AppendInt(x.out, 3, -1)
 		return shardapi.OK
+	}
+	if l.isCopy() && x.store.lacksAudits(body) {
+		return shardapi.Unaudited
 	}
 	// A lease is never reported at its full TTL: some time has passed that the clock has not yet shown.
 	x.out = etcdwire.AppendInt(x.out, 3, int64(max(l.deadline-x.clock-1, 0)/time.Second))

@@ -27,7 +27,7 @@ func (g *guard) frozen() bool {
 
 // refusesLeaseOp leaves a load the means to share its leases between shards.
 func (g *guard) refusesLeaseOp(op shardapi.Op) bool {
-	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseAdopt)
+	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseAdopt && op != shardapi.OpLeaseRecord)
 }
 
 func (g *guard) refuses(request *etcdwire.Request) bool {

@@ -187,6 +187,10 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpOwnLeases:
 		x.listOwnLeases()
 		return shardapi.OK
+	case shardapi.OpUnrecorded:
+		return x.listUnrecorded(body)
+	case shardapi.OpAuditDue:
+		return x.auditDue(body)
 	case shardapi.OpEndedLeases:
 		x.out = x.store.leases.appendOrphans(x.out, string(body))
 		return shardapi.OK

@@ -69,7 +69,7 @@ func (s *Store) MayLackLease(c *shardapi.Command) bool {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
 		id, _ := leaseIDOf(c)
 		named = []shardapi.LeaseCopy{{ID: id}}
-	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy:
+	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseRecord:
 		named, _ = shardapi.ParseLeaseCopies(c.Body)
 	default:
 		return false

@@ -165,6 +165,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	case sealRecord:
 		id := r.Int()
 		s.leases.seals[id] = r.Int()
+	case auditRecord:
+		s.leases.audited = append(s.leases.audited, string(r.Bytes()))
 	case moveStateRecord:
 		return rs.readMoveState(r)
 	case runRecord:

@@ -55,6 +55,7 @@ const (
 	runRecord     // left out if there is none; since format 4
 	sealRecord    // since format 4
 	granterRecord // of a lease before it, unless that is 0; since format 4
+	auditRecord   // since format 4
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -67,7 +68,7 @@ func sectionOf(kind byte) byte {
 		return sessionRecord
 	case datedLeaseRecord, granterRecord:
 		return leaseRecord
-	case moveStateRecord, runRecord, sealRecord, ownershipRecord, openDictionaryRecord:
+	case moveStateRecord, runRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -88,6 +89,7 @@ type Snapshot struct {
 	shared             *btree.BTreeG[shardapi.LeaseCopy]
 	ended              []endedCopy
 	seals              map[int64]int64
+	audited            []string
 	open, dictionaries packing.Set
 	striping           striping
 	sure               bool // to become complete
@@ -106,7 +108,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	return &Snapshot{
 		store: s, guard: s.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
-		striping: s.copyStriping(), seals: maps.Clone(s.leases.seals),
+		striping: s.copyStriping(), seals: maps.Clone(s.leases.seals), audited: s.leases.audited,
 		open: s.open, dictionaries: s.Dictionaries(),
 	}
 }
@@ -164,6 +166,10 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	}
 	for _, id := range slices.Sorted(maps.Keys(p.seals)) {
 		out.record(sealRecord, id, p.seals[id])
+	}
+	for _, holder := range p.audited {
+		out.record(auditRecord)
+		out.block = codec.AppendBytes(out.block, holder)
 	}
 	if p.guard.Load != "" || len(p.guard.Fences)+len(p.guard.Advisories) > 0 {
 		out.record(moveStateRecord, p.guard.loadedRevision)

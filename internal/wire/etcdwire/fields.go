@@ -104,6 +104,16 @@ func Int(message []byte, field byte) (v int64, ok bool) {
 	return v, !f.bad
 }
 
+// Bytes returns the bytes field of a message, or nil.
+func Bytes(message []byte, field byte) (v []byte) {
+	for f := (fields{rest: message}); f.next(); {
+		if f.tag == uint64(field)<<3|bytesField {
+			v = f.data
+		}
+	}
+	return v
+}
+
 func sizeInt(v int64) int {
 	if v == 0 {
 		return 0

@@ -25,6 +25,10 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 	return copies, nil
 }
 
+// AuditsField of a grant, a revoke or an OpLeaseTimeToLive may hold a run of shards' names. In a shard that has been restored
+// or recovered, the request then gets Unaudited unless the copies in each of them have been audited since.
+const AuditsField = 15
+
 // NoCopies, in place of a seal's number, makes a revoke fail if the lease has a copy.
 const NoCopies = -1
 

@@ -46,6 +46,8 @@ const (
 	OpLeaseSeal                    // LeaseSeal; replies with its number, as a varint
 	OpLeaseUnseal                  // LeaseSeal: lifts the seal if it has that number
 	OpRevisionOfAge                // Age: changes nothing, and replies with the revision that OpCompactByAge would compact to, as a varint
+	OpLeaseRecord                  // LeaseCopies that exist, to an owner; replies with how many it did not record, as a varint
+	OpAudited                      // the reply to OpAuditDue, once that audit has ended
 )
 
 // Reads are answered from one replica's memory.
@@ -70,6 +72,8 @@ const (
 	OpOwnLeases                      // no body; replies with an OwnLease for each lease that the shard times
 	OpLeaseSealOf                    // a varint lease ID; replies with the number of its seal or 0, and whether it is a copy
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive of one group, but also once the shard has moved out
+	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
+	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
@@ -105,6 +109,7 @@ const (
 	Superseded   // a later run has taken the move over, or the run's fence has lapsed
 	LeaseChanged // the condition of a revoke or a keep-alive does not hold
 	LeaseSealed  // a put names a lease that has a LeaseSeal. For a read, Reply.Body is a run of varint IDs and seal numbers
+	Unaudited    // see AuditsField
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

@@ -1,0 +1,136 @@
+package operate
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/conformance/harness"
+)
+
+// chosenLeases is a cluster whose client chooses its leases' IDs, and puts their keys in the lease shard.
+type chosenLeases struct {
+	*harness.Cluster
+	t      *testing.T
+	client *clientv3.Client
+}
+
+func startChosenLeases(t *testing.T, config string) chosenLeases {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: config, Args: []string{"--no-restart"}})
+	return chosenLeases{c, t, c.Dial(nil, c.Endpoints("")[0])}
+}
+
+func (c chosenLeases) grant(ctx context.Context, id clientv3.LeaseID) error {
+	_, err := clientv3.RetryLeaseClient(c.client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: int64(id), TTL: 3600})
+	return err
+}
+
+func (c chosenLeases) put(ctx context.Context, age string, id clientv3.LeaseID) error {
+	_, err := c.client.Put(ctx, fmt.Sprint(leaseKey, age, id), "v", clientv3.WithLease(id))
+	return err
+}
+
+func (c chosenLeases) revoke(ctx context.Context, id clientv3.LeaseID) error {
+	_, err := c.client.Revoke(ctx, id)
+	return err
+}
+
+func (c chosenLeases) expectKeys(age string, id clientv3.LeaseID, want int) {
+	c.t.Helper()
+	if got := len(list(c.t, c.client, fmt.Sprint(leaseKey, age, id)).Kvs); got != want {
+		c.t.Errorf("lease %d has %d %s keys, and should have %d", id, got, age, want)
+	}
+}
+
+// leaveBehind stops a shard's third replica, which has all that came before.
+func (c chosenLeases) leaveBehind(shard string) {
+	run(c.t, c.Cluster, "check", shard, "--dir", c.Dir)
+	c.Kill(shard + "-3")
+}
+
+// recoverFromBehind restarts a shard from the log of its third replica.
+func (c chosenLeases) recoverFromBehind(shard string) {
+	c.Kill(shard+"-1", shard+"-2")
+	check(c.t, os.RemoveAll(filepath.Join(c.Dir, "data", shard+"-2")))
+	c.Restart(shard+"-2", shard+"-3")
+	run(c.t, c.Cluster, "recover", "--shard", shard, "--accept-data-loss", "--dir", c.Dir)
+}
+
+func briefly(t *testing.T) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
+	t.Cleanup(cancel)
+	return ctx
+}
+
+func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testing.T) {
+	const unrecorded, lost, revived, tried, triedLost = 1, 2, 3, 4, 5
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, default]") // pods has no copy
+	for _, id := range []clientv3.LeaseID{unrecorded, revived, tried} {
+		check(t, c.grant(patient(t), id))
+	}
+	check(t, c.put(patient(t), "first", revived))
+	c.leaveBehind("default")
+	check(t, c.revoke(patient(t), revived))
+	for _, id := range []clientv3.LeaseID{lost, revived, triedLost} {
+		check(t, c.grant(patient(t), id))
+	}
+	for id := range clientv3.LeaseID(5) {
+		check(t, c.put(patient(t), "old", id+1))
+	}
+	c.Pause("leases-1")
+	c.recoverFromBehind("default")
+
+	if c.revoke(briefly(t), tried) == nil {
+		t.Error("a Revoke succeeded while a key of its lease was out of reach")
+	}
+	if c.grant(briefly(t), triedLost) == nil {
+		t.Error("an ID was granted while a key of its lost lease was out of reach")
+	}
+	_, err := c.client.Grant(patient(t), 3600) // a random ID has no past
+	check(t, err)
+	c.Resume("leases-1")
+	list(t, c.client, leaseKey) // the router has found it again
+
+	check(t, c.grant(patient(t), lost))
+	c.expectKeys("old", lost, 0)
+	check(t, c.put(patient(t), "new", lost))
+	for _, id := range []clientv3.LeaseID{unrecorded, revived} {
+		c.expectKeys("old", id, 1)
+		check(t, c.revoke(patient(t), id))
+		c.expectKeys("old", id, 0)
+	}
+	c.expectKeys("new", lost, 1)
+
+	c.Kill("pods-1") // which has been audited once, and is needed no more
+	check(t, c.revoke(patient(t), lost))
+	c.expectKeys("new", lost, 0)
+}
+
+func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
+	const id = 1
+	c := startChosenLeases(t, "shards: [leases, {name: default, replicas: 1}]")
+	check(t, c.grant(patient(t), id))
+	check(t, c.put(patient(t), "old", id))
+	c.leaveBehind("leases")
+	check(t, c.revoke(patient(t), id))
+	check(t, c.grant(patient(t), id))
+	c.Pause("default-1")
+	c.recoverFromBehind("leases")
+
+	list(t, c.client, leaseKey) // the router has found the new leader
+	if c.put(briefly(t), "early", id) == nil {
+		t.Error("a key was put on a copy that its lender does not know")
+	}
+	c.Resume("default-1")
+	list(t, c.client, "/in/default") // the router has found it again
+	check(t, c.put(patient(t), "new", id))
+	check(t, c.revoke(patient(t), id))
+	c.expectKeys("new", id, 0)
+}
