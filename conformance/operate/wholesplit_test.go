@@ -202,3 +202,27 @@ func TestTwoPortsRaceToUseOneLeaseIDAfterASplit(t *testing.T) {
 		}
 	}
 }
+
+func TestTheIDOfARevokedLeaseIsFreeBeforeASplitHasEnded(t *testing.T) {
+	const id, moved, stays = 7, sales + "a", "/stays"
+	c := startChosenLeases(t, "shards: [{name: default, replicas: 1}]")
+	putLeased := func(key string) {
+		_, err := c.client.Put(patient(t), key, "v", clientv3.WithLease(id))
+		check(t, err)
+	}
+	check(t, c.grant(patient(t), id))
+	putLeased(moved)
+	holdCommand(t, c.Cluster, "has the keys", "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir).kill()
+	check(t, c.revoke(patient(t), id))
+	check(t, c.grant(patient(t), id))
+	putLeased(stays)
+	expectOnlyNewKey := func() {
+		left, err := c.client.TimeToLive(patient(t), id, clientv3.WithAttachedKeys())
+		if check(t, err); len(left.Keys) != 1 || string(left.Keys[0]) != stays || len(list(t, c.client, moved).Kvs) > 0 {
+			t.Errorf("the revoked lease's key is back, and the new one lists %q", left.Keys)
+		}
+	}
+	expectOnlyNewKey()
+	run(t, c.Cluster, "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir)
+	expectOnlyNewKey()
+}
