@@ -8,6 +8,6 @@
 
 **Fix.** While such keys remain, a grant of their ID, or a copy with it, is refused as the keys themselves are. No older log has that kind of fence.
 
-**Cost.** That one ID cannot be granted until the cutover ends or the fence lapses.
+**Cost.** That one ID cannot be granted until the cutover ends or the fence lapses. In fact it was [barred until the purge](bug-a-split-bars-a-revoked-id.md).
 
 **Test.** `TestAKeyThatOutlastsItsLeaseJoinsNoOther`.

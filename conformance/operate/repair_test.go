@@ -4,13 +4,16 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const (
@@ -111,4 +114,33 @@ func mustRelist(t *testing.T, client *clientv3.Client, seen int64) {
 	if now.Header.Revision < seen+1_000_000_000 {
 		t.Errorf("the revision went from %d to only %d", seen, now.Header.Revision)
 	}
+}
+
+// The survivor's log is the same as if its peers had acknowledged the delete.
+func TestRecoverRunsNoWriteThatAReadHasSettled(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
+	client := c.Dial(nil, c.Endpoints("")[0])
+	put(t, client, "/k", "v")
+	old := c.Leader("default")
+	peers := slices.DeleteFunc([]string{"default-1", "default-2", "default-3"}, func(id string) bool { return id == old })
+	run(t, c, "check", "default", "--dir", c.Dir) // so every replica has the key
+	c.Kill(peers...)
+	if _, err := client.Delete(briefly(t), "/k"); err == nil {
+		t.Fatal("a lone replica acknowledged a delete")
+	}
+	c.Kill(old)
+	time.Sleep(time.Second) // until then the router may still send it to a new leader
+	c.Restart(peers...)
+	expect(t, client, "/k", "v")
+
+	c.Kill(peers...)
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", peers[0])))
+	c.Restart(old, peers[0])
+	run(t, c, "recover", "--shard", "default", "--accept-data-loss", "--dir", c.Dir)
+	var ran error
+	if len(list(t, client, "/k").Kvs) == 0 { // unless the leader had resigned before the delete came
+		ran = errors.New("the delete ran after a read had found its key")
+	}
+	knownbug.MayShow(t, "a recovery runs a write that only the lost replicas knew to be settled", ran)
 }
