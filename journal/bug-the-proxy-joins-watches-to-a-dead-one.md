@@ -14,4 +14,7 @@ The shard's current revision would not do: a client that lists again starts afte
 
 **Tests.** `TestADenialEndsAWatchBehindTheProxy` and `TestAWatchBehindTheProxyIsNotJoinedToACompactedOne`.
 
-**Cost.** We cannot tell the proxy from a direct client that asks for `prev_kv` and `progress_notify`, as kube-apiserver does. Such a client learns of a denial only when it lists again. clientv3's `Err` hides the reason, which is still sent.
+**A new bug.** An independent test of the fix found that kube-apiserver asks for the same two options, so its denied watch was told of a compaction too. It requires a leader, and the proxy never passes that on, so
+such a stream now gets the true refusal. The test is `TestAnApiserversWatchIsToldWhyItIsRefused`.
+
+**Cost.** We cannot tell the proxy from another direct client that asks for `prev_kv` and `progress_notify`. Such a client learns of a denial only when it lists again. clientv3's `Err` hides the reason, which is still sent.

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"errors"
 	"os"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -46,5 +47,14 @@ func TestAWatchBehindTheProxyIsNotJoinedToACompactedOne(t *testing.T) {
 	}
 	if heard := <-client.Watch(within(t), "key", clientv3.WithRev(put(t, client, "key", "third"))); len(heard.Events) != 1 {
 		t.Errorf("a later watch got no event, and the error %v", heard.Err())
+	}
+}
+
+func TestAnApiserversWatchIsToldWhyItIsRefused(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]\nadmission: {rules: [{prefix: /k/, deny: true}]}\n"})
+	watch := cluster.Client("").Watch(clientv3.WithRequireLeader(within(t)), "/k/", clientv3.WithPrefix(), clientv3.WithPrevKV(), clientv3.WithProgressNotify())
+	if heard := <-watch; heard.Err() == nil || !strings.Contains(heard.Err().Error(), "permission denied") {
+		t.Errorf("the denied watch got the error %v", heard.Err())
 	}
 }

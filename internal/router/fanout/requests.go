@@ -144,7 +144,7 @@ func (s *stream) handle(r *request) bool {
 
 func (s *stream) create(r *request, reply response) {
 	w, err := s.newWatcher(r)
-	if err != nil && mayBeOfProxy(r.message.GetCreateRequest()) {
+	if err != nil && s.mayBeOfProxy(r.message.GetCreateRequest()) {
 		reply.id = s.freeID()
 		s.send(reply)
 		s.send(response{revision: pastEveryWatch, id: reply.id, canceled: true, compacted: 1, reason: status.Convert(err).Message()})
@@ -170,9 +170,9 @@ func (s *stream) create(r *request, reply response) {
 }
 
 // mayBeOfProxy knows the options of every watch by etcd's grpc-proxy. It passes on no end of a watch but a
-// compaction, so its client would wait for ever on one that is refused.
-func mayBeOfProxy(create *pb.WatchCreateRequest) bool {
-	return create.PrevKv && create.ProgressNotify && create.WatchId == 0
+// compaction, so its client would wait for ever on one that is refused. kube-apiserver's differ in requiring a leader.
+func (s *stream) mayBeOfProxy(create *pb.WatchCreateRequest) bool {
+	return create.PrevKv && create.ProgressNotify && create.WatchId == 0 && !s.conn.RequiresLeader()
 }
 
 // pastEveryWatch heads the end of a proxy's watch. The proxy keeps an ended watch until its last
@@ -217,7 +217,7 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 		fragment: create.Fragment,
 		notify:   create.ProgressNotify,
 
-		mayBeOfProxy:       mayBeOfProxy(create),
+		mayBeOfProxy:       s.mayBeOfProxy(create),
 		startsAtCompaction: create.StartRevision == r.barrier.compacted,
 	}
 	if err := r.hub.add(w, r.name); err != nil {
