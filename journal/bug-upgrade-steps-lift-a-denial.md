@@ -5,7 +5,7 @@ so step 2 of the changelog had them mended. The old supervisor, still running, t
 
 **Cause.** The order of the steps. 29af93a [takes any save for an edit](bug-comment-undoes-a-shut-out.md), and overwrites the machine's only record of the applied rules. This build cannot tell that from an edit that was meant.
 
-**Fix.** A machine's own file is mended only while its supervisor is stopped. The new one then joins it to the cluster's rules. Static pods had no steps for a change of protocol, and now stop together.
+**Fix.** A machine's own file is not mended under the old supervisor. One that is saved while that is stopped is joined to the cluster's rules, which [could bring a denial back](bug-an-upgrade-keeps-old-rules.md). Static pods had no steps for a change of protocol, and now stop together.
 
 **Test.** `TestAnEarlierBuildsDirectoryKeepsItsRules` has the file that is saved while the machine is stopped. Both orders were run once from 29af93a on three machines, the pods' with plain processes and no kubelet,
 and the denial held. Saving the files under the old supervisor still lifts it.

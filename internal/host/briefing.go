@@ -23,6 +23,7 @@ func (l *Local) awaitBriefing(ctx context.Context) {
 		now := l.site
 		l.mu.Unlock()
 		latest, enough, err := now.briefing(ctx)
+		_ = l.confirmRules(ctx) // keepLearning tries again
 		l.mu.Lock()
 		if err = cmp.Or(err, l.hearOf(latest)); err == nil && enough && l.cancel != nil {
 			l.unbriefed = false

@@ -81,9 +81,62 @@ func openRulebook(own *topology.Cluster, before *site) *rulebook {
 	}
 	// An earlier build kept no book. It took a current file's rules at its start, and any file's edits while it ran.
 	current := own.Generation >= before.cluster.Generation
-	saved, err := os.Stat(own.Path)
-	edited := current || own.Admission.Equal(before.cluster.Admission) || err != nil || saved.ModTime().After(before.readAfter.ModTime())
+	edited := current || own.Admission.Equal(before.cluster.Admission) || before.hasUnseenRules(own)
 	return &rulebook{Cluster: before.cluster.Admission, File: own.Admission, Edited: edited, Alone: current}
+}
+
+// hasUnseenRules reports whether the machine's own file may have other rules than when it last ran.
+func (s *site) hasUnseenRules(own *topology.Cluster) bool {
+	if s.Rules != nil {
+		return !own.Admission.Equal(s.Rules.File)
+	}
+	saved, err := os.Stat(own.Path)
+	return !own.Admission.Equal(s.cluster.Admission) && (err != nil || saved.ModTime().After(s.readAfter.ModTime()))
+}
+
+// loadOwn reads a machine's own file. It may keep a blank that an earlier build took,
+// since an upgrade that had the file mended would pass for an edit of all its rules.
+func loadOwn(o MachineOptions) (*topology.Cluster, error) {
+	own, refusal := topology.Load(o.Config)
+	if refusal == nil {
+		return own, nil
+	}
+	if own, err := topology.LoadSaved(o.Config); err == nil {
+		if before, err := openSite(o.Dir); err == nil && !before.hasUnseenRules(own) {
+			return own, nil
+		}
+	}
+	return nil, refusal
+}
+
+// mayBeEdit reports whether the rules come from an earlier build's directory, in which an edit took the place of the cluster's.
+func (b rulebook) mayBeEdit() bool { return b.Edited && !b.First && b.File.Equal(b.Cluster) }
+
+// confirmRules takes such rules for the cluster's once most machines turn out to run them, so that a later file replaces them.
+func (l *Local) confirmRules(ctx context.Context) error {
+	l.mu.Lock()
+	now := l.site
+	l.mu.Unlock()
+	if !now.Rules.mayBeEdit() {
+		return nil
+	}
+	client, err := now.asker()
+	if err != nil {
+		return err
+	}
+	defer client.Close()
+	others, agreeing := now.informants(), 1
+	for _, a := range client.filesOn(ctx, others, now.cluster.Generation-1) {
+		if a.Cluster != nil && !a.Unconfirmed && a.Cluster.Admission.Equal(now.Rules.Cluster) {
+			agreeing++
+		}
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if 2*agreeing <= 1+len(others) || l.cancel == nil || l.Rules != now.Rules {
+		return nil
+	}
+	return l.changeRules(&rulebook{Cluster: l.Rules.Cluster, File: l.Rules.File, Heard: l.Rules.Heard})
 }
 
 // followAdmissionRules takes edits of the admission rules from the user's cluster file. Nothing else in it takes effect by itself.

@@ -105,7 +105,7 @@ type MachineOptions struct {
 
 // StartMachine starts the processes that the cluster file places on a machine.
 func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
-	own, err := topology.Load(o.Config)
+	own, err := loadOwn(o)
 	if err != nil {
 		return nil, err
 	}
@@ -176,6 +176,9 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		return l.start(ctx, last, o.Found, nil)
 	}
 	l.Rules, l.unbriefed = openRulebook(own, before), true
+	if more := l.Rules.inForce().LiftedBy(l.Rules.Cluster); more != "" {
+		l.log.Warn("this machine's own file denies more than the cluster's rules, until `keyspace apply` lifts that", "file", o.Config, "denied", more)
+	}
 	if before != nil {
 		l.Original, l.Unheard, l.Heritage = before.Original, before.Unheard, before.Heritage
 	}

@@ -1,0 +1,74 @@
+package operate
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// foundInLastRelease founds a, b and c with the last release, and with own files that have some rules. upgrade restarts them as this one.
+func foundInLastRelease(t *testing.T, rules string) (f *fleet, own string, upgrade func()) {
+	f, own = newFleet(t), filepath.Join(t.TempDir(), "own.yaml")
+	current, names := f.Executable, []string{"a", "b", "c"}
+	f.Executable = harness.Release(t, harness.SecondRelease)
+	f.edit(small, "shards: [default]\n"+rules)
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	write(t, own, read(t, f.ConfigFile))
+	start := func(more ...string) {
+		for _, name := range names {
+			f.start(name, append(more, "--config", own)...)
+		}
+		f.waitReady()
+	}
+	start("--init")
+	return f, own, func() {
+		for _, name := range names {
+			f.stop(name)
+		}
+		f.Executable = current
+		start()
+	}
+}
+
+func TestAnUpgradedMachineThatMissesAnApplyTakesItsRules(t *testing.T) {
+	t.Parallel()
+	f, own, upgrade := foundInLastRelease(t, hiding)
+	upgrade()
+	router, client, _ := f.firstRouter()
+	late := router.Machine.Name
+	admin, err := adminapi.OpenFile(f.ConfigFile, "", "")
+	check(t, err)
+	defer admin.Close()
+	f.waitUntil("the machine to compare its rules with the others'", func() bool {
+		var file adminapi.ClusterFile
+		return admin.Get(patient(t), router.Machine.AdminAddress, "/cluster", &file) == nil && file.Edit == nil
+	})
+	f.stop(late)
+	f.replace("/secret/", "/other/")
+	f.replace("deny: true", "level: high")
+	f.change("apply")
+	f.start(late, "--config", own)
+	f.waitUntil("the denial to be lifted", func() bool { return !isDenied(t, client, "/secret/a") })
+}
+
+func TestAnUpgradeNeedsNoEditThatBringsADenialBack(t *testing.T) {
+	t.Parallel()
+	f, own, upgrade := foundInLastRelease(t, "admission: {rules: [{prefix: /secret/, deny: true}, {prefix: /x/, flow: connection, level: null}]}\n")
+	f.replace("(?m)^admission: .*\n", noRules)
+	f.change("apply")
+	upgrade()
+	router, client, _ := f.firstRouter()
+	expectDenied(t, client, "/secret/a", false)
+
+	name, blank := router.Machine.Name, read(t, own)
+	f.stop(name)
+	edited := filepath.Join(t.TempDir(), "edited.yaml")
+	write(t, edited, strings.Replace(blank, "/x/", "/y/", 1))
+	refused(t, f.Cluster, "level", f.args(name, "--config", edited)...)
+	write(t, own, strings.Replace(blank, ", level: null", "", 1))
+	f.start(name, "--config", own)
+	expectDenied(t, client, "/secret/a", false)
+}
