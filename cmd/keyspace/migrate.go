@@ -97,7 +97,9 @@ func reopenCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "reopen",
 		Short: "Lift the fence that an export has left; writes that etcd has taken since are not brought back",
-		Args:  cobra.NoArgs,
+		Long: "Lift the fence that an export has left; writes that etcd has taken since are not brought back.\n" +
+			"It also opens a shard that was recovered from a log before an import's cutover.",
+		Args: cobra.NoArgs,
 	}
 	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return migrate.Reopen(ctx, client.Cluster, client.Trust) })

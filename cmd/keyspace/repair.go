@@ -7,6 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/change"
 	"example.com/keyspace.git/internal/commands/repair"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
@@ -61,11 +62,32 @@ func recoverCommand() *cobra.Command {
 		if err := client.CheckPlaces(cmd.Context(), replicasOf([]string{shards[0].Served().Name})); err != nil {
 			return err
 		}
+		restart := repair.Recover
 		if len(shards[0].Stripes) > 0 {
-			return repair.RecoverStriped(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
+			restart = repair.RecoverStriped
 		}
-		return repair.Recover(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout())
+		if err := restart(cmd.Context(), client, shards[0], *from, *acceptLoss, cmd.OutOrStdout()); err != nil || !*acceptLoss {
+			return err
+		}
+		return openRecovered(cmd, client, shards[0])
 	})
+}
+
+// openRecovered is for a log that ends before a split or an import opened its shard. Only a split is known to have cut over.
+func openRecovered(cmd *cobra.Command, client *adminapi.Client, shard *topology.Shard) error {
+	if loading, err := client.IsLoading(cmd.Context(), shard); !loading {
+		return err
+	}
+	if shard.Split != topology.SplitOff {
+		fmt.Fprintf(cmd.OutOrStdout(), "%s is closed, since its log ends in the middle of a copy: "+
+			"repeat the split or import that was making it or, if that import had cut over, run `keyspace reopen`\n", shard.Name)
+		return nil
+	}
+	fmt.Fprintf(cmd.OutOrStdout(), "the log of %s ends before its split did, so that is finished again\n", shard.Name)
+	if err := change.Split(cmd.Context(), client, topology.NewShard{Name: shard.Name, Prefix: shard.Prefixes[0]}, cmd.OutOrStdout()); err != nil {
+		return fmt.Errorf("%s is recovered, but run `keyspace split %s %[1]s` to finish: %[3]w", shard.Name, shard.Prefixes[0], err)
+	}
+	return nil
 }
 
 func checkCommand() *cobra.Command {

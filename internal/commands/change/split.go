@@ -45,6 +45,12 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 			return err
 		}
 		time.Sleep(reconnectTime) // a small copy ends before clients have found the last router again
+	} else if err := s.withMover(s.cluster, n.Name, func(m *split.Mover) error {
+		return m.Reopen(ctx, func(ctx context.Context) (bool, error) {
+			return s.client.Owns(ctx, shard.From, s.cluster.Ownership(shard))
+		})
+	}); err != nil {
+		return err
 	}
 	if err := s.restartRoutersOf(ctx, shard); err != nil {
 		return err

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
@@ -19,6 +21,9 @@ const reopenGap = 1 << 36
 func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) error {
 	shards := connectShards(cluster, store)
 	defer shards.close()
+	if err := shards.openRecovered(ctx); err != nil {
+		return err
+	}
 	if _, err := shards.exported(ctx); err != nil { // before an import is disturbed
 		return err
 	}
@@ -34,4 +39,32 @@ func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) 
 		return err
 	}
 	return shards.stepAll(ctx, fenceStep(shardapi.Open))
+}
+
+// openRecovered opens the shards that were recovered from a log before an import's cutover, with the keys that they have.
+// It does nothing while any other is loading, since that import is unfinished.
+func (s *shardSide) openRecovered(ctx context.Context) error {
+	var closed []*shard
+	for _, each := range s.all {
+		move, err := each.MoveState(ctx)
+		if err != nil {
+			return err
+		} else if !move.Loading {
+			continue
+		}
+		// A load only counts its batches, and a recovery jumps.
+		if revision, err := each.Revision(ctx); err != nil || revision < reopenGap || move.Load == livecopy.SplitLoad {
+			return err
+		}
+		closed = append(closed, each)
+	}
+	if len(closed) == 0 {
+		return nil
+	}
+	if _, err := s.takeOver(ctx); err != nil {
+		return err
+	}
+	return all(closed, func(each *shard) error {
+		return each.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, 0)})
+	})
 }

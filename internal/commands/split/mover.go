@@ -26,7 +26,6 @@ import (
 )
 
 const (
-	loadName = "split"
 	// revisionGap puts the new shard past any revision that a client can hear
 	// from the old one before every router has switched.
 	revisionGap = 1 << 30
@@ -84,7 +83,7 @@ func (m *Mover) Move(ctx, steady context.Context, vet, announce func(context.Con
 	if _, err := livecopy.TakeOver(ctx, m.source, m.target); err != nil {
 		return err
 	}
-	if err := m.target.Step(ctx, shardapi.Step{Op: shardapi.OpBeginLoad, Body: []byte(loadName)}); err != nil {
+	if err := m.target.Step(ctx, shardapi.Step{Op: shardapi.OpBeginLoad, Body: []byte(livecopy.SplitLoad)}); err != nil {
 		return err
 	}
 	target, err := m.target.MoveState(ctx)
@@ -157,11 +156,54 @@ func (m *Mover) cutOver(ctx context.Context, copier *livecopy.Copier) error {
 	if err := m.source.Step(ctx, fenceStep(m.ranges[0], shardapi.Leaving, 0)); err != nil {
 		return err
 	}
+	return m.endLoad(ctx, copier.Copied(m.source))
+}
+
+// endLoad opens the new shard, well past a revision of the old one.
+func (m *Mover) endLoad(ctx context.Context, past int64) error {
 	// The old shard's last reads may have settled writes that are still on their way, and will go to the new one. This read bars them there.
 	if _, err := m.target.MoveState(ctx); err != nil {
 		return err
 	}
-	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, copier.Copied(m.source)+revisionGap)})
+	return m.target.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Body: codec.AppendInt(nil, past+revisionGap)})
+}
+
+// Reopen ends the load again, in a new shard that was recovered from a log before its opening. The Mover's own cluster file
+// must say that the split is done. If the old shard has not begun to give the keys up, they are first copied once more.
+func (m *Mover) Reopen(ctx context.Context, sourceOwns func(context.Context) (bool, error)) error {
+	if target, err := m.target.MoveState(ctx); err != nil || !target.Loading {
+		return err
+	}
+	owns, err := sourceOwns(ctx)
+	if err == nil {
+		_, err = livecopy.TakeOver(ctx, m.target)
+	}
+	if err == nil && owns {
+		err = m.copyAgain(ctx)
+	} else if err == nil {
+		m.say("%s has given the keys up, so %s has only those that its log had copied", m.source.Name, m.target.Name)
+	}
+	if err != nil {
+		return err
+	}
+	revision, err := m.source.Revision(ctx)
+	if err != nil {
+		return err
+	}
+	return m.endLoad(ctx, revision)
+}
+
+// copyAgain raises the fence first, since a recovery of the old shard may have lost that too.
+func (m *Mover) copyAgain(ctx context.Context) error {
+	if _, err := livecopy.TakeOver(ctx, m.source); err != nil {
+		return err
+	}
+	if err := m.fence(ctx, shardapi.Leaving, 0); err != nil {
+		return err
+	}
+	following, stop := context.WithCancel(ctx)
+	defer stop()
+	return m.newCopier().Prepare(following, nil)
 }
 
 // markLeft lets the old shard reuse the IDs of the moved keys' leases. If it fails they wait for the purge, which is no reason to keep all the keys waiting.
@@ -179,7 +221,16 @@ func (m *Mover) Purge(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if target.Loading || target.Load != loadName {
+	opened := target.Load == livecopy.SplitLoad
+	if !opened { // it may have been recovered empty, and then only the old shard shows that there was a cutover
+		if opened, err = m.fenced(ctx); !opened && err == nil {
+			opened, err = m.Purged(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if target.Loading || !opened {
 		return fmt.Errorf("%s has not finished its copy, so %s keeps the keys", m.target.Name, m.source.Name)
 	}
 	if _, err := m.source.Do(ctx, shardapi.OpOwn, m.kept.Append(nil)); err != nil {

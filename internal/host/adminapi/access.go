@@ -34,10 +34,10 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 	switch {
 	case access.Owned != nil && !access.Owned.Includes(keys):
 		s.Problem = staleFile
-	case access.MoveState.Loading && shard.Split == topology.Copying:
+	case access.MoveState.Loading && shard.Split != "":
 		s.Obstacle, s.Problem = loading, unfinishedSplit(shard)
 	case access.MoveState.Loading:
-		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over"
+		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over or, if a recovery has undone that, until `keyspace reopen`"
 	case slices.ContainsFunc(fences, wholeShard):
 		s.Obstacle, s.Problem = fenced, exported
 	case len(access.MoveState.Advisories.Alarms()) > 0:

@@ -8,6 +8,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const (
@@ -72,6 +73,22 @@ func (c *Client) checkRunningFiles(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// Owns reports whether a shard has given up none of some keys.
+func (c *Client) Owns(ctx context.Context, shard *topology.Shard, keys shardapi.Ownership) (bool, error) {
+	access, err := c.leadersAccess(ctx, shard)
+	return err == nil && (access.Owned == nil || access.Owned.Includes(keys)), err
+}
+
+// IsLoading reports whether a shard is closed until a split or an import opens it.
+func (c *Client) IsLoading(ctx context.Context, shard *topology.Shard) (bool, error) {
+	for _, group := range append([]*topology.Shard{shard}, shard.Stripes...) {
+		if access, err := c.leadersAccess(ctx, group); err != nil || access.MoveState.Loading {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // leadersAccess waits for a shard to have a leader.
