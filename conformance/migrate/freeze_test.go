@@ -11,6 +11,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -132,5 +133,29 @@ func TestAnImportWhoseMachineIsLostInItsFreeze(t *testing.T) {
 	knownbug.Shows(t, "an import whose machine dies leaves etcd fenced", stuck)
 	if succeed(t, cluster, "import", "--from", endpoint); !old.writable(t) {
 		t.Error("a rerun did not lift the fence")
+	}
+}
+
+func TestAnExportThatIsCalledOffTakesNoTimeFromLeases(t *testing.T) {
+	t.Parallel()
+	const ttl, stall = 600, 5
+	cluster := start(t, striped)
+	endpoint, clients := cluster.StartEtcd(bump), []*clientv3.Client{cluster.Client("default"), cluster.Client("events")}
+	began := time.Now()
+	leased(t, clients[0], 1, ttl, "/a")
+	leased(t, clients[1], 2, ttl, events+"ns/a")
+	failing := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if isCount(c) && string(as(c.request, new(pb.RangeRequest)).RangeEnd) != "\x00" { // not the count that finds etcd empty
+			time.Sleep(stall * time.Second)
+			return nil, errors.New("no count")
+		}
+		return c.send(ctx)
+	})
+	refuse(t, cluster, "called off", "export", "--to", failing, "--cut-over")
+	for i, client := range clients {
+		left := must(client.TimeToLive(t.Context(), clientv3.LeaseID(i+1)))(t).TTL
+		if passed := time.Since(began).Seconds(); float64(ttl-left) > passed-stall+2 { // a TTL is rounded down
+			t.Errorf("lease %d has lost %d s in %.1f, of which %d were frozen", i+1, ttl-left, passed, stall)
+		}
 	}
 }

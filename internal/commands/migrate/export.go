@@ -200,7 +200,7 @@ func (m *exporter) checkLead(ctx context.Context, lead int64) error {
 }
 
 func fenceStep(level shardapi.FenceLevel) shardapi.Step {
-	return shardapi.Step{Op: shardapi.OpFence, Body: shardapi.Fence{Level: level}.Append(nil)}
+	return shardapi.Step{Op: shardapi.OpFreeze, Body: shardapi.Fence{Level: level}.Append(nil)}
 }
 
 func (m *exporter) committed() bool { return m.cutOver }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -17,6 +18,7 @@ const maxFences = 64
 type guard struct {
 	shardapi.MoveState
 	loadedRevision int64               // the highest that a loaded key has had
+	frozenAt       time.Duration       // when an OpFreeze stopped the time of leases, or 0
 	owned          *shardapi.Ownership // nil until the first OpOwn; replaced and never changed
 }
 

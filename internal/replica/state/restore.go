@@ -171,6 +171,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		return rs.readMoveState(r)
 	case runRecord:
 		s.guard.Run = shardapi.ReadRun(r)
+	case freezeRecord:
+		s.guard.frozenAt = instant()
 	case ownershipRecord:
 		return s.own(r.Bytes()) == shardapi.OK
 	case openDictionaryRecord:

@@ -21,6 +21,8 @@ func (s *Store) step(body []byte) (code shardapi.Code) {
 	case 0:
 	case shardapi.OpFence:
 		code = s.fence(step.Body)
+	case shardapi.OpFreeze:
+		code, step.Op = s.freeze(step.Body), shardapi.OpFence
 	case shardapi.OpBeginLoad:
 		code = s.beginLoad(string(step.Body))
 	case shardapi.OpLoad:
@@ -54,6 +56,30 @@ func (g *guard) lapse(now time.Duration) {
 	if g.Run.LapsesAt != 0 && now >= g.Run.LapsesAt {
 		g.Fences, g.Run.LapsesAt = nil, 0
 		g.Run.Number++
+	}
+}
+
+// freeze sets a fence. One around all keys refuses keep-alives, so the time for which it stands is not counted against leases.
+func (s *Store) freeze(body []byte) shardapi.Code {
+	code := s.fence(body)
+	if s.guard.frozen() && s.guard.frozenAt == 0 {
+		s.guard.frozenAt = max(s.clock, 1)
+	}
+	return code
+}
+
+// thaw gives each lease the time that it had left when a freeze began, if that has now ended.
+func (s *Store) thaw() {
+	began := s.guard.frozenAt
+	if began == 0 || s.guard.frozen() {
+		return
+	}
+	s.guard.frozenAt = 0
+	for l := range s.leases.byID.Copy().Scan {
+		if l.deadline > began {
+			l.deadline += min(max(s.clock-began, 0), math.MaxInt64-l.deadline)
+			s.leases.set(l)
+		}
 	}
 }
 

@@ -57,3 +57,27 @@ func TestATakeOverPutsALapseOffAndKeepsIt(t *testing.T) {
 	s.pass(time.Second)
 	s.put("a", nil, 0)
 }
+
+func TestAFreezeTakesNoTimeFromLeases(t *testing.T) {
+	for op, kept := range map[shardapi.Op]int64{shardapi.OpFreeze: 1, shardapi.OpFence: 0} { // the latter is in older logs
+		for _, lapse := range []time.Duration{20 * time.Second, 0} {
+			s := newShard(t)
+			s.grant(1, 10, shardapi.OK)
+			s.put("a", nil, 1)
+			s.pass(4 * time.Second)
+			fence := shardapi.Step{Run: 1, Op: op, Body: shardapi.Fence{Level: shardapi.NoWrites}.Append(nil)}
+			s.takeStep(fence, shardapi.OK)
+			s.pass(15 * time.Second)
+			fence.Lapse = lapse
+			s.takeStep(fence, shardapi.OK)
+			s.restore(s.save(s.Snapshot()))
+			if s.pass(20 * time.Second); lapse == 0 {
+				s.takeStep(shardapi.Step{Run: 1, Op: op, Body: shardapi.Fence{}.Append(nil)}, shardapi.OK)
+			}
+			s.pass(5 * time.Second)
+			same(t, "leases with a second left", s.Stats().Leases, kept)
+			s.pass(time.Second)
+			same(t, "leases whose time is up", s.Stats().Leases, int64(0))
+		}
+	}
+}

@@ -56,6 +56,7 @@ const (
 	sealRecord    // since format 4
 	granterRecord // of a lease before it, unless that is 0; since format 4
 	auditRecord   // since format 4
+	freezeRecord  // left out if there is none; since format 4
 )
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
@@ -68,7 +69,7 @@ func sectionOf(kind byte) byte {
 		return sessionRecord
 	case datedLeaseRecord, granterRecord:
 		return leaseRecord
-	case moveStateRecord, runRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord:
+	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -178,6 +179,9 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	if p.guard.Run != (shardapi.Run{}) {
 		out.record(runRecord)
 		out.block = p.guard.Run.Append(out.block)
+	}
+	if p.guard.frozenAt != 0 {
+		out.record(freezeRecord, int64(p.guard.frozenAt))
 	}
 	for _, d := range p.open {
 		out.record(openDictionaryRecord)

@@ -44,12 +44,13 @@ func (s *Store) deleteLeased(id int64) (deleted int64) {
 	return deleted
 }
 
-// changeFences runs change, and deletes the keys that no fence spares any longer.
+// changeFences runs change. If that lifts a fence, it ends any freeze, and deletes the keys that no fence spares any longer.
 func (s *Store) changeFences(change func()) {
 	before := s.guard.Fences
 	if change(); len(s.guard.Fences) >= len(before) {
 		return
 	}
+	s.thaw()
 	var ended []int64
 	for id := range s.db.Leases {
 		if _, ok := s.leases.get(id); !ok {

@@ -74,6 +74,7 @@ const (
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive of one group, but also once the shard has moved out
 	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
 	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
+	OpFreeze                         // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.

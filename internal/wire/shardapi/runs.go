@@ -27,9 +27,9 @@ func ReadRun(r *codec.Reader) Run {
 // A Step is a write of a move that holds only if no later run has made one.
 type Step struct {
 	Run uint64
-	// Op is OpFence, OpBeginLoad, OpLoad, OpEndLoad or OpLeap, or 0 to do no more than supersede earlier runs.
+	// Op is OpFence, OpFreeze, OpBeginLoad, OpLoad, OpEndLoad or OpLeap, or 0 to do no more than supersede earlier runs.
 	Op Op
-	// Lapse, for OpFence, is how long the shard's fences last unless a later OpFence confirms them. At 0 they stay.
+	// Lapse, for OpFence and OpFreeze, is how long the shard's fences last unless a later one confirms them. At 0 they stay.
 	// With no Op, fences that will lapse do so no sooner than this.
 	Lapse time.Duration
 	// Outcome, unless it is empty, becomes the Run's.
