@@ -3,6 +3,7 @@ package migrate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os/exec"
 	"strings"
 	"syscall"
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
@@ -92,4 +94,24 @@ func TestAClientThatStaysOnEtcdHearsOfNoChange(t *testing.T) {
 	}
 	knownbug.Shows(t, "after an import, etcd answers until it is stopped", renewed)
 	knownbug.Shows(t, "after an import, etcd answers until it is stopped", served)
+}
+
+// The proxy shows one member's metrics, which need not be those of the member that counts keep-alives.
+func TestAnImportThroughAProxyAllowsForClientsThatItCannotSee(t *testing.T) {
+	t.Parallel()
+	const ttl = 600
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(0)
+	port, reservation, err := host.ReservePorts()
+	must(0, err)(t)
+	defer reservation.Close()
+	proxy := fmt.Sprint("127.0.0.1:", port)
+	cluster.Spawn(cluster.EtcdProgram(), "grpc-proxy", "start", "--endpoints="+endpoint, "--listen-addr="+proxy, "--advertise-client-url="+proxy, "--data-dir="+t.TempDir())
+	leased(t, cluster.Dial(nil, proxy), 1, ttl, "/a")
+	if output := succeed(t, cluster, "import", "--from", proxy, "--cut-over"); !strings.Contains(output, "name each member, and no proxy") {
+		t.Errorf("the cutover says:\n%s", output)
+	}
+	if left := must(cluster.Client("").TimeToLive(t.Context(), 1))(t).TTL; left <= ttl {
+		t.Errorf("the lease has %d s, so no time for its client to move", left)
+	}
 }

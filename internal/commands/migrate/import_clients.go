@@ -80,8 +80,11 @@ func (e *etcd) clients(ctx context.Context, config Etcds) (sum clients) {
 			sum.watchers, sum.renewals = sum.watchers+c.watchers, sum.renewals+c.renewals
 		}
 	}
-	if sum.unseen == nil && len(seen) < len(members.Members) {
-		sum.unseen = fmt.Errorf("the command names %d of its %d members", len(seen), len(members.Members))
+	// grpc-proxy lists itself as a member, and passes on the metrics of a real one.
+	for _, m := range members.Members {
+		if sum.unseen == nil && !seen[fmt.Sprintf(`etcd_server_id{server_id="%x"}`, m.ID)] {
+			sum.unseen = fmt.Errorf("no endpoint has the metrics of its member %x: name each member, and no proxy", m.ID)
+		}
 	}
 	return sum
 }
