@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
+
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
@@ -75,4 +77,19 @@ func TestAnImportLeavesNoKeyInAnOverridesEtcd(t *testing.T) {
 	if must(cluster.Client("").Get(t.Context(), "/registry/ingress/shop/a"))(t).Count != 1 {
 		t.Error("the Ingress was left behind")
 	}
+}
+
+func TestWhatAnExportWithAnOverrideMakesCanBeImported(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "shards: [events]")
+	main, override, ours := cluster.StartEtcd(bump), events+"="+cluster.StartEtcd(bump), cluster.Client("")
+	leased(t, ours, 1, 600, events+"ns/a")
+	leased(t, ours, 2, 600) // which the first run grants in the main etcd
+	succeed(t, cluster, "export", "--to", main, "--override", override)
+	must(ours.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(2)))(t)
+	succeed(t, cluster, "export", "--to", main, "--override", override, "--cut-over")
+	second := harness.Start(t, harness.Options{Config: "shards: [events]"})
+	succeed(t, second, "import", "--from", main, "--override", override, "--cut-over")
+	expectLease(t, second.Client("events"), 1, 600)
+	expectLease(t, second.Client("events"), 2, 600)
 }

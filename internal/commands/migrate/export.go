@@ -24,10 +24,10 @@ type exporter struct {
 	*transfer
 	shards     *shardSide
 	etcds      *etcdSide
-	cutOver    bool            // by an earlier run, after which the fence is never lifted
-	keepAlives context.Context // ends with the run
-	granted    sync.Map        // an etcdLease to its *grant
-	lasting    map[int64]bool  // the IDs of the leases that the fenced cluster has
+	cutOver    bool                     // by an earlier run, after which the fence is never lifted
+	keepAlives context.Context          // ends with the run
+	granted    sync.Map                 // an etcdLease to its *grant
+	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
 	lines      map[lineID]*line
 }
 

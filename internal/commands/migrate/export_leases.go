@@ -121,9 +121,9 @@ func (m *exporter) wantedLeases(ctx context.Context) (map[etcdLease]shardLease, 
 		wanted[etcdLease{e, l.ID}] = l
 	}
 	for _, use := range m.Held() {
-		withKeys[livecopy.LeaseUse{From: use.From, ID: use.ID}] = true
 		for _, s := range m.timers(use.From.(*shard)) {
 			if l, ok := owned[s][use.ID]; ok {
+				withKeys[livecopy.LeaseUse{From: s, ID: use.ID}] = true
 				want(use.To.(*etcd), shardLease{l, s})
 				break
 			}
@@ -156,10 +156,7 @@ func (m *exporter) settle(ctx context.Context) error {
 		return err
 	}
 	read := time.Now()
-	m.lasting = map[int64]bool{}
-	for l := range wanted {
-		m.lasting[l.id] = true
-	}
+	m.lasting = wanted
 	err = each(ctx, slices.Collect(maps.Keys(wanted)), func(ctx context.Context, l etcdLease) error {
 		ours := wanted[l]
 		g, err := m.grantOnce(ctx, l, ours.TTL)
@@ -189,7 +186,7 @@ func (m *exporter) dropEndedLeases(ctx context.Context) error {
 		}
 		var ended []int64
 		for _, l := range listed {
-			if !m.lasting[int64(l.ID)] {
+			if _, lasts := m.lasting[etcdLease{e, int64(l.ID)}]; !lasts {
 				ended = append(ended, int64(l.ID))
 			}
 		}
