@@ -9,15 +9,15 @@ or a late one would make a live etcd look like an unfinished copy. The shards go
 
 **Tests.** `TestLateWritesOfAnExportChangeNothing` replays every Txn after the cutover. `TestALaterRunEndsTheStepsOfAnEarlierOne`.
 
-**Revokes.** etcd has no conditional grant or revoke, so a late revoke could still hit a lease whose chosen ID was granted again. Waiting for every member in every run was rejected, since no export could then pass a dead member.
-Now a run notes each revoke in etcd, by a conditional Txn, until it is answered. A later run that finds the note grants none of those IDs. And it cuts over, after which a client could grant one,
-only once the members that got the revoke have answered or been stopped for 10 s, which is the import's rule for a late alarm. Refusing that etcd for good would need no such rule, but any kill in that step would then cost a whole new copy.
-`TestAnExportGrantsNoLeaseThatALateRevokeWouldEnd` and `TestAnExportCutsOverOnlyAfterALateRevoke` show both.
+**Revokes.** etcd has no conditional grant or revoke, so a late revoke could still hit a lease whose chosen ID was granted again. Doing without revokes would revive ended leases, since a TTL cannot be shortened.
 
-**What remains.** A late grant can bring an ended lease back, without keys. The wait does not see a request that a load balancer or the network still holds while its endpoint answers. That can hit only an ID that a client grants after the cutover, and the second test shows it as a known bug.
+The first fix noted each revoke in etcd until it was answered. A later run granted none of those IDs, and cut over only once the members had answered or been stopped for 10 s.
+That did not see a request that a load balancer or the network still held, and such a request has no bound on its age.
 
-**Cost.** Two new operations in the log. Two more Txns in the freeze if leases have ended, and 10 s for a cutover after a run that was interrupted in its revokes.
+Now a key stands in etcd while a revoke has had no answer, and a later run that finds it refuses that etcd. That is rare: a run revokes only leases that ended or moved while it copied.
+And after Ctrl-C or at the freeze's limit it sends no more, waits up to a second for the answers, and deletes the key.
+`TestAnExportRefusesAnEtcdThatMayStillRunARevoke` and `TestAnExportThatIsInterruptedInItsRevokesCanBeRepeated` show both.
 
-**A second reading.** This is no proof. A revoke has no condition, and a request that the network holds has no bound on its age, so no wait can close the gap while that etcd is used.
-Doing without revokes would revive ended leases, since a lease's TTL cannot be shortened. But refusing an etcd whose note lists a revoke would close it, and was rejected only for its cost: an interrupted run could not always be repeated.
-The late grant would remain.
+**Cost.** Two new operations in the log. Two more Txns in the freeze if leases have ended. A kill or a lost link between those two costs a whole new copy.
+
+**What remains.** A late grant can bring an ended lease back, without keys.

@@ -3,9 +3,10 @@ package migrate
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
-	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -13,9 +14,6 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
-
-	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -74,71 +72,66 @@ func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
 	expectLease(t, fresh, 3, 600)
 }
 
-// pausesAtRevoke returns a member of an etcd that pauses with a revoke in its socket, and what wakes it.
-func pausesAtRevoke(t *testing.T, cluster *harness.Cluster, endpoint string) (member string, wake func()) {
-	var held recording
-	var asleep atomic.Bool
-	member = relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		if c.is("LeaseRevoke") {
-			held.add(c)
-			asleep.Store(true)
-		}
-		if asleep.Load() {
-			return nil, rpctypes.ErrGRPCTimeout
-		}
-		return c.send(ctx)
-	})
-	return member, func() {
-		for _, c := range held.calls {
-			_, _ = c.send(t.Context()) // the lease may be gone
-		}
-		asleep.Store(false)
+func TestAnExportRefusesAnEtcdThatMayStillRunARevoke(t *testing.T) {
+	t.Parallel()
+	for _, regranted := range []bool{false, true} { // the revoke is in the freeze, or in the copy
+		t.Run(fmt.Sprint(regranted), func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, small)
+			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+			holding := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+				if c.is("LeaseRevoke") {
+					return nil, rpctypes.ErrGRPCTimeout
+				}
+				return c.send(ctx)
+			})
+			leased(t, ours, 1, 300, "/a")
+			leased(t, ours, 2, 600, "/b")
+			succeed(t, cluster, "export", "--to", endpoint)
+			if must(ours.Revoke(t.Context(), 1))(t); regranted {
+				leased(t, ours, 1, 600, "/a")
+			}
+			refuse(t, cluster, "timed out", "export", "--to", holding, "--cut-over")
+			refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint)
+			refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint, "--cut-over")
+			if !single(cluster.Client("")).writable(t) {
+				t.Error("the refusal left the cluster fenced")
+			}
+			endpoint = cluster.StartEtcd(bump)
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+			expectLease(t, cluster.Dial(nil, endpoint), 2, 600)
+		})
 	}
 }
 
-func TestAnExportGrantsNoLeaseThatALateRevokeWouldEnd(t *testing.T) {
+func TestAnExportThatIsInterruptedInItsRevokesCanBeRepeated(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	member, _ := pausesAtRevoke(t, cluster, endpoint)
-	leased(t, ours, 1, 300, "/a")
-	succeed(t, cluster, "export", "--to", endpoint)
-	must(ours.Revoke(t.Context(), 1))(t)
-	leased(t, ours, 1, 600, "/a")
-	refuse(t, cluster, "timed out", "export", "--to", member)
-	refuse(t, cluster, "may still revoke the lease 1", "export", "--to", endpoint)
-	must(ours.Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "export", "--to", endpoint)
-}
-
-func TestAnExportCutsOverOnlyAfterALateRevoke(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	member, wake := pausesAtRevoke(t, cluster, endpoint)
 	leased(t, ours, 1, 600, "/a")
 	succeed(t, cluster, "export", "--to", endpoint)
 	must(ours.Revoke(t.Context(), 1))(t)
-	refuse(t, cluster, "called off", "export", "--to", member, "--cut-over")
-
-	var waking sync.WaitGroup
-	defer waking.Wait()
-	waking.Go(func() { time.Sleep(3 * time.Second); wake() })
+	running := make(chan func(), 1)
+	var revoked atomic.Bool
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		reply, err := c.send(ctx)
+		if c.is("LeaseRevoke") && !revoked.Swap(true) {
+			(<-running)()
+			time.Sleep(50 * time.Millisecond)
+		}
+		return reply, err
+	})
+	run := cluster.Spawn(cluster.Executable, "export", "--to", link, "--cut-over", "--dir", cluster.Dir)
+	running <- func() { run.Signal(syscall.SIGINT) }
+	if err := run.Wait(); !revoked.Load() {
+		t.Fatalf("the export revoked nothing, and gave %v", err)
+	}
 	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
-	leased(t, fresh, 1, 600, "/a")
-	waking.Wait()
-	expectLease(t, fresh, 1, 600)
+	expectEnded(t, fresh, 1)
 	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {
 		t.Errorf("the export left %v", left.Kvs)
 	}
-
-	wake() // as if the network had held the request, while the member answered others
-	var late error
-	if must(fresh.Get(t.Context(), "/a"))(t).Count == 0 {
-		late = errors.New("the revoke deleted a key that was written after the cutover")
-	}
-	knownbug.Shows(t, "an export's revoke that the network holds lands after the cutover", late)
 }
 
 func TestAnImportRevivesNoLease(t *testing.T) {
@@ -188,7 +181,7 @@ func TestAKeyWhoseLeaseEtcdLacksStopsTheImport(t *testing.T) {
 	succeed(t, cluster, "import", "--from", forgetful, "--cut-over")
 }
 
-// A run that is killed in a revoke bars that ID from later runs.
+// A run that is killed in a revoke bars that etcd from later runs.
 func TestAnExportRevokesNoLeaseThatLapsesAsItBegins(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)

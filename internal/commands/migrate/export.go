@@ -81,7 +81,7 @@ func Export(ctx context.Context, o Options) error {
 	if err := m.claimEtcds(ctx); err != nil {
 		return err
 	}
-	if err := all(etcds.all, func(e *etcd) error { return e.takeOverRevokes(ctx, o) }); err != nil {
+	if err := all(etcds.all, func(e *etcd) error { return e.checkNoRevokeIsLost(ctx) }); err != nil {
 		return err
 	}
 	return run(ctx, o, m.transfer, m)
@@ -248,6 +248,6 @@ func (m *exporter) removeMarks(ctx context.Context) error {
 		if e.mark == 0 {
 			return nil
 		}
-		return e.Write(ctx, []keyValue{{Key: []byte(exportMark)}, {Key: []byte(revokesKey)}})
+		return e.Write(ctx, []keyValue{{Key: []byte(exportMark)}})
 	})
 }

@@ -69,9 +69,6 @@ func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (*gran
 // grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
 func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 	const endedTTL = 60 // for a lease that has just ended, whose keys' deletions are on their way
-	if err := l.checkNotRevoked(); err != nil && ttl > 0 {
-		return err
-	}
 	create := func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
 		reply, err := clientv3.RetryLeaseClient(l.in.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: cmp.Or(ttl, endedTTL)})
 		return reply, rpctypes.Error(err)
@@ -83,7 +80,7 @@ func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 		return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
 	})
 	switch {
-	case errors.Is(err, rpctypes.ErrLeaseNotFound): // it has just expired. A revoke with no answer would bar its ID from later runs
+	case errors.Is(err, rpctypes.ErrLeaseNotFound): // it has just expired. A revoke with no answer would bar this etcd from later runs
 	case err != nil || ttl == 0 || old.TTL == ttl:
 		return err
 	default:

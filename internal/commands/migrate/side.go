@@ -35,7 +35,7 @@ type side interface {
 const (
 	// exportMark is the key that marks an etcd as the target of an unfinished export.
 	exportMark = "keyspace_export_key"
-	// revokesKey lists the revokes to which that export has had no answer.
+	// revokesKey stands while that export has had no answer to a revoke.
 	revokesKey = "keyspace_export_revokes"
 )
 
