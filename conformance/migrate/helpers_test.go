@@ -123,7 +123,7 @@ func (s store) startChurn(t *testing.T, writers int) *churn {
 		running.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {
 				key := fmt.Sprintf("%sns-%d/writer-%d", prefixes[random.IntN(len(prefixes))], random.IntN(200), writer)
-				op := clientv3.OpPut(key, fmt.Sprint("k8s\x00", time.Now(), n)) // as kube-apiserver's values begin
+				op := clientv3.OpPut(key, fmt.Sprint(time.Now(), n))
 				if random.IntN(4) == 0 {
 					op = clientv3.OpDelete(key)
 				}

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
@@ -9,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -111,6 +113,54 @@ func TestAQueueComesOutOfAnExportInOrder(t *testing.T) {
 			t.Fatalf("job %s came out in place of %d", got, i)
 		}
 	}
+}
+
+func TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder(t *testing.T) {
+	t.Parallel()
+	const busy, keys, perRevision = "/app/busy/", 64, 100 * time.Millisecond
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	for _, id := range []clientv3.LeaseID{3, 1, 2} {
+		leased(t, ours, id, 600)
+		queueUp(t, ours, busy+"lock", id)
+		must(ours.Put(t.Context(), fmt.Sprint("/app/queue/", id), ""))(t)
+	}
+	for i := range keys {
+		must(ours.Put(t.Context(), fmt.Sprint(busy, "key-", i), ""))(t)
+	}
+	line, queue := lineOf(t, ours, busy+"lock"), historyOf(t, ours, "/app/queue/")
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for n := 0; t.Context().Err() == nil; n++ {
+			if _, err := ours.Put(t.Context(), fmt.Sprint(busy, "key-", n%keys), fmt.Sprint(n)); isFenced(err) {
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+	t.Cleanup(writing.Wait)
+	var disk sync.Mutex
+	slow := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("Txn") {
+			disk.Lock()
+			time.Sleep(perRevision)
+			disk.Unlock()
+		}
+		return c.send(ctx)
+	})
+	output := succeed(t, cluster, "export", "--to", slow, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	if !slices.Equal(lineOf(t, fresh, busy+"lock"), line) || !slices.Equal(historyOf(t, fresh, "/app/queue/"), queue) {
+		t.Errorf("a lock or a quiet queue lost its order:\n%s", output)
+	}
+	succeed(t, cluster, "reopen")
+	var lost error
+	if !slices.Equal(historyOf(t, fresh, busy), historyOf(t, ours, busy)) {
+		if lost = errors.New(output); !strings.Contains(output, fmt.Sprintf("under %q", busy)) {
+			t.Errorf("the busy keys lost their order, and the command says:\n%s", output)
+		}
+	}
+	knownbug.MayShow(t, "an export loses the order of keys that change faster than etcd makes revisions", lost)
 }
 
 // A movingKV is a client's way to the store, which is moved just before the client's first Get.

@@ -224,7 +224,7 @@ func (c *Copier) write(ctx context.Context, r Route, changes []KeyValue) error {
 func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 	for round := range maxRounds {
 		if c.CaughtUp != nil && round == maxRounds/10 {
-			short = MaxFreeze / 4
+			short = LongestRound
 		}
 		began := time.Now()
 		if err := c.CatchUp(ctx); err != nil || time.Since(began) < short {

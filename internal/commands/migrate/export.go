@@ -28,11 +28,13 @@ type exporter struct {
 	keepAlives context.Context          // ends with the run
 	granted    sync.Map                 // an etcdLease to its *grant
 	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
+	pace       pace
+	unordered  []string // the prefixes whose order has been given up
 	lines      map[lineID]*line
 }
 
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
-// and get revisions above any that they have had. All but Kubernetes' objects keep their order.
+// and get revisions above any that they have had. All but Kubernetes' objects keep their order, as far as etcd can follow.
 func Export(ctx context.Context, o Options) error {
 	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -50,7 +51,7 @@ func (m *exporter) note(kv *keyValue) {
 	l := m.lines[lineID{from, to}]
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if kv.Version == 0 || kv.Mod <= l.through || m.isObject(kv) {
+	if kv.Version == 0 || kv.Mod <= l.through || !m.needsOrder(kv) {
 		delete(l.pending, string(kv.Key))
 		return
 	}
@@ -60,6 +61,8 @@ func (m *exporter) note(kv *keyValue) {
 }
 
 func (m *exporter) orderLines(ctx context.Context) error {
+	m.keepPace()
+	defer func() { m.pace.took = time.Since(m.pace.began) }()
 	return each(ctx, slices.Collect(maps.Values(m.lines)), func(ctx context.Context, l *line) error { return l.order(ctx) })
 }
 

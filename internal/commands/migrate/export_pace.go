@@ -1,0 +1,95 @@
+package migrate
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/keyspace.git/internal/commands/livecopy"
+)
+
+// etcd makes one revision for a request, and a shard can make them faster than that. No export could then keep every key's order
+// and end. So when the rounds stay too long for a freeze, the prefixes that change most are copied in no order, but for their locks.
+
+// A pace is how the ordering keeps up with the cluster.
+type pace struct {
+	began   time.Time     // of the last ordering
+	took    time.Duration // by it
+	backlog int           // its keys
+	behind  int           // the rounds in a row that were too long, and left about as much to do
+}
+
+// outpaced takes the backlog of a new round. One slow round proves nothing, since etcd may have paused.
+func (p *pace) outpaced(now time.Time, backlog int) bool {
+	if p.behind++; now.Sub(p.began) < livecopy.LongestRound || p.took < livecopy.LongestRound/2 || backlog < p.backlog*3/4 {
+		p.behind = 0
+	}
+	p.began, p.backlog = now, backlog
+	return p.behind >= 2
+}
+
+// isOfLock reports whether a key is named as clientv3 and the Lock and Election services name theirs.
+func isOfLock(kv *keyValue) bool {
+	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, fmt.Appendf(nil, "/%x", kv.Lease))
+}
+
+func (m *exporter) needsOrder(kv *keyValue) bool {
+	return isOfLock(kv) || !m.isObject(kv) && !slices.ContainsFunc(m.unordered, func(prefix string) bool { return bytes.HasPrefix(kv.Key, []byte(prefix)) })
+}
+
+// keepPace gives up the order of at least half of the pending keys, if etcd cannot follow.
+func (m *exporter) keepPace() {
+	backlog := 0
+	for _, l := range m.lines {
+		backlog += len(l.pending)
+	}
+	if !m.pace.outpaced(time.Now(), backlog) {
+		return
+	}
+	var keys []string
+	for _, l := range m.lines {
+		for key, kv := range l.pending {
+			if !isOfLock(&kv) {
+				keys = append(keys, key)
+			}
+		}
+	}
+	for _, prefix := range busiest(keys, m.cluster.EtcdPrefix) {
+		m.Say("the keys under %q change faster than etcd can take them in order, so only their locks and elections keep it", prefix)
+		m.unordered = append(m.unordered, prefix)
+	}
+	m.pace.backlog, m.pace.behind = 0, 0
+	for _, l := range m.lines {
+		maps.DeleteFunc(l.pending, func(_ string, kv keyValue) bool { return !m.needsOrder(&kv) })
+		m.pace.backlog += len(l.pending)
+	}
+}
+
+// busiest returns long prefixes that cover at least half of the keys. Those in Kubernetes' part of the store go first, as the least likely to be sorted.
+func busiest(keys []string, kubernetes string) (prefixes []string) {
+	for all := len(keys); len(keys) > all/2; {
+		prefix := ""
+		for {
+			counts := map[string]int{}
+			for _, key := range keys {
+				if rest, under := strings.CutPrefix(key, prefix); under && strings.Contains(rest, "/") {
+					counts[key[:len(prefix)+strings.Index(rest, "/")+1]]++
+				}
+			}
+			maps.DeleteFunc(counts, func(_ string, n int) bool { return n*10 < all })
+			if len(counts) == 0 {
+				break
+			}
+			prefix = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
+			if first := strings.TrimSuffix(kubernetes, "/") + "/"; counts[first] > 0 {
+				prefix = first
+			}
+		}
+		prefixes = append(prefixes, prefix)
+		keys = slices.DeleteFunc(keys, func(key string) bool { return strings.HasPrefix(key, prefix) })
+	}
+	return prefixes
+}

@@ -1,0 +1,57 @@
+package migrate
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+func TestOnlyLongRoundsThatGainNothingGiveUpOrder(t *testing.T) {
+	type round struct {
+		backlog int
+		seconds time.Duration
+	}
+	for name, c := range map[string]struct {
+		rounds []round
+		want   bool
+	}{
+		"steady":    {[]round{{9000, 6}, {9000, 6}, {9000, 6}}, true},
+		"growing":   {[]round{{100, 6}, {200, 12}, {400, 24}}, true},
+		"shrinking": {[]round{{8000, 80}, {4000, 40}, {2000, 20}, {1000, 10}}, false},
+		"short":     {[]round{{9000, 4}, {9000, 4}, {9000, 4}, {9000, 4}}, false},
+		"a pause":   {[]round{{10, 0}, {10, 9}, {9000, 4}, {9000, 4}}, false},
+	} {
+		p, now, got := pace{}, time.Now(), false
+		for _, r := range c.rounds {
+			got = p.outpaced(now, r.backlog) || got
+			p.took, now = r.seconds*time.Second, now.Add(r.seconds*time.Second)
+		}
+		if got != c.want {
+			t.Errorf("%s: outpaced is %v", name, got)
+		}
+	}
+}
+
+func TestTheBusiestPrefixesAreLong(t *testing.T) {
+	for _, c := range []struct {
+		keys map[string]int
+		want []string
+	}{
+		{map[string]int{"/app/users/%d/name": 90, "/app/queue/%d": 10}, []string{"/app/users/"}},
+		{map[string]int{"/a/%d": 40, "/b/%d": 30, "/c/%d": 25, "/queue/%d": 5}, []string{"/a/", "/b/"}},
+		{map[string]int{"/jobs/%d": 45, "/registry/a/%d": 30, "/registry/b/%d": 25}, []string{"/registry/a/", "/registry/b/"}},
+		{map[string]int{"key%d": 100}, []string{""}},
+		{nil, nil},
+	} {
+		var keys []string
+		for format, n := range c.keys {
+			for i := range n {
+				keys = append(keys, fmt.Sprintf(format, i))
+			}
+		}
+		if got := busiest(keys, "/registry/"); !slices.Equal(got, c.want) {
+			t.Errorf("%v: got %q, want %q", c.keys, got, c.want)
+		}
+	}
+}
