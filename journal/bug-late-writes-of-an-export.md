@@ -15,7 +15,7 @@ The first fix noted each revoke in etcd until it was answered. A later run grant
 That did not see a request that a load balancer or the network still held, and such a request has no bound on its age.
 
 Now a key stands in etcd while a revoke has had no answer, and a later run that finds it refuses that etcd. That is rare: a run revokes only leases that ended or moved while it copied.
-And after Ctrl-C or at the freeze's limit it sends no more, waits up to a second for the answers, and deletes the key.
+And after Ctrl-C or at the freeze's limit it sends no more, waits up to 5 s, or 1 s past that limit, for the answers, and deletes the key.
 `TestAnExportRefusesAnEtcdThatMayStillRunARevoke` and `TestAnExportThatIsInterruptedInItsRevokesCanBeRepeated` show both.
 
 **Cost.** Two new operations in the log. Two more Txns in the freeze if leases have ended. A kill or a lost link between those two costs a whole new copy.

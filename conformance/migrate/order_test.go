@@ -185,17 +185,27 @@ func TestAClientThatRemembersANumberAcrossAnExport(t *testing.T) {
 	leased(t, ours, 1, 600)
 	leased(t, ours, 2, 600)
 	queueUp(t, ours, "/lock", 1)
+	queueUp(t, ours, "/election", 1)
 	session := must(concurrency.NewSession(stalled, concurrency.WithLease(2)))(t)
 	defer session.Orphan()
-	stalled.KV = &movingKV{stalled.KV, sync.OnceValue(func() clientv3.KV {
+	move := sync.OnceValue(func() clientv3.KV {
 		succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 		return fresh.KV
-	})}
-	var held, swapped error
-	if concurrency.NewMutex(session, "/lock").Lock(t.Context()) == nil {
-		held = fmt.Errorf("the waiter got the lock, whose line is %q", lineOf(t, fresh, "/lock"))
+	})
+	var held, led, swapped error
+	// The candidate stalls first, and the lock's waiter runs meanwhile.
+	stalled.KV = &movingKV{stalled.KV, func() clientv3.KV {
+		stalled.KV = &movingKV{ours.KV, move}
+		if concurrency.NewMutex(session, "/lock").Lock(t.Context()) == nil {
+			held = fmt.Errorf("the waiter got the lock, whose line is %q", lineOf(t, fresh, "/lock"))
+		}
+		return move()
+	}}
+	if concurrency.NewElection(session, "/election").Campaign(t.Context(), "second") == nil {
+		led = fmt.Errorf("the candidate won the election, whose line is %q", lineOf(t, fresh, "/election"))
 	}
 	knownbug.Shows(t, "a lock's waiter that is moved to etcd in mid-call finds nobody ahead", held)
+	knownbug.Shows(t, "a candidate that is moved to etcd in mid-call finds nobody ahead", led)
 	if version := must(fresh.Get(t.Context(), "/counter"))(t).Kvs[0].Version; version < 5 {
 		swapped = fmt.Errorf("the key is at version %d again", version)
 	}

@@ -84,8 +84,8 @@ func busiest(keys []string, kubernetes string) (prefixes []string) {
 				break
 			}
 			prefix = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
-			if first := strings.TrimSuffix(kubernetes, "/") + "/"; counts[first] > 0 {
-				prefix = first
+			if counts[kubernetes] > 0 {
+				prefix = kubernetes
 			}
 		}
 		prefixes = append(prefixes, prefix)

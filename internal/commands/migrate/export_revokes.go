@@ -15,8 +15,8 @@ import (
 // A revoke is the one write that can delete keys and takes no condition, and etcd may run it any time after its client has left.
 // A client may by then have granted that ID again. So revokesKey stands while a revoke has had no answer, and bars that etcd from later runs.
 
-// answerGrace is how long a run that is stopped still waits for the answers. It fits between MaxFreeze and FenceLapse.
-const answerGrace = time.Second
+// A run that is stopped still waits for the answers, for answerGrace, but only for pastDeadline beyond a freeze's end, before its fence lapses.
+const answerGrace, pastDeadline = 5 * time.Second, time.Second
 
 // revokes is what an export knows of its revokes in one etcd.
 type revokes struct {
@@ -50,7 +50,13 @@ func (e *etcd) revokeBehindKey(ctx context.Context, ids []int64) error {
 	}
 	steady, stop := context.WithCancelCause(context.WithoutCancel(ctx))
 	defer stop(nil)
-	defer context.AfterFunc(ctx, func() { time.AfterFunc(answerGrace, func() { stop(context.Cause(ctx)) }) })()
+	defer context.AfterFunc(ctx, func() {
+		grace := answerGrace
+		if deadline, ok := ctx.Deadline(); ok {
+			grace = min(grace, time.Until(deadline)+pastDeadline)
+		}
+		time.AfterFunc(grace, func() { stop(context.Cause(ctx)) })
+	})()
 	if err := e.Write(steady, []keyValue{{Key: []byte(revokesKey), Version: 1}}); err != nil {
 		return err
 	}
