@@ -22,20 +22,22 @@ These ran on three cores of a busy machine, with an etcd of one member.
 **Kubernetes' objects are left out,** since 6,000 renewals a second would outrun that, and nothing sorts them by revision. They are known by the etcd prefix and their first bytes.
 The prefix alone would not do: it can be `/`, and a lock can be under it.
 
-**Cost.** Other keys are held in memory and written twice. A store in which they change faster than etcd takes them in order cannot be exported until its writers slow down.
-With 32 writers of such keys, the rounds never fell below 0.5 s, and the command gave up without a fence. After ten rounds an export now accepts one of up to 5 s, so its freeze can be that long.
-The writers of the move tests now begin their values as kube-apiserver does. A quarter of their keys are outside the prefix, so both kinds are under load.
+**Cost.** Other keys are held in memory and written twice. With 32 writers of such keys, the rounds never fell below 0.5 s, and the command gave up without a fence.
+After ten rounds an export now accepts one of up to 5 s, so its freeze can be that long. Busier stores have [a file of their own](bug-a-busy-store-never-exports.md).
 
 **Tests.** `TestAnExportKeepsTheOrderOfRevisions` makes random changes before, between and during runs. `TestAQueueComesOutOfAnExportInOrder`.
 
 ## Still open: numbers that a client remembers
 
-`TestAClientThatRemembersANumberAcrossAnExport` shows both, as expected failures.
+`TestAClientThatRemembersANumberAcrossAnExport` shows both, as expected failures, the first for `Campaign` too.
 
 - A `Lock` that is redirected to etcd between two of its calls asks for keys older than its old revision, finds none, and takes a lock that is held.
   Every revision in etcd is above every old one, and must be, or resource versions would go back. Only equal revisions would serve both. etcd's API gives a key revision n only as its nth write, and a restored shard's revisions are far too high to count up to.
-  Leaving the waiters' keys out would fail that `Lock`, which looks for its own key last. But `Campaign` and the read-write lock do not look, and every waiter would lose its turn.
+  **Tried:** deleting in etcd, in the freeze, every key of a lock but its first. The `Lock`, which looks for its own key last, then failed as it should. `Campaign` does not look, and still won.
+  And of three services that had registered as `/services/a/` and their lease's ID, two were deleted: nothing tells such a key from a waiter's. That is worse than the bug, so it was taken out.
+  Refusing a cutover while a lock has waiters would be safe, but would refuse those services too, and any election with a stand-by.
 - Versions start again, so a swap by a version that was read before the cutover can match a later value. Version n takes n revisions, and nothing bounds n.
+  64 writers took 1.7 s to put one key 20,000 times in an etcd of one member. At that rate a key that has changed once a second for a year takes 45 minutes, and etcd would have to repeat every write of the shard, where now it takes each key's last.
   kube-apiserver goes by version only for `compact_rev_key`, which stays behind in every move.
 
 Neither is a proof. An export that wrote etcd's database file could keep every number. It would depend on etcd's private format, and the freeze would last for a whole restore. That was not tried.

@@ -153,6 +153,7 @@ func TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder(t *testing.T) {
 	if !slices.Equal(lineOf(t, fresh, busy+"lock"), line) || !slices.Equal(historyOf(t, fresh, "/app/queue/"), queue) {
 		t.Errorf("a lock or a quiet queue lost its order:\n%s", output)
 	}
+	writing.Wait()
 	succeed(t, cluster, "reopen")
 	var lost error
 	if !slices.Equal(historyOf(t, fresh, busy), historyOf(t, ours, busy)) {

@@ -10,7 +10,7 @@ import (
 func TestOnlyLongRoundsThatGainNothingGiveUpOrder(t *testing.T) {
 	type round struct {
 		backlog int
-		seconds time.Duration
+		seconds int
 	}
 	for name, c := range map[string]struct {
 		rounds []round
@@ -25,7 +25,8 @@ func TestOnlyLongRoundsThatGainNothingGiveUpOrder(t *testing.T) {
 		p, now, got := pace{}, time.Now(), false
 		for _, r := range c.rounds {
 			got = p.outpaced(now, r.backlog) || got
-			p.took, now = r.seconds*time.Second, now.Add(r.seconds*time.Second)
+			p.took = time.Duration(r.seconds) * time.Second
+			now = now.Add(p.took)
 		}
 		if got != c.want {
 			t.Errorf("%s: outpaced is %v", name, got)

@@ -1,0 +1,15 @@
+# A busy store could no longer be exported
+
+**Found by** a reading of [the fix for the order of keys](bug-an-export-loses-the-order-of-keys.md). That fix had also changed the move tests' writers to values that need no order, which hid the bug. They are again as they were.
+
+**Cause.** Order takes one of etcd's revisions for each of the shard's, and etcd makes one revision for a request. A shard can be faster than that, and then the rounds of catching up never get short enough for a freeze.
+
+**Fix** (`export_pace.go`). When two rounds in a row take over 5 s and leave at least three quarters as much to do, the export gives up the order under the busiest prefixes, until half of the backlog is gone. It names them.
+Keys under `etcd_prefix` go first. Keys that are named as a lock's keep their order, as they did before that fix, and so does every other prefix. One slow round is not enough, since etcd may have paused.
+
+**Tests.** `TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder` has an etcd that makes ten revisions a second. `TestOnlyLongRoundsThatGainNothingGiveUpOrder`, `TestTheBusiestPrefixesAreLong`.
+With `-writers 32` on three busy cores, the two tests of a move there and back kept every key's order, with freezes of 1.1 and 0.9 s.
+
+**Still open.** A queue under such a prefix comes out in another order. While its writers outrun etcd, no export through etcd's API can both keep the order and end. The first test marks this.
+
+**Rejected,** without being built. Slowing the writers with short fences would refuse Kubernetes' writes too, again and again. Ordering each directory by itself would not help one busy directory, and a read-write lock spans two.
