@@ -41,7 +41,7 @@ func TestComparisonsBesideFaultsAccuseNobody(t *testing.T) {
 					s.t.Error("no comparison was completed")
 				}
 				for _, id := range s.members {
-					if strings.Contains(s.Log(id), "replicas differ") {
+					if log := s.Log(id); strings.Contains(log, "replicas differ") || strings.Contains(log, "digest is not") {
 						s.t.Errorf("%s found replicas to differ", id)
 					}
 				}

@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,21 +22,25 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// foundDiffering restarts a cluster's default shard with one key, whose value is wrong in some replicas.
-func foundDiffering(t *testing.T, c *harness.Cluster, odd ...string) {
+// The values that a key has had in a replica that differs, from revision 2 on. In the others all were "right".
+var wrongNow, wrongBefore = []string{"right", "wrong"}, []string{"wrong", "right"}
+
+// foundDiffering restarts a cluster's default shard with one key, which has had other values in some replicas.
+func foundDiffering(t *testing.T, c *harness.Cluster, values []string, odd ...string) {
 	replicas := harness.Shard(c.Status(), "default").Replicas
 	c.Stop()
 	layout, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
 	check(t, err)
 	for _, r := range replicas {
-		request := &pb.PutRequest{Key: []byte("key"), Value: []byte("right")}
-		if slices.Contains(odd, r.ID) {
-			request.Value = []byte("wrong")
-		}
-		body, err := proto.Marshal(request)
-		check(t, err)
 		store := replica.EmptyState(layout.Default())
-		check(t, store.Apply(state.EncodeEntry(0, shardapi.Command{Op: shardapi.OpPut, Body: body}.Append(nil)), func(int, shardapi.Reply) {}))
+		for _, value := range values {
+			if !slices.Contains(odd, r.ID) {
+				value = "right"
+			}
+			body, err := proto.Marshal(&pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
+			check(t, err)
+			check(t, store.Apply(state.EncodeEntry(0, shardapi.Command{Op: shardapi.OpPut, Body: body}.Append(nil)), func(int, shardapi.Reply) {}))
+		}
 		snapshot := store.Snapshot()
 		check(t, os.RemoveAll(r.DataDir))
 		check(t, replica.FoundFrom(layout, r.ID, r.DataDir, 0, func(w io.Writer) error {
@@ -48,13 +53,41 @@ func foundDiffering(t *testing.T, c *harness.Cluster, odd ...string) {
 	c.Up()
 }
 
+// valueAt asks the leader, since its Txn writes.
+func valueAt(t *testing.T, client *clientv3.Client, revision int64) string {
+	reply, err := client.Txn(patient(t)).Then(clientv3.OpPut("other", ""), clientv3.OpGet("key", clientv3.WithRev(revision))).Commit()
+	check(t, err)
+	return string(reply.Responses[1].GetResponseRange().Kvs[0].Value)
+}
+
+func TestAReplicaWhoseKeysDifferIsRebuiltUnasked(t *testing.T) {
+	t.Parallel()
+	for _, odd := range []string{"default-1", "default-2"} { // the first is the best leader
+		t.Run(odd, func(t *testing.T) {
+			c := harness.Start(t, harness.Options{Config: small})
+			foundDiffering(t, c, wrongNow, odd)
+			client := c.Client("")
+			finish := counters(t, client)
+			c.WaitFor("it to be rebuilt", func(s adminapi.Status) bool {
+				_, after, _ := strings.Cut(c.Log(odd), "not like those of a majority")
+				return strings.Contains(after, "voting again") && s.Ready()
+			})
+			run(t, c, "move-leader", odd, "--dir", c.Dir)
+			if got := valueAt(t, client, 3); got != "right" {
+				t.Errorf("the key is %q", got)
+			}
+			finish()
+		})
+	}
+}
+
 func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 	t.Parallel()
 	const odd = "default-2"
 	for role, leader := range map[string]string{"follower": "default-1", "leader": odd} {
 		t.Run(role, func(t *testing.T) {
 			c := harness.Start(t, harness.Options{Config: small})
-			foundDiffering(t, c, odd)
+			foundDiffering(t, c, wrongBefore, odd)
 			client := c.Client("")
 			finish := counters(t, client)
 			run(t, c, "move-leader", leader, "--dir", c.Dir)
@@ -65,7 +98,9 @@ func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 			})
 			c.WaitReady()
 			run(t, c, "move-leader", odd, "--dir", c.Dir)
-			expect(t, client, "key", "right")
+			if got := valueAt(t, client, 2); got != "right" {
+				t.Errorf("the key was %q", got)
+			}
 			finish()
 		})
 	}
@@ -75,13 +110,11 @@ func TestAReplicaThatDiffersAnswersNoClient(t *testing.T) {
 	t.Parallel()
 	const odd = "default-2"
 	c := harness.Start(t, harness.Options{Config: small})
-	foundDiffering(t, c, odd)
+	foundDiffering(t, c, wrongBefore, odd)
 	run(t, c, "move-leader", odd, "--dir", c.Dir)
-	swap, err := c.Client("").Txn(patient(t)).If(clientv3.Compare(clientv3.Value("key"), "=", "right")).Then(clientv3.OpPut("other", "")).Commit()
-	check(t, err)
 	var wrong error
-	if !swap.Succeeded {
-		wrong = fmt.Errorf("%s answered by its own value", odd)
+	if valueAt(t, c.Client(""), 2) != "right" {
+		wrong = fmt.Errorf("%s answered by its own history", odd)
 	}
 	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
 }
@@ -91,7 +124,7 @@ func TestALeaderThatDiffersIsRebuiltBeforeAFollower(t *testing.T) {
 	t.Parallel()
 	const follower, leader = "default-2", "default-4"
 	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n"})
-	foundDiffering(t, c, follower, leader)
+	foundDiffering(t, c, wrongBefore, follower, leader)
 	run(t, c, "move-leader", leader, "--dir", c.Dir)
 	refused(t, c, leader+" has set its files aside", "check", "default", "--dir", c.Dir)
 }

@@ -25,6 +25,8 @@ import (
 const (
 	checkEvery  = 30 * time.Minute // on average
 	checkWithin = 5 * time.Minute
+	// The rest after a comparison doubles with each, since a difference that cannot be mended now would keep the shard hashing.
+	firstRest = time.Second
 	// A compaction that reaches some replicas before they hash, and others after, spoils a try.
 	checkTries, checkAgainAfter = 5, 100 * time.Millisecond
 	// checkShownFor lets a scrape see the check of a replica that does not lead, or no longer does.
@@ -53,14 +55,31 @@ type Hash struct {
 
 var errOvertaken = errors.New("it has compacted past the revision")
 
+// checkLoop has a leader compare the replicas from time to time, and when a follower's digest is not its own.
 func (c *core) checkLoop() {
-	for c.await(time.After(checkEvery/2 + rand.N(checkEvery))) {
+	nextRound := func() <-chan time.Time { return time.After(checkEvery/2 + rand.N(checkEvery)) }
+	var restUntil time.Duration
+	for due, rest := nextRound(), firstRest; ; {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-due:
+			due, rest = nextRound(), firstRest
+		case d := <-c.digests:
+			if c.now() < restUntil || !c.contradicts(d) {
+				continue
+			}
+			c.Log.Warn("a follower's digest is not this replica's", "revision", d.Revision)
+		}
 		if c.status().Role != RoleLeader {
 			continue
 		}
+		began := c.now()
 		if _, err := c.check(c.ctx); err != nil && c.ctx.Err() == nil {
 			c.Log.Warn("could not compare the replicas", "error", err)
 		}
+		rest = min(2*max(rest, c.now()-began), checkEvery)
+		restUntil = c.now() + rest
 	}
 }
 

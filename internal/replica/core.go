@@ -47,6 +47,7 @@ type core struct {
 	relayJobs      *mailbox[relayJob]
 	snapshotOrders chan snapshotOrder // for the applier
 	bulkReads      chan struct{}      // a slot for each that is running
+	digests        chan toldDigest    // for checkLoop
 	answeringAt    atomic.Int64       // when the entry being applied last had a large reply, or 0
 	readable       atomic.Bool
 	tickedAt       atomic.Int64
@@ -86,6 +87,7 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](), relayJobs: newMailbox[relayJob](),
 		snapshotOrders: make(chan snapshotOrder), bulkReads: make(chan struct{}, bulkReaders()),
+		digests: make(chan toldDigest, len(p.self.Shard.Replicas)),
 	}
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
 	if !writable {

@@ -24,6 +24,7 @@ const (
 	frameDiskRoom
 	frameRelay   // an append to pass on, without its entries' data
 	frameRelayed // an append that is passed on
+	frameDigest
 )
 
 const chunkBytes = 256 << 10
@@ -113,6 +114,10 @@ func (c *core) servePeer(conn *link.Conn, from uint64, claim string) {
 		}
 		if kind == frameDiskRoom {
 			c.hearDiskRoom(from, payload)
+			continue
+		}
+		if kind == frameDigest {
+			c.hearDigest(payload)
 			continue
 		}
 		m, err := consensus.ParseMessage(payload)

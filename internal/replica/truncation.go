@@ -24,6 +24,7 @@ func (c *core) truncateLoop() {
 	var recent, mark uint64 // the applied index keepLogFor before markedAt, and at it
 	var markedAt time.Duration
 	for c.await(ticker.C) {
+		c.tellDigest()
 		if c.shareDiskRoom() {
 			ticker.Reset(shortCheckEvery)
 		} else {

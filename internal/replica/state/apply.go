@@ -295,6 +295,7 @@ func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
 // advance takes the next revision, whose changes have been written.
 func (s *Store) advance() {
 	s.revision++
+	s.digests.record(s.revision)
 	s.timeline.record(s.clock, s.revision, s.db.RetiredBytes)
 }
 

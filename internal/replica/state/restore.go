@@ -26,6 +26,7 @@ func Restore(r io.Reader) (*Store, error) {
 		rs.store.Close()
 		return nil, fmt.Errorf("restore state: %w", err)
 	}
+	rs.store.digests.record(rs.store.revision)
 	rs.store.freezeLocked()
 	rs.store.publish(rs.store.statsLocked())
 	return rs.store, nil

@@ -30,7 +30,8 @@ const MaxResponseBytes = 128 << 20
 // Stats describe a store after some Apply.
 type Stats struct {
 	Revision        int64
-	CompactRevision int64 // 0 before the first compaction
+	CompactRevision int64  // 0 before the first compaction
+	Sum             uint64 // of the Digest at Revision
 	Keys            int64
 	LiveBytes       int64         // of keys, and of values as they are stored
 	HistoryBytes    int64         // of keys and values that were replaced or deleted and are still held
@@ -56,6 +57,7 @@ type Store struct {
 	leases   leases
 	sessions sessions
 	guard    guard
+	digests  digests
 	open     packing.Set // the dictionaries that writes may use; replaced and never changed
 	stripe   *stripe     // nil unless the store is a stripe's
 	ledgers  []ledger    // nil unless it is an ordering group's
@@ -94,7 +96,10 @@ func New() *Store {
 	s := &Store{position: position{revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
 	s.tenants.init()
 	s.dictionaries.Store(new(packing.Set))
-	s.db = mvcc.New(s.tenants.note)
+	s.db = mvcc.New(func(old, now *mvcc.Version) {
+		s.tenants.note(old, now)
+		s.digests.note(old, now)
+	})
 	s.freezeLocked()
 	s.publish(s.statsLocked())
 	return s
@@ -128,7 +133,7 @@ func (s *Store) Behind() bool {
 
 func (s *Store) statsLocked() *Stats {
 	return &Stats{
-		Revision: s.revision, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
+		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0),

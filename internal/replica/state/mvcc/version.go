@@ -3,6 +3,8 @@ package mvcc
 import (
 	"unsafe"
 
+	"github.com/cespare/xxhash/v2"
+
 	"example.com/keyspace.git/internal/replica/state/arena"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -127,6 +129,19 @@ func (v *Version) ModRevision() int64 {
 // KeyValue returns the version in etcd's form.
 func (v *Version) KeyValue() etcdwire.KeyValue {
 	return etcdwire.KeyValue{Key: v.Key(), Value: v.Value(), Create: v.Create(), Mod: v.ModRevision(), Version: v.Version(), Lease: v.Lease(), Packed: v.Packed()}
+}
+
+// Hash covers all that KeyValue returns. It is 0 for nil.
+func (v *Version) Hash() uint64 {
+	if v == nil {
+		return 0
+	}
+	const odd = 0x9e3779b97f4a7c15
+	hash := xxhash.Sum64(v.data())
+	for _, field := range [...]int64{int64(v.keyLenAndFlags & (MaxKeyBytes | packed)), v.Create(), v.ModRevision(), v.Version(), v.Lease()} {
+		hash = (hash ^ hash>>32 ^ uint64(field)) * odd
+	}
+	return hash
 }
 
 type versions struct {
