@@ -10,7 +10,22 @@ bitmap, in which a full sample of random data makes up to a fifth of all words s
 
 **Cost,** on a recorded corpus (`BenchmarkCorpus`): an event packs to 161 bytes, from 159, and a pod to 418, as before. No format changes.
 
-**Still open.** Text that two live values shared is what a dictionary is for, and it stays after both are deleted. So does a byte or so at the edge of a field, and all of a dictionary that an earlier build learned. To end that, a shard
-would have to learn which dictionary text has lost its last source, repack every value that uses that dictionary, through the log, and close it even if it is among the newest four. That is a rewrite of the whole shard for one delete, and was not built.
+**Still open.** Text that two live values shared is what a dictionary is for, and it stays after both are deleted. So does a byte or so at the edge of a field, and all of a dictionary that an earlier build learned.
+
+**Two attempts,** each built on a copy of the packing package and kept off main. The dictionary was learned from 763 recorded pods, and the pods of a quarter of the namespaces were then taken as deleted. They had 153 image and
+configuration digests that no other pod had, which stand in for secrets.
+
+| Text must be in this many samples | Digests left in the dictionary | A pod packs to | An event packs to |
+|---|--:|--:|--:|
+| 2, as now | 14 | 441 B | 171 B |
+| 4 | 9 | 525 B | 170 B |
+| 8 | 7 | 671 B | 173 B |
+| 32 | 0 | 1,045 B | 175 B |
+
+1. **Ask for more samples.** It fails: what a Deployment's pods share is both what packs them and what must go with them. At 32 a budget holds under half as many pods, and a Deployment of 32 is kept all the same.
+2. **Zero the text that no value copies.** One pass unpacks every value and marks what it takes. That left none of the 14, and all 3,284 values unpacked as before, so nothing need be packed again, as was first thought. The pass took 9 µs a pod on a busy machine.
+   But a dictionary's ID is its hash, and routers cache by ID. So each value's header must get the new ID, and that part was built only for single values.
+   - For backups it would take that pass before the first byte is sent, new IDs in the values as they are written, and the same for the entries that a stripe holds and has not run. A slip there spoils a backup, so it needs the restore and stripe suites behind it. It is the next thing to try.
+   - For memory and snapshots, replicas would have to agree through the log on when to do it, rewrite every header beside readers that hold no lock, and repeat it after deletes.
 
 **Tests.** `TestADictionaryKeepsNothingThatOneValueAloneSays`. `TestADictionaryKeepsNothingThatAFewValuesSay` shows the rest, as a known bug.
