@@ -1,15 +1,34 @@
 # A replica that differs serves until it is compared
 
-**Found by** a reading of the manual against the brief. **Open.** No test has ever made replicas differ but by writing their files itself.
+**Found by** a reading of the manual against the brief. **Narrowed, and open.** No test has ever made replicas differ but by writing their files itself.
 
-**How it shows.** A replica whose keys are not its peers' answers reads, and can lead, until the next comparison, 15 to 45 minutes after the last.
+**How it showed.** A replica whose keys were not its peers' answered reads, and could lead, until the next comparison, 15 to 45 minutes after the last.
 
-**Cause.** Files and frames have checksums, but nothing compares the states in between. It takes a flipped bit in memory, or a bug in applying.
+**Cause.** Files and frames have checksums, but nothing compared the states in between. It takes a bug in applying, a snapshot of a wrong state, or a flipped bit in memory.
 
-| Option, on paper | Verdict |
+**Fix.** A store keeps the sum of its live versions' hashes, and remembers it for its last 16,384 revisions or more. A restore works it out from what it has loaded, so no format changes. Each follower sends its sum every second, from a loop that
+was there, and a leader that had another at that revision starts the full comparison at once. Only that sets data aside, so a wrong digest costs some hashing, with pauses that double.
+
+**Cost.** Up to 512 KiB for each replica. `BenchmarkApply`, three runs each on a very busy machine: an update took 2.4 to 2.9 µs before and 2.6 to 2.8 after, and a create 2.5 to 3.0 and 2.4 to 2.8.
+`BenchmarkRestore` gave 1.2 to 1.5 µs before, and 1.6 to 1.7 after.
+
+**Tried, and kept off main: no reply before a follower agrees.** Followers sent their digest after every entry, and the leader held each entry's replies until one matched. One writer's median put on loopback took 2.3, 2.5 and 2.8 ms, against 2.2, 2.2 and 2.8 without:
+the noise hides the cost there. It was not run under load or faults. It was dropped for what it is by design:
+
+- Each write takes a second round trip between replicas, and waits for a follower to apply it as well as to save it. With one replica down, renewals would stop with the other's applier.
+- A wrong digest would stop the shard.
+- It covers only writes' replies. Reads and watches come from one replica's memory.
+
+**Still open.**
+
+| A replica serves on | What it would take |
 |---|---|
-| Compare more often | Each comparison hashes the whole shard on every replica, and only shortens the time |
-| A running hash of each entry's changes, in heartbeats | Would find a bug in applying within a heartbeat, but not a value that is spoilt as it lies in memory. Not built |
-| Have two replicas give every answer | The only way to rule a wrong answer out. It doubles every read, for a fault that the brief does not name |
+| For about a second, and for as long as the shard takes to hash | The wait above, and the same before a follower serves a revision |
+| Until the next round, if a value is spoilt as it lies in memory and is neither written nor loaded again | A checksum in each version, checked at each read. That would still miss the index, and a reply's buffer |
+| Until the next round, if only its history differs, or if it lags by more revisions than the leader remembers | A sum over history, which replicas free at different times |
+| While a peer is down, or no majority agrees | Stopping the shard, since one against one does not tell which is wrong |
 
-**Test.** `TestAReplicaThatDiffersAnswersNoClient`, as a known bug.
+Only two replicas giving every answer rules a wrong one out, and that doubles every read.
+
+**Tests.** `TestAReplicaWhoseKeysDifferIsRebuiltUnasked` and `TestADigestShowsOtherKeysAtARecentRevision`. `TestReplicasAgree` and `TestComparisonsBesideFaultsAccuseNobody` check that sound replicas' digests agree.
+The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug.
