@@ -1,13 +1,13 @@
 # A flood delays renewals on a disk that limits operations
 
-**Found by** reading [the pacer's limits](pacing-bulk-writes.md), and shown in a model of a disk. **It is not fixed.** An independent test of floods did not show it on real limits of 2,200 and 3,000 operations a second, which its flood barely reached.
+**Found by** reading [the pacer's limits](pacing-bulk-writes.md), and shown in a model of a disk. **Fixed in that model, for bulk shards.** An independent test of floods did not show it on real limits of 2,200 and 3,000 operations a second, which its flood barely reached.
 
 **How it shows.** The model's disk allows a burst, and stops for a time once it is over its operations a second. Three bulk logs sync every millisecond, and a critical log every 5 ms. The critical p99 is then about one whole stop.
 
 **Causes.** The bucket counts bytes, and a log that is held back by bytes still syncs small writes as often. And a stop is followed by a burst of about its length, so critical syncs are late for
 about half the time, or in every other window. The estimator wants 60% of three windows in a row.
 
-**What was tried.** The figures are the critical p99 in ms over two simulated minutes, with 2 MB/s from each bulk log.
+**What was tried first.** The figures are the critical p99 in ms over two simulated minutes, with 2 MB/s from each bulk log.
 
 | Change | 400 a second, stops of 100 ms | 400, 250 ms | 1,500, 100 ms | 1,500, 250 ms | `TestPace` |
 |---|---|---|---|---|---|
@@ -18,8 +18,28 @@ about half the time, or in every other window. The estimator wants 60% of three 
 | Critical syncs cost 64 KiB too, at 60% | 40 | 172 | 102 | 246 | Fails: a cap of 125 MiB/s stores 66, and one of 20 stores 4 |
 
 None helps with the long stops, and the last, which helps most, spoils disks that limit bytes. So none was kept.
-A second bucket for operations is untried. It would need a signal that tells which limit was met, and regular stops from a neighbour's stalls.
 
-**Way out.** Give critical shards a disk of their own.
+**Fix.** We had thought that any fix needs to know which limit was met. It does not: a log that syncs seldom stores as many bytes, so a wrong guess costs a flood some delay and nothing else.
+After two critical stalls of 80 ms within 15 s, each bulk log syncs once in 20 ms for a minute (`spacing.go`). The gap is what the sync's bytes take at 256 KiB/s, so a lone small put waits a few ms at most.
 
-**Test.** `TestACriticalLogIsProtectedOnADiskThatLimitsOperations`, marked as a known bug.
+| Version | Critical p99 in the model, ms |
+|---|---|
+| A gap at 1 MiB/s, and none from 256 KiB a sync | 4.6 at 2 MB/s a log. But up to 247 at 0.5 MB/s, which never gathers, and 244 at 20 MB/s on 400 operations |
+| **A gap at 256 KiB/s, and none from 1 MiB.** Kept | 4.6 to 4.8 in all 18 cases: 400, 1,500 and 3,000 operations, stops of 100 and 250 ms, and 0.5, 2 and 20 MB/s |
+
+Not built: spacing at all times, which would slow every sound disk, and one gap for the whole disk, which grows with the number of stripes.
+
+**On real limits** it still does not show. Three stores on four busy cores, with 500 renewals a second and Linux's throttle, one run each:
+
+| Operations a second | Events offered a second | Lease p99 before | After |
+|---|---|---|---|
+| 1,000 | 4,000 | 30 ms | 33 ms |
+| 200 | 3,000 | 91 ms | 90 ms |
+
+At 200 the p99 was 91 ms before the flood began, so the lease log alone was over the limit. The flood stored about 2,100 a second before the change and 2,300 after.
+
+**Cost.** While syncs are spaced, the model's bulk p99 is 39 ms. Stalls from any other cause set it off too. Under a lasting limit there is one stall a minute.
+
+**Left.** Normal shards' logs are not spaced, since every write of a pod would wait. Reads and a snapshot's steps are not counted either. Give critical shards a disk of their own.
+
+**Tests.** `TestACriticalLogIsProtectedOnADiskThatLimitsOperations` and `TestSyncsAreSpacedOnlyWhileStallsRepeat`. `TestACriticalLogIsProtectedFromANormalShardsOperations` is marked as a known bug.
