@@ -1,0 +1,38 @@
+package quota
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// A flood of 200 namespaces fills a shard, and goes on under four more leaders. Each finds a quiet tenant's backlog waiting.
+func TestNewLeadersLeaveTheReserveToQuietTenants(t *testing.T) {
+	const events, flooders, quiet, perSecond = 200_000, 200, 1 << 32, 30_000
+	f, random := newFilling(events, time.Hour), rand.New(rand.NewPCG(1, 1))
+	lead := func() (full float64) {
+		f.Budget = NewBudget(events*eventBytes, true)
+		for i := range 6 * perSecond {
+			f.now += time.Second / perSecond
+			if f.put(random.Uint64N(flooders)); (i < 20 || i%perSecond == 0) && !f.put(quiet) {
+				t.Fatalf("the quiet tenant is refused at %v", f.now)
+			}
+		}
+		return float64(f.used) / f.bytes
+	}
+	first, last := lead(), 0.0
+	for range 4 {
+		last = lead()
+	}
+	if t.Logf("%.3f of the budget is used under the first leader, and %.3f under the fifth", first, last); last > 1-bulkReserve/2 {
+		t.Error("half of the reserve is gone")
+	}
+	var taken error
+	if last > first+bulkReserve/10 {
+		taken = fmt.Errorf("the flood took another %.3f of the budget", last-first)
+	}
+	knownbug.Shows(t, "each new leader lets a flood take some of the reserve", taken)
+}
