@@ -18,5 +18,7 @@ The pause widens the time that the goroutine has from one round trip to 100 ms.
 **Test.** `TestWatchesThatAreRefusedTogetherAllGetTheirError` refuses up to 2,000 pairs. Before, 12 of its 50 callers hung. With the pause, none of 10,000 pairs did.
 
 **Left.** A client that stalls for 100 ms at that point, or whose caller ends the stream's last other watch at the moment of a refusal, can still hang.
+`TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError` shows the second, as a known bug, with Keyspace and with etcd. It ends the other watch within 2 ms of the request.
+In five runs all 16 callers hung, within 1,143 to 1,877 tries with Keyspace and 880 to 2,112 with etcd. Their goroutines were in the stream's `wg.Wait` and in the send to `closingc`, as above.
 
 **Cost.** 100 ms for each refusal in a row, on a stream that has no watch.

@@ -1,13 +1,18 @@
 package etcdapi
 
 import (
+	"context"
+	"fmt"
+	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // Each pair has a stream to itself, on which clientv3 could lose the first refusal and then wait for it.
@@ -44,4 +49,44 @@ func TestWatchesThatAreRefusedTogetherAllGetTheirError(t *testing.T) {
 		})
 	}
 	running.Wait()
+}
+
+// The race is inside clientv3, so etcd's refusals are tried too. Both refuse a range that is empty.
+func TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
+	for name, endpoint := range map[string]string{"Keyspace": cluster.Endpoints("")[0], "etcd": cluster.StartEtcd(0)} {
+		client := cluster.Dial(nil, endpoint)
+		var tries, hung atomic.Int64
+		var running sync.WaitGroup
+		for range 16 {
+			running.Go(func() {
+				for end := time.Now().Add(time.Second); time.Now().Before(end); tries.Add(1) {
+					if !refuseAsAnotherEnds(t.Context(), client) {
+						hung.Add(1)
+					}
+				}
+			})
+		}
+		running.Wait()
+		var hangs error
+		if hung.Load() > 0 {
+			hangs = fmt.Errorf("with %s, %d of %d callers got no answer", name, hung.Load(), tries.Load())
+		}
+		knownbug.MayShow(t, "clientv3 hangs when a stream's last other watch ends as one is refused", hangs)
+	}
+}
+
+// refuseAsAnotherEnds reports whether the refused watch was answered in time. If not, its watcher cannot be closed.
+func refuseAsAnotherEnds(ctx context.Context, client *clientv3.Client) (answered bool) {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
+	defer cancel()
+	other, endOther := context.WithCancel(ctx)
+	watcher := clientv3.NewWatcher(client)
+	watcher.Watch(other, "/other")
+	time.AfterFunc(rand.N(2*time.Millisecond), endOther)
+	<-watcher.Watch(ctx, "/b", clientv3.WithRange("/a"))
+	if answered = ctx.Err() == nil; answered {
+		go watcher.Close()
+	}
+	return answered
 }

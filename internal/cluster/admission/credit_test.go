@@ -194,6 +194,17 @@ func TestWaitsForACoreDoNotTakeTheCredit(t *testing.T) {
 	})
 }
 
+// What a quiet tenant sends passes the routers' queues, but not what the credit has let in.
+func TestQuietTenantsPassAStarvedShard(t *testing.T) {
+	p := newPipeline(20*ms, 2*ms, 20_000, rand.NewPCG(0, *simulationSeed))
+	p.starved = 100 * ms
+	var slow error
+	if _, latency := p.run(20 * time.Second); latency > 50*ms {
+		slow = fmt.Errorf("writes take %v", latency)
+	}
+	knownbug.Shows(t, "quiet tenants wait on a shard that is short of CPU", slow)
+}
+
 func TestCreditShrinksSoonWhenCapacityCollapses(t *testing.T) {
 	eachSeed(t, 15*ms, ms/5, 400_000, func(t *testing.T, p *pipeline) {
 		p.run(3 * time.Second)

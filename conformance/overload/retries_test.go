@@ -1,0 +1,39 @@
+package overload
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
+)
+
+// A blocked namespace's callers send again as soon as they are refused, on the connection that a quiet tenant uses too.
+func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
+	c := harness.Start(t, harness.Options{Config: layout})
+	kv := c.Client("")
+	run(t, c, "cap", "shop", "--rate=0")
+	expectPut(t, kv, "/registry/events/bank/e", nil)
+	ctx, stop := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer stop()
+	for range 4000 {
+		callers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = kv.Put(ctx, "/registry/events/shop/e", "")
+			}
+		})
+	}
+	var slow error
+	for range 3 {
+		began := time.Now()
+		if err := put(t, kv, "/registry/events/bank/e", 1); err != nil || time.Since(began) > 50*time.Millisecond {
+			slow = fmt.Errorf("a quiet put took %v, with error %v", time.Since(began), err)
+		}
+	}
+	knownbug.MayShow(t, "a quiet tenant waits behind retries on its connection", slow)
+}
