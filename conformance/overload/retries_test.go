@@ -31,8 +31,10 @@ func TestAQuietTenantPassesCallersThatRetryAtOnce(t *testing.T) {
 	var slow error
 	for range 3 {
 		began := time.Now()
-		if err := put(t, kv, "/registry/events/bank/e", 1); err != nil || time.Since(began) > 50*time.Millisecond {
-			slow = fmt.Errorf("a quiet put took %v, with error %v", time.Since(began), err)
+		if err := put(t, kv, "/registry/events/bank/e", 1); err != nil {
+			slow = err
+		} else if took := time.Since(began); took > 50*time.Millisecond {
+			slow = fmt.Errorf("a quiet put took %v", took)
 		}
 	}
 	knownbug.MayShow(t, "a quiet tenant waits behind retries on its connection", slow)

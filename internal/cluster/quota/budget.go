@@ -28,8 +28,8 @@ const (
 	shortSpan, longSpan = 1.0 / 32, 1.0 / 4
 
 	// A leader that begins in the reserve has seen only part of the short span. It takes the rest to have been alike,
-	// up to mostUnseen times what it has seen and heldUnseen times what the tenant holds.
-	mostUnseen, heldUnseen = 15, 8
+	// up to mostUnseen times what it has seen and no more than the tenant holds.
+	mostUnseen = 15
 
 	// Each tenant that is let in must leave this part of its claim free, for newcomers and for error.
 	spareClaim = 1.0 / 8
@@ -71,7 +71,7 @@ type Budget struct {
 
 	mu            sync.Mutex
 	tenants       map[uint64]*claimant
-	newcomers     claimant // sums every tenant's first put, to catch a flood that uses a new namespace for each key
+	newcomers     claimant      // sums every tenant's first put, to catch a flood that uses a new namespace for each key
 	beganAt       time.Duration // of the first put
 	beganLate     bool          // that put found the shard in its reserve
 	reviewedAt    time.Duration
@@ -227,7 +227,7 @@ func (b *Budget) unseen(now time.Duration, c *claimant) float64 {
 		return 0
 	}
 	spans := float64(max(now-b.beganAt, 1)) / (c.lifetime * shortSpan)
-	return min(c.short*min(1/math.Expm1(spans), mostUnseen), heldUnseen*c.held)
+	return min(c.short*min(1/math.Expm1(spans), mostUnseen), c.held)
 }
 
 // rank orders tenants, the quietest first. It goes mostly by rate, since a quiet tenant may hold more than a small
