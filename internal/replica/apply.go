@@ -119,10 +119,11 @@ func (a *applier) apply(entry *raftpb.Entry, b *proposer.Batch) error {
 	}
 	answer, finish := a.answerer(b)
 	defer finish()
-	if decoded != nil {
-		return a.store.Load().ApplyDecoded(decoded, answer)
+	store := a.store.Load()
+	if store.SetTerm(entry.GetTerm()); decoded != nil {
+		return store.ApplyDecoded(decoded, answer)
 	}
-	return a.store.Load().Apply(entry.GetData(), answer)
+	return store.Apply(entry.GetData(), answer)
 }
 
 // answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.

@@ -152,7 +152,8 @@ const memorySettleTime = 30 * time.Second
 
 func (s *Store) doChores(commands int) {
 	budget := choresPerEntry + choresPerCommand*commands
-	expiring := !s.guard.frozen() && !s.guard.Advisories.Has(shardapi.CorruptAlarm)
+	s.announceTerm()
+	expiring := !s.leasesWait() && !s.guard.frozen() && !s.guard.Advisories.Has(shardapi.CorruptAlarm)
 	if expiring {
 		s.expireLeases(budget)
 	}
@@ -211,6 +212,9 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	}
 	if code := s.guard.alarmAgainst(c, s.writer.run.request); code != shardapi.OK {
 		return outcome{code: code, revision: s.revision}
+	}
+	if s.ledgers != nil && c.Op != shardapi.OpNewEpoch {
+		s.announceTerm()
 	}
 	switch c.Op {
 	case shardapi.OpAdvise:

@@ -136,7 +136,7 @@ func (s *Store) orderOrSkip(l *ledger, r shardapi.Report) {
 // outlasting returns what is left of a ledger's exclusion when its claimant rejoins.
 func (l *ledger) outlasting() exclusion {
 	r, e := l.claimed, l.exclusion
-	if e.ending, e.witnessed = 0, false; !l.orphaned && r.Done <= l.issued || e.relied && r.Ran.Within(l.ordered) {
+	if e.ending, e.witnessed = 0, false; !l.orphaned && !l.behind() || e.relied && r.Ran.Within(l.ordered) {
 		return e
 	}
 	return exclusion{} // what has no revision here may have had one

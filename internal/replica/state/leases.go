@@ -151,7 +151,7 @@ func (s *Store) changeLease(c *shardapi.Command) (code shardapi.Code, ttl int64)
 		s.endLease(l)
 	default:
 		// As in etcd, the keep-alive of a lease that is gone succeeds, with a TTL of 0.
-		if l, ok := s.leases.running(id, s.clock); ok {
+		if l, ok := s.leases.running(id, s.clock); ok || !l.isCopy() && s.leasesWait() {
 			if renewer, _ := etcdwire.Int(c.Body, 2); renewer != 0 && l.granter != 0 && renewer != l.granter {
 				return shardapi.LeaseChanged, 0
 			}

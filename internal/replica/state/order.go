@@ -11,7 +11,7 @@ import (
 )
 
 // The ordering group of a striped shard is a store with no keys. It has the shard's revision, compaction and TTL
-// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go for recoveries, and exclusion.go for reads while one is away.
+// leases, and turns all that needs a revision into directives for the stripes: see stripe.go for their side, rejoin.go and eras.go for recoveries, and exclusion.go for reads while one is away.
 
 // A stripe is away once it has not reported for this long. It is then given no revision, which a watch would have to wait for.
 const awayAfter = 1500 * time.Millisecond
@@ -30,6 +30,8 @@ type ledger struct {
 	exclusion
 	tickets
 	skips []skip // oldest first; only appended to and cut at the front
+
+	eras []shardapi.Era // the latest, oldest first; likewise
 
 	issued uint64
 	queue  []shardapi.Directive // those that its log may lack; only appended to and cut at the front, so a snapshot may share it

@@ -192,6 +192,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpAuditDue:
 		return x.auditDue(body)
 	case shardapi.OpEndedLeases:
+		if x.store.hasOrphans() {
+			return shardapi.Resend // its stripes may know that a lease has not ended
+		}
 		x.out = x.store.leases.appendOrphans(x.out, string(body))
 		return shardapi.OK
 	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies, shardapi.OpLeaseSealOf:

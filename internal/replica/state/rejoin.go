@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"maps"
-	"math"
 	"slices"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -12,9 +11,6 @@ import (
 // A stripe that an operator has recovered begins an epoch, and must rejoin its ordering group. Either may hold what the
 // other has lost. The ordering group has directives that the stripe's log lacks, and issues them again. After a recovery of
 // the ordering group itself, the stripes know of later leases and range deletes, so it hears them all before it takes any back.
-
-// unknownSerial is that of a copy which only the stripes remembered. It passes for any grant with its ID, until an audit has the true one.
-const unknownSerial = math.MaxUint64
 
 // hindsight is what a replica of a stripe has seen since it loaded its snapshot.
 type hindsight struct {
@@ -29,7 +25,7 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage}
 	p.deletes.each(r.Done, func(d shardapi.Directive) { r.Claim.Deletes = append(r.Claim.Deletes, d) })
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
@@ -45,9 +41,14 @@ func (s *Store) Claim() shardapi.Report {
 func (s *Store) leaseTTLs() (all []shardapi.LeaseTTL) {
 	all = slices.Grow(all, s.leases.byID.Len())
 	for l := range s.leases.byID.Scan {
-		all = append(all, shardapi.LeaseTTL{ID: l.id, TTL: l.ttl, Granted: l.date})
+		all = append(all, l.told())
 	}
 	return all
+}
+
+// told returns what stripes are told of a lease.
+func (l lease) told() shardapi.LeaseTTL {
+	return shardapi.LeaseTTL{ID: l.id, TTL: l.ttl, Granted: l.date}
 }
 
 // orphanStripes marks every stripe orphaned, when the ordering group itself begins a new epoch.
@@ -60,23 +61,6 @@ func (s *Store) orphanStripes() {
 
 func (s *Store) hasOrphans() bool {
 	return slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned })
-}
-
-// MayLackLease reports whether a command names a lease that an ordering group does not have, and may yet hear of from its stripes.
-func (s *Store) MayLackLease(c *shardapi.Command) bool {
-	var named []shardapi.LeaseCopy
-	switch c.Op {
-	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
-		id, _ := leaseIDOf(c)
-		named = []shardapi.LeaseCopy{{ID: id}}
-	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseRecord:
-		named, _ = shardapi.ParseLeaseCopies(c.Body)
-	default:
-		return false
-	}
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	return s.hasOrphans() && slices.ContainsFunc(named, func(c shardapi.LeaseCopy) bool { return !s.leaseExists(c.ID) })
 }
 
 // takeClaim deals with a report from a later epoch than the ledger's. If the result is OK, the ledger is in that epoch.
@@ -124,7 +108,10 @@ func (s *Store) rejoinClaimants() {
 			}
 		}
 	}
-	s.learnLeases(claimants)
+	if s.leasesWait() {
+		s.renewLeases()
+	}
+	s.learnLeases(claimants, dropDeadEnd(claimants))
 	for _, l := range claimants {
 		r := l.claimed
 		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
@@ -136,8 +123,8 @@ func (s *Store) rejoinClaimants() {
 		}
 		for _, revision := range slices.Sorted(maps.Keys(deletes)) {
 			if d := deletes[revision]; revision > known && len(d.Places) == len(s.ledgers) { // only other stripes remember it
-				if l.exclusion == (exclusion{}) {
-					s.order(l, waiting.take(d.Places[r.Stripe]))
+				if d.Through = d.Places[r.Stripe]; l.exclusion == (exclusion{}) {
+					s.order(l, waiting.takeBefore(&d, r))
 				}
 				s.issueAnew(l, d)
 			}
@@ -153,7 +140,9 @@ func (s *Store) rejoinClaimants() {
 }
 
 func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
-	s.advance()
+	if s.advance(); l.dated {
+		change.Repeats = new(change.Origin())
+	}
 	change.Revision, change.Places = s.revision, nil
 	l.issueChange(change)
 }
@@ -165,65 +154,13 @@ func (s *Store) resetLeasesOf(ledgers ...*ledger) {
 	}
 }
 
-// overtaken reports whether the claimant has followed directives that the ledger has lost.
-func (l *ledger) overtaken() bool {
-	return l.orphaned && (l.claimed.Done > l.issued || l.claimed.Ran.Term > l.ordered.Term)
-}
-
-// learnLeases brings the group's leases up to what its stripes know. To end a lease deletes keys, so that
-// takes proof: the best informed stripe lacks it, and every stripe that has it stopped before that one did.
-func (s *Store) learnLeases(claimants []*ledger) {
-	witnesses := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return !l.overtaken() })
-	if len(witnesses) == 0 {
-		return
-	}
-	best := slices.MaxFunc(witnesses, func(a, b *ledger) int { return cmp.Compare(a.claimed.Claim.Informed, b.claimed.Claim.Informed) })
-	lives := map[int64]bool{}
-	for id := range best.owedLeases {
-		lives[id] = true
-	}
-	granted := map[int64]shardapi.LeaseTTL{}
-	for _, l := range witnesses {
-		claim, ended := l.claimed.Claim, map[int64]bool{}
-		for _, id := range l.owedEnds {
-			ended[id] = true
-		}
-		for _, held := range claim.Leases {
-			if l != best && claim.Revision < best.claimed.Claim.Informed {
-				break
-			}
-			if lives[held.ID] = true; !ended[held.ID] && held.Granted >= granted[held.ID].Granted {
-				granted[held.ID] = held
-			}
-		}
-	}
-	for _, l := range s.leases.byID.Items() {
-		if !lives[l.id] {
-			s.endLease(l)
-		}
-	}
-	for _, id := range slices.Sorted(maps.Keys(granted)) {
-		held := granted[id]
-		switch known, exists := s.leases.get(id); {
-		case exists && held.Granted <= known.date:
-			known.date = held.Granted
-			s.leases.set(known)
-		case held.TTL == 0:
-			s.leases.set(lease{id: id, serial: unknownSerial, date: held.Granted})
-		default:
-			s.leases.lastSerial++
-			s.leases.renew(lease{id: id, serial: s.leases.lastSerial, ttl: held.TTL, date: held.Granted}, s.clock)
-		}
-	}
-}
-
 // remembered returns the queue, after those range deletes, changes of leases and skips that have left it.
 // Each skip follows a RunEntries up to where it began, since the directives that ran those entries may be gone.
 func (l *ledger) remembered(wanted func(*shardapi.Directive) bool) (all []shardapi.Directive) {
 	var d shardapi.Directive
 	add := func(next shardapi.Directive) {
 		// The queue does not say where its skips begin, so they too are taken from l.skips. Witnesses are called anew.
-		if d = next; d.Kind != shardapi.SkipEntries && d.Kind != shardapi.Witness && wanted(&d) {
+		if d = next; d.Kind != shardapi.SkipEntries && d.Kind != shardapi.Witness && d.Kind != shardapi.BeginEra && wanted(&d) {
 			all = append(all, d)
 		}
 	}
@@ -251,6 +188,18 @@ func (u *unrun) take(m shardapi.Mark) (last shardapi.Mark) {
 	return last
 }
 
+// takeBefore is take for the entries that precede a change. Those of an earlier term all do, even if a later leader's log lacked them.
+func (u *unrun) takeBefore(change *shardapi.Directive, r *shardapi.Report) shardapi.Mark {
+	m := change.Origin().Through
+	for _, held := range *u {
+		if held.Term >= m.Term || r.Undated {
+			break
+		}
+		m.Index = max(m.Index, held.Index)
+	}
+	return u.take(m)
+}
+
 // cutAfter removes the marks after m, and returns them.
 func (u *unrun) cutAfter(m shardapi.Mark) (later unrun) {
 	later = *u
@@ -261,7 +210,7 @@ func (u *unrun) cutAfter(m shardapi.Mark) (later unrun) {
 
 // neededBy returns a test of whether a claimant needs a directive again. Those that follow all its held entries need not
 // tell it of leases, since ResetLeases will. Only the first end of an ID that lives again must still delete what those entries put.
-func (s *Store) neededBy(r *shardapi.Report) func(*shardapi.Directive) bool {
+func (s *Store) neededBy(r *shardapi.Report, shared uint64) func(*shardapi.Directive) bool {
 	var last shardapi.Mark
 	if n := len(r.Claim.Waiting); n > 0 {
 		last = r.Claim.Waiting[n-1]
@@ -269,13 +218,13 @@ func (s *Store) neededBy(r *shardapi.Report) func(*shardapi.Directive) bool {
 	ended := map[int64]bool{}
 	return func(d *shardapi.Directive) bool {
 		switch {
-		case d.Number <= r.Done:
+		case d.Number <= shared:
 			return false
 		case r.Undated || !last.Within(d.Through):
 			return true
 		case d.Kind == shardapi.EndLease:
 			id := d.Leases[0].ID
-			if ended[id] || d.Revision <= r.Claim.Revision || !s.leaseExists(id) {
+			if ended[id] || hasFollowed(r.Claim, d) || !s.leaseExists(id) {
 				return false
 			}
 			ended[id] = true
@@ -286,15 +235,24 @@ func (s *Store) neededBy(r *shardapi.Report) func(*shardapi.Directive) bool {
 
 // inherit keeps what a claimant has followed, since another of its replicas may be further behind.
 func (l *ledger) inherit(old *ledger) {
-	r := old.claimed
-	l.dated, l.forgottenDelete = !r.Undated, old.forgottenDelete
-	old.eachPast(r.Done, l.remember)
-	l.skips = slices.DeleteFunc(slices.Clone(old.skips), func(k skip) bool { return k.number > r.Done })
-	if l.lostThrough = min(old.lostThrough, r.Done); old.overtaken() {
+	r, shared, strayed := old.claimed, old.shared(), old.strayed()
+	l.dated, l.forgottenDelete, l.eras = !r.Undated, old.forgottenDelete, slices.Clone(r.Claim.Lineage.Eras)
+	old.eachPast(shared, l.remember)
+	l.skips = slices.DeleteFunc(slices.Clone(old.skips), func(k skip) bool { return k.number > shared })
+	if l.lostThrough = min(old.lostThrough, r.Done); old.overtaken() || strayed {
 		l.lostThrough = r.Done
 	}
+	if strayed {
+		old.eachPast(old.issued, func(d shardapi.Directive) {
+			if d.Number > shared && !changesOnlyLeases(d) && hasFollowed(r.Claim, &d) {
+				d.Number = r.Done
+				l.remember(d)
+			}
+		})
+		return
+	}
 	for _, d := range r.Claim.Deletes {
-		if d.Number > old.issued {
+		if d.Number > shared {
 			l.remember(d)
 		}
 	}
@@ -302,29 +260,31 @@ func (l *ledger) inherit(old *ledger) {
 
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
 func (s *Store) reissue(l *ledger, waiting *unrun) {
-	old, r := *l, l.claimed
+	old, r, shared := *l, l.claimed, l.shared()
 	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
-	if l.inherit(&old); old.overtaken() {
+	if l.inherit(&old); l.dated {
+		s.beginEra(l)
+	}
+	if old.overtaken() {
 		return
 	}
 	// If only its lost replicas had the next few, those may have added leases that are forgotten.
-	if first := old.leaseChanges.first(); r.Done+uint64(len(old.queue)) < old.issued && (first == 0 || first > r.Done+1 || old.lostThrough > r.Done) {
+	if first := old.leaseChanges.first(); shared+uint64(len(old.queue)) < old.issued && (first == 0 || first > shared+1 || old.lostThrough > shared) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
 	}
-	for _, d := range old.remembered(s.neededBy(r)) {
-		if d.Number <= r.Done {
+	for _, d := range old.remembered(s.neededBy(r, shared)) {
+		if d.Number <= shared {
 			continue
 		}
 		if d.Kind == shardapi.SkipEntries {
 			l.skip(waiting.take(d.Through))
 			continue
 		}
-		s.order(l, waiting.take(d.Through))
-		switch {
-		case changesOnlyLeases(d):
-			l.issue(d)
-		case d.Kind != shardapi.RunEntries && d.Revision > r.Claim.Revision:
+		if d.Kind != shardapi.RunEntries && !changesOnlyLeases(d) && !hasFollowed(r.Claim, &d) {
+			s.order(l, waiting.takeBefore(&d, r))
 			s.issueAnew(l, d)
+		} else if s.order(l, waiting.take(d.Through)); changesOnlyLeases(d) {
+			l.issue(d)
 		}
 	}
 	s.order(l, waiting.take(old.ordered))

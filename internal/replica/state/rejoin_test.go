@@ -17,6 +17,7 @@ type stripedShard struct {
 	*shard  // the ordering group
 	stripes []*loneStripe
 	epoch   uint64
+	term    uint64 // the ordering group's
 }
 
 type loneStripe struct {
@@ -77,6 +78,17 @@ func (s *stripedShard) settle(stripes ...*loneStripe) {
 	}
 }
 
+// elect begins a term of the ordering group.
+func (s *stripedShard) elect() {
+	s.term++
+	s.SetTerm(s.term)
+}
+
+func (s *stripedShard) restore(disk []byte) {
+	s.shard.restore(disk)
+	s.SetTerm(s.term)
+}
+
 func (s *shard) disk() []byte { return s.save(s.Snapshot()) }
 
 func (s *stripedShard) recoverStripe(st *loneStripe, disk []byte) {
@@ -91,6 +103,7 @@ func (s *stripedShard) recoverOrder(disk []byte) {
 		st.epoch = s.epoch
 	}
 	s.restore(disk)
+	s.elect()
 	s.do(shardapi.OpNewEpoch, codec.AppendUint(nil, s.epoch), shardapi.OK)
 }
 

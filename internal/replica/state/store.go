@@ -60,6 +60,7 @@ type Store struct {
 	digests  digests
 	open     packing.Set // the dictionaries that writes may use; replaced and never changed
 	stripe   *stripe     // nil unless the store is a stripe's
+	term     uint64      // of the entry that is being applied
 	ledgers  []ledger    // nil unless it is an ordering group's
 	// memorySettled is the clock at the last db.Settle. It differs between replicas.
 	memorySettled time.Duration

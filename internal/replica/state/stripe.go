@@ -44,6 +44,7 @@ type stripeRecords struct {
 	deletes      past                 // the latest page of those that have Places, for a Claim
 	absences     []shardapi.Absence   // Claim.Absences
 	epochs       []shardapi.EpochEnd  // Claim.Epochs
+	lineage      shardapi.Lineage
 	// ForgottenDelete is the revision of the last that has left deletes, or 0.
 	ForgottenDelete int64
 }
@@ -235,11 +236,15 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 	case d.Kind == shardapi.Witness:
 		s.stripe.witness(d)
 		return nil
+	case d.Kind == shardapi.BeginEra:
+		s.enterEra(*d.Era)
+		return nil
 	case d.Revision < s.revision || d.Revision == s.revision && d.Kind != shardapi.RunEntries:
 		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, s.revision)
 	case d.Kind == shardapi.RunEntries:
 		return s.runHeld(d, answerer)
 	}
+	s.stripe.noteChange(d)
 	return s.change(func() {
 		switch d.Kind {
 		case shardapi.DeleteKeys:

@@ -31,9 +31,13 @@ const (
 	datedRecord      // of the last ledger; since format 4
 	witnessedRecord  // likewise
 	datedLeaseRecord // in place of a leaseRecord; since format 4
+	lineageRecord    // of the stripe; since format 4
+	eraRecord        // of the last ledger; since format 4
 )
 
-func isStripingRecord(kind byte) bool { return stripeRecord <= kind && kind <= witnessedRecord }
+func isStripingRecord(kind byte) bool {
+	return stripeRecord <= kind && kind <= eraRecord && kind != datedLeaseRecord
+}
 
 // striping is a snapshot's copy of what a stripe or an ordering group has beyond any other store.
 type striping struct {
@@ -50,67 +54,84 @@ func (s *Store) copyStriping() striping {
 }
 
 func (p striping) write(out *blockWriter) {
-	writeDirectives := func(list []shardapi.Directive) {
-		for i := range list {
-			out.record(directiveRecord)
-			out.block = list[i].Append(out.block)
-		}
+	if p.stripe != nil {
+		p.stripe.write(out)
 	}
-	if st := p.stripe; st != nil {
-		out.record(stripeRecord, int64(st.number), int64(st.done), int64(st.logged), int64(st.epochBegan))
-		out.block = st.ran.Append(st.held.Append(out.block))
-		for _, e := range st.waiting {
-			out.record(heldEntryRecord)
-			out.block = codec.AppendBytes(e.mark.Append(out.block), e.entry)
-		}
-		writeDirectives(st.unlogged)
-		if len(st.deletes) > 0 {
-			out.record(deletesRecord)
-			out.block = codec.AppendBytes(out.block, st.deletes)
-		}
-		if st.ForgottenDelete != 0 {
-			out.record(forgottenRecord, st.ForgottenDelete)
-		}
-		for _, a := range st.absences {
-			out.record(absenceRecord)
-			out.block = a.Append(out.block)
-		}
-		for _, e := range st.epochs {
-			out.record(epochEndRecord)
-			out.block = e.Append(out.block)
-		}
+	for i := range p.ledgers {
+		p.ledgers[i].write(out)
 	}
-	for _, l := range p.ledgers {
-		out.record(ledgerRecord, int64(l.epoch), l.last, int64(l.heardAt), etcdwire.Flag(l.orphaned), int64(l.issued))
-		out.block = l.ordered.Append(out.block)
-		writeDirectives(l.queue)
-		for _, id := range l.owedEnds {
-			out.record(owedEndRecord, id)
-		}
-		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
-			out.record(owedLeaseRecord, id, l.owedLeases[id])
-		}
-		if l.exclusion != (exclusion{}) || l.asked != 0 {
-			out.record(exclusionRecord, etcdwire.Flag(l.excluded), etcdwire.Flag(l.relied), int64(l.returnedAt), int64(l.ending), l.asked, l.answered)
-		}
-		if l.witnessed {
-			out.record(witnessedRecord)
-		}
-		if l.dated || l.forgottenDelete != 0 {
-			out.record(datedRecord, etcdwire.Flag(l.dated), l.forgottenDelete)
-		}
-		for _, k := range l.skips {
-			out.record(skipRecord, int64(k.number))
-			out.block = k.through.Append(k.after.Append(out.block))
-		}
-		if l.keepsPast {
-			out.record(pastRecord, int64(l.lostThrough))
-			out.block = codec.AppendBytes(codec.AppendBytes(out.block, l.deletes), l.leaseChanges)
-		}
-		if l.claimed != nil {
-			out.record(claimRecord)
-			out.block = codec.AppendBytes(out.block, l.claimed.Append(nil))
-		}
+}
+
+func writeDirectives(out *blockWriter, list []shardapi.Directive) {
+	for i := range list {
+		out.record(directiveRecord)
+		out.block = list[i].Append(out.block)
+	}
+}
+
+func (st *stripeRecords) write(out *blockWriter) {
+	out.record(stripeRecord, int64(st.number), int64(st.done), int64(st.logged), int64(st.epochBegan))
+	out.block = st.ran.Append(st.held.Append(out.block))
+	for _, e := range st.waiting {
+		out.record(heldEntryRecord)
+		out.block = codec.AppendBytes(e.mark.Append(out.block), e.entry)
+	}
+	writeDirectives(out, st.unlogged)
+	if len(st.deletes) > 0 {
+		out.record(deletesRecord)
+		out.block = codec.AppendBytes(out.block, st.deletes)
+	}
+	if st.ForgottenDelete != 0 {
+		out.record(forgottenRecord, st.ForgottenDelete)
+	}
+	if len(st.lineage.Eras) > 0 {
+		out.record(lineageRecord)
+		out.block = st.lineage.Append(out.block)
+	}
+	for _, a := range st.absences {
+		out.record(absenceRecord)
+		out.block = a.Append(out.block)
+	}
+	for _, e := range st.epochs {
+		out.record(epochEndRecord)
+		out.block = e.Append(out.block)
+	}
+}
+
+func (l *ledger) write(out *blockWriter) {
+	out.record(ledgerRecord, int64(l.epoch), l.last, int64(l.heardAt), etcdwire.Flag(l.orphaned), int64(l.issued))
+	out.block = l.ordered.Append(out.block)
+	writeDirectives(out, l.queue)
+	for _, id := range l.owedEnds {
+		out.record(owedEndRecord, id)
+	}
+	for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
+		out.record(owedLeaseRecord, id, l.owedLeases[id])
+	}
+	if l.exclusion != (exclusion{}) || l.asked != 0 {
+		out.record(exclusionRecord, etcdwire.Flag(l.excluded), etcdwire.Flag(l.relied), int64(l.returnedAt), int64(l.ending), l.asked, l.answered)
+	}
+	if l.witnessed {
+		out.record(witnessedRecord)
+	}
+	if l.dated || l.forgottenDelete != 0 {
+		out.record(datedRecord, etcdwire.Flag(l.dated), l.forgottenDelete)
+	}
+	for _, g := range l.eras {
+		out.record(eraRecord)
+		out.block = g.Append(out.block)
+	}
+	for _, k := range l.skips {
+		out.record(skipRecord, int64(k.number))
+		out.block = k.through.Append(k.after.Append(out.block))
+	}
+	if l.keepsPast {
+		out.record(pastRecord, int64(l.lostThrough))
+		out.block = codec.AppendBytes(codec.AppendBytes(out.block, l.deletes), l.leaseChanges)
+	}
+	if l.claimed != nil {
+		out.record(claimRecord)
+		out.block = codec.AppendBytes(out.block, l.claimed.Append(nil))
 	}
 }
 
@@ -130,6 +151,8 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 		return st.deletes.read(r)
 	case kind == forgottenRecord && st != nil:
 		st.ForgottenDelete = r.Int()
+	case kind == lineageRecord && st != nil:
+		st.lineage = shardapi.ReadLineage(r)
 	case kind == absenceRecord && st != nil:
 		st.absences = append(st.absences, shardapi.ReadAbsence(r))
 	case kind == epochEndRecord && st != nil:
@@ -166,6 +189,8 @@ func (l *ledger) readRecord(kind byte, r *codec.Reader) (ok bool) {
 		l.witnessed = true
 	case datedRecord:
 		l.dated, l.forgottenDelete = r.Int() != 0, r.Int()
+	case eraRecord:
+		l.eras = append(l.eras, shardapi.ReadEra(r))
 	case skipRecord:
 		l.skips = append(l.skips, skip{number: r.Uint(), after: shardapi.ReadMark(r), through: shardapi.ReadMark(r)})
 	case pastRecord:

@@ -261,6 +261,7 @@ func (p *process) applyEntry(e *raftpb.Entry, b *proposer.Batch) {
 			decoded.ParseAll() // as a replica does when entries are waiting
 		}
 		answer, finish := p.answerer(b)
+		p.store.SetTerm(e.GetTerm())
 		must(p.store.ApplyDecoded(&decoded, answer))
 		finish()
 	}

@@ -1,6 +1,7 @@
 package shardapi
 
 import (
+	"cmp"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
@@ -119,6 +120,48 @@ func (e EpochEnd) Append(b []byte) []byte { return e.Last.Append(codec.AppendUin
 // ReadEpochEnd reads what EpochEnd.Append wrote.
 func ReadEpochEnd(r *codec.Reader) EpochEnd { return EpochEnd{Epoch: r.Uint(), Last: ReadMark(r)} }
 
+// An Era is a run of one stripe's directives. A log that forks and a recovery give a directive's number out again, but
+// never in the same era: one begins with each term of the ordering group, and with each epoch of the stripe.
+type Era struct {
+	Epoch, Term uint64 // the ordering group's
+	StripeEpoch uint64
+	After       uint64 // the number of the last directive before it
+	Revision    int64  // the shard's, when it began
+}
+
+// Compare says which of two eras began later, and is 0 if they are the same.
+func (g Era) Compare(h Era) int {
+	return cmp.Or(cmp.Compare(g.Epoch, h.Epoch), cmp.Compare(g.Term, h.Term), cmp.Compare(g.StripeEpoch, h.StripeEpoch))
+}
+
+// Append appends the era's encoding to b.
+func (g Era) Append(b []byte) []byte {
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, g.Epoch), g.Term), g.StripeEpoch)
+	return codec.AppendInt(codec.AppendUint(b, g.After), g.Revision)
+}
+
+// ReadEra reads what Era.Append wrote.
+func ReadEra(r *codec.Reader) Era {
+	return Era{Epoch: r.Uint(), Term: r.Uint(), StripeEpoch: r.Uint(), After: r.Uint(), Revision: r.Int()}
+}
+
+// A Lineage says which directives a stripe has followed.
+type Lineage struct {
+	Eras []Era // the latest, oldest first
+	// Once it has an era, it has followed the range deletes, and the ends and resets of leases, whose Origin is no later than these.
+	Deleted, Ended int64
+}
+
+// Append appends the lineage's encoding to b.
+func (l Lineage) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendInt(appendList(b, l.Eras), l.Deleted), l.Ended)
+}
+
+// ReadLineage reads what Lineage.Append wrote.
+func ReadLineage(r *codec.Reader) Lineage {
+	return Lineage{Eras: readList(r, ReadEra), Deleted: r.Int(), Ended: r.Int()}
+}
+
 // A Report says how far a stripe has come. It tells only of what is committed, so one that is late or repeated does no harm.
 type Report struct {
 	Stripe    int
@@ -149,6 +192,7 @@ type Claim struct {
 	Deletes  []Directive // its latest range deletes
 	Absences []Absence   // the latest of other stripes, oldest first
 	Epochs   []EpochEnd  // of those in which it has left entries unrun
+	Lineage  Lineage
 }
 
 // Append appends the report's encoding to b.
@@ -170,7 +214,7 @@ func (p Report) Append(b []byte) []byte {
 	case p.Claim == nil:
 		return append(b, 0)
 	}
-	return appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs)
+	return p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -187,7 +231,7 @@ func ParseReport(b []byte) (Report, error) {
 		p.Settled, p.Everywhere, p.Answered, p.BeforeSkip = time.Duration(r.Int()), r.Uint(), r.Int(), ReadMark(&r)
 	}
 	if p.Undated = r.Len() == 0; !p.Undated && p.Claim != nil {
-		p.Claim.Absences, p.Claim.Epochs = readList(&r, ReadAbsence), readList(&r, ReadEpochEnd)
+		p.Claim.Absences, p.Claim.Epochs, p.Claim.Lineage = readList(&r, ReadAbsence), readList(&r, ReadEpochEnd), ReadLineage(&r)
 	}
 	return p, r.Err()
 }
@@ -205,7 +249,8 @@ const (
 	SkipEntries                            // drop the entries up to Through unrun
 	SealLease                              // Leases[0] has the LeaseSeal whose number is in its TTL, or none if that is 0
 	Witness                                // remember Absence
-	lastDirective = Witness
+	BeginEra                               // remember Era
+	lastDirective = BeginEra
 )
 
 // A Directive is one step that the ordering group has decided for one stripe. A stripe's state follows from its log and its directives alone.
@@ -219,10 +264,26 @@ type Directive struct {
 	Leases    []LeaseTTL
 	Places    []Mark // with a range delete as it is first issued, every stripe's Through
 	Absence   *Absence
+	Era       *Era
+	Repeats   *Origin // with a change that a recovery has issued again
 }
 
-// withPlaces is added to the kind of an encoded directive that has Places.
-const withPlaces DirectiveKind = 0x80
+// An Origin has the Revision and Through with which a change was first issued.
+type Origin struct {
+	Revision int64
+	Through  Mark
+}
+
+// Origin is the same for a change and for all that repeat it.
+func (d *Directive) Origin() Origin {
+	if d.Repeats != nil {
+		return *d.Repeats
+	}
+	return Origin{Revision: d.Revision, Through: d.Through}
+}
+
+// One of these is added to the kind of an encoded directive that has Places, or that Repeats another.
+const withPlaces, withOrigin DirectiveKind = 0x80, 0x40
 
 // A LeaseTTL names a TTL lease, and gives its TTL in seconds.
 type LeaseTTL struct {
@@ -248,15 +309,20 @@ func readLeaseTTL(r *codec.Reader) LeaseTTL {
 
 // Append appends the directive's encoding to b.
 func (d *Directive) Append(b []byte) []byte {
-	if b = codec.AppendUint(b, d.Number); d.Places == nil {
-		b = append(b, byte(d.Kind))
-	} else {
+	switch b = codec.AppendUint(b, d.Number); {
+	case d.Places != nil:
 		b = appendList(append(b, byte(d.Kind|withPlaces)), d.Places)
+	case d.Repeats != nil:
+		b = d.Repeats.Through.Append(codec.AppendInt(append(b, byte(d.Kind|withOrigin)), d.Repeats.Revision))
+	default:
+		b = append(b, byte(d.Kind))
 	}
 	b = codec.AppendInt(b, d.Revision)
 	b = d.Through.Append(codec.AppendInt(b, d.Compacted))
 	if b = appendList(codec.AppendBytes(codec.AppendBytes(b, d.Keys.Start), d.Keys.End), d.Leases); d.Kind == Witness {
 		return d.Absence.Append(b)
+	} else if d.Kind == BeginEra {
+		return d.Era.Append(b)
 	}
 	return b
 }
@@ -266,11 +332,15 @@ func ReadDirective(r *codec.Reader) (Directive, bool) {
 	d := Directive{Number: r.Uint(), Kind: DirectiveKind(r.Byte())}
 	if d.Kind&withPlaces != 0 {
 		d.Kind, d.Places = d.Kind&^withPlaces, readList(r, ReadMark)
+	} else if d.Kind&withOrigin != 0 {
+		d.Kind, d.Repeats = d.Kind&^withOrigin, &Origin{Revision: r.Int(), Through: ReadMark(r)}
 	}
 	d.Revision, d.Compacted, d.Through = r.Int(), r.Int(), ReadMark(r)
 	d.Keys = KeyRange{Start: append([]byte(nil), r.Bytes()...), End: append([]byte(nil), r.Bytes()...)}
 	if d.Leases = readList(r, readLeaseTTL); d.Kind == Witness {
 		d.Absence = new(ReadAbsence(r))
+	} else if d.Kind == BeginEra {
+		d.Era = new(ReadEra(r))
 	}
 	return d, r.Err() == nil && d.Kind >= RunEntries && d.Kind <= lastDirective && (d.Kind != EndLease && d.Kind != SealLease || len(d.Leases) == 1)
 }
