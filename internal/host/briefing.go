@@ -60,7 +60,7 @@ func (s *site) briefing(ctx context.Context) (latest *topology.Cluster, enough b
 			}
 		}
 		answers := client.askAll(ctx, machines, after)
-		later := latestOf(filesIn(client.heeded(answers)))
+		later := latestOf(filesIn(client.heeded(ctx, answers)))
 		if later == nil {
 			return latest, slices.ContainsFunc(file.Shards, func(shard *topology.Shard) bool { return s.heardMostOf(shard, answers) }), nil
 		}

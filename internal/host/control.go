@@ -104,7 +104,9 @@ func (l *Local) takeOffer(r *http.Request) (any, error) {
 	case err != nil || l.unconfirmed:
 	case adminapi.LayoutName(file.Cluster) == adminapi.LayoutName(l.cluster):
 		err = l.addHeritage(file.Heritage)
-	case file.Heritage.Epoch >= l.Heritage.Epoch:
+	case l.Restoring.includes(adminapi.LayoutName(file.Cluster)) && file.Cluster.Generation <= l.cluster.Generation:
+		err = l.addHeritage(epochOf(file.Heritage))
+	case file.Heritage.Epoch >= l.Heritage.Restored:
 		l.offered.Store(&file)
 	}
 	return nil, err

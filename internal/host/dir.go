@@ -98,6 +98,7 @@ type site struct {
 
 	Heritage  adminapi.Heritage `json:"heritage"`            // see heritage.go
 	Inherited bool              `json:"inherited,omitempty"` // this release has run here, so the logs have no more to tell
+	Restoring restoring         `json:"restoring,omitzero"`  // see fellows.go
 
 	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
 }

@@ -116,7 +116,6 @@ func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
 		if file.Generation > s.cluster.Generation && !restoring {
 			return fmt.Errorf("the cluster is already running, and has been changed since %s was written: leave out --init", s.cluster.Path)
 		}
-		s.disregarded = max(s.disregarded, file.Generation) // a restore abandons it
 	}
 	if restoring {
 		s.Heritage = heritageOf(s.cluster, answers)

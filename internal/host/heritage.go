@@ -16,7 +16,7 @@ import (
 
 // A restore keeps the cluster's ID and takes its generation back, so machines that it left behind may run a file
 // that looks later. But it begins a later epoch in every log, whichever release made it. So a machine takes the epoch
-// of its logs once, shares it with those that run the same file, and heeds no machine of an earlier one than its own, or than a machine with replicas tells.
+// of its logs once, shares it with those that run the same file, and heeds no machine from before the last restore that it knows of, or that a machine with replicas tells.
 
 // historyOf returns what a replica's log here belongs to. ok is false if that cannot be read.
 func (s *site) historyOf(r *topology.Replica) (history wal.History, ok bool) {
@@ -46,7 +46,7 @@ func (s *site) forgetEmptiedEpoch() {
 		entries, err := os.ReadDir(s.dir.dataDir(r.ID))
 		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 	}) {
-		s.Heritage.Epoch = 0
+		s.Heritage.Epoch, s.Heritage.Restored, s.Restoring = 0, 0, restoring{}
 	}
 }
 
@@ -88,16 +88,31 @@ func (l *Local) addHeritage(more adminapi.Heritage) error {
 	return l.saveHost()
 }
 
-// heeded returns the answers that count here: all but those of an earlier epoch than the asker has heard of.
-func (c asker) heeded(answers map[string]adminapi.MachineFile) map[string]adminapi.MachineFile {
+// heeded returns the answers that count here: all but those from before the last restore that the asker has heard of.
+func (c asker) heeded(ctx context.Context, answers map[string]adminapi.MachineFile) map[string]adminapi.MachineFile {
 	for name, a := range answers {
-		if a.Heritage.Epoch > *c.epoch && c.site.isStore(name) { // another may be trying a backup out
-			*c.epoch = a.Heritage.Epoch
+		if c.site.isStore(name) { // another may be trying a backup out
+			*c.known = c.known.With(a.Heritage)
 		}
 	}
 	answers = maps.Clone(answers)
-	maps.DeleteFunc(answers, func(_ string, a adminapi.MachineFile) bool { return !a.Unconfirmed && a.Heritage.Epoch < *c.epoch })
+	maps.DeleteFunc(answers, func(_ string, a adminapi.MachineFile) bool { return !a.Unconfirmed && c.isLeftBehind(ctx, a.Heritage) })
 	return answers
+}
+
+// isLeftBehind reports whether a machine that knows so much is from before the last restore that the asker has heard of.
+func (c asker) isLeftBehind(ctx context.Context, knows adminapi.Heritage) bool {
+	if knows.Epoch >= c.known.Epoch {
+		return false
+	}
+	since, asked := c.restores[c.known.Epoch]
+	if !asked {
+		ctx, cancel := context.WithTimeout(ctx, askTimeout)
+		defer cancel()
+		since = c.LastRestore(ctx, c.Cluster, *c.known)
+		c.restores[c.known.Epoch] = since
+	}
+	return knows.Epoch < max(since, c.known.Restored)
 }
 
 // candidates returns the files among answers that the site may take. A cluster that is founded anew with its old ID begins no later epoch,

@@ -30,19 +30,20 @@ const (
 // An asker is a client with which a site asks the other machines.
 type asker struct {
 	*adminapi.Client
-	site  *site
-	epoch *uint64 // the latest that it has heard of
+	site     *site
+	known    *adminapi.Heritage // its own, and that of the machines with replicas that have answered
+	restores map[uint64]uint64  // what LastRestore has said, by the epoch that was then known
 }
 
 func (s *site) asker() (asker, error) {
 	client, err := s.client()
-	epoch := s.Heritage.Epoch
-	return asker{client, s, &epoch}, err
+	known := s.Heritage
+	return asker{client, s, &known, map[uint64]uint64{}}, err
 }
 
 // filesOn returns the answers of the machines that this one heeds.
 func (c asker) filesOn(ctx context.Context, machines []*topology.Machine, after int) map[string]adminapi.MachineFile {
-	return c.heeded(c.askAll(ctx, machines, after))
+	return c.heeded(ctx, c.askAll(ctx, machines, after))
 }
 
 // askAll is FilesOn for the machines other than this one.
@@ -213,7 +214,7 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 	all := client.askAll(ctx, asked, after)
 	named := maps.Clone(all) // a machine that has left is only told, since it may have been put to another use
 	maps.DeleteFunc(named, func(name string, _ adminapi.MachineFile) bool { return now.cluster.Machine(name) == nil })
-	answers := client.heeded(named)
+	answers := client.heeded(ctx, named)
 	unsaved := l.noteHeard(len(named) > 0)
 	if given != nil {
 		known := heritageOf(given, named)
@@ -222,10 +223,10 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 				known.Reserved = max(known.Reserved, a.Generation)
 			}
 		}
-		unsaved = errors.Join(unsaved, l.inherit(now, known))
+		unsaved = errors.Join(unsaved, l.inherit(now, known), l.hearFellows(named))
 	}
 	heard, latest := client.lessons(ctx, answers), latestOf(filesIn(answers))
-	if offer := l.offered.Load(); len(heard) == 0 && offer != nil && offer.Cluster.Generation > after && offer.Heritage.Epoch >= *client.epoch {
+	if offer := l.offered.Load(); len(heard) == 0 && offer != nil && offer.Cluster.Generation > after && !client.isLeftBehind(ctx, offer.Heritage) {
 		if latest = cmp.Or(latest, offer.Cluster); client.takesOffer(ctx, offer.Cluster) {
 			heard = append(heard, offer.Cluster)
 		}

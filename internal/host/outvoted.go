@@ -17,7 +17,7 @@ import (
 func (c asker) outvotedBy(ctx context.Context, answers map[string]adminapi.MachineFile) *topology.Cluster {
 	own, layout, rules := c.Cluster, adminapi.LayoutName(c.Cluster), adminapi.RulesName(c.Cluster)
 	restored := func(a adminapi.MachineFile) bool {
-		return a.Generation < own.Generation && a.Heritage.Epoch > c.site.Heritage.Epoch && len(c.site.ownReplicas()) == 0
+		return a.Generation < own.Generation && a.Heritage.Epoch > c.site.Heritage.Epoch && len(c.site.ownReplicas()) == 0 && c.isLeftBehind(ctx, c.site.Heritage)
 	}
 	covers := func(other *topology.Cluster) bool {
 		return samePlaces(own, other) && other.Admission.LiftedBy(own.Admission) == ""

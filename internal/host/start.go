@@ -165,7 +165,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		return err
 	}
 	if o.Layout != "" && len(l.ownReplicas()) == 0 { // it has nothing to restore, and the others may have gone on
-		o.Found, l.disregarded, l.Heritage = nil, -1, adminapi.Heritage{}
+		o.Found, l.Heritage = nil, adminapi.Heritage{}
 	}
 	if o.Found != nil {
 		if o.Layout == "" {
@@ -173,6 +173,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 			l.sittingOut = l.unprovenLoners()
 		}
 		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
+		l.unbriefed = o.Layout != "" // the machines that were restored before it may have gone on
 		return l.start(ctx, last, o.Found, nil)
 	}
 	l.Rules, l.unbriefed = openRulebook(own, before), true
@@ -180,7 +181,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		l.log.Warn("this machine's own file denies more than the cluster's rules, until `keyspace apply` lifts that", "file", o.Config, "denied", more)
 	}
 	if before != nil {
-		l.Original, l.Unheard, l.Heritage = before.Original, before.Unheard, before.Heritage
+		l.Original, l.Unheard, l.Heritage, l.Restoring = before.Original, before.Unheard, before.Heritage, before.Restoring
 	}
 	if before != nil && !before.Inherited {
 		l.inheritFromLogs()
@@ -363,6 +364,7 @@ func (l *Local) start(ctx context.Context, before *site, founder Founder, oldCop
 			return err
 		}
 		l.inheritFromLogs()
+		l.noteRestore()
 		l.announceEpoch(ctx)
 	}
 	if err := l.setAsideLeavers(oldCopies); err != nil {

@@ -35,27 +35,38 @@ func (s *session) checkNewestIsReal(ctx context.Context) error {
 	return nil
 }
 
-// checkNewestEpoch refuses the newest file if only machines of an earlier epoch than another's run it.
-func (s *session) checkNewestEpoch() error {
+// checkNewestEpoch refuses the newest file if only machines from before the last restore run it.
+func (s *session) checkNewestEpoch(ctx context.Context) error {
 	var holders, later []string
+	var epoch uint64 // the latest among the holders
 	for _, name := range slices.Sorted(maps.Keys(s.running)) {
-		isLatest := s.supervisors[name].Heritage.Epoch == s.heritage.Epoch
-		switch holds := adminapi.LayoutName(s.running[name]) == adminapi.LayoutName(s.cluster); {
+		switch own := s.supervisors[name].Heritage.Epoch; {
 		case s.isNew(name):
-		case holds && isLatest:
-			return nil
-		case holds:
-			holders = append(holders, name)
-		case isLatest:
+		case adminapi.LayoutName(s.running[name]) == adminapi.LayoutName(s.cluster):
+			holders, epoch = append(holders, name), max(epoch, own)
+		case own == s.heritage.Epoch:
 			later = append(later, name)
 		}
 	}
-	if len(later) == 0 {
+	if len(later) == 0 || epoch == s.heritage.Epoch {
 		return nil
 	}
-	return fmt.Errorf("the file of %s, generation %d, is from before a restore or recovery that %s took part in. "+
-		"Stop `keyspace host` on the machines whose data you have given up, and start them with new directories",
+	if old := s.running[later[0]]; epoch >= s.client.LastRestore(ctx, old, s.heritage) || epoch == 0 && s.heritage.Restored == 0 && s.hasHandedOver(ctx, old, holders) {
+		return nil
+	}
+	return fmt.Errorf("the file of %s, generation %d, is from before a restore that %s took part in. "+
+		"Stop `keyspace host` on the machines whose data you have given up, and start them with new directories. "+
+		"Keep the old ones until `keyspace status` shows every shard whole, since one may hold a last copy",
 		adminapi.Abridge(holders, false), s.cluster.Generation, adminapi.Abridge(later, false))
+}
+
+// hasHandedOver reports whether the newest file has taken the last replica from one of some machines, so that no log tells its epoch,
+// and the replica's shard commits by an old file. A restored shard starts only once every replica runs, so that machine has run the old file since.
+func (s *session) hasHandedOver(ctx context.Context, old *topology.Cluster, machines []string) bool {
+	return slices.ContainsFunc(moves(s.cluster, old), func(r *topology.Replica) bool {
+		return slices.Contains(machines, r.Machine.Name) && !slices.Contains(adminapi.Stores(s.cluster), s.cluster.Machine(r.Machine.Name)) &&
+			s.client.DescribeShard(ctx, r.Shard).Committing
+	})
 }
 
 // overturns reports whether the cluster works by an old file, and the newest goes further from that than an

@@ -73,7 +73,7 @@ func begin(ctx context.Context, client *adminapi.Client, out io.Writer) (*sessio
 	}
 	// Look again: now nobody else is changing it.
 	if err = s.survey(ctx, machines); err == nil {
-		err = cmp.Or(s.checkNewestIsReal(ctx), s.checkNewestEpoch())
+		err = cmp.Or(s.checkNewestIsReal(ctx), s.checkNewestEpoch(ctx))
 	}
 	if err != nil {
 		s.lock.Close()

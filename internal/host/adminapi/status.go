@@ -93,6 +93,7 @@ type ReplicaStatus struct {
 	progressing bool
 	unordered   bool
 	history     uint64
+	epoch       uint64
 	cutOff      []string
 	findsSick   map[string]string
 }
@@ -194,7 +195,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
-		status.voters, status.lastIndex, status.unordered = own.Voters, own.LastIndex, own.Unordered
+		status.voters, status.lastIndex, status.unordered, status.epoch = own.Voters, own.LastIndex, own.Unordered, own.Epoch
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

@@ -1,0 +1,139 @@
+package operate
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
+)
+
+// placed returns a running fleet in which d has nothing but the only replica of a second shard.
+func placed(t *testing.T) *fleet {
+	f := newFleet(t)
+	f.edit(small, "shards: [default, {name: pods, replicas: 1}]\nlanes: [{name: main, unified: true, routers: 4}]\n")
+	f.edit("machines:\n", "placement: {default-1: a, default-2: b, default-3: c, pods-1: d}\nmachines:\n"+machine("d"))
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		f.start(name, "--init")
+	}
+	f.waitReady()
+	return f
+}
+
+func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
+	t.Parallel()
+	for _, others := range []string{"running", "stopped"} {
+		t.Run(others, func(t *testing.T) {
+			t.Parallel()
+			f := placed(t)
+			first, saved, early := filepath.Join(t.TempDir(), "first.yaml"), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
+			write(t, first, read(t, f.ConfigFile))
+			run(t, f.Cluster, "backup", saved, "--config", first)
+			f.wipe("a", "b", "c", "d")
+			for _, name := range early {
+				f.start(name, "--restore", saved)
+			}
+			write(t, f.ConfigFile, read(t, first)+hiding)
+			f.push(f.file(), early...) // as far as `apply` gets while it waits for d's shard
+			if others == "stopped" {
+				f.stopEach(early)
+			}
+			manifest := filepath.Join(saved, "manifest.json") // edited in place of the clock
+			write(t, manifest, strings.ReplaceAll(read(t, manifest), `"epoch": 0`, `"epoch": 4000000000`))
+			f.start("d", "--config", first, "--restore", saved)
+			client := f.Dial(nil, routerOn(f.file(), "d"))
+			if others == "stopped" {
+				f.startEach(early)
+			} else {
+				expectDenied(t, client, "/secret/a", true)
+			}
+			f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation == 1 })
+			f.waitReady()
+			f.change("apply")
+			expectDenied(t, client, "/secret/a", true)
+		})
+	}
+}
+
+func routerOn(c *topology.Cluster, machine string) (address string) {
+	for _, r := range c.Routers {
+		if r.Machine.Name == machine {
+			address = r.Ports[0].Address
+		}
+	}
+	return address
+}
+
+// The last release recovers shards, and a move that it is making stops when only the machine that the replica leaves has the file.
+func TestAnUpgradeTakesNoRecoveryForARestore(t *testing.T) {
+	t.Parallel()
+	for how, recovered := range map[string][]string{"another shard": {"pods"}, "every shard": {"pods", "default"}} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			f, all := upgrade{newFleet(t), t.TempDir()}, []string{"a", "b", "c", "d"}
+			this, old := f.Executable, harness.Release(t, harness.SecondRelease)
+			start := func(names []string, more ...string) {
+				for _, name := range names {
+					f.Executable = filepath.Join(f.programs, name)
+					f.start(name, more...)
+				}
+			}
+			f.Executable = old
+			f.edit(small, "shards: [default, pods]\nplacement: {default-1: a, default-2: b, default-3: c, pods-1: b, pods-2: c, pods-3: d}\n")
+			f.edit("machines:\n", "machines:\n"+machine("d"))
+			run(t, f.Cluster, "plan", f.ConfigFile)
+			f.install(old, all...)
+			start(all, "--init")
+			f.waitReady()
+			f.stopEach(all[1:3])
+			for _, p := range f.file().Processes() {
+				if p.Kind == topology.ReplicaKind && slices.Contains(recovered, p.Shard.Name) && slices.Contains(all[1:3], p.Machine.Name) {
+					check(t, os.RemoveAll(filepath.Join(f.Dir, p.Machine.Name, "data", p.ID)))
+				}
+			}
+			start(all[1:3])
+			for _, shard := range recovered {
+				f.waitUntil(shard+" to answer, and to have no leader", func() bool {
+					return !slices.ContainsFunc(harness.Shard(f.statusOn("a"), shard).Replicas, func(r adminapi.ReplicaStatus) bool {
+						return r.Role == adminapi.RoleDown || r.Role == "leader"
+					})
+				})
+				f.change("recover", "--shard", shard, "--accept-data-loss")
+			}
+			client := f.Dial(nil, f.waitReady().Endpoints...)
+			put(t, client, "key", "saved")
+			f.push(f.edited(topology.MoveReplica("default-1", "d")), "a")
+			f.waitUntil("default to commit", func() bool { return harness.Shard(f.statusOn("b"), "default").Committing })
+
+			f.install(this, all...)
+			f.Executable = this
+			f.change("restart", "--together")
+			f.change("move-replica", "default-1", "d")
+			expect(t, client, "key", "saved")
+		})
+	}
+}
+
+// d alone has the epoch of its shard's recovery, and it missed a change before the upgrade.
+func TestAnUpgradedMachineWhoseShardWasRecoveredLearnsWhatItMissed(t *testing.T) {
+	t.Parallel()
+	f := placed(t)
+	f.stop("d")
+	check(t, os.RemoveAll(filepath.Join(f.Dir, "d", "data", "pods-1")))
+	f.start("d")
+	f.waitUntil("pods-1 to answer", func() bool { return harness.Shard(f.statusOn("d"), "pods").Replicas[0].Role != adminapi.RoleDown })
+	f.change("recover", "--shard", "pods", "--accept-data-loss")
+	f.stop("d")
+	f.asAnEarlierRelease(filepath.Join(f.Dir, "d"))
+	first := read(t, f.ConfigFile)
+	f.push(f.file(), "a", "b", "c")
+	f.startFrom(first, "d")
+	f.waitUntil("d to learn the file", func() bool { return f.fileOn("d").Generation == 1 })
+	f.waitReady()
+	f.change("apply")
+}

@@ -1,0 +1,36 @@
+# Machines of one cluster took each other for left behind by a restore
+
+**Found by** an independent test of the operator's tools. Both are faults in [the rule that tells restores apart by epoch](bug-old-machines-take-over-a-restore.md).
+
+| How it showed | Cause |
+|---|---|
+| Six of seven machines were restored, an `apply` ran, and the seventh was restored. It kept the old file for good and took denied puts. Every later change was refused, with advice to wipe the six | Each machine's epoch is from its own clock, and only machines with one generation shared it |
+| The upgrade from 29af93a was refused, with advice to wipe a sound machine. One shard had once been recovered, and a move was unfinished | An earlier release's machine has the epoch of its own logs, and a recovery raises that in one shard |
+
+Both took any later epoch for a later restore. Now an epoch counts against a machine only if a restore really lies between the two.
+
+**Fix.** A restored machine notes its layout and the other machines with replicas. Until each has answered in its epoch, it takes the epoch of any machine with that layout, whatever the generations are.
+A machine that is restored tells the others its epoch, and asks them for denials, before it starts its routers.
+
+The heritage also says which epoch is known to be a restore's. A later one, which can only be from an earlier release's logs, is checked against the shards:
+a restore begins an epoch in all of them, so there has been none since the epoch of any shard that commits.
+A machine that has just handed its last replica over has no log to show. Commands accept its file if that replica's shard commits by the older one, since a restored shard starts only when all its replicas run.
+
+The refusal now says to keep the old directories.
+
+Dropped on paper:
+
+| Option | Why not |
+|---|---|
+| Refuse `apply` until every machine is restored | Needs the same list of machines, and a way around it for one that is dead |
+| Take the epoch from the backup | Two restores of one backup would share it, and an older backup could not be restored after a newer |
+| Machines that were restored with one layout share their epoch for ever | One that a second restore with that layout leaves behind would look current |
+| Check every epoch against the shards | A restore that has not reached every shard would follow the old machines. One whose last machine has a replica of every shard would still split |
+| Go by the default shard's epoch | A machine with no replica of it has none |
+
+**Tests.** `TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers`, `TestAnUpgradeTakesNoRecoveryForARestore`, `TestAnUpgradedMachineWhoseShardWasRecoveredLearnsWhatItMissed`.
+
+**Cost.** A restored machine's routers start once most machines of some shard answer. In an upgraded cluster, a supervisor asks every replica for its status in each round in which it hears an earlier epoch than the latest.
+
+**Limits**, by reading. A machine whose restore never ended takes a second restore with the same layout for the same one. A machine that is restored late with a file that has its replicas elsewhere than the first restore's, and is older than the cluster's, still counts as a later restore.
+Shards that were split off are no witnesses, so a recovery of all the others by an earlier release still looks like a restore to a machine that missed it.
