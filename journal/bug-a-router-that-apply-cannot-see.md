@@ -18,6 +18,12 @@ A paused router has lost its connections by the time that it is replaced. The na
 
 **Tests.** `TestARouterThatWasReplacedWhilePausedServesNobody` and `TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff`. For the firewall, five tests apply a denial while a router's machine refuses connections, which is all that the command can see of one. They used to require that it succeed, and now that it make the change and fail.
 
-**Cost.** Calls to a dropped router that still runs fail or time out. In a cluster with denials, `apply` now also fails, with the change made, while a machine with routers has its service stopped.
+**Cost.** Calls to a dropped router that still runs fail or time out. An `apply` that takes a right away now also fails, with the change made, while a machine with routers has its service stopped.
+
+A review found that every `apply` of a file with a denial failed so, since a repeat looked like any other. Machines now keep the generation that last took a right away,
+and the last at which a command saw every router deny. Only while the first is the later does an `apply` that denies nothing new make the check.
+`TestOnlyAnApplyThatTakesARightAwayNeedsEveryRouter` shows that, and the way on when the machine is dead.
+A denial that a silent machine has lifted in its own file is not new, so `apply` succeeds, says that the machine does not answer, and leaves it a later file to learn. That test of the five requires success again.
+The other four now also check that `apply` fails for no other reason.
 
 **Still open.** If a machine is drained or replaced with `--force` while its supervisor alone is dead, its routers keep their rules for up to 5 s. The second test marks that as a known bug.

@@ -32,7 +32,16 @@ func (f *fleet) firstRouter() (router *topology.Router, client *clientv3.Client,
 // That is all that the command sees of a running one behind a firewall too, so it must make the change and fail.
 func (f *fleet) applyUnsure() {
 	f.t.Helper()
-	refused(f.t, f.Cluster, "may still allow what the file denies, though the change is made", "apply", "--config", f.ConfigFile)
+	out, err := f.Run("apply", "--config", f.ConfigFile)
+	_, failures, _ := strings.Cut("\n"+out, "\nkeyspace: ")
+	if err == nil || failures == "" {
+		f.t.Fatalf("apply gave %v:\n%s", err, out)
+	}
+	for failure := range strings.Lines(failures) {
+		if !strings.Contains(failure, "may still allow what the file denies, though the change is made") {
+			f.t.Fatal("apply has failed for another reason:\n", out)
+		}
+	}
 }
 
 func TestANewDirectoryLiftsNoDenial(t *testing.T) {
@@ -70,7 +79,7 @@ func TestAMissedApplyRestoresALiftedDenial(t *testing.T) {
 
 			f.stop(name)
 			write(t, f.ConfigFile, applied+change)
-			f.applyUnsure()
+			f.change("apply")
 			f.start(name, "--config", own)
 			f.waitReady()
 			expectDenied(t, client, "/secret/a", true)
@@ -163,4 +172,33 @@ func TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff(t *testing.T) {
 	}
 	knownbug.MayShow(t, "a dropped router serves by its old rules for some seconds", serves())
 	f.waitUntil("the replicas to hang up", func() bool { return errors.Join(serves(), serves()) == nil })
+}
+
+func TestOnlyAnApplyThatTakesARightAwayNeedsEveryRouter(t *testing.T) {
+	t.Parallel()
+	for _, wayOn := range []string{"drain", "replace-machine"} {
+		t.Run(wayOn, func(t *testing.T) {
+			t.Parallel()
+			f := foundOneShard(t)
+			router, _, _ := f.firstRouter()
+			dead := router.Machine.Name
+			f.add("d")
+			write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+			f.change("apply")
+			f.stop(dead)
+			f.edit("shards: [default]", "shards: [{name: default, budget: 600MiB}]")
+			f.change("apply")
+
+			f.edit("/secret/", "/sec")
+			f.applyUnsure()
+			f.applyUnsure()
+			if wayOn == "drain" {
+				f.change(wayOn, dead)
+			} else {
+				f.change(wayOn, dead, "d")
+			}
+			f.change("apply")
+			expectDenied(t, f.Dial(nil, f.file().Endpoints(nil)...), "/second", true)
+		})
+	}
 }
