@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-long test-machines vet lint cross dist clean
+.PHONY: build compare peak test test-long test-machines test-promise vet lint cross dist clean
 
 build:
 	go build -o bin/keyspace ./cmd/keyspace
@@ -44,6 +44,10 @@ test-long:
 # Five machines with TLS, in network namespaces. It needs ip, tc and nft, and test-long's builds of the earlier releases.
 test-machines:
 	cd conformance && $(TEST) ./faults -long -run Machines -exec 'unshare -rn'
+
+# The lease promise at its own 100 ms, through real apiservers. It needs 32 idle cores.
+test-promise:
+	cd conformance && $(TEST) ./kubernetes -v -run 'TestPromise$$' -full
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)

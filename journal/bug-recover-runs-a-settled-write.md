@@ -6,13 +6,15 @@
 
 **Cause.** `Force` commits the survivor's whole log, with the end that it does not know to be committed.
 
-**Proof that no rule for `recover` mends it.** Take a replica that syncs entry *e* and dies at that instant. Its peers' disks are lost later.
+**Proof that no rule for `recover` mends it.** Take a leader that syncs entry *e*, and dies a moment later with nothing more on its disk. Its peers' disks are lost later.
 
-1. A peer had synced *e* too, so it was committed and acknowledged. A leader answers once any majority has synced, and a follower never hears of that first.
+1. A peer had synced *e* too, so it was committed, and the leader answered just before it died.
 2. No peer got *e*. They elected a leader, and a read settled it.
 
 The one disk that is left has the same bytes in both. Routers store nothing, and may have restarted. To keep *e* runs a settled write in the second history.
 To drop it loses, in the first, an acknowledged write that a surviving disk holds, which the manual says that `recover` keeps. The read could not have told the survivor: it must be served while any one replica is down.
+
+A second reader checked this, and mended one step: the leader first died at the instant of its sync, too soon to have answered.
 
 So this is the loss that the operator accepts. The peers' first entry of their term replaced *e*, and only they held it.
 
