@@ -22,13 +22,16 @@ type pace struct {
 	behind  int           // the rounds in a row that were too long, and left about as much to do
 }
 
-// outpaced takes the backlog of a new round. One slow round proves nothing, since etcd may have paused.
+// outpaced takes the backlog of a new round. One slow round proves nothing, since etcd may have paused,
+// unless it had much to do and was far too long. The next would then be longer still.
 func (p *pace) outpaced(now time.Time, backlog int) bool {
 	if p.behind++; now.Sub(p.began) < livecopy.LongestRound || p.took < livecopy.LongestRound/2 || backlog < p.backlog*3/4 {
 		p.behind = 0
 	}
+	const much = 5000
+	far := p.took > livecopy.MaxFreeze && p.backlog >= much
 	p.began, p.backlog = now, backlog
-	return p.behind >= 2
+	return p.behind >= 2 || p.behind == 1 && far
 }
 
 // isOfLock reports whether a key is named as clientv3 and the Lock and Election services name theirs.

@@ -16,11 +16,13 @@ func TestOnlyLongRoundsThatGainNothingGiveUpOrder(t *testing.T) {
 		rounds []round
 		want   bool
 	}{
-		"steady":    {[]round{{9000, 6}, {9000, 6}, {9000, 6}}, true},
-		"growing":   {[]round{{100, 6}, {200, 12}, {400, 24}}, true},
-		"shrinking": {[]round{{8000, 80}, {4000, 40}, {2000, 20}, {1000, 10}}, false},
-		"short":     {[]round{{9000, 4}, {9000, 4}, {9000, 4}, {9000, 4}}, false},
-		"a pause":   {[]round{{10, 0}, {10, 9}, {9000, 4}, {9000, 4}}, false},
+		"steady":       {[]round{{9000, 6}, {9000, 6}, {9000, 6}}, true},
+		"growing":      {[]round{{100, 6}, {200, 12}, {400, 24}}, true},
+		"far behind":   {[]round{{9000, 30}, {20000, 70}}, true},
+		"a long pause": {[]round{{10, 30}, {9000, 4}, {9000, 4}}, false},
+		"shrinking":    {[]round{{8000, 80}, {4000, 40}, {2000, 20}, {1000, 10}}, false},
+		"short":        {[]round{{9000, 4}, {9000, 4}, {9000, 4}, {9000, 4}}, false},
+		"a pause":      {[]round{{10, 0}, {10, 9}, {9000, 4}, {9000, 4}}, false},
 	} {
 		p, now, got := pace{}, time.Now(), false
 		for _, r := range c.rounds {
