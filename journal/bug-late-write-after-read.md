@@ -66,6 +66,7 @@ Nor does proof 3 cover a swap that fails, which [now counts as a read](bug-faile
    So a read that arrives after E was sent must wait for the write, or kill it. A writer whose round trip is d therefore delays reads by d, or can be starved by them.
 2. **A caller behind a proxy.** The proxy answers the pings. If the caller gives up and its cancel is delayed on the way to the proxy, the servers see exactly what they see while it waits, for any length of time.
    They must apply the write of a caller that waits, even after a stranger's read, or no proxied write would pass on a shard that is read. So they apply the other too.
+   `TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy` shows it, as a known bug.
 3. **A later write as a fence.** Put "write" for "read" in proof 1: each write would have to wait for, or kill, every write whose client had not been heard from since it arrived.
    With the wait, one far client holds every renewal for its round trip, against the promise for leases. With the kill, no client can write whose ping takes longer than the gap between two writes,
    which is 0.2 ms on the lease shard. A mix of the two, which waits a little and shuts out all clients that are farther, is possible. It would refuse the renewals of an apiserver that is short of CPU.

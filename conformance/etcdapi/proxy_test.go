@@ -60,3 +60,22 @@ func TestACompactBehindTheProxySparesAnotherShardsRevision(t *testing.T) {
 	}
 	knownbug.Shows(t, "the proxy's cache has one compaction revision for all shards", err)
 }
+
+func TestAReadSettlesAPutThatWasGivenUpBeforeTheProxy(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	proxy := proxyTo(t, cluster)
+	put(t, proxy, defaultKey, "") // once it listens
+	client, line := dialHeld(t, cluster, proxy.Endpoints()[0])
+	call, applied := writingCalls["put"](t, client, cluster.Client(""))
+	put(t, client, defaultKey, "")
+	request := line.giveUp(t, call)
+	if applied() {
+		t.Fatal("it was applied before it arrived")
+	}
+	var late error
+	if line.pass(request); applied() {
+		late = errors.New("it was applied after a read had missed it")
+	}
+	knownbug.MayShow(t, "a read does not settle the write of a caller behind the proxy", late) // unless the cancel overtakes it
+}
