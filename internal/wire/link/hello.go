@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 6
+const Version = 7
 
 const (
 	magic         = "keyspace"
