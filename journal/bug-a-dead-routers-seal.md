@@ -7,7 +7,7 @@
 **Cause.** A copy's seal is lifted at its lender first, and that port knew no lender.
 
 **Fix.** The router asks the shard's lenders which has the copy on record, and lifts the seal as the unified port does. To a lender that it does not serve it connects only for that, and hangs up after 5 s.
-Having the holder's leader lift old seals was considered: it needs a list of them, and a clock.
+Having the holder's leader lift old seals was considered: it needs a list of them, and a clock. It was [added later](bug-seals-broke-other-things.md).
 
 **Cost.** Such a put takes two more reads, and fails with `no leader` while the lender is down.
 

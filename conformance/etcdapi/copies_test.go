@@ -17,6 +17,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -171,21 +172,33 @@ func (c sealedEvents) do(shard string, op shardapi.Op, body []byte) shardapi.Rep
 	must(c.t, err)
 	s := livecopy.Connect(dir.Cluster, dir.Cluster.Shard(shard), nil)
 	defer s.Client.Close()
+	if !op.IsWrite() {
+		return s.Client.Read(within(c.t), shardclient.Read{Op: op, Body: body, Linearizable: true})
+	}
 	reply, _ := s.Do(within(c.t), op, body) // the code tells
 	return reply
 }
 
 // seal returns the last step.
 func (c sealedEvents) seal(id clientv3.LeaseID, holder string) (revoke func() shardapi.Code) {
+	sealCopy, revoke := c.sealOwner(id, holder)
+	sealCopy()
+	return revoke
+}
+
+// sealOwner returns the other two steps.
+func (c sealedEvents) sealOwner(id clientv3.LeaseID, holder string) (sealCopy func(), revoke func() shardapi.Code) {
 	own := shardapi.LeaseCopy{ID: int64(id)}
 	copies, err := shardapi.ParseLeaseCopies(c.do("default", shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: own.ID, Shard: holder}.Append(nil)).Body)
 	must(c.t, err)
 	sealed := codec.NewReader(c.do("default", shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: own}.Append(nil)).Body)
 	number := sealed.Int()
-	if code := c.do(holder, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
-		c.t.Fatalf("sealing the copy gave code %d", code)
+	sealCopy = func() {
+		if code := c.do(holder, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copies[0], Number: number}.Append(nil)).Code; code != shardapi.OK {
+			c.t.Fatalf("sealing the copy gave code %d", code)
+		}
 	}
-	return func() shardapi.Code {
+	return sealCopy, func() shardapi.Code {
 		return c.do("default", shardapi.OpLeaseRevoke, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, own.ID), 2, number)).Code
 	}
 }
@@ -194,14 +207,20 @@ func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
 	cluster := startSealedEvents(t)
 	client := cluster.Client("")
 	const event = "/registry/events/ns/a"
+	var putting sync.WaitGroup
+	defer putting.Wait()
 	for _, by := range []struct{ port, key string }{{"", event}, {"", "/in/default"}, {"events", event}} {
-		id := grant(t, client, 600)
-		put(t, client, event, "", clientv3.WithLease(id))
+		id, writer := leaseWith(t, client, event), cluster.Client(by.port)
+		began := time.Now()
 		revoke := cluster.seal(id, "events")
-		put(t, cluster.Client(by.port), by.key, "", clientv3.WithLease(id))
-		if code := revoke(); code != shardapi.LeaseChanged {
-			t.Errorf("after a put of %s on the port %q, the late revoke gave code %d", by.key, by.port, code)
-		}
+		putting.Go(func() {
+			if _, err := writer.Put(within(t), by.key, "", clientv3.WithLease(id)); err != nil || time.Since(began) < 3*time.Second {
+				t.Errorf("a put of %s gave %v after %v, and a far client's revoke may need 3 s", by.key, err, time.Since(began))
+			}
+			if code := revoke(); code != shardapi.LeaseChanged {
+				t.Errorf("after a put of %s on the port %q, the late revoke gave code %d", by.key, by.port, code)
+			}
+		})
 	}
 }
 
@@ -210,25 +229,33 @@ func TestOnlyReadsOfItsKeysWaitForARevokeInDoubt(t *testing.T) {
 	unified, events := cluster.Client(""), cluster.Client("events")
 	const event, pod, prefix = "/registry/events/doubt/a", "/registry/pods/doubt/a", "/registry/events/sure/"
 	var revokes []func() shardapi.Code
+	var sealCopies []func()
 	put(t, unified, prefix+"leased", "", clientv3.WithLease(grant(t, unified, 600)))
 	put(t, unified, prefix+"plain", "")
 	for key, holder := range map[string]string{event: "events", pod: "pods"} {
 		id := grant(t, unified, 600)
 		put(t, unified, key, "", clientv3.WithLease(id))
-		revokes = append(revokes, cluster.seal(id, holder))
+		sealCopy, revoke := cluster.sealOwner(id, holder)
+		sealCopies, revokes = append(sealCopies, sealCopy), append(revokes, revoke)
 	}
+	podsAt, eventsAt := get(t, unified, pod).Header.Revision, get(t, events, event).Header.Revision
 	cluster.Pause("default-1")
+	for _, sealCopy := range sealCopies { // only now, when no holder's leader can lift them
+		sealCopy()
+	}
 	var reading sync.WaitGroup
 	for name, read := range map[string]struct {
 		client *clientv3.Client
 		op     clientv3.Op
 	}{
-		"a get":              {unified, clientv3.OpGet(pod)},
-		"a count":            {unified, clientv3.OpGet("/registry/pods/", clientv3.WithPrefix(), clientv3.WithCountOnly())},
-		"a get beside a put": {unified, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, ""), clientv3.OpGet(pod)}, nil)},
-		"a swap that fails":  {unified, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(pod), "=", 0)}, []clientv3.Op{clientv3.OpPut(pod, "")}, nil)},
-		"a get of a stripe":  {events, clientv3.OpGet(event)},
-		"a list of stripes":  {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix())},
+		"a get":                           {unified, clientv3.OpGet(pod)},
+		"a count":                         {unified, clientv3.OpGet("/registry/pods/", clientv3.WithPrefix(), clientv3.WithCountOnly())},
+		"a get beside a put":              {unified, clientv3.OpTxn(nil, []clientv3.Op{clientv3.OpPut(podKey, ""), clientv3.OpGet(pod)}, nil)},
+		"a swap that fails":               {unified, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(pod), "=", 0)}, []clientv3.Op{clientv3.OpPut(pod, "")}, nil)},
+		"a get at a revision":             {unified, clientv3.OpGet(pod, clientv3.WithRev(podsAt))},
+		"a list of stripes at a revision": {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix(), clientv3.WithRev(eventsAt))},
+		"a get of a stripe":               {events, clientv3.OpGet(event)},
+		"a list of stripes":               {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix())},
 	} {
 		reading.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
@@ -278,6 +305,31 @@ func TestARevokeThatCannotReachAKeyIsNotApplied(t *testing.T) {
 	if must(t, err); get(t, client, podKey).Count > 0 {
 		t.Error("the key outlives the revoke")
 	}
+}
+
+func TestALeasesIDIsRefusedWhileItsKeysRemainInAShardThatIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	client := cluster.Client("")
+	id := grant(t, client, 5)
+	renewing, stop := context.WithCancel(t.Context())
+	defer stop()
+	_, err := client.KeepAlive(renewing, id)
+	must(t, err)
+	put(t, client, podKey, "", clientv3.WithLease(id))
+	cluster.Pause("pods-1")
+	stop()
+	eventually(t, "the lease to expire", func() bool {
+		left, err := client.TimeToLive(within(t), id)
+		must(t, err)
+		return left.TTL == -1
+	})
+	if err := grantID(within(t), client, int64(id), 600); !errors.Is(err, rpctypes.ErrNoLeader) {
+		t.Errorf("a grant of its ID, while its keys may remain: %v", err)
+	}
+	cluster.Resume("pods-1")
+	eventually(t, "the key to go", func() bool { return get(t, client, podKey).Count == 0 })
+	must(t, grantID(within(t), client, int64(id), 600))
 }
 
 func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {

@@ -12,11 +12,15 @@ import (
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.
 const catchUpWithin = 100 * time.Millisecond
+
+// A read that waits for young seals looks at them at intervals that double.
+const firstSealPoll, lastSealPoll = 500 * time.Microsecond, 8 * time.Millisecond
 
 // A small request can have a huge answer, so a connection builds and holds only this many at a time.
 const (
@@ -135,7 +139,7 @@ func (r *reader) start(q question, allowed bool) {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	case q.Op == shardapi.OpChanges:
 		r.startChanges(q)
-	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision:
+	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision && r.youngSeals(q) == nil:
 		r.answer(q)
 	default:
 		q.Body = bytes.Clone(q.Body)
@@ -152,7 +156,28 @@ func (r *reader) isQuick(op shardapi.Op) bool {
 
 func (r *reader) answerInTime(q question) {
 	if r.inTime(q) {
+		r.awaitYoungSeals(q)
 		r.answer(q)
+	}
+}
+
+// youngSeals is Store.YoungSeals for a read whose revision must settle the revokes of other shards' leases.
+func (r *reader) youngSeals(q question) (remain func() bool) {
+	if len(q.Keys) == 0 || len(q.OnlyKey) > 0 {
+		return nil
+	}
+	return r.store.Load().YoungSeals()
+}
+
+func (r *reader) awaitYoungSeals(q question) {
+	remain := r.youngSeals(q)
+	for poll := firstSealPoll; remain != nil && remain(); poll = min(2*poll, lastSealPoll) {
+		if r.stripe != nil {
+			r.stripe.quick.Next()
+		}
+		if !pause.For(q.ctx, poll) {
+			return
+		}
 	}
 }
 

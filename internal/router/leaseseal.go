@@ -14,15 +14,15 @@ import (
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // This is a router's side of the rule at shardapi.LeaseSeal.
 
 const (
-	// A call that meets a seal leaves the revoke this long to finish, and then lifts the seal. A write does so up to mostUnseals times.
-	sealPatience = time.Second
-	mostUnseals  = revokeChecks + 1
+	// A call that meets a seal leaves the revoke its SealPatience, and then lifts the seal. A write does so up to mostUnseals times.
+	mostUnseals = revokeChecks + 1
 	// Meanwhile it looks at the seal, at intervals that double.
 	firstSealPoll, lastSealPoll = time.Millisecond, 32 * time.Millisecond
 )
@@ -30,7 +30,8 @@ const (
 // seal seals a lease and all its copies. It returns the seal's number, and adds to sealed the shards that may have it.
 func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed map[*shard]bool) (int64, error) {
 	sealed[p.home] = true
-	reply := p.home.client.Do(ctx, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: id}}.Append(nil), t)
+	// No read depends on the owner's seal, so that need not wait for the client.
+	reply := p.home.client.Do(untied(ctx), shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: id}}.Append(nil), t)
 	if err := errorOf(reply); err != nil {
 		return 0, err
 	}
@@ -58,6 +59,9 @@ func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed ma
 	}
 	return number, cmp.Or(sealing.Wait(), err)
 }
+
+// untied returns a context that ends with ctx, but whose writes wait for no client's ping.
+func untied(ctx context.Context) context.Context { return presence.With(ctx, presence.Tie{}) }
 
 // sealOf returns the number of the seal that s has on a lease, or 0.
 func (s *shard) sealOf(ctx context.Context, id int64) (number int64, isCopy bool, err error) {
@@ -110,7 +114,7 @@ func (s *shard) awaitSeal(id, number int64, flow admission.Flow) error {
 	for began, poll := time.Now(), firstSealPoll; pause.For(ctx, poll); poll = min(2*poll, lastSealPoll) {
 		now, isCopy, err := s.sealOf(ctx, id)
 		switch {
-		case now != number || time.Since(began) < sealPatience:
+		case now != number || time.Since(began) < shardapi.SealPatience:
 		case isCopy:
 			err = s.settleSeal(ctx, id, flow)
 		default:

@@ -7,7 +7,10 @@ import (
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -16,6 +19,8 @@ import (
 const (
 	// revokeChecks is how often a lease is sealed, while others keep lifting the seal.
 	revokeChecks = 3
+	// nearClient is the ping up to which a revoke has time for a write too many.
+	nearClient = 250 * time.Millisecond
 	// forgottenPoll is how often a router looks whether a shard that it does not know has ended its copy.
 	forgottenPoll = 20 * time.Millisecond
 )
@@ -37,10 +42,12 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 		return
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {
+		ctx, cancel := context.WithDeadline(ctx, c.limit())
+		defer cancel()
 		reply, check := shardapi.Reply{Code: shardapi.LeaseChanged}, func() error { return nil }
 		if restricted {
 			check = func() error { return p.checkLease(ctx, c.ticket, identity, id) }
-		} else {
+		} else if !p.home.seemsShared(ctx, id) {
 			reply = p.home.revoke(ctx, c.ticket, id, shardapi.NoCopies)
 		}
 		if reply.Code == shardapi.LeaseChanged {
@@ -50,11 +57,22 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 			reply = shardapi.Reply{Code: shardapi.NoLeader} // a lease that was lost may still have keys
 		}
 		// A client's retry waits for the copies too. They are read afterwards: until the lease has ended, there can be more.
-		if (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) && p.lends() && p.home.endOrphans(ctx, id) != nil {
+		if (reply.Code == shardapi.OK || reply.Code == shardapi.LeaseNotFound) && p.lends() && p.home.endOrphans(untied(ctx), id) != nil {
 			reply = shardapi.Reply{Code: shardapi.Unknown}
 		}
 		return p.home.respond(reply)
 	})
+}
+
+// seemsShared guesses whether a lease has copies, to spare a slow client a write that would fail. It asks only for such a client.
+func (s *shard) seemsShared(ctx context.Context, id int64) bool {
+	if line := presence.Of(ctx).Line; line == nil || line.Seen().RoundTrip > 0 && line.Seen().RoundTrip < nearClient {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, nearClient)
+	defer cancel()
+	reply := s.client.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseCopies, Body: codec.AppendInt(nil, id)})
+	return reply.Code == shardapi.OK && len(reply.Body) > 0
 }
 
 // revoke revokes a lease on a condition, once s has all its copies on record.
@@ -102,7 +120,7 @@ func (p *port) revokeSealed(ctx context.Context, t admission.Ticket, id int64, c
 		o.code = shardapi.NoLeader
 	}
 	for s := range sealed {
-		go func() { _ = s.unseal(context.Background(), p.home, id, t.Flow) }() // or else the next write does
+		go func() { _ = s.unseal(context.Background(), p.home, id, t.Flow) }() // or else a call that meets it does, or the holder's leader
 	}
 	return shardapi.Reply{Code: o.code, RetryAfter: o.retryAfter}
 }

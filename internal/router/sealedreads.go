@@ -12,6 +12,7 @@ import (
 
 // A read must not find a key that a Revoke which was given up deletes later. Such a Revoke has sealed the lease's copy in the key's shard,
 // or never will: the seal is its client's write, which the read settles. So only a read that meets a seal depends on the lease's shard.
+// A read of other keys gives a revision to read that key at, so its replica has it wait too, within shardapi.SealYouth.
 
 // read serves a client's read. If it is linearizable, it comes after the outcome of each revoke that has sealed one of its keys.
 func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
@@ -31,7 +32,7 @@ func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.R
 	return s.readPriced(ctx, t, read)
 }
 
-// keysRead returns the ranges whose present keys a request compares or gets.
+// keysRead returns the ranges whose keys a request compares or gets.
 func keysRead(op shardapi.Op, body []byte) (keys []byte) {
 	request := parsers.Get().(*etcdwire.Request)
 	defer parsers.Put(request)
@@ -39,7 +40,7 @@ func keysRead(op shardapi.Op, body []byte) (keys []byte) {
 		return nil
 	}
 	for _, span := range request.Spans() {
-		if !span.Put && !span.Delete && span.Revision <= 0 {
+		if !span.Put && !span.Delete {
 			keys = etcdwire.KeyRange(span.Key, span.End).Append(keys)
 		}
 	}

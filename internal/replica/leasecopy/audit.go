@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/router/leaseaudit"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const auditPause = time.Second // after an audit that failed
@@ -23,12 +24,17 @@ func (t *tender) auditWhenDue(ctx context.Context) {
 		audit.Lenders = append(audit.Lenders, lender)
 	}
 	var retry <-chan time.Time
+	var seals sealSet
+	look := time.After(shardapi.SealPatience)
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-t.auditDue:
 		case <-retry:
+		case <-look:
+			seals, look = t.liftOldSeals(ctx, seals), time.After(shardapi.SealPatience)
+			continue
 		}
 		retry = nil
 		if leads, _ := t.Standing(); leads && !audit.Run(ctx) {

@@ -39,6 +39,7 @@ type leases struct {
 	byDeadline *btree.BTreeG[lease] // without the copies
 	lastSerial uint64
 	seals      map[int64]int64 // their numbers, by the IDs of leases and copies
+	young      []youngSeal     // oldest first; only appended to and cut at the front, so a read may share it
 	began      func(lease)     // unless nil, is told of each new ID
 	copyRecords
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"sort"
+	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -24,8 +25,10 @@ func (s *Store) changeSeal(command *shardapi.Command) (code shardapi.Code, numbe
 			s.unseal(seal.ID)
 		}
 		return shardapi.OK, 0
-	case slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.away(s.clock) }):
-		return shardapi.StripeAway, 0
+	case !seal.Former && s.guard.Advisories.Has(shardapi.CorruptAlarm): // the copy could not be ended
+		return shardapi.AlarmedCorrupt, 0
+	case slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.rejoins() || seal.Former && l.away(s.clock) }):
+		return shardapi.StripeAway, 0 // one that rejoins drops its seals. Any other hears of this before it answers a linearizable read
 	case seal.Shard != "": // a copy that is on record may not have been made yet
 		if code := s.adopt(seal.LeaseCopy, seal.LeaseCopy); code != shardapi.OK {
 			return code, 0
@@ -54,9 +57,59 @@ func (s *Store) unseal(id int64) {
 func (s *Store) setSeal(id, number int64) {
 	if s.leases.seals[id] = number; number == 0 {
 		delete(s.leases.seals, id)
+	} else if l, ok := s.leases.get(id); ok && l.isCopy() {
+		s.leases.young = append(s.leases.stillYoung(s.leases.young), youngSeal{id, number, time.Now()})
 	}
 	for i := range s.ledgers {
-		s.ledgers[i].issue(shardapi.Directive{Kind: shardapi.SealLease, Leases: []shardapi.LeaseTTL{{ID: id, TTL: number}}})
+		l := &s.ledgers[i]
+		if _, neverTold := l.owedLeases[id]; !neverTold || !l.away(s.clock) { // or else payOwed does
+			l.issueSeal(id, number)
+		}
+	}
+}
+
+func (l *ledger) issueSeal(id, number int64) {
+	l.issue(shardapi.Directive{Kind: shardapi.SealLease, Leases: []shardapi.LeaseTTL{{ID: id, TTL: number}}})
+}
+
+// A youngSeal says when this replica saw a copy sealed. It only makes reads wait, and is no part of the replicated state.
+type youngSeal struct {
+	id, number int64
+	at         time.Time
+}
+
+// stillYoung cuts off the front of a list the seals that have gone or grown old.
+func (ls *leases) stillYoung(list []youngSeal) []youngSeal {
+	for len(list) > 0 && (ls.seals[list[0].id] != list[0].number || time.Since(list[0].at) >= shardapi.SealYouth) {
+		list = list[1:]
+	}
+	return list
+}
+
+// YoungSeals returns nil if no copy's seal is in its SealYouth. Otherwise it returns a test of whether any of those still is.
+func (s *Store) YoungSeals() (remain func() bool) {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	if s.closed || len(s.leases.seals) == 0 {
+		return nil
+	}
+	young := s.leases.stillYoung(s.leases.young)
+	if len(young) == 0 {
+		return nil
+	}
+	return func() bool {
+		s.mu.RLock()
+		defer s.mu.RUnlock()
+		young = s.leases.stillYoung(young)
+		return len(young) > 0
+	}
+}
+
+func (x *execution) listSealedCopies() {
+	for id, number := range x.store.leases.seals {
+		if l, ok := x.store.leases.get(id); ok && l.isCopy() {
+			x.out = codec.AppendInt(codec.AppendUint(codec.AppendInt(x.out, id), l.serial), number)
+		}
 	}
 }
 

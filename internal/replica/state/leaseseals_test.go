@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/keyspace.git/internal/wire/codec"
@@ -58,4 +59,23 @@ func TestALeaseKnowsItsGranterAfterASnapshot(t *testing.T) {
 	renew(5, -7, shardapi.OK)
 	renew(5, 0, shardapi.OK)
 	renew(6, 9, shardapi.OK)
+}
+
+func TestAStripeThatWasAwayHearsOfSeals(t *testing.T) {
+	s := newStripedShard(t, 1)
+	seal := func(id int64, former bool, want shardapi.Code) {
+		copied := shardapi.LeaseCopy{ID: id, Serial: 1, Shard: "events"}
+		s.do(shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: copied, Number: 7, Former: former}.Append(nil), want)
+	}
+	s.settle()
+	s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: 1, Serial: 1}.Append(nil), shardapi.OK)
+	s.settle()
+	s.pass(2 * awayAfter)
+	seal(1, true, shardapi.StripeAway)
+	for id := int64(1); id <= 3; id++ { // it has heard of only the first
+		seal(id, false, shardapi.OK)
+	}
+	s.do(shardapi.OpLeaseEndCopy, shardapi.LeaseCopy{ID: 3, Serial: 1}.Append(nil), shardapi.OK)
+	s.settle()
+	same(t, "the stripe's seals", fmt.Sprint(s.stripes[0].leases.seals), "map[1:7 2:7]")
 }

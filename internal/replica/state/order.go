@@ -107,8 +107,10 @@ func (s *Store) Backlogged() bool {
 }
 
 func (l *ledger) away(now time.Duration) bool {
-	return l.orphaned || l.claimed != nil || now-l.heardAt > awayAfter
+	return l.rejoins() || now-l.heardAt > awayAfter
 }
+
+func (l *ledger) rejoins() bool { return l.orphaned || l.claimed != nil }
 
 // usesKeys reports whether an operation needs keys. An ordering group has none, and must refuse it instead of finding nothing.
 func usesKeys(op shardapi.Op) bool {
@@ -181,6 +183,11 @@ func (s *Store) payOwed(l *ledger) {
 			added.Leases = append(added.Leases, shardapi.LeaseTTL{ID: id, TTL: l.owedLeases[id], Granted: owed.date})
 		}
 		l.issue(added)
+		for _, owed := range added.Leases {
+			if number := s.leases.seals[owed.ID]; number != 0 {
+				l.issueSeal(owed.ID, number)
+			}
+		}
 	}
 	l.owedEnds, l.owedLeases = nil, nil
 }

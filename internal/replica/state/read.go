@@ -191,6 +191,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.listUnrecorded(body)
 	case shardapi.OpAuditDue:
 		return x.auditDue(body)
+	case shardapi.OpSealedCopies:
+		x.listSealedCopies()
+		return shardapi.OK
 	case shardapi.OpEndedLeases:
 		if x.store.hasOrphans() {
 			return shardapi.Resend // its stripes may know that a lease has not ended

@@ -1,6 +1,10 @@
 package shardapi
 
-import "example.com/keyspace.git/internal/wire/codec"
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
 
 // MaxEndedCopies is how many copies one reply to OpEndedLeases lists.
 const MaxEndedCopies = 1024
@@ -32,6 +36,13 @@ const AuditsField = 15
 // NoCopies, in place of a seal's number, makes a revoke fail if the lease has a copy.
 const NoCopies = -1
 
+const (
+	// SealYouth is how long a copy's seal holds up the linearizable reads of other keys too, whose revisions settle the revoke.
+	SealYouth = 500 * time.Millisecond
+	// SealPatience is how long a seal is left to its revoke before others lift it: the time for one of two steps that wait for the client.
+	SealPatience = ResendWithin / 2
+)
+
 // A LeaseSeal comes before a revoke. It keeps further keys off the lease, so that they can be checked against the access rules.
 // In a holder it also stops linearizable reads of the lease's keys, since that shard cannot tell whether the revoke has been applied.
 //
@@ -40,14 +51,22 @@ const NoCopies = -1
 type LeaseSeal struct {
 	LeaseCopy // of which only the ID is set for the owner, and to lift a seal
 	Number    int64
+	// Former marks an earlier release's entry. No alarm refuses it, and any stripe that is away does.
+	Former bool
 }
 
 // Append appends the seal's encoding to b.
-func (s LeaseSeal) Append(b []byte) []byte { return codec.AppendInt(s.LeaseCopy.Append(b), s.Number) }
+func (s LeaseSeal) Append(b []byte) []byte {
+	if b = codec.AppendInt(s.LeaseCopy.Append(b), s.Number); s.Former {
+		return b
+	}
+	return append(b, 1)
+}
 
 // ParseLeaseSeal decodes what LeaseSeal.Append wrote.
 func ParseLeaseSeal(b []byte) (LeaseSeal, error) {
 	r := codec.NewReader(b)
 	s := LeaseSeal{LeaseCopy: ReadLeaseCopy(&r), Number: r.Int()}
+	s.Former = r.Len() == 0
 	return s, r.Err()
 }

@@ -75,6 +75,7 @@ const (
 	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
 	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
 	OpFreeze                         // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
+	OpSealedCopies                   // no body; replies with the ID, the Serial and the seal's number of each sealed copy, as varints
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
