@@ -43,11 +43,7 @@ func (c *claim) takeDetour(call *rpc.Call, code shardapi.Code) bool {
 		defer paused.stopWaiting()
 		select {
 		case <-d.cutover:
-			if d.op == shardapi.OpLeaseGrant {
-				d.port.grant(call, paused.start)
-			} else {
-				d.port.keyValue(call, d.op, paused.start)
-			}
+			d.port.keyValue(call, d.op, paused.start)
 		case <-time.After(min(maxPause, time.Until(paused.limit()))):
 			paused.fail(call, outcome{shardapi.Refused, crowdedRetryAfter})
 		}

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"math/rand/v2"
-	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -27,11 +26,7 @@ func (s *shard) newLeaseID() int64 {
 	return 1 + rand.Int64N(defaultShardsMark<<markShift-1)
 }
 
-func (p *port) leaseGrant(call *rpc.Call) { p.grant(call, time.Time{}) }
-
-// grant waits in a split's cutover if the ID's last lease had keys that are moving. began is zero until it has.
-func (p *port) grant(call *rpc.Call, began time.Time) {
-	d := detour{p.cluster.PendingCutover(), p, shardapi.OpLeaseGrant, began}
+func (p *port) leaseGrant(call *rpc.Call) {
 	c, fields, ok := p.admitKeyless(call, access.Lease)
 	if !ok {
 		return
@@ -40,9 +35,6 @@ func (p *port) grant(call *rpc.Call, began time.Time) {
 	if isDefaultShardsID(id) && p.home.Shard != p.cluster.Default() {
 		c.fail(call, outcome{code: shardapi.LeaseExists})
 		return
-	}
-	if c.detour = d; !began.IsZero() {
-		c.start = began // so its limit stays
 	}
 	submit(call, c, shardapi.OpLeaseGrant, p.home.grantOf(call, ttl, id, c.ticket.Flow), nil)
 }

@@ -94,7 +94,6 @@ func (m *Mover) Move(ctx, steady context.Context, vet, announce func(context.Con
 		if fenced, err := m.fenced(ctx); !fenced {
 			return cmp.Or(err, errors.New("both shards serve the keys, so one must have been restored: move them by hand"))
 		}
-		m.markLeft(steady)
 		return announce(steady)
 	}
 	// An earlier attempt may have stopped with the fence up.
@@ -121,7 +120,6 @@ func (m *Mover) Move(ctx, steady context.Context, vet, announce func(context.Con
 	if err := m.cutOver(steady, copier); err != nil {
 		return fmt.Errorf("the keys may be out of reach until the command is run again: %w", err)
 	}
-	m.markLeft(steady)
 	if err := announce(steady); err != nil {
 		return err
 	}
@@ -204,13 +202,6 @@ func (m *Mover) copyAgain(ctx context.Context) error {
 	following, stop := context.WithCancel(ctx)
 	defer stop()
 	return m.newCopier().Prepare(following, nil)
-}
-
-// markLeft lets the old shard reuse the IDs of the moved keys' leases. If it fails they wait for the purge, which is no reason to keep all the keys waiting.
-func (m *Mover) markLeft(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, time.Second)
-	defer cancel()
-	_ = m.fence(ctx, shardapi.Left, 0)
 }
 
 // Purge has the old shard give the keys up, delete its copy and lift the fence. From its first

@@ -57,7 +57,7 @@ func (g *guard) setFence(f shardapi.Fence) bool {
 	fences := slices.DeleteFunc(slices.Clone(g.Fences), func(old shardapi.Fence) bool {
 		return bytes.Equal(old.Keys.Start, f.Keys.Start) && bytes.Equal(old.Keys.End, f.Keys.End)
 	})
-	if f.Level > shardapi.Left || len(fences) == maxFences {
+	if f.Level > shardapi.Leaving || len(fences) == maxFences {
 		return false
 	}
 	if f.Level != shardapi.Open {

@@ -11,24 +11,18 @@ import (
 // order of revisions, so a watcher who heard of it here could list them again there. They go if the fence is lifted.
 
 func (g *guard) sparesAny() bool {
-	return slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool { return f.Level >= shardapi.Leaving })
+	return slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool { return f.Level == shardapi.Leaving })
 }
 
 func (g *guard) spares(key []byte) bool {
 	return slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool {
-		return f.Level >= shardapi.Leaving && overlaps(etcdwire.Span{Key: key}, f.Keys)
-	})
-}
-
-func (g *guard) mayStay(key []byte) bool {
-	return !slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool {
-		return f.Level == shardapi.Left && overlaps(etcdwire.Span{Key: key}, f.Keys)
+		return f.Level == shardapi.Leaving && overlaps(etcdwire.Span{Key: key}, f.Keys)
 	})
 }
 
 // sparesKeysOf reports whether a lease has ended and left keys, which a new one with its ID would take for its own.
 func (s *Store) sparesKeysOf(id int64) bool {
-	return s.guard.sparesAny() && !s.leaseExists(id) && s.db.HasKeyThat(id, s.guard.mayStay)
+	return s.guard.sparesAny() && s.db.HasKeys(id) && !s.leaseExists(id)
 }
 
 // deleteLeased deletes in one revision the keys of a lease that has ended, and returns their number.

@@ -49,20 +49,3 @@ func TestAKeyThatOutlastsItsLeaseJoinsNoOther(t *testing.T) {
 	s.grant(1, 600, shardapi.OK)
 	same(t, "keys", s.Stats().Keys, int64(0))
 }
-
-func TestAKeyThatHasLeftKeepsNoIDFromUse(t *testing.T) {
-	s := newShard(t)
-	fence := func(level shardapi.FenceLevel) {
-		s.do(shardapi.OpFence, shardapi.Fence{Keys: shardapi.KeyRange{Start: []byte("m"), End: []byte("n")}, Level: level}.Append(nil), shardapi.OK)
-	}
-	s.grant(1, 5, shardapi.OK)
-	from := s.put("moves", nil, 1) + 1
-	fence(shardapi.Leaving)
-	s.pass(10 * time.Second)
-	fence(shardapi.Left)
-	s.restore(s.disk())
-	s.grant(1, 5, shardapi.OK)
-	s.pass(10 * time.Second)
-	s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: 1, Serial: 7}.Append(nil), shardapi.OK)
-	same(t, "events", len(s.events(from)), 0)
-}

@@ -17,7 +17,6 @@ const (
 	NoWrites                   // a request that may put or delete one of its keys
 	NoAccess                   // a request that names one of its keys
 	Leaving                    // the same, and the end of a lease deletes none of its keys until it is lifted
-	Left                       // the same, and another shard serves its keys, so it no longer matters which lease they name
 )
 
 // A Fence stops the use of keys that are moving to another store. One around
