@@ -134,3 +134,32 @@ func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
 	check(t, c.revoke(patient(t), id))
 	c.expectKeys("new", id, 0)
 }
+
+// restored starts another cluster from a backup of c.
+func (c chosenLeases) restored(config string) chosenLeases {
+	backup := filepath.Join(c.t.TempDir(), "backup")
+	run(c.t, c.Cluster, "backup", backup, "--dir", c.Dir)
+	next := harness.Start(c.t, harness.Options{Config: config, Args: []string{"--no-restart", "--restore", backup}})
+	return chosenLeases{next, c.t, next.Dial(nil, next.Endpoints("")[0])}
+}
+
+func TestAnAuditTakesNoStripeForAShard(t *testing.T) {
+	const config = "shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]"
+	const id, other, events = 1, 2, 8
+	c := startChosenLeases(t, config)
+	check(t, c.grant(patient(t), id))
+	for i := range events {
+		_, err := c.client.Put(patient(t), fmt.Sprint("/registry/events/n", i, "/a"), "v", clientv3.WithLease(id))
+		check(t, err)
+	}
+	c = c.restored(config)
+	check(t, c.grant(patient(t), other))
+	left, err := c.client.TimeToLive(patient(t), id, clientv3.WithAttachedKeys())
+	if check(t, err); len(left.Keys) != events {
+		t.Errorf("the restored lease lists %q", left.Keys)
+	}
+	check(t, c.revoke(patient(t), id))
+	if kvs := list(t, c.client, "/registry/events/").Kvs; len(kvs) > 0 {
+		t.Errorf("%d keys have outlasted their lease", len(kvs))
+	}
+}

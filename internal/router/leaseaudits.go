@@ -19,7 +19,7 @@ import (
 // holders returns the names of the shards in which clients may have used the leases of s.
 func (s *shard) holders() (names []string) {
 	c := s.router.cluster.Latest()
-	for _, other := range c.Shards {
+	for _, other := range c.Served() {
 		if other.Split != topology.Copying && slices.Contains(c.Lenders(other), c.Shard(s.Name)) {
 			names = append(names, other.Name)
 		}
