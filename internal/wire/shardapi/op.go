@@ -48,6 +48,7 @@ const (
 	OpRevisionOfAge                // Age: changes nothing, and replies with the revision that OpCompactByAge would compact to, as a varint
 	OpLeaseRecord                  // LeaseCopies that exist, to an owner; replies with how many it did not record, as a varint
 	OpAudited                      // the reply to OpAuditDue, once that audit has ended
+	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
 )
 
 // Reads are answered from one replica's memory.
@@ -74,7 +75,6 @@ const (
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive of one group, but also once the shard has moved out
 	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
 	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
-	OpFreeze                         // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
 	OpSealedCopies                   // no body; replies with the ID, the Serial and the seal's number of each sealed copy, as varints
 )
 
