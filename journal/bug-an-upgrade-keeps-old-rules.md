@@ -6,7 +6,7 @@ An independent test of the operator's tools found two ways. 29af93a keeps one li
 
 **Cause.** An own file with the same rules as the directory was taken for an edit, since 29af93a copies an edit there. It is also what every machine has that was founded with its rules. Only an `apply` that reached the machine set that aside.
 
-**Fix.** Such a machine asks the others, at its start and from then on. Once most run the same rules, they are the cluster's.
+**Fix.** Such a machine asks the others, at its start and from then on. Once all run the same rules, they are the cluster's: [most were not enough](bug-a-split-lifts-a-denial-after-an-upgrade.md).
 Never taking them for an edit was rejected: a split would then lift a denial that was saved on one machine.
 
 **Test.** `TestAnUpgradedMachineThatMissesAnApplyTakesItsRules`. **Limit.** A machine that is down from before the upgrade until after that `apply` has nobody to compare with. It denies what either list does until the next `apply`, and logs that at later starts.

@@ -72,3 +72,34 @@ func TestAnUpgradeNeedsNoEditThatBringsADenialBack(t *testing.T) {
 	f.start(name, "--config", own)
 	expectDenied(t, client, "/secret/a", false)
 }
+
+func TestASplitKeepsADenialThatMostMachinesSavedBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	current, names := f.Executable, []string{"a", "b", "c"}
+	f.Executable = harness.Release(t, harness.SecondRelease)
+	f.edit(small, "shards: [default]\nlanes: [{name: main, unified: true, routers: 1, machines: [b]}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	edited := filepath.Join(t.TempDir(), "edited.yaml")
+	write(t, edited, read(t, f.ConfigFile))
+	own := map[string]string{"a": f.ConfigFile, "b": edited, "c": edited}
+	for _, name := range names {
+		f.start(name, "--init", "--config", own[name])
+	}
+	f.waitReady()
+	write(t, edited, read(t, edited)+hiding)
+	f.waitUntil("the edit", func() bool { return len(f.fileOn("b").Admission.Rules)+len(f.fileOn("c").Admission.Rules) == 2 })
+	f.stopEach(names)
+	f.Executable = current
+	for _, name := range []string{"a", "c", "b"} { // b compares its rules before its router starts
+		f.start(name, "--config", own[name])
+	}
+	f.waitReady()
+
+	f.stop("c") // so that a's file wins
+	f.startFrom(read(t, edited)+"watch_progress_interval: 3s\n", "c")
+	f.waitReady()
+	f.change("split", sales, "sales")
+	_, client, _ := f.firstRouter()
+	expectDenied(t, client, "/secret/a", true)
+}

@@ -112,12 +112,13 @@ func loadOwn(o MachineOptions) (*topology.Cluster, error) {
 // mayBeEdit reports whether the rules come from an earlier build's directory, in which an edit took the place of the cluster's.
 func (b rulebook) mayBeEdit() bool { return b.Edited && !b.First && b.File.Equal(b.Cluster) }
 
-// confirmRules takes such rules for the cluster's once most machines turn out to run them, so that a later file replaces them.
+// confirmRules takes such rules for the cluster's once every machine turns out to run them, so that a later file replaces them.
+// Most are not enough: a split may spread the file of any other.
 func (l *Local) confirmRules(ctx context.Context) error {
 	l.mu.Lock()
 	now := l.site
 	l.mu.Unlock()
-	if !now.Rules.mayBeEdit() {
+	if !now.Rules.mayBeEdit() || len(now.cluster.Machines) > 1+len(now.informants()) {
 		return nil
 	}
 	client, err := now.asker()
@@ -125,15 +126,15 @@ func (l *Local) confirmRules(ctx context.Context) error {
 		return err
 	}
 	defer client.Close()
-	others, agreeing := now.informants(), 1
-	for _, a := range client.filesOn(ctx, others, now.cluster.Generation-1) {
+	agreeing := 1
+	for _, a := range client.filesOn(ctx, now.informants(), now.cluster.Generation-1) {
 		if a.Cluster != nil && !a.Unconfirmed && a.Cluster.Admission.Equal(now.Rules.Cluster) {
 			agreeing++
 		}
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if 2*agreeing <= 1+len(others) || l.cancel == nil || l.Rules != now.Rules {
+	if agreeing < len(now.cluster.Machines) || l.cancel == nil || l.Rules != now.Rules {
 		return nil
 	}
 	return l.changeRules(&rulebook{Cluster: l.Rules.Cluster, File: l.Rules.File, Heard: l.Rules.Heard})

@@ -56,6 +56,21 @@ func (s *session) checkDenials(target *topology.Cluster, o ApplyOptions) error {
 	return nil
 }
 
+// checkDenialsStay refuses to spread the cluster's file to a machine that would lose a denial by it.
+// Machines of one generation can differ, since an earlier release put an edit in place of the cluster's rules.
+func (s *session) checkDenialsStay() error {
+	for _, name := range slices.Sorted(maps.Keys(s.running)) {
+		now, then := s.running[name].Admission, s.cluster.Admission
+		if edit := s.supervisors[name].Edit; edit != nil {
+			now, then = edit.InForce, then.And(edit.File)
+		}
+		if lifted := now.LiftedBy(then); lifted != "" && !s.isBehind(name) {
+			return fmt.Errorf("%s runs a rule that denies %s, and other machines lack it: first give all the same rules with `keyspace apply`", name, lifted)
+		}
+	}
+	return nil
+}
+
 // editsToDrop returns the machines whose own rules give way to target's: all that checkDenials has answered for.
 func (s *session) editsToDrop(target *topology.Cluster) (machines []string) {
 	for _, name := range slices.Sorted(maps.Keys(s.running)) {

@@ -1,6 +1,7 @@
 package change
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -26,7 +27,7 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	}
 	defer s.lock.Close()
 	ctx, steady := s.lock.Guard(ctx), s.lock.Guard(context.WithoutCancel(ctx))
-	if err := s.checkOneProtocol(ctx); err != nil {
+	if err := cmp.Or(s.checkOneProtocol(ctx), s.checkDenialsStay()); err != nil {
 		return err
 	}
 	if err := s.addShard(ctx, n); err != nil {
