@@ -36,3 +36,5 @@ A leader with no copies now asks its lenders one more question a minute. There a
 
 **Tests.** `TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies`, `TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant`,
 `TestOnlyAnAuditOfThisEpochLetsALeaseBeRevoked` and `TestTheIDOfALostLeaseIsNotGrantedWhileItsCopyIsBeingEnded`.
+
+A test of this change found more: [stripes](bug-stripes-were-audited.md), [a copy that went to another lender](bug-an-audit-gives-a-copy-to-another-lender.md) and [Revokes that needed too many shards](bug-revokes-wait-for-late-audits.md).

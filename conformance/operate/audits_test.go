@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +13,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // chosenLeases is a cluster whose client chooses its leases' IDs, and puts their keys in the lease shard.
@@ -162,4 +164,65 @@ func TestAnAuditTakesNoStripeForAShard(t *testing.T) {
 	if kvs := list(t, c.client, "/registry/events/").Kvs; len(kvs) > 0 {
 		t.Errorf("%d keys have outlasted their lease", len(kvs))
 	}
+}
+
+// splitChosenLeases has the shard sales split off crds, and returns the cluster with a client of crds' own port too.
+func splitChosenLeases(t *testing.T, defaults string) (unified, crds chosenLeases) {
+	c := startChosenLeases(t, "shards: [{name: crds, prefixes: [/app/], replicas: 1}, "+defaults+"]")
+	run(t, c.Cluster, "split", "/app/s/", "sales", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
+	return c, chosenLeases{c.Cluster, t, c.Client("crds")}
+}
+
+func (c chosenLeases) putKey(key string, id clientv3.LeaseID) {
+	c.t.Helper()
+	_, err := c.client.Put(patient(c.t), key, "v", clientv3.WithLease(id))
+	check(c.t, err)
+}
+
+func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
+	const id = 7
+	c, crds := splitChosenLeases(t, "default")
+	check(t, c.grant(patient(t), id))
+	check(t, crds.grant(patient(t), id))
+	c.leaveBehind("default")
+	c.putKey("/app/s/a", id)
+	c.recoverFromBehind("default")
+	list(t, c.client, "/in/default")    // the router has found the new leader
+	check(t, c.grant(patient(t), id+1)) // which waits for the audits
+	check(t, crds.revoke(patient(t), id))
+	expect(t, c.client, "/app/s/a", "v")
+	c.putKey("/app/s/b", id)
+	check(t, c.revoke(patient(t), id))
+	if kvs := list(t, c.client, "/app/s/").Kvs; len(kvs) > 0 {
+		t.Errorf("%d keys have outlasted their lease", len(kvs))
+	}
+}
+
+func TestARecoveredShardRevokesItsOwnLeasesWithoutTheDefaultShard(t *testing.T) {
+	const id = 7
+	c, crds := splitChosenLeases(t, "{name: default, replicas: 1}")
+	others, err := c.client.Grant(patient(t), 3600)
+	check(t, err)
+	c.putKey("/app/s/others", others.ID)
+	c.Kill("default-1", "crds-1")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "crds-1")))
+	c.Restart("crds-1")
+	run(t, c.Cluster, "recover", "--shard", "crds", "--accept-data-loss", "--dir", c.Dir)
+	list(t, crds.client, "/app/a") // the router has found the new leader
+	check(t, crds.grant(patient(t), id))
+	crds.putKey("/app/s/own", id)
+	check(t, crds.revoke(patient(t), id))
+	if kvs := list(t, crds.client, "/app/s/").Kvs; len(kvs) != 1 || string(kvs[0].Key) != "/app/s/others" {
+		t.Errorf("the keys are %v, and only that of the other lease should be left", kvs)
+	}
+}
+
+func TestAShardThatHasBeenUpSinceARestoreIsNotNeededForARevoke(t *testing.T) {
+	const id, config = 1, "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"
+	c := startChosenLeases(t, config)
+	check(t, c.grant(patient(t), id))
+	c = c.restored(config)
+	c.WaitFor("the audit of pods", func(adminapi.Status) bool { return strings.Contains(c.Log("default-1"), "audited a shard's copies") })
+	c.Kill("pods-1")
+	check(t, c.revoke(patient(t), id))
 }

@@ -12,18 +12,12 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-// Only the default shard grants IDs that have this mark in their top 16 bits.
-// So no other shard's own lease can be taken for a copy of one.
-const defaultShardsMark, markShift = 0x7b5e, 48
-
-func isDefaultShardsID(id int64) bool { return id>>markShift == defaultShardsMark }
-
 // newLeaseID is random, so that routers and shards need not agree on anything.
 func (s *shard) newLeaseID() int64 {
 	if s.Shard == s.router.cluster.Default() {
-		return defaultShardsMark<<markShift | rand.Int64N(1<<markShift)
+		return shardapi.FirstDefaultShardsID + rand.Int64N(shardapi.DefaultShardsIDs)
 	}
-	return 1 + rand.Int64N(defaultShardsMark<<markShift-1)
+	return 1 + rand.Int64N(shardapi.FirstDefaultShardsID-1)
 }
 
 func (p *port) leaseGrant(call *rpc.Call) {
@@ -32,7 +26,7 @@ func (p *port) leaseGrant(call *rpc.Call) {
 		return
 	}
 	ttl, id := fields[0], fields[1]
-	if isDefaultShardsID(id) && p.home.Shard != p.cluster.Default() {
+	if shardapi.IsDefaultShardsID(id) && p.home.Shard != p.cluster.Default() {
 		c.fail(call, outcome{code: shardapi.LeaseExists})
 		return
 	}

@@ -2,11 +2,9 @@ package router
 
 import (
 	"context"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
-	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/leaseaudit"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -17,15 +15,7 @@ import (
 // This is a router's side of the rule at shardapi.AuditsField.
 
 // holders returns the names of the shards in which clients may have used the leases of s.
-func (s *shard) holders() (names []string) {
-	c := s.router.cluster.Latest()
-	for _, other := range c.Served() {
-		if other.Split != topology.Copying && slices.Contains(c.Lenders(other), c.Shard(s.Name)) {
-			names = append(names, other.Name)
-		}
-	}
-	return names
-}
+func (s *shard) holders() []string { return s.router.cluster.Latest().Borrowers(s.Name) }
 
 // needingAudits makes a request fail unless the named shards have been audited.
 func needingAudits(request []byte, holders ...string) []byte {
@@ -53,7 +43,7 @@ func (s *shard) awaitAudits(ctx context.Context, holders ...string) error {
 					return outcome{code: shardapi.NoLeader}
 				}
 				select {
-				case <-s.router.audits.DoChan(name, func() (any, error) { return s.router.audit(name), nil }):
+				case <-s.router.audits.DoChan(s.Name+"/"+name, func() (any, error) { return s.audit(name), nil }):
 				case <-ctx.Done():
 				}
 			}
@@ -64,11 +54,7 @@ func (s *shard) awaitAudits(ctx context.Context, holders ...string) error {
 }
 
 // audit goes on when its callers have left, so that a long one ends too. Each step times out by itself.
-func (r *router) audit(name string) bool {
-	holder := r.reach(name)
-	audit := leaseaudit.Audit{Name: name, Holder: holder.client}
-	for _, lender := range r.cluster.Latest().Lenders(r.cluster.Latest().Shard(name)) {
-		audit.Lenders = append(audit.Lenders, r.reach(lender.Name).client)
-	}
-	return audit.Run(context.Background())
+func (s *shard) audit(name string) bool {
+	reach := func(name string) leaseaudit.Shard { return s.router.reach(name).client }
+	return leaseaudit.RunFor(context.Background(), s.router.cluster.Latest(), s.Name, name, reach)
 }

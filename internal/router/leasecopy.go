@@ -26,7 +26,7 @@ func (p *port) submitWithCopies(call *rpc.Call, c claim, op shardapi.Op, spans [
 	var unmarked []int64
 	for i := range spans {
 		if id := spans[i].Lease; id != 0 {
-			if lender = p.home; !isDefaultShardsID(id) && !slices.Contains(unmarked, id) {
+			if lender = p.home; !shardapi.IsDefaultShardsID(id) && !slices.Contains(unmarked, id) {
 				unmarked = append(unmarked, id)
 			}
 		}

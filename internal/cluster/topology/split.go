@@ -163,6 +163,16 @@ func (c *Cluster) Lenders(s *Shard) (lenders []*Shard) {
 	return lenders
 }
 
+// Borrowers returns the names of the shards in which clients may have used the leases of the named one.
+func (c *Cluster) Borrowers(lender string) (names []string) {
+	for _, s := range c.Served() {
+		if s.Split != Copying && slices.Contains(c.Lenders(s), c.Shard(lender)) {
+			names = append(names, s.Name)
+		}
+	}
+	return names
+}
+
 // A NewShard is what an operator chooses for a shard that is split off. Zero values stand for the defaults.
 type NewShard struct {
 	Name     string

@@ -17,7 +17,7 @@ func (t *tender) wantAudit() {
 	}
 }
 
-// auditWhenDue audits a shard with no copies too, so that its lenders need not ask it when it may be down.
+// auditWhenDue audits the shard for itself and all its lenders.
 func (t *tender) auditWhenDue(ctx context.Context) {
 	audit := leaseaudit.Audit{Name: t.Shard.Name, Holder: t.holder}
 	for _, lender := range t.lenders {

@@ -55,8 +55,11 @@ type tender struct {
 	auditDue chan struct{}
 }
 
-// Run tends the shard's copies until ctx ends.
+// Run tends the shard's copies, and its record of other shards' copies, until ctx ends.
 func Run(ctx context.Context, o Options) {
+	var lending sync.WaitGroup
+	defer lending.Wait()
+	lending.Go(func() { auditBorrowers(ctx, o) })
 	if len(o.Cluster.Lenders(o.Shard)) == 0 {
 		return
 	}

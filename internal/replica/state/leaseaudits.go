@@ -50,13 +50,23 @@ func (s *Store) noteAudit(body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-func (x *execution) listUnrecorded(body []byte) shardapi.Code {
+func (s *Store) isUnrecorded(c shardapi.LeaseCopy) bool {
+	recorded, _ := s.leases.shared.Get(c)
+	return recorded != c
+}
+
+func (s *Store) hasGranted(c shardapi.LeaseCopy) bool {
+	l, exists := s.leases.get(c.ID)
+	return exists && !l.isCopy() && l.serial == c.Serial
+}
+
+func (x *execution) filterCopies(body []byte, keep func(shardapi.LeaseCopy) bool) shardapi.Code {
 	copies, err := shardapi.ParseLeaseCopies(body)
 	if err != nil {
 		return shardapi.Malformed
 	}
 	for _, c := range copies {
-		if recorded, _ := x.store.leases.shared.Get(c); recorded != c {
+		if keep(c) {
 			x.out = c.Append(x.out)
 		}
 	}

@@ -188,7 +188,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		x.listOwnLeases()
 		return shardapi.OK
 	case shardapi.OpUnrecorded:
-		return x.listUnrecorded(body)
+		return x.filterCopies(body, x.store.isUnrecorded)
+	case shardapi.OpGranted:
+		return x.filterCopies(body, x.store.hasGranted)
 	case shardapi.OpAuditDue:
 		return x.auditDue(body)
 	case shardapi.OpSealedCopies:

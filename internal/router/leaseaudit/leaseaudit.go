@@ -4,7 +4,7 @@
 // never expire, and a new lease with its ID would take them. So until a shard has been audited since a lender's epoch began,
 // that lender revokes nothing and grants no chosen ID: see shardapi.AuditsField.
 //
-// A shard's leader audits it unasked, and a router does when a call needs it. Any number of audits may run at once.
+// The leaders of a shard and of its lenders audit it unasked, and a router does when a call needs it. Any number of audits may run at once.
 package leaseaudit
 
 import (
@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -45,19 +46,51 @@ func (a Audit) Run(ctx context.Context) bool {
 			return false
 		}
 	}
+	if !a.eachPage(ctx, a.record) {
+		return false
+	}
+	for i, s := range shards {
+		if len(due[i]) > 0 && write(ctx, s, shardapi.OpAudited, due[i]).Code != shardapi.OK {
+			return false
+		}
+	}
+	return true
+}
+
+// RunFor audits the holder for one shard, itself or a lender, if that waits for it. It reaches only the shards that it needs.
+func RunFor(ctx context.Context, c *topology.Cluster, waiting, holder string, reach func(name string) Shard) bool {
+	s := reach(waiting)
+	due := read(ctx, s, shardapi.OpAuditDue, []byte(holder))
+	if due.Code != shardapi.OK || len(due.Body) == 0 || c.Shard(holder) == nil {
+		return due.Code == shardapi.OK
+	}
+	a := Audit{Name: holder, Holder: reach(holder)}
+	for _, lender := range c.Lenders(c.Shard(holder)) {
+		a.Lenders = append(a.Lenders, reach(lender.Name))
+	}
+	record := func(ctx context.Context, page []shardapi.LeaseCopy) bool {
+		ok := true
+		if waiting != holder {
+			page, ok = filter(ctx, s, shardapi.OpUnrecorded, page)
+		}
+		if ok && waiting != holder && waiting != c.Default().Name {
+			page, ok = a.reclaim(ctx, s, page)
+			page = slices.DeleteFunc(page, func(c shardapi.LeaseCopy) bool { return shardapi.IsDefaultShardsID(c.ID) })
+		}
+		return ok && a.record(ctx, page)
+	}
+	return a.eachPage(ctx, record) && write(ctx, s, shardapi.OpAudited, due.Body).Code == shardapi.OK
+}
+
+func (a Audit) eachPage(ctx context.Context, record func(context.Context, []shardapi.LeaseCopy) bool) bool {
 	for from, more := int64(math.MinInt64), true; more; from++ {
 		held, ok := a.held(ctx, from)
-		if !ok || len(held) > 0 && !a.record(ctx, held) {
+		if !ok || len(held) > 0 && !record(ctx, held) {
 			return false
 		}
 		if more = len(held) > 0; more {
 			from = held[len(held)-1].ID
 			more = from < math.MaxInt64
-		}
-	}
-	for i, s := range shards {
-		if len(due[i]) > 0 && write(ctx, s, shardapi.OpAudited, due[i]).Code != shardapi.OK {
-			return false
 		}
 	}
 	return true
@@ -77,6 +110,11 @@ func (a Audit) held(ctx context.Context, from int64) ([]shardapi.LeaseCopy, bool
 func (a Audit) record(ctx context.Context, page []shardapi.LeaseCopy) bool {
 	lost, ok := a.lost(ctx, page)
 	last := len(a.Lenders) - 1
+	for _, lender := range a.Lenders { // first, since another lender may have a lease with the same ID
+		if ok && last > 0 {
+			lost, ok = a.reclaim(ctx, lender, lost)
+		}
+	}
 	for _, lender := range a.Lenders[:last] {
 		if ok {
 			lost, ok = a.borrowAgain(ctx, lender, lost)
@@ -98,7 +136,7 @@ func (a Audit) record(ctx context.Context, page []shardapi.LeaseCopy) bool {
 // lost returns those of some copies that no lender has on record, and not because they have just ended.
 func (a Audit) lost(ctx context.Context, copies []shardapi.LeaseCopy) (lost []shardapi.LeaseCopy, ok bool) {
 	for _, lender := range a.Lenders {
-		if copies, ok = copiesIn(read(ctx, lender, shardapi.OpUnrecorded, shardapi.AppendLeaseCopies(nil, copies...))); len(copies) == 0 {
+		if copies, ok = filter(ctx, lender, shardapi.OpUnrecorded, copies); len(copies) == 0 {
 			return nil, ok
 		}
 	}
@@ -114,6 +152,16 @@ func (a Audit) lost(ctx context.Context, copies []shardapi.LeaseCopy) (lost []sh
 		}
 	}
 	return lost, true
+}
+
+// reclaim ties to the lender those copies that are of its very grants, and returns the others.
+func (a Audit) reclaim(ctx context.Context, lender Shard, copies []shardapi.LeaseCopy) (others []shardapi.LeaseCopy, ok bool) {
+	own, ok := filter(ctx, lender, shardapi.OpGranted, copies)
+	if !ok {
+		return nil, false
+	}
+	ended, ok := a.borrowAgain(ctx, lender, own)
+	return slices.DeleteFunc(copies, func(c shardapi.LeaseCopy) bool { return slices.Contains(own, c) }), ok && len(ended) == 0
 }
 
 // borrowAgain ties copies to the lender's leases with their IDs, and returns those for which it has none.
@@ -165,6 +213,14 @@ func write(ctx context.Context, s Shard, op shardapi.Op, body []byte) shardapi.R
 
 func read(ctx context.Context, s Shard, op shardapi.Op, body []byte) shardapi.Reply {
 	return s.Read(ctx, shardclient.Read{Op: op, Body: body, Linearizable: true})
+}
+
+// filter returns the copies that a read selects. It asks nothing if there are none.
+func filter(ctx context.Context, s Shard, op shardapi.Op, copies []shardapi.LeaseCopy) ([]shardapi.LeaseCopy, bool) {
+	if len(copies) == 0 {
+		return nil, true
+	}
+	return copiesIn(read(ctx, s, op, shardapi.AppendLeaseCopies(nil, copies...)))
 }
 
 func copiesIn(reply shardapi.Reply) ([]shardapi.LeaseCopy, bool) {

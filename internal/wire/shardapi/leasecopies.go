@@ -9,6 +9,15 @@ import (
 // MaxEndedCopies is how many copies one reply to OpEndedLeases lists.
 const MaxEndedCopies = 1024
 
+// Only the default shard grants the IDs in this range. So no other shard's own lease can be taken for a copy of one.
+const (
+	FirstDefaultShardsID = 0x7b5e * DefaultShardsIDs
+	DefaultShardsIDs     = 1 << 48
+)
+
+// IsDefaultShardsID reports whether only the default shard grants a lease ID.
+func IsDefaultShardsID(id int64) bool { return id&^(DefaultShardsIDs-1) == FirstDefaultShardsID }
+
 // AppendLeaseCopies appends a list of copies to b.
 func AppendLeaseCopies(b []byte, copies ...LeaseCopy) []byte {
 	for _, c := range copies {

@@ -76,6 +76,7 @@ const (
 	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
 	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
 	OpSealedCopies                   // no body; replies with the ID, the Serial and the seal's number of each sealed copy, as varints
+	OpGranted                        // LeaseCopies; replies with those whose lease the shard has, by its serial too
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
