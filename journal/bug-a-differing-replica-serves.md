@@ -27,8 +27,10 @@ the noise hides the cost there. It was not run under load or faults. It was drop
 | Until the next round, if a value is spoilt as it lies in memory and is neither written nor loaded again | A checksum in each version, checked at each read. That would still miss the index, and a reply's buffer |
 | Until the next round, if only its history differs, or if it lags by more revisions than the leader remembers | A sum over history, which replicas free at different times |
 | While a peer is down, or no majority agrees | Stopping the shard, since one against one does not tell which is wrong |
+| For good, if it leads as an emptied peer is rebuilt: the two then outvote the sound one (5 of 5, in an independent test of the digests) | Knowing that a replica is a copy of another, across restarts. Even then it is one against one |
 
 Only two replicas giving every answer rules a wrong one out, and that doubles every read.
 
 **Tests.** `TestAReplicaWhoseKeysDifferIsRebuiltUnasked` and `TestADigestShowsOtherKeysAtARecentRevision`. `TestReplicasAgree` and `TestComparisonsBesideFaultsAccuseNobody` check that sound replicas' digests agree.
-The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug.
+The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug, with `TestACopyOfAReplicaThatDiffersOutvotesNobody`.
+A second reader noted what that change lost: no test now shows a swap that is decided by a wrong live value, in the second before the comparison.

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -127,4 +128,23 @@ func TestALeaderThatDiffersIsRebuiltBeforeAFollower(t *testing.T) {
 	foundDiffering(t, c, wrongBefore, follower, leader)
 	run(t, c, "move-leader", leader, "--dir", c.Dir)
 	refused(t, c, leader+" has set its files aside", "check", "default", "--dir", c.Dir)
+}
+
+func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
+	t.Parallel()
+	const odd, sound, emptied = "default-1", "default-2", "default-3"
+	c := harness.Start(t, harness.Options{Config: small})
+	foundDiffering(t, c, wrongBefore, odd)
+	run(t, c, "move-leader", odd, "--dir", c.Dir)
+	dir := harness.Shard(c.WaitReady(), "default").Replicas[2].DataDir
+	c.Pause(emptied)
+	check(t, os.RemoveAll(dir))
+	c.Kill(emptied)
+	c.WaitFor("it to be rebuilt", func(adminapi.Status) bool { return strings.Contains(c.Log(odd)+c.Log(sound), "sent a snapshot") })
+	c.WaitReady()
+	var outvoted error
+	if out, _ := c.Run("check", "default", "--dir", c.Dir); strings.Contains(out, sound+" has set its files aside") {
+		outvoted = errors.New(out)
+	}
+	knownbug.MayShow(t, "a leader that differs passes that on to an emptied replica", outvoted) // unless it has lost the lead
 }
