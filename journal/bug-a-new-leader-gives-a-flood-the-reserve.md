@@ -1,6 +1,6 @@
 # Each new leader let a flood into the reserve
 
-**Found by** the [check on separate machines](checking-separate-machines.md), where a full shard stored 250,000 events after a power cut. **Made smaller, and still open.**
+**Found by** the [check on separate machines](checking-separate-machines.md), where a full shard stored 250,000 events after a power cut. **Open: a change made it smaller, and was undone.**
 
 **Cause.** A tenant is judged by its rate, averaged over a 32nd of its keys' TTL. A new leader's averages start at nothing, so a flood looked quiet until it had stored about a 32nd of the budget, or more if it had many namespaces.
 Those events stay for their TTL, and a few leaders used up the room that quiet tenants have.
@@ -30,6 +30,9 @@ We first chose 8 times, and `TestQuietTenantsPassAFullBudget` failed: chance in 
 
 **Cost.** In a new leader's first seconds, a burst counts for up to as much more as its tenant holds, so it is refused sooner.
 
+**Why it was undone.** An independent test filled a pod shard to 121 of 128 MiB, with no flood, and killed its leader. A tenant that held 18 MiB then put 300 small keys at 30 a second, and about 180 were refused: 3 of 3, even a minute after the failover,
+since the span began at the first put. Before the change none were. That takes one failover, where the bug takes several and a flood. The test's bound had also been loosened to fit the kept version, from half of the reserve to a quarter.
+
 **Left.** The first requests of a flood cannot be told from a quiet tenant's. To end this, the rates would have to be in the shard's state, which takes a new format.
 
-**Test.** `TestNewLeadersLeaveTheReserveToQuietTenants` fails without the change. Its second check, of what is left, is marked as a known bug.
+**Test.** `TestNewLeadersLeaveTheReserveToQuietTenants`, marked as a known bug.

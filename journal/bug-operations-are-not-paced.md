@@ -1,6 +1,6 @@
 # A flood delays renewals on a disk that limits operations
 
-**Found by** reading [the pacer's limits](pacing-bulk-writes.md), and shown in a model of a disk. **Fixed in that model, for bulk shards.** An independent test of floods did not show it on real limits of 2,200 and 3,000 operations a second, which its flood barely reached.
+**Found by** reading [the pacer's limits](pacing-bulk-writes.md), and shown in a model of a disk. **Open: a fix was built, and undone.** An independent test of floods did not show it on real limits of 2,200 and 3,000 operations a second, which its flood barely reached.
 
 **How it shows.** The model's disk allows a burst, and stops for a time once it is over its operations a second. Three bulk logs sync every millisecond, and a critical log every 5 ms. The critical p99 is then about one whole stop.
 
@@ -19,8 +19,8 @@ about half the time, or in every other window. The estimator wants 60% of three 
 
 None helps with the long stops, and the last, which helps most, spoils disks that limit bytes. So none was kept.
 
-**Fix.** We had thought that any fix needs to know which limit was met. It does not: a log that syncs seldom stores as many bytes, so a wrong guess costs a flood some delay and nothing else.
-After two critical stalls of 80 ms within 15 s, each bulk log syncs once in 20 ms for a minute (`spacing.go`). The gap is what the sync's bytes take at 256 KiB/s, so a lone small put waits a few ms at most.
+**The fix that was undone.** We had thought that any fix needs to know which limit was met. It does not: a log that syncs seldom stores as many bytes, so a wrong guess costs a flood some delay and nothing else.
+After two critical stalls of 80 ms within 15 s, each bulk log syncs once in 20 ms for a minute (dd0035b). The gap is what the sync's bytes take at 256 KiB/s, so a lone small put waits a few ms at most.
 
 | Version | Critical p99 in the model, ms |
 |---|---|
@@ -40,6 +40,10 @@ At 200 the p99 was 91 ms before the flood began, so the lease log alone was over
 
 **Cost.** While syncs are spaced, the model's bulk p99 is 39 ms. Stalls from any other cause set it off too. Under a lasting limit there is one stall a minute.
 
-**Left.** Normal shards' logs are not spaced, since every write of a pod would wait. Reads and a snapshot's steps are not counted either. Give critical shards a disk of their own.
+**Why it was undone.** "Some delay and nothing else" was a wrong guess: a writer that waits for each reply stores less. An independent test paused all three lease replicas ten times for 0.1 s, on a sound disk, which the bucket took for stalls.
+Eight writers then stored 247 events a second instead of 2,983, 64 stored 1,291 instead of 9,283, and 1,000 stored 19,567 instead of 25,147. That was real, and the bug has shown only in the model.
+A next try must tell a stalled disk from a process that did not run.
 
-**Tests.** `TestACriticalLogIsProtectedOnADiskThatLimitsOperations` and `TestSyncsAreSpacedOnlyWhileStallsRepeat`. `TestACriticalLogIsProtectedFromANormalShardsOperations` is marked as a known bug.
+**Way out.** Give critical shards a disk of their own.
+
+**Test.** `TestACriticalLogIsProtectedOnADiskThatLimitsOperations`, marked as a known bug.

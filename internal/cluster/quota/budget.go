@@ -27,10 +27,6 @@ const (
 	// one detects a flood early. The long one ranks tenants that write seldom.
 	shortSpan, longSpan = 1.0 / 32, 1.0 / 4
 
-	// A leader that begins in the reserve has seen only part of the short span. It takes the rest to have been alike,
-	// up to mostUnseen times what it has seen and no more than the tenant holds.
-	mostUnseen = 15
-
 	// Each tenant that is let in must leave this part of its claim free, for newcomers and for error.
 	spareClaim = 1.0 / 8
 
@@ -71,9 +67,7 @@ type Budget struct {
 
 	mu            sync.Mutex
 	tenants       map[uint64]*claimant
-	newcomers     claimant      // sums every tenant's first put, to catch a flood that uses a new namespace for each key
-	beganAt       time.Duration // of the first put
-	beganLate     bool          // that put found the shard in its reserve
+	newcomers     claimant // sums every tenant's first put, to catch a flood that uses a new namespace for each key
 	reviewedAt    time.Duration
 	reviewedFree  float64
 	usualLifetime float64 // of the last few hundred puts
@@ -157,9 +151,6 @@ func (b *Budget) Allow(now time.Duration, usedBytes int64, g Growth) (retryAfter
 func (b *Budget) admits(now time.Duration, free float64, g Growth) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if b.usualLifetime == 0 {
-		b.beganAt, b.beganLate = now, free <= b.reserve
-	}
 	available, horizon := free+b.overdrawn(), b.horizon(g.TTL)
 	if g.Held == 0 && b.tenants[g.Tenant] == nil {
 		if b.newcomers.ask(now, g, horizon, b.bytes); b.newcomersFlood() {
@@ -215,20 +206,12 @@ func (b *Budget) review(now time.Duration, free float64) {
 	}
 	slices.SortFunc(order, func(x, y *claimant) int { return cmp.Compare(x.rank(), y.rank()) })
 	for _, c := range order {
-		claim := max(c.held, c.projected(), c.short+b.unseen(now, c))
-		free -= claim - c.held + spareClaim*claim
+		free -= c.claim() - c.held + spareClaim*c.claim()
 		c.refused = free < 0
 	}
 }
 
-// unseen estimates what a tenant's short average lacks, from before this Budget began.
-func (b *Budget) unseen(now time.Duration, c *claimant) float64 {
-	if !b.beganLate {
-		return 0
-	}
-	spans := float64(max(now-b.beganAt, 1)) / (c.lifetime * shortSpan)
-	return min(c.short*min(1/math.Expm1(spans), mostUnseen), c.held)
-}
+func (c *claimant) claim() float64 { return max(c.held, c.projected()) }
 
 // rank orders tenants, the quietest first. It goes mostly by rate, since a quiet tenant may hold more than a small
 // flood. What they hold counts a little, since a new leader knows no rates yet.

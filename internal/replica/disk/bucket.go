@@ -10,7 +10,6 @@ import (
 // from a process that dies between two stores or a clock that jumps.
 type bucket struct {
 	estimator
-	spacing
 	provisioned atomic.Int64 // bytes a second that the operator says the disk has, or 0
 	paidAt      atomic.Int64 // when the bytes granted so far are paid for. Times are Unix nanoseconds
 
@@ -24,7 +23,7 @@ type bucket struct {
 
 const (
 	// bucketLayout is in the name of the shared file, which outlives a build. Raise it when a field changes.
-	bucketLayout = 5
+	bucketLayout = 4
 
 	windowLength = 100 * time.Millisecond
 	// Unused tokens accumulate for at most this long.
@@ -58,9 +57,6 @@ func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
 	b.reportedAt.Store(at)
 	if b.isLate(took) { // one stall is late for every replica on the disk, and counts once
 		b.late.Add(min(int64(took), max(at-b.lateUntil.Swap(at), 0)))
-	}
-	if took >= stallLength {
-		b.stalled(now, took)
 	}
 
 	start := b.windowStart.Load()

@@ -61,10 +61,8 @@ func (p *pacedFS) wrap(f File, use Use) File {
 		return &pacedFile{File: f, meter: p.meter, uncaches: p.bulk}
 	case p.critical:
 		return &timedFile{File: f, bucket: p.bucket}
-	case p.bulk:
-		return &spacedFile{pacedFile: pacedFile{File: f, meter: p.meter, lead: p.logLead, uncaches: true}, spacing: &p.bucket.spacing}
 	default:
-		return &pacedFile{File: f, meter: p.meter, lead: p.logLead}
+		return &pacedFile{File: f, meter: p.meter, lead: p.logLead, uncaches: p.bulk}
 	}
 }
 
@@ -178,18 +176,4 @@ func (f *pacedFile) Sync() error {
 		f.Uncache(synced)
 	}
 	return err
-}
-
-// A spacedFile is a bulk log, whose syncs keep to a spacing.
-type spacedFile struct {
-	pacedFile
-	spacing  *spacing
-	syncedAt atomic.Int64 // when the last sync began, in Unix nanoseconds
-}
-
-func (f *spacedFile) Sync() error {
-	now := time.Now()
-	time.Sleep(f.spacing.gap(now, f.unsynced.Load()) - time.Duration(now.UnixNano()-f.syncedAt.Load()).Abs())
-	f.syncedAt.Store(time.Now().UnixNano())
-	return f.pacedFile.Sync()
 }
