@@ -17,3 +17,5 @@
 A supervisor or command that dials a member's address still takes a removed machine's certificate from whoever answers there: supervisors must be able to tell a shard's first machine of its growth.
 
 **Tests.** `TestARemovedMachineIsShutOut`, and `TestARemovedMachineIsOnlyAMonitor`.
+
+It caused [three more bugs](bug-a-removal-shuts-out-members.md).

@@ -36,10 +36,10 @@ func verifyCommand() *cobra.Command {
 	}
 }
 
-// addRestoreFlag adds --restore, which calls use with what founds a replica, and the backup's cluster file.
-func addRestoreFlag(cmd *cobra.Command, use func(found host.Founder, layout string)) {
+// addRestoreFlag adds --restore, which calls use with what founds a replica, and the backup's directory.
+func addRestoreFlag(cmd *cobra.Command, use func(found host.Founder, dir string)) {
 	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(dir string) error {
-		use(backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr()), backup.Layout(dir))
+		use(backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr()), dir)
 		return checkLocalPath(dir)
 	})
 }

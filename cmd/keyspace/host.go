@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host"
 )
 
@@ -52,6 +53,8 @@ func hostCommand() *cobra.Command {
 	flags.StringVar(&probes, "probes", "", "a loopback `ADDRESS` at which to answer /livez and /readyz with no certificate")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
-	addRestoreFlag(cmd, func(found host.Founder, layout string) { o.Found, o.Layout = found, layout })
+	addRestoreFlag(cmd, func(found host.Founder, dir string) {
+		o.Found, o.Layout, o.Removals = found, backup.Layout(dir), backup.Removals(dir)
+	})
 	return cmd
 }

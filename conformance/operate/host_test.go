@@ -54,7 +54,7 @@ func (f *fleet) start(name string, more ...string) {
 	})
 	f.waitUntil(name+" to start", func() bool {
 		cluster, err := topology.Load(filepath.Join(f.Dir, name, "cluster.yaml"))
-		if err != nil {
+		if err != nil || cluster.Machine(name) == nil { // it is being renamed
 			return false
 		}
 		conn, err := net.Dial("tcp", cluster.Machine(name).AdminAddress)

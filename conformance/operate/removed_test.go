@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -17,41 +18,60 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
-func TestARemovedMachineIsShutOut(t *testing.T) {
-	t.Parallel()
+// planWithTLS plans a, b and c, and issues their certificates.
+func planWithTLS(t *testing.T) gate {
 	f := &fleet{harness.New(t, harness.Options{Config: small}), t, map[string]*harness.Process{}}
 	g := gate{fleet: f, certs: filepath.Join(filepath.Dir(f.ConfigFile), "certs")}
 	write(t, f.ConfigFile, fmt.Sprintf("port: %d\nshards: [default]\ntls: {dir: certs}\nmachines:\n%s", f.Port, machine("a")+machine("b")+machine("c")))
-	prepare := func(added ...string) {
-		for _, name := range added {
-			f.edit("\nmachines:\n", "\nmachines:\n"+machine(name))
-		}
-		run(t, f.Cluster, "plan", f.ConfigFile)
-		run(t, f.Cluster, "certs", "--config", f.ConfigFile, "--out", g.certs)
+	g.prepare()
+	return g
+}
+
+// prepare adds machines to the file, and issues the certificates that are missing.
+func (g gate) prepare(added ...string) {
+	for _, name := range added {
+		g.edit("\nmachines:\n", "\nmachines:\n"+machine(name))
 	}
-	ready := func() bool { return f.statusOn("b").Ready() }
-	prepare()
+	run(g.t, g.Cluster, "plan", g.ConfigFile)
+	run(g.t, g.Cluster, "certs", "--config", g.ConfigFile, "--out", g.certs)
+}
+
+// foundWithSpare founds a, b and c, and starts d beside them.
+func (g gate) foundWithSpare() {
 	for _, name := range []string{"a", "b", "c"} {
-		f.start(name, "--init")
+		g.start(name, "--init")
 	}
-	f.waitUntil("the cluster", ready)
-	prepare("d")
-	f.start("d")
-	old := credentials(t, g.certs, "peer-a")
-	// everywhere waits until a's certificate is let in, or is not, on all ports of the other machines.
-	everywhere := func(want bool) {
-		cluster, err := topology.Load(f.ConfigFile)
-		check(t, err)
-		f.waitUntil(fmt.Sprint("all ports to say ", want), func() bool { return letsIn(cluster, old, want) })
-	}
+	g.waitWhole()
+	g.prepare("d")
+	g.start("d")
+}
+
+func (g gate) waitWhole() {
+	g.t.Helper()
+	g.waitUntil("the cluster", func() bool { return g.statusOn("b").Ready() })
+}
+
+// everywhere waits until a certificate is let in, or is not, on all ports of the machines other than a.
+func (g gate) everywhere(config *tls.Config, want bool) {
+	g.t.Helper()
+	cluster, err := topology.Load(g.ConfigFile)
+	check(g.t, err)
+	g.waitUntil(fmt.Sprint("all ports to say ", want), func() bool { return letsIn(cluster, config, want) })
+}
+
+func TestARemovedMachineIsShutOut(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	g.foundWithSpare()
+	f, old := g.fleet, credentials(t, g.certs, "peer-a")
 
 	f.stop("a")
 	run(t, f.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
-	everywhere(false)
+	g.everywhere(old, false)
 	f.wipe("c") // a new directory hears of it too
 	f.start("c")
-	f.waitUntil("the cluster", ready)
-	everywhere(false)
+	g.waitWhole()
+	g.everywhere(old, false)
 
 	own := filepath.Join(f.Dir, "a", "cluster.yaml")
 	admin, err := adminapi.OpenFile(own, filepath.Join(g.certs, "admin-operator.crt"), filepath.Join(g.certs, "admin-operator.key"))
@@ -64,10 +84,10 @@ func TestARemovedMachineIsShutOut(t *testing.T) {
 	})
 
 	f.wipe("a")
-	prepare("a")
+	g.prepare("a")
 	f.start("a")
 	g.apply()
-	everywhere(true)
+	g.everywhere(old, true)
 
 	// A connection that is open does not outlast the machine.
 	cluster, err := topology.Load(f.ConfigFile)
@@ -80,6 +100,53 @@ func TestARemovedMachineIsShutOut(t *testing.T) {
 	if _, err := watch.Recv(); err == nil || ctx.Err() != nil {
 		t.Errorf("its watch gave %v", err)
 	}
+}
+
+func TestAReplaceShutsOutNoCertificateThatAMemberShares(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	for _, kind := range []string{".crt", ".key"} {
+		write(t, filepath.Join(g.certs, "peer-c"+kind), read(t, filepath.Join(g.certs, "peer-a"+kind)))
+	}
+	g.foundWithSpare()
+	g.stop("a")
+	if out := run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...); !strings.Contains(out, "since c presents one") {
+		t.Error("it did not say that the certificate stays good:\n", out)
+	}
+	for _, name := range []string{"b", "c", "d"} {
+		if _, err := os.Stat(filepath.Join(g.Dir, name, "removed-machines")); err == nil {
+			t.Error(name, "shuts a certificate out")
+		}
+	}
+	g.waitWhole()
+}
+
+func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	g.foundWithSpare()
+	old, stores := credentials(t, g.certs, "peer-a"), []string{"b", "c", "d"}
+	before, after := filepath.Join(t.TempDir(), "before"), filepath.Join(t.TempDir(), "after")
+	run(t, g.Cluster, "backup", before, "--dir", filepath.Join(g.Dir, "b"))
+	g.stop("a")
+	run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
+	run(t, g.Cluster, g.asOperator("backup", after)...)
+	for _, backup := range []string{before, after} {
+		g.wipe(stores...)
+		for _, name := range stores {
+			g.start(name, "--restore", backup)
+		}
+		g.waitWhole()
+		g.everywhere(old, false)
+	}
+
+	g.stop("d")
+	g.replace(`\bd\b`, "a")
+	check(t, os.RemoveAll(filepath.Join(g.Dir, "a")))
+	check(t, os.Rename(filepath.Join(g.Dir, "d"), filepath.Join(g.Dir, "a")))
+	g.start("a")
+	g.everywhere(old, true)
+	g.waitWhole()
 }
 
 // letsIn reports whether every port of the machines other than a gives the verdict that is wanted.

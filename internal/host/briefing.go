@@ -19,6 +19,7 @@ const briefAgain = 500 * time.Millisecond
 // awaitBriefing runs while the supervisor listens, so a command either finds it or has ended its pushes before it asks.
 func (l *Local) awaitBriefing(ctx context.Context) {
 	for said := false; ; said = true {
+		_ = l.keepCertificate() // keepLearning tries again
 		l.mu.Lock()
 		now := l.site
 		l.mu.Unlock()

@@ -185,7 +185,7 @@ func (l *Local) keepLearning(ctx context.Context) {
 		now := l.site
 		commanded := l.changing.held() && !l.unconfirmed && len(l.sittingOut) == 0
 		l.mu.Unlock()
-		waiting := cmp.Or(l.admitRenumbered(ctx, &now), l.confirmRules(ctx))
+		waiting := cmp.Or(l.admitRenumbered(ctx, &now), l.confirmRules(ctx), l.keepCertificate())
 		lesson, err := l.askAround(ctx, &now, round, commanded)
 		l.mu.Lock()
 		if l.cancel != nil && l.cluster.Generation == now.cluster.Generation && l.unconfirmed == now.unconfirmed { // or a command has been here

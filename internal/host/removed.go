@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -15,11 +16,31 @@ const removedFile = "removed-machines"
 
 // saveRemoved leaves out the machines that have been added again.
 func (s *site) saveRemoved() error {
-	names := slices.DeleteFunc(slices.Clone(s.Heritage.Removed), func(name string) bool { return s.cluster.Machine(name) != nil })
+	names := slices.DeleteFunc(s.Heritage.Removals.Names(), func(name string) bool { return s.cluster.Machine(name) != nil })
 	if len(names) == 0 {
 		return os.RemoveAll(s.dir.path(removedFile))
 	}
 	return s.dir.writeFile(s.dir.path(removedFile), []byte(strings.Join(names, "\n")+"\n"))
+}
+
+// keepCertificate takes the name in a member's own certificate off the list, as it must after a
+// rename, or if it shared the certificate of a machine that has left. The others hear of it when they next ask.
+func (l *Local) keepCertificate() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.cancel == nil || l.unconfirmed || l.dropped {
+		return nil
+	}
+	return l.addHeritage(adminapi.Heritage{Removals: l.Heritage.Removals.Keeping(l.certificates.Name())})
+}
+
+// restoredRemovals adds to a backup's the machines that have been dropped since, if the machine's own file is later.
+func restoredRemovals(own *topology.Cluster, o MachineOptions) adminapi.Removals {
+	text, _ := os.ReadFile(o.Layout) // the founder says what is wrong with the backup
+	if saved, err := own.ParseLater(text); err == nil && saved.Generation < own.Generation {
+		return o.Removals.Dropping(saved, own)
+	}
+	return o.Removals
 }
 
 // openTrust returns the certificates with which a machine here serves.

@@ -101,6 +101,8 @@ type MachineOptions struct {
 	Insecure   bool    // allow plaintext beyond loopback
 	NoRestart  bool
 	Output     io.Writer
+
+	Removals adminapi.Removals // with Layout, the machines that the backup's cluster had dropped
 }
 
 // StartMachine starts the processes that the cluster file places on a machine.
@@ -171,6 +173,8 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		if o.Layout == "" {
 			l.Original, l.Unheard = true, true
 			l.sittingOut = l.unprovenLoners()
+		} else {
+			l.Heritage.Removals = restoredRemovals(own, o)
 		}
 		l.Rules = &rulebook{Cluster: l.cluster.Admission, File: own.Admission}
 		l.unbriefed = o.Layout != "" // the machines that were restored before it may have gone on

@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const (
@@ -54,6 +55,8 @@ type Local struct {
 	workers    map[string]*worker
 	held       []io.Closer        // locks, reservations and servers, kept until Stop
 	cancel     context.CancelFunc // ends the tasks; nil unless processes are running
+
+	certificates *trust.Store // with which the supervisor serves; nil without TLS
 }
 
 // A worker keeps one process running.

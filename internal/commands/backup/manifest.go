@@ -20,6 +20,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 )
 
@@ -39,6 +40,8 @@ type Manifest struct {
 	Format int       `json:"format"`
 	Taken  time.Time `json:"taken"`
 	Shards []Shard   `json:"shards"`
+	// Removals has the machines whose certificates the cluster shut out.
+	Removals adminapi.Removals `json:"removals,omitempty"`
 }
 
 // A Shard describes one shard's file.

@@ -38,6 +38,12 @@ func readProtection(dir string) (hadTLS bool, rules access.Config, err error) {
 	return hadTLS, rules, err
 }
 
+// Removals returns the machines that a restore of the backup in dir must shut out.
+func Removals(dir string) adminapi.Removals {
+	manifest, _ := readManifest(dir) // Founder reports a failure
+	return manifest.Removals
+}
+
 // runningRules returns rules that deny whatever a router or a machine with replicas does. The
 // caller's file may be old, so its rules count only if none of them answers.
 func runningRules(ctx context.Context, client *adminapi.Client) access.Config {

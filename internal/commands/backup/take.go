@@ -72,6 +72,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if err != nil {
 		return err
 	}
+	manifest.Removals = client.Removals(ctx)
 	listing, err := json.MarshalIndent(manifest, "", "  ")
 	if err != nil {
 		return err

@@ -106,7 +106,7 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 	if err := stamp(generation); err != nil {
 		return err
 	}
-	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removed: dropped(s.cluster, next)})
+	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removals: s.removals(next)})
 	if next.Admission.LiftedBy(s.cluster.Admission) != "" {
 		s.heritage.Denied = generation
 	}
@@ -166,14 +166,17 @@ func firstMachines(from, to *topology.Cluster) (addresses []string) {
 	return addresses
 }
 
-// dropped returns the machines of from that to lacks. One that only has a new name there may keep its certificate.
-func dropped(from, to *topology.Cluster) (names []string) {
-	for _, m := range from.Machines {
-		if to.Machine(m.Name) == nil && to.MachineAt(m.AdminAddress) == nil {
-			names = append(names, m.Name)
+// removals shuts out the machines that next drops, but no certificate that one of its own presents. A silent one sees to that when it is back.
+func (s *session) removals(next *topology.Cluster) adminapi.Removals {
+	removals := s.heritage.Removals.Dropping(s.cluster, next)
+	for _, m := range next.Machines {
+		name := s.supervisors[m.Name].Certificate
+		if removals.Has(name) && next.Machine(name) == nil {
+			s.say("certificates named %s stay good, since %s presents one: to shut them out, replace the authority", name, m.Name)
 		}
+		removals = removals.Keeping(name)
 	}
-	return names
+	return removals
 }
 
 // isNew reports whether a machine's directory is new, so that it runs no replica whatever its file says.

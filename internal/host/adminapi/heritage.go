@@ -28,17 +28,17 @@ type Heritage struct {
 	Enforced int `json:"enforced,omitempty"`
 	// FirstMachines has the supervisors' addresses of the machines that held a shard's only replica when it grew, or may have.
 	FirstMachines []string `json:"first_machines,omitempty"`
-	// Removed has the names of the machines that commands have dropped, also if they have been added again.
-	Removed []string `json:"removed,omitempty"`
+	// Removals has the machines that commands have dropped, also if they have been added again.
+	Removals Removals `json:"removals,omitempty"`
 }
 
 // With returns all that h or other knows.
 func (h Heritage) With(other Heritage) Heritage {
-	union := func(a, b []string) []string { return slices.Compact(slices.Sorted(slices.Values(slices.Concat(a, b)))) }
+	first := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.FirstMachines, other.FirstMachines))))
 	return Heritage{
 		Epoch: max(h.Epoch, other.Epoch), Restored: max(h.Restored, other.Restored), Reserved: max(h.Reserved, other.Reserved),
 		Denied: max(h.Denied, other.Denied), Enforced: max(h.Enforced, other.Enforced),
-		FirstMachines: union(h.FirstMachines, other.FirstMachines), Removed: union(h.Removed, other.Removed),
+		FirstMachines: first, Removals: h.Removals.With(other.Removals),
 	}
 }
 

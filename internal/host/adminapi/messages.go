@@ -20,6 +20,8 @@ type ClusterFile struct {
 	Generation int    `json:"generation"`
 	Layout     string `json:"layout,omitempty"` // see LayoutName
 	Rules      string `json:"rules,omitempty"`  // see RulesName
+	// Certificate is the common name that the machine presents, which need not be its own.
+	Certificate string `json:"certificate,omitempty"`
 	// Unconfirmed says that the directory is new, and the file only the one that it was started with. Doubt says what it waits for.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 	Doubt       string `json:"doubt,omitempty"`

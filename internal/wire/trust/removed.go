@@ -37,6 +37,14 @@ func (m *material) isRemoved(cert *x509.Certificate) bool {
 	return slices.Contains(m.removed, name) && slices.Contains(cert.Subject.OrganizationalUnit, Peer.unit()) && name != m.pair.Leaf.Subject.CommonName
 }
 
+// Name returns the common name of the certificate in use, or "" without TLS.
+func (s *Store) Name() string {
+	if s == nil {
+		return ""
+	}
+	return s.current.Load().pair.Leaf.Subject.CommonName
+}
+
 // Removed reports whether the other end of a connection is a machine that the cluster has dropped.
 func (s *Store) Removed(state *tls.ConnectionState) bool {
 	return s != nil && state != nil && s.current.Load().isRemoved(state.PeerCertificates[0])
