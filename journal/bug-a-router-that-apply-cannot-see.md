@@ -18,12 +18,20 @@ A paused router has lost its connections by the time that it is replaced. The na
 
 **Tests.** `TestARouterThatWasReplacedWhilePausedServesNobody` and `TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff`. For the firewall, five tests apply a denial while a router's machine refuses connections, which is all that the command can see of one. They used to require that it succeed, and now that it make the change and fail.
 
-**Cost.** Calls to a dropped router that still runs fail or time out. An `apply` that takes a right away now also fails, with the change made, while a machine with routers has its service stopped.
+**Cost.** Calls to a dropped router that still runs fail or time out. In a cluster with denials, every `apply` now also fails, with the change made, while a machine with routers has its service stopped. That lasts until the machine is back, drained or replaced.
 
-A review found that every `apply` of a file with a denial failed so, since a repeat looked like any other. Machines now keep the generation that last took a right away,
-and the last at which a command saw every router deny. Only while the first is the later does an `apply` that denies nothing new make the check.
-`TestOnlyAnApplyThatTakesARightAwayNeedsEveryRouter` shows that, and the way on when the machine is dead.
-A denial that a silent machine has lifted in its own file is not new, so `apply` succeeds, says that the machine does not answer, and leaves it a later file to learn. That test of the five requires success again.
-The other four now also check that `apply` fails for no other reason.
+**A failed attempt to lower that cost** (8ac95db, undone). Machines kept the generation that last took a right away, and the last at which a command saw every router deny.
+An `apply` that denied nothing new made the check only while the first was the later. An independent test of that change got `apply` to exit 0 while a hung machine's router still granted the right, in three ways, each in 4 runs of 4:
+
+| How | Why the notes missed it |
+|---|---|
+| The denial had been lifted by saving the machines' own files | The cluster's rules had not changed |
+| The first `apply` failed, and the stores were restored before the second | A restore began without the notes |
+| One `apply` dropped the router and added the denial, and a second put the router back | The first had seen every router of its file deny |
+
+The router granted for about 0.5 s after it resumed, and for all 12 s that were watched if its supervisor was dead.
+The wrong guess was that the machines which answer can tell what a silent one allows. It may have lifted a denial in its own file, which no other knows.
+`TestAnApplyOfAnyDenialNeedsEveryRouter` has the three cases, and the ways on when the machine is dead. `TestAMissedApplyRestoresALiftedDenial` requires the failure again.
+These tests also check that `apply` fails for no other reason.
 
 **Still open.** If a machine is drained or replaced with `--force` while its supervisor alone is dead, its routers keep their rules for up to 5 s. The second test marks that as a known bug.

@@ -14,6 +14,6 @@ It cannot go by whether the denial is new, since the command may be a repeat. `d
 
 **Tests.** `TestAMissedDenialIsLearntWhileAnotherMachineIsDown`, and the row `paused` of `TestAMachineThatMissedADenialStopsLettingClientsIn`, which used to require that `apply` succeed.
 
-**Cost.** In a cluster with denials, every `apply` failed while a machine with routers was switched off, until it was drained or replaced. [Now only one that takes a right away does](bug-a-router-that-apply-cannot-see.md).
+**Cost.** In a cluster with denials, every `apply` fails while a machine with routers is switched off, until it is drained or replaced.
 
 Two holes that this left are closed too: [a firewall that rejects connections, and a machine that was replaced while it was paused](bug-a-router-that-apply-cannot-see.md).

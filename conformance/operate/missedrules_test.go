@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"syscall"
 	"testing"
@@ -79,7 +80,7 @@ func TestAMissedApplyRestoresALiftedDenial(t *testing.T) {
 
 			f.stop(name)
 			write(t, f.ConfigFile, applied+change)
-			f.change("apply")
+			f.applyUnsure()
 			f.start(name, "--config", own)
 			f.waitReady()
 			expectDenied(t, client, "/secret/a", true)
@@ -174,31 +175,65 @@ func TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff(t *testing.T) {
 	f.waitUntil("the replicas to hang up", func() bool { return errors.Join(serves(), serves()) == nil })
 }
 
-func TestOnlyAnApplyThatTakesARightAwayNeedsEveryRouter(t *testing.T) {
+// No answer of the others tells which rules the router on d has.
+func TestAnApplyOfAnyDenialNeedsEveryRouter(t *testing.T) {
 	t.Parallel()
-	for _, wayOn := range []string{"drain", "replace-machine"} {
-		t.Run(wayOn, func(t *testing.T) {
-			t.Parallel()
-			f := foundOneShard(t)
-			router, _, _ := f.firstRouter()
-			dead := router.Machine.Name
-			f.add("d")
-			write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
-			f.change("apply")
-			f.stop(dead)
-			f.edit("shards: [default]", "shards: [{name: default, budget: 600MiB}]")
-			f.change("apply")
-
+	stores := []string{"a", "b", "c"}
+	for name, lead := range map[string]func(f *fleet){
+		"lifted in saved files": func(f *fleet) {
+			applied := read(f.t, f.ConfigFile)
+			f.edit(hiding, noRules)
+			client := f.Dial(nil, f.file().Routers[3].Ports[0].Address)
+			f.waitUntil("the edit", func() bool { return !isDenied(f.t, client, "/secret/a") })
+			f.stop("d")
+			write(f.t, f.ConfigFile, applied)
+			f.applyUnsure()
+			f.add("e")
+			f.change("replace-machine", "d", "e")
+		},
+		"repeated after a restore": func(f *fleet) {
+			f.stop("d")
 			f.edit("/secret/", "/sec")
 			f.applyUnsure()
-			f.applyUnsure()
-			if wayOn == "drain" {
-				f.change(wayOn, dead)
-			} else {
-				f.change(wayOn, dead, "d")
+			saved := filepath.Join(f.t.TempDir(), "backup")
+			f.change("backup", saved)
+			f.wipe(stores...)
+			for _, name := range stores {
+				f.start(name, "--restore", saved)
 			}
+			f.waitUntil("default to commit", func() bool { return harness.Shard(f.statusOn("a"), "default").Committing })
+			f.applyUnsure()
+			f.change("drain", "d")
+		},
+		"a router is put back": func(f *fleet) {
+			f.stop("d")
+			f.edit("/secret/", "/sec")
+			whole := f.file()
+			f.edit("routers: 4", "routers: 3")
+			write(f.t, f.ConfigFile, regexp.MustCompile(`, main-d: d|(?m)^ *main-d[:/].*\n`).ReplaceAllString(read(f.t, f.ConfigFile), ""))
 			f.change("apply")
-			expectDenied(t, f.Dial(nil, f.file().Endpoints(nil)...), "/second", true)
+			text, err := whole.WithGeneration(f.file().Generation).Encode()
+			check(f.t, err)
+			write(f.t, f.ConfigFile, string(text))
+			f.applyUnsure()
+			f.start("d")
+			f.waitReady()
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t)
+			f.edit(small, hiding+"shards: [default]\nlanes: [{name: main, unified: true, routers: 4}]\n")
+			f.edit("machines:\n", "placement: {default-1: a, default-2: b, default-3: c, main-a: a, main-b: b, main-c: c, main-d: d}\nmachines:\n"+machine("d"))
+			run(t, f.Cluster, "plan", f.ConfigFile)
+			for _, name := range []string{"a", "b", "c", "d"} {
+				f.start(name, "--init")
+			}
+			f.waitReady()
+			f.change("apply")
+			lead(f)
+			f.change("apply")
+			expectDenied(t, f.Dial(nil, f.file().Endpoints(nil)...), "/secret/a", true)
 		})
 	}
 }

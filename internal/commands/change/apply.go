@@ -9,7 +9,6 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -45,9 +44,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	}
 	caps := s.gatherCaps(ctx)
 	edited, denying := s.editsToDrop(target), s.isDenying(target, o)
-	// A silent machine may have lifted a denial in its own file, and takes it back with a later one.
-	s.renew = (denying || !o.OnlyMoves && target.Admission.LiftedBy(access.Config{}) != "") &&
-		slices.ContainsFunc(target.Machines, func(m *topology.Machine) bool { return s.running[m.Name] == nil })
+	s.renew = denying && slices.ContainsFunc(target.Machines, func(m *topology.Machine) bool { return s.running[m.Name] == nil }) // for it to learn
 	// The first step moves no replica, and finishes a step that was interrupted.
 	if err := s.step(ctx, target, nil, stamp); err != nil {
 		return err
@@ -72,11 +69,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 		return err
 	}
 	s.conclude(before)
-	if err := s.checkEnforced(ctx, before, denying); err != nil || !denying {
-		return err
-	}
-	s.noteEnforced(ctx)
-	return nil
+	return s.checkEnforced(ctx, before, denying)
 }
 
 // review says what a change will do, and refuses one that would cause an outage.

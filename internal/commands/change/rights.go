@@ -100,27 +100,13 @@ func (s *session) dropEdits(ctx context.Context, machines []string) error {
 	return nil
 }
 
-// isDenying reports whether a command takes a right away. So does an `apply` that goes on with one which did,
-// and has not succeeded. An earlier release's supervisors keep no note of that.
+// isDenying reports whether a command may take a right away. An `apply` of any denial may, since it can be the repeat of one that did not finish.
 func (s *session) isDenying(target *topology.Cluster, o ApplyOptions) bool {
-	before := s.cluster.Admission
-	unnoted := slices.ContainsFunc(slices.Collect(maps.Values(s.supervisors)), adminapi.ClusterFile.FromEarlierRelease)
-	if !o.OnlyMoves && (unnoted || s.heritage.Denied > s.heritage.Enforced) {
-		before = access.Config{}
+	before := access.Config{}
+	if o.OnlyMoves {
+		before = s.cluster.Admission
 	}
 	return target.Admission.LiftedBy(before) != ""
-}
-
-// noteEnforced tells the machines that the denials hold everywhere. If none hears, the next `apply` only checks them again.
-func (s *session) noteEnforced(ctx context.Context) {
-	text, err := s.cluster.Encode()
-	if err != nil {
-		return
-	}
-	s.heritage.Enforced = s.cluster.Generation
-	_ = s.onEach(slices.DeleteFunc(slices.Collect(maps.Keys(s.running)), func(name string) bool { return !s.isStore(name) }), func(address string) error {
-		return s.tell(ctx, address, "/offer", adminapi.ClusterFile{Text: string(text), Heritage: s.heritage})
-	})
 }
 
 // checkEnforced fails if a router allows what the cluster's rules deny, as one does whose supervisor is dead.

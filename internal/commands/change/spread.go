@@ -107,9 +107,6 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		return err
 	}
 	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removals: s.removals(next)})
-	if next.Admission.LiftedBy(s.cluster.Admission) != "" {
-		s.heritage.Denied = generation
-	}
 	s.cluster, s.renew = next, false
 	if err := s.push(ctx, losers); err != nil {
 		return err

@@ -23,9 +23,6 @@ type Heritage struct {
 	Restored uint64 `json:"restored,omitempty"`
 	// Reserved is the latest generation that a command has set out to give a file. Some machine may run it, so no other file gets it.
 	Reserved int `json:"reserved,omitempty"`
-	// Denied is the latest generation that took a right away, and Enforced the latest whose denials every router was seen to have.
-	Denied   int `json:"denied,omitempty"`
-	Enforced int `json:"enforced,omitempty"`
 	// FirstMachines has the supervisors' addresses of the machines that held a shard's only replica when it grew, or may have.
 	FirstMachines []string `json:"first_machines,omitempty"`
 	// Removals has the machines that commands have dropped, also if they have been added again.
@@ -37,7 +34,6 @@ func (h Heritage) With(other Heritage) Heritage {
 	first := slices.Compact(slices.Sorted(slices.Values(slices.Concat(h.FirstMachines, other.FirstMachines))))
 	return Heritage{
 		Epoch: max(h.Epoch, other.Epoch), Restored: max(h.Restored, other.Restored), Reserved: max(h.Reserved, other.Reserved),
-		Denied: max(h.Denied, other.Denied), Enforced: max(h.Enforced, other.Enforced),
 		FirstMachines: first, Removals: h.Removals.With(other.Removals),
 	}
 }
