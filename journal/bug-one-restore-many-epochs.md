@@ -32,5 +32,16 @@ Dropped on paper:
 
 **Cost.** A restored machine's routers start once most machines of some shard answer. In an upgraded cluster, a supervisor asks every replica for its status in each round in which it hears an earlier epoch than the latest.
 
-**Limits**, by reading. A machine whose restore never ended takes a second restore with the same layout for the same one. A machine that is restored late with a file that has its replicas elsewhere than the first restore's, and is older than the cluster's, still counts as a later restore.
+**Still open.** An independent test of this fix showed two faults, and each has a marked test.
+
+| How it shows | Cause | Test |
+|---|---|---|
+| A machine that has run with the restored ones, even with an empty directory, is restored with the first file after an `apply`. It keeps that file and takes denied puts, and changes are refused (4 runs of 4, as before this fix) | The others stopped awaiting it once it had their epoch, so its restore counts as a later one of the whole cluster | `TestAMachineThatIsRestoredAgainAfterAnApply` |
+| A restore lacks one machine, has an `apply`, and is done again. A machine with its directory from the first passes for current, and the others enforce its file's denial (3 runs of 3, new with this fix) | It still awaits the missing machine, and takes its epoch from the second restore | `TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext` |
+
+No fix has been tried. The two pull opposite ways: awaiting a machine for longer mends the first and widens the second. A fix needs a name for each restore that its machines share, which neither the backup nor the layout gives.
+The refusal in the first case advised giving up the sound machines. It now begins with the way on, which is to restore the one machine with the current file, and the test follows that.
+It and the replicas' advice on mixed restores now say to move directories aside.
+
+**Limits**, by reading. A machine that is restored late with a file that has its replicas elsewhere than the first restore's, and is older than the cluster's, still counts as a later restore.
 Shards that were split off are no witnesses, so a recovery of all the others by an earlier release still looks like a restore to a machine that missed it.

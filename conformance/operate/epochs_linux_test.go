@@ -1,15 +1,21 @@
 package operate
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // placed returns a running fleet in which d has nothing but the only replica of a second shard.
@@ -30,14 +36,8 @@ func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 	for _, others := range []string{"running", "stopped"} {
 		t.Run(others, func(t *testing.T) {
 			t.Parallel()
-			f := placed(t)
-			first, saved, early := filepath.Join(t.TempDir(), "first.yaml"), filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
-			write(t, first, read(t, f.ConfigFile))
-			run(t, f.Cluster, "backup", saved, "--config", first)
-			f.wipe("a", "b", "c", "d")
-			for _, name := range early {
-				f.start(name, "--restore", saved)
-			}
+			early := []string{"a", "b", "c"}
+			f, first, saved := restoredOn(t, early...)
 			write(t, f.ConfigFile, read(t, first)+hiding)
 			f.push(f.file(), early...) // as far as `apply` gets while it waits for d's shard
 			if others == "stopped" {
@@ -58,6 +58,77 @@ func TestAMachineThatIsRestoredAfterAnApplyFollowsTheOthers(t *testing.T) {
 			expectDenied(t, client, "/secret/a", true)
 		})
 	}
+}
+
+// restoredOn returns a placed fleet that is wiped and then restored on some machines, its first file, and the backup.
+func restoredOn(t *testing.T, names ...string) (f *fleet, first, saved string) {
+	f, first, saved = placed(t), filepath.Join(t.TempDir(), "first.yaml"), filepath.Join(t.TempDir(), "backup")
+	write(t, first, read(t, f.ConfigFile))
+	run(t, f.Cluster, "backup", saved, "--config", first)
+	f.wipe("a", "b", "c", "d")
+	for _, name := range names {
+		f.start(name, "--restore", saved)
+	}
+	return f, first, saved
+}
+
+// deniesWithin reports whether the router on a machine comes to deny what hiding does. Its shard need not serve.
+func (f *fleet) deniesWithin(limit time.Duration, machine string) bool {
+	client := f.Dial(nil, routerOn(f.file(), machine))
+	for began := time.Now(); time.Since(began) < limit; time.Sleep(50 * time.Millisecond) {
+		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
+		_, err := client.Get(ctx, "/secret/a")
+		cancel()
+		if errors.Is(err, rpctypes.ErrPermissionDenied) {
+			return true
+		}
+	}
+	return false
+}
+
+func TestAMachineThatIsRestoredAgainAfterAnApply(t *testing.T) {
+	t.Parallel()
+	f, first, saved := restoredOn(t, "a", "b", "c", "d")
+	f.waitReady()
+	f.waitUntil("the restore to end", func() bool {
+		return !slices.ContainsFunc([]string{"a", "b", "c"}, func(name string) bool {
+			return strings.Contains(read(t, filepath.Join(f.Dir, name, "host.json")), `"awaited"`)
+		})
+	})
+	write(t, f.ConfigFile, read(t, first)+hiding)
+	f.change("apply")
+	f.wipe("d")
+	f.start("d", "--config", first, "--restore", saved)
+	var broken error
+	if !isDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a") {
+		broken = errors.New("d grants what the cluster denies")
+		refused(t, f.Cluster, "move their directories aside, and restore them with that file", "apply", "--config", f.ConfigFile)
+	}
+	knownbug.MayShow(t, "a machine that is restored again keeps the first file", broken)
+
+	f.wipe("d")
+	f.start("d", "--restore", saved)
+	f.waitReady()
+	f.change("apply")
+	expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
+}
+
+func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
+	t.Parallel()
+	f, first, saved := restoredOn(t, "a", "b", "c")
+	write(t, f.ConfigFile, read(t, first)+hiding)
+	f.push(f.file(), "a", "b", "c")
+	f.stop("c")
+	f.wipe("a", "b")
+	for _, name := range []string{"a", "b", "d"} {
+		f.start(name, "--config", first, "--restore", saved)
+	}
+	f.start("c", "--config", first)
+	var broken error
+	if f.deniesWithin(15*time.Second, "a") {
+		broken = errors.New("a has taken a rule of the restore that was given up")
+	}
+	knownbug.MayShow(t, "a machine from an unfinished restore passes for current in the next", broken)
 }
 
 func routerOn(c *topology.Cluster, machine string) (address string) {

@@ -28,8 +28,8 @@ func (s *session) checkNewestIsReal(ctx context.Context) error {
 		}
 		ahead := slices.DeleteFunc(slices.Sorted(maps.Keys(s.running)), func(name string) bool { return s.running[name].Generation <= old.Generation+1 })
 		return fmt.Errorf("most machines run generation %d, and %s has %d, as a machine from before a restore would. "+
-			"If the cluster was restored, stop `keyspace host` there, and start it with a new directory. If not, that may hold the last copy of a shard: "+
-			"keep it, and start the other machines with new directories, one at a time",
+			"If the cluster was restored, stop `keyspace host` there, move its directory aside, and start it with a new one. If not, that may hold the last copy of a shard: "+
+			"keep it, move the other machines' directories aside, and start them with new directories, one at a time",
 			old.Generation, adminapi.Abridge(ahead, false), s.cluster.Generation)
 	}
 	return nil
@@ -55,7 +55,8 @@ func (s *session) checkNewestEpoch(ctx context.Context) error {
 		return nil
 	}
 	return fmt.Errorf("the file of %s, generation %d, is from before a restore that %s took part in. "+
-		"Stop `keyspace host` on the machines whose data you have given up, and start them with new directories. "+
+		"If you meant to keep that file's cluster, stop the restored machines, move their directories aside, and restore them with that file. "+
+		"Otherwise stop `keyspace host` on the machines whose data you have given up, move their directories aside, and start them with new directories. "+
 		"Keep the old ones until `keyspace status` shows every shard whole, since one may hold a last copy",
 		adminapi.Abridge(holders, false), s.cluster.Generation, adminapi.Abridge(later, false))
 }

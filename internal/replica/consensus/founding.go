@@ -43,9 +43,9 @@ func (n *Node) meetFounders(reports map[uint64]heardReport) bool {
 	case agreed:
 		return false
 	case len(unlike) > 0 && n.Epoch == 0:
-		n.waitFor(fmt.Sprintf("founded empty, unlike %s: `keyspace recover` keeps their data, and emptying their directories drops it", n.names(unlike)))
+		n.waitFor(fmt.Sprintf("founded empty, unlike %s: `keyspace recover` keeps their data, and moving their directories aside drops it", n.names(unlike)))
 	case len(unlike) > 0 && founders < n.quorum():
-		n.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas from one backup, or empty this one's directory to keep their data", n.names(unlike)))
+		n.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas from one backup, or move this one's directory aside to keep their data", n.names(unlike)))
 	case len(absent) > 0:
 		n.waitForAbsent(absent)
 	case founders < n.quorum():

@@ -230,7 +230,7 @@ func (n *Node) weighReports() {
 	case t.lost >= t.quorum:
 		n.waitFor(fmt.Sprintf("%d of %d replicas have lost data, so acknowledged writes may be gone", t.lost, len(t.voters)))
 	case len(n.later(r.reports)) > 0:
-		n.waitFor(fmt.Sprintf("the data of %s is from a later restore or recovery: empty the directories of those that hold the wrong data", n.names(n.later(r.reports))))
+		n.waitFor(fmt.Sprintf("the data of %s is from a later restore or recovery: move aside the directories of those that hold the wrong data", n.names(n.later(r.reports))))
 	case len(t.absent) > 0:
 		n.waitForAbsent(t.absent)
 	default:
