@@ -154,7 +154,7 @@ func (a *applier) restore() error {
 	meta, err := a.log.ReadSnapshot(func(r io.Reader) error {
 		store, err := state.Restore(r)
 		if err == nil {
-			a.store.Store(store)
+			a.use(store)
 			err = a.checkStriping(store)
 		}
 		return err

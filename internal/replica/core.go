@@ -96,7 +96,7 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 	hard, _, _ := log.InitialState() // which has no error
 	c.replayTo = hard.GetCommit()
 	c.ctx, c.fail = context.WithCancelCause(context.Background())
-	c.store.Store(state.New())
+	c.use(state.New())
 	c.tickedAt.Store(int64(p.now()))
 	c.freeing.hopefulAt.Store(int64(p.now()))
 	c.ticks = newMetronome(p.now())
@@ -306,4 +306,9 @@ func (o outputs) SendSnapshot(to uint64, m consensus.Message) {
 		}
 		o.drive(func(n *consensus.Node) { n.SnapshotSent(to, err == nil) })
 	})
+}
+
+func (c *core) use(store *state.Store) {
+	store.TimeSealsBy(c.now)
+	c.store.Store(store)
 }

@@ -41,6 +41,7 @@ type leases struct {
 	seals      map[int64]int64 // their numbers, by the IDs of leases and copies
 	young      []youngSeal     // oldest first; only appended to and cut at the front, so a read may share it
 	began      func(lease)     // unless nil, is told of each new ID
+	sealClock  func() time.Duration
 	copyRecords
 }
 

@@ -57,8 +57,8 @@ func (s *Store) unseal(id int64) {
 func (s *Store) setSeal(id, number int64) {
 	if s.leases.seals[id] = number; number == 0 {
 		delete(s.leases.seals, id)
-	} else if l, ok := s.leases.get(id); ok && l.isCopy() {
-		s.leases.young = append(s.leases.stillYoung(s.leases.young), youngSeal{id, number, time.Now()})
+	} else if l, ok := s.leases.get(id); ok && l.isCopy() && s.leases.sealClock != nil {
+		s.leases.young = append(s.leases.stillYoung(s.leases.young), youngSeal{id, number, s.leases.sealClock()})
 	}
 	for i := range s.ledgers {
 		l := &s.ledgers[i]
@@ -75,12 +75,15 @@ func (l *ledger) issueSeal(id, number int64) {
 // A youngSeal says when this replica saw a copy sealed. It only makes reads wait, and is no part of the replicated state.
 type youngSeal struct {
 	id, number int64
-	at         time.Time
+	at         time.Duration
 }
+
+// TimeSealsBy gives a store that is not yet in use the clock by which seals grow old. Without one, none is young.
+func (s *Store) TimeSealsBy(clock func() time.Duration) { s.leases.sealClock = clock }
 
 // stillYoung cuts off the front of a list the seals that have gone or grown old.
 func (ls *leases) stillYoung(list []youngSeal) []youngSeal {
-	for len(list) > 0 && (ls.seals[list[0].id] != list[0].number || time.Since(list[0].at) >= shardapi.SealYouth) {
+	for len(list) > 0 && (ls.seals[list[0].id] != list[0].number || ls.sealClock()-list[0].at >= shardapi.SealYouth) {
 		list = list[1:]
 	}
 	return list
