@@ -39,7 +39,11 @@ Dropped on paper:
 | A machine that has run with the restored ones, even with an empty directory, is restored with the first file after an `apply`. It keeps that file and takes denied puts, and changes are refused (4 runs of 4, as before this fix) | The others stopped awaiting it once it had their epoch, so its restore counts as a later one of the whole cluster | `TestAMachineThatIsRestoredAgainAfterAnApply` |
 | A restore lacks one machine, has an `apply`, and is done again. A machine with its directory from the first passes for current, and the others enforce its file's denial (3 runs of 3, new with this fix) | It still awaits the missing machine, and takes its epoch from the second restore | `TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext` |
 
-No fix has been tried. The two pull opposite ways: awaiting a machine for longer mends the first and widens the second. A fix needs a name for each restore that its machines share, which neither the backup nor the layout gives.
+The second is mended in part. A restored machine tells the epoch that it was restored in, while it awaits any other. A machine stops awaiting once most of those that it had heard, and two at least, tell a later one with an older file.
+One is not enough, since it may only have lost its disk. With that, the case that showed the fault passed, in one run, and the test requires it.
+The fault stays if the old machine hears the missing one without those others, which looks just like a late restore. The test marks that.
+
+No fix of the first has been tried. The two pull opposite ways: awaiting a machine for longer mends the first and widens the second. A whole fix needs a name for each restore that its machines share, which neither the backup nor the layout gives.
 The refusal in the first case advised giving up the sound machines. It now begins with the way on, which is to restore the one machine with the current file, and the test follows that.
 It and the replicas' advice on mixed restores now say to move directories aside.
 

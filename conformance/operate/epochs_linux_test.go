@@ -1,16 +1,13 @@
 package operate
 
 import (
-	"context"
+	"encoding/json"
 	"errors"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
-	"time"
-
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -72,29 +69,23 @@ func restoredOn(t *testing.T, names ...string) (f *fleet, first, saved string) {
 	return f, first, saved
 }
 
-// deniesWithin reports whether the router on a machine comes to deny what hiding does. Its shard need not serve.
-func (f *fleet) deniesWithin(limit time.Duration, machine string) bool {
-	client := f.Dial(nil, routerOn(f.file(), machine))
-	for began := time.Now(); time.Since(began) < limit; time.Sleep(50 * time.Millisecond) {
-		ctx, cancel := context.WithTimeout(f.t.Context(), time.Second)
-		_, err := client.Get(ctx, "/secret/a")
-		cancel()
-		if errors.Is(err, rpctypes.ErrPermissionDenied) {
-			return true
-		}
-	}
-	return false
+// waitAwaiting waits until a restored machine has heard all the others but some.
+func (f *fleet) waitAwaiting(name string, others ...string) {
+	f.t.Helper()
+	f.waitUntil(name+" to hear the restored machines", func() bool {
+		var saved struct{ Restoring struct{ Awaited []string } }
+		check(f.t, json.Unmarshal([]byte(read(f.t, filepath.Join(f.Dir, name, "host.json"))), &saved))
+		return slices.Equal(saved.Restoring.Awaited, others)
+	})
 }
 
 func TestAMachineThatIsRestoredAgainAfterAnApply(t *testing.T) {
 	t.Parallel()
 	f, first, saved := restoredOn(t, "a", "b", "c", "d")
 	f.waitReady()
-	f.waitUntil("the restore to end", func() bool {
-		return !slices.ContainsFunc([]string{"a", "b", "c"}, func(name string) bool {
-			return strings.Contains(read(t, filepath.Join(f.Dir, name, "host.json")), `"awaited"`)
-		})
-	})
+	for _, name := range []string{"a", "b", "c"} {
+		f.waitAwaiting(name)
+	}
 	write(t, f.ConfigFile, read(t, first)+hiding)
 	f.change("apply")
 	f.wipe("d")
@@ -115,20 +106,35 @@ func TestAMachineThatIsRestoredAgainAfterAnApply(t *testing.T) {
 
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 	t.Parallel()
-	f, first, saved := restoredOn(t, "a", "b", "c")
-	write(t, f.ConfigFile, read(t, first)+hiding)
-	f.push(f.file(), "a", "b", "c")
-	f.stop("c")
-	f.wipe("a", "b")
-	for _, name := range []string{"a", "b", "d"} {
-		f.start(name, "--config", first, "--restore", saved)
+	for how, away := range map[string][]string{"its fellows answer": nil, "its fellows are away": {"a", "b"}} {
+		t.Run(how, func(t *testing.T) {
+			t.Parallel()
+			f, first, saved := restoredOn(t, "a", "b", "c")
+			f.waitAwaiting("c", "d")
+			write(t, f.ConfigFile, read(t, first)+hiding)
+			f.push(f.file(), "a", "b", "c")
+			f.stop("c")
+			f.wipe("a", "b")
+			for _, name := range []string{"d", "a", "b"} {
+				f.start(name, "--config", first, "--restore", saved)
+			}
+			f.stopEach(away)
+			f.start("c", "--config", first)
+			f.waitAwaiting("c")
+			for _, name := range away {
+				f.start(name, "--config", first)
+			}
+			var broken error
+			if out, _ := f.Run("apply", "--dry-run", "--config", first); !strings.Contains(out, "the file of c, generation 1, is from before a restore") {
+				broken = errors.New(out)
+			}
+			if away == nil {
+				check(t, broken)
+			} else {
+				knownbug.MayShow(t, "a machine from an unfinished restore passes for current in the next", broken)
+			}
+		})
 	}
-	f.start("c", "--config", first)
-	var broken error
-	if f.deniesWithin(15*time.Second, "a") {
-		broken = errors.New("a has taken a rule of the restore that was given up")
-	}
-	knownbug.MayShow(t, "a machine from an unfinished restore passes for current in the next", broken)
 }
 
 func routerOn(c *topology.Cluster, machine string) (address string) {

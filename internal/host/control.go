@@ -77,7 +77,7 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 func (l *Local) showCluster(r *http.Request) (any, error) {
 	file := adminapi.ClusterFile{
 		Build: build.This(), ID: l.cluster.ID, Generation: l.cluster.Generation, Layout: adminapi.LayoutName(l.cluster), Rules: adminapi.RulesName(l.cluster),
-		Certificate: l.certificates.Name(), Heritage: l.Heritage, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
+		Certificate: l.certificates.Name(), Heritage: l.Heritage, RestoredIn: l.Restoring.Began, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
 	}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil

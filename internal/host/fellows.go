@@ -13,6 +13,7 @@ import (
 
 // restoring is a restore that this machine has not seen the end of.
 type restoring struct {
+	Began   uint64   `json:"began,omitempty"` // the epoch that this machine was restored in
 	Places  string   `json:"places"`
 	Awaited []string `json:"awaited"` // machines with replicas that have not answered in this one's epoch
 }
@@ -30,12 +31,28 @@ func (s *site) noteRestore() {
 	if s.Heritage.Restored = s.Heritage.Epoch; s.Heritage.Epoch == 0 {
 		return
 	}
-	s.Restoring = restoring{Places: adminapi.PlacesIn(adminapi.LayoutName(s.cluster))}
+	s.Restoring = restoring{Began: s.Heritage.Epoch, Places: adminapi.PlacesIn(adminapi.LayoutName(s.cluster))}
 	for _, m := range s.cluster.Machines {
 		if !s.runs(m) && len(replicasOn(s.cluster, m)) > 0 {
 			s.Restoring.Awaited = append(s.Restoring.Awaited, m.Name)
 		}
 	}
+}
+
+// isRestoredWithout reports whether most of the fellows that this machine has heard have been restored again, with an older file.
+// The awaited ones then belong to that restore. One alone may only have lost its disk.
+func (s *site) isRestoredWithout(answers map[string]adminapi.MachineFile) bool {
+	var heard, again int
+	for _, m := range adminapi.Stores(s.cluster) {
+		if s.runs(m) || slices.Contains(s.Restoring.Awaited, m.Name) {
+			continue
+		}
+		heard++
+		if a := answers[m.Name]; a.RestoredIn > s.Heritage.Epoch && a.Generation < s.cluster.Generation && s.Restoring.includes(a.Layout) {
+			again++
+		}
+	}
+	return again > 1 && 2*again > heard
 }
 
 // hearFellows takes the epoch of the awaited machines that have been restored, and stops waiting for those that share this one's or have been dropped.
@@ -44,6 +61,10 @@ func (l *Local) hearFellows(answers map[string]adminapi.MachineFile) (err error)
 	defer l.mu.Unlock()
 	if l.cancel == nil {
 		return nil
+	}
+	if l.isRestoredWithout(answers) {
+		l.Restoring = restoring{}
+		return l.saveHost()
 	}
 	awaited := slices.DeleteFunc(slices.Clone(l.Restoring.Awaited), func(name string) bool {
 		a, answered := answers[name]
