@@ -17,6 +17,7 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A heldLine carries one connection to a router, and can hold back what the client sends.
@@ -205,6 +206,32 @@ func TestWhatATxnReadsSettlesAPutThatWasJustGivenUp(t *testing.T) {
 			if line.pass(request); get(t, elsewhere, key).Count > 0 {
 				t.Error("it was applied after the Txn had missed it")
 			}
+		})
+	}
+}
+
+func TestTheRevisionOfAHealthCheckOrAConflictSettlesOtherKeys(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	endpoints := cluster.Endpoints("")
+	elsewhere := cluster.Dial(nil, endpoints[1])
+	const other = defaultKey + "/other"
+	for name, read := range map[string]clientv3.Op{
+		"health":   clientv3.OpGet("health"),
+		"conflict": clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(other), ">", 0)}, []clientv3.Op{clientv3.OpPut(other, "")}, nil),
+	} {
+		t.Run(name, func(t *testing.T) {
+			client, line := dialHeld(t, cluster, endpoints[0])
+			key := defaultKey + t.Name()
+			put(t, client, defaultKey, "") // so that the router has just heard from the client
+			request := line.giveUp(t, func(ctx context.Context) { _, _ = client.Put(ctx, key, "") })
+			_, err := elsewhere.Do(within(t), read)
+			must(t, err)
+			var late error
+			if line.pass(request); get(t, elsewhere, key).Count > 0 {
+				late = errors.New("the put was applied after that revision")
+			}
+			knownbug.MayShow(t, "the revision of a read of one key settles no other", late) // unless the router asks the client again
 		})
 	}
 }
