@@ -5,6 +5,7 @@ import (
 
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/faults"
 	"example.com/keyspace.git/internal/replica/leasecopy"
 )
 
@@ -15,7 +16,10 @@ func runReplica(ctx context.Context, p host.Process) error {
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
 		Beside: func(ctx context.Context, standing func() (leads, holdsCopies bool)) {
 			if shard := p.Cluster.Replica(p.ID).Shard; shard.Whole == nil { // a stripe's leases are its ordering group's
-				leasecopy.Run(ctx, leasecopy.Options{Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log, Standing: standing})
+				leasecopy.Run(ctx, leasecopy.Options{
+					Cluster: p.Cluster, Shard: shard, Trust: p.Trust, Log: p.Log, Standing: standing,
+					KeepsSeals: func() bool { return faults.For(p.RunDir, p.DataDir).On(faults.KeepSeals) },
+				})
 			}
 		},
 	})

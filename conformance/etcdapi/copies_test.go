@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -17,6 +18,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/replica/faults"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -161,10 +163,12 @@ type sealedEvents struct {
 	t *testing.T
 }
 
+const sealedEventsLayout = "shards: [{name: events, stripes: 2, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]\n" +
+	"lanes: [{name: main, unified: true}, {name: own, shards: [events]}]"
+
 func startSealedEvents(t *testing.T) sealedEvents {
 	t.Parallel()
-	return sealedEvents{harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]\n" +
-		"lanes: [{name: main, unified: true}, {name: own, shards: [events]}]"}), t}
+	return sealedEvents{harness.Start(t, harness.Options{Config: sealedEventsLayout}), t}
 }
 
 func (c sealedEvents) do(shard string, op shardapi.Op, body []byte) shardapi.Reply {
@@ -177,6 +181,16 @@ func (c sealedEvents) do(shard string, op shardapi.Op, body []byte) shardapi.Rep
 	}
 	reply, _ := s.Do(within(c.t), op, body) // the code tells
 	return reply
+}
+
+// sealOf returns the number of a shard's seal on a lease, 0 if it has none, or -1 if it does not say.
+func (c sealedEvents) sealOf(shard string, id clientv3.LeaseID) int64 {
+	reply := c.do(shard, shardapi.OpLeaseSealOf, codec.AppendInt(nil, int64(id)))
+	if reply.Code != shardapi.OK {
+		return -1
+	}
+	number := codec.NewReader(reply.Body)
+	return number.Int()
 }
 
 // seal returns the last step.
@@ -204,7 +218,9 @@ func (c sealedEvents) sealOwner(id clientv3.LeaseID, holder string) (sealCopy fu
 }
 
 func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
-	cluster := startSealedEvents(t)
+	t.Parallel()
+	cluster := sealedEvents{harness.Start(t, harness.Options{Config: sealedEventsLayout, Faults: true}), t}
+	must(t, faults.For(filepath.Join(cluster.Dir, "run"), "events-1").Set(faults.KeepSeals)) // so that only a write can
 	client := cluster.Client("")
 	const event = "/registry/events/ns/a"
 	var putting sync.WaitGroup

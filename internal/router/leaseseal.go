@@ -41,23 +41,43 @@ func (p *port) seal(ctx context.Context, t admission.Ticket, id int64, sealed ma
 	if err != nil {
 		return 0, err
 	}
-	var sealing errgroup.Group
+	var holders []copyHolder
 	for _, c := range copies {
 		holder := p.reach(c.Shard)
 		if holder == nil {
-			err = outcome{code: shardapi.NoLeader} // it has just been split off, and this router has yet to hear of it
-			break
+			return 0, outcome{code: shardapi.NoLeader} // it has just been split off, and this router has yet to hear of it
 		}
-		sealed[holder] = true
+		holders = append(holders, copyHolder{holder, c})
+	}
+	return number, sealCopies(ctx, holders, number, sealed)
+}
+
+type copyHolder struct {
+	*shard
+	held shardapi.LeaseCopy
+}
+
+// sealCopies seals class by class, the most important last: a seal holds up its shard's reads, which must not wait for a lesser shard.
+// A far client has no time for the further steps, and its ping holds those reads up as long as a seal can.
+func sealCopies(ctx context.Context, holders []copyHolder, number int64, sealed map[*shard]bool) error {
+	slices.SortFunc(holders, func(a, b copyHolder) int { return cmp.Compare(b.Class.Policy().Rank, a.Class.Policy().Rank) })
+	var sealing errgroup.Group
+	for i, holder := range holders {
+		if line := presence.Of(ctx).Line; i > 0 && holder.Class != holders[i-1].Class && (line == nil || line.Seen().RoundTrip < shardapi.SealYouth) {
+			if err := sealing.Wait(); err != nil {
+				return err
+			}
+		}
+		sealed[holder.shard] = true
 		sealing.Go(func() error {
-			reply := holder.client.Do(ctx, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: c, Number: number}.Append(nil), housekeeping())
+			reply := holder.client.Do(ctx, shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: holder.held, Number: number}.Append(nil), housekeeping())
 			if reply.Code == shardapi.LeaseNotFound || reply.Code == shardapi.LeaseExists {
 				return nil // that copy can get no key
 			}
 			return errorOf(reply)
 		})
 	}
-	return number, cmp.Or(sealing.Wait(), err)
+	return sealing.Wait()
 }
 
 // untied returns a context that ends with ctx, but whose writes wait for no client's ping.

@@ -45,6 +45,8 @@ type Options struct {
 	Log     *slog.Logger
 	// Standing reports whether this process leads the shard, and whether it holds any copy.
 	Standing func() (leads, holdsCopies bool)
+	// KeepsSeals reports whether a test has forbidden the lifting of old seals.
+	KeepsSeals func() bool
 }
 
 // A tender is the work for one shard.

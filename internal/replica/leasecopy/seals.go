@@ -20,7 +20,7 @@ type sealSet map[shardapi.LeaseSeal]bool
 
 // liftOldSeals lifts those of the shard's seals that its last call saw too, and returns them all. The next call makes up for a failure.
 func (t *tender) liftOldSeals(ctx context.Context, before sealSet) sealSet {
-	if leads, holdsCopies := t.Standing(); !leads || !holdsCopies {
+	if leads, holdsCopies := t.Standing(); !leads || !holdsCopies || t.KeepsSeals() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, shardapi.SealPatience)
