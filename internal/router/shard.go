@@ -64,6 +64,7 @@ type shard struct {
 	renewals  *quota.Renewals
 	scans     *readroom.Pool // counts reads, not bytes
 	gets      getTurns
+	txnReads  getTurns      // apart, so that no write is refused for the gets that wait
 	ration    *quota.Ration // nil unless the shard rations work
 
 	writeReplies   *readroom.Pool
@@ -76,11 +77,13 @@ type shard struct {
 
 func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	log := r.log.With("shard", of.Name)
-	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans), gets: newGetTurns(maxGets, len(of.Stripes))}
+	s := &shard{Shard: of, router: r, lists: readroom.NewPool(listBytes), readers: newReaders(), scans: readroom.NewPool(maxScans)}
+	turns := maxGets
 	if s.pageReads = make(chan struct{}, maxPageReads); of.Class.Policy().RationsWork {
-		s.pageReads, s.gets = make(chan struct{}, rationedPageReads), newGetTurns(rationedGets, len(of.Stripes))
+		s.pageReads, turns = make(chan struct{}, rationedPageReads), rationedGets
 		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
 	}
+	s.gets, s.txnReads = newGetTurns(turns, len(of.Stripes)), newGetTurns(turns, len(of.Stripes))
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
 	s.writeReplies = readroom.NewPool(writeReplyBytes)
 	for i := range s.flowPages {

@@ -49,7 +49,7 @@ func onlyKeyOf(txn []byte) (key []byte) {
 // read sends the write after a linearizable read, unless that fails or has the Txn's answer. The write has changed nothing so far.
 func (w *write) read(op shardapi.Op, body, onlyKey []byte) {
 	c := &w.claim
-	c.shard.gets.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
+	c.shard.txnReads.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 		if err != nil {
 			w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: outcomeOf(err).retryAfter})
 			return
