@@ -1,10 +1,8 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -14,9 +12,8 @@ func TestARangeDeleteOutlastsChainedRecoveries(t *testing.T) {
 		// play follows the delete, and may take a later disk for the ordering group's survivor.
 		play    func(s *stripedShard, away []byte, order *[]byte)
 		refused bool
-		bug     string
 	}{
-		"the ordering group lost it and a page of others": {refused: true, bug: "a recovered ordering group does not note the deletes that it lacks", play: func(s *stripedShard, _ []byte, _ *[]byte) {
+		"the ordering group lost it and a page of others": {refused: true, play: func(s *stripedShard, _ []byte, _ *[]byte) {
 			s.deleteElsewhere(shardapi.PageBytes)
 		}},
 		"it lost only what the stripe still holds": {play: func(s *stripedShard, _ []byte, order *[]byte) {
@@ -24,7 +21,7 @@ func TestARangeDeleteOutlastsChainedRecoveries(t *testing.T) {
 			*order = s.disk()
 			s.deleteElsewhere(shardapi.PageBytes / 2)
 		}},
-		"it lost the delete and its repeat": {bug: "a recovered ordering group loses a repeated delete", play: func(s *stripedShard, away []byte, _ *[]byte) {
+		"it lost the delete and its repeat": {play: func(s *stripedShard, away []byte, _ *[]byte) {
 			s.recoverStripe(s.stripes[0], away)
 		}},
 	} {
@@ -44,16 +41,9 @@ func TestARangeDeleteOutlastsChainedRecoveries(t *testing.T) {
 			s.settle()
 			same(t, "before the last recovery", s.contents(), "[]")
 			s.recoverStripe(st, away)
-			refused := s.ForgottenDeletes()[0].Revision > st.Stats().Revision
-			s.settle()
-			var broken error
-			if got := s.contents(); refused != c.refused || !refused && got != "[]" {
-				broken = fmt.Errorf("refusing is %v, and the shard has %s", refused, got)
-			}
-			if c.bug != "" {
-				knownbug.Shows(t, c.bug, broken)
-			} else if broken != nil {
-				t.Error(broken)
+			same(t, "refusing", s.ForgottenDeletes()[0].Revision > st.Stats().Revision, c.refused)
+			if s.settle(); !c.refused {
+				same(t, "the shard", s.contents(), "[]")
 			}
 		})
 	}

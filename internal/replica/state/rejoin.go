@@ -25,7 +25,7 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, ForgottenDelete: p.ForgottenDelete}
 	p.deletes.each(r.Done, func(d shardapi.Directive) { r.Claim.Deletes = append(r.Claim.Deletes, d) })
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
@@ -104,7 +104,9 @@ func (s *Store) rejoinClaimants() {
 			claimants, epoch = append(claimants, l), max(epoch, l.claimed.Epoch)
 			s.revision = max(s.revision, l.claimed.Claim.Revision)
 			for _, d := range l.claimed.Claim.Deletes {
-				deletes[d.Revision] = d
+				if d.Places != nil { // a repeat is for one stripe
+					deletes[d.Revision] = d
+				}
 			}
 		}
 	}
@@ -238,6 +240,11 @@ func (l *ledger) inherit(old *ledger) {
 	r, shared, strayed := old.claimed, old.shared(), old.strayed()
 	l.dated, l.forgottenDelete, l.eras = !r.Undated, old.forgottenDelete, slices.Clone(r.Claim.Lineage.Eras)
 	old.eachPast(shared, l.remember)
+	var lastKept int64
+	l.deletes.each(shared, func(d shardapi.Directive) { lastKept = d.Revision })
+	if old.overtaken() && r.Claim.ForgottenDelete > lastKept { // the claim does not reach back to what the ledger has
+		l.noteForgotten(r.Claim.ForgottenDelete)
+	}
 	l.skips = slices.DeleteFunc(slices.Clone(old.skips), func(k skip) bool { return k.number > shared })
 	if l.lostThrough = min(old.lostThrough, r.Done); old.overtaken() || strayed {
 		l.lostThrough = r.Done

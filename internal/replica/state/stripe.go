@@ -41,7 +41,7 @@ type stripeRecords struct {
 	done, logged uint64
 	epochBegan   uint64               // done, when the last epoch began
 	unlogged     []shardapi.Directive // after logged, through done
-	deletes      past                 // the latest page of those that have Places, for a Claim
+	deletes      past                 // the latest page of those that have Places or repeat one, for a Claim
 	absences     []shardapi.Absence   // Claim.Absences
 	epochs       []shardapi.EpochEnd  // Claim.Epochs
 	lineage      shardapi.Lineage
@@ -249,7 +249,7 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 		switch d.Kind {
 		case shardapi.DeleteKeys:
 			s.db.DeleteRange(d.Keys, d.Revision)
-			if d.Places != nil {
+			if d.Places != nil || d.Repeats != nil {
 				s.stripe.ForgottenDelete = max(s.stripe.ForgottenDelete, s.stripe.deletes.add(d, claimedDeleteBytes))
 			}
 		case shardapi.EndLease:

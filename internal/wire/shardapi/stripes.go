@@ -193,6 +193,8 @@ type Claim struct {
 	Absences []Absence   // the latest of other stripes, oldest first
 	Epochs   []EpochEnd  // of those in which it has left entries unrun
 	Lineage  Lineage
+	// ForgottenDelete is the revision of the last range delete before Deletes, or 0.
+	ForgottenDelete int64
 }
 
 // Append appends the report's encoding to b.
@@ -214,7 +216,8 @@ func (p Report) Append(b []byte) []byte {
 	case p.Claim == nil:
 		return append(b, 0)
 	}
-	return p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
+	b = p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
+	return codec.AppendInt(b, p.Claim.ForgottenDelete)
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -232,6 +235,9 @@ func ParseReport(b []byte) (Report, error) {
 	}
 	if p.Undated = r.Len() == 0; !p.Undated && p.Claim != nil {
 		p.Claim.Absences, p.Claim.Epochs, p.Claim.Lineage = readList(&r, ReadAbsence), readList(&r, ReadEpochEnd), ReadLineage(&r)
+		if r.Len() > 0 {
+			p.Claim.ForgottenDelete = r.Int()
+		}
 	}
 	return p, r.Err()
 }
