@@ -16,4 +16,6 @@ Taking the second delete from the other stripes' claims was considered. Those ha
 
 **Cost.** Up to 10 bytes in a claim. Repeats take room in a stripe's page of deletes. Earlier releases issued no directive that is marked as a repeat, so their logs replay as they ran.
 
-**Not tested.** A repeat has no place in the other stripes, so it is not given to them. Reading the code, a delete is still lost to a stripe if every survivor of an ordering group's recovery missed it as first issued, and only another stripe holds a repeat.
+**Still open.** A repeat has no place in the other stripes, so it is not given to them. If the survivors of the ordering group and of all other stripes have missed the delete, their keys come back.
+`TestARepeatedRangeDeleteReachesAnotherStripe` shows it. It was found while reading this fix, has not been run with real processes, and no fix has been tried.
+A repeat could carry the first directive's places, or `recover` could refuse.

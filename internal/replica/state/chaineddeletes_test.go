@@ -1,8 +1,10 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -47,4 +49,27 @@ func TestARangeDeleteOutlastsChainedRecoveries(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The survivors of the ordering group and of the second stripe have missed the delete, and the first stripe has only its repeat.
+func TestARepeatedRangeDeleteReachesAnotherStripe(t *testing.T) {
+	s := newStripedShard(t, 2)
+	s.elect()
+	s.settle()
+	s.write(0, "a", 0)
+	s.write(1, "b", 0)
+	first, second, order := s.stripes[0].disk(), s.stripes[1].disk(), s.disk()
+	s.deleteAll()
+	s.settle()
+	s.recoverStripe(s.stripes[0], first)
+	s.settle()
+	s.recoverStripe(s.stripes[1], second)
+	s.recoverOrder(order)
+	refused := s.stripes[0].Progress().ForgottenDelete > s.stripes[1].Stats().Revision
+	s.settle()
+	var broken error
+	if got := s.contents(); !refused && got != "[]" {
+		broken = fmt.Errorf("the shard has %s", got)
+	}
+	knownbug.Shows(t, "a repeated range delete is not given to other stripes", broken)
 }
