@@ -18,3 +18,39 @@ Every run passed, and the rig stored every event and renewal. Each build first h
 The host withheld 0.3 to 1.7 cores in the rig's runs.
 
 Only the quiet tenant's p99 may have moved by more than the runs differ among themselves. Both builds are slower here than the figures in the manual, which were taken with a longer flood on another host.
+
+## Again, with the later fixes
+
+The release 29af93a against 02d4cd1. The two ran alternately, the release first, three times each, on 32 idle EPYC cores. Each run was the README's headline measurement,
+with seeds 7, 8 and 9, and then the lease promise through real apiservers, which takes 55 to 57 s. Times are milliseconds, in the order of the runs.
+
+```sh
+keyspace drill rig --seed 7 --duration 20s
+go -C conformance/kubernetes test -v -count=1 -run 'TestPromise$' . -full
+```
+
+| Measurement | Figure | 29af93a | 02d4cd1 |
+|---|---|---|---|
+| The rig | Events stored/s | 149,946, 149,929, 149,945 | 149,917, 149,936, 149,955 |
+| | Events delivered/s | 149,877, 149,919, 149,919 | 149,860, 149,908, 149,901 |
+| | Event write p99 | 40.7, 41.7, 31.7 | **103**, 19.8, **50.9** |
+| | Event delivery p99 | 46.6, 52.0, 41.2 | **120**, 45.3, 57.6 |
+| | The quiet tenant's p99 | 22.1, 18.8, 16.9 | 27.5, 16.5, 19.7 |
+| | Pod write p99 | 13.9, 11.1, 10.4 | 16.8, 12.0, 12.4 |
+| | Pod delivery p99 | 23.3, 17.7, 16.5 | 28.9, 18.4, 18.3 |
+| | Lease p99 | 8.6, 7.5, 7.2 | 11.3, 7.6, 7.9 |
+| | Cores that the host withheld | 0.39, 0.03, 0.01 | 0.69, 0.02, 0.06 |
+| `TestPromise`, the flood | Lease update p99 | 11.6, 11.7, 13.0 | 13.3, 12.9, 11.6 |
+| | Lease updates that took the store over 25 ms | 0, 0, 0 | 0, 0, 0 |
+| | p99 of Events through apiservers | 194, 199, 203 | 244, 203, 202 |
+| | Events stored directly, in thousands | 5,932, 5,917, 5,516 | 5,191, 5,720, 5,501 |
+| `TestPromise`, no quorum | Lease update p99 | 13.9, 12.7, 14.4 | 15.6, 13.0, 13.2 |
+| | Lease updates that took the store over 25 ms | 0, 1, 0 | 1, 0, 1 |
+| Both together | The machine's CPU seconds, load included | 1,459, 1,403, 1,417 | 1,534, 1,446, 1,471 |
+
+The rig stored every renewal, and had no refusal, time-out, relist or wrong answer. `TestPromise` passed all six times: each phase had about 10,000 Lease updates,
+all succeeded, and none took an apiserver over 100 ms. One earlier run of the rig, on 29af93a, warmed the machine and is not counted. Its p99s were 69.1 ms for the write, 91.1 ms for delivery and 10.6 ms for leases.
+
+Bold misses an aim: 50 ms for an event's write, or 100 ms for its delivery. The new build missed one in two runs, and the release in none that counted.
+But the new build also had the fastest writes, and the builds' ranges overlap for every rate and p99, so the figures in the README and the manual stay.
+Three runs cannot rule out a small cost. In every pair the new build used 3 to 5% more CPU, had slightly higher p99s for pods and leases on the rig, and stored fewer of `TestPromise`'s direct events.
