@@ -5,7 +5,7 @@
 **Cause.** Order takes one of etcd's revisions for each of the shard's, and etcd makes one revision for a request. A shard can be faster than that, and then the rounds of catching up never get short enough for a freeze.
 
 **Fix** (`export_pace.go`). When two rounds in a row take over 5 s and leave at least three quarters as much to do, the export gives up the order under the busiest prefixes, until half of the backlog is gone. It names them.
-Keys under `etcd_prefix` go first. Keys that are named as a lock's keep their order, as they did before that fix, and so does every other prefix. One slow round is not enough, since etcd may have paused,
+Keys under `etcd_prefix` go first. Keys that are named as a lock's keep the order of their creation, as they did before that fix, and so does every other prefix. One slow round is not enough, since etcd may have paused,
 unless it had 5,000 keys and took over 20 s. Each round is longer than the last, and without that rule a test with 256 writers had not ended after 200 s.
 
 **Tests.** `TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder` has an etcd that makes ten revisions a second. `TestOnlyLongRoundsThatGainNothingGiveUpOrder`, `TestTheBusiestPrefixesAreLong`.

@@ -209,3 +209,53 @@ func TestAnExportRevokesNoLeaseThatLapsesAsItBegins(t *testing.T) {
 		t.Errorf("the lease's key is %v", kvs)
 	}
 }
+
+func TestAnExportRevokesEndedLeasesAheadOfItsFreeze(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	leased(t, ours, 1, 300, "/comes-back")
+	leased(t, ours, 2, 300, "/ends")
+	leased(t, ours, 3, 300, "/stays")
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		switch {
+		case c.is("LeaseGrant"):
+			if asked := as(c.request, new(pb.LeaseGrantRequest)); asked.ID < 3 && asked.TTL == 300 {
+				must(ours.Revoke(ctx, clientv3.LeaseID(asked.ID)))(t)
+			}
+		case c.is("LeaseRevoke") && !single(cluster.Client("")).writable(t):
+			t.Error("a lease that ended during the copy was revoked in the freeze")
+		case c.is("LeaseRevoke") && as(c.request, new(pb.LeaseRevokeRequest)).ID == 1:
+			leased(t, ours, 1, 600, "/comes-back")
+		}
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	expectLease(t, fresh, 1, 600)
+	expectEnded(t, fresh, 2)
+	expectLease(t, fresh, 3, 300)
+}
+
+func TestAnExportKeepsMoreLeasesAliveThanOneStreamCould(t *testing.T) {
+	t.Parallel()
+	const leases, ttl, perRenewal = 100, 5, 100 * time.Millisecond
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	for id := range clientv3.LeaseID(leases) {
+		leased(t, ours, id+1, ttl, fmt.Sprint("/sessions/", id))
+		must(ours.KeepAlive(t.Context(), id+1))(t)
+	}
+	var granted, stalled atomic.Bool
+	link := slowRelay(t, cluster, endpoint, perRenewal, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") {
+			granted.Store(true)
+		} else if c.is("Txn") && granted.Load() && !stalled.Swap(true) {
+			time.Sleep((ttl + 2) * time.Second)
+		}
+		return c.send(ctx)
+	})
+	if succeed(t, cluster, "export", "--to", link); !stalled.Load() {
+		t.Error("the export did not outlast the leases' TTL")
+	}
+}

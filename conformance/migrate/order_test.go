@@ -254,3 +254,37 @@ func TestAnExportEndsTheWaitForALockAndTellsOfNoLease(t *testing.T) {
 		})
 	}
 }
+
+func TestARerunThatOrdersEveryKeyAgainNeedsNoMoreRoom(t *testing.T) {
+	t.Parallel()
+	const batches, keys, size = 20, 100, 3000
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	fresh := cluster.Dial(nil, endpoint)
+	leased(t, ours, 1, 600, "/app/oldest")
+	for batch := range batches {
+		var puts []clientv3.Op
+		for i := range keys {
+			puts = append(puts, clientv3.OpPut(fmt.Sprint("/app/", batch, "/", i), strings.Repeat("x", size)))
+		}
+		must(ours.Txn(t.Context()).Then(puts...).Commit())(t)
+	}
+	room := func() int64 {
+		must(pb.NewMaintenanceClient(fresh.ActiveConnection()).Hash(t.Context(), &pb.HashRequest{}))(t) // commits what etcd has buffered
+		return must(fresh.Status(t.Context(), endpoint))(t).DbSize
+	}
+	succeed(t, cluster, "export", "--to", endpoint)
+	lapsed, before := must(fresh.Revoke(t.Context(), 1))(t).Header.Revision, room() // as when it runs out between the runs
+	succeed(t, cluster, "export", "--to", endpoint)
+	if after := room(); after-before > batches*keys*size/2 {
+		t.Errorf("etcd grew from %d to %d bytes", before, after)
+	}
+	if !slices.Equal(historyOf(t, fresh, "/app/"), historyOf(t, ours, "/app/")) {
+		t.Error("the keys lost their order")
+	}
+	var rewritten error
+	if again := must(fresh.Get(t.Context(), "/app/", clientv3.WithPrefix(), clientv3.WithMinModRev(lapsed+1)))(t).Kvs; len(again) > 1 {
+		rewritten = fmt.Errorf("it wrote %d keys, of which one differed", len(again))
+	}
+	knownbug.Shows(t, "a repeated export writes every key that is newer than one whose lease ran out in etcd", rewritten)
+}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
@@ -38,6 +39,11 @@ func as[M proto.Message](from proto.Message, to M) M {
 
 // relay returns an endpoint for an etcd at which answer handles every call but the streams.
 func relay(t *testing.T, cluster *harness.Cluster, endpoint string, answer func(context.Context, etcdCall) (proto.Message, error)) string {
+	return slowRelay(t, cluster, endpoint, 0, answer)
+}
+
+// slowRelay is a relay whose streams take a while over each request, one after another.
+func slowRelay(t *testing.T, cluster *harness.Cluster, endpoint string, each time.Duration, answer func(context.Context, etcdCall) (proto.Message, error)) string {
 	conn := cluster.Dial(nil, endpoint).ActiveConnection()
 	server := grpc.NewServer(grpc.UnknownServiceHandler(func(_ any, in grpc.ServerStream) error {
 		method, _ := grpc.MethodFromServerStream(in)
@@ -47,7 +53,7 @@ func relay(t *testing.T, cluster *harness.Cluster, endpoint string, answer func(
 			if err != nil {
 				return err
 			}
-			go func() { _ = pass(in.RecvMsg, out.SendMsg) }()
+			go func() { _ = pass(in.RecvMsg, func(m any) error { time.Sleep(each); return out.SendMsg(m) }) }()
 			return pass(out.RecvMsg, in.SendMsg)
 		}
 		if err := in.RecvMsg(c.request); err != nil {

@@ -45,6 +45,8 @@ type Copier struct {
 	Note func(*KeyValue)
 	// CaughtUp, unless it is nil, ends each CatchUp. It may write keys again, if it leaves their values and leases as they were.
 	CaughtUp func(context.Context) error
+	// Tidy, unless it is nil, comes before each round of CloseIn, and is not timed with it.
+	Tidy func(context.Context) error
 	// Say reports progress.
 	Say func(format string, args ...any)
 
@@ -193,6 +195,9 @@ func (c *Copier) HoldOnce(ctx context.Context, use LeaseUse) error {
 	return err
 }
 
+// Release has the next key with that lease call Hold again.
+func (c *Copier) Release(use LeaseUse) { c.held.Delete(use) }
+
 // Held returns the leases that are held.
 func (c *Copier) Held() (uses []LeaseUse) {
 	for use := range c.held.Range {
@@ -225,6 +230,11 @@ func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 	for round := range maxRounds {
 		if c.CaughtUp != nil && round == maxRounds/10 {
 			short = LongestRound
+		}
+		if c.Tidy != nil {
+			if err := c.Tidy(ctx); err != nil {
+				return err
+			}
 		}
 		began := time.Now()
 		if err := c.CatchUp(ctx); err != nil || time.Since(began) < short {

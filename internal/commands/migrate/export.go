@@ -28,6 +28,7 @@ type exporter struct {
 	keepAlives context.Context          // ends with the run
 	granted    sync.Map                 // an etcdLease to its *grant
 	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
+	attached   attachments
 	pace       pace
 	unordered  []string // the prefixes whose order has been given up
 	lines      map[lineID]*line
@@ -48,7 +49,7 @@ func Export(ctx context.Context, o Options) error {
 	defer shards.close()
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx}
 	m.lines = newLines(m.Routes)
-	m.Hold, m.Note, m.CaughtUp = m.holdLease, m.note, m.orderLines
+	m.Hold, m.Note, m.CaughtUp, m.Tidy = m.holdLease, m.note, m.orderLines, m.releaseEndedLeases
 
 	if _, err := shards.takeOver(ctx); err != nil {
 		return err
@@ -168,9 +169,22 @@ func (m *exporter) claimEtcds(ctx context.Context) error {
 		if e.mark == 0 { // it has no mark after a cutover either
 			asFound = clientv3.Compare(clientv3.CreateRevision("\x00").WithRange("\x00"), "=", 0)
 		}
-		e.mark, err = e.commit(ctx, asFound, clientv3.OpPut(exportMark, m.cluster.ID))
+		rerun := e.mark != 0 && !m.cutOver
+		if e.mark, err = e.commit(ctx, asFound, clientv3.OpPut(exportMark, m.cluster.ID)); err == nil && rerun {
+			m.dropHistory(ctx, e)
+		}
 		return err
 	})
+}
+
+// dropHistory frees the room of what earlier runs wrote over, since this one may have to put every key in order again.
+// It may well fit without that, so a failure does not end it.
+func (m *exporter) dropHistory(ctx context.Context, e *etcd) {
+	if _, err := call(ctx, e, func(ctx context.Context) (*clientv3.CompactResponse, error) {
+		return e.Compact(ctx, e.mark, clientv3.WithCompactPhysical())
+	}); err != nil {
+		m.Say("the history of earlier runs may still take room: %v", err)
+	}
 }
 
 // checkLead fails unless each etcd was at least lead revisions ahead of every shard's present one when its copy began.

@@ -24,10 +24,11 @@ type etcdLease struct {
 	id int64
 }
 
-// A grant is made once in a run.
+// A grant is made once in a run, unless its lease ends and is released.
 type grant struct {
 	ttl  int64 // the cluster's then, or 0 if the lease had ended
 	make func() error
+	stop func()    // ends the renewals
 	from time.Time // a time from which etcd counts the whole TTL
 }
 
@@ -53,17 +54,47 @@ func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	return err
 }
 
-// grantOnce grants a lease its whole TTL, and renews it until the run ends. So it ends late
+// grantOnce grants a lease its whole TTL, and renews it until the run ends or releases it. So it ends late
 // by less than its TTL, as after any of etcd's own elections.
 func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (*grant, error) {
-	first, _ := m.granted.LoadOrStore(l, &grant{ttl: ttl, from: time.Now(), make: sync.OnceValue(func() error {
+	renewing, stop := context.WithCancel(m.keepAlives)
+	first, known := m.granted.LoadOrStore(l, &grant{ttl: ttl, from: time.Now(), stop: stop, make: sync.OnceValue(func() error {
 		if err := l.grant(ctx, ttl); err != nil {
 			return err
 		}
-		_, err := l.in.KeepAlive(m.keepAlives, clientv3.LeaseID(l.id)) // the client drops answers that nobody reads
-		return l.in.named(err)
+		go l.keepAlive(renewing, ttl)
+		return nil
 	})})
+	if known {
+		stop()
+	}
 	return first.(*grant), first.(*grant).make()
+}
+
+func (l etcdLease) renew(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
+	return call(ctx, l.in, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
+		return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
+	})
+}
+
+// keepAlive renews a lease until it or ctx ends. clientv3's KeepAlive has one stream for all leases,
+// whose requests etcd answers one after another, too slowly for thousands of short ones.
+func (l etcdLease) keepAlive(ctx context.Context, ttl int64) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(time.Duration(max(ttl, 1)) * time.Second / 3):
+		}
+		switch reply, err := l.renew(ctx); {
+		case errors.Is(err, rpctypes.ErrLeaseNotFound):
+			return
+		case err != nil:
+			ttl = 0 // so that it soon tries again
+		default:
+			ttl = reply.TTL
+		}
+	}
 }
 
 // grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
@@ -76,9 +107,7 @@ func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 	if _, err := call(ctx, l.in, create); !errors.Is(err, rpctypes.ErrLeaseExist) {
 		return err
 	}
-	old, err := call(ctx, l.in, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
-		return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
-	})
+	old, err := l.renew(ctx)
 	switch {
 	case errors.Is(err, rpctypes.ErrLeaseNotFound): // it has just expired. A revoke with no answer would bar this etcd from later runs
 	case err != nil || ttl == 0 || old.TTL == ttl:
@@ -166,9 +195,7 @@ func (m *exporter) settle(ctx context.Context) error {
 			return nil
 		}
 		g.from = time.Now()
-		_, err = call(ctx, l.in, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
-			return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
-		})
+		_, err = l.renew(ctx)
 		return err
 	})
 	return errors.Join(err, m.checkLead(ctx, 0))

@@ -49,13 +49,14 @@ func newLines(routes []livecopy.Route) map[lineID]*line {
 func (m *exporter) note(kv *keyValue) {
 	from, to := m.Owners(kv.Key)
 	l := m.lines[lineID{from, to}]
+	m.attached.note(l.to, kv)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if kv.Version == 0 || kv.Mod <= l.through || !m.needsOrder(kv) {
+	own := m.toOrder(*kv)
+	if own.Version == 0 || own.Mod <= l.through {
 		delete(l.pending, string(kv.Key))
 		return
 	}
-	own := *kv
 	own.Key, own.Value = bytes.Clone(kv.Key), bytes.Clone(kv.Value)
 	l.pending[string(kv.Key)] = own
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // etcd makes one revision for a request, and a shard can make them faster than that. No export could then keep every key's order
-// and end. So when the rounds stay too long for a freeze, the prefixes that change most are copied in no order, but for their locks.
+// and end. So when the rounds stay too long for a freeze, the prefixes that change most are copied in no order, but for the creation of their locks.
 
 // A pace is how the ordering keeps up with the cluster.
 type pace struct {
@@ -39,8 +39,16 @@ func isOfLock(kv *keyValue) bool {
 	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, fmt.Appendf(nil, "/%x", kv.Lease))
 }
 
-func (m *exporter) needsOrder(kv *keyValue) bool {
-	return isOfLock(kv) || !m.isObject(kv) && !slices.ContainsFunc(m.unordered, func(prefix string) bool { return bytes.HasPrefix(kv.Key, []byte(prefix)) })
+// toOrder returns a key with the last revision of it that must keep its turn as its Mod, which is 0 if none must.
+func (m *exporter) toOrder(kv keyValue) keyValue {
+	givenUp := slices.ContainsFunc(m.unordered, func(prefix string) bool { return bytes.HasPrefix(kv.Key, []byte(prefix)) })
+	switch lock := isOfLock(&kv); {
+	case lock && givenUp: // locks and elections go by creation alone
+		kv.Mod = kv.Create
+	case !lock && (givenUp || m.isObject(&kv)):
+		kv.Mod = 0
+	}
+	return kv
 }
 
 // keepPace gives up the order of at least half of the pending keys, if etcd cannot follow.
@@ -55,10 +63,13 @@ func (m *exporter) keepPace() {
 	var keys []string
 	for _, l := range m.lines {
 		for key, kv := range l.pending {
-			if !isOfLock(&kv) {
+			if !isOfLock(&kv) || kv.Create < kv.Mod {
 				keys = append(keys, key)
 			}
 		}
+	}
+	if len(keys)*10 < backlog { // the rest are new keys of locks, and these few are not to blame
+		return
 	}
 	for _, prefix := range busiest(keys, m.cluster.EtcdPrefix) {
 		m.Say("the keys under %q change faster than etcd can take them in order, so only their locks and elections keep it", prefix)
@@ -66,7 +77,10 @@ func (m *exporter) keepPace() {
 	}
 	m.pace.backlog, m.pace.behind = 0, 0
 	for _, l := range m.lines {
-		maps.DeleteFunc(l.pending, func(_ string, kv keyValue) bool { return !m.needsOrder(&kv) })
+		for key, kv := range l.pending {
+			l.pending[key] = m.toOrder(kv)
+		}
+		maps.DeleteFunc(l.pending, func(_ string, kv keyValue) bool { return kv.Mod <= l.through })
 		m.pace.backlog += len(l.pending)
 	}
 }

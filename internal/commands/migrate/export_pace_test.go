@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 func TestOnlyLongRoundsThatGainNothingGiveUpOrder(t *testing.T) {
@@ -55,6 +57,30 @@ func TestTheBusiestPrefixesAreLong(t *testing.T) {
 		}
 		if got := busiest(keys, "/registry/"); !slices.Equal(got, c.want) {
 			t.Errorf("%v: got %q, want %q", c.keys, got, c.want)
+		}
+	}
+}
+
+func TestBusyKeysNamedByTheirLeasesKeepOnlyTheOrderOfCreation(t *testing.T) {
+	const through = 1000
+	for name, c := range map[string]struct {
+		firstCreate int64
+		unordered   []string
+		turns       int
+	}{
+		"old keys change":          {1, []string{"/services/"}, 1},
+		"new keys change":          {2000, []string{"/services/"}, 101},
+		"new keys are all to take": {3000, nil, 101},
+	} {
+		l := &line{through: through, pending: map[string]keyValue{"/queue/a": {Key: []byte("/queue/a"), Create: 4000, Mod: 4000, Version: 1}}}
+		for i := range int64(100) {
+			key := fmt.Sprintf("/services/%x", i+1)
+			l.pending[key] = keyValue{Key: []byte(key), Create: c.firstCreate + i, Mod: 3000 + i, Version: 1, Lease: i + 1}
+		}
+		m := &exporter{transfer: &transfer{cluster: &topology.Cluster{EtcdPrefix: "/registry/"}}, lines: map[lineID]*line{{}: l}}
+		m.Say, m.pace = t.Logf, pace{took: time.Minute, behind: 1}
+		if m.keepPace(); !slices.Equal(m.unordered, c.unordered) || len(l.turns()) != c.turns {
+			t.Errorf("%s: gave up %q and has %d turns left, want %q and %d", name, m.unordered, len(l.turns()), c.unordered, c.turns)
 		}
 	}
 }
