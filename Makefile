@@ -47,7 +47,7 @@ test-machines:
 
 # The lease promise at its own 100 ms, through real apiservers. It needs 32 idle cores.
 test-promise:
-	cd conformance && $(TEST) ./kubernetes -v -run 'TestPromise$$' -full
+	cd conformance/kubernetes && $(TEST) . -v -run 'TestPromise$$' -full
 
 vet:
 	@$(call each,go vet ./... && go vet -tags faults ./...)

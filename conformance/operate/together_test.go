@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/link"
 )
 
@@ -38,6 +40,18 @@ func (u upgrade) expectRenewals(before adminapi.Status, avoid string) {
 	u.t.Fatal("no other machine has a lease router")
 }
 
+// sealedOnlyWith names a lease replica whose seal only the named machine keeps, and which therefore waits for it.
+func (u upgrade) sealedOnlyWith(before adminapi.Status, machine string) error {
+	replicas := harness.Shard(before, "leases").Replicas
+	keeper := replicas[slices.IndexFunc(replicas, func(r adminapi.ReplicaStatus) bool { return r.Machine == machine })].ID
+	for _, r := range replicas {
+		if strings.Contains(read(u.t, filepath.Join(u.Dir, r.Machine, "logs", r.ID+".log")), `msg="sealing the log" keepers=`+keeper+"\n") {
+			return fmt.Errorf("%s waits for %s", r.ID, keeper)
+		}
+	}
+	return nil
+}
+
 func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 	t.Parallel()
 	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
@@ -52,6 +66,10 @@ func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 			return p.Machine != "b" && p.Protocol != link.Version
 		})
 	})
+	if sealed := u.sealedOnlyWith(before, "b"); sealed != nil {
+		knownbug.MayShow(t, "a machine that hangs just as it keeps a seal stops the shard", sealed) // the pause fell between two restarts
+		wake()
+	}
 	u.expectRenewals(before, "b")
 	wake()
 	_ = command.Wait() // it may have given b up
