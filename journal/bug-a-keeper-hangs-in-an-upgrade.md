@@ -13,4 +13,4 @@ A sealed replica [waits for one of its keepers](sealing-a-disk.md#options), even
 | Let the witness overrule an old release's seal | A copy of that disk, under the old program, would still be trusted by the hung keeper. It trades a right answer for time |
 | Stop the replicas in another order | One is always second, and by then the first speaks another protocol |
 
-**Test.** The same test marks this case as a known bug, when a log shows that very seal. It then wakes the machine, and still requires a renewal. Every other run requires one while the machine hangs, as before.
+**Test.** The same test marks this case as a known bug, when a renewal fails and a log shows a replica that still waits with that very seal. A second reader found the first version too lax: it tried no renewal. The test then wakes the machine, and still requires a renewal. Every other run requires one while the machine hangs, as before.

@@ -233,7 +233,9 @@ func TestAnApplyOfAnyDenialNeedsEveryRouter(t *testing.T) {
 			f.change("apply")
 			lead(f)
 			f.change("apply")
-			expectDenied(t, f.Dial(nil, f.file().Endpoints(nil)...), "/secret/a", true)
+			client := f.Dial(nil, f.file().Endpoints(nil)...)
+			expectDenied(t, client, "/secret/a", true)
+			expectDenied(t, client, "/second", name != "lifted in saved files")
 		})
 	}
 }

@@ -1,7 +1,7 @@
 package operate
 
 import (
-	"fmt"
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,31 +25,35 @@ func script(t *testing.T, text string) string {
 // expectRenewals writes to the lease shard through a router that is not on the named machine.
 func (u upgrade) expectRenewals(before adminapi.Status, avoid string) {
 	u.t.Helper()
+	renew, ctx := u.renewer(before, avoid), patient(u.t)
+	u.waitUntil("a renewal", func() bool { return renew(ctx) == nil })
+}
+
+func (u upgrade) renewer(before adminapi.Status, avoid string) func(context.Context) error {
+	u.t.Helper()
 	for _, router := range before.Routers {
 		for _, endpoint := range harness.Shard(before, "leases").Endpoints {
 			if router.Machine != avoid && slices.Contains(router.Endpoints, endpoint) {
-				client, ctx := u.Dial(nil, endpoint), patient(u.t)
-				u.waitUntil("a renewal", func() bool {
+				client := u.Dial(nil, endpoint)
+				return func(ctx context.Context) error {
 					_, err := client.Put(ctx, "/registry/leases/kube-node-lease/n", "x")
-					return err == nil
-				})
-				return
+					return err
+				}
 			}
 		}
 	}
 	u.t.Fatal("no other machine has a lease router")
+	return nil
 }
 
-// sealedOnlyWith names a lease replica whose seal only the named machine keeps, and which therefore waits for it.
-func (u upgrade) sealedOnlyWith(before adminapi.Status, machine string) error {
+// waitsForKeeper reports whether a lease replica has not been proven since it made a seal that only the named machine keeps.
+func (u upgrade) waitsForKeeper(before adminapi.Status, machine string) bool {
 	replicas := harness.Shard(before, "leases").Replicas
 	keeper := replicas[slices.IndexFunc(replicas, func(r adminapi.ReplicaStatus) bool { return r.Machine == machine })].ID
-	for _, r := range replicas {
-		if strings.Contains(read(u.t, filepath.Join(u.Dir, r.Machine, "logs", r.ID+".log")), `msg="sealing the log" keepers=`+keeper+"\n") {
-			return fmt.Errorf("%s waits for %s", r.ID, keeper)
-		}
-	}
-	return nil
+	return slices.ContainsFunc(replicas, func(r adminapi.ReplicaStatus) bool {
+		_, since, sealed := strings.Cut(read(u.t, filepath.Join(u.Dir, r.Machine, "logs", r.ID+".log")), `msg="sealing the log" keepers=`+keeper+"\n")
+		return sealed && !strings.Contains(since, "proven current; voting again")
+	})
 }
 
 func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
@@ -66,8 +70,8 @@ func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 			return p.Machine != "b" && p.Protocol != link.Version
 		})
 	})
-	if sealed := u.sealedOnlyWith(before, "b"); sealed != nil {
-		knownbug.MayShow(t, "a machine that hangs just as it keeps a seal stops the shard", sealed) // the pause fell between two restarts
+	if err := u.renewer(before, "b")(patient(t)); err != nil && u.waitsForKeeper(before, "b") {
+		knownbug.MayShow(t, "a machine that hangs just as it keeps a seal stops the shard", err) // the pause fell between two restarts
 		wake()
 	}
 	u.expectRenewals(before, "b")

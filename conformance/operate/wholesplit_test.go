@@ -14,6 +14,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -215,7 +217,14 @@ func TestTheIDOfALeaseRevokedInASplitIsGrantedWithoutItsKeys(t *testing.T) {
 	putLeased(moved)
 	holdCommand(t, c.Cluster, "has the keys", "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir).kill()
 	check(t, c.revoke(patient(t), id))
-	knownbug.Shows(t, "a split bars the ID of a revoked lease until it has ended", c.grant(patient(t), id))
+	barred := c.grant(patient(t), id)
+	if status.Code(barred) != codes.FailedPrecondition {
+		check(t, barred)
+	}
+	knownbug.Shows(t, "a split bars the ID of a revoked lease until it has ended", barred)
+	if len(list(t, c.client, moved).Kvs) > 0 {
+		t.Error("the revoked lease's key is served")
+	}
 	run(t, c.Cluster, "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir)
 	check(t, c.grant(patient(t), id))
 	putLeased(stays)
