@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-long test-machines test-promise vet lint cross dist clean
+.PHONY: build compare peak test test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
 
 build:
 	go build -o bin/keyspace ./cmd/keyspace
@@ -28,8 +28,17 @@ peak: build
 # There the race detector sees only the clients. Those of the fault tests keep to a fixed rate, which
 # it makes too much for two cores, so it checks them in one test.
 TEST := go test -count=1 -timeout 30m
-test:
-	@$(call each,$(TEST) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults))
+# With -j2 the first three parts overlap. The last fills the machine, and runs alone.
+test: test-packages test-kubernetes test-faults
+	cd conformance && $(TEST) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults)
+
+test-packages:
+	$(TEST) -race ./...
+
+test-kubernetes:
+	cd conformance/kubernetes && $(TEST) -race ./...
+
+test-faults:
 	cd conformance && $(TEST) ./faults && $(TEST) -race ./faults -run EverythingIsKilled
 
 # Every fault test that needs no network of its own, and then a few on servers that are built with the race detector.
