@@ -32,6 +32,10 @@ An `apply` that denied nothing new made the check only while the first was the l
 The router granted for about 0.5 s after it resumed, and for all 12 s that were watched if its supervisor was dead.
 The wrong guess was that the machines which answer can tell what a silent one allows. It may have lifted a denial in its own file, which no other knows.
 `TestAnApplyOfAnyDenialNeedsEveryRouter` has the three cases, and the ways on when the machine is dead. `TestAMissedApplyRestoresALiftedDenial` requires the failure again.
-These tests also check that `apply` fails for no other reason.
+These tests also check that `apply` fails for no other reason. A second reader found that the first had lost a repeat of the failed `apply`, and a dead machine that has a replica too.
+`TestAnApplyOfADenialFailsUntilADeadReplicasMachineIsGivenUp` has both again.
 
-**Still open.** If a machine is drained or replaced with `--force` while its supervisor alone is dead, its routers keep their rules for up to 5 s. The second test marks that as a known bug.
+**The seconds before the hang-up.** If a machine was drained or replaced with `--force` while its supervisor alone was dead, its routers kept their rules for up to 5 s, and an `apply` of a denial could succeed meanwhile.
+Now each replica reports the dropped routers that are still connected, and that `apply` waits until there are none. It costs one more request to each process, and up to 5 s just after such a change.
+A fixed wait in the command that drops the router would be lost if that was interrupted, and one in every `apply` would mostly be for nothing.
+`TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff` now requires that nothing is served once `apply` has ended.

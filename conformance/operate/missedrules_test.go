@@ -2,7 +2,6 @@ package operate
 
 import (
 	"context"
-	"errors"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -14,7 +13,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // firstRouter returns a router, a client of it alone, and the machines that it is not on.
@@ -163,16 +161,42 @@ func TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff(t *testing.T) {
 	f.change("replace-machine", name, "d", "--force")
 	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
 	f.change("apply")
-	serves := func() error {
+	for range 2 {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		defer cancel()
-		if _, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable()); err != nil {
-			return nil
+		_, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable())
+		if cancel(); err == nil {
+			t.Fatal("it serves a denied key")
 		}
-		return errors.New("it serves a denied key")
 	}
-	knownbug.MayShow(t, "a dropped router serves by its old rules for some seconds", serves())
-	f.waitUntil("the replicas to hang up", func() bool { return errors.Join(serves(), serves()) == nil })
+}
+
+func TestAnApplyOfADenialFailsUntilADeadReplicasMachineIsGivenUp(t *testing.T) {
+	t.Parallel()
+	for _, wayOn := range []string{"drain", "replace-machine"} {
+		t.Run(wayOn, func(t *testing.T) {
+			t.Parallel()
+			f := foundOneShard(t)
+			router, _, _ := f.firstRouter()
+			dead := router.Machine.Name
+			f.add("d")
+			write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+			f.change("apply")
+			f.stop(dead)
+			f.edit("shards: [default]", "shards: [{name: default, budget: 600MiB}]")
+			f.applyUnsure()
+
+			f.edit("/secret/", "/sec")
+			f.applyUnsure()
+			f.applyUnsure()
+			if wayOn == "drain" {
+				f.change(wayOn, dead)
+			} else {
+				f.change(wayOn, dead, "d")
+			}
+			f.change("apply")
+			expectDenied(t, f.Dial(nil, f.file().Endpoints(nil)...), "/second", true)
+		})
+	}
 }
 
 // No answer of the others tells which rules the router on d has.

@@ -48,11 +48,13 @@ func (all *callers) admit(name string, hangUp func()) (release func(), err error
 		return nil, fmt.Errorf("generation %d of the cluster file has no %s on %s", all.file.Generation, c.id, c.machine)
 	}
 	all.open[c] = true
-	return func() {
-		all.mu.Lock()
-		defer all.mu.Unlock()
-		delete(all.open, c)
-	}, nil
+	return func() { all.forget(c) }, nil
+}
+
+func (all *callers) forget(c *caller) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	delete(all.open, c)
 }
 
 // follow takes a later file. A router that it drops has as long to finish its calls as its supervisor would give it.
@@ -62,7 +64,22 @@ func (all *callers) follow(file *topology.Cluster) {
 	all.file = file
 	for c := range all.open {
 		if c.isDroppedBy(file) {
-			time.AfterFunc(stopGrace, c.hangUp)
+			time.AfterFunc(stopGrace, func() {
+				c.hangUp()
+				all.forget(c)
+			})
 		}
 	}
+}
+
+// dropped returns the routers that are still connected, though the file has dropped them.
+func (all *callers) dropped() (names []string) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for c := range all.open {
+		if c.isDroppedBy(all.file) {
+			names = append(names, c.id+" on "+c.machine)
+		}
+	}
+	return names
 }

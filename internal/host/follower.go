@@ -88,6 +88,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 	started := f.site.cluster
 	report := adminapi.ProcessReport{
 		ID:          f.self.ID,
+		Dropped:     f.callers.dropped(),
 		OldProgram:  !sameFile(program, f.program),
 		OldSettings: NeedsRestart(started, latest, f.self.ID),
 	}

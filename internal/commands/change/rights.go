@@ -148,5 +148,20 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 			open = append(open, fmt.Errorf("most machines of %s lack the rules, so a machine that starts could miss them: start `keyspace host` there, and run the command again", shard.Name))
 		}
 	}
+	if denying && len(open) == 0 {
+		return s.awaitHangUps(ctx)
+	}
 	return errors.Join(append(open, ctx.Err())...)
+}
+
+// awaitHangUps waits until no replica serves a router that this command or an earlier one has dropped, whose rules may be old.
+func (s *session) awaitHangUps(ctx context.Context) error {
+	return s.await(ctx, safeTimeout, func() error {
+		for _, p := range s.askProcesses(ctx) {
+			if len(p.report.Dropped) > 0 {
+				return fmt.Errorf("%s still serves %s, which the file no longer has: stop that router, and run the command again", p.ID, p.report.Dropped[0])
+			}
+		}
+		return nil
+	})
 }

@@ -30,8 +30,8 @@ type census struct {
 	installed build.Info // the program that a process would start from
 }
 
-// takeCensus fails unless every machine has a program that runs, and all those speak one protocol.
-func (s *session) takeCensus(ctx context.Context) (c census, err error) {
+// askProcesses returns the processes that answer, on machines whose supervisors do.
+func (s *session) askProcesses(ctx context.Context) []*process {
 	var asking errgroup.Group
 	asking.SetLimit(atOnce)
 	all := slices.DeleteFunc(processesOf(s.cluster), func(p *process) bool { return s.running[p.Machine.Name] == nil })
@@ -42,8 +42,12 @@ func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 		})
 	}
 	_ = asking.Wait()
-	c.processes = slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.ID })
+	return slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.ID })
+}
 
+// takeCensus fails unless every machine has a program that runs, and all those speak one protocol.
+func (s *session) takeCensus(ctx context.Context) (c census, err error) {
+	c.processes = s.askProcesses(ctx)
 	installed := map[string]build.Info{}
 	for _, p := range c.processes {
 		switch name, r := p.Machine.Name, p.report; {
