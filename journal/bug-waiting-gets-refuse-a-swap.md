@@ -10,6 +10,7 @@
 use them all, and the swap was shed with the gets. In 29af93a no write depended on those turns.
 
 **Fix.** The reads of Txns that write have turns of their own, as many as gets have. 20 of 20 runs then passed, side by side on the same machine. The test is unchanged.
+`TestHeldGetsKeepNoOtherKindOfReadWaiting` shows it without luck.
 
 **Not chosen.** No turn at all, since the write has already had its credit. A flood of stale swaps would then have no bound on its goroutines, which renewals wait behind.
 

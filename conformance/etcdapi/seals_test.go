@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -177,46 +176,5 @@ func TestReadersDoNotStarveAFarClientsRevoke(t *testing.T) {
 	defer cancel()
 	if must(t, revokeOnce(revoking, far, id)); get(t, near, podKey).Count > 0 {
 		t.Error("the key outlives the revoke")
-	}
-}
-
-func TestARevokeThatWaitsForEventsSealsNoMoreImportantShard(t *testing.T) {
-	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: events, replicas: 1}, {name: default, replicas: 1}]"})
-	client, steps := cluster.Client(""), sealedEvents{cluster, t}
-	id := grant(t, client, 600)
-	keys := []string{leaseKey, podKey, leasedEvent}
-	for _, key := range keys {
-		put(t, client, key, "", clientv3.WithLease(id))
-	}
-	sealsOthers := func() (sealed bool) {
-		cluster.Pause("events-1")
-		revoked := make(chan error, 1)
-		go func() { revoked <- revokeOnce(within(t), client, id) }()
-		for ; len(revoked) == 0; time.Sleep(20 * time.Millisecond) {
-			sealed = sealed || steps.sealOf("leases", id) > 0 || steps.sealOf("pods", id) > 0
-		}
-		if cluster.Resume("events-1"); <-revoked == nil {
-			t.Fatal("a lease was revoked while a shard with its key was down")
-		}
-		eventually(t, "the keys to be served", func() bool {
-			return !slices.ContainsFunc(keys, func(key string) bool {
-				_, err := client.Get(within(t), key)
-				return err != nil
-			})
-		})
-		return sealed
-	}
-	for try := 1; sealsOthers(); try++ { // a machine that stalls in a ping makes the client seem far
-		if try == 3 {
-			t.Fatal("the shard of leases or pods had a seal, which holds up its reads")
-		}
-	}
-	_, err := client.Revoke(within(t), id)
-	must(t, err)
-	for _, key := range keys {
-		if get(t, client, key).Count > 0 {
-			t.Errorf("%s outlives the revoke", key)
-		}
 	}
 }

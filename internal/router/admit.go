@@ -26,6 +26,8 @@ type claim struct {
 	// may be a node's. It is then never rationed, so that no node is declared dead for its Lease's size.
 	renews, keepsAlive bool
 	reading            etcdwire.Reading // of a write, until a linearizable read has been made for it
+	// prompt marks a read that waits for no writer or Revoke, and so must not queue behind those that do.
+	prompt bool
 }
 
 // admit classifies a routed request of the given size. Every request that

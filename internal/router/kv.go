@@ -73,6 +73,7 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 	read := shardclient.Read{
 		Op: shardapi.OpReadTxn, Body: call.Body(), Linearizable: !request.Serializable(), Bulk: c.verb == access.List,
 	}
+	c.prompt = !read.Linearizable
 	c.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) {
 		reply, buffer := s.read(ctx, c.ticket, read)
 		room.keep(buffer)

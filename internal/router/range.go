@@ -95,6 +95,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 		if len(q.op.End) == 0 && q.op.Revision <= 0 && p.cluster.IsHealthKey(q.op.Key) {
 			read.OnlyKey = q.op.Key // a probe must not fail for another client's slowness
 		}
+		q.prompt = !read.Linearizable || read.OnlyKey != nil
 		q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) { return q.readOnePage(ctx, room, read) })
 		return nil
 	}

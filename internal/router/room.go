@@ -101,8 +101,12 @@ func (c claim) serveRead(call *rpc.Call, pool *readroom.Pool, expected int, read
 // serveInTurn is serve for a small read. Only so many run at once,
 // since other flows would wait behind all of their replies, and renewals behind all of their goroutines.
 func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response, error)) {
+	turns := c.shard.gets
+	if c.prompt {
+		turns = c.shard.promptGets
+	}
 	if c.startServing(call) {
-		c.shard.gets.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
+		turns.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {
 				r, err = work(withTurn(call.Context(), turn))

@@ -32,14 +32,13 @@ func must(t *testing.T, err error) {
 	}
 }
 
-// newTestRouter returns a router that does not listen, for shards that are not running yet.
-func newTestRouter(t *testing.T, id string) *router {
+// newIdleRouter returns a router that is not connected to its shards: events, the default one, and some more.
+func newIdleRouter(t *testing.T, id, moreShards string) (*router, Options) {
 	port, reservation, err := host.ReservePorts()
 	must(t, err)
 	t.Cleanup(func() { _ = reservation.Close() })
 	cluster, err := topology.Parse(fmt.Appendf(nil,
-		"{port: %d, id: test, shards: [{name: events, replicas: 1}, {name: default, replicas: 1}, %s]}", port,
-		"{name: noisy, replicas: 1, prefixes: [/registry/events/noisy/], split: done, from: events}"))
+		"{port: %d, id: test, shards: [{name: events, replicas: 1}, {name: default, replicas: 1}, %s]}", port, moreShards))
 	must(t, err)
 	o := Options{
 		Cluster: cluster, ID: id, RunDir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
@@ -47,6 +46,12 @@ func newTestRouter(t *testing.T, id string) *router {
 	}
 	r, err := newRouter(o)
 	must(t, err)
+	return r, o
+}
+
+// newTestRouter returns a router that does not listen, for shards that are not running yet.
+func newTestRouter(t *testing.T, id string) *router {
+	r, o := newIdleRouter(t, id, "{name: noisy, replicas: 1, prefixes: [/registry/events/noisy/], split: done, from: events}")
 	for _, s := range r.servedShards() {
 		r.shards[s] = r.connect(s, nil)
 		t.Cleanup(r.shards[s].close)

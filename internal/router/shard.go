@@ -67,6 +67,7 @@ type shard struct {
 	txnReads  getTurns      // apart, so that no write is refused for the gets that wait
 	ration    *quota.Ration // nil unless the shard rations work
 
+	promptGets     getTurns // for the claims that are prompt
 	writeReplies   *readroom.Pool
 	statusReads    *semaphore.Weighted
 	lastAdvisories atomic.Pointer[shardapi.Advisories]
@@ -83,7 +84,9 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 		s.pageReads, turns = make(chan struct{}, rationedPageReads), rationedGets
 		s.ration = quota.NewRation(r.laneSize(), rand.Uint64())
 	}
-	s.gets, s.txnReads = newGetTurns(turns, len(of.Stripes)), newGetTurns(turns, len(of.Stripes))
+	for _, kind := range []*getTurns{&s.gets, &s.promptGets, &s.txnReads} {
+		*kind = newGetTurns(turns, len(of.Stripes))
+	}
 	s.statusReads, s.renewals = semaphore.NewWeighted(maxStatusReads), quota.NewRenewals(time.Now())
 	s.writeReplies = readroom.NewPool(writeReplyBytes)
 	for i := range s.flowPages {

@@ -1,12 +1,24 @@
 package router
 
 import (
+	"context"
+	"errors"
 	"fmt"
+	"net"
 	"testing"
 	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
@@ -32,4 +44,57 @@ func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The shard holds every read that settles all writes, as it does for a far client's ping, and each compare fails.
+func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
+	held := make(chan struct{})
+	p := newFakeRouter(t, func(string) fakeShard {
+		return fakeShard{
+			write: func() shardapi.Reply { return shardapi.Reply{} },
+			read: func(_ context.Context, q shardclient.Read) shardapi.Reply {
+				if q.Linearizable && q.OnlyKey == nil {
+					<-held
+				}
+				return shardapi.Reply{Code: shardapi.Compacted} // which shows that the read got here
+			},
+		}
+	}).newPort(nil)
+	p.home.gets = newGetTurns(1, 0)
+	server, err := p.newServer(t.Context(), nil, nil)
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go func() { _ = server.Serve(listener) }()
+	defer server.Shutdown(t.Context())
+	conn, err := rpc.Dial(t.Context(), listener.Addr().String(), nil)
+	must(t, err)
+	defer conn.Close()
+	defer close(held)
+	call := func(method string, request proto.Message) <-chan error {
+		body, err := proto.Marshal(request)
+		must(t, err)
+		answer := make(chan error, 1)
+		if !conn.Go(method, body, time.Minute, func(_ []byte, st *status.Status) { answer <- st.Err() }) {
+			t.Fatal("the connection takes no more calls")
+		}
+		return answer
+	}
+
+	key := []byte("/a")
+	call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}) // it takes the only turn, before the next call is read
+	get := func(serializable bool) []*pb.RequestOp {
+		return []*pb.RequestOp{{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: key, Serializable: serializable}}}}
+	}
+	put := []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key}}}}
+	for name, answer := range map[string]<-chan error{
+		"a serializable get": call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key, Serializable: true}),
+		"a serializable Txn": call(pb.KV_Txn_FullMethodName, &pb.TxnRequest{Success: get(true)}),
+		"a health check":     call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("health")}),
+		"a failed swap":      call(pb.KV_Txn_FullMethodName, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}, Success: put, Failure: get(false)}),
+	} {
+		if err := <-answer; !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+			t.Errorf("%s did not reach the shard: %v", name, err)
+		}
+	}
 }
