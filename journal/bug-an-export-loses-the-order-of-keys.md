@@ -27,9 +27,9 @@ After ten rounds an export now accepts one of up to 5 s, so its freeze can be th
 
 **Tests.** `TestAnExportKeepsTheOrderOfRevisions` makes random changes before, between and during runs. `TestAQueueComesOutOfAnExportInOrder`.
 
-## Still open: numbers that a client remembers
+## Numbers that a client remembers
 
-`TestAClientThatRemembersANumberAcrossAnExport` shows both, as expected failures, the first for `Campaign` too.
+These were the first attempts. The fixes are in [a file of their own](bug-a-redirected-client-remembers-numbers.md).
 
 - A `Lock` that is redirected to etcd between two of its calls asks for keys older than its old revision, finds none, and takes a lock that is held.
   Every revision in etcd is above every old one, and must be, or resource versions would go back. Only equal revisions would serve both. etcd's API gives a key revision n only as its nth write, and a restored shard's revisions are far too high to count up to.

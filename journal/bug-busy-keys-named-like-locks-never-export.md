@@ -7,6 +7,4 @@
 **Fix.** Locks and elections go by creation alone. So those keys' later changes count towards the busiest prefixes, and are given up with them. Nothing is given up if it is less than a tenth of the backlog.
 The same load then cut over in 28 s, with a freeze of 0.4 s, and only `/services/` was named.
 
-**Test.** `TestBusyKeysNamedByTheirLeasesKeepOnlyTheOrderOfCreation`.
-
-**What remains.** If such keys are created faster than etcd makes revisions, the export ends without a fence, since a lock must not get two holders.
+**Since.** An export [gives up no order at all](bug-a-busy-store-never-exports.md), so this rule and its test are gone.

@@ -34,10 +34,13 @@ func importCommand() *cobra.Command {
 }
 
 func exportCommand() *cobra.Command {
-	return migrateCommand("to", migrate.Export, &migrate.Options{}, &cobra.Command{
+	var o migrate.Options
+	cmd := &cobra.Command{
 		Use:   "export --to URLS",
 		Short: "Copy the running cluster into an empty etcd, and cut over to it",
-	})
+	}
+	cmd.Flags().StringArrayVar(&o.WillRestart, "will-restart", nil, "`PREFIX` of keys whose clients you will all restart, and not redirect while they run; may be repeated")
+	return migrateCommand("to", migrate.Export, &o, cmd)
 }
 
 func migrateCommand(direction string, move func(context.Context, migrate.Options) error, o *migrate.Options, cmd *cobra.Command) *cobra.Command {

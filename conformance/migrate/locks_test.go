@@ -12,6 +12,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
+	recipe "go.etcd.io/etcd/client/v3/experimental/recipes"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -79,7 +80,7 @@ func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	succeed(t, cluster, "export", "--to", link, "--cut-over", "--will-restart", "/")
 	mu.Lock()
 	defer mu.Unlock()
 	if len(lineOf(t, fresh, "/late")) == 0 {
@@ -92,5 +93,64 @@ func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
 	defer waiter.Orphan()
 	if err := concurrency.NewMutex(waiter, "/still").TryLock(t.Context()); !errors.Is(err, concurrency.ErrLocked) {
 		t.Errorf("a waiter that tries a held lock gets %v", err)
+	}
+}
+
+// A stallingKV is a client's way to the store, which calls stall before each Get.
+type stallingKV struct {
+	clientv3.KV
+	stall func()
+}
+
+func (s stallingKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
+	s.stall()
+	return s.KV.Get(ctx, key, options...)
+}
+
+// A waiter that stalls between its first two calls would find no key in etcd that is older than the revision that it remembers.
+func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	exporting := []string{"export", "--to", endpoint, "--cut-over"}
+	holder := must(concurrency.NewSession(ours, concurrency.WithTTL(600)))(t)
+	defer holder.Orphan()
+	for name, acquire := range map[string]func(*concurrency.Session, string) error{
+		"/lock": func(s *concurrency.Session, name string) error {
+			return concurrency.NewMutex(s, name).Lock(t.Context())
+		},
+		"/election": func(s *concurrency.Session, name string) error {
+			return concurrency.NewElection(s, name).Campaign(t.Context(), "me")
+		},
+		"/rw": func(s *concurrency.Session, name string) error { return recipe.NewRWMutex(s, name).Lock() },
+	} {
+		must(0, acquire(holder, name))(t)
+		stalled := cluster.Client("")
+		waiter := must(concurrency.NewSession(stalled, concurrency.WithTTL(600)))(t)
+		stalled.KV = stallingKV{stalled.KV, sync.OnceFunc(func() {
+			refuse(t, cluster, fmt.Sprintf("such as [%q]", name+"/"), exporting...)
+			must(0, waiter.Close())(t)
+			_ = stalled.Close() // which ends the wait
+		})}
+		if acquire(waiter, name) == nil {
+			t.Errorf("%s has two holders", name)
+		}
+	}
+
+	// One that comes after the copy is found in the freeze.
+	leased(t, ours, 1, 600)
+	late := sync.OnceFunc(func() { queueUp(t, ours, "/lock", 1) })
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") && as(c.request, new(pb.LeaseGrantRequest)).ID == 1 { // with no key, it is granted after the check
+			late()
+		}
+		return c.send(ctx)
+	})
+	refuse(t, cluster, "called off, and the source is as it was: 1 locks", "export", "--to", link, "--cut-over")
+	must(ours.Revoke(t.Context(), 1))(t)
+	want := lineOf(t, ours, "/lock")
+	succeed(t, cluster, exporting...)
+	if got := lineOf(t, cluster.Dial(nil, endpoint), "/lock"); !slices.Equal(got, want) || len(got) != 1 {
+		t.Errorf("the lock's line is %q, want %q", got, want)
 	}
 }

@@ -2,13 +2,13 @@ package migrate
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -20,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
@@ -115,9 +116,38 @@ func TestAQueueComesOutOfAnExportInOrder(t *testing.T) {
 	}
 }
 
+// slowEtcd returns a way to an etcd that makes ten revisions a second.
+func slowEtcd(t *testing.T, cluster *harness.Cluster, endpoint string) string {
+	var disk sync.Mutex
+	return relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("Txn") {
+			disk.Lock()
+			time.Sleep(100 * time.Millisecond)
+			disk.Unlock()
+		}
+		return c.send(ctx)
+	})
+}
+
+// keepPutting puts the nth key, for each n, until the cluster is fenced or stop is called.
+func keepPutting(t *testing.T, client *clientv3.Client, key func(n int) string) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var writing sync.WaitGroup
+	writing.Go(func() {
+		for n := 0; ctx.Err() == nil; n++ {
+			if _, err := client.Put(t.Context(), key(n), fmt.Sprint(n)); isFenced(err) {
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	})
+	t.Cleanup(writing.Wait)
+	return func() { cancel(); writing.Wait() }
+}
+
 func TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder(t *testing.T) {
 	t.Parallel()
-	const busy, keys, perRevision = "/app/busy/", 64, 100 * time.Millisecond
+	const busy, keys = "/app/busy/", 64
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
 	for _, id := range []clientv3.LeaseID{3, 1, 2} {
@@ -128,86 +158,59 @@ func TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder(t *testing.T) {
 	for i := range keys {
 		must(ours.Put(t.Context(), fmt.Sprint(busy, "key-", i), ""))(t)
 	}
-	line, queue := lineOf(t, ours, busy+"lock"), historyOf(t, ours, "/app/queue/")
-	var writing sync.WaitGroup
-	writing.Go(func() {
-		for n := 0; t.Context().Err() == nil; n++ {
-			if _, err := ours.Put(t.Context(), fmt.Sprint(busy, "key-", n%keys), fmt.Sprint(n)); isFenced(err) {
-				return
+	stop := keepPutting(t, ours, func(n int) string { return fmt.Sprint(busy, "key-", n%keys) })
+	output := succeed(t, cluster, "export", "--to", slowEtcd(t, cluster, endpoint), "--cut-over", "--will-restart", busy)
+	stop()
+	succeed(t, cluster, "reopen")
+	if !slices.Equal(historyOf(t, cluster.Dial(nil, endpoint), "/app/"), historyOf(t, ours, "/app/")) {
+		t.Errorf("the keys lost their order:\n%s", output)
+	}
+}
+
+func TestAnExportThatCannotKeepTheOrderInAFreezeIsRefused(t *testing.T) {
+	t.Parallel()
+	const busy = "/app/busy/"
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	var slowed atomic.Bool
+	var jobs atomic.Int64
+	// Each round takes over 5 s, and leaves four times as much to do.
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "request_txn") && !slowed.Swap(true) {
+			for range 3 * jobs.Load() {
+				must(ours.Put(t.Context(), fmt.Sprint(busy, 1000-jobs.Add(1)), ""))(t)
 			}
-			time.Sleep(time.Millisecond)
+			time.Sleep(livecopy.LongestRound)
 		}
-	})
-	t.Cleanup(writing.Wait)
-	var disk sync.Mutex
-	slow := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		if c.is("Txn") {
-			disk.Lock()
-			time.Sleep(perRevision)
-			disk.Unlock()
+		if c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "request_delete_range") {
+			slowed.Store(false) // a round's ordering begins so
 		}
 		return c.send(ctx)
 	})
-	output := succeed(t, cluster, "export", "--to", slow, "--cut-over")
-	fresh := cluster.Dial(nil, endpoint)
-	if !slices.Equal(lineOf(t, fresh, busy+"lock"), line) || !slices.Equal(historyOf(t, fresh, "/app/queue/"), queue) {
-		t.Errorf("a lock or a quiet queue lost its order:\n%s", output)
+	for range 4 {
+		must(ours.Put(t.Context(), fmt.Sprint(busy, 1000-jobs.Add(1)), ""))(t)
 	}
-	writing.Wait()
-	succeed(t, cluster, "reopen")
-	var lost error
-	if !slices.Equal(historyOf(t, fresh, busy), historyOf(t, ours, busy)) {
-		if lost = errors.New(output); !strings.Contains(output, fmt.Sprintf("under %q", busy)) {
-			t.Errorf("the busy keys lost their order, and the command says:\n%s", output)
-		}
+	refuse(t, cluster, fmt.Sprintf("under [%q] change faster", busy), "export", "--to", link, "--cut-over")
+	want := historyOf(t, ours, busy)
+	if !single(ours).writable(t) {
+		t.Fatal("the cluster is fenced")
 	}
-	knownbug.MayShow(t, "an export loses the order of keys that change faster than etcd makes revisions", lost)
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	if got := historyOf(t, cluster.Dial(nil, endpoint), busy); !slices.Equal(got, want) {
+		t.Errorf("with the writer stopped, the export gave %q, want %q", got, want)
+	}
 }
 
-// A movingKV is a client's way to the store, which is moved just before the client's first Get.
-type movingKV struct {
-	clientv3.KV
-	move func() clientv3.KV
-}
-
-func (m *movingKV) Get(ctx context.Context, key string, options ...clientv3.OpOption) (*clientv3.GetResponse, error) {
-	m.KV = m.move()
-	return m.KV.Get(ctx, key, options...)
-}
-
-func TestAClientThatRemembersANumberAcrossAnExport(t *testing.T) {
+func TestAnExportStartsVersionsAgain(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
-	endpoint, ours, stalled := cluster.StartEtcd(bump), cluster.Client(""), cluster.Client("")
-	fresh := cluster.Dial(nil, endpoint)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
 	for i := range 5 {
 		must(ours.Put(t.Context(), "/counter", fmt.Sprint(i)))(t)
 	}
-	leased(t, ours, 1, 600)
-	leased(t, ours, 2, 600)
-	queueUp(t, ours, "/lock", 1)
-	queueUp(t, ours, "/election", 1)
-	session := must(concurrency.NewSession(stalled, concurrency.WithLease(2)))(t)
-	defer session.Orphan()
-	move := sync.OnceValue(func() clientv3.KV {
-		succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
-		return fresh.KV
-	})
-	var held, led, swapped error
-	// The candidate stalls first, and the lock's waiter runs meanwhile.
-	stalled.KV = &movingKV{stalled.KV, func() clientv3.KV {
-		stalled.KV = &movingKV{ours.KV, move}
-		if concurrency.NewMutex(session, "/lock").Lock(t.Context()) == nil {
-			held = fmt.Errorf("the waiter got the lock, whose line is %q", lineOf(t, fresh, "/lock"))
-		}
-		return move()
-	}}
-	if concurrency.NewElection(session, "/election").Campaign(t.Context(), "second") == nil {
-		led = fmt.Errorf("the candidate won the election, whose line is %q", lineOf(t, fresh, "/election"))
-	}
-	knownbug.Shows(t, "a lock's waiter that is moved to etcd in mid-call finds nobody ahead", held)
-	knownbug.Shows(t, "a candidate that is moved to etcd in mid-call finds nobody ahead", led)
-	if version := must(fresh.Get(t.Context(), "/counter"))(t).Kvs[0].Version; version < 5 {
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	var swapped error
+	if version := must(cluster.Dial(nil, endpoint).Get(t.Context(), "/counter"))(t).Kvs[0].Version; version < 5 {
 		swapped = fmt.Errorf("the key is at version %d again", version)
 	}
 	knownbug.Shows(t, "an export starts versions again", swapped)
@@ -238,7 +241,7 @@ func TestAnExportEndsTheWaitForALockAndTellsOfNoLease(t *testing.T) {
 				ended <- err
 			}()
 			cluster.WaitFor("the waiters", func(adminapi.Status) bool { return len(lineOf(t, ours, pod)) == 1+waiters })
-			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+			succeed(t, cluster, "export", "--to", endpoint, "--cut-over", "--will-restart", pod)
 			for range waiters {
 				if err := <-ended; err == nil || ctx.Err() != nil {
 					t.Errorf("a waiter got %v", err)

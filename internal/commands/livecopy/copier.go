@@ -47,6 +47,8 @@ type Copier struct {
 	CaughtUp func(context.Context) error
 	// Tidy, unless it is nil, comes before each round of CloseIn, and is not timed with it.
 	Tidy func(context.Context) error
+	// Steady, unless it is nil, ends CloseIn after a long round: they get no shorter, and a freeze has room for the next.
+	Steady func() bool
 	// Say reports progress.
 	Say func(format string, args ...any)
 
@@ -237,7 +239,7 @@ func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
 			}
 		}
 		began := time.Now()
-		if err := c.CatchUp(ctx); err != nil || time.Since(began) < short {
+		if err := c.CatchUp(ctx); err != nil || time.Since(began) < short || c.Steady != nil && c.Steady() {
 			return err
 		}
 	}

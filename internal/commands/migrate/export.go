@@ -30,12 +30,13 @@ type exporter struct {
 	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
 	attached   attachments
 	pace       pace
-	unordered  []string // the prefixes whose order has been given up
+	locks      lockKeys
+	options    Options
 	lines      map[lineID]*line
 }
 
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
-// and get revisions above any that they have had. All but Kubernetes' objects keep their order, as far as etcd can follow.
+// and get revisions above any that they have had. All but Kubernetes' objects keep their order.
 func Export(ctx context.Context, o Options) error {
 	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")
@@ -47,9 +48,10 @@ func Export(ctx context.Context, o Options) error {
 	defer etcds.close()
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
-	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx}
+	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx, options: o}
 	m.lines = newLines(m.Routes)
 	m.Hold, m.Note, m.CaughtUp, m.Tidy = m.holdLease, m.note, m.orderLines, m.releaseEndedLeases
+	m.Steady = func() bool { return m.pace.steady }
 
 	if _, err := shards.takeOver(ctx); err != nil {
 		return err

@@ -172,8 +172,11 @@ func (m *exporter) check(ctx context.Context) error { return m.settle(ctx) }
 const clockSlack = time.Second
 
 // settle makes each lease outlast any renewal that the cluster has confirmed.
-// It leaves alone those that do so already.
+// It leaves alone those that do so already. First it refuses a cluster that must not move as it stands.
 func (m *exporter) settle(ctx context.Context) error {
+	if err := m.checkNobodyWaits(); err != nil {
+		return err
+	}
 	if _, err := m.shards.exported(ctx); err != nil {
 		return err
 	}

@@ -50,19 +50,22 @@ func (m *exporter) note(kv *keyValue) {
 	from, to := m.Owners(kv.Key)
 	l := m.lines[lineID{from, to}]
 	m.attached.note(l.to, kv)
+	m.locks.note(kv)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	own := m.toOrder(*kv)
-	if own.Version == 0 || own.Mod <= l.through {
+	if kv.Version == 0 || kv.Mod <= l.through || m.isObject(kv) && !isOfLock(kv) {
 		delete(l.pending, string(kv.Key))
 		return
 	}
+	own := *kv
 	own.Key, own.Value = bytes.Clone(kv.Key), bytes.Clone(kv.Value)
 	l.pending[string(kv.Key)] = own
 }
 
 func (m *exporter) orderLines(ctx context.Context) error {
-	m.keepPace()
+	if err := m.keepPace(time.Now()); err != nil {
+		return err
+	}
 	defer func() { m.pace.took = time.Since(m.pace.began) }()
 	return each(ctx, slices.Collect(maps.Values(m.lines)), func(ctx context.Context, l *line) error { return l.order(ctx) })
 }

@@ -1,7 +1,6 @@
 package migrate
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -12,7 +11,10 @@ import (
 )
 
 // etcd makes one revision for a request, and a shard can make them faster than that. No export could then keep every key's order
-// and end. So when the rounds stay too long for a freeze, the prefixes that change most are copied in no order, but for the creation of their locks.
+// and end. So when the rounds stay too long for a freeze, it fences if a longer one has room for what is left, and else names the prefixes to slow down.
+
+// longestSteadyRound leaves a freeze time for its other steps, and for a round that takes longer than expected.
+const longestSteadyRound = livecopy.MaxFreeze * 3 / 5
 
 // A pace is how the ordering keeps up with the cluster.
 type pace struct {
@@ -20,6 +22,7 @@ type pace struct {
 	took    time.Duration // by it
 	backlog int           // its keys
 	behind  int           // the rounds in a row that were too long, and left about as much to do
+	steady  bool          // the rounds get no shorter, and a freeze has room for one
 }
 
 // outpaced takes the backlog of a new round. One slow round proves nothing, since etcd may have paused,
@@ -34,59 +37,23 @@ func (p *pace) outpaced(now time.Time, backlog int) bool {
 	return p.behind >= 2 || p.behind == 1 && far
 }
 
-// isOfLock reports whether a key is named as clientv3 and the Lock and Election services name theirs.
-func isOfLock(kv *keyValue) bool {
-	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, fmt.Appendf(nil, "/%x", kv.Lease))
-}
-
-// toOrder returns a key with the last revision of it that must keep its turn as its Mod, which is 0 if none must.
-func (m *exporter) toOrder(kv keyValue) keyValue {
-	givenUp := slices.ContainsFunc(m.unordered, func(prefix string) bool { return bytes.HasPrefix(kv.Key, []byte(prefix)) })
-	switch lock := isOfLock(&kv); {
-	case lock && givenUp: // locks and elections go by creation alone
-		kv.Mod = kv.Create
-	case !lock && (givenUp || m.isObject(&kv)):
-		kv.Mod = 0
-	}
-	return kv
-}
-
-// keepPace gives up the order of at least half of the pending keys, if etcd cannot follow.
-func (m *exporter) keepPace() {
-	backlog := 0
-	for _, l := range m.lines {
-		backlog += len(l.pending)
-	}
-	if !m.pace.outpaced(time.Now(), backlog) {
-		return
-	}
+// keepPace fails if etcd cannot follow, and would not catch up in a freeze.
+func (m *exporter) keepPace(now time.Time) error {
 	var keys []string
 	for _, l := range m.lines {
-		for key, kv := range l.pending {
-			if !isOfLock(&kv) || kv.Create < kv.Mod {
-				keys = append(keys, key)
-			}
-		}
+		keys = slices.AppendSeq(keys, maps.Keys(l.pending))
 	}
-	if len(keys)*10 < backlog { // the rest are new keys of locks, and these few are not to blame
-		return
+	expected := now.Sub(m.pace.began).Seconds() * float64(len(keys)) / float64(max(m.pace.backlog, 1))
+	outpaced := m.pace.outpaced(now, len(keys))
+	if m.pace.steady = outpaced && expected < longestSteadyRound.Seconds(); !outpaced || m.pace.steady {
+		return nil
 	}
-	for _, prefix := range busiest(keys, m.cluster.EtcdPrefix) {
-		m.Say("the keys under %q change faster than etcd can take them in order, so only their locks and elections keep it", prefix)
-		m.unordered = append(m.unordered, prefix)
-	}
-	m.pace.backlog, m.pace.behind = 0, 0
-	for _, l := range m.lines {
-		for key, kv := range l.pending {
-			l.pending[key] = m.toOrder(kv)
-		}
-		maps.DeleteFunc(l.pending, func(_ string, kv keyValue) bool { return kv.Mod <= l.through })
-		m.pace.backlog += len(l.pending)
-	}
+	return fmt.Errorf("the keys under %q change faster than etcd can take them in order, and a freeze would take %.0f s: "+
+		"slow down or stop their writers, and repeat the command", busiest(keys), expected)
 }
 
-// busiest returns long prefixes that cover at least half of the keys. Those in Kubernetes' part of the store go first, as the least likely to be sorted.
-func busiest(keys []string, kubernetes string) (prefixes []string) {
+// busiest returns long prefixes that cover at least half of the keys.
+func busiest(keys []string) (prefixes []string) {
 	for all := len(keys); len(keys) > all/2; {
 		prefix := ""
 		for {
@@ -101,9 +68,6 @@ func busiest(keys []string, kubernetes string) (prefixes []string) {
 				break
 			}
 			prefix = slices.MaxFunc(slices.Sorted(maps.Keys(counts)), func(a, b string) int { return counts[a] - counts[b] })
-			if counts[kubernetes] > 0 {
-				prefix = kubernetes
-			}
 		}
 		prefixes = append(prefixes, prefix)
 		keys = slices.DeleteFunc(keys, func(key string) bool { return strings.HasPrefix(key, prefix) })

@@ -3,13 +3,12 @@ package migrate
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
-
-	"example.com/keyspace.git/internal/cluster/topology"
 )
 
-func TestOnlyLongRoundsThatGainNothingGiveUpOrder(t *testing.T) {
+func TestOnlyLongRoundsThatGainNothingAreOutpaced(t *testing.T) {
 	type round struct {
 		backlog int
 		seconds int
@@ -45,7 +44,6 @@ func TestTheBusiestPrefixesAreLong(t *testing.T) {
 	}{
 		{map[string]int{"/app/users/%d/name": 90, "/app/queue/%d": 10}, []string{"/app/users/"}},
 		{map[string]int{"/a/%d": 40, "/b/%d": 30, "/c/%d": 25, "/queue/%d": 5}, []string{"/a/", "/b/"}},
-		{map[string]int{"/jobs/%d": 45, "/registry/a/%d": 30, "/registry/b/%d": 25}, []string{"/registry/a/", "/registry/b/"}},
 		{map[string]int{"key%d": 100}, []string{""}},
 		{nil, nil},
 	} {
@@ -55,32 +53,24 @@ func TestTheBusiestPrefixesAreLong(t *testing.T) {
 				keys = append(keys, fmt.Sprintf(format, i))
 			}
 		}
-		if got := busiest(keys, "/registry/"); !slices.Equal(got, c.want) {
+		if got := busiest(keys); !slices.Equal(got, c.want) {
 			t.Errorf("%v: got %q, want %q", c.keys, got, c.want)
 		}
 	}
 }
 
-func TestBusyKeysNamedByTheirLeasesKeepOnlyTheOrderOfCreation(t *testing.T) {
-	const through = 1000
-	for name, c := range map[string]struct {
-		firstCreate int64
-		unordered   []string
-		turns       int
-	}{
-		"old keys change":          {1, []string{"/services/"}, 1},
-		"new keys change":          {2000, []string{"/services/"}, 101},
-		"new keys are all to take": {3000, nil, 101},
-	} {
-		l := &line{through: through, pending: map[string]keyValue{"/queue/a": {Key: []byte("/queue/a"), Create: 4000, Mod: 4000, Version: 1}}}
-		for i := range int64(100) {
-			key := fmt.Sprintf("/services/%x", i+1)
-			l.pending[key] = keyValue{Key: []byte(key), Create: c.firstCreate + i, Mod: 3000 + i, Version: 1, Lease: i + 1}
+func TestAnOutpacedExportFencesOnlyIfItsBacklogFitsAFreeze(t *testing.T) {
+	for backlog, want := range map[int]struct{ steady, refused bool }{50: {}, 100: {steady: true}, 200: {refused: true}} {
+		l := &line{pending: map[string]keyValue{"/queue/a": {}}}
+		for i := range backlog {
+			l.pending[fmt.Sprint("/services/", i)] = keyValue{}
 		}
-		m := &exporter{transfer: &transfer{cluster: &topology.Cluster{EtcdPrefix: "/registry/"}}, lines: map[lineID]*line{{}: l}}
-		m.Say, m.pace = t.Logf, pace{took: time.Minute, behind: 1}
-		if m.keepPace(); !slices.Equal(m.unordered, c.unordered) || len(l.turns()) != c.turns {
-			t.Errorf("%s: gave up %q and has %d turns left, want %q and %d", name, m.unordered, len(l.turns()), c.unordered, c.turns)
+		const round = 8 * time.Second
+		now := time.Now()
+		m := &exporter{lines: map[lineID]*line{{}: l}, pace: pace{began: now.Add(-round), took: round, backlog: 100, behind: 1}}
+		err := m.keepPace(now)
+		if m.pace.steady != want.steady || (err != nil) != want.refused || err != nil && !strings.Contains(err.Error(), `["/services/"]`) {
+			t.Errorf("with %d keys after 100 in %v, steady is %v, and the error %v", backlog, round, m.pace.steady, err)
 		}
 	}
 }

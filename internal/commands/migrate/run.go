@@ -32,6 +32,8 @@ type Options struct {
 	Insecure bool
 	// Empty names the resources of which an import need find no object.
 	Empty []string
+	// WillRestart has the prefixes whose clients are stopped before an export's etcd is put in their reach, and so remember nothing.
+	WillRestart []string
 	// StandBy returns a command that calls StandBy for an import, with its standard input and output.
 	StandBy  func(alarm uint64) *exec.Cmd
 	Progress io.Writer
