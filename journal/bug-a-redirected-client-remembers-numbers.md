@@ -18,3 +18,18 @@ Nothing tells a candidate from a service that registers under its lease's ID. A 
 **Limits.** A lock that names its keys in another way is not noticed. A run that finishes an interrupted cutover only names the waiters, since some shards are closed for good.
 
 **Tests.** `TestAnExportDoesNotCutOverPastAWaiter`, `TestWhichLocksMayHaveAWaiter`.
+
+## A swap by version succeeded on a stale read
+
+**How it showed.** A key at version 5 was at version 2 in etcd, so a client that had read version 2, 3, 4 or 5 would find it again, with a later value.
+
+**Cause.** etcd's API raises a version only by one, with a put, and a Txn takes each key once.
+
+**Fix** (`export_versions.go`). Between a key's two turns, its creation and its last change, the export puts it with no value as often as it takes to reach the shard's version. Those puts need no order, so 128 keys share a Txn, and 64 Txns go at once.
+A version may end higher, since a round writes a changed key twice. A stale swap fails then too. A rerun takes a key with too low a version for one that is out of order.
+
+Nothing bounds a version, so the export refuses a round of over a million such puts. Keys under `--will-restart` need none. Neither do Kubernetes' objects, which kube-apiserver swaps by revision.
+
+**Cost.** etcd repeats every put that a live key has had, without the value. Each round also reads its keys in etcd.
+
+**Tests.** `TestNoVersionGoesBackInAnExport`, `TestVersionsThatAreOutOfReachAreRefused`. The tests of a move there and back now compare versions too.

@@ -24,9 +24,9 @@ var (
 
 func identical(a, b *mvccpb.KeyValue) bool { return proto.Equal(a, b) }
 
-// newer reports whether an exported key has the content that it had, and a later revision.
+// newer reports whether an exported key has the content that it had, a later revision, and no lower version.
 func newer(before, after *mvccpb.KeyValue) bool {
-	return slices.Equal(before.Value, after.Value) && before.Lease == after.Lease && after.ModRevision > before.ModRevision
+	return slices.Equal(before.Value, after.Value) && before.Lease == after.Lease && after.ModRevision > before.ModRevision && after.Version >= before.Version
 }
 
 func TestThereAndBack(t *testing.T) { moveThereAndBack(t, layout) }

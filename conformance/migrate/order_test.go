@@ -38,6 +38,14 @@ func historyOf(t *testing.T, client *clientv3.Client, prefix string) (history []
 	return history
 }
 
+func versionsOf(t *testing.T, client *clientv3.Client, prefix string) map[string]int64 {
+	versions := map[string]int64{}
+	for _, kv := range must(client.Get(t.Context(), prefix, clientv3.WithPrefix()))(t).Kvs {
+		versions[string(kv.Key)] = kv.Version
+	}
+	return versions
+}
+
 func TestAnExportKeepsTheOrderOfRevisions(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, "shards: [{name: secrets, prefixes: [/registry/secrets/], stripes: 2}]")
@@ -201,19 +209,43 @@ func TestAnExportThatCannotKeepTheOrderInAFreezeIsRefused(t *testing.T) {
 	}
 }
 
-func TestAnExportStartsVersionsAgain(t *testing.T) {
+func TestNoVersionGoesBackInAnExport(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
-	for i := range 5 {
-		must(ours.Put(t.Context(), "/counter", fmt.Sprint(i)))(t)
+	fresh := cluster.Dial(nil, endpoint)
+	count := func(key string, times int) {
+		for i := range times {
+			must(ours.Put(t.Context(), "/app/"+key, fmt.Sprint(times-i)))(t)
+		}
 	}
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
-	var swapped error
-	if version := must(cluster.Dial(nil, endpoint).Get(t.Context(), "/counter"))(t).Kvs[0].Version; version < 5 {
-		swapped = fmt.Errorf("the key is at version %d again", version)
+	count("still", 5)
+	count("between", 3)
+	count("during", 4)
+	count("spared", 6)
+	succeed(t, cluster, "export", "--to", endpoint, "--will-restart", "/app/spared")
+	if got := versionsOf(t, fresh, "/app/"); got["/app/spared"] != 2 || got["/app/still"] != 5 {
+		t.Errorf("the copy has the versions %v", got)
 	}
-	knownbug.Shows(t, "an export starts versions again", swapped)
+	count("between", 7) // to the value that it had
+	var mu sync.Mutex
+	var want map[string]int64
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		mu.Lock()
+		if want == nil && c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "/app/spared") {
+			count("during", 9)
+			count("new", 4)
+			want = versionsOf(t, ours, "/app/")
+		}
+		mu.Unlock()
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	mu.Lock()
+	defer mu.Unlock()
+	if got := versionsOf(t, fresh, "/app/"); !maps.Equal(got, want) {
+		t.Errorf("etcd has the versions %v, want %v", got, want)
+	}
 }
 
 func TestAnExportEndsTheWaitForALockAndTellsOfNoLease(t *testing.T) {

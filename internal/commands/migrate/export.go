@@ -36,7 +36,7 @@ type exporter struct {
 }
 
 // Export copies the cluster into empty etcds. Keys keep their values and leases,
-// and get revisions above any that they have had. All but Kubernetes' objects keep their order.
+// and get revisions above any that they have had. All but Kubernetes' objects keep their order, and get no lower versions.
 func Export(ctx context.Context, o Options) error {
 	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")

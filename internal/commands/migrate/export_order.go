@@ -59,6 +59,9 @@ func (m *exporter) note(kv *keyValue) {
 	}
 	own := *kv
 	own.Key, own.Value = bytes.Clone(kv.Key), bytes.Clone(kv.Value)
+	if m.willRestart(string(kv.Key)) {
+		own.Version = min(own.Version, 2) // which its turns give it
+	}
 	l.pending[string(kv.Key)] = own
 }
 
@@ -94,8 +97,8 @@ func (l *line) turns() (turns []turn) {
 	return turns
 }
 
-// skipOrdered moves through past the turns that etcd has in order already, as after an earlier run.
-func (l *line) skipOrdered(ctx context.Context) error {
+// copies returns the pending keys as etcd has them, without their values.
+func (l *line) copies(ctx context.Context) (map[string]keyValue, error) {
 	copies := map[string]keyValue{}
 	for _, batch := range livecopy.Batches(slices.Collect(maps.Values(l.pending))) {
 		var gets []clientv3.Op
@@ -104,7 +107,7 @@ func (l *line) skipOrdered(ctx context.Context) error {
 		}
 		reply, err := call(ctx, l.to, func(ctx context.Context) (*clientv3.TxnResponse, error) { return l.to.Txn(ctx).Then(gets...).Commit() })
 		if err != nil {
-			return err
+			return nil, err
 		}
 		for _, found := range reply.Responses {
 			for _, kv := range found.GetResponseRange().GetKvs() {
@@ -112,8 +115,15 @@ func (l *line) skipOrdered(ctx context.Context) error {
 			}
 		}
 	}
+	return copies, nil
+}
+
+// skipOrdered moves through past the turns that etcd has in order already, as after an earlier run.
+func (l *line) skipOrdered(copies map[string]keyValue) {
 	copiedAt := func(put keyValue) int64 {
 		switch original, copied := l.pending[string(put.Key)], copies[string(put.Key)]; {
+		case copied.Version < put.Version:
+			return 0
 		case put.Create < put.Mod:
 			return copied.Mod
 		case original.Create == original.Mod && copied.Create != copied.Mod:
@@ -131,15 +141,20 @@ func (l *line) skipOrdered(ctx context.Context) error {
 		}
 		last, l.through = at, t[0].Mod
 	}
-	return nil
 }
 
 // order takes the pending turns. No other step of the copy may run beside it.
 func (l *line) order(ctx context.Context) error {
+	copies, err := l.copies(ctx)
+	if err != nil {
+		return err
+	}
 	if !l.begun {
-		if err := l.skipOrdered(ctx); err != nil {
-			return err
-		}
+		l.skipOrdered(copies)
+	}
+	counts, err := l.countsFor(copies)
+	if err != nil {
+		return err
 	}
 	var deletions []keyValue
 	for _, kv := range l.pending {
@@ -154,20 +169,26 @@ func (l *line) order(ctx context.Context) error {
 	if err := each(ctx, livecopy.Batches(deletions), l.to.Write); err != nil {
 		return err
 	}
+	if err := counts.makeDue(ctx); err != nil {
+		return err
+	}
 	before, err := l.to.Revision(ctx)
 	untaken := func(put keyValue) clientv3.Cmp {
 		switch key := string(put.Key); {
 		case put.Create == put.Mod:
 			return clientv3.Compare(clientv3.Version(key), "=", 0)
 		case put.Create > l.through:
-			return clientv3.Compare(clientv3.Version(key), "=", 1)
+			return clientv3.Compare(clientv3.Version(key), "<", put.Version)
 		default:
 			return clientv3.Compare(clientv3.ModRevision(key), "<", before+1)
 		}
 	}
 	for rest := turns; len(rest) > 0 && err == nil; {
-		n := fitTogether(rest)
-		err, rest = l.to.take(ctx, rest[:n], untaken), rest[n:]
+		if n := counts.admit(rest[:fitTogether(rest)]); n > 0 {
+			err, rest = l.to.take(ctx, rest[:n], untaken), rest[n:]
+		} else {
+			err = counts.makeDue(ctx)
+		}
 	}
 	l.through = turns[len(turns)-1][0].Mod
 	return err

@@ -1,0 +1,80 @@
+package migrate
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/keyspace.git/internal/commands/livecopy"
+)
+
+// A swap by version would succeed on a stale read if etcd came to that version again. Its API raises a version only by one, with a put.
+// So between a key's creation and its last change, which keep their turns, it is put as often as it takes to end at no lower a version than the shard's.
+
+// maxCounts bounds those puts in a round, which take time and room in etcd.
+const maxCounts = 1_000_000
+
+// counts has how many puts each of a round's keys lacks.
+type counts struct {
+	in        *etcd
+	uncreated map[string]int64 // whose first turn is still to come
+	due       map[string]int64
+}
+
+func (l *line) countsFor(copies map[string]keyValue) (*counts, error) {
+	c := &counts{l.to, map[string]int64{}, map[string]int64{}}
+	var total int64
+	var highest keyValue
+	for key, kv := range l.pending {
+		into, has := c.due, copies[key].Version
+		if kv.Create > l.through {
+			into, has = c.uncreated, 1
+		}
+		if lacks := kv.Version - has - 1; lacks > 0 && kv.Mod > max(kv.Create, l.through) {
+			if into[key], total = lacks, total+lacks; kv.Version > highest.Version {
+				highest = kv
+			}
+		}
+	}
+	if total > maxCounts {
+		return nil, fmt.Errorf("etcd would need %d puts to reach the keys' versions, such as %d of %q, and without them a client that is redirected there could swap on a stale read: "+
+			"give --will-restart a prefix whose clients compare no versions, or which you will all restart", total, highest.Version, highest.Key)
+	}
+	return c, nil
+}
+
+// admit returns how many of the first turns can be taken before makeDue is needed. They must be taken next.
+func (c *counts) admit(turns []turn) int {
+	for n, t := range turns {
+		if slices.ContainsFunc(t, func(put keyValue) bool { return c.due[string(put.Key)] > 0 }) {
+			return n
+		}
+		for _, put := range t {
+			if lacks, ok := c.uncreated[string(put.Key)]; ok {
+				c.due[string(put.Key)] = lacks
+				delete(c.uncreated, string(put.Key))
+			}
+		}
+	}
+	return len(turns)
+}
+
+// makeDue makes the puts that are due. They have no value, which each key's last turn gives it.
+func (c *counts) makeDue(ctx context.Context) error {
+	var puts []keyValue
+	for _, key := range slices.SortedFunc(maps.Keys(c.due), func(a, b string) int { return cmp.Compare(c.due[b], c.due[a]) }) {
+		puts = append(puts, keyValue{Key: []byte(key), Version: 1})
+	}
+	var batches [][]keyValue
+	for made := int64(0); len(puts) > 0; {
+		if c.due[string(puts[len(puts)-1].Key)] == made {
+			puts = puts[:len(puts)-1]
+		} else {
+			batches, made = append(batches, livecopy.Batches(puts)...), made+1
+		}
+	}
+	clear(c.due)
+	return each(ctx, batches, c.in.Write)
+}
