@@ -155,7 +155,7 @@ func keepPutting(t *testing.T, client *clientv3.Client, key func(n int) string) 
 
 func TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder(t *testing.T) {
 	t.Parallel()
-	const busy, keys = "/app/busy/", 64
+	const busy, keys = "/app/busy/", 52 // a round of just over 5 s
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
 	for _, id := range []clientv3.LeaseID{3, 1, 2} {
