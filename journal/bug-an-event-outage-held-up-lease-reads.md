@@ -17,7 +17,7 @@ Those kept their turns in the router, so other gets queued behind them.
 
 **Cost.** Up to two more commits, one after another, for a lease that has been used in shards of several classes.
 
-**What remains.** A seal still holds up its shard's reads for up to 0.5 s while the Revoke waits for the default shard, or for a holder of the same class or a higher one. Those reads keep their turns, but [other kinds have their own](bug-held-gets-take-all-turns.md).
+**What remains.** A seal still holds up its shard's reads while the Revoke waits for the default shard, or for a holder of the same class or a higher one. Those reads keep their turns, but [other kinds have their own](bug-held-gets-take-all-turns.md).
 
 **Test.** `TestARevokeThatWaitsForEventsSealsNoMoreImportantShard`, in `router`, with fake shards and a fixed ping. It first ran on real processes, where a stalled ping can make the client seem far.
 That version passed if one of three tries did, and took a shard that did not answer for one with no seal.

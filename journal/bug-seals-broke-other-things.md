@@ -1,6 +1,6 @@
 # Sealing every Revoke broke six other things
 
-**Found by** an independent test of [that fix](bug-a-revoke-is-finished-later.md). Four are fixed, one is narrowed, and one is the price of a right answer.
+**Found by** an independent test of [that fix](bug-a-revoke-is-finished-later.md). Five are fixed, and one is the price of a right answer.
 
 ## A read's revision did not settle a canceled Revoke
 
@@ -14,14 +14,14 @@ The same case then gave 0 wrong of 651. The two reads that settle only their own
 | Option | Verdict |
 |---|---|
 | Make only the second read wait | No use once the lender has committed: the deletion gets a later revision whenever it comes |
-| Wait without limit | Right, but one Revoke in doubt would stop all reads of the shard, node leases too, for a whole outage of the default shard. Not built |
+| Wait without limit | Right, but one Revoke in doubt would stop all reads of the shard, node leases too, for a whole outage of the default shard. Not built at first |
 | Have the router wait | Each read would carry and poll every seal, and a router cannot tell a seal's age. Not built |
 
-**Still open** for a seal that lasts over 0.5 s. The holder must give a revision without knowing the outcome, or depend on the lender.
+That left the wrong answer for a seal that lasts over 0.5 s. [A later fix](bug-a-revision-passes-an-old-seal.md) waits without limit after all.
 
 **Cost.** While such Revokes run, the shard's linearizable reads wait for them: the slowest of those 651 took 82 ms, on a busy machine.
 
-**Tests.** `TestTheRevisionOfAnyReadSettlesACanceledRevoke`, and `TestAReadOfOtherKeysWaitsForASealWhileThatIsYoung`, which marks what is open.
+**Test.** `TestTheRevisionOfAnyReadSettlesACanceledRevoke`.
 
 ## An outage of the default shard stops lists of Events
 

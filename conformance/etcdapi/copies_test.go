@@ -240,7 +240,7 @@ func TestAWriteLiftsTheSealOfARevokeWhoseRouterDied(t *testing.T) {
 	}
 }
 
-func TestOnlyReadsOfItsKeysWaitForARevokeInDoubt(t *testing.T) {
+func TestOnlyLinearizableReadsWaitForARevokeInDoubt(t *testing.T) {
 	cluster := startSealedEvents(t)
 	unified, events := cluster.Client(""), cluster.Client("events")
 	const event, pod, prefix = "/registry/events/doubt/a", "/registry/pods/doubt/a", "/registry/events/sure/"
@@ -271,20 +271,24 @@ func TestOnlyReadsOfItsKeysWaitForARevokeInDoubt(t *testing.T) {
 		"a get at a revision":             {unified, clientv3.OpGet(pod, clientv3.WithRev(podsAt))},
 		"a list of stripes at a revision": {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix(), clientv3.WithRev(eventsAt))},
 		"a get of a stripe":               {events, clientv3.OpGet(event)},
+		"a get of another key":            {unified, clientv3.OpGet(podKey)},
+		"a list of other keys":            {events, clientv3.OpGet(prefix, clientv3.WithPrefix())},
 		"a list of stripes":               {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix())},
 	} {
 		reading.Go(func() {
 			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
 			defer cancel()
 			if _, err := read.client.Do(ctx, read.op); err == nil {
-				t.Errorf("%s was answered, though its key's revoke is in doubt", name)
+				t.Errorf("%s was answered, though a revoke is in doubt", name)
 			}
 		})
 	}
-	get(t, unified, podKey)
-	get(t, events, prefix+"leased")
-	if got := get(t, events, prefix, clientv3.WithPrefix()); got.Count != 2 {
-		t.Errorf("a list of other keys found %d", got.Count)
+	put(t, unified, podKey, "")
+	must(t, conflict(within(t), unified, podKey+"-other"))
+	get(t, events, "health")
+	get(t, events, prefix+"leased", clientv3.WithSerializable())
+	if got := get(t, events, prefix, clientv3.WithPrefix(), clientv3.WithSerializable()); got.Count != 2 {
+		t.Errorf("a serializable list found %d", got.Count)
 	}
 	reading.Wait()
 	cluster.Resume("default-1")

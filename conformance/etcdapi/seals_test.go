@@ -11,6 +11,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
@@ -39,13 +40,12 @@ func TestTheRevisionOfAnyReadSettlesACanceledRevoke(t *testing.T) {
 		found := map[string]clientv3.LeaseID{}
 		for i := range 60 {
 			key := fmt.Sprint(prefix, i)
-			id, began := leaseWith(t, client, key), time.Now()
+			id := leaseWith(t, client, key)
 			ctx, cancel := context.WithCancel(t.Context())
 			time.AfterFunc(time.Duration(i)*100*time.Microsecond, cancel)
 			_ = revokeOnce(ctx, client, id) // the reads tell
 			revision := get(t, client, prefix+"-other").Header.Revision
-			young := time.Since(began) < shardapi.SealYouth // or else this is the next test's case
-			if get(t, client, key, clientv3.WithRev(revision)).Count > 0 && young {
+			if get(t, client, key, clientv3.WithRev(revision)).Count > 0 {
 				found[key] = id
 			}
 		}
@@ -57,23 +57,40 @@ func TestTheRevisionOfAnyReadSettlesACanceledRevoke(t *testing.T) {
 	}
 }
 
-func TestAReadOfOtherKeysWaitsForASealWhileThatIsYoung(t *testing.T) {
+// The Revoke's last step comes after the reads, or while they wait, or before them. Its router then dies.
+func TestTheRevisionOfAnyReadSettlesARevokeThatIsHeldUp(t *testing.T) {
 	cluster := startSealedEvents(t)
 	client := cluster.Client("")
-	for holder, key := range keysByHolder {
-		sealCopy, revoke := cluster.sealOwner(leaseWith(t, client, key), holder)
-		began := time.Now()
-		sealCopy()
-		revision := get(t, client, key+"-other").Header.Revision
-		if took := time.Since(began); took < shardapi.SealYouth {
-			t.Errorf("a read of %s passed a seal after %v", holder, took)
-		}
-		var broken error
-		if revoke() == shardapi.OK && get(t, client, key, clientv3.WithRev(revision)).Count > 0 {
-			broken = fmt.Errorf("%s is there at the read's revision, and its lease has been revoked", key)
-		}
-		knownbug.MayShow(t, "a revision does not settle a Revoke that is held up", broken) // the holder's leader may lift the seal first
+	const keys = 8 // some are in each stripe
+	var holders errgroup.Group
+	for holder, prefix := range keysByHolder {
+		holders.Go(func() error {
+			for _, heldUp := range []time.Duration{0, 2 * shardapi.SealYouth, time.Hour} {
+				id, leased := grant(t, client, 600), fmt.Sprint(prefix, "/", heldUp, "/")
+				for i := range keys {
+					put(t, client, fmt.Sprint(leased, i), "", clientv3.WithLease(id))
+				}
+				revoke, revisions := cluster.seal(id, holder), make(chan int64, keys)
+				var reading sync.WaitGroup
+				for i := range keys {
+					reading.Go(func() { revisions <- get(t, client, fmt.Sprint(prefix, "-other", i)).Header.Revision })
+				}
+				for began := time.Now(); len(revisions) < keys && time.Since(began) < heldUp && !t.Failed(); {
+					time.Sleep(10 * time.Millisecond)
+				}
+				revoked := revoke() == shardapi.OK
+				reading.Wait()
+				close(revisions)
+				for revision := range revisions {
+					if left := get(t, client, leased, clientv3.WithPrefix(), clientv3.WithRev(revision)).Count; revoked && left > 0 || !revoked && left < keys {
+						return fmt.Errorf("%s has %d keys at a read's revision. Revoked: %v", leased, left, revoked)
+					}
+				}
+			}
+			return nil
+		})
 	}
+	must(t, holders.Wait())
 }
 
 func TestEventsAreListedThoughTheDefaultShardStopsInARevoke(t *testing.T) {

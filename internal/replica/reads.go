@@ -249,7 +249,7 @@ func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply
 	if q.ctx.Err() != nil {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
-	if seals := r.store.Load().SealsOn(q.Keys); len(seals) > 0 {
+	if seals := r.store.Load().SealsOn(q.Keys, len(q.OnlyKey) == 0); len(seals) > 0 {
 		return shardapi.Reply{Code: shardapi.LeaseSealed, Body: seals}
 	}
 	if !r.isQuick(q.Op) {

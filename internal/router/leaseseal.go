@@ -58,7 +58,7 @@ type copyHolder struct {
 }
 
 // sealCopies seals class by class, the most important last: a seal holds up its shard's reads, which must not wait for a lesser shard.
-// A far client has no time for the further steps, and its ping holds those reads up as long as a seal can.
+// A far client has no time for the further steps.
 func sealCopies(ctx context.Context, holders []copyHolder, number int64, sealed map[*shard]bool) error {
 	slices.SortFunc(holders, func(a, b copyHolder) int { return cmp.Compare(b.Class.Policy().Rank, a.Class.Policy().Rank) })
 	var sealing errgroup.Group
@@ -105,15 +105,45 @@ func (s *shard) unseal(ctx context.Context, lender *shard, id int64, flow admiss
 	return errorOf(s.client.Do(ctx, shardapi.OpLeaseUnseal, seal.Append(nil), housekeeping()))
 }
 
-// awaitSeals returns once the seals are gone that a call has met. Calls share the wait for each.
-func (s *shard) awaitSeals(ctx context.Context, seals []byte, flow admission.Flow) error {
+// A metSeal is a seal that a call has met.
+type metSeal struct{ id, number int64 }
+
+// awaitSeals returns once some seals are gone. Calls share the wait for each.
+func (s *shard) awaitSeals(ctx context.Context, flow admission.Flow, seals ...metSeal) error {
 	var waits []<-chan singleflight.Result
-	for r := codec.NewReader(seals); r.Len() > 0 && r.Err() == nil; {
-		id, number := r.Int(), r.Int()
-		waits = append(waits, s.router.sealWaits.DoChan(fmt.Sprint(s.Name, "/", id, "/", number), func() (any, error) {
-			return nil, s.awaitSeal(id, number, flow)
+	for _, seal := range seals {
+		waits = append(waits, s.router.sealWaits.DoChan(fmt.Sprint(s.Name, "/", seal), func() (any, error) {
+			return nil, s.awaitSeal(seal.id, seal.number, flow)
 		}))
 	}
+	return awaitShared(ctx, waits...)
+}
+
+// awaitAllSeals returns once the seals are gone that the copies in s have now. Calls share the wait for all, so that it costs each no more than one seal.
+func (s *shard) awaitAllSeals(ctx context.Context, flow admission.Flow) error {
+	round := func() (any, error) {
+		ctx, cancel := context.WithTimeout(context.Background(), session.MaxWait)
+		defer cancel()
+		reply := s.readLatest(ctx, shardapi.OpSealedCopies, nil)
+		if err := errorOf(reply); err != nil {
+			return nil, err
+		}
+		var seals []metSeal
+		for r := codec.NewReader(reply.Body); r.Len() > 0 && r.Err() == nil; {
+			id, _, number := r.Int(), r.Uint(), r.Int()
+			seals = append(seals, metSeal{id, number})
+		}
+		return nil, s.awaitSeals(ctx, flow, seals...)
+	}
+	for range 2 { // the first round may have listed the seals before this call began
+		if err := awaitShared(ctx, s.router.sealWaits.DoChan(s.Name, round)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func awaitShared(ctx context.Context, waits ...<-chan singleflight.Result) error {
 	for _, wait := range waits {
 		select {
 		case result := <-wait:
@@ -190,6 +220,6 @@ func (w *write) unsealAndResend() {
 		if number == 0 {
 			return err
 		}
-		return w.claim.shard.awaitSeals(ctx, codec.AppendInt(codec.AppendInt(nil, id), number), w.claim.ticket.Flow)
+		return w.claim.shard.awaitSeals(ctx, w.claim.ticket.Flow, metSeal{id, number})
 	})
 }

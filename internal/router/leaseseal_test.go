@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"sync"
@@ -11,6 +12,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -62,4 +64,43 @@ func TestARevokeThatWaitsForEventsSealsNoMoreImportantShard(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Seal n is there from second n to second n+2. The second read comes while the first one's wait is under way.
+func TestAReadThatMeetsTooManySealsToListWaitsForAll(t *testing.T) {
+	var began time.Time
+	sealed := func(n int64) bool {
+		return time.Since(began) >= time.Duration(n)*time.Second && time.Since(began) < time.Duration(n+2)*time.Second
+	}
+	s := newFakeRouter(t, func(string) fakeShard {
+		return fakeShard{read: func(_ context.Context, q shardclient.Read) (reply shardapi.Reply) {
+			switch asked := codec.NewReader(q.Body); {
+			case q.Op == shardapi.OpSealedCopies:
+				for n := range int64(2) {
+					if sealed(n) {
+						reply.Body = codec.AppendInt(codec.AppendUint(codec.AppendInt(reply.Body, n), 1), 7)
+					}
+				}
+			case q.Op == shardapi.OpLeaseSealOf:
+				reply.Body = codec.AppendBool(codec.AppendInt(nil, 7*etcdwire.Flag(sealed(asked.Int()))), true)
+			case q.Keys != nil:
+				reply.Code, reply.Body = shardapi.LeaseSealed, bytes.Repeat(codec.AppendInt(codec.AppendInt(nil, 99), 7), shardapi.MostSeals+1)
+			}
+			return reply
+		}}
+	}).newPort(nil).home
+	synctest.Test(t, func(t *testing.T) {
+		began = time.Now()
+		var reading sync.WaitGroup
+		for n := range int64(2) {
+			reading.Go(func() {
+				time.Sleep(time.Duration(n) * time.Second)
+				reply, _ := s.read(t.Context(), admission.Ticket{}, shardclient.Read{Op: shardapi.OpRange, Linearizable: true, Keys: []byte("any")})
+				if reply.Code != shardapi.OK || sealed(n) {
+					t.Errorf("read %d got code %d after %v", n, reply.Code, time.Since(began))
+				}
+			})
+		}
+		reading.Wait()
+	})
 }

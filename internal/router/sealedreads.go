@@ -5,6 +5,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -12,9 +13,9 @@ import (
 
 // A read must not find a key that a Revoke which was given up deletes later. Such a Revoke has sealed the lease's copy in the key's shard,
 // or never will: the seal is its client's write, which the read settles. So only a read that meets a seal depends on the lease's shard.
-// A read of other keys gives a revision to read that key at, so its replica has it wait too, within shardapi.SealYouth.
+// A read of other keys gives a revision to read that key at, so it waits too: in its replica within shardapi.SealYouth, and then here.
 
-// read serves a client's read. If it is linearizable, it comes after the outcome of each revoke that has sealed one of its keys.
+// read serves a client's read. If it is linearizable, it comes after the outcome of each revoke that has a seal in s.
 func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	if read.Linearizable && read.Keys == nil && (read.Op == shardapi.OpRange || read.Op == shardapi.OpReadTxn) {
 		read.Keys = keysRead(read.Op, read.Body)
@@ -24,8 +25,17 @@ func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.R
 		return reply, buffer
 	}
 	leaveTurn(ctx)
-	err := s.awaitSeals(ctx, reply.Body, t.Flow)
-	if buffer.Recycle(); err != nil {
+	var seals []metSeal
+	for r := codec.NewReader(reply.Body); r.Len() > 0 && r.Err() == nil; {
+		seals = append(seals, metSeal{r.Int(), r.Int()})
+	}
+	var err error
+	if buffer.Recycle(); len(seals) > shardapi.MostSeals {
+		err = s.awaitAllSeals(ctx, t.Flow)
+	} else {
+		err = s.awaitSeals(ctx, t.Flow, seals...)
+	}
+	if err != nil {
 		return shardapi.Reply{Code: shardapi.NoLeader}, nil
 	}
 	read.Keys = nil // any later seal's revoke was still wanted when this read began

@@ -55,9 +55,10 @@ func (s *Store) unseal(id int64) {
 
 // setSeal lifts the seal if number is 0. An ordering group tells its stripes.
 func (s *Store) setSeal(id, number int64) {
+	before := s.leases.seals[id]
 	if s.leases.seals[id] = number; number == 0 {
 		delete(s.leases.seals, id)
-	} else if l, ok := s.leases.get(id); ok && l.isCopy() && s.leases.sealClock != nil {
+	} else if l, ok := s.leases.get(id); ok && l.isCopy() && number != before && s.leases.sealClock != nil {
 		s.leases.young = append(s.leases.stillYoung(s.leases.young), youngSeal{id, number, s.leases.sealClock()})
 	}
 	for i := range s.ledgers {
@@ -130,7 +131,8 @@ func (ls *leases) meets(id, condition int64) bool {
 }
 
 // SealsOn returns the ID and the seal's number of each sealed copy that has one of a ReadRequest's Keys.
-func (s *Store) SealsOn(keys []byte) (seals []byte) {
+// With orOld it adds the others that are past their SealYouth. It stops once it has over MostSeals.
+func (s *Store) SealsOn(keys []byte, orOld bool) (seals []byte) {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -139,10 +141,16 @@ func (s *Store) SealsOn(keys []byte) (seals []byte) {
 	if s.closed || len(s.leases.seals) == 0 {
 		return nil
 	}
-	covers := coverOf(keys)
+	covers, young, found := coverOf(keys), map[int64]int64{}, 0
+	for _, seal := range s.leases.stillYoung(s.leases.young) {
+		young[seal.id] = seal.number
+	}
 	for id, number := range s.leases.seals {
-		if l, _ := s.leases.get(id); l.isCopy() && s.db.HasKeyThat(id, covers) {
+		if l, _ := s.leases.get(id); l.isCopy() && (orOld && young[id] != number || s.db.HasKeyThat(id, covers)) {
 			seals = codec.AppendInt(codec.AppendInt(seals, id), number)
+			if found++; found > shardapi.MostSeals {
+				break
+			}
 		}
 	}
 	return seals

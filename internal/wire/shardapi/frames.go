@@ -111,7 +111,7 @@ type ReadRequest struct {
 	// Dictionaries are those that the router holds, with which values may be sent packed.
 	Dictionaries []packing.ID
 	// Keys is a run of KeyRanges. If a key in them is on a sealed copy of a lease, the answer is LeaseSealed.
-	// A read that has Keys and no OnlyKey first waits for the seals of all copies, within their SealYouth.
+	// A read that has Keys and no OnlyKey first waits for the seals of all copies, within their SealYouth, and gets that answer for any that are older.
 	Keys []byte
 	Body []byte
 }

@@ -42,18 +42,21 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 // or recovered, the request then gets Unaudited unless the copies in each of them have been audited since.
 const AuditsField = 15
 
+// MostSeals is how many seals a LeaseSealed answer to a read lists. One with more is cut short, and stands for all the shard's.
+const MostSeals = 64
+
 // NoCopies, in place of a seal's number, makes a revoke fail if the lease has a copy.
 const NoCopies = -1
 
 const (
-	// SealYouth is how long a copy's seal holds up the linearizable reads of other keys too, whose revisions settle the revoke.
+	// SealYouth is how long a replica holds the linearizable reads of other keys for a copy's seal. Then it leaves the wait to their routers.
 	SealYouth = 500 * time.Millisecond
 	// SealPatience is how long a seal is left to its revoke before others lift it: the time for one of two steps that wait for the client.
 	SealPatience = ResendWithin / 2
 )
 
 // A LeaseSeal comes before a revoke. It keeps further keys off the lease, so that they can be checked against the access rules.
-// In a holder it also stops linearizable reads of the lease's keys, since that shard cannot tell whether the revoke has been applied.
+// In a holder it also stops linearizable reads, since that shard cannot tell whether the revoke has been applied.
 //
 // The owner numbers the seal, holders of copies are given that number, and the revoke names it. So the revoke fails once the owner's
 // seal is lifted, which any OpLeaseShare does. A holder's is lifted only after that, and only if it still has the number that it had before.
