@@ -16,8 +16,17 @@ Stopping etcd, the last step of the move, has the same effect.
 
 **Test.** `TestAClientThatStaysOnEtcdHearsOfNoChange`, marked as expected to fail.
 
-**A second reading,** of etcd 3.7.4's code, with nothing run. Alarms only wrap the applier, and neither a read nor a keep-alive passes through it, so `NOSPACE` adds nothing.
-Adding voters that do not exist, or removing members, would end keep-alives and linearizable reads by ending the quorum. But `alarm disarm` needs that quorum too, and serializable reads and watches would go on.
+**Tried again,** on a fenced etcd 3.7.4 of one member, with a watch of `etcdctl` open:
+
+| Attempt | Linearizable get | Serializable get | Keep-alive | Open watch | Way back |
+|---|---|---|---|---|---|
+| Compact, to end watches | Served | Served | Confirmed | Stays | The alarm refuses the Compact |
+| Remove the member | Served | Served | Confirmed | Stays | etcd refuses the removal |
+| Add a voter that does not exist | Times out | Served | No answer | Ends | `alarm disarm` times out too |
+| Turn Auth on | Refused | Refused | Refused | Stays, silent | `auth disable` with the password, then `alarm disarm` |
+
+None ends all four. `NOSPACE` adds nothing, since by etcd's code alarms only wrap the applier, which neither a read nor a keep-alive passes.
 Deleting the keys and leases would end the wrong answers, and the data to go back to.
 
 So this is a proof only for as long as both promises stand. A read that an operator can make of etcd's data is one that a missed client can make, unless Auth tells them apart, and then the way back needs a password.
+Auth is the part of a fix that is left to build, for etcds that have none. It would have to go on before the shards open, and be undone by a call-off and by the stand-by.

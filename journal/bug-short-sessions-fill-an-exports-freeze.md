@@ -19,3 +19,8 @@ The renewals also shared clientv3's one stream, whose requests etcd answers one 
 
 **Cost.** The name of each leased key is held in memory. The freeze comes later, and still revokes what ended in the last round.
 A run with `--cut-over` now has revokes under way for longer, and [a kill during one](bug-late-writes-of-an-export.md) costs a new etcd.
+
+**Again, with more.** With 450 leases a second and 30,000 other keys, on four cores of a very busy machine, the freeze reached 20 s in two runs of two. In one, a revoke had no answer.
+A lease was let go only after a round had deleted its keys, so the freeze had the leases of the last two rounds to revoke.
+Now the release also follows the last round, and takes a lease of up to eight copied keys if the shards have none of them any more. It must ask: a key that has gone to another lease would lose its turn.
+The same load then cut over in order, with a freeze of 5.2 s. `TestAnExportRevokesWhatEndsAfterItsLastCopyAheadOfItsFreeze` has both cases.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -257,5 +258,35 @@ func TestAnExportKeepsMoreLeasesAliveThanOneStreamCould(t *testing.T) {
 	})
 	if succeed(t, cluster, "export", "--to", link); !stalled.Load() {
 		t.Error("the export did not outlast the leases' TTL")
+	}
+}
+
+func TestAnExportRevokesWhatEndsAfterItsLastCopyAheadOfItsFreeze(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	leased(t, ours, 1, 300, "/app/changes-lease")
+	leased(t, ours, 2, 300, "/app/ends")
+	leased(t, ours, 3, 300, "/app/stays")
+	leased(t, ours, 4, 300)
+	var want atomic.Value
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		switch {
+		case c.is("LeaseGrant") && as(c.request, new(pb.LeaseGrantRequest)).ID == 4: // with no key, it is granted once the copy is verified
+			must(ours.Put(ctx, "/app/changes-lease", "", clientv3.WithLease(3)))(t)
+			must(ours.Revoke(ctx, 1))(t)
+			must(ours.Revoke(ctx, 2))(t)
+			want.Store(historyOf(t, ours, "/app/"))
+		case c.is("LeaseRevoke") && !single(cluster.Client("")).writable(t):
+			t.Error("a lease that ended before the last round was revoked in the freeze")
+		}
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	expectEnded(t, fresh, 1)
+	expectEnded(t, fresh, 2)
+	if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
+		t.Errorf("the export gave %q, want %q", got, want.Load())
 	}
 }

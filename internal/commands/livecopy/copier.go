@@ -45,7 +45,7 @@ type Copier struct {
 	Note func(*KeyValue)
 	// CaughtUp, unless it is nil, ends each CatchUp. It may write keys again, if it leaves their values and leases as they were.
 	CaughtUp func(context.Context) error
-	// Tidy, unless it is nil, comes before each round of CloseIn, and is not timed with it.
+	// Tidy, unless it is nil, comes before each round of CloseIn and after its last, and is not timed with them.
 	Tidy func(context.Context) error
 	// Steady, unless it is nil, ends CloseIn after a long round: they get no shorter, and a freeze has room for the next.
 	Steady func() bool
@@ -229,18 +229,23 @@ func (c *Copier) write(ctx context.Context, r Route, changes []KeyValue) error {
 // CloseIn catches up until a round takes less than short, so that about as little is left for clients to wait for.
 // CaughtUp may keep rounds from getting so short. After some, it then takes one that a freeze has room for.
 func (c *Copier) CloseIn(ctx context.Context, short time.Duration) error {
+	tidy := c.Tidy
+	if tidy == nil {
+		tidy = func(context.Context) error { return nil }
+	}
 	for round := range maxRounds {
 		if c.CaughtUp != nil && round == maxRounds/10 {
 			short = LongestRound
 		}
-		if c.Tidy != nil {
-			if err := c.Tidy(ctx); err != nil {
-				return err
-			}
+		if err := tidy(ctx); err != nil {
+			return err
 		}
 		began := time.Now()
-		if err := c.CatchUp(ctx); err != nil || time.Since(began) < short || c.Steady != nil && c.Steady() {
+		if err := c.CatchUp(ctx); err != nil {
 			return err
+		}
+		if time.Since(began) < short || c.Steady != nil && c.Steady() {
+			return tidy(ctx)
 		}
 	}
 	return ErrOutpaced

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // Short sessions end by the thousand while an export runs. Renewing them all would hold up the renewals
@@ -39,13 +40,39 @@ func (a *attachments) note(in *etcd, kv *keyValue) {
 	}
 }
 
-// releaseEndedLeases revokes and forgets the leases that no shard has and that no copied key has, so an ID that comes back is granted anew.
+// It is worth looking for so many keys in the shards, to revoke their lease a round sooner.
+const fewKeys = 8
+
+// spareLeasesOfLiveKeys takes out of ended each lease with a copied key that its shard still has.
+// That key may have gone to another lease, and a revoke would lose its turn.
+func (m *exporter) spareLeasesOfLiveKeys(ctx context.Context, ended map[etcdLease]*grant) error {
+	leaseOf := map[string]etcdLease{}
+	for key, id := range m.attached.leaseOf {
+		for _, e := range m.etcds.all {
+			if l := (etcdLease{e, id}); ended[l] != nil && m.etcds.owner([]byte(key)) == e {
+				leaseOf[key] = l
+			}
+		}
+	}
+	var mu sync.Mutex
+	return each(ctx, slices.Collect(maps.Keys(leaseOf)), func(ctx context.Context, key string) error {
+		n, err := m.shards.owner([]byte(key)).count(ctx, shardapi.KeyRange{Start: []byte(key), End: []byte(key + "\x00")})
+		if n > 0 {
+			mu.Lock()
+			defer mu.Unlock()
+			delete(ended, leaseOf[key])
+		}
+		return err
+	})
+}
+
+// releaseEndedLeases revokes and forgets the leases that no shard has and whose copied keys are gone, so an ID that comes back is granted anew.
 // No other step of the copy may run beside it.
 func (m *exporter) releaseEndedLeases(ctx context.Context) error {
 	defer func(began time.Time) { m.pace.began = m.pace.began.Add(time.Since(began)) }(time.Now()) // no key loses its order for this
 	ended := map[etcdLease]*grant{}
 	for l, g := range m.granted.Range {
-		if m.attached.keys[l.(etcdLease)] == 0 {
+		if m.attached.keys[l.(etcdLease)] <= fewKeys {
 			ended[l.(etcdLease)] = g.(*grant)
 		}
 	}
@@ -58,6 +85,9 @@ func (m *exporter) releaseEndedLeases(ctx context.Context) error {
 			return err
 		}
 		maps.DeleteFunc(ended, func(l etcdLease, _ *grant) bool { _, lasts := owned[l.id]; return lasts })
+	}
+	if err := m.spareLeasesOfLiveKeys(ctx, ended); err != nil {
+		return err
 	}
 	ids := map[*etcd][]int64{}
 	for l, g := range ended {
