@@ -15,6 +15,6 @@ the p99 stayed at 95 ms on a disk of 125 MiB/s, and at 597 ms on one of 20. It t
 
 The flood's writes from before the first report still have to drain, which takes a second or more on a slow disk.
 
-**Tests.** `TestACriticalLogThatStartsInAFloodIsProtected` has the other order, with `TestPace`'s bounds from 10 s on. `TestPace`'s bulk writers now start a nanosecond
+**Tests.** `TestACriticalLogThatStartsInAFloodIsProtected` has the other order, with `TestPace`'s bounds from 3 s on. `TestPace`'s bulk writers now start a nanosecond
 later, so that each of its rows runs in the order that its name says. A second reader found the old timing to pass too, and asked for the
 other order on all nine disks, with their floors on throughput, which it now has.

@@ -35,4 +35,4 @@ since the span began at the first put. Before the change none were. That takes o
 
 **Left.** The first requests of a flood cannot be told from a quiet tenant's. To end this, the rates would have to be in the shard's state, which takes a new format.
 
-**Test.** `TestNewLeadersLeaveTheReserveToQuietTenants`, marked as a known bug.
+**Test.** `TestNewLeadersLeaveTheReserveToQuietTenants`, marked as a known bug. It fails if the bug grows: if a leader gives away over a third of the reserve, or the fifth leaves under a tenth.

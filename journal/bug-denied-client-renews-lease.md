@@ -24,4 +24,4 @@ so a rule would end its owner's live keys. We keep them.
 
 **Cost.** Eight bytes in each lease. A restricted stranger's renewal takes two commits and up to three reads in the usual layout. With 20,000 leases of 10 s, each with a key in another shard and all renewed by one such stranger, none ended in 25 s (one run, 4 shared cores).
 
-**Tests.** `TestADeniedClientKeepsNoKeyAlive`, whose last step is marked as a known bug, and `TestALeaseKnowsItsGranterAfterASnapshot`.
+**Tests.** `TestADeniedClientKeepsNoKeyAlive`, whose last step is marked as a known bug, `TestADeniedClientsFirstRenewalIsRefused` and `TestALeaseKnowsItsGranterAfterASnapshot`.

@@ -58,3 +58,20 @@ for a real cut by as much, if the first try fails.
 
 **That is not shown to be the cause.** The lease shard's handovers all fell within nine seconds, its followers' disks were called slow at that time, and the apiservers were starved too. The test was not run again.
 A unified router that has no write for a shard can still complain of its leader, after a second's silence.
+
+## Why starved apiservers have no marked test
+
+A marked test must fail for the bug and pass with a fix, within seconds and on any machine. We found none that can, and ran none.
+
+- An apiserver that is paused or held to a part of a core for 100 ms at a time makes Lease updates that slow with any store. No change of ours would make such a test pass.
+- Starving the store along with it has the same fault, and does not tell the two apart.
+- The loss of nodes came in one run of seven, at a load average of 450, and its cause is not known. A test that imitated one guess would mark the guess.
+
+The store's own parts have tests:
+
+| Part | Test |
+|---|---|
+| The p99 through real apiservers, on idle cores | `make test-promise`, which CI runs with no marker |
+| Handovers that fail again and again | `TestFailingHandoversLeaveTimeForWrites` |
+| A leader that alone is short of CPU | `TestALeaderThatAloneIsShortOfCPUHandsOver` |
+| A shared disk that limits operations | `TestACriticalLogIsProtectedOnADiskThatLimitsOperations`, marked as a known bug |

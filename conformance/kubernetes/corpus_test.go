@@ -37,8 +37,9 @@ func TestRecordCorpus(t *testing.T) {
 	}
 	needKubernetes(t)
 	const nodes, namespaces, applications = 300, 25, 150
-	store := harness.Start(t, harness.Options{})
-	plane := startControlPlane(t, kubeFlags(t, store)...)
+	// The puts are read from the shards' histories at the end, so nothing may compact those.
+	store := harness.Start(t, harness.Options{Config: "shards: [{name: leases, history: 1h}, {name: events, history: 1h}, {name: pods, history: 1h}]"})
+	plane := startControlPlane(t, append(kubeFlags(t, store), "--etcd-compaction-interval=0")...)
 	quick := []string{"--kube-api-qps=2000", "--kube-api-burst=2000"}
 	plane.start("kube-controller-manager", append(quick, "--node-monitor-grace-period=10m")...)
 	plane.start("kube-scheduler", quick...)

@@ -171,6 +171,11 @@ func TestReplaceAMachineThatComesBack(t *testing.T) {
 		return strings.Contains(read(t, logs[0]), "in the cluster file of")
 	})
 	f.stop("b") // so that every quorum needs the new machine
+	put(t, client, "/registry/leases/a", "beside the old replicas")
+	f.hosts["a"].Signal(syscall.SIGCONT)
+	f.waitUntil("the old supervisor to stop its replicas", func() bool {
+		return !slices.ContainsFunc(harness.Processes(onA), func(p adminapi.ProcessStatus) bool { return p.PID != 0 && syscall.Kill(p.PID, 0) == nil })
+	})
 	finish()
 }
 

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -305,4 +306,35 @@ func TestADeniedClientKeepsNoKeyAlive(t *testing.T) {
 	if _, err := alice.KeepAliveOnce(patient(t), 7); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		t.Errorf("keeping no lease alive gave %v", err)
 	}
+}
+
+// A renewal may pass unchecked only if a shard is slow. With one replica each, that shows as a slow call here.
+func TestADeniedClientsFirstRenewalIsRefused(t *testing.T) {
+	t.Parallel()
+	const here, elsewhere = "/secret/", "/registry/leases/secret/"
+	const slow, recovery = 500 * time.Millisecond, time.Second
+	g := foundGateOf(t, "{name: leases, replicas: 1}, {name: default, replicas: 1}",
+		"tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: "+here+", deny: true}, {identity: alice, prefix: "+elsewhere+", deny: true}]}\n")
+	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
+	began := time.Now()
+	slowAt, last, judged := began, began, 0
+	for i := 0; judged < 40 && time.Since(began) < 10*time.Second; i++ {
+		key := fmt.Sprint([]string{here, elsewhere}[i%2], i)
+		lease, err := owner.Grant(patient(t), 600)
+		check(t, err)
+		_, err = owner.Put(patient(t), key, "1", clientv3.WithLease(lease.ID))
+		check(t, err)
+		_, err = alice.KeepAliveOnce(patient(t), lease.ID)
+		now := time.Now()
+		if now.Sub(last) >= slow {
+			slowAt = now
+		}
+		if last = now; now.Sub(slowAt) < recovery {
+			continue
+		}
+		if judged++; !errors.Is(err, rpctypes.ErrPermissionDenied) {
+			t.Fatalf("renewing the lease of %s gave %v", key, err)
+		}
+	}
+	t.Log(judged, "renewals were judged")
 }

@@ -12,7 +12,7 @@ func TestACriticalLogThatStartsInAFloodIsProtected(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				critical, bulk := c.files()
 				latencies, mibs := contendFor(t, "", critical, bulk, -time.Millisecond, 130*time.Second)
-				c.expect(t, p99Of(latencies[10_000:]), mibs) // the first ten seconds are for finding the pace
+				c.expect(t, p99Of(latencies[3_000:]), mibs) // the first three seconds are for finding the pace
 			})
 		})
 	}
