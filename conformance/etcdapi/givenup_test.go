@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,6 +14,7 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
@@ -210,30 +212,46 @@ func TestWhatATxnReadsSettlesAPutThatWasJustGivenUp(t *testing.T) {
 	}
 }
 
-func TestTheRevisionOfAHealthCheckOrAConflictSettlesOtherKeys(t *testing.T) {
+// missedAtItsRevision gives up a put, takes a revision with another call, and lets the put arrive. It fails if the put follows a read at that revision which missed it.
+func missedAtItsRevision(t *testing.T, cluster *harness.Cluster, port, key string, call clientv3.Op) error {
+	endpoints := cluster.Endpoints(port)
+	elsewhere := cluster.Dial(nil, endpoints[1])
+	client, line := dialHeld(t, cluster, endpoints[0])
+	put(t, client, key+"-before", "") // so that the router has just heard from the client
+	request := line.giveUp(t, func(ctx context.Context) { _, _ = client.Put(ctx, key, "") })
+	reply, err := elsewhere.Do(within(t), call)
+	must(t, err)
+	line.pass(request)
+	revision := cmp.Or((*pb.RangeResponse)(reply.Get()).GetHeader(), (*pb.TxnResponse)(reply.Txn()).GetHeader()).Revision
+	then, err := elsewhere.Get(within(t), key, clientv3.WithRev(revision))
+	if errors.Is(err, rpctypes.ErrFutureRev) {
+		return nil
+	}
+	if must(t, err); then.Count == 0 && get(t, elsewhere, key).Count > 0 {
+		return errors.New("the put was applied after that revision")
+	}
+	return nil
+}
+
+func TestNoReadAtTheRevisionOfAHealthCheckMissesAPut(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, replicas: 1}, {name: default, replicas: 1}]"})
+	for port, key := range map[string]string{"": defaultKey, "events": eventKey} {
+		for _, probe := range []string{"health", "/registry/health"} {
+			if err := missedAtItsRevision(t, cluster, port, key+probe, clientv3.OpGet(probe)); err != nil {
+				t.Errorf("%s on the port %q: %v", probe, port, err)
+			}
+		}
+	}
+}
+
+func TestTheRevisionOfAConflictSettlesOtherKeys(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
-	endpoints := cluster.Endpoints("")
-	elsewhere := cluster.Dial(nil, endpoints[1])
 	const other = defaultKey + "/other"
-	for name, read := range map[string]clientv3.Op{
-		"health":   clientv3.OpGet("health"),
-		"conflict": clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(other), ">", 0)}, []clientv3.Op{clientv3.OpPut(other, "")}, nil),
-	} {
-		t.Run(name, func(t *testing.T) {
-			client, line := dialHeld(t, cluster, endpoints[0])
-			key := defaultKey + t.Name()
-			put(t, client, defaultKey, "") // so that the router has just heard from the client
-			request := line.giveUp(t, func(ctx context.Context) { _, _ = client.Put(ctx, key, "") })
-			_, err := elsewhere.Do(within(t), read)
-			must(t, err)
-			var late error
-			if line.pass(request); get(t, elsewhere, key).Count > 0 {
-				late = errors.New("the put was applied after that revision")
-			}
-			knownbug.MayShow(t, "the revision of a read of one key settles no other", late) // unless the router asks the client again
-		})
-	}
+	swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(other), ">", 0)}, []clientv3.Op{clientv3.OpPut(other, "")}, nil)
+	late := missedAtItsRevision(t, cluster, "", defaultKey, swap)
+	knownbug.MayShow(t, "the revision of a failed swap settles no other key", late) // unless the router asks the client again
 }
 
 // Each write needs an answer from its client that is newer than the latest read, and here many reads come in each round trip.

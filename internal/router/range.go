@@ -82,7 +82,7 @@ func (q *query) summary(t totals) []byte {
 
 func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) error {
 	if op := &request.Ops[0]; len(op.End) == 0 && p.answersItself(op.Key) {
-		p.replyEmpty(call)
+		call.Reply(p.home.header(shardapi.NoOneRevision))
 		return nil
 	}
 	q, err := p.newQuery(call.Peer(), request, len(call.Body()))
@@ -111,7 +111,9 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 
 func (q *query) readOnePage(ctx context.Context, room *room, read shardclient.Read) (response, error) {
 	p := q.shard.readPage(ctx, q.ticket, read)
-	room.keep(p.buffer)
+	if room.keep(p.buffer); read.Linearizable && read.OnlyKey != nil {
+		p.revision = shardapi.NoOneRevision // a write of another key that was given up could follow the real one
+	}
 	return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
 }
 

@@ -1,0 +1,22 @@
+# The revision of a health check or a failed swap settled no other key
+
+**Found by** an independent recorded check, after [those two reads were narrowed](bug-what-turns-cost-other-clients.md). **Fixed for health checks, and open for swaps.**
+
+**How it showed.** A client cancels a put. A get of `health`, or a failed swap of another key, gives the revision R. The put lands at R+1, and a read at R misses it.
+
+**Cause.** Those reads bar only the writes of their own key, so that they wait for no slow writer and starve none.
+
+**Fix, for health checks.** Their header has the fixed revision of a range over shards, at which every read and watch fails. So does the answer that a router gives by itself on a bulk shard's port.
+
+**Cost.** A client that took a revision from such a get now gets an error when it uses it. The changelog has the step.
+
+**Why swaps stay open.** By [proof 1](bug-late-write-after-read.md#what-cannot-be-settled), a call whose revision settles a put must wait for that client's ping or overtake the put. So a failed swap has to wait, starve slow writers, or give no usable revision.
+
+| Option for swaps | Verdict |
+|---|---|
+| The later read at R waits for the put, or bars it | It does already. But the put can land between the two calls, and then has its revision |
+| The fixed revision | A client that loses a swap watches the key from that header, and kube-apiserver's compactor keeps it for its next Compact. Not built |
+| Refuse reads at R of the keys that such puts have changed | Needs a replicated record, also refuses lists that got R from an ordinary read, and cannot reach a watch cache. Not built |
+| Settle all keys, as a get does | Right, and it only removes code. But conflicts again wait for a slow writer's ping, and starve a client whose pings take over 2 s. They would also fail beside [a Revoke in doubt](bug-a-revision-passes-an-old-seal.md) |
+
+**Tests.** `TestNoReadAtTheRevisionOfAHealthCheckMissesAPut` failed before in all four cases. `TestTheRevisionOfAConflictSettlesOtherKeys` marks what is open.
