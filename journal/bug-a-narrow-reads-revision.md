@@ -17,6 +17,6 @@
 | The later read at R waits for the put, or bars it | It does already. But the put can land between the two calls, and then has its revision |
 | The fixed revision | A client that loses a swap watches the key from that header, and kube-apiserver's compactor keeps it for its next Compact. Not built |
 | Refuse reads at R of the keys that such puts have changed | Needs a replicated record, also refuses lists that got R from an ordinary read, and cannot reach a watch cache. Not built |
-| Settle all keys, as a get does | Right, and it only removes code. But conflicts again wait for a slow writer's ping, and starve a client whose pings take over 2 s. They would also fail beside [a Revoke in doubt](bug-a-revision-passes-an-old-seal.md) |
+| Settle all keys, as a get does | Built. It gave the right answer, and only removes code. But conflicts again wait for a slow writer's ping, and in `TestProbesAndConflictsDoNotStarveASlowClientsOtherKeys` a client 2.1 s away was refused. They would also fail beside [a Revoke in doubt](bug-a-revision-passes-an-old-seal.md) |
 
 **Tests.** `TestNoReadAtTheRevisionOfAHealthCheckMissesAPut` failed before in all four cases. `TestTheRevisionOfAConflictSettlesOtherKeys` marks what is open.
