@@ -16,6 +16,17 @@ Taking the second delete from the other stripes' claims was considered. Those ha
 
 **Cost.** Up to 10 bytes in a claim. Repeats take room in a stripe's page of deletes. Earlier releases issued no directive that is marked as a repeat, so their logs replay as they ran.
 
-**Still open.** A repeat has no place in the other stripes, so it is not given to them. If the survivors of the ordering group and of all other stripes have missed the delete, their keys come back.
-`TestARepeatedRangeDeleteReachesAnotherStripe` shows it. It was found while reading this fix, has not been run with real processes, and no fix has been tried.
-A repeat could carry the first directive's places, or `recover` could refuse.
+**A third case** was found while reading that fix. A repeat has no place in the other stripes, so it is not given to them. If the survivors of the ordering group and of all other stripes had missed the delete,
+their keys came back. With real processes, `recover` exited 0.
+
+Each stripe now reports the first revision of the last delete that it has only as a repeat. `recover` refuses, as for a forgotten delete, if the ordering group's survivor and a stripe's are both from before that,
+unless one stripe has all deletes from there on as they were first issued. The number follows from the stripe's page of deletes, so no format changes.
+
+| Option, not built | Why not |
+|---|---|
+| Repeat the delete without its place | A held write could be on either side of it. One guess brings a key back, and the other loses a write |
+| A repeat carries the first directive's places | It would need no refusal. But it changes what a rejoin issues, so it takes a new encoding, and a mark in claims for old entries to replay as they ran |
+
+The check errs towards refusing: two stripes that each have the original of the other's repeat could do without it. Like the check for forgotten deletes, it sees only what a survivor has applied.
+
+**Tests.** `TestARepeatedRangeDeleteReachesAnotherStripeOrIsNoticed`, `TestARepeatedDeleteIsLackingUnlessAStripeHasItsOriginal` and, with real processes, `TestRecoverRefusesADeleteThatAStripeHasOnlyAsARepeat`.

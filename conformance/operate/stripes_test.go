@@ -291,3 +291,33 @@ func recoverOrderAfterASettlingRead(t *testing.T, missed bool) {
 	}
 	put(t, client, keys[0], "later")
 }
+
+// The survivors of the ordering group and of the second stripe have missed the delete, and the first stripe has only its repeat.
+func TestRecoverRefusesADeleteThatAStripeHasOnlyAsARepeat(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := c.Client("leases")
+	for i := range 10 {
+		put(t, client, fmt.Sprint(leaseKey, i), "v")
+	}
+	run(t, c, "check", "--dir", c.Dir)
+	c.Kill("leases-3", "leases-s0-3", "leases-s1-3")
+	c.WaitFor("the range delete", func(adminapi.Status) bool {
+		_, err := client.Delete(patient(t), leaseKey, clientv3.WithPrefix())
+		return err == nil
+	})
+	loseMost := func(group string) {
+		c.Kill(group+"-1", group+"-2")
+		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", group+"-1")))
+		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", group+"-2")))
+		c.Restart(group+"-1", group+"-2", group+"-3")
+	}
+	loseMost("leases-s0")
+	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+	if left := list(t, client, leaseKey).Count; left != 0 {
+		t.Fatalf("%d keys are back after the first recovery", left)
+	}
+	loseMost("leases")
+	loseMost("leases-s1")
+	refused(t, c, "--shard leases --from leases-3", "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+}

@@ -41,6 +41,8 @@ type Status struct {
 	Disowned bool `json:"disowned,omitempty"`
 	// ForgottenDelete is the revision of the last range delete that a stripe could not tell the others of.
 	ForgottenDelete int64 `json:"forgotten_delete,omitempty"`
+	// RepeatedDelete is the first revision of the last that a recovery has given it again. It cannot tell the others of such a one either.
+	RepeatedDelete int64 `json:"repeated_delete,omitempty"`
 	// Unordered says that a stripe's entries are committed, and get no revisions.
 	Unordered bool `json:"unordered,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
@@ -139,7 +141,7 @@ func (p *process) status() Status {
 	s.Access, s.Intact = c.access(stats), node.Last.Index > consensus.FoundingIndex && !c.log.Standing().Lost
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
-		s.ForgottenDelete = p.ForgottenDelete
+		s.ForgottenDelete, s.RepeatedDelete = p.ForgottenDelete, p.RepeatedDelete
 		s.Unordered = c.stripe != nil && c.stripe.stalledFor() > strandedAfter
 	}
 	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {

@@ -30,7 +30,7 @@ func missedForgottenDelete(ctx context.Context, client *adminapi.Client, group *
 	})
 }
 
-// checkLostDeletes refuses to recover an ordering group if it and a stripe have both missed a range delete that the other stripes have forgotten.
+// checkLostDeletes refuses to recover an ordering group if it and a stripe have both missed a range delete that the other stripes cannot give it.
 func checkLostDeletes(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
 	order := furthest(survey(ctx, client, shard))
 	stripes := make([]replica.Status, len(shard.Stripes))
@@ -39,11 +39,23 @@ func checkLostDeletes(ctx context.Context, client *adminapi.Client, shard *topol
 		return nil
 	})
 	for _, behind := range stripes {
-		if behind.ID != "" && slices.ContainsFunc(stripes, func(s replica.Status) bool { return s.ForgottenDelete > max(order.Revision, behind.Revision) }) {
+		if behind.ID != "" && lackDeleteAfter(stripes, max(order.Revision, behind.Revision)) {
 			return errDeleteForgotten(order.ID+" and "+behind.ID, shard, order.ID)
 		}
 	}
 	return nil
+}
+
+// lackDeleteAfter reports whether the stripes know of a range delete after a revision, and may not hold it as it was first issued.
+func lackDeleteAfter(stripes []replica.Status, revision int64) bool {
+	var repeated int64
+	for _, s := range stripes {
+		if repeated = max(repeated, s.RepeatedDelete); s.ForgottenDelete > revision {
+			return true
+		}
+	}
+	hasOriginals := func(s replica.Status) bool { return s.Revision >= repeated && s.RepeatedDelete <= revision }
+	return repeated > revision && !slices.ContainsFunc(stripes, hasOriginals)
 }
 
 // furthest returns the status with the highest revision, or a zero one.
@@ -57,6 +69,6 @@ func furthest(statuses []*replica.Status) (best replica.Status) {
 }
 
 func errDeleteForgotten(who string, group *topology.Shard, from string) error {
-	return fmt.Errorf("%s missed a range delete that no group still holds, so its keys would come back: try again if a replica is still loading its data, "+
+	return fmt.Errorf("%s missed a range delete that no group can repeat, so its keys would come back: try again if a replica is still loading its data, "+
 		"start one that is more current, restore a backup, or go on with `--shard %s --from %s --accept-data-loss` and repeat your range deletes", who, group.Name, from)
 }

@@ -96,3 +96,22 @@ func TestRecoverRefusesADeleteThatOnlyTheLostReplicasHeld(t *testing.T) {
 		}
 	}
 }
+
+func TestARepeatedDeleteIsLackingUnlessAStripeHasItsOriginal(t *testing.T) {
+	repeater := replica.Status{Revision: 100, RepeatedDelete: 10}
+	for name, c := range map[string]struct {
+		after   int64
+		other   replica.Status
+		lacking bool
+	}{
+		"no other has it":            {5, replica.Status{Revision: 9}, true},
+		"another has it as a repeat": {5, repeater, true},
+		"another has the original":   {5, replica.Status{Revision: 10}, false},
+		"and an older repeat":        {5, replica.Status{Revision: 10, RepeatedDelete: 5}, false},
+		"it was not missed":          {10, repeater, false},
+	} {
+		if got := lackDeleteAfter([]replica.Status{{Revision: c.after}, repeater, c.other}, c.after); got != c.lacking {
+			t.Errorf("%s: got %v", name, got)
+		}
+	}
+}

@@ -1,10 +1,8 @@
 package state
 
 import (
-	"fmt"
 	"testing"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -52,24 +50,29 @@ func TestARangeDeleteOutlastsChainedRecoveries(t *testing.T) {
 }
 
 // The survivors of the ordering group and of the second stripe have missed the delete, and the first stripe has only its repeat.
-func TestARepeatedRangeDeleteReachesAnotherStripe(t *testing.T) {
-	s := newStripedShard(t, 2)
-	s.elect()
-	s.settle()
-	s.write(0, "a", 0)
-	s.write(1, "b", 0)
-	first, second, order := s.stripes[0].disk(), s.stripes[1].disk(), s.disk()
-	s.deleteAll()
-	s.settle()
-	s.recoverStripe(s.stripes[0], first)
-	s.settle()
-	s.recoverStripe(s.stripes[1], second)
-	s.recoverOrder(order)
-	refused := s.stripes[0].Progress().ForgottenDelete > s.stripes[1].Stats().Revision
-	s.settle()
-	var broken error
-	if got := s.contents(); !refused && got != "[]" {
-		broken = fmt.Errorf("the shard has %s", got)
+// A third stripe can give it to the second. With none, recover must be able to tell.
+func TestARepeatedRangeDeleteReachesAnotherStripeOrIsNoticed(t *testing.T) {
+	for _, stripes := range []int{2, 3} {
+		s := newStripedShard(t, stripes)
+		s.elect()
+		s.settle()
+		s.write(0, "a", 0)
+		s.write(1, "b", 0)
+		first, second, order := s.stripes[0].disk(), s.stripes[1].disk(), s.disk()
+		s.deleteAll()
+		deleted := s.Stats().Revision
+		s.settle()
+		s.recoverStripe(s.stripes[0], first)
+		s.settle()
+		same(t, "the repeated delete", s.stripes[0].Progress().RepeatedDelete, deleted)
+		s.stripes[0].restore(s.stripes[0].disk())
+		same(t, "the same after a restart", s.stripes[0].Progress().RepeatedDelete, deleted)
+		s.recoverStripe(s.stripes[1], second)
+		s.recoverOrder(order)
+		same(t, "missed", max(s.stripes[1].Stats().Revision, s.stripes[0].Progress().ForgottenDelete) < deleted, true)
+		if s.settle(); stripes > 2 {
+			same(t, "the third stripe's repeats", s.stripes[2].Progress().RepeatedDelete, int64(0))
+			same(t, "the shard", s.contents(), "[]")
+		}
 	}
-	knownbug.Shows(t, "a repeated range delete is not given to other stripes", broken)
 }

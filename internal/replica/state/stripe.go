@@ -55,6 +55,14 @@ type backlog struct {
 	unloggedBytes int
 	// Witnessed is the number of the last Witness, if the log may lack that. A linearizable read must wait until it is logged.
 	Witnessed uint64
+	// RepeatedDelete is the first revision of the last range delete that it has only as a repeat, or 0. That has no Places for other stripes.
+	RepeatedDelete int64
+}
+
+func (b *backlog) noteDelete(d shardapi.Directive) {
+	if d.Repeats != nil {
+		b.RepeatedDelete = max(b.RepeatedDelete, d.Repeats.Revision)
+	}
 }
 
 type heldEntry struct {
@@ -251,6 +259,7 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 			s.db.DeleteRange(d.Keys, d.Revision)
 			if d.Places != nil || d.Repeats != nil {
 				s.stripe.ForgottenDelete = max(s.stripe.ForgottenDelete, s.stripe.deletes.add(d, claimedDeleteBytes))
+				s.stripe.noteDelete(*d)
 			}
 		case shardapi.EndLease:
 			s.dropLease(d.Leases[0].ID, d.Revision)

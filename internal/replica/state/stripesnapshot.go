@@ -221,6 +221,7 @@ func (s *Store) finishStriping() bool {
 		return true
 	}
 	st.unloggedBytes = sizeOfDirectives(st.unlogged...)
+	st.deletes.each(math.MaxUint64, st.noteDelete)
 	for _, d := range st.unlogged {
 		if d.Kind == shardapi.Witness {
 			st.Witnessed = d.Number
