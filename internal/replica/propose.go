@@ -116,7 +116,9 @@ func (c *core) proposeNext() {
 func (c *core) ownCommandLocked() shardapi.Command {
 	if !c.role.serving {
 		// The time puts the new revisions past those of an earlier restore from the same backup.
-		return shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendUint(nil, max(c.node.Status().Epoch, uint64(time.Now().Unix())))}
+		status := c.node.Status()
+		epoch := codec.AppendUint(nil, max(status.Epoch, uint64(time.Now().Unix())))
+		return shardapi.Command{Op: shardapi.OpNewEpoch, Body: codec.AppendBool(epoch, status.Recovered())}
 	}
 	if c.store.Load().Stats().Owned == nil {
 		return c.firstOwnership()

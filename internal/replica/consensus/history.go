@@ -21,6 +21,9 @@ import (
 // forcedTermJump puts a forced replica's term above any that an absent one can hold.
 const forcedTermJump = 1 << 20
 
+// Recovered reports whether an operator has forced this log's history. A restored one begins with low terms.
+func (s Status) Recovered() bool { return s.Term >= forcedTermJump }
+
 type lineage struct {
 	wal.Lineage
 	changing bool // a new one is on its way to the disk

@@ -323,6 +323,7 @@ const (
 func (s *Store) newEpoch(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	epoch := r.Uint()
+	recovered := r.Len() > 0 && r.Bool()
 	if r.Err() != nil || epoch > maxEpoch {
 		return shardapi.Malformed
 	}
@@ -332,6 +333,9 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
 		s.sessions, s.leases.audited = sessions{}, nil
+		if recovered { // the lost entries may have had keep-alives
+			s.renewLeases()
+		}
 	}
 	return shardapi.OK
 }

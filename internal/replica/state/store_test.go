@@ -228,6 +228,28 @@ func TestEpochsNeverReuseRevisions(t *testing.T) {
 	same(t, "the key's revision", kvs[0].ModRevision, int64(2))
 }
 
+func TestOnlyARecoverysEpochRenewsLeases(t *testing.T) {
+	epoch := func() []byte { return codec.AppendUint(nil, 1) }
+	for name, c := range map[string]struct {
+		body  []byte
+		lives bool
+	}{
+		"a recovery":         {codec.AppendBool(epoch(), true), true},
+		"a restore":          {codec.AppendBool(epoch(), false), false},
+		"an earlier build's": {epoch(), false},
+	} {
+		s := newShard(t)
+		s.grant(1, 60, shardapi.OK)
+		s.pass(50 * time.Second)
+		s.do(shardapi.OpNewEpoch, c.body, shardapi.OK)
+		s.pass(59 * time.Second)
+		same(t, name, s.leaseExists(1), c.lives)
+		s.do(shardapi.OpNewEpoch, c.body, shardapi.OK) // which has begun already
+		s.pass(time.Second)
+		same(t, "after its whole TTL", s.leaseExists(1), false)
+	}
+}
+
 func TestPagesJoinUp(t *testing.T) {
 	const keys, limit = 50, 45
 	s := newShard(t)

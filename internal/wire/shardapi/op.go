@@ -32,7 +32,7 @@ const (
 	OpLeaseAdopt                   // LeaseCopy, and perhaps the one that it replaces, to the shard that is to hold it
 	OpLeaseEndCopy                 // LeaseCopies, to their holder: deletes the first few and their keys, and replies with how many
 	OpLeaseForget                  // LeaseCopies, to the owner, once they have ended
-	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions
+	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions; a true Bool after it renews all leases
 	OpFence                        // Fence
 	OpBeginLoad                    // a name; closes an empty shard to clients
 	OpLoad                         // Load; Fenced unless a load is under way
