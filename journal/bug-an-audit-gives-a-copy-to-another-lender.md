@@ -10,8 +10,14 @@ The key was then listed under pods' lease, puts on its own lease got `lease alre
 **Fix.** If a shard has several lenders, the audit first asks each for the copies whose serials are those of its leases, and ties those to it. Only the rest go by ID.
 
 **What stays.** A copy whose serial no lender has still goes to the nearest lender with its ID. Its own grant was lost, so those keys end late, with that lease.
-By reading, so does a copy that got a serial of its own after one recovery, if a second recovery loses that record. That was not run.
 
 **Cost.** One more kind of read, made only when such a shard has copies with no record.
 
 **Test.** `TestAnAuditGivesACopyToNoOtherLenderWithItsID`.
+
+**A second case** was found by reading, and then showed with real processes. A recovery brought back a lease whose copy had ended, so its next copy got a serial of its own. A second recovery lost that record.
+No lender knew the serial, the copy went to the nearest, and that one's Revoke deleted the key. Only a lender that waits for the audit can have lost a record, so copies now go by ID to those first.
+That costs one more read of each lender, and one more try for each copy whose lease is gone. `TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID` shows it.
+
+By reading, the nearest still wins if both lenders wait for the audit of that shard, which takes a recovery of each with no audit in between. A restore loses no record, since a backup takes lenders last.
+Deriving the copy's serial from its lease's would tell them apart. It was not built: it changes what an entry does, and a second revival would derive a serial that has ended.

@@ -198,6 +198,57 @@ func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
 	}
 }
 
+// The first recovery brings back a lease whose copy has ended, so its next copy does not have its serial.
+func TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
+	const id = 7
+	c, crds := splitChosenLeases(t, "default")
+	recoverDefault := func(next clientv3.LeaseID) {
+		c.recoverFromBehind("default")
+		c.Restart("default-1")
+		c.WaitReady()
+		list(t, c.client, "/in/default")    // the router has found the new leader
+		check(t, c.grant(patient(t), next)) // which waits for the audits
+	}
+	check(t, c.grant(patient(t), id))
+	check(t, crds.grant(patient(t), id))
+	c.leaveBehind("default")
+	c.putKey("/app/s/revoked", id)
+	check(t, c.revoke(patient(t), id))
+	recoverDefault(id + 1)
+	c.leaveBehind("default")
+	c.putKey("/app/s/a", id)
+	recoverDefault(id + 2)
+	check(t, crds.revoke(patient(t), id))
+	expect(t, c.client, "/app/s/a", "v")
+	check(t, c.revoke(patient(t), id))
+	if kvs := list(t, c.client, "/app/s/").Kvs; len(kvs) > 0 {
+		t.Errorf("%d keys have outlasted their lease", len(kvs))
+	}
+}
+
+func TestKeepAlivesThatARecoveryLosesEndNoLeaseEarly(t *testing.T) {
+	const ttl = 3600
+	c := startChosenLeases(t, small)
+	timeLeft := func(id clientv3.LeaseID) int64 {
+		left, err := c.client.TimeToLive(patient(t), id)
+		check(t, err)
+		return left.TTL
+	}
+	lease, err := c.client.Grant(patient(t), ttl)
+	check(t, err)
+	c.WaitFor("the lease to age", func(adminapi.Status) bool { return timeLeft(lease.ID) < ttl-6 })
+	c.leaveBehind("default")
+	list(t, c.client, "/in/default") // the router knows the leader
+	renewed := time.Now()
+	_, err = c.client.KeepAliveOnce(patient(t), lease.ID)
+	check(t, err)
+	c.recoverFromBehind("default")
+	list(t, c.client, "/in/default")
+	if left, owed := timeLeft(lease.ID), ttl-int64(time.Since(renewed).Seconds())-1; left < owed {
+		t.Errorf("the lease has %d s left, and its keep-alive promised %d", left, owed)
+	}
+}
+
 func TestARecoveredShardRevokesItsOwnLeasesWithoutTheDefaultShard(t *testing.T) {
 	const id = 7
 	c, crds := splitChosenLeases(t, "{name: default, replicas: 1}")

@@ -115,6 +115,11 @@ func (a Audit) record(ctx context.Context, page []shardapi.LeaseCopy) bool {
 			lost, ok = a.reclaim(ctx, lender, lost)
 		}
 	}
+	for _, lender := range a.Lenders { // then by ID, but first to those that may have lost a record
+		if ok && last > 0 {
+			lost, ok = a.borrowAgainIfDue(ctx, lender, lost)
+		}
+	}
 	for _, lender := range a.Lenders[:last] {
 		if ok {
 			lost, ok = a.borrowAgain(ctx, lender, lost)
@@ -162,6 +167,17 @@ func (a Audit) reclaim(ctx context.Context, lender Shard, copies []shardapi.Leas
 	}
 	ended, ok := a.borrowAgain(ctx, lender, own)
 	return slices.DeleteFunc(copies, func(c shardapi.LeaseCopy) bool { return slices.Contains(own, c) }), ok && len(ended) == 0
+}
+
+// borrowAgainIfDue is borrowAgain for a lender that waits for this audit. It leaves all copies to others if it does not.
+func (a Audit) borrowAgainIfDue(ctx context.Context, lender Shard, copies []shardapi.LeaseCopy) (left []shardapi.LeaseCopy, ok bool) {
+	if len(copies) == 0 {
+		return nil, true
+	}
+	if due := read(ctx, lender, shardapi.OpAuditDue, []byte(a.Name)); due.Code != shardapi.OK || len(due.Body) == 0 {
+		return copies, due.Code == shardapi.OK
+	}
+	return a.borrowAgain(ctx, lender, copies)
 }
 
 // borrowAgain ties copies to the lender's leases with their IDs, and returns those for which it has none.
