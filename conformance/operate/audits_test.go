@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -62,7 +63,21 @@ func (c chosenLeases) recoverFromBehind(shard string) {
 	c.Kill(shard+"-1", shard+"-2")
 	check(c.t, os.RemoveAll(filepath.Join(c.Dir, "data", shard+"-2")))
 	c.Restart(shard+"-2", shard+"-3")
+	awaitOpenLogs(c.Cluster, shard+"-2", shard+"-3")
 	run(c.t, c.Cluster, "recover", "--shard", shard, "--accept-data-loss", "--dir", c.Dir)
+}
+
+// awaitOpenLogs waits until replicas have read their logs, since recover refuses before that.
+func awaitOpenLogs(c *harness.Cluster, ids ...string) {
+	for _, id := range ids {
+		c.WaitFor(id+" to read its log", func(s adminapi.Status) bool {
+			return slices.ContainsFunc(s.Shards, func(shard adminapi.ShardStatus) bool {
+				return slices.ContainsFunc(shard.AllReplicas(), func(r adminapi.ReplicaStatus) bool {
+					return r.ID == id && r.Role != adminapi.RoleDown && r.Problem != "reading the log"
+				})
+			})
+		})
+	}
 }
 
 func briefly(t *testing.T) context.Context {

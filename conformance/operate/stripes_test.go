@@ -311,6 +311,7 @@ func TestRecoverRefusesADeleteThatAStripeHasOnlyAsARepeat(t *testing.T) {
 		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", group+"-1")))
 		check(t, os.RemoveAll(filepath.Join(c.Dir, "data", group+"-2")))
 		c.Restart(group+"-1", group+"-2", group+"-3")
+		awaitOpenLogs(c, group+"-1", group+"-2", group+"-3")
 	}
 	loseMost("leases-s0")
 	run(t, c, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
