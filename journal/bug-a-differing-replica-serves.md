@@ -19,6 +19,14 @@ the noise hides the cost there. It was not run under load or faults. It was drop
 - A wrong digest would stop the shard.
 - It covers only writes' replies. Reads and watches come from one replica's memory.
 
+**A copy had a vote.** An independent test of the digests emptied a replica while one that differed led. It copied the leader, and the two outvoted the sound one, 5 of 5.
+The log now notes, in the write that installs a peer's snapshot, that its state is a copy. A comparison that finds all replicas alike clears that, if the checker had applied the snapshot's index when it began.
+A replica gives up its data only if more replicas that are no copies agree than differ. Otherwise `check` and `status` say that it is undecided. One that does not say whether it is a copy counts as one.
+
+The source is not noted. A copy of a replica that has since gone wrong could then keep its vote, but chains of copies would have to be followed. A file beside the log was rejected, since it would not be atomic with the snapshot.
+It costs a byte or more in each write of the log, in its trailer, where earlier formats read as 0. After a snapshot, a growth or a recovery, a difference that arises within up to 45 minutes may need an operator.
+A sound replica that falls behind the log of a leader that differs still takes its snapshot.
+
 **Still open.**
 
 | A replica serves on | What it would take |
@@ -27,10 +35,10 @@ the noise hides the cost there. It was not run under load or faults. It was drop
 | Until the next round, if a value is spoilt as it lies in memory and is neither written nor loaded again | A checksum in each version, checked at each read. That would still miss the index, and a reply's buffer |
 | Until the next round, if only its history differs, or if it lags by more revisions than the leader remembers | A sum over history, which replicas free at different times |
 | While a peer is down, or no majority agrees | Stopping the shard, since one against one does not tell which is wrong |
-| For good, if it leads as an emptied peer is rebuilt: the two then outvote the sound one (5 of 5, in an independent test of the digests) | Knowing that a replica is a copy of another, across restarts. Even then it is one against one |
+| Until an operator chooses, if one of the other two is a fresh copy | The same: it is one against one |
 
 Only two replicas giving every answer rules a wrong one out, and that doubles every read.
 
 **Tests.** `TestAReplicaWhoseKeysDifferIsRebuiltUnasked` and `TestADigestShowsOtherKeysAtARecentRevision`. `TestReplicasAgree` and `TestComparisonsBesideFaultsAccuseNobody` check that sound replicas' digests agree.
-The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug, with `TestACopyOfAReplicaThatDiffersOutvotesNobody`.
-A second reader noted what that change lost: no test now shows a swap that is decided by a wrong live value, in the second before the comparison.
+The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug.
+`TestAWrongValueDecidesNoSwap` shows a swap that a wrong live value decides. For copies: `TestACopyOfAReplicaThatDiffersOutvotesNobody`, `TestACopyHasNoVoteUntilAllReplicasWereAlike` and `TestOnlyAReplicaThatTheShardCanSpareIsOutvoted`.

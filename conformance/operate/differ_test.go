@@ -1,12 +1,10 @@
 package operate
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"testing"
 
@@ -28,16 +26,25 @@ var wrongNow, wrongBefore = []string{"right", "wrong"}, []string{"wrong", "right
 
 // foundDiffering restarts a cluster's default shard with one key, which has had other values in some replicas.
 func foundDiffering(t *testing.T, c *harness.Cluster, values []string, odd ...string) {
+	byReplica := map[string][]string{}
+	for _, id := range odd {
+		byReplica[id] = values
+	}
+	foundWithValues(t, c, byReplica)
+}
+
+func foundWithValues(t *testing.T, c *harness.Cluster, odd map[string][]string) {
 	replicas := harness.Shard(c.Status(), "default").Replicas
 	c.Stop()
 	layout, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
 	check(t, err)
 	for _, r := range replicas {
 		store := replica.EmptyState(layout.Default())
+		values := odd[r.ID]
+		if values == nil {
+			values = []string{"right", "right"}
+		}
 		for _, value := range values {
-			if !slices.Contains(odd, r.ID) {
-				value = "right"
-			}
 			body, err := proto.Marshal(&pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
 			check(t, err)
 			check(t, store.Apply(state.EncodeEntry(0, shardapi.Command{Op: shardapi.OpPut, Body: body}.Append(nil)), func(int, shardapi.Reply) {}))
@@ -120,6 +127,22 @@ func TestAReplicaThatDiffersAnswersNoClient(t *testing.T) {
 	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
 }
 
+// The third replica's history differs too, so that no majority has the odd one rebuilt before the swap.
+func TestAWrongValueDecidesNoSwap(t *testing.T) {
+	t.Parallel()
+	const odd = "default-1" // the best leader
+	c := harness.Start(t, harness.Options{Config: small})
+	foundWithValues(t, c, map[string][]string{odd: wrongNow, "default-3": wrongBefore})
+	run(t, c, "move-leader", odd, "--dir", c.Dir)
+	swap, err := c.Client("").Txn(patient(t)).If(clientv3.Compare(clientv3.Value("key"), "=", "right")).Then(clientv3.OpPut("other", "")).Commit()
+	check(t, err)
+	var wrong error
+	if !swap.Succeeded {
+		wrong = fmt.Errorf("%s answered by its own value", odd)
+	}
+	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
+}
+
 // A leader that differs passes that on with a snapshot. A follower that rebuilt before it would only copy it again.
 func TestALeaderThatDiffersIsRebuiltBeforeAFollower(t *testing.T) {
 	t.Parallel()
@@ -142,9 +165,12 @@ func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
 	c.Kill(emptied)
 	c.WaitFor("it to be rebuilt", func(adminapi.Status) bool { return strings.Contains(c.Log(odd)+c.Log(sound), "sent a snapshot") })
 	c.WaitReady()
-	var outvoted error
-	if out, _ := c.Run("check", "default", "--dir", c.Dir); strings.Contains(out, sound+" has set its files aside") {
-		outvoted = errors.New(out)
+	// It has copied the odd one, unless that has lost the lead. Then the odd one is left alone against a copy and its source.
+	refused(t, c, "nothing is rebuilt", "check", "default", "--dir", c.Dir)
+	if out, _ := c.Run("status", "--dir", c.Dir); !strings.Contains(out, "may be copies of each other") {
+		t.Errorf("status says:\n%s", out)
 	}
-	knownbug.MayShow(t, "a leader that differs passes that on to an emptied replica", outvoted) // unless it has lost the lead
+	if strings.Contains(c.Log(sound), "not like those of a majority") {
+		t.Errorf("%s has set its files aside", sound)
+	}
 }

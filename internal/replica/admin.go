@@ -47,6 +47,10 @@ type Status struct {
 	Unordered bool `json:"unordered,omitempty"`
 	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
 	Differing []string `json:"differing,omitempty"`
+	// Undecided says that they were not outvoted, since the rest may only be copies of each other.
+	Undecided bool `json:"undecided,omitempty"`
+	// Copied says that its state came from a peer's snapshot, and that no comparison has found all replicas alike since.
+	Copied bool `json:"copied,omitempty"`
 	// Sick says, on a leader, what is slow on each replica that does not keep up.
 	Sick map[string]string `json:"sick,omitempty"`
 	// CutOff names the replicas that this one cannot both reach and hear.
@@ -87,6 +91,7 @@ func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
 	p.Admin.HandleFunc("POST /members", p.verb((*core).changeMembers))
 	p.Admin.HandleFunc("POST /check", p.withCore((*core).serveCheck))
+	p.Admin.HandleFunc("POST /compared", p.verb((*core).takeCompared))
 	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
@@ -145,8 +150,9 @@ func (p *process) status() Status {
 		s.Unordered = c.stripe != nil && c.stripe.stalledFor() > strandedAfter
 	}
 	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {
-		s.Differing = check.Differing
+		s.Differing, s.Undecided = check.Differing, check.Undecided
 	}
+	s.Copied = c.log.Standing().Copied != 0
 	switch {
 	case role.serving:
 		s.Role, s.Sick = RoleLeader, p.sick()

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strconv"
 	"sync"
 	"time"
 
@@ -25,6 +26,8 @@ import (
 const (
 	checkEvery  = 30 * time.Minute // on average
 	checkWithin = 5 * time.Minute
+	// askCopyWithin is for a peer to say whether it is a copy, or to note that it has been compared.
+	askCopyWithin = 10 * time.Second
 	// The rest after a comparison doubles with each, since a difference that cannot be mended now would keep the shard hashing.
 	firstRest = time.Second
 	// A compaction that reaches some replicas before they hash, and others after, spoils a try.
@@ -41,14 +44,18 @@ type Check struct {
 	Differing []string `json:"differing,omitempty"`
 	// Rebuilding names the one of them that has set its files aside, to copy the others'.
 	Rebuilding string `json:"rebuilding,omitempty"`
-	ended      time.Duration
+	// Undecided says that only copies make the rest a majority, so that none is rebuilt.
+	Undecided bool `json:"undecided,omitempty"`
+	ended     time.Duration
 }
 
 // A Hash is one replica's part of a Check.
 type Hash struct {
-	ID        string `json:"id"`
-	Hash      uint32 `json:"hash"`
-	Problem   string `json:"problem,omitempty"` // why there is no hash
+	ID      string `json:"id"`
+	Hash    uint32 `json:"hash"`
+	Problem string `json:"problem,omitempty"` // why there is no hash
+	// Copied is Status.Copied, or that the replica did not say. It then has whatever was wrong with its source, and so has no vote.
+	Copied    bool `json:"copied,omitempty"`
 	compacted int64
 	overtaken bool
 }
@@ -95,6 +102,7 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkWithin)
 	defer cancel()
 	for range checkTries {
+		applied := c.status().Applied
 		check := &Check{Revision: c.store.Load().Stats().Revision, Replicas: make([]Hash, len(c.self.Shard.Replicas))}
 		var hashing sync.WaitGroup
 		for i, r := range c.self.Shard.Replicas {
@@ -103,14 +111,18 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 				check.Replicas[i] = Hash{ID: r.ID, Hash: response.GetHash(), compacted: response.GetCompactRevision()}
 				if err != nil {
 					check.Replicas[i].Problem, check.Replicas[i].overtaken = err.Error(), errors.Is(err, errOvertaken)
+				} else {
+					check.Replicas[i].Copied = c.mayBeCopy(ctx, r)
 				}
 			})
 		}
 		hashing.Wait()
 		if check.judge() {
 			if len(check.Differing) > 0 {
-				c.Log.Error("replicas differ", "revision", check.Revision, "differing", check.Differing)
+				c.Log.Error("replicas differ", "revision", check.Revision, "differing", check.Differing, "undecided", check.Undecided)
 				check.Rebuilding = c.rebuildOutvoted(ctx, check)
+			} else if check.complete() {
+				c.tellCopies(ctx, check, applied)
 			}
 			check.ended = c.now()
 			c.lastCheck.Store(check)
@@ -121,7 +133,7 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 	return nil, errors.New("the shard kept compacting while its replicas were hashed")
 }
 
-// judge fills in Differing, and reports whether the hashes could be compared.
+// judge fills in Differing and Undecided, and reports whether the hashes could be compared.
 func (k *Check) judge() bool {
 	votes, compactions := map[uint32]int{}, map[int64]bool{}
 	for _, r := range k.Replicas {
@@ -138,14 +150,29 @@ func (k *Check) judge() bool {
 			}
 		}
 	}
+	independent := 0
+	for _, r := range k.Replicas {
+		if !r.Copied && !slices.Contains(k.Differing, r.ID) {
+			independent++
+		}
+	}
+	k.Undecided = k.hasMinority() && independent <= len(k.Differing)
 	return len(compactions) <= 1 && !slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.overtaken })
 }
 
-// outvoted returns a replica that differs from a majority of its shard. It is "" unless
-// all have been hashed, so that the shard can spare that one's data.
+func (k *Check) complete() bool {
+	return !slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.Problem != "" })
+}
+
+// hasMinority reports whether some differ from a majority. All must have been hashed, so that the shard can spare one's data.
+func (k *Check) hasMinority() bool {
+	return len(k.Differing) > 0 && 2*len(k.Differing) < len(k.Replicas) && k.complete()
+}
+
+// outvoted returns a replica that is to give up its data, or "".
 // The one that checked comes first: if it leads, any other would only copy its keys.
 func (k *Check) outvoted(checker string) string {
-	if len(k.Differing) == 0 || 2*len(k.Differing) >= len(k.Replicas) || slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.Problem != "" }) {
+	if !k.hasMinority() || k.Undecided {
 		return ""
 	}
 	return k.Differing[max(0, slices.Index(k.Differing, checker))]
@@ -169,13 +196,45 @@ func (c *core) rebuildOutvoted(ctx context.Context, check *Check) string {
 	return own.Rebuilding
 }
 
-// ask calls a peer's admin port, and decodes its answer.
+func (c *core) mayBeCopy(ctx context.Context, r *topology.Replica) bool {
+	if r == c.self {
+		return c.log.Standing().Copied != 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, askCopyWithin)
+	defer cancel()
+	var s Status
+	return c.ask(ctx, r, http.MethodGet, "/status", &s) != nil || s.Copied
+}
+
+// tellCopies gives them their votes back, after a check that found all alike and began when so much had been applied.
+func (c *core) tellCopies(ctx context.Context, check *Check, applied uint64) {
+	ctx, cancel := context.WithTimeout(ctx, askCopyWithin)
+	defer cancel()
+	for i, r := range c.self.Shard.Replicas {
+		if !check.Replicas[i].Copied {
+			continue
+		}
+		if err := c.ask(ctx, r, http.MethodPost, fmt.Sprint("/compared?applied=", applied), nil); err != nil {
+			c.Log.Warn("could not tell a replica that it has been compared", "replica", r.ID, "error", err)
+		}
+	}
+}
+
+func (c *core) takeCompared(r *http.Request) error {
+	applied, err := strconv.ParseUint(r.FormValue("applied"), 10, 64)
+	if err != nil || c.log.Standing().Copied == 0 {
+		return err
+	}
+	return c.log.MarkCompared(applied)
+}
+
+// ask calls a peer's admin port, and decodes its answer unless that is nil.
 func (p *process) ask(ctx context.Context, r *topology.Replica, method, path string, answer any) error {
-	target := url.URL{Scheme: "http", Host: r.AdminAddress, Path: path}
+	target := url.URL{Scheme: "http", Host: r.AdminAddress}
 	if p.Trust != nil {
 		target.Scheme = "https"
 	}
-	request, err := http.NewRequestWithContext(ctx, method, target.String(), nil)
+	request, err := http.NewRequestWithContext(ctx, method, target.String()+path, nil)
 	if err != nil {
 		return err
 	}
@@ -186,6 +245,9 @@ func (p *process) ask(ctx context.Context, r *topology.Replica, method, path str
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
 		return errors.New(response.Status)
+	}
+	if answer == nil {
+		return nil
 	}
 	return json.NewDecoder(response.Body).Decode(answer)
 }

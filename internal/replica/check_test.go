@@ -27,8 +27,14 @@ func TestCheckNamesTheOddOneOut(t *testing.T) {
 
 func TestOnlyAReplicaThatTheShardCanSpareIsOutvoted(t *testing.T) {
 	for want, shards := range map[string][][]Hash{
-		"b": {{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}}},
+		"b": {
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}},
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2, Copied: true}, {ID: "c", Hash: 1}},
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}, {ID: "d", Hash: 1, Copied: true}, {ID: "e", Hash: 1, Copied: true}},
+		},
 		"": {
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1, Copied: true}},
+			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}, {ID: "d", Hash: 2}, {ID: "e", Hash: 1, Copied: true}},
 			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 3}},
 			{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}, {ID: "c", Hash: 2}, {ID: "d", Hash: 3}, {ID: "e", Hash: 4}},
 			{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}, {ID: "c", Hash: 1}, {ID: "d", Hash: 2}, {ID: "e", Problem: "down"}},

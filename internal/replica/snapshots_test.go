@@ -54,6 +54,34 @@ func TestReplicasRestartAndRebuildFromALeanSnapshot(t *testing.T) {
 	}
 }
 
+func TestACopyHasNoVoteUntilAllReplicasWereAlike(t *testing.T) {
+	s := startShard(t, 8<<20)
+	s.serveAdmins()
+	s.put("key", []byte("value"))
+	wiped := s.replicas()[s.leader().RaftID%3]
+	s.wipe(wiped)
+	s.start(wiped)
+	s.awaitReady(wiped)
+	s.stop(wiped)
+	s.start(wiped)
+	s.awaitReady(s.replicas()...)
+	expectCopy := func(when string, want bool) {
+		var status replica.Status
+		s.must(json.Unmarshal(s.admin(wiped, http.MethodGet, "/status").Body.Bytes(), &status))
+		if status.Copied != want {
+			t.Errorf("%s, copied is %v", when, status.Copied)
+		}
+	}
+	expectCopy("after a restart", true)
+	s.admin(wiped, http.MethodPost, "/compared?applied=0")
+	expectCopy("after a comparison from before the snapshot", true)
+	s.await("the replicas' hashes", func() bool {
+		answer := s.admin(s.leader(), http.MethodPost, "/check")
+		return answer.Code == http.StatusOK && !strings.Contains(answer.Body.String(), "problem")
+	})
+	expectCopy("after a comparison", false)
+}
+
 // savedLean finds the state's format and lean bytes, which compression leaves as they are.
 func savedLean(dir string) bool {
 	names, _ := filepath.Glob(filepath.Join(dir, "*.snap"))

@@ -47,5 +47,8 @@ func checkShard(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	if len(check.Differing) > 0 {
 		problems = append(problems, fmt.Errorf("differing from the rest of %s: %s", shard.Name, strings.Join(check.Differing, ", ")))
 	}
+	if check.Undecided {
+		problems = append(problems, errors.New("nothing is rebuilt, since the rest may be copies of one wrong replica: find out which side is right, and rebuild the other by hand"))
+	}
 	return errors.Join(problems...)
 }

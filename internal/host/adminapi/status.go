@@ -96,6 +96,7 @@ type ReplicaStatus struct {
 	epoch       uint64
 	cutOff      []string
 	findsSick   map[string]string
+	undecided   []string // the replicas that its last comparison found to differ, and could not outvote
 }
 
 // Voting reports whether the replica is up, has recovered and has a vote.
@@ -195,6 +196,9 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
+		if own.Undecided {
+			status.undecided = own.Differing
+		}
 		status.voters, status.lastIndex, status.unordered, status.epoch = own.Voters, own.LastIndex, own.Unordered, own.Epoch
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access

@@ -56,7 +56,7 @@ func (l *Log) fold(c *change, m *raftpb.Message) error {
 			return fmt.Errorf("snapshot %d of term %d has not been received", id.index, id.term)
 		}
 		c.snapshot, c.base, c.firstWrite = id, id, l.tail.nextWrite
-		c.entries, c.install = nil, true
+		c.entries, c.install, c.copied = nil, true, id.index
 	}
 	if len(m.Entries) == 0 {
 		return nil

@@ -77,6 +77,8 @@ type Standing struct {
 	Why  string // it is not Proven
 	Lineage
 	Seal Seal
+	// Copied is the index of the last snapshot that it took from a peer, or 0 if MarkCompared has covered that.
+	Copied uint64
 }
 
 // Standing never waits for the disk.
@@ -84,7 +86,7 @@ func (l *Log) Standing() Standing {
 	v := &l.view
 	v.Lock()
 	defer v.Unlock()
-	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage, Seal: v.seal}
+	s := Standing{Proven: v.proven, Lost: v.lost, Lineage: v.lineage, Seal: v.seal, Copied: v.copied}
 	switch {
 	case v.lost:
 		s.Why = cmp.Or(v.whyLost, "the log lost data before this start")
@@ -97,6 +99,15 @@ func (l *Log) Standing() Standing {
 // MarkProven durably clears Lost, and has the witness vouch for the log from now on.
 func (l *Log) MarkProven() error {
 	return l.amend(func(c *change) { c.lost, c.prove = false, true })
+}
+
+// MarkCompared durably clears Copied, unless that is after an index.
+func (l *Log) MarkCompared(through uint64) error {
+	return l.amend(func(c *change) {
+		if c.copied <= through {
+			c.copied = 0
+		}
+	})
 }
 
 // amend writes the manifest as edit leaves it.

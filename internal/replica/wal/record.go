@@ -21,6 +21,7 @@ type manifest struct {
 	firstWrite  uint64  // earlier writes are void, and their segments need not exist
 	lineage     Lineage
 	seal        Seal
+	copied      uint64 // Standing.Copied
 	lost        bool
 	endsSegment bool // and the next segment exists
 }
@@ -34,7 +35,7 @@ func (m *manifest) numbers() [11]*uint64 {
 
 // trailer returns the numbers that follow a write's entries. Format 1 has none.
 func (m *manifest) trailer() []*uint64 {
-	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token, &m.seal.Keepers, &m.seal.Sum}
+	return []*uint64{&m.lineage.ID, &m.lineage.Origin, &m.lineage.Token, &m.seal.Keepers, &m.seal.Sum, &m.copied}
 }
 
 // A slot says where one entry is.
