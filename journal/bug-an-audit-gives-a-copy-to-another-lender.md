@@ -19,5 +19,5 @@ The key was then listed under pods' lease, puts on its own lease got `lease alre
 No lender knew the serial, the copy went to the nearest, and that one's Revoke deleted the key. Only a lender that waits for the audit can have lost a record, so copies now go by ID to those first.
 That costs one more read of each lender, and one more try for each copy whose lease is gone. `TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID` shows it.
 
-By reading, the nearest still wins if both lenders wait for the audit of that shard, which takes a recovery of each with no audit in between. A restore loses no record, since a backup takes lenders last.
+**Still open.** The nearest wins if both lenders wait for the audit of that shard, which takes a recovery of each with no audit in between. `TestRecoveriesOfBothLendersGiveACopyToNoOtherWithItsID` shows it. A restore loses no record, since a backup takes lenders last.
 Deriving the copy's serial from its lease's would tell them apart. It was not built: it changes what an entry does, and a second revival would derive a serial that has ended.

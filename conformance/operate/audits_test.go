@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -15,6 +16,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // chosenLeases is a cluster whose client chooses its leases' IDs, and puts their keys in the lease shard.
@@ -213,32 +215,56 @@ func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
 	}
 }
 
-// The first recovery brings back a lease whose copy has ended, so its next copy does not have its serial.
 func TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
+	check(t, loseARevivedLeasesRecord(t, "default"))
+}
+
+func TestRecoveriesOfBothLendersGiveACopyToNoOtherWithItsID(t *testing.T) {
+	knownbug.Shows(t, "after recoveries of two lenders a copy goes to the nearer", loseARevivedLeasesRecord(t, "crds", "default"))
+}
+
+// loseARevivedLeasesRecord has a recovery bring back a lease whose copy has ended, so that its next copy does not have its serial.
+// Some shards are then recovered with no audit in between. It returns an error if another lease's Revoke deletes that copy's key.
+func loseARevivedLeasesRecord(t *testing.T, shards ...string) error {
 	const id = 7
-	c, crds := splitChosenLeases(t, "default")
-	recoverDefault := func(next clientv3.LeaseID) {
-		c.recoverFromBehind("default")
-		c.Restart("default-1")
+	c := startChosenLeases(t, "shards: [{name: crds, prefixes: [/app/]}, default]")
+	run(t, c.Cluster, "split", "/app/s/", "sales", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
+	crds := chosenLeases{c.Cluster, t, c.Client("crds")}
+	awaitAudits := func(next clientv3.LeaseID) {
 		c.WaitReady()
-		list(t, c.client, "/in/default")    // the router has found the new leader
-		check(t, c.grant(patient(t), next)) // which waits for the audits
+		for _, prefix := range []string{"/in/default", "/app/a", "/app/s/"} {
+			list(t, c.client, prefix) // the router has found each leader
+		}
+		check(t, c.grant(patient(t), next))
 	}
 	check(t, c.grant(patient(t), id))
 	check(t, crds.grant(patient(t), id))
 	c.leaveBehind("default")
 	c.putKey("/app/s/revoked", id)
 	check(t, c.revoke(patient(t), id))
-	recoverDefault(id + 1)
-	c.leaveBehind("default")
+	c.recoverFromBehind("default")
+	c.Restart("default-1")
+	awaitAudits(id + 1)
+	for _, shard := range shards {
+		c.leaveBehind(shard)
+	}
 	c.putKey("/app/s/a", id)
-	recoverDefault(id + 2)
+	c.Kill("sales-1")
+	for _, shard := range shards {
+		c.recoverFromBehind(shard)
+		c.Restart(shard + "-1")
+	}
+	c.Restart("sales-1")
+	awaitAudits(id + 2)
 	check(t, crds.revoke(patient(t), id))
-	expect(t, c.client, "/app/s/a", "v")
+	if len(list(t, c.client, "/app/s/").Kvs) == 0 {
+		return errors.New("the key has gone with the other port's lease")
+	}
 	check(t, c.revoke(patient(t), id))
 	if kvs := list(t, c.client, "/app/s/").Kvs; len(kvs) > 0 {
 		t.Errorf("%d keys have outlasted their lease", len(kvs))
 	}
+	return nil
 }
 
 func TestKeepAlivesThatARecoveryLosesEndNoLeaseEarly(t *testing.T) {
