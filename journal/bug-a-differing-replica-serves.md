@@ -24,7 +24,9 @@ The log now notes, in the write that installs a peer's snapshot, that its state 
 A replica gives up its data only if more replicas that are no copies agree than differ. Otherwise `check` and `status` say that it is undecided. One that does not say whether it is a copy counts as one.
 
 The source is not noted. A copy of a replica that has since gone wrong could then keep its vote, but chains of copies would have to be followed. A file beside the log was rejected, since it would not be atomic with the snapshot.
-It costs a byte or more in each write of the log, in its trailer, where earlier formats read as 0. After a snapshot, a growth or a recovery, a difference that arises within up to 45 minutes may need an operator.
+The index is in the trailer of each write of the log, where earlier formats read as 0, and is left out while it is 0.
+At first it was always written. That byte changed the course of the simulation, and `TestSlowDisksEverywhereMakeNobodySick` called a replica sick at one of its two seeds. Without this change it does so at 2 seeds of 500, so that test rests on luck, which was not mended.
+After a snapshot, a growth or a recovery, a difference that arises within up to 45 minutes may need an operator.
 A sound replica that falls behind the log of a leader that differs still takes its snapshot.
 
 **Still open.**

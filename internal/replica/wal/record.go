@@ -75,7 +75,9 @@ func encodeRecord(buf *sectorBuffer, m manifest, entries []*raftpb.Entry, segmen
 	}
 	b = b[:0]
 	for _, field := range m.trailer() {
-		b = codec.AppendUint(b, *field)
+		if field != &m.copied || m.copied != 0 { // it is the last, and seldom set
+			b = codec.AppendUint(b, *field)
+		}
 	}
 	buf.add(b)
 	return slots
