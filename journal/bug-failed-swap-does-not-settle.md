@@ -20,5 +20,5 @@ If the compares hold by then, it runs again, now after a read. Any other Txn tha
 **Tests.** `TestWhatATxnReadsSettlesAPutThatWasJustGivenUp` failed before for all five kinds of Txn. The fault tests' checker now counts a failed swap as a read.
 A marked test at the router, which showed the late send but ran no swap, is gone: such a send is allowed until a read comes.
 
-**Cost.** A failed swap takes a linearizable read more, with all that such a read waits for, and can be refused as one can. That was not timed, and [proved costly](bug-what-turns-cost-other-clients.md), so the read now settles only the swap's own key.
+**Cost.** A failed swap takes a linearizable read more, with all that such a read waits for, and can be refused as one can. That was not timed, and [proved costly](bug-what-turns-cost-other-clients.md), so for a while the read [settled only the swap's own key](bug-a-narrow-reads-revision.md).
 A swap that succeeds is a write, and [no fence](bug-late-write-after-read.md#what-cannot-be-settled).

@@ -42,13 +42,13 @@ One run each, of 20 s, on a crowded machine. Eight connections are 1.5 s late an
 each write of a key that has had a conflict, and each range delete or Revoke, is sent twice and waits for a ping. That was not timed. The median get beside a slow client rose, as the table shows.
 
 An independent recorded check measured that: a client 100 ms away canceled a put, and it landed after another key's failed swap in 9 of 18 tries, and after a health read in 15 of 18. After any other get, or a swap of its own key, none of 57 did.
-In 29af93a all 135 did. That is [fixed for health reads](bug-a-narrow-reads-revision.md).
+In 29af93a all 135 did. That is [now fixed](bug-a-narrow-reads-revision.md).
 
 **Open.** Other linearizable reads still wait for one ping of a slow writer, up to 2 s, and still starve a client whose pings take longer. Proof 1 allows only a choice between the two.
 `TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime` stays marked.
 
 **Tests.** `keyreads_test.go` and `TestAReadDoesNotWaitForTheHoldsOfLaterReads` in `proposer`. `TestAReadOfOneKeyHasOnlyItsOwnWriteAskTheClientAgain` and `TestARecallWaitsForOneAnswerOfASlowClientAndALaterRecallForTheNext` in `session`.
-With real processes, `TestProbesAndConflictsDoNotStarveASlowClientsOtherKeys` and `TestConflictsDoNotStarveAFarClientsWritesOfTheirKey`. The simulation makes no reads of one key.
+With real processes, `TestProbesDoNotStarveASlowClientsOtherKeys` and `TestConflictsDoNotStarveAFarClientsWritesOfTheirKey`. The simulation makes no reads of one key.
 
 ## A lossy router
 

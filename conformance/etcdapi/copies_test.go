@@ -284,7 +284,6 @@ func TestOnlyLinearizableReadsWaitForARevokeInDoubt(t *testing.T) {
 		})
 	}
 	put(t, unified, podKey, "")
-	must(t, conflict(within(t), unified, podKey+"-other"))
 	get(t, events, "health")
 	get(t, events, prefix+"leased", clientv3.WithSerializable())
 	if got := get(t, events, prefix, clientv3.WithPrefix(), clientv3.WithSerializable()); got.Count != 2 {

@@ -19,7 +19,6 @@ import (
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A heldLine carries one connection to a router, and can hold back what the client sends.
@@ -250,8 +249,7 @@ func TestTheRevisionOfAConflictSettlesOtherKeys(t *testing.T) {
 	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
 	const other = defaultKey + "/other"
 	swap := clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.Version(other), ">", 0)}, []clientv3.Op{clientv3.OpPut(other, "")}, nil)
-	late := missedAtItsRevision(t, cluster, "", defaultKey, swap)
-	knownbug.MayShow(t, "the revision of a failed swap settles no other key", late) // unless the router asks the client again
+	must(t, missedAtItsRevision(t, cluster, "", defaultKey, swap))
 }
 
 // Each write needs an answer from its client that is newer than the latest read, and here many reads come in each round trip.
@@ -301,10 +299,10 @@ func writeBeside(t *testing.T, lag time.Duration, writes int, read func(context.
 }
 
 // No read waits for a client whose pings take this long, so any read that barred all writes would have its put refused.
-func TestProbesAndConflictsDoNotStarveASlowClientsOtherKeys(t *testing.T) {
+func TestProbesDoNotStarveASlowClientsOtherKeys(t *testing.T) {
 	writeBeside(t, 2100*time.Millisecond, 1, func(ctx context.Context, c *clientv3.Client) error {
 		_, err := c.Get(ctx, "/registry/health")
-		return errors.Join(err, conflict(ctx, c, fmt.Sprintf("%s/%p", defaultKey, c)))
+		return err
 	})
 }
 

@@ -46,14 +46,14 @@ func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
 	})
 }
 
-// The shard holds every read that settles all writes, as it does for a far client's ping, and each compare fails.
+// The shard holds every get that settles all writes, as it does for a far client's ping, and each compare fails.
 func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 	held := make(chan struct{})
 	p := newFakeRouter(t, func(string) fakeShard {
 		return fakeShard{
 			write: func() shardapi.Reply { return shardapi.Reply{} },
 			read: func(_ context.Context, q shardclient.Read) shardapi.Reply {
-				if q.Linearizable && q.OnlyKey == nil {
+				if q.Op == shardapi.OpRange && q.Linearizable && q.OnlyKey == nil {
 					<-held
 				}
 				return shardapi.Reply{Code: shardapi.Compacted} // which shows that the read got here

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"bytes"
 	"context"
 
 	"example.com/keyspace.git/internal/router/readroom"
@@ -12,42 +11,25 @@ import (
 
 // What a Txn reads must settle the writes that were given up before it began, as a Get does. Its place in the log does not:
 // such a write may still follow it. So a Txn that reads is answered by a linearizable read, or runs after one.
-// A swap pays for that only when it fails, and its read settles only the writes of its key.
+// A swap pays for that only when it fails.
 
 // readThenSend runs the Txn after a read.
-func (w *write) readThenSend(onlyKey []byte) {
+func (w *write) readThenSend() {
 	const countOnly = 9
-	w.read(shardapi.OpRange, etcdwire.AppendInt(etcdwire.AppendBytes(nil, 1, w.claim.key), countOnly, 1), onlyKey)
+	w.read(shardapi.OpRange, etcdwire.AppendInt(etcdwire.AppendBytes(nil, 1, w.claim.key), countOnly, 1))
 }
 
 // failAgain repeats, as a read, a Txn whose compares have failed. If they now hold, it runs after all.
 func (w *write) failAgain(firstReply []byte) {
-	failing := etcdwire.WithoutSuccess(w.Body)
 	if len(firstReply) > freeReplyBytes {
-		w.readThenSend(onlyKeyOf(failing)) // only a write waits for room for its reply
+		w.readThenSend() // only a write waits for room for its reply
 	} else {
-		w.read(shardapi.OpReadTxn, failing, onlyKeyOf(failing))
+		w.read(shardapi.OpReadTxn, etcdwire.WithoutSuccess(w.Body))
 	}
-}
-
-// onlyKeyOf returns the key of a Txn that sees nothing but one key's present state, and otherwise nil.
-func onlyKeyOf(txn []byte) (key []byte) {
-	request := parsers.Get().(*etcdwire.Request)
-	defer parsers.Put(request)
-	if request.Parse(shardapi.OpReadTxn, txn) != nil {
-		return nil
-	}
-	for _, span := range request.Spans() {
-		if len(span.Key) == 0 || len(span.End) > 0 || span.Revision > 0 || key != nil && !bytes.Equal(key, span.Key) {
-			return nil
-		}
-		key = span.Key
-	}
-	return key
 }
 
 // read sends the write after a linearizable read, unless that fails or has the Txn's answer. The write has changed nothing so far.
-func (w *write) read(op shardapi.Op, body, onlyKey []byte) {
+func (w *write) read(op shardapi.Op, body []byte) {
 	c := &w.claim
 	c.shard.txnReads.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 		if err != nil {
@@ -56,7 +38,7 @@ func (w *write) read(op shardapi.Op, body, onlyKey []byte) {
 		}
 		ctx, cancel := context.WithDeadline(withTurn(w.call.Context(), turn), c.limit())
 		defer cancel()
-		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true, OnlyKey: onlyKey, Keys: keysRead(w.Op, w.Body)})
+		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true, Keys: keysRead(w.Op, w.Body)})
 		defer buffer.Recycle()
 		if turn.Leave(); reply.Code == shardapi.OK {
 			c.reading = etcdwire.NeverReads

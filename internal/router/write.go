@@ -50,7 +50,7 @@ func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard)
 func (w *write) send(op shardapi.Op, body []byte) {
 	w.Write = session.Write{Op: op, Body: body, Deadline: w.call.Deadline(), Began: w.claim.start, Ticket: w.claim.ticket, Caller: w}
 	if w.claim.reading == etcdwire.MayRead {
-		w.readThenSend(nil)
+		w.readThenSend()
 		return
 	}
 	clearsUp := op == shardapi.OpDeleteRange && len(body) <= admission.RenewalBytes // a small delete is not rationed: the writes of its keys were
