@@ -1,16 +1,29 @@
-# A machine that hangs just as it keeps a seal stops a shard in an upgrade
+# A machine that hangs while it keeps a seal stops a shard in an upgrade
 
-**Found by** our own `TestUpgradeGoesOnWithoutAMachineThatHangs`, once, on a busy machine. **Open.** It loses nothing.
+**Found by** our own `TestUpgradeGoesOnWithoutAMachineThatHangs`, once, on a busy machine. It loses nothing.
 
 **How it showed.** No renewal was stored for the test's whole minute, though two of three machines ran the new program.
 
 **Cause.** The first lease replica stopped, and the second 12 ms later. So the second sealed its log with the third alone, whose machine was then paused before its own restart.
-A sealed replica [waits for one of its keepers](sealing-a-disk.md#options), even with no reboot. The test's pause usually comes earlier, and then there is no seal.
+A sealed replica [waits for one of its keepers](sealing-a-disk.md#options), even with no reboot.
 
-| Option, none built | Verdict |
+We first took this for a window of milliseconds. But a keeper that runs on in the old protocol cannot be heard either, so a supervisor that hangs alone, at any time before, does the same.
+
+**Fix.** No seal can be confirmed across a change of protocol, so `restart --together` kills the replicas in place of stopping them. They return by their witness, as after any crash.
+The supervisor does that on `POST /kill`. That of 29af93a has no such route, so every process serves it too, and the command asks one that it has already upgraded on that machine. Routers go first, so there mostly is one.
+The trial's replica still stops cleanly, since all its running peers keep its seal.
+
+| Option, not built | Verdict |
 |---|---|
-| No seal when the supervisor restarts a process | Would mend later upgrades, and is left to try. In this one the old release does the sealing |
+| No seal when the supervisor restarts a process | Mends only later upgrades. In this one the old release does the sealing |
 | Let the witness overrule an old release's seal | A copy of that disk, under the old program, would still be trusted by the hung keeper. It trades a right answer for time |
-| Stop the replicas in another order | One is always second, and by then the first speaks another protocol |
+| Stop the replicas in another order, or at once | One is always second, and by then the first speaks another protocol. Two that stop at once both seal with the third alone |
 
-**Test.** The same test marks this case as a known bug, when a renewal fails and a log shows a replica that still waits with that very seal. A second reader found the first version too lax: it tried no renewal. The test then wakes the machine, and still requires a renewal. Every other run requires one while the machine hangs, as before.
+**Cost.** A replica no longer hands over or finishes its calls, and its supervisor waits 100 ms before it starts it. Under `--no-restart` it is down for 3 s more.
+In `TestUpgradeAcrossAProtocolChange` from 29af93a, on four shared cores, the longest gap between a client's writes on the leases' own port was 0.4 to 1.7 s in four runs. One earlier run, before the fix, had 1.4 s.
+
+**Tests.** `TestUpgradeGoesOnWithoutASupervisorThatHangs` gave up after 60 s without the fix. `TestUpgradeGoesOnWithoutAMachineThatHangs` had a marker for this bug, and requires a renewal in every run again.
+`TestASupervisorEndsAReplicaWithoutASeal` and `TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead` cover the other two paths.
+
+**Still open,** in the upgrade from 29af93a alone. On a machine with no router, and no replica that was tried, nothing of this release runs until the first replica has stopped, so that one may seal.
+Only the old release's code decides that, and overruling its seal is unsafe. The first test marks this case.

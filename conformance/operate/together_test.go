@@ -25,35 +25,19 @@ func script(t *testing.T, text string) string {
 // expectRenewals writes to the lease shard through a router that is not on the named machine.
 func (u upgrade) expectRenewals(before adminapi.Status, avoid string) {
 	u.t.Helper()
-	renew, ctx := u.renewer(before, avoid), patient(u.t)
-	u.waitUntil("a renewal", func() bool { return renew(ctx) == nil })
-}
-
-func (u upgrade) renewer(before adminapi.Status, avoid string) func(context.Context) error {
-	u.t.Helper()
 	for _, router := range before.Routers {
 		for _, endpoint := range harness.Shard(before, "leases").Endpoints {
 			if router.Machine != avoid && slices.Contains(router.Endpoints, endpoint) {
-				client := u.Dial(nil, endpoint)
-				return func(ctx context.Context) error {
+				client, ctx := u.Dial(nil, endpoint), patient(u.t)
+				u.waitUntil("a renewal", func() bool {
 					_, err := client.Put(ctx, "/registry/leases/kube-node-lease/n", "x")
-					return err
-				}
+					return err == nil
+				})
+				return
 			}
 		}
 	}
 	u.t.Fatal("no other machine has a lease router")
-	return nil
-}
-
-// waitsForKeeper reports whether a lease replica has not been proven since it made a seal that only the named machine keeps.
-func (u upgrade) waitsForKeeper(before adminapi.Status, machine string) bool {
-	replicas := harness.Shard(before, "leases").Replicas
-	keeper := replicas[slices.IndexFunc(replicas, func(r adminapi.ReplicaStatus) bool { return r.Machine == machine })].ID
-	return slices.ContainsFunc(replicas, func(r adminapi.ReplicaStatus) bool {
-		_, since, sealed := strings.Cut(read(u.t, filepath.Join(u.Dir, r.Machine, "logs", r.ID+".log")), `msg="sealing the log" keepers=`+keeper+"\n")
-		return sealed && !strings.Contains(since, "proven current; voting again")
-	})
 }
 
 func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
@@ -70,15 +54,87 @@ func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 			return p.Machine != "b" && p.Protocol != link.Version
 		})
 	})
-	if err := u.renewer(before, "b")(patient(t)); err != nil && u.waitsForKeeper(before, "b") {
-		knownbug.MayShow(t, "a machine that hangs just as it keeps a seal stops the shard", err) // the pause fell between two restarts
-		wake()
-	}
 	u.expectRenewals(before, "b")
 	wake()
 	_ = command.Wait() // it may have given b up
 	u.change("restart", "--together")
 	u.waitReady()
+}
+
+// The replicas on b run on in the old protocol, so they would keep a seal and never answer for it.
+func TestUpgradeGoesOnWithoutASupervisorThatHangs(t *testing.T) {
+	t.Parallel()
+	for name, layout := range map[string]string{
+		"every machine has routers": "shards: [default]\n",
+		"some have none":            "shards: [default]\nlanes: [{name: main, unified: true, routers: 1}]\nplacement: {default-1: c, default-2: b, default-3: a, main-a: c}\n",
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease), layout)
+			var endpoints []string
+			for _, r := range u.waitReady().Routers {
+				if r.Machine != "b" {
+					endpoints = append(endpoints, r.Endpoints...)
+				}
+			}
+			client := u.Dial(nil, endpoints...)
+			put(t, client, "key", "saved")
+			u.install(u.Executable, upgraded...)
+			resume := u.pauseSupervisors("b")
+			command := u.startTogether("restarting main-")
+			u.waitUntil("the other machines to run the new program", func() bool {
+				return !slices.ContainsFunc(harness.Processes(u.statusOn("a")), func(p adminapi.ProcessStatus) bool {
+					return p.Machine != "b" && p.Protocol != link.Version
+				})
+			})
+			ctx, cancel := context.WithCancel(patient(t))
+			defer cancel()
+			serves := func() bool {
+				_, err := client.Get(ctx, "key")
+				return err == nil
+			}
+			if name == "some have none" {
+				defer time.AfterFunc(3*time.Second, cancel).Stop()
+				u.waitUntil("a read or its end", func() bool { return serves() || ctx.Err() != nil })
+				knownbug.MayShow(t, "the last release seals a log on a machine without routers", ctx.Err())
+			} else {
+				u.waitUntil("a read", serves)
+			}
+			_, _ = command.Process.Kill(), command.Wait() // it has nothing left to restart
+			resume()
+			u.change("restart", "--together")
+			expect(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+		})
+	}
+}
+
+func TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease), "shards: [default]\n", "--no-restart")
+	put(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+	u.install(u.Executable, upgraded...)
+	u.change("restart", "--together")
+	expect(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+}
+
+// This is how an upgrade to a later protocol ends a replica of this release.
+func TestASupervisorEndsAReplicaWithoutASeal(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	r, before := f.file().Shards[0].Replicas[0], f.waitReady()
+	if f.post(r.AdminAddress, "/kill?id="+r.ID, nil) == nil || f.post(r.Machine.AdminAddress, "/kill?id=main-a", nil) == nil {
+		t.Fatal("only a replica may be killed, and only by another process")
+	}
+	pid := harness.Find(f.statusOn(r.Machine.Name), r.ID).PID
+	check(t, f.post(r.Machine.AdminAddress, "/kill?id="+r.ID, nil))
+	f.waitUntil(r.ID+" to start again", func() bool {
+		return !slices.Contains([]int{0, pid}, harness.Find(f.statusOn(r.Machine.Name), r.ID).PID)
+	})
+	f.waitReady()
+	put(t, f.Dial(nil, before.Endpoints...), "key", "saved")
+	if log := read(t, filepath.Join(f.Dir, r.Machine.Name, "logs", r.ID+".log")); strings.Contains(log, "sealing the log") {
+		t.Fatal("it made a seal:\n", log)
+	}
 }
 
 func TestUpgradeFindsABadProgramBeforeItStopsTheLeases(t *testing.T) {

@@ -30,16 +30,18 @@ type upgrade struct {
 
 var upgraded = []string{"a", "b", "c"}
 
-func startUpgrade(t *testing.T, old string) upgrade {
+func startUpgrade(t *testing.T, old string) upgrade { return startUpgradeOf(t, old, "") }
+
+func startUpgradeOf(t *testing.T, old, layout string, flags ...string) upgrade {
 	u := upgrade{newFleet(t), t.TempDir()}
-	u.edit(small, "")
+	u.edit(small, layout)
 	current := u.Executable
 	u.Executable = old
 	run(t, u.Cluster, "plan", u.ConfigFile)
 	u.install(old, upgraded...)
 	for _, name := range upgraded {
 		u.Executable = filepath.Join(u.programs, name)
-		u.start(name, "--init")
+		u.start(name, append(flags, "--init")...)
 	}
 	u.Executable = current
 	u.waitReady()

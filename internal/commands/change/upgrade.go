@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"net/url"
 	"slices"
 	"strings"
 	"sync"
@@ -161,7 +162,7 @@ func (s *session) restartTogether(ctx context.Context) error {
 	behind, _ = c.behind() // less those that were tried
 	// From here on an interruption would only leave the cluster down for longer.
 	began := time.Now()
-	if err := s.restartByMachine(context.WithoutCancel(ctx), behind); err != nil {
+	if err := s.restartByMachine(context.WithoutCancel(ctx), c, behind); err != nil {
 		return fmt.Errorf("run the command again for the rest: %w", err)
 	}
 	return s.awaitUpgraded(ctx, behind, c.installed, began)
@@ -187,9 +188,9 @@ func (s *session) checkRuns(ctx context.Context, p *process, want build.Info) er
 	return err
 }
 
-// restartByMachine returns when the old processes have ended. Each machine goes from
+// restartByMachine returns when the old processes have been ended. Each machine goes from
 // critical to bulk at its own pace, so one that hangs holds up no other.
-func (s *session) restartByMachine(ctx context.Context, processes []*process) error {
+func (s *session) restartByMachine(ctx context.Context, c census, processes []*process) error {
 	processes = slices.SortedStableFunc(slices.Values(processes), func(a, b *process) int {
 		return cmp.Or(byImportance(a.Class, b.Class), cmp.Compare(s.turnOf(a), s.turnOf(b)))
 	})
@@ -197,15 +198,56 @@ func (s *session) restartByMachine(ctx context.Context, processes []*process) er
 	var restarting sync.WaitGroup
 	for i, m := range s.cluster.Machines {
 		restarting.Go(func() {
-			for _, p := range processes {
-				if p.Machine == m && errs[i] == nil {
-					errs[i] = s.tellToRestart(ctx, p.ID, m)
-				}
-			}
+			errs[i] = s.restartOn(ctx, c, m, slices.DeleteFunc(slices.Clone(processes), func(p *process) bool { return p.Machine != m }))
 		})
 	}
 	restarting.Wait()
 	return errors.Join(errs...)
+}
+
+// restartOn restarts some processes of a machine in turn. It kills a replica where it can: one that stopped
+// cleanly would seal its log with the peers that have yet to restart, and be held up by one that hangs.
+func (s *session) restartOn(ctx context.Context, c census, m *topology.Machine, processes []*process) error {
+	var killers []string
+	if !s.supervisors[m.Name].FromEarlierRelease() {
+		killers = append(killers, m.AdminAddress)
+	}
+	for _, p := range c.where(func(p *process) bool { return p.Machine == m && c.isUpgraded(p) }) {
+		killers = append(killers, p.AdminAddress)
+	}
+	var killed []*process
+	for _, p := range processes {
+		seals := p.Shard != nil && len(p.Shard.Replicas) > 1 && p.report.Build.Protocol > 0
+		if seals && len(killers) > 0 && s.kill(ctx, p, killers) == nil {
+			s.say("restarting %s on %s", p.ID, m.Name)
+			killed = append(killed, p)
+		} else if err := s.tellToRestart(ctx, p.ID, m); err != nil {
+			return err
+		}
+		killers = append(killers, p.AdminAddress)
+	}
+	for _, p := range killed { // a supervisor with --no-restart must be told
+		if s.await(ctx, askTimeout, func() error { return s.checkRuns(ctx, p, c.installed) }) != nil {
+			if err := s.tellToRestart(ctx, p.ID, m); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// kill has one of the admin ports on a replica's machine end it. They may only just have been started.
+func (s *session) kill(ctx context.Context, p *process, killers []string) error {
+	asking, cancel := context.WithTimeout(ctx, safeTimeout)
+	defer cancel()
+	return s.await(asking, safeTimeout, func() (err error) {
+		for _, address := range killers {
+			if err = s.tell(asking, address, "/kill?id="+url.QueryEscape(p.ID), nil); err == nil {
+				break
+			}
+		}
+		return err
+	})
 }
 
 func (s *session) awaitUpgraded(ctx context.Context, restarted []*process, want build.Info, began time.Time) error {
