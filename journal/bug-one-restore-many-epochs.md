@@ -32,20 +32,33 @@ Dropped on paper:
 
 **Cost.** A restored machine's routers start once most machines of some shard answer. In an upgraded cluster, a supervisor asks every replica for its status in each round in which it hears an earlier epoch than the latest.
 
-**Still open.** An independent test of this fix showed two faults, and each has a marked test.
+**Two more faults.** An independent test of this fix showed them. Each is mended where some machine that answers can tell, and the rest of each has a marked test.
 
 | How it shows | Cause | Test |
 |---|---|---|
 | A machine that has run with the restored ones, even with an empty directory, is restored with the first file after an `apply`. It keeps that file and takes denied puts, and changes are refused (4 runs of 4, as before this fix) | The others stopped awaiting it once it had their epoch, so its restore counts as a later one of the whole cluster | `TestAMachineThatIsRestoredAgainAfterAnApply` |
 | A restore lacks one machine, has an `apply`, and is done again. A machine with its directory from the first passes for current, and the others enforce its file's denial (3 runs of 3, new with this fix) | It still awaits the missing machine, and takes its epoch from the second restore | `TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext` |
 
-The second is mended in part. A restored machine tells the epoch that it was restored in, while it awaits any other. A machine stops awaiting once most of those that it had heard, and two at least, tell a later one with an older file.
-One is not enough, since it may only have lost its disk. With that, the case that showed the fault passed, in one run, and the test requires it.
-The fault stays if the old machine hears the missing one without those others, which looks just like a late restore. The test marks that.
+**The first** is now refused. A machine tells which others it awaits, and a restore stops if most other machines with replicas answer with a later file and do not await it.
+The message gives both ways on: restore with their file, or stop them if the whole cluster is to be restored. The cost is that such a restore must begin by stopping the old machines.
 
-No fix of the first has been tried. The two pull opposite ways: awaiting a machine for longer mends the first and widens the second. A whole fix needs a name for each restore that its machines share, which neither the backup nor the layout gives.
-The refusal in the first case advised giving up the sound machines. It now begins with the way on, which is to restore the one machine with the current file, and the test follows that.
-It and the replicas' advice on mixed restores now say to move directories aside.
+**For the second,** a restored machine tells the epochs that it and its fellows were restored in, while it awaits any other. A machine stops awaiting once it is told, with an older file, that most of those that it had heard, and two at least, have a later one.
+One is not enough, since it may only have lost its disk. At first each machine told only its own epoch, and the fault stayed while the fellows were away. Now the machine that was missing tells of them.
 
-**Limits**, by reading. A machine that is restored late with a file that has its replicas elsewhere than the first restore's, and is older than the cluster's, still counts as a later restore.
+| Option, not built | Why not |
+|---|---|
+| Await a machine for longer | Mends the first, and widens the second |
+| Have the machine take the later file, in place of refusing | The first machine of a new restore of the whole cluster would take the old cluster's rules |
+
+**Still open,** since in each case the machines see the same as in one that needs the opposite answer.
+
+| Case | Looks the same as |
+|---|---|
+| The machine is restored with the first file while the others are away, and they return | The first machine of a new restore, when those that it left behind return |
+| The second restore has reached only the machine that the first one lacked, or that one has not heard the others | That machine's late restore in the first |
+
+Only the operator knows which was meant. A whole fix needs a name for each restore that its machines share, which neither the backup nor the layout gives.
+The refusal of changes in the first case begins with the way on, which is to restore the one machine with the current file. It and the replicas' advice on mixed restores say to move directories aside.
+
+**Limits**, by reading. A machine that is restored late with a file that has its replicas elsewhere than the first restore's, and is older than the cluster's, still counts as a later restore unless most of the others answer.
 Shards that were split off are no witnesses, so a recovery of all the others by an earlier release still looks like a restore to a machine that missed it.

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -81,32 +82,42 @@ func (f *fleet) waitAwaiting(name string, others ...string) {
 
 func TestAMachineThatIsRestoredAgainAfterAnApply(t *testing.T) {
 	t.Parallel()
+	others := []string{"a", "b", "c"}
 	f, first, saved := restoredOn(t, "a", "b", "c", "d")
 	f.waitReady()
-	for _, name := range []string{"a", "b", "c"} {
+	for _, name := range others {
 		f.waitAwaiting(name)
 	}
 	write(t, f.ConfigFile, read(t, first)+hiding)
 	f.change("apply")
 	f.wipe("d")
+	refused(t, f.Cluster, "restore this machine with its current file", f.args("d", "--config", first, "--restore", saved)...)
+	f.start("d", "--restore", saved)
+	f.waitReady()
+	f.change("apply")
+	expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
+
+	f.wipe("d")
+	f.stopEach(others)
 	f.start("d", "--config", first, "--restore", saved)
+	f.startEach(others)
+	f.waitReady()
 	var broken error
 	if !isDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a") {
 		broken = errors.New("d grants what the cluster denies")
 		refused(t, f.Cluster, "move their directories aside, and restore them with that file", "apply", "--config", f.ConfigFile)
 	}
-	knownbug.MayShow(t, "a machine that is restored again keeps the first file", broken)
-
-	f.wipe("d")
-	f.start("d", "--restore", saved)
-	f.waitReady()
-	f.change("apply")
-	expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
+	knownbug.MayShow(t, "a machine that is restored again while the others are away keeps the first file", broken)
 }
 
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 	t.Parallel()
-	for how, away := range map[string][]string{"its fellows answer": nil, "its fellows are away": {"a", "b"}} {
+	for how, c := range map[string]struct{ restored, away []string }{
+		"its fellows answer":               {restored: []string{"d", "a", "b"}},
+		"its fellows are away":             {[]string{"d", "a", "b"}, []string{"a", "b"}},
+		"the missing one came last":        {[]string{"a", "b", "d"}, []string{"a", "b"}},
+		"only the missing one is restored": {restored: []string{"d"}},
+	} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f, first, saved := restoredOn(t, "a", "b", "c")
@@ -115,24 +126,29 @@ func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 			f.push(f.file(), "a", "b", "c")
 			f.stop("c")
 			f.wipe("a", "b")
-			for _, name := range []string{"d", "a", "b"} {
+			for _, name := range c.restored {
 				f.start(name, "--config", first, "--restore", saved)
 			}
-			f.stopEach(away)
+			if c.away != nil {
+				f.waitAwaiting("d", "c")
+			}
+			f.stopEach(c.away)
 			f.start("c", "--config", first)
 			f.waitAwaiting("c")
-			for _, name := range away {
+			if len(c.restored) == 1 { // which is all that a late restore would show too
+				var broken error
+				for began := time.Now(); broken == nil && time.Since(began) < twoRoundsOfAsking; time.Sleep(20 * time.Millisecond) {
+					if strings.Contains(read(t, filepath.Join(f.Dir, "d", "cluster.yaml")), "/secret/") {
+						broken = errors.New("d has a denial of the first restore")
+					}
+				}
+				knownbug.MayShow(t, "a machine from an unfinished restore passes for current in the next", broken)
+				return
+			}
+			for _, name := range c.away {
 				f.start(name, "--config", first)
 			}
-			var broken error
-			if out, _ := f.Run("apply", "--dry-run", "--config", first); !strings.Contains(out, "the file of c, generation 1, is from before a restore") {
-				broken = errors.New(out)
-			}
-			if away == nil {
-				check(t, broken)
-			} else {
-				knownbug.MayShow(t, "a machine from an unfinished restore passes for current in the next", broken)
-			}
+			refused(t, f.Cluster, "the file of c, generation 1, is from before a restore", "apply", "--dry-run", "--config", first)
 		})
 	}
 }

@@ -79,7 +79,7 @@ func (l *Local) control(do func(*http.Request) (any, error)) http.Handler {
 func (l *Local) showCluster(r *http.Request) (any, error) {
 	file := adminapi.ClusterFile{
 		Build: build.This(), ID: l.cluster.ID, Generation: l.cluster.Generation, Layout: adminapi.LayoutName(l.cluster), Rules: adminapi.RulesName(l.cluster),
-		Certificate: l.certificates.Name(), Heritage: l.Heritage, RestoredIn: l.Restoring.Began, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
+		Certificate: l.certificates.Name(), Heritage: l.Heritage, Restoring: l.Restoring, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
 	}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil
@@ -106,8 +106,8 @@ func (l *Local) takeOffer(r *http.Request) (any, error) {
 	switch {
 	case err != nil || l.unconfirmed:
 	case adminapi.LayoutName(file.Cluster) == adminapi.LayoutName(l.cluster):
-		err = l.addHeritage(file.Heritage)
-	case l.Restoring.includes(adminapi.LayoutName(file.Cluster)) && file.Cluster.Generation <= l.cluster.Generation:
+		err = errors.Join(l.addHeritage(file.Heritage), l.noteEpochs(file.Restoring))
+	case l.Restoring.Includes(adminapi.LayoutName(file.Cluster)) && file.Cluster.Generation <= l.cluster.Generation:
 		err = l.addHeritage(epochOf(file.Heritage))
 	case file.Heritage.Epoch >= l.Heritage.Restored:
 		l.offered.Store(&file)

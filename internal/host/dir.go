@@ -96,9 +96,9 @@ type site struct {
 	Original   bool     `json:"original,omitempty"`   // founded by --init; earlier releases did not say
 	Unheard    bool     `json:"unheard,omitempty"`    // see lone.go
 
-	Heritage  adminapi.Heritage `json:"heritage"`            // see heritage.go
-	Inherited bool              `json:"inherited,omitempty"` // this release has run here, so the logs have no more to tell
-	Restoring restoring         `json:"restoring,omitzero"`  // see fellows.go
+	Heritage  adminapi.Heritage  `json:"heritage"`            // see heritage.go
+	Inherited bool               `json:"inherited,omitempty"` // this release has run here, so the logs have no more to tell
+	Restoring adminapi.Restoring `json:"restoring,omitzero"`  // see fellows.go
 
 	Rules *rulebook `json:"rules,omitempty"` // nil only as read from an earlier build's directory
 }

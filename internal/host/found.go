@@ -118,7 +118,10 @@ func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
 		}
 	}
 	if restoring {
-		s.Heritage = heritageOf(s.cluster, answers)
+		if err := s.checkAwaited(answers); err != nil {
+			return err
+		}
+		s.Heritage, s.Restoring = heritageOf(s.cluster, answers), s.withFellowsEpochs(answers)
 	}
 	for _, a := range answers {
 		if a.Generation > s.cluster.Generation && len(s.ownReplicas()) > 0 { // whatever the clocks say

@@ -46,7 +46,7 @@ func (s *site) forgetEmptiedEpoch() {
 		entries, err := os.ReadDir(s.dir.dataDir(r.ID))
 		return len(entries) > 0 || err != nil && !errors.Is(err, fs.ErrNotExist)
 	}) {
-		s.Heritage.Epoch, s.Heritage.Restored, s.Restoring = 0, 0, restoring{}
+		s.Heritage.Epoch, s.Heritage.Restored, s.Restoring = 0, 0, adminapi.Restoring{}
 	}
 }
 

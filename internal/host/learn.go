@@ -294,7 +294,7 @@ func (c asker) offer(ctx context.Context, machines []*topology.Machine) {
 	for _, m := range machines {
 		offering.Go(func() {
 			if text, err := c.Cluster.Encode(); err == nil {
-				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Heritage: c.site.Heritage}, nil)
+				_ = c.Post(ctx, m.AdminAddress, "/offer", adminapi.ClusterFile{Text: string(text), Heritage: c.site.Heritage, Restoring: c.site.Restoring}, nil)
 			}
 		})
 	}

@@ -167,7 +167,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 		return err
 	}
 	if o.Layout != "" && len(l.ownReplicas()) == 0 { // it has nothing to restore, and the others may have gone on
-		o.Found, l.Heritage = nil, adminapi.Heritage{}
+		o.Found, l.Heritage, l.Restoring = nil, adminapi.Heritage{}, adminapi.Restoring{}
 	}
 	if o.Found != nil {
 		if o.Layout == "" {

@@ -12,6 +12,8 @@ import (
 type ClusterFile struct {
 	Text     string   `json:"text"`
 	Heritage Heritage `json:"heritage,omitzero"`
+	// Restoring is in answers and offers.
+	Restoring Restoring `json:"restoring,omitzero"`
 	// The rest is only in the answer.
 	Build build.Info `json:"build"` // the supervisor's
 	Size  share.Size `json:"size"`
@@ -22,8 +24,6 @@ type ClusterFile struct {
 	Rules      string `json:"rules,omitempty"`  // see RulesName
 	// Certificate is the common name that the machine presents, which need not be its own.
 	Certificate string `json:"certificate,omitempty"`
-	// RestoredIn is the epoch that the machine was restored in, until it has heard each of the others in its own.
-	RestoredIn uint64 `json:"restored_in,omitempty"`
 	// Unconfirmed says that the directory is new, and the file only the one that it was started with. Doubt says what it waits for.
 	Unconfirmed bool   `json:"unconfirmed,omitempty"`
 	Doubt       string `json:"doubt,omitempty"`
