@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -143,6 +144,38 @@ func TestRecoverOfStripesMakesClientsRelist(t *testing.T) {
 	seen = list(t, client, leaseKey).Header.Revision
 	loseTwo("leases", "leases-s0", "leases-s1")
 	recovers(seen, 10)
+}
+
+func TestRecoverOfStripesGoesOnWithoutAReplicaThatHangs(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: leases, stripes: 2}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := c.Client("leases")
+	for i := range 10 {
+		put(t, client, fmt.Sprint(leaseKey, i), "old")
+	}
+	seen := list(t, client, leaseKey).Header.Revision
+	const hung = "leases-s1-1" // it will wake as a leader
+	for _, leader := range []string{"leases-3", hung} {
+		run(t, c, "move-leader", leader, "--dir", c.Dir)
+	}
+	c.Pause(hung)
+	c.Kill("leases-1", "leases-2")
+	check(t, os.RemoveAll(filepath.Join(c.Dir, "data", "leases-2")))
+	c.Restart("leases-2")
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
+	defer cancel()
+	if out, err := exec.CommandContext(ctx, c.Executable, "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir).CombinedOutput(); err != nil {
+		c.Resume(hung)
+		t.Fatalf("recover gave %v:\n%s", err, out)
+	}
+	c.Resume(hung)
+	c.Restart("leases-1")
+	c.WaitReady()
+	if got := list(t, client, leaseKey).Count; got != 10 {
+		t.Errorf("%d keys are left of 10", got)
+	}
+	mustRelist(t, client, seen)
+	run(t, c, "check", "--dir", c.Dir)
 }
 
 func TestRecoverOfALoneOrderingReplicaKeepsTheKeys(t *testing.T) {

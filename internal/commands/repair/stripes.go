@@ -100,13 +100,23 @@ func always(*replica.Status) bool { return true }
 // restartStripe gives a stripe a new epoch, even if it is well or has only just begun one.
 // The ordering group may have heard of that one, and would then never take the stripe back.
 func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, progress io.Writer) error {
-	for _, r := range stripe.Replicas {
-		_ = client.Post(ctx, r.AdminAddress, "/stand-down", nil, nil) // Recover names those that do not answer
-	}
+	standDown(ctx, client, stripe)
 	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, always) }) {
 		return errors.New("its leader does not stand down")
 	}
 	return Recover(ctx, client, stripe, "", true, progress)
+}
+
+// standDown tells all replicas at once and waits briefly, since each obeys for only so long.
+// One that does not hear can commit nothing without those that did. Recover names it, and needs a majority.
+func standDown(ctx context.Context, client *adminapi.Client, stripe *topology.Shard) {
+	ctx, cancel := context.WithTimeout(ctx, 2*askWithin)
+	defer cancel()
+	var telling sync.WaitGroup
+	for _, r := range stripe.Replicas {
+		telling.Go(func() { _ = client.Post(ctx, r.AdminAddress, "/stand-down", nil, nil) })
+	}
+	telling.Wait()
 }
 
 // eachStripe does a job for all stripes at once, and reports each one's progress when it is done.

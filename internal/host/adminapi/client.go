@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -15,20 +16,26 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-const reportTimeout = 3 * time.Second
+const (
+	reportTimeout = 3 * time.Second
+	// A call with no deadline asks this often whether its server still answers, and waits twice as long for that.
+	probeEvery = 5 * time.Second
+)
 
 // A Client talks to the admin servers of a cluster's processes. It is safe for concurrent use.
 type Client struct {
 	Cluster *topology.Cluster
 	Trust   *trust.Store // nil in a plaintext cluster; its ClientTLS suits the etcd ports too
 
-	local     Local // nil if the client came from a cluster file
-	http      *http.Client
-	downAfter time.Duration // how long Describe waits for a process
-	asking    chan struct{} // a slot for each process that it is waiting for
+	probeEvery time.Duration
+	local      Local // nil if the client came from a cluster file
+	http       *http.Client
+	downAfter  time.Duration // how long Describe waits for a process
+	asking     chan struct{} // a slot for each process that it is waiting for
 }
 
 // OpenFile returns a client for the cluster that a cluster file describes. If
@@ -71,7 +78,7 @@ func OpenLocal(cluster *topology.Cluster, config *trust.Config, local Local) (*C
 	transport := &http.Transport{TLSClientConfig: store.ClientTLS()} // and no proxy
 	return &Client{
 		Cluster: cluster, Trust: store, local: local, http: &http.Client{Transport: transport},
-		downAfter: statusTimeout, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
+		downAfter: statusTimeout, probeEvery: probeEvery, asking: make(chan struct{}, asksPerCore*runtime.GOMAXPROCS(0)),
 	}, nil
 }
 
@@ -141,6 +148,12 @@ func (c *Client) Post(ctx context.Context, address, path string, request, reply 
 
 // call also returns the build that answered.
 func (c *Client) call(ctx context.Context, method, address, path string, request io.Reader, reply any) (build.Info, error) {
+	if _, limited := ctx.Deadline(); !limited {
+		var end context.CancelCauseFunc
+		ctx, end = context.WithCancelCause(ctx)
+		defer end(nil)
+		go func() { end(c.awaitSilence(ctx, address)) }()
+	}
 	response, err := c.send(ctx, method, address, path, request)
 	if err != nil {
 		return build.Info{}, err
@@ -152,6 +165,19 @@ func (c *Client) call(ctx context.Context, method, address, path string, request
 		err = json.NewDecoder(response.Body).Decode(reply)
 	}
 	return build.Parse(response.Header.Get(build.Header)), err
+}
+
+// awaitSilence returns once a server has stopped answering, or ctx has ended. So a call may take as long as its work, but no machine can hang it.
+func (c *Client) awaitSilence(ctx context.Context, address string) error {
+	for pause.For(ctx, c.probeEvery) {
+		asking, cancel := context.WithTimeout(ctx, 2*c.probeEvery)
+		err := c.Get(asking, address, "/process", nil)
+		cancel()
+		if refused := new(refusal); err != nil && !errors.As(err, &refused) {
+			return fmt.Errorf("it has stopped answering, and may still do what it was asked: %w", err)
+		}
+	}
+	return nil
 }
 
 // Report asks the process with that ID, at its admin address, what it runs with.
