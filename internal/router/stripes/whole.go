@@ -14,29 +14,42 @@ import (
 )
 
 // timeToLive adds the stripes' keys, if they are wanted, to what the ordering group says of a lease.
+// A stripe that lacks the lease may have ended it meanwhile, and its keys with it. Only the ordering group can tell, so it is asked again.
 func (c *Client) timeToLive(ctx context.Context, q shardclient.Read) shardapi.Reply {
-	reply := c.order.Read(ctx, q)
+	const tries = 4 // the ID may be granted again each time
+	for try := 1; ; try++ {
+		reply, everywhere := c.gatherLease(ctx, q)
+		if everywhere || !q.Linearizable || try == tries {
+			return reply
+		}
+	}
+}
+
+// gatherLease also reports whether every stripe that it asked has the lease.
+func (c *Client) gatherLease(ctx context.Context, q shardclient.Read) (reply shardapi.Reply, everywhere bool) {
+	reply = c.order.Read(ctx, q)
 	wantKeys, _ := etcdwire.Int(q.Body, 2)
 	if ttl, _ := etcdwire.Int(reply.Body, 3); reply.Code != shardapi.OK || wantKeys == 0 || ttl == -1 {
-		return reply
+		return reply, true
 	}
 	replies, outcome := c.readAll(ctx, q)
 	if outcome.Code != shardapi.OK {
-		return outcome
+		return outcome, true
 	}
 	var keys [][]byte
+	everywhere = true
 	for _, part := range replies {
 		var held pb.LeaseTimeToLiveResponse
 		if proto.Unmarshal(part.Body, &held) != nil {
-			return malformed
+			return malformed, true
 		}
-		keys = append(keys, held.Keys...)
+		keys, everywhere = append(keys, held.Keys...), everywhere && held.TTL != -1
 	}
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range keys {
 		reply.Body = etcdwire.AppendBytes(reply.Body, 5, key)
 	}
-	return reply
+	return reply, everywhere
 }
 
 // hash answers HashKV with the sum of the stripes' hashes at one revision and one compaction.
