@@ -92,24 +92,66 @@ func TestAWatcherThatAnExportLeavesBehindIsTold(t *testing.T) {
 	}
 }
 
+// expectProbes waits for the probes of the pods' port to give a status.
+func expectProbes(t *testing.T, cluster *harness.Cluster, want int) {
+	t.Helper()
+	for _, path := range []string{"/health", "/readyz"} {
+		cluster.WaitFor(fmt.Sprint(path, " to give ", want), func(adminapi.Status) bool { return probe(t, cluster.Endpoints("pods")[0], path) == want })
+	}
+}
+
+func probe(t *testing.T, address, path string) int {
+	url := "http://" + strings.TrimPrefix(address, "http://") + path
+	reply, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil))(t))
+	must(0, err)(t)
+	defer reply.Body.Close()
+	return reply.StatusCode
+}
+
+func TestALoadingClusterSaysNothingOfLeasesAndFailsItsClientsProbes(t *testing.T) {
+	t.Parallel()
+	for name, layout := range podLayouts {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, layout)
+			endpoint := cluster.StartEtcd(bump)
+			old, ours := cluster.Dial(nil, endpoint), cluster.Client("")
+			keyed, bare := must(old.Grant(t.Context(), 600))(t).ID, must(old.Grant(t.Context(), 600))(t).ID
+			must(old.Put(t.Context(), pod, "x", clientv3.WithLease(keyed)))(t)
+			succeed(t, cluster, "import", "--from", endpoint)
+			for _, client := range []*clientv3.Client{ours, cluster.Client("pods")} {
+				for _, id := range []clientv3.LeaseID{keyed, bare} {
+					for _, options := range [][]clientv3.LeaseOption{nil, {clientv3.WithAttachedKeys()}} {
+						if got, err := client.TimeToLive(t.Context(), id, options...); !isFenced(err) {
+							t.Errorf("TimeToLive gives %+v, %v", got, err)
+						}
+					}
+				}
+				if got, err := client.Leases(t.Context()); !isFenced(err) {
+					t.Errorf("Leases gives %+v, %v", got, err)
+				}
+			}
+			expectProbes(t, cluster, http.StatusServiceUnavailable)
+			cluster.WaitFor("a router and a replica to pass the probe that a kubelet relies on", func(s adminapi.Status) bool {
+				return probe(t, s.Routers[0].Admin, "/readyz") == http.StatusOK && probe(t, s.Shards[0].Replicas[0].Admin, "/readyz") == http.StatusOK
+			})
+
+			succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+			expectProbes(t, cluster, http.StatusOK)
+			if got := must(ours.TimeToLive(t.Context(), keyed, clientv3.WithAttachedKeys()))(t); got.TTL < 300 || len(got.Keys) != 1 {
+				t.Errorf("after the cutover, TimeToLive gives %+v", got)
+			}
+		})
+	}
+}
+
 func TestAnExportedClusterTakesNoWatchAndFailsItsProbes(t *testing.T) {
 	t.Parallel()
 	for name, layout := range podLayouts {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			cluster := start(t, layout)
-			client, port := cluster.Client(""), strings.TrimPrefix(cluster.Endpoints("pods")[0], "http://")
-			expectProbes := func(want int) {
-				t.Helper()
-				for _, path := range []string{"/health", "/readyz"} {
-					cluster.WaitFor(fmt.Sprint(path, " to give ", want), func(adminapi.Status) bool {
-						reply, err := http.DefaultClient.Do(must(http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+port+path, nil))(t))
-						must(0, err)(t)
-						defer reply.Body.Close()
-						return reply.StatusCode == want
-					})
-				}
-			}
+			client := cluster.Client("")
 			succeed(t, cluster, "export", "--to", cluster.StartEtcd(bump), "--cut-over")
 			if _, err := client.Put(t.Context(), pod, "left behind"); !isFenced(err) {
 				t.Fatalf("a put gives %v", err)
@@ -119,10 +161,10 @@ func TestAnExportedClusterTakesNoWatchAndFailsItsProbes(t *testing.T) {
 			if heard := <-client.Watch(ctx, pod); heard.CompactRevision == 0 {
 				t.Fatalf("a new watcher heard %+v", heard)
 			}
-			expectProbes(http.StatusServiceUnavailable)
+			expectProbes(t, cluster, http.StatusServiceUnavailable)
 
 			succeed(t, cluster, "reopen")
-			expectProbes(http.StatusOK)
+			expectProbes(t, cluster, http.StatusOK)
 			watch := client.Watch(ctx, pod, clientv3.WithCreatedNotify())
 			<-watch
 			must(client.Put(t.Context(), pod, "back"))(t)

@@ -30,6 +30,7 @@ func (s *shard) readAdvisories(ctx context.Context) (advisories shardapi.Advisor
 	state, err := shardapi.ParseMoveState(reply.Body)
 	s.lastAdvisories.Store(&state.Advisories)
 	s.movedOut.Store(state.MovedOut())
+	s.loading.Store(state.Loading)
 	return state.Advisories, reply.Revision, err
 }
 

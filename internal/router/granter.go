@@ -53,7 +53,7 @@ func (r *renewal) meetsDeniedKey() bool {
 		if !p.restrictsIn(s.Shard, identity, access.Put) || !s.client.View().Healthy {
 			return false
 		}
-		lease, err := s.leaseHere(ctx, r.claim.ticket, r.id, false)
+		lease, err := s.leaseHere(ctx, r.claim.ticket, askingKeys(r.id), false)
 		return err == nil && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, access.Put, key, nil) })
 	}
 	if denied := hasDeniedKey(p.home); denied || !p.lends() {

@@ -50,12 +50,12 @@ func (p *port) alarms(ctx context.Context) shardapi.Advisories {
 	return p.home.knownAdvisories().Alarms()
 }
 
-// notFenced fails if an alarm or an export has stopped the port's shard for good.
+// notFenced fails if an alarm or an export has stopped the port's shard for good, or if that is loading.
 func (p *port) notFenced(ctx context.Context) error {
 	if p.alarms(ctx).Has(shardapi.CorruptAlarm) {
 		return errors.New("alarm activated: CORRUPT")
 	}
-	if p.home.movedOut.Load() {
+	if p.home.movedOut.Load() || p.home.loading.Load() {
 		return outcome{code: shardapi.Fenced}
 	}
 	return nil
@@ -78,6 +78,8 @@ func (p *port) handleHealth(mux *http.ServeMux) {
 		}
 		if p.home.movedOut.Load() {
 			code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "MOVED OUT"}
+		} else if p.home.loading.Load() {
+			code, verdict = http.StatusServiceUnavailable, map[string]string{"health": "false", "reason": "LOADING"}
 		}
 		text, _ := json.Marshal(verdict) // strings always can be
 		w.Header().Set("Content-Type", "application/json")

@@ -78,6 +78,9 @@ func (s *shard) freeID(ctx context.Context, id int64) error {
 	return s.endOrphans(ctx, id)
 }
 
+// ifServing marks a TimeToLive whose answer is for a client, and so must not come from a shard that is loading.
+func ifServing(request []byte) []byte { return etcdwire.AppendInt(request, shardapi.ServingField, 1) }
+
 func (p *port) leaseTimeToLive(call *rpc.Call) {
 	c, fields, ok := p.admitKeyless(call, access.Lease)
 	if !ok {
@@ -88,7 +91,7 @@ func (p *port) leaseTimeToLive(call *rpc.Call) {
 		if withKeys {
 			return p.leaseWithKeys(ctx, c.ticket, trust.Identity(call.Peer().TLS), access.Get, id)
 		}
-		return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, call.Body()))
+		return p.home.respond(p.home.readLatest(ctx, shardapi.OpLeaseTimeToLive, ifServing(encodeInts(id))))
 	})
 }
 

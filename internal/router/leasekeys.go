@@ -18,7 +18,7 @@ import (
 // readLease returns a lease of the port's home, with its keys in every shard that the port serves. In a split's cutover it waits, as a read of those keys would.
 func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
 	cutover := p.cluster.PendingCutover()
-	lease, err := p.home.leaseHere(ctx, t, id, true)
+	lease, err := p.home.leaseHere(ctx, t, ifServing(askingKeys(id)), true)
 	if err != nil || !p.reachesOthers {
 		return lease, err
 	}
@@ -40,7 +40,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 			taker = s
 			continue
 		}
-		held, err := s.leaseHere(ctx, t, id, true)
+		held, err := s.leaseHere(ctx, t, askingKeys(id), true)
 		if err != nil {
 			return nil, err
 		}
@@ -67,9 +67,12 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 	return nil, outcome{shardapi.Refused, crowdedRetryAfter}
 }
 
+// askingKeys returns a TimeToLive that asks for a lease's keys.
+func askingKeys(id int64) []byte { return encodeInts(id, etcdwire.Flag(true)) }
+
 // leaseHere leaves out the keys that s has given to another shard, and has yet to discard.
-func (s *shard) leaseHere(ctx context.Context, t admission.Ticket, id int64, linearizable bool) (*pb.LeaseTimeToLiveResponse, error) {
-	reply, _ := s.read(ctx, t, shardclient.Read{Op: shardapi.OpLeaseTimeToLive, Body: encodeInts(id, etcdwire.Flag(true)), Linearizable: linearizable})
+func (s *shard) leaseHere(ctx context.Context, t admission.Ticket, request []byte, linearizable bool) (*pb.LeaseTimeToLiveResponse, error) {
+	reply, _ := s.read(ctx, t, shardclient.Read{Op: shardapi.OpLeaseTimeToLive, Body: request, Linearizable: linearizable})
 	r, err := s.respond(reply)
 	if err != nil {
 		return nil, err

@@ -72,6 +72,7 @@ type shard struct {
 	statusReads    *semaphore.Weighted
 	lastAdvisories atomic.Pointer[shardapi.Advisories]
 	movedOut       atomic.Bool // as read with those
+	loading        atomic.Bool // likewise
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }

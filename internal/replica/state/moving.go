@@ -32,6 +32,15 @@ func (g *guard) refusesLeaseOp(op shardapi.Op) bool {
 	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseAdopt && op != shardapi.OpLeaseRecord)
 }
 
+// refusesLeaseRead keeps clients from leases that have moved out, or are still moving in.
+func (g *guard) refusesLeaseRead(op shardapi.Op, body []byte) bool {
+	if op != shardapi.OpLeaseTimeToLive && op != shardapi.OpLeaseLeases {
+		return false
+	}
+	serving, _ := etcdwire.Int(body, shardapi.ServingField)
+	return g.MovedOut() || g.Loading && (op == shardapi.OpLeaseLeases || serving != 0)
+}
+
 func (g *guard) refuses(request *etcdwire.Request) bool {
 	if len(g.Fences) == 0 || g.Loading {
 		return g.Loading

@@ -152,7 +152,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	if x.store.ledgers != nil && usesKeys(op) {
 		return shardapi.AcrossStripes
 	}
-	if (op == shardapi.OpLeaseTimeToLive || op == shardapi.OpLeaseLeases) && x.store.guard.MovedOut() {
+	if x.store.guard.refusesLeaseRead(op, body) {
 		return shardapi.Fenced
 	}
 	switch op {

@@ -42,6 +42,9 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 // or recovered, the request then gets Unaudited unless the copies in each of them have been audited since.
 const AuditsField = 15
 
+// ServingField of an OpLeaseTimeToLive, if it is set, asks for Fenced from a shard that is loading, whose leases do not have their time yet.
+const ServingField = 14
+
 // MostSeals is how many seals a LeaseSealed answer to a read lists. One with more is cut short, and stands for all the shard's.
 const MostSeals = 64
 
