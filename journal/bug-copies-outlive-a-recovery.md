@@ -29,7 +29,7 @@ And a grant could fail with `lease already exists` if an audit recorded an ended
 | `recover` waits for the audits | Clients do not wait for `recover` |
 
 **What stays.** A put that names a lost lease is taken until its copy is swept, as after an expiry: a holder that has not heard from the lender cannot tell.
-If a recovery brings back an earlier grant of an ID, or an earlier copy, the keys of both grants stay on the lease that lives.
+If a recovery brings back an earlier grant of an ID, or an earlier copy, the keys of both grants stay on the lease that lives. A [restore](bug-a-restore-gives-revoked-keys-to-a-later-grant.md) did that too.
 
 **Cost.** After a restore or recovery, Revokes and chosen grants wait until every shard has been up once. Random grants and keep-alives do not. Such entries carry the shards' names.
 A leader with no copies now asks its lenders one more question a minute. There are two new writes, two reads and a kind of snapshot record.

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
@@ -15,6 +16,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 )
@@ -156,10 +158,14 @@ func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
 
 // restored starts another cluster from a backup of c.
 func (c chosenLeases) restored(config string) chosenLeases {
-	backup := filepath.Join(c.t.TempDir(), "backup")
-	run(c.t, c.Cluster, "backup", backup, "--dir", c.Dir)
-	next := harness.Start(c.t, harness.Options{Config: config, Args: []string{"--no-restart", "--restore", backup}})
-	return chosenLeases{next, c.t, next.Dial(nil, next.Endpoints("")[0])}
+	dir := filepath.Join(c.t.TempDir(), "backup")
+	run(c.t, c.Cluster, "backup", dir, "--dir", c.Dir)
+	return restoreChosenLeases(c.t, config, dir)
+}
+
+func restoreChosenLeases(t *testing.T, config, dir string) chosenLeases {
+	c := harness.Start(t, harness.Options{Config: config, Args: []string{"--no-restart", "--restore", dir}})
+	return chosenLeases{c, t, c.Dial(nil, c.Endpoints("")[0])}
 }
 
 func TestAnAuditTakesNoStripeForAShard(t *testing.T) {
@@ -181,6 +187,55 @@ func TestAnAuditTakesNoStripeForAShard(t *testing.T) {
 	if kvs := list(t, c.client, "/registry/events/").Kvs; len(kvs) > 0 {
 		t.Errorf("%d keys have outlasted their lease", len(kvs))
 	}
+}
+
+func TestARestoreGivesNoKeyOfARevokedLeaseToALaterGrant(t *testing.T) {
+	const config = "shards: [{name: leases, replicas: 1}, {name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]"
+	const kept, grantedAgain, usedAgain = 1, 2, 3
+	c := startChosenLeases(t, config)
+	use := func(id clientv3.LeaseID) {
+		check(t, c.put(patient(t), "old", id))
+		for i := range 4 {
+			c.putKey(fmt.Sprint("/registry/events/", id, "-", i, "/a"), id)
+		}
+	}
+	for _, id := range []clientv3.LeaseID{kept, grantedAgain, usedAgain} {
+		check(t, c.grant(patient(t), id))
+		use(id)
+	}
+	early, late := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "late")
+	run(t, c.Cluster, "backup", early, "--dir", c.Dir)
+	for _, id := range []clientv3.LeaseID{grantedAgain, usedAgain} {
+		check(t, c.revoke(patient(t), id))
+		check(t, c.grant(patient(t), id))
+	}
+	use(usedAgain)
+	run(t, c.Cluster, "backup", late, "--dir", c.Dir)
+	takeLastShardFrom(t, late, early)
+
+	c = restoreChosenLeases(t, config, early)
+	for id, want := range map[clientv3.LeaseID]int{kept: 1, grantedAgain: 0, usedAgain: 0} {
+		check(t, c.put(patient(t), "new", id))
+		c.expectKeys("old", id, want)
+		if got := len(list(t, c.client, fmt.Sprint("/registry/events/", id, "-")).Kvs); got != 4*want {
+			t.Errorf("lease %d has %d events, and should have %d", id, got, 4*want)
+		}
+		check(t, c.revoke(patient(t), id))
+		c.expectKeys("new", id, 0)
+	}
+}
+
+// takeLastShardFrom makes early the backup that it would be if it had got to its last shard only when late did.
+func takeLastShardFrom(t *testing.T, late, early string) {
+	var from, to backup.Manifest
+	check(t, json.Unmarshal([]byte(read(t, filepath.Join(late, "manifest.json"))), &from))
+	check(t, json.Unmarshal([]byte(read(t, filepath.Join(early, "manifest.json"))), &to))
+	last := from.Shards[len(from.Shards)-1]
+	to.Shards[len(to.Shards)-1] = last
+	text, err := json.Marshal(to)
+	check(t, err)
+	write(t, filepath.Join(early, "manifest.json"), string(text))
+	write(t, filepath.Join(early, last.Name+".state"), read(t, filepath.Join(late, last.Name+".state")))
 }
 
 // splitChosenLeases has the shard sales split off crds, and returns the cluster with a client of crds' own port too.
