@@ -19,5 +19,8 @@ The key was then listed under pods' lease, puts on its own lease got `lease alre
 No lender knew the serial, the copy went to the nearest, and that one's Revoke deleted the key. Only a lender that waits for the audit can have lost a record, so copies now go by ID to those first.
 That costs one more read of each lender, and one more try for each copy whose lease is gone. `TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID` shows it.
 
-**Still open.** The nearest wins if both lenders wait for the audit of that shard, which takes a recovery of each with no audit in between. `TestRecoveriesOfBothLendersGiveACopyToNoOtherWithItsID` shows it. A restore loses no record, since a backup takes lenders last.
-Deriving the copy's serial from its lease's would tell them apart. It was not built: it changes what an entry does, and a second revival would derive a serial that has ended.
+**A third case.** The nearest still won if both lenders waited for the audit of that shard, which takes a recovery of each with no audit in between. `TestRecoveriesOfBothLendersGiveACopyToNoOtherWithItsID` shows it.
+Such a copy's serial is now the next unused one that differs from its lease's by a multiple of 2^24, so its lender knows it without a record. The grant of a chosen ID skips up to that many serials at random, so another lender's lease fits once in 2^24 times.
+
+It was first thought that a derived serial could not work, since a second revival would derive one that has ended. Only its remainder needs to be derived.
+The cost is a new write, `OpLeaseReshare`, since old entries must replay as they ran. Copies that those made still go by ID. `TestALenderKnowsEachSerialThatItGaveACopyOfARevivedLease` checks both.

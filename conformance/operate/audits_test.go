@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -18,7 +17,6 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // chosenLeases is a cluster whose client chooses its leases' IDs, and puts their keys in the lease shard.
@@ -271,16 +269,16 @@ func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
 }
 
 func TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
-	check(t, loseARevivedLeasesRecord(t, "default"))
+	loseARevivedLeasesRecord(t, "default")
 }
 
 func TestRecoveriesOfBothLendersGiveACopyToNoOtherWithItsID(t *testing.T) {
-	knownbug.Shows(t, "after recoveries of two lenders a copy goes to the nearer", loseARevivedLeasesRecord(t, "crds", "default"))
+	loseARevivedLeasesRecord(t, "crds", "default")
 }
 
 // loseARevivedLeasesRecord has a recovery bring back a lease whose copy has ended, so that its next copy does not have its serial.
-// Some shards are then recovered with no audit in between. It returns an error if another lease's Revoke deletes that copy's key.
-func loseARevivedLeasesRecord(t *testing.T, shards ...string) error {
+// Some shards are then recovered with no audit in between. Only its own lease's Revoke may delete that copy's key.
+func loseARevivedLeasesRecord(t *testing.T, shards ...string) {
 	const id = 7
 	c := startChosenLeases(t, "shards: [{name: crds, prefixes: [/app/]}, default]")
 	run(t, c.Cluster, "split", "/app/s/", "sales", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
@@ -313,13 +311,12 @@ func loseARevivedLeasesRecord(t *testing.T, shards ...string) error {
 	awaitAudits(id + 2)
 	check(t, crds.revoke(patient(t), id))
 	if len(list(t, c.client, "/app/s/").Kvs) == 0 {
-		return errors.New("the key has gone with the other port's lease")
+		t.Fatal("the key has gone with the other port's lease")
 	}
 	check(t, c.revoke(patient(t), id))
 	if kvs := list(t, c.client, "/app/s/").Kvs; len(kvs) > 0 {
 		t.Errorf("%d keys have outlasted their lease", len(kvs))
 	}
-	return nil
 }
 
 func TestKeepAlivesThatARecoveryLosesEndNoLeaseEarly(t *testing.T) {

@@ -39,7 +39,7 @@ func (s *shard) grantOf(call *rpc.Call, ttl, id int64, flow admission.Flow) []by
 		return encodeInts(ttl, s.newLeaseID(), int64(flow), 0, granterOf(call))
 	}
 	// Another shard may grant a chosen ID too. Serials that skip at random keep a third from taking their copies for one.
-	return needingAudits(encodeInts(ttl, id, int64(flow), rand.Int64N(1<<24), granterOf(call)), s.holders()...)
+	return needingAudits(encodeInts(ttl, id, int64(flow), rand.Int64N(shardapi.SerialSkip), granterOf(call)), s.holders()...)
 }
 
 // grantAgain repeats a grant whose ID may be taken. The router's own choice is drawn again,

@@ -257,7 +257,7 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.endLoad(c.Body)
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
 		o.code, o.detail = s.changeLease(c)
-	case shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget, shardapi.OpLeaseRecord:
+	case shardapi.OpLeaseShare, shardapi.OpLeaseReshare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget, shardapi.OpLeaseRecord:
 		o.code, o.detail = s.changeLeaseCopy(c)
 	case shardapi.OpAudited:
 		o.code = s.noteAudit(c.Body)

@@ -57,7 +57,7 @@ func (s *Store) isUnrecorded(c shardapi.LeaseCopy) bool {
 
 func (s *Store) hasGranted(c shardapi.LeaseCopy) bool {
 	l, exists := s.leases.get(c.ID)
-	return exists && !l.isCopy() && l.serial == c.Serial
+	return exists && !l.isCopy() && l.serial <= c.Serial && (c.Serial-l.serial)%shardapi.SerialSkip == 0
 }
 
 func (x *execution) filterCopies(body []byte, keep func(shardapi.LeaseCopy) bool) shardapi.Code {

@@ -44,3 +44,25 @@ func TestTheIDOfALostLeaseIsNotGrantedWhileItsCopyIsBeingEnded(t *testing.T) {
 	s.do(shardapi.OpLeaseForget, lost.Append(nil), shardapi.OK)
 	s.grant(3, 600, shardapi.OK)
 }
+
+func TestALenderKnowsEachSerialThatItGaveACopyOfARevivedLease(t *testing.T) {
+	s := newShard(t)
+	s.grant(1, 600, shardapi.OK)
+	s.grant(2, 600, shardapi.OK)
+	share := func(op shardapi.Op, c shardapi.LeaseCopy) shardapi.LeaseCopy {
+		r := codec.NewReader(s.do(op, c.Append(nil), shardapi.OK).Body)
+		return shardapi.ReadLeaseCopy(&r)
+	}
+	c := share(shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: 1, Shard: "a"})
+	for range 3 {
+		spent := c
+		if c = share(shardapi.OpLeaseReshare, spent); c.Serial <= spent.Serial || share(shardapi.OpLeaseReshare, spent) != c {
+			t.Errorf("%v follows %v, or a repeat gets another", c, spent)
+		}
+		others := shardapi.LeaseCopy{ID: 2, Serial: c.Serial, Shard: "a"}
+		same(t, "granted", s.Read(shardapi.OpGranted, shardapi.AppendLeaseCopies(nil, c, others), nil).Body, c.Append(nil))
+	}
+	if old := share(shardapi.OpLeaseShare, c); old.Serial != c.Serial+1 {
+		t.Errorf("an earlier build's entry gives %v after %v", old, c)
+	}
+}

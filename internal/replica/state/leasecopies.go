@@ -132,8 +132,8 @@ func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, 
 		return shardapi.Fenced, 0
 	}
 	switch command.Op {
-	case shardapi.OpLeaseShare:
-		return s.share(copies[0])
+	case shardapi.OpLeaseShare, shardapi.OpLeaseReshare:
+		return s.share(copies[0], command.Op == shardapi.OpLeaseReshare)
 	case shardapi.OpLeaseAdopt:
 		return s.adopt(copies[0], copies[len(copies)-1]), 0
 	case shardapi.OpLeaseRecord:
@@ -150,7 +150,7 @@ func (s *Store) changeLeaseCopy(command *shardapi.Command) (code shardapi.Code, 
 	return shardapi.OK, 0
 }
 
-func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
+func (s *Store) share(c shardapi.LeaseCopy, again bool) (code shardapi.Code, serial int64) {
 	l, exists := s.leases.get(c.ID)
 	if !exists || l.isCopy() || l.deadline <= s.clock && !s.guard.Loading {
 		return shardapi.LeaseNotFound, 0
@@ -159,7 +159,9 @@ func (s *Store) share(c shardapi.LeaseCopy) (code shardapi.Code, serial int64) {
 	recorded, _ := s.leases.shared.Get(c)
 	spent := c.Serial
 	if c.Serial = max(l.serial, recorded.Serial); spent != 0 && c.Serial == spent {
-		s.leases.lastSerial++
+		if s.leases.lastSerial++; again { // so that hasGranted knows it, should a recovery lose this record
+			s.leases.lastSerial += (l.serial - s.leases.lastSerial) % shardapi.SerialSkip
+		}
 		c.Serial = s.leases.lastSerial
 	}
 	s.leases.shared.Set(c)

@@ -186,7 +186,7 @@ func appendLeaseReply(b []byte, c *shardapi.Command, detail int64) []byte {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseKeepAlive:
 		id, _ := leaseIDOf(c)
 		return etcdwire.AppendInt(etcdwire.AppendInt(b, 2, id), 3, detail)
-	case shardapi.OpLeaseShare:
+	case shardapi.OpLeaseShare, shardapi.OpLeaseReshare:
 		r := codec.NewReader(c.Body)
 		shared := shardapi.ReadLeaseCopy(&r)
 		shared.Serial = uint64(detail)

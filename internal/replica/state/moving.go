@@ -29,7 +29,7 @@ func (g *guard) frozen() bool {
 
 // refusesLeaseOp leaves a load the means to share its leases between shards.
 func (g *guard) refusesLeaseOp(op shardapi.Op) bool {
-	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseAdopt && op != shardapi.OpLeaseRecord)
+	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseReshare && op != shardapi.OpLeaseAdopt && op != shardapi.OpLeaseRecord)
 }
 
 // refusesLeaseRead keeps clients from leases that have moved out, or are still moving in.

@@ -24,7 +24,7 @@ func (s *Store) leasesWait() bool {
 func (s *Store) MayLackLease(c *shardapi.Command) bool {
 	switch c.Op {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive,
-		shardapi.OpLeaseShare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseRecord, shardapi.OpLeaseUnseal:
+		shardapi.OpLeaseShare, shardapi.OpLeaseReshare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseRecord, shardapi.OpLeaseUnseal:
 	default:
 		return false
 	}

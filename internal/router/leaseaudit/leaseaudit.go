@@ -206,8 +206,8 @@ func (a Audit) borrowAgain(ctx context.Context, lender Shard, copies []shardapi.
 // Borrow has a lender record a copy, at the expense of t, and then has the holder make it, in place of any that it replaces.
 func Borrow(ctx context.Context, holder, lender Shard, wanted shardapi.LeaseCopy, t admission.Ticket, replaced ...shardapi.LeaseCopy) (reply shardapi.Reply) {
 	body := wanted.Append(nil)
-	for range 2 {
-		if reply = lender.Do(ctx, shardapi.OpLeaseShare, body, t); reply.Code != shardapi.OK {
+	for _, op := range []shardapi.Op{shardapi.OpLeaseShare, shardapi.OpLeaseReshare} {
+		if reply = lender.Do(ctx, op, body, t); reply.Code != shardapi.OK {
 			return reply
 		}
 		body = reply.Body

@@ -129,6 +129,9 @@ type LeaseCopy struct {
 	Shard  string
 }
 
+// SerialSkip bounds the random number of serials that the grant of a chosen ID skips. So the remainder of a serial by it tells two shards' grants apart.
+const SerialSkip = 1 << 24
+
 // Append appends the copy's encoding to b. A list of copies is their concatenation.
 func (c LeaseCopy) Append(b []byte) []byte {
 	return codec.AppendBytes(codec.AppendUint(codec.AppendInt(b, c.ID), c.Serial), c.Shard)

@@ -50,6 +50,7 @@ const (
 	OpLeaseRecord                  // LeaseCopies that exist, to an owner; replies with how many it did not record, as a varint
 	OpAudited                      // the reply to OpAuditDue, once that audit has ended
 	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
+	OpLeaseReshare                 // as OpLeaseShare, for a copy that its holder has ended; a new Serial is its lease's plus a multiple of SerialSkip
 )
 
 // Reads are answered from one replica's memory.
@@ -77,7 +78,7 @@ const (
 	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
 	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
 	OpSealedCopies                   // no body; replies with the ID, the Serial and the seal's number of each sealed copy, as varints
-	OpGranted                        // LeaseCopies; replies with those whose lease the shard has, by its serial too
+	OpGranted                        // LeaseCopies; replies with those whose lease the shard has, by its serial too, or one that OpLeaseReshare made of it
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
