@@ -31,3 +31,5 @@ It needs an `apply` if nobody asks it, which takes over 33 machines, or if its d
 **Left.** A backup that is taken while no supervisor answers has no list.
 
 **Test.** `TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt`.
+
+That missed [a machine that came and went after the backup](bug-a-machine-that-came-and-went.md).

@@ -75,14 +75,14 @@ func changeCommand(use, short string, arguments int, edits func(c *topology.Clus
 			if err != nil {
 				return err
 			}
-			stamp := func(generation int) error {
-				stamped, err := topology.Plan(text, topology.SetGeneration(generation))
+			stamp := func(notes ...topology.Edit) error {
+				stamped, err := topology.Plan(text, notes...)
 				if err != nil {
 					return err
 				}
 				return replaceFile(config, stamped)
 			}
-			o.OnlyMoves = edits != nil
+			o.OnlyMoves = cmd.Name() != "apply" // which can have edits too
 			return change.Apply(cmd.Context(), client, target, o, stamp, cmd.OutOrStdout())
 		},
 	}

@@ -263,3 +263,28 @@ func TestAnApplyOfAnyDenialNeedsEveryRouter(t *testing.T) {
 		})
 	}
 }
+
+func TestAnApplyThatSpreadsStripesNeedsEveryRouterToo(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit(small, hiding+"shards: [{name: events, stripes: 2}]\n"+edgeLane)
+	f.edit("machines:\n", "machines:\n  - {name: edge, address: 127.0.0.1, runs: routers}\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c", "edge"} {
+		f.start(name, "--init")
+	}
+	f.waitReady()
+	f.add("d")
+	f.waitUntil("d to answer", func() bool {
+		_, err := f.Run("apply", "--dry-run", "--config", f.ConfigFile)
+		return err == nil
+	})
+	f.stop("edge")
+	if f.file().SpreadStripes() == nil {
+		t.Fatal("d is to get no stripe")
+	}
+	f.applyUnsure()
+	if f.file().SpreadStripes() != nil {
+		t.Fatal("it gave d no stripe")
+	}
+}

@@ -149,6 +149,34 @@ func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
 	g.waitWhole()
 }
 
+func TestAMachineThatCameAndWentAfterABackupStaysOut(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	g.foundWithSpare()
+	saved, stores := filepath.Join(t.TempDir(), "backup"), []string{"b", "c", "e"}
+	run(t, g.Cluster, "backup", saved, "--dir", filepath.Join(g.Dir, "b"))
+	g.stop("a")
+	run(t, g.Cluster, g.asOperator("replace-machine", "a", "d", "--force")...)
+	g.prepare("e")
+	g.start("e")
+	g.waitUntil("e to answer", func() bool {
+		_, err := g.Run(g.asOperator("replace-machine", "d", "e", "--force", "--dry-run")...)
+		return err == nil
+	})
+	run(t, g.Cluster, g.asOperator("replace-machine", "d", "e", "--force")...)
+	g.stop("d")
+	if given := read(t, filepath.Join(g.Dir, "b", "cluster.yaml")); strings.Contains(given, "removed:") {
+		t.Error("a machine was given a setting that earlier releases refuse:\n", given)
+	}
+	g.wipe(stores...)
+	for _, name := range stores {
+		g.start(name, "--restore", saved)
+	}
+	g.waitWhole()
+	g.everywhere(credentials(t, g.certs, "peer-e"), true)
+	g.everywhere(credentials(t, g.certs, "peer-d"), false)
+}
+
 // letsIn reports whether every port of the machines other than a gives the verdict that is wanted.
 func letsIn(cluster *topology.Cluster, config *tls.Config, want bool) bool {
 	same, status := true, map[bool]int{true: http.StatusOK, false: http.StatusForbidden}[want]

@@ -2,6 +2,7 @@ package operate
 
 import (
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -43,4 +44,31 @@ func TestAMoveWithNothingToDoLiftsNoDenial(t *testing.T) {
 	g.waitUntil("the denial", func() bool { return isDenied(t, client, "/secret/a") })
 	refused(t, g.Cluster, "runs a rule that denies", "move-replica", "default-1", "a", "--config", g.ConfigFile)
 	expectDenied(t, client, "/secret/a", true)
+}
+
+// A command saves its final placement before the first move, with the generation that it is about to spread.
+func TestStatusAndBackupTakeTheFileOfAnUnfinishedMove(t *testing.T) {
+	t.Parallel()
+	f, _ := foundWithSpares(t, 3, "a", "b", "c", "d", "e")
+	f.push(f.file(), "a", "b", "c", "d", "e", "edge")
+	for _, generation := range []int{1, 2} {
+		ahead := filepath.Join(t.TempDir(), "ahead.yaml")
+		text, err := topology.Plan([]byte(read(t, f.ConfigFile)),
+			topology.MoveReplica("default-1", "d"), topology.MoveReplica("default-2", "e"), topology.SetGeneration(generation))
+		check(t, err)
+		write(t, ahead, string(text))
+		f.waitUntil("status to say that the shard commits, and that the file is ahead", func() bool {
+			table := run(t, f.Cluster, "status", "--config", ahead)
+			return !strings.Contains(table, "DOWN") && strings.Contains(table, "has not made")
+		})
+		f.waitUntil("a replica that has yet to move to lead", func() bool {
+			_, err := f.Run("move-leader", "default-1", "--config", f.ConfigFile)
+			return err == nil
+		})
+		dir := t.TempDir()
+		if out := run(t, f.Cluster, "backup", dir, "--config", ahead); !strings.Contains(out, `"default": 1 keys`) {
+			t.Error("the backup lacks the key:\n", out)
+		}
+		run(t, f.Cluster, "verify", dir)
+	}
 }

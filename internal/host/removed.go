@@ -34,13 +34,13 @@ func (l *Local) keepCertificate() error {
 	return l.addHeritage(adminapi.Heritage{Removals: l.Heritage.Removals.Keeping(l.certificates.Name())})
 }
 
-// restoredRemovals adds to a backup's the machines that have been dropped since, if the machine's own file is later.
+// restoredRemovals adds to a backup's the machines that the own file names as removed, and those that it has lost since, if it is later.
 func restoredRemovals(own *topology.Cluster, o MachineOptions) adminapi.Removals {
 	text, _ := os.ReadFile(o.Layout) // the founder says what is wrong with the backup
 	if saved, err := own.ParseLater(text); err == nil && saved.Generation < own.Generation {
-		return o.Removals.Dropping(saved, own)
+		return o.Removals.Dropping(saved, own).Adding(own.Removed)
 	}
-	return o.Removals
+	return o.Removals.Adding(own.Removed)
 }
 
 // openTrust returns the certificates with which a machine here serves.

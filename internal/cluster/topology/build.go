@@ -54,6 +54,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		Name:                  cmp.Or(s.Name, "keyspace"),
 		ID:                    s.ID,
 		Generation:            s.Generation,
+		Removed:               s.Removed,
 		WatchProgressInterval: cmp.Or(s.WatchProgressInterval, defaultProgress),
 		Admission:             s.Admission,
 		EtcdPrefix:            strings.TrimSuffix(cmp.Or(s.EtcdPrefix, DefaultEtcdPrefix), "/") + "/",

@@ -40,6 +40,8 @@ type Cluster struct {
 	ID string
 	// Generation counts the changes that have been applied to the running cluster.
 	Generation int
+	// Removed names the machines that had left when a command wrote the file. Encode leaves it out.
+	Removed []string
 	// Path is the file that the cluster was loaded from, if any.
 	Path                  string
 	Shards                []*Shard

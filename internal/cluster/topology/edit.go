@@ -78,6 +78,17 @@ func SetGeneration(generation int) Edit {
 	}
 }
 
+// SetRemoved records the machines that have left the cluster, but for those that the file lists.
+func SetRemoved(names []string) Edit {
+	return func(top *yaml.Node, c *Cluster) error {
+		left := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return c.Machine(name) != nil })
+		if slices.Equal(left, c.Removed) {
+			return nil
+		}
+		return set(top, "removed", left, "Machines that have left. A cluster that is restored with this file refuses their certificates.")
+	}
+}
+
 // MoveReplica puts a replica on another machine.
 func MoveReplica(id, to string) Edit {
 	return func(top *yaml.Node, c *Cluster) error {

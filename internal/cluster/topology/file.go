@@ -33,6 +33,7 @@ type file struct {
 	Admission             access.Config     `yaml:"admission,omitempty"`
 	ID                    string            `yaml:"id,omitempty"`
 	Generation            int               `yaml:"generation,omitempty"`
+	Removed               []string          `yaml:"removed,omitempty"`
 	Placement             map[string]string `yaml:"placement,omitempty"`
 }
 

@@ -46,6 +46,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if err := checkOnlyOurs(files, dir); err != nil {
 		return err
 	}
+	client = client.AsRunning(ctx)
 	if err := client.CheckShards(ctx); err != nil {
 		return err
 	}

@@ -22,10 +22,13 @@ type ApplyOptions struct {
 	OnlyMoves bool // the command is one that moves processes, and is not asked to apply rules
 }
 
+// A Stamp saves the target in the operator's file, with notes on the cluster that it was written for.
+type Stamp func(notes ...topology.Edit) error
+
 // Apply changes the running cluster until it is target. Before a machine gets a
 // new generation, and so before anything changes, it calls stamp to save target
 // with that generation: a file with an older one is refused.
-func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluster, o ApplyOptions, stamp func(generation int) error, out io.Writer) error {
+func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluster, o ApplyOptions, stamp Stamp, out io.Writer) error {
 	s, err := begin(ctx, client, out)
 	if err != nil {
 		return err
@@ -186,7 +189,7 @@ func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except
 	})
 }
 
-func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*topology.Replica, stamp func(int) error) error {
+func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*topology.Replica, stamp Stamp) error {
 	next, err := s.cluster.Toward(target, moving)
 	if err != nil {
 		return fmt.Errorf("a step on the way is not possible: %w", err)

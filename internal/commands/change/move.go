@@ -14,7 +14,7 @@ import (
 
 // moveAll makes every move that target asks for. Replicas that do not vote go first, since they may be
 // what an interrupted move or growth waits for. A voter goes only after those have been finished.
-func (s *session) moveAll(ctx context.Context, target *topology.Cluster, stamp func(int) error) error {
+func (s *session) moveAll(ctx context.Context, target *topology.Cluster, stamp Stamp) error {
 	for _, shard := range s.shardsToMove(target) {
 		pending := s.pendingIn(shard)
 		if slices.ContainsFunc(s.describe(ctx, shard).Replicas, func(r adminapi.ReplicaStatus) bool { return !r.Voting() && find(pending, r.ID) != nil }) {
@@ -74,7 +74,7 @@ func (s *session) isUnderway(id string) bool {
 }
 
 // move moves some replicas of a shard of the target, and waits for them to recover.
-func (s *session) move(ctx context.Context, target *topology.Cluster, shard *topology.Shard, stamp func(int) error) error {
+func (s *session) move(ctx context.Context, target *topology.Cluster, shard *topology.Shard, stamp Stamp) error {
 	pending := s.pendingIn(shard)
 	// An interrupted move may still be recovering.
 	err := s.await(ctx, recoveryTimeout, func() error {

@@ -125,7 +125,7 @@ func (s *session) addShard(ctx context.Context, n topology.NewShard) error {
 }
 
 // noStamp is for a change that has no file of the operator's.
-func noStamp(int) error { return nil }
+func noStamp(...topology.Edit) error { return nil }
 
 func (s *session) announceCutover(ctx context.Context) error {
 	next, err := s.cluster.EndSplit()

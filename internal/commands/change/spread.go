@@ -77,7 +77,7 @@ func (s *session) isStore(name string) bool {
 // spread gives a file to every machine that answers. Machines that a replica
 // leaves go first, so that it can hand over, and those that it joins go last.
 // doomed are replicas on dead machines that a later step moves. A machine that needs the word of one is left for that step.
-func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func(generation int) error, doomed ...string) error {
+func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp Stamp, doomed ...string) error {
 	if s.allRun(next) && !s.renew {
 		return nil
 	}
@@ -103,10 +103,10 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		return err
 	}
 	next = next.WithGeneration(generation)
-	if err := stamp(generation); err != nil {
+	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removals: s.removals(next)})
+	if err := stamp(s.notes(generation)...); err != nil {
 		return err
 	}
-	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removals: s.removals(next)})
 	s.cluster, s.renew = next, false
 	if err := s.push(ctx, losers); err != nil {
 		return err
@@ -123,6 +123,16 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp func
 		}
 	}
 	return s.push(ctx, gainers)
+}
+
+// notes returns what the operator's file must record. A restore has no other word of a machine that came and went after the backup.
+// An earlier release would refuse a file with that list.
+func (s *session) notes(generation int) []topology.Edit {
+	notes := []topology.Edit{topology.SetGeneration(generation)}
+	if s.client.Trust != nil && !slices.ContainsFunc(slices.Collect(maps.Values(s.supervisors)), adminapi.ClusterFile.FromEarlierRelease) {
+		notes = append(notes, topology.SetRemoved(s.heritage.Removals.Names()))
+	}
+	return notes
 }
 
 // allRun reports whether each of a file's machines that answers runs it, at the newest generation.

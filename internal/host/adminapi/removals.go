@@ -33,11 +33,20 @@ func (r Removals) With(other Removals) Removals {
 
 // Dropping adds the machines of from that to lacks. One that only has a new name there may keep its certificate.
 func (r Removals) Dropping(from, to *topology.Cluster) Removals {
-	dropped := Removals{}
+	var names []string
 	for _, m := range from.Machines {
 		if to.Machine(m.Name) == nil && to.MachineAt(m.AdminAddress) == nil {
-			dropped[m.Name] = (r[m.Name] + 1) | 1 // past a Keeping that has not been heard of
+			names = append(names, m.Name)
 		}
+	}
+	return r.Adding(names)
+}
+
+// Adding shuts out the certificates of some names.
+func (r Removals) Adding(names []string) Removals {
+	dropped := Removals{}
+	for _, name := range names {
+		dropped[name] = (r[name] + 1) | 1 // past a Keeping that has not been heard of
 	}
 	return r.With(dropped)
 }
