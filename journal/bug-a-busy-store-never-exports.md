@@ -20,5 +20,6 @@ Under 12 s, the export fences and takes the rest in order. Otherwise it fails, a
 
 **Tests.** `TestAnExportEndsThoughEtcdCannotTakeEveryKeyInOrder` has an etcd that makes ten revisions a second. `TestAnExportThatCannotKeepTheOrderInAFreezeIsRefused`,
 `TestAnOutpacedExportFencesOnlyIfItsBacklogFitsAFreeze`, `TestOnlyLongRoundsThatGainNothingAreOutpaced`, `TestTheBusiestPrefixesAreLong`.
+The first two fail on a build of 1b3e25a (the first with `--will-restart` left out), which gives up the order and exits 0.
 
 **Rejected,** without being built. Slowing the writers with short fences would refuse Kubernetes' writes too, again and again. Ordering each directory by itself would not help one busy directory, and a read-write lock spans two.

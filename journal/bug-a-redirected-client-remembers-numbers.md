@@ -17,7 +17,7 @@ Nothing tells a candidate from a service that registers under its lease's ID. A 
 
 **Limits.** A lock that names its keys in another way is not noticed. A run that finishes an interrupted cutover only names the waiters, since some shards are closed for good.
 
-**Tests.** `TestAnExportDoesNotCutOverPastAWaiter`, `TestWhichLocksMayHaveAWaiter`.
+**Tests.** `TestAnExportDoesNotCutOverPastAWaiter`, `TestWhichLocksMayHaveAWaiter`. The first fails on a build of 1b3e25a, which cuts over past the waiter and exits 0.
 
 ## A swap by version succeeded on a stale read
 
@@ -33,3 +33,4 @@ Nothing bounds a version, so the export refuses a round of over a million such p
 **Cost.** etcd repeats every put that a live key has had, without the value. Each round also reads its keys in etcd.
 
 **Tests.** `TestNoVersionGoesBackInAnExport`, `TestVersionsThatAreOutOfReachAreRefused`. The tests of a move there and back now compare versions too.
+The first fails on a build of 1b3e25a, which has no `--will-restart`. With that flag left out, it fails since keys at versions 10, 13 and 5 come out at 3, 4 and 2.

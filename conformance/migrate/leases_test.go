@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -15,6 +16,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/commands/livecopy"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -288,5 +291,91 @@ func TestAnExportRevokesWhatEndsAfterItsLastCopyAheadOfItsFreeze(t *testing.T) {
 	expectEnded(t, fresh, 2)
 	if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
 		t.Errorf("the export gave %q, want %q", got, want.Load())
+	}
+}
+
+func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
+	t.Parallel()
+	const leases, ttl = livecopy.ParallelCalls + 8, 300 // so that the export asks about some only after its first grant
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	grantAll := func() {
+		for id := range clientv3.LeaseID(leases) {
+			leased(t, ours, id+1, ttl, fmt.Sprint("/app/session-", id))
+		}
+	}
+	grantAll()
+	for id := range clientv3.LeaseID(leases) {
+		must(ours.Put(t.Context(), fmt.Sprint("/app/outlives-", id), "", clientv3.WithLease(id+1)))(t)
+	}
+	var ended atomic.Bool
+	var want atomic.Value
+	end := func() {
+		for id := range clientv3.LeaseID(leases) {
+			must(ours.Put(t.Context(), fmt.Sprint("/app/outlives-", id), ""))(t)
+			must(ours.Revoke(t.Context(), id+1))(t)
+		}
+		ended.Store(true)
+	}
+	var ending, comingBack sync.Once
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") {
+			ending.Do(end)
+		} else if c.is("Txn") && ended.Load() {
+			comingBack.Do(func() { grantAll(); want.Store(historyOf(t, ours, "/app/")) })
+		}
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	for id := range clientv3.LeaseID(leases) {
+		expectLease(t, fresh, id+1, ttl)
+	}
+	if listed := must(fresh.Leases(t.Context()))(t).Leases; len(listed) != leases {
+		t.Errorf("etcd has %d leases, want %d", len(listed), leases)
+	}
+	if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
+		t.Errorf("the export gave %q, want %q", got, want.Load())
+	}
+}
+
+func TestAnExportKeepsLeasesAliveThoughAMemberDoesNotAnswer(t *testing.T) {
+	t.Parallel()
+	const leases, ttl = 20, 5
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	for id := range clientv3.LeaseID(leases) {
+		leased(t, ours, id+1, ttl, fmt.Sprint("/sessions/", id))
+		must(ours.KeepAlive(t.Context(), id+1))(t)
+	}
+	var granted, stalled atomic.Bool
+	answer := func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") {
+			granted.Store(true)
+		} else if c.is("Txn") && granted.Load() && !stalled.Swap(true) {
+			time.Sleep((ttl + 2) * time.Second)
+		}
+		return c.send(ctx)
+	}
+	members := relay(t, cluster, endpoint, answer) + "," + slowRelay(t, cluster, endpoint, time.Hour, answer)
+	if succeed(t, cluster, "export", "--to", members); !stalled.Load() {
+		t.Error("the export did not outlast the leases' TTL")
+	}
+}
+
+func TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(0)
+	old := cluster.Dial(nil, endpoint)
+	leased(t, old, 1, 600, "/lock", "/registry/leases/ns/no-object")
+	leased(t, old, 2, 600)
+	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	time.Sleep(2 * time.Second)
+	for _, id := range []clientv3.LeaseID{1, 2} {
+		promised := must(old.KeepAliveOnce(t.Context(), id))(t).TTL
+		if left := must(cluster.Client("").TimeToLive(t.Context(), id))(t).TTL; left < promised {
+			t.Errorf("the fenced etcd has promised lease %d %d s, and it has %d", id, promised, left)
+		}
 	}
 }

@@ -127,11 +127,13 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		must(0, acquire(holder, name))(t)
 		stalled := cluster.Client("")
 		waiter := must(concurrency.NewSession(stalled, concurrency.WithTTL(600)))(t)
-		stalled.KV = stallingKV{stalled.KV, sync.OnceFunc(func() {
+		var once sync.Once // OnceFunc would turn a Fatal into a panic
+		stall := func() {
 			refuse(t, cluster, fmt.Sprintf("such as [%q]", name+"/"), exporting...)
 			must(0, waiter.Close())(t)
 			_ = stalled.Close() // which ends the wait
-		})}
+		}
+		stalled.KV = stallingKV{stalled.KV, func() { once.Do(stall) }}
 		if acquire(waiter, name) == nil {
 			t.Errorf("%s has two holders", name)
 		}

@@ -102,8 +102,9 @@ func TestLeasesKeepTheirTimeAndSpanShards(t *testing.T) {
 	granted := time.Now()
 	short, long, keyless := must(old.Grant(t.Context(), ttl))(t).ID, must(old.Grant(t.Context(), 3000))(t).ID, must(old.Grant(t.Context(), 500))(t).ID
 	for _, prefix := range prefixes {
-		must(old.Put(t.Context(), prefix+"ns/short", "", clientv3.WithLease(short)))(t)
-		must(old.Put(t.Context(), prefix+"ns/long", "", clientv3.WithLease(long)))(t)
+		value := map[string]string{events: "k8s\x00"}[prefix] // an object, so that nobody renews its lease
+		must(old.Put(t.Context(), prefix+"ns/short", value, clientv3.WithLease(short)))(t)
+		must(old.Put(t.Context(), prefix+"ns/long", value, clientv3.WithLease(long)))(t)
 	}
 	succeed(t, cluster, "import", "--from", endpoint)
 	time.Sleep(3 * time.Second)

@@ -30,6 +30,12 @@ type LeaseUse struct {
 	ID       int64
 }
 
+// A StandInError is an ErrNoLease that names the target's lease which the ended one's keys are to have instead.
+type StandInError int64
+
+func (StandInError) Error() string { return ErrNoLease.Error() }
+func (StandInError) Unwrap() error { return ErrNoLease }
+
 // A Copier makes the targets' keys those of the sources, and keeps them so. Its steps are called one at a time.
 type Copier struct {
 	Routes []Route
@@ -37,7 +43,7 @@ type Copier struct {
 	Owners func(key []byte) (from, to Store)
 	Same   func(original, copied *KeyValue) bool
 	// Hold makes a lease exist in a target for as long as the copy lasts. If it
-	// returns ErrNoLease, the source is deleting the lease's keys, and they are left out.
+	// returns ErrNoLease, the source is deleting the lease's keys, and they are left out, unless it is a StandInError.
 	Hold func(ctx context.Context, use LeaseUse) error
 	// Vet, unless it is nil, refuses a key that the target could not serve as the source does.
 	Vet func(*KeyValue) error
@@ -155,7 +161,7 @@ func (c *Copier) differences(ctx context.Context, r Route, keys shardapi.KeyRang
 	return append(changes, page...), err
 }
 
-// admit vets keys and holds their leases in the target. It turns a key whose lease has ended into a deletion.
+// admit vets keys and holds their leases in the target. It turns a key whose lease has ended into a deletion, unless that has a stand-in.
 func (c *Copier) admit(ctx context.Context, r Route, kvs []KeyValue) error {
 	byLease := map[int64][]*KeyValue{}
 	for i := range kvs {
@@ -174,8 +180,12 @@ func (c *Copier) admit(ctx context.Context, r Route, kvs []KeyValue) error {
 		if !errors.Is(err, ErrNoLease) {
 			return err
 		}
+		var standIn StandInError
+		kept := errors.As(err, &standIn)
 		for _, kv := range byLease[id] {
-			*kv = KeyValue{Key: kv.Key}
+			if kv.Lease = int64(standIn); !kept {
+				*kv = KeyValue{Key: kv.Key}
+			}
 		}
 		return nil
 	})

@@ -73,6 +73,7 @@ type etcd struct {
 	id   uint64
 	mark int64 // in an export, the revision at which this run wrote exportMark
 
+	members []*etcd // in an export, one for each endpoint
 	revokes revokes
 }
 
@@ -145,8 +146,24 @@ func (e *etcd) whyUnreachable(ctx context.Context) error {
 
 func (s *etcdSide) close() {
 	for _, e := range s.all {
-		_ = e.Close() // nothing is in flight
+		for _, client := range append(e.members, e) {
+			_ = client.Close() // nothing is in flight
+		}
 	}
+}
+
+// dialMembers is for calls that choose their member.
+func (s *etcdSide) dialMembers(config *tls.Config) error {
+	for _, e := range s.all {
+		for _, endpoint := range e.Endpoints() {
+			member, err := dial([]string{endpoint}, config)
+			if err != nil {
+				return err
+			}
+			e.members = append(e.members, member)
+		}
+	}
+	return nil
 }
 
 // name says which etcd holds what.

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -28,6 +30,7 @@ type exporter struct {
 	keepAlives context.Context          // ends with the run
 	granted    sync.Map                 // an etcdLease to its *grant
 	lasting    map[etcdLease]shardLease // the leases that the fenced cluster has
+	standIn    int64                    // the ID of the lease that keys have in a target once their own has ended
 	attached   attachments
 	pace       pace
 	locks      lockKeys
@@ -46,10 +49,13 @@ func Export(ctx context.Context, o Options) error {
 		return err
 	}
 	defer etcds.close()
+	if err := etcds.dialMembers(o.Etcds.TLS); err != nil {
+		return err
+	}
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx, options: o}
-	m.lines = newLines(m.Routes)
+	m.lines, m.standIn = newLines(m.Routes), 1+rand.Int64N(math.MaxInt64)
 	m.Hold, m.Note, m.CaughtUp, m.Tidy = m.holdLease, m.note, m.orderLines, m.releaseEndedLeases
 	m.Steady = func() bool { return m.pace.steady }
 

@@ -1,11 +1,11 @@
 package migrate
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -15,6 +15,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -26,7 +27,7 @@ type etcdLease struct {
 
 // A grant is made once in a run, unless its lease ends and is released.
 type grant struct {
-	ttl  int64 // the cluster's then, or 0 if the lease had ended
+	ttl  int64 // the cluster's then
 	make func() error
 	stop func()    // ends the renewals
 	from time.Time // a time from which etcd counts the whole TTL
@@ -41,6 +42,9 @@ func (m *exporter) timers(s *shard) []*shard {
 	return timers
 }
 
+// standInTTL is for keys whose own lease has just ended, and whose deletions are on their way.
+const standInTTL = 60
+
 func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	var left pb.LeaseTimeToLiveResponse
 	for _, s := range m.timers(use.From.(*shard)) {
@@ -50,8 +54,15 @@ func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 			}
 		}
 	}
-	_, err := m.grantOnce(ctx, etcdLease{use.To.(*etcd), use.ID}, left.GrantedTTL)
-	return err
+	if left.GrantedTTL > 0 {
+		_, err := m.grantOnce(ctx, etcdLease{use.To.(*etcd), use.ID}, left.GrantedTTL)
+		return err
+	}
+	// Its TTL is not known, and its ID may come back. A key that has gone to another lease must keep its turn, so none is left out.
+	if _, err := m.grantOnce(ctx, etcdLease{use.To.(*etcd), m.standIn}, standInTTL); err != nil {
+		return err
+	}
+	return livecopy.StandInError(m.standIn)
 }
 
 // grantOnce grants a lease its whole TTL, and renews it until the run ends or releases it. So it ends late
@@ -59,11 +70,8 @@ func (m *exporter) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (*grant, error) {
 	renewing, stop := context.WithCancel(m.keepAlives)
 	first, known := m.granted.LoadOrStore(l, &grant{ttl: ttl, from: time.Now(), stop: stop, make: sync.OnceValue(func() error {
-		if err := l.grant(ctx, ttl); err != nil {
-			return err
-		}
-		go l.keepAlive(renewing, ttl)
-		return nil
+		go l.keepAlive(renewing, ttl) // a member may pause after it has passed the grant on
+		return l.grant(ctx, ttl)
 	})})
 	if known {
 		stop()
@@ -71,46 +79,58 @@ func (m *exporter) grantOnce(ctx context.Context, l etcdLease, ttl int64) (*gran
 	return first.(*grant), first.(*grant).make()
 }
 
-func (l etcdLease) renew(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
+// renew asks one member, and the next as well whenever a sixth of the TTL, or a second, brings no answer. A paused one would let the lease run out.
+func (l etcdLease) renew(ctx context.Context, ttl int64) (*clientv3.LeaseKeepAliveResponse, error) {
+	type answer struct {
+		reply *clientv3.LeaseKeepAliveResponse
+		err   error
+	}
+	patience := time.Duration(min(max(ttl, 1), 6)) * time.Second / 6
 	return call(ctx, l.in, func(ctx context.Context) (*clientv3.LeaseKeepAliveResponse, error) {
-		return l.in.KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
+		members := l.in.members
+		answers := make(chan answer, len(members))
+		for first, asked := rand.IntN(len(members)), 0; ; asked++ {
+			go func() {
+				reply, err := members[(first+asked)%len(members)].KeepAliveOnce(ctx, clientv3.LeaseID(l.id))
+				answers <- answer{reply, err}
+			}()
+			var next <-chan time.Time
+			if asked+1 < len(members) {
+				next = time.After(patience)
+			}
+			select {
+			case a := <-answers:
+				return a.reply, a.err
+			case <-next:
+			}
+		}
 	})
 }
 
-// keepAlive renews a lease until it or ctx ends. clientv3's KeepAlive has one stream for all leases,
+// keepAlive renews a lease until ctx ends. clientv3's KeepAlive has one stream for all leases,
 // whose requests etcd answers one after another, too slowly for thousands of short ones.
 func (l etcdLease) keepAlive(ctx context.Context, ttl int64) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(time.Duration(max(ttl, 1)) * time.Second / 3):
-		}
-		switch reply, err := l.renew(ctx); {
-		case errors.Is(err, rpctypes.ErrLeaseNotFound):
-			return
-		case err != nil:
-			ttl = 0 // so that it soon tries again
-		default:
-			ttl = reply.TTL
+	for left := ttl; pause.For(ctx, time.Duration(max(left, 1))*time.Second/3); {
+		left = ttl
+		if _, err := l.renew(ctx, ttl); err != nil && !errors.Is(err, rpctypes.ErrLeaseNotFound) { // its grant may be on its way
+			left = 0 // so that it soon tries again
 		}
 	}
 }
 
 // grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
 func (l etcdLease) grant(ctx context.Context, ttl int64) error {
-	const endedTTL = 60 // for a lease that has just ended, whose keys' deletions are on their way
 	create := func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
-		reply, err := clientv3.RetryLeaseClient(l.in.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: cmp.Or(ttl, endedTTL)})
+		reply, err := clientv3.RetryLeaseClient(l.in.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: ttl})
 		return reply, rpctypes.Error(err)
 	}
 	if _, err := call(ctx, l.in, create); !errors.Is(err, rpctypes.ErrLeaseExist) {
 		return err
 	}
-	old, err := l.renew(ctx)
+	old, err := l.renew(ctx, ttl)
 	switch {
 	case errors.Is(err, rpctypes.ErrLeaseNotFound): // it has just expired. A revoke with no answer would bar this etcd from later runs
-	case err != nil || ttl == 0 || old.TTL == ttl:
+	case err != nil || old.TTL == ttl:
 		return err
 	default:
 		if err := l.in.revoke(ctx, l.id); err != nil {
@@ -198,7 +218,7 @@ func (m *exporter) settle(ctx context.Context) error {
 			return nil
 		}
 		g.from = time.Now()
-		_, err = l.renew(ctx)
+		_, err = l.renew(ctx, g.ttl)
 		return err
 	})
 	return errors.Join(err, m.checkLead(ctx, 0))

@@ -21,8 +21,8 @@ import (
 // by revision, and changes its objects faster than etcd could take them in order.
 var objectMarks = []string{"k8s\x00", "k8s:enc:", "\xd9\xd9\xf7", `{"apiVersion":`, `{"kind":`}
 
-func (m *exporter) isObject(kv *keyValue) bool {
-	return bytes.HasPrefix(kv.Key, []byte(m.cluster.EtcdPrefix)) &&
+func (t *transfer) isObject(kv *keyValue) bool {
+	return bytes.HasPrefix(kv.Key, []byte(t.cluster.EtcdPrefix)) &&
 		slices.ContainsFunc(objectMarks, func(mark string) bool { return bytes.HasPrefix(kv.Value, []byte(mark)) })
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -25,6 +26,8 @@ type importer struct {
 
 	watching bool      // the import has a watcher of its own on each etcd
 	left     []clients // of each etcd, as last counted
+
+	apiservers sync.Map // has the ID of each lease that one of Kubernetes' objects has had
 }
 
 // Import copies the etcds into a new cluster. Keys keep their revisions,
@@ -42,7 +45,7 @@ func Import(ctx context.Context, o Options) error {
 	defer shards.close()
 	m := &importer{etcds: etcds, shards: shards, options: o, name: etcds.name()}
 	m.transfer = newTransfer(o.Cluster, etcds, shards, livecopy.SameInAll, o.Progress)
-	m.Hold = m.holdLease
+	m.Hold, m.Note = m.holdLease, m.noteLease
 
 	found, err := m.takeOver(ctx)
 	switch {

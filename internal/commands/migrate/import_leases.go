@@ -38,6 +38,13 @@ func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	return holder.Borrow(ctx, keeper.Shard, use.ID)
 }
 
+// noteLease finds kube-apiserver's leases, which it never renews. Any other's first keep-alive may be yet to come.
+func (m *importer) noteLease(kv *keyValue) {
+	if kv.Lease != 0 && m.isObject(kv) {
+		m.apiservers.LoadOrStore(kv.Lease, true)
+	}
+}
+
 func (s *shard) loadLeases(ctx context.Context, leases []shardapi.LoadedLease) error {
 	for batch := range slices.Chunk(leases, 10_000) {
 		if err := s.Step(ctx, shardapi.Step{Op: shardapi.OpLoad, Body: shardapi.Load{Leases: batch}.Append(nil)}); err != nil {
@@ -77,7 +84,10 @@ func (m *importer) settle(ctx context.Context) error {
 	m.countClients(ctx)
 	loads, lasting := map[*shard][]shardapi.LoadedLease{}, map[livecopy.LeaseUse]bool{}
 	for i, e := range m.etcds.all {
-		leases, err := e.timedLeases(ctx, m.left[i].mayRenew())
+		leases, err := e.timedLeases(ctx, func(id int64) bool {
+			_, unrenewed := m.apiservers.Load(id)
+			return !unrenewed || m.left[i].mayRenew()
+		})
 		if err != nil {
 			return err
 		}
@@ -135,9 +145,9 @@ func (m *importer) targetsOf(e *etcd) (keepers []*shard) {
 }
 
 // timedLeases returns a fenced etcd's leases with the time that each must be given. No fence stops
-// keep-alives, which do not pass through etcd's log. So where clients renew, a lease has to
+// keep-alives, which do not pass through etcd's log. So if a client may renew it, a lease has to
 // outlast any renewal that etcd confirms before they have moved.
-func (e *etcd) timedLeases(ctx context.Context, renewed bool) (leases []shardapi.LoadedLease, err error) {
+func (e *etcd) timedLeases(ctx context.Context, mayRenew func(id int64) bool) (leases []shardapi.LoadedLease, err error) {
 	listed, err := e.currentLeases(ctx)
 	if err != nil {
 		return nil, err
@@ -150,7 +160,7 @@ func (e *etcd) timedLeases(ctx context.Context, renewed bool) (leases []shardapi
 		}
 		// etcd rounds the time down, and a lease must never end early.
 		lease := shardapi.LoadedLease{ID: int64(l.ID), TTL: left.GrantedTTL, Remaining: time.Duration(max(left.TTL+1, 0)) * time.Second}
-		if renewed && left.TTL >= 0 {
+		if mayRenew(lease.ID) && left.TTL >= 0 {
 			lease.Remaining = time.Duration(left.GrantedTTL)*time.Second + timeToMove
 		}
 		mu.Lock()
