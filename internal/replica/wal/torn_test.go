@@ -48,7 +48,7 @@ func TestASpoiltEndOfAWholeWriteIsDamage(t *testing.T) {
 	for _, c := range []struct {
 		version uint64
 		size    int
-	}{{formatVersion, 65 << 10}, {2, 60 << 10}} { // neither can have been cut
+	}{{formatVersion, 65 << 10}, {3, 65 << 10}, {2, 60 << 10}} { // none can have been cut
 		m, path, _, end := largeWrite(t, c.size)
 		m.writtenBy(t, c.version)
 		contents := m.disk.Contents(path)

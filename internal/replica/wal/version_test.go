@@ -24,7 +24,7 @@ func (m *machine) newestVersion(t *testing.T) uint64 {
 }
 
 func TestOlderBuildsRefuseALogFromItsFirstNewEntry(t *testing.T) {
-	const lastReleased = 2
+	const lastReleased = 3
 	for name, store := range map[string]func(*Log) error{
 		"entry": func(l *Log) error { return l.Append([]*raftpb.Message{entriesMessage(22, 3, 10)}) },
 		"peer's snapshot": func(l *Log) error {

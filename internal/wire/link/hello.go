@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 7
+const Version = 8
 
 const (
 	magic         = "keyspace"
