@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -32,8 +33,8 @@ var (
 	seed      = flag.Uint64("seed", 1, "decides the requests and the random faults")
 )
 
-// TestMain runs two clusters at a time unless -parallel says otherwise: on a small
-// or busy machine, one process cannot be the clients of many more.
+// TestMain runs two clusters at a time unless -parallel says otherwise: on a busy machine, one process cannot be
+// the clients of many more. A cluster and its load need two cores, so with fewer than four it runs one.
 func TestMain(m *testing.M) {
 	if os.Getenv(proxyVariable) != "" {
 		if err := runProxy(); err != nil {
@@ -41,7 +42,8 @@ func TestMain(m *testing.M) {
 		}
 		return
 	}
-	if err := flag.Set("test.parallel", "2"); err != nil {
+	clusters := min(2, max(1, runtime.GOMAXPROCS(0)/2))
+	if err := flag.Set("test.parallel", fmt.Sprint(clusters)); err != nil {
 		panic(err)
 	}
 	m.Run()
