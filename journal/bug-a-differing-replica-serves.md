@@ -25,7 +25,7 @@ A replica gives up its data only if more replicas that are no copies agree than 
 
 The source is not noted. A copy of a replica that has since gone wrong could then keep its vote, but chains of copies would have to be followed. A file beside the log was rejected, since it would not be atomic with the snapshot.
 The index is in the trailer of each write of the log, where earlier formats read as 0, and is left out while it is 0.
-At first it was always written. That byte changed the course of the simulation, and `TestSlowDisksEverywhereMakeNobodySick` called a replica sick at one of its two seeds. Without this change it does so at 2 seeds of 500, so that test rests on luck, which was not mended.
+At first it was always written. That byte changed the course of the simulation, and `TestSlowDisksEverywhereMakeNobodySick` called a replica sick at one of its two seeds. Without this change it does so at 2 seeds of 500, which was [a bug of its own](bug-a-waiting-peer-looks-quick.md).
 After a snapshot, a growth or a recovery, a difference that arises within up to 45 minutes may need an operator.
 A sound replica that falls behind the log of a leader that differs still takes its snapshot.
 

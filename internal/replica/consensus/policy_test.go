@@ -29,3 +29,26 @@ func TestFailingHandoversLeaveTimeForWrites(t *testing.T) {
 		t.Errorf("handovers took %d ticks of %d, %d of them in the second half", held, ticks, heldLately)
 	}
 }
+
+// Every disk has just taken 6 ticks, and one now takes 16 for two syncs. That is slow only if the others get on meanwhile.
+func TestPeersThatOnlyWaitDoNotMakeAReplicaLookSlow(t *testing.T) {
+	for headway, want := range map[uint64]Illness{0: "", 1: SlowDisk} {
+		s := leaderScript(t)
+		quick, slow := s.others[0], s.others[1]
+		for _, id := range s.voters {
+			s.chartOf(id).peak = 6
+		}
+		for wait := 1; wait <= 16; wait++ {
+			s.now++
+			for from, m := range map[uint64]Message{quick: {Applied: headway * uint64(wait)}, slow: {DiskTicks: wait}} {
+				m.From, m.Proven, m.Applied = from, true, s.applied.Index+m.Applied
+				m.Raft = &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &s.id, Term: new(s.Term())}
+				s.Step(m)
+			}
+			s.examine()
+		}
+		if got := s.chartOf(slow).illness; got != want {
+			t.Errorf("while its peer applies %d entries a tick, its illness is %q", headway, got)
+		}
+	}
+}

@@ -12,6 +12,8 @@ const (
 	sickScore    = 40
 	mendPerTick  = 2
 
+	fadeTicks, idleFadeTicks = 2, 8 // see fadePeak
+
 	// A follower says what it has applied only when it answers, so that news may be this old.
 	reportTicks = idleHeartbeatTicks + 2*heartbeatTicks
 )
@@ -33,6 +35,8 @@ type chart struct {
 	peak  int // of recent waits; it fades, since a shared stall may end later for one replica than for another
 	score int
 
+	fadedAt uint64 // the index that it had applied when peak last fell
+
 	illness Illness
 	wellAt  int // since when it has been answering, reached by all routers and not ill
 
@@ -47,9 +51,8 @@ func (n *Node) examine() {
 	var causes [8]Illness
 	for i, id := range n.voters {
 		c := n.chartOf(id)
-		if c.wait, causes[i%len(causes)] = n.longestWait(id, c); n.now%2 == 0 {
-			c.peak--
-		}
+		c.wait, causes[i%len(causes)] = n.longestWait(id, c)
+		n.fadePeak(id, c)
 		c.peak = min(max(c.peak, c.wait), maxTimeoutTicks)
 	}
 	for i, id := range n.voters {
@@ -76,6 +79,17 @@ func (n *Node) examine() {
 		if c.illness != "" || n.isUnreached(id) {
 			c.wellAt = n.now
 		}
+	}
+}
+
+// fadePeak is slow for a replica that has applied nothing new. It may only be waiting for the others, which does not show that it is quick.
+func (n *Node) fadePeak(id uint64, c *chart) {
+	applied := n.AppliedBy(id)
+	if id == n.id {
+		applied = n.applied.Index
+	}
+	if n.now%idleFadeTicks == 0 || n.now%fadeTicks == 0 && applied != c.fadedAt {
+		c.peak, c.fadedAt = c.peak-1, applied
 	}
 }
 

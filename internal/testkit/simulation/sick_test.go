@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -68,8 +69,9 @@ func TestSlowDisksEverywhereMakeNobodySick(t *testing.T) {
 		for _, m := range w.machines {
 			m.syncTakes = 200 * time.Millisecond
 		}
-		if w.runUntil(20*time.Second, func() bool { return w.highestTerm() != term || leader.process.node.IllnessOf(2) != "" }) {
-			t.Errorf("seed %d: the term went from %d to %d, or replica 2 is called sick", seed, term, w.highestTerm())
+		sick := func(m *machine) bool { return leader.process.node.IllnessOf(m.id) != "" }
+		if w.runUntil(20*time.Second, func() bool { return w.highestTerm() != term || slices.ContainsFunc(w.machines, sick) }) {
+			t.Errorf("seed %d: the term went from %d to %d, or a replica is called sick", seed, term, w.highestTerm())
 		}
 	})
 }
