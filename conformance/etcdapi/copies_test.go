@@ -393,3 +393,49 @@ func TestAHolderAnswersReadsWhileItsLenderIsDown(t *testing.T) {
 		t.Errorf("20 reads took %v, though none should wait", took)
 	}
 }
+
+// Only one of the two can have its way: the shard's own lease, or the copy that the write needs.
+func TestAWriteRacesWithAGrantOfItsLeasesIDInItsShard(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [pods, {name: events, stripes: 2}]"})
+	unified := cluster.Client("")
+	for shard, prefix := range map[string]string{"pods": podKey, "events": eventKey} {
+		own := cluster.Client(shard)
+		t.Run(shard, func(t *testing.T) {
+			const rounds = 60
+			var took time.Duration // by a write that made a copy
+			for round := range int64(rounds) {
+				id, key := int64(len(shard))*rounds+round, fmt.Sprint(prefix, round)
+				lease := clientv3.WithLease(clientv3.LeaseID(id))
+				write := clientv3.OpPut(key, "", lease)
+				if round%2 == 1 {
+					write = clientv3.OpTxn(nil, []clientv3.Op{write}, nil)
+				}
+				must(t, grantID(within(t), unified, id, 600))
+				granted, began := make(chan error, 1), time.Now()
+				grant := func() { granted <- grantID(within(t), own, id, 600) }
+				if round > 0 {
+					time.AfterFunc(took*time.Duration(round%20)/40, grant)
+				}
+				_, writeErr := unified.Do(within(t), write)
+				if writeErr == nil {
+					took = time.Since(began)
+				}
+				if round == 0 {
+					grant()
+				}
+				grantErr := <-granted
+				if (writeErr == nil) == (grantErr == nil) || !errors.Is(errors.Join(writeErr, grantErr), rpctypes.ErrLeaseExist) {
+					t.Fatalf("the write gave %v, and the grant %v", writeErr, grantErr)
+				}
+				if grantErr == nil {
+					put(t, own, key, "", lease)
+				}
+				listed, err := unified.TimeToLive(within(t), clientv3.LeaseID(id), clientv3.WithAttachedKeys())
+				if must(t, err); (len(listed.Keys) == 1) != (writeErr == nil) {
+					t.Fatalf("the write gave %v, and its lease has the keys %q", writeErr, listed.Keys)
+				}
+			}
+		})
+	}
+}

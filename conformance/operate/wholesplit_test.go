@@ -203,6 +203,12 @@ func TestTwoPortsRaceToUseOneLeaseIDAfterASplit(t *testing.T) {
 		if (errs[0] == nil) == (errs[1] == nil) || !errors.Is(errors.Join(errs[:]...), rpctypes.ErrLeaseExist) {
 			t.Fatalf("two leases with the ID %d gave %v, and only one can have keys in a shard", 1+id, errs)
 		}
+		for i, client := range clients {
+			lease, err := client.TimeToLive(patient(t), clientv3.LeaseID(1+id), clientv3.WithAttachedKeys())
+			if check(t, err); (len(lease.Keys) == 1) != (errs[i] == nil) {
+				t.Fatalf("a put gave %v, and its lease has the keys %q", errs[i], lease.Keys)
+			}
+		}
 	}
 }
 

@@ -49,21 +49,26 @@ func (r *renewal) meetsDeniedKey() bool {
 	ctx, cancel := context.WithTimeout(r.stream.Context(), keyCheckTime)
 	defer cancel()
 	p, identity := r.port, trust.Identity(r.stream.Peer().TLS)
-	hasDeniedKey := func(s *shard) bool {
+	hasDeniedKey := func(s *shard, c shardapi.LeaseCopy) bool {
 		if !p.restrictsIn(s.Shard, identity, access.Put) || !s.client.View().Healthy {
 			return false
 		}
 		lease, err := s.leaseHere(ctx, r.claim.ticket, askingKeys(r.id), false)
-		return err == nil && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, access.Put, key, nil) })
+		denied := err == nil && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, access.Put, key, nil) })
+		if !denied || s == p.home {
+			return denied
+		}
+		another, _ := s.isOfAnother(ctx, lease, c, p.home)
+		return !another
 	}
-	if denied := hasDeniedKey(p.home); denied || !p.lends() {
+	if denied := hasDeniedKey(p.home, shardapi.LeaseCopy{}); denied || !p.lends() {
 		return denied
 	}
 	listed := p.home.client.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseCopies, Body: codec.AppendInt(nil, r.id)})
 	copies, _ := shardapi.ParseLeaseCopies(listed.Body) // none, if the read has failed
 	return slices.ContainsFunc(copies, func(c shardapi.LeaseCopy) bool {
 		if holder := p.shards[p.cluster.Shard(c.Shard)]; holder != nil {
-			return hasDeniedKey(holder)
+			return hasDeniedKey(holder, c)
 		}
 		return p.hides(c, identity, access.Put)
 	})

@@ -46,61 +46,69 @@ func (c claim) submitUnlessOwned(call *rpc.Call, op shardapi.Op, lender *shard, 
 		defer c.stopWaiting()
 		ctx, cancel := context.WithDeadline(call.Context(), c.limit())
 		defer cancel()
+		var loans []byte
 		for _, id := range leases {
-			if err := c.shard.checkLeaseIsOf(ctx, lender, id, c.ticket.Flow); err != nil {
+			loan, err := c.shard.loanFrom(ctx, lender, id, c.ticket.Flow)
+			if err != nil {
 				c.fail(call, notInDoubt(err))
 				return
 			}
+			loans = loan.Append(loans)
 		}
-		submit(call, c, op, call.Body(), lender)
+		submit(call, c, op, etcdwire.WithLoans(call.Body(), loans), lender)
 	}()
 }
 
-// checkLeaseIsOf fails if s has a lease with that ID which is not a copy of lender's.
-func (s *shard) checkLeaseIsOf(ctx context.Context, lender *shard, id int64, flow admission.Flow) error {
+// loanFrom fails if s has a lease with that ID which is not a copy of lender's. With the loan, the log refuses one that comes afterwards.
+func (s *shard) loanFrom(ctx context.Context, lender *shard, id int64, flow admission.Flow) (shardapi.Loan, error) {
+	none := shardapi.Loan{ID: id}
 	reply := s.readLatest(ctx, shardapi.OpLeaseTimeToLive, needingAudits(encodeInts(id), s.Name))
 	if reply.Code == shardapi.Unaudited { // its own recovery may have brought back the copy of an earlier grant
 		if err := s.awaitAudits(ctx, s.Name); err != nil {
-			return err
+			return none, err
 		}
-		return s.checkLeaseIsOf(ctx, lender, id, flow)
+		return s.loanFrom(ctx, lender, id, flow)
 	}
 	left, _ := etcdwire.Int(reply.Body, 3)
 	switch granted, _ := etcdwire.Int(reply.Body, 4); {
 	case reply.Code != shardapi.OK:
-		return errorOf(reply)
+		return none, errorOf(reply)
 	case granted > 0: // a copy has no TTL
-		return outcome{code: shardapi.LeaseExists}
-	case len(s.router.cluster.Lenders(s.Shard)) < 2:
-		return nil
-	case left == -1: // the copy is made first, or another lender's could come before the write
-		return s.adoptOnce(ctx, lender, id, flow)
+		return none, outcome{code: shardapi.LeaseExists}
+	case s.hasOneLender():
+		return shardapi.Loan{ID: id, AnyCopy: true}, nil
+	case left == -1: // the loan must name the copy, so that is made first
+		if err := s.adoptOnce(ctx, lender, id, flow); err != nil {
+			return none, err
+		}
 	}
 	// A lender records a copy before it is made and until it has ended, so the record is read between two looks at the copy.
-	held, err := s.heldCopy(ctx, id)
+	held, revision, err := s.heldCopy(ctx, id)
 	if err != nil || held.ID != id {
-		return err
+		return none, err
 	}
 	if recorded, err := lender.copiesOf(ctx, id); err != nil || slices.Contains(recorded, held) {
-		return err
+		return shardapi.Loan{ID: id, Serial: held.Serial, Before: revision + 1}, err
 	}
-	if still, err := s.heldCopy(ctx, id); err != nil || still != held {
-		return err
+	if still, _, err := s.heldCopy(ctx, id); err != nil || still != held {
+		return none, err
 	}
-	return outcome{code: shardapi.LeaseExists}
+	return none, outcome{code: shardapi.LeaseExists}
 }
 
-// heldCopy returns the copy that s has of a lease, or none.
-func (s *shard) heldCopy(ctx context.Context, id int64) (shardapi.LeaseCopy, error) {
+func (s *shard) hasOneLender() bool { return len(s.router.cluster.Lenders(s.Shard)) < 2 }
+
+// heldCopy returns the copy that s has of a lease, or none, and the revision at which it looked.
+func (s *shard) heldCopy(ctx context.Context, id int64) (shardapi.LeaseCopy, int64, error) {
 	reply := s.readLatest(ctx, shardapi.OpHeldCopies, codec.AppendInt(nil, id))
 	if err := errorOf(reply); err != nil {
-		return shardapi.LeaseCopy{}, err
+		return shardapi.LeaseCopy{}, 0, err
 	}
 	held, err := shardapi.ParseLeaseCopies(reply.Body)
 	if len(held) == 0 || held[0].ID != id {
-		return shardapi.LeaseCopy{}, err
+		return shardapi.LeaseCopy{}, 0, err
 	}
-	return shardapi.LeaseCopy{ID: id, Serial: held[0].Serial, Shard: s.Name}, nil
+	return shardapi.LeaseCopy{ID: id, Serial: held[0].Serial, Shard: s.Name}, reply.Revision, nil
 }
 
 // adoptAndResend runs a write again once its shard has copies of the leases that it names.

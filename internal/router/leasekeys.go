@@ -44,7 +44,11 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 		if err != nil {
 			return nil, err
 		}
-		lease.Keys = append(lease.Keys, held.Keys...)
+		if another, err := s.isOfAnother(ctx, held, c, p.home); err != nil {
+			return nil, err
+		} else if !another {
+			lease.Keys = append(lease.Keys, held.Keys...)
+		}
 	}
 	if taker == nil && cutover == p.cluster.PendingCutover() {
 		return lease, nil
@@ -69,6 +73,22 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 
 // askingKeys returns a TimeToLive that asks for a lease's keys.
 func askingKeys(id int64) []byte { return encodeInts(id, etcdwire.Flag(true)) }
+
+// isOfAnother reports whether the keys that s has listed are not those of c, which lender has on record.
+// A copy is recorded first, and is never made if another lease with its ID gets to s before it.
+func (s *shard) isOfAnother(ctx context.Context, listed *pb.LeaseTimeToLiveResponse, c shardapi.LeaseCopy, lender *shard) (bool, error) {
+	if listed.GrantedTTL > 0 { // a copy has no TTL
+		return true, nil
+	}
+	if len(listed.Keys) == 0 || s.hasOneLender() || shardapi.IsDefaultShardsID(c.ID) {
+		return false, nil
+	}
+	if held, _, err := s.heldCopy(ctx, c.ID); err != nil || held == c {
+		return false, err
+	}
+	owner, err := s.lenderOf(ctx, c.ID) // none, if a recovery has left the copy for the audit
+	return owner != nil && owner.Name != lender.Name, err
+}
 
 // leaseHere leaves out the keys that s has given to another shard, and has yet to discard.
 func (s *shard) leaseHere(ctx context.Context, t admission.Ticket, request []byte, linearizable bool) (*pb.LeaseTimeToLiveResponse, error) {

@@ -195,7 +195,7 @@ func (s *shard) settleSeal(ctx context.Context, id int64, flow admission.Flow) e
 
 // lenderOf returns the shard that has s's copy of a lease on record, or nil if the copy has gone.
 func (s *shard) lenderOf(ctx context.Context, id int64) (*shard, error) {
-	held, err := s.heldCopy(ctx, id)
+	held, _, err := s.heldCopy(ctx, id)
 	if err != nil || held.ID != id {
 		return nil, err
 	}

@@ -145,6 +145,8 @@ func (w *write) Done(reply shardapi.Reply) {
 	case reply.Code == shardapi.LeaseNotFound && w.lender != nil && !w.adopted:
 		go w.adoptAndResend()
 		return
+	case reply.Code == shardapi.LeaseChanged && w.lender != nil: // the copy is not the one of its loan
+		w.claim.fail(w.call, outcome{shardapi.Refused, crowdedRetryAfter})
 	case reply.Code == shardapi.LeaseSealed:
 		go w.unsealAndResend()
 		return

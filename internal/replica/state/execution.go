@@ -168,7 +168,7 @@ func (x *execution) prepare() (code shardapi.Code) {
 	if x.store.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
-	ops := x.request.Ops
+	ops, loans := x.request.Ops, x.request.Loans()
 	x.succeeded = slices.Grow(x.succeeded[:0], len(ops))[:len(ops)]
 	mayBeLarge := len(ops) > MaxResponseBytes/(2*etcdwire.MaxRequestBytes) || x.limits.ReplyBytes > 0 && len(ops) > fewOps
 	x.eachOnPath(0, func(i int) bool {
@@ -176,7 +176,12 @@ func (x *execution) prepare() (code shardapi.Code) {
 		case etcdwire.Txn:
 			x.succeeded[i] = x.holds(op)
 		case etcdwire.Put:
-			code = x.checkPut(op)
+			if loan, ok := loans[op.Lease]; ok {
+				code = x.store.checkLoan(loan)
+			}
+			if code == shardapi.OK {
+				code = x.checkPut(op)
+			}
 		case etcdwire.Range:
 			mayBeLarge = mayBeLarge || len(op.End) > 0
 			if op.Revision != 0 {

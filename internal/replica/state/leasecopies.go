@@ -187,6 +187,19 @@ func (s *Store) adopt(c, replaced shardapi.LeaseCopy) shardapi.Code {
 	return shardapi.OK
 }
 
+// checkLoan fails if the store has another lease with the loan's ID than the one that is meant.
+func (s *Store) checkLoan(loan shardapi.Loan) shardapi.Code {
+	switch held, exists := s.leases.get(loan.ID); {
+	case !exists:
+	case !held.isCopy():
+		return shardapi.LeaseExists
+	case loan.AnyCopy:
+	case held.date >= loan.Before || s.stripe == nil && held.serial != loan.Serial:
+		return shardapi.LeaseChanged
+	}
+	return shardapi.OK
+}
+
 func (s *Store) endCopies(copies []shardapi.LeaseCopy) (ended int64) {
 	for budget := int64(endCopyBudget); budget > 0 && int(ended) < len(copies); ended++ {
 		c := copies[ended]

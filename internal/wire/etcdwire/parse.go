@@ -86,6 +86,8 @@ func (o *Op) parsePut(body []byte) error {
 			o.IgnoreValue = f.number != 0
 		case 6<<3 | varintField:
 			o.IgnoreLease = f.number != 0
+		case loansField<<3 | bytesField:
+			o.loans = f.data
 		}
 	}
 	switch err := checkKeyed(&f, o.Key); {
@@ -183,6 +185,8 @@ func (r *Request) parseTxn(at int, body []byte, room int) error {
 			if l.count++; l.count == 1 {
 				l.tag, l.first, l.rest = f.tag, f.data, f.rest
 			}
+		} else if f.tag == loansField<<3|bytesField {
+			r.Ops[at].loans = f.data
 		}
 	}
 	if f.bad {

@@ -66,6 +66,8 @@ type Op struct {
 	FirstCompare, EndCompare, Else int
 	// Next is the index of the first Op that is not nested in this one.
 	Next int
+
+	loans []byte // see loansField
 }
 
 // A Compare is one condition of a Txn.
@@ -122,7 +124,7 @@ func (r *Request) Parse(op shardapi.Op, body []byte) error {
 		return ErrMalformed
 	case r.writesKeyTwice():
 		return rpctypes.ErrGRPCDuplicateKey
-	case len(body) > MaxRequestBytes:
+	case len(body)-r.loanBytes() > MaxRequestBytes:
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
 	return nil

@@ -38,6 +38,26 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 	return copies, nil
 }
 
+// A Loan says that a write means another shard's lease by an ID. A put that names the ID gets LeaseExists
+// if the shard has a lease of its own with it, and LeaseChanged if it has another copy than the one that the router has checked.
+type Loan struct {
+	ID      int64
+	AnyCopy bool // the shard has one lender, so there is nothing to check
+	Serial  uint64
+	// Before is above the revision at which the router saw the copy, or is 0 if it saw none. Stripes know no serials, and go by this.
+	Before int64
+}
+
+// Append appends the loan's encoding to b.
+func (l Loan) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendUint(codec.AppendBool(codec.AppendInt(b, l.ID), l.AnyCopy), l.Serial), l.Before)
+}
+
+// ReadLoan reads what Loan.Append wrote.
+func ReadLoan(r *codec.Reader) Loan {
+	return Loan{ID: r.Int(), AnyCopy: r.Bool(), Serial: r.Uint(), Before: r.Int()}
+}
+
 // AuditsField of a grant, a revoke or an OpLeaseTimeToLive may hold a run of shards' names. In a shard that has been restored
 // or recovered, the request then gets Unaudited unless the copies in each of them have been audited since.
 const AuditsField = 15

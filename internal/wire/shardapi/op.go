@@ -20,9 +20,9 @@ type Op uint8
 // Writes go through the log.
 const (
 	OpOpenSession    Op = iota + 1 // no body; opens Command.Session
-	OpPut                          // etcd's
+	OpPut                          // etcd's, perhaps with Loans: see etcdwire.WithLoans
 	OpDeleteRange                  // etcd's
-	OpTxn                          // etcd's
+	OpTxn                          // etcd's, perhaps with Loans
 	OpCompact                      // etcd's
 	OpLeaseGrant                   // etcd's; the router has filled in the ID, and perhaps a number for the client's identity as field 5
 	OpLeaseRevoke                  // etcd's, perhaps with a condition: that the lease has the seal whose number is field 2, or NoCopies
@@ -112,7 +112,7 @@ const (
 	AlarmedNoSpace // a client has raised that alarm
 	AlarmedCorrupt
 	Superseded   // a later run has taken the move over, or the run's fence has lapsed
-	LeaseChanged // the condition of a revoke or a keep-alive does not hold
+	LeaseChanged // the condition of a revoke, a keep-alive or a Loan does not hold
 	LeaseSealed  // a put names a lease that has a LeaseSeal. For a read, Reply.Body is a run of varint IDs and seal numbers
 	Unaudited    // see AuditsField
 )

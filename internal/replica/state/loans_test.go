@@ -1,0 +1,42 @@
+package state
+
+import (
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func TestAWriteTakesOnlyTheLeaseOfItsLoan(t *testing.T) {
+	const id = 7
+	s := newShard(t)
+	put := &pb.PutRequest{Key: []byte("key"), Lease: id}
+	puts := []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: put}}}
+	try := func(loan shardapi.Loan, want shardapi.Code) {
+		t.Helper()
+		forged := etcdwire.WithLoans(encode(put), shardapi.Loan{ID: id + 1}.Append(nil))
+		s.do(shardapi.OpPut, etcdwire.WithLoans(forged, loan.Append(nil)), want)
+		s.do(shardapi.OpTxn, etcdwire.WithLoans(encode(&pb.TxnRequest{Success: puts}), loan.Append(nil)), want)
+		s.do(shardapi.OpTxn, etcdwire.WithLoans(encode(&pb.TxnRequest{Failure: puts}), loan.Append(nil)), shardapi.OK)
+	}
+	first, second := shardapi.LeaseCopy{ID: id, Serial: 1}.Append(nil), shardapi.LeaseCopy{ID: id, Serial: 2}.Append(nil)
+	anyCopy, ofFirst, none := shardapi.Loan{ID: id, AnyCopy: true}, shardapi.Loan{ID: id, Serial: 1, Before: 2}, shardapi.Loan{ID: id}
+	try(anyCopy, shardapi.LeaseNotFound)
+
+	s.do(shardapi.OpLeaseAdopt, first, shardapi.OK)
+	try(anyCopy, shardapi.OK)
+	try(ofFirst, shardapi.OK)
+	try(none, shardapi.LeaseChanged)
+
+	s.do(shardapi.OpLeaseEndCopy, first, shardapi.OK)
+	s.do(shardapi.OpLeaseAdopt, second, shardapi.OK)
+	try(ofFirst, shardapi.LeaseChanged)
+
+	s.do(shardapi.OpLeaseEndCopy, second, shardapi.OK)
+	s.grant(id, 600, shardapi.OK)
+	s.put("own", nil, id)
+	try(anyCopy, shardapi.LeaseExists)
+	try(ofFirst, shardapi.LeaseExists)
+}
