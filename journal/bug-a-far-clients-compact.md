@@ -6,7 +6,7 @@
 
 **Cause.** The other shards are compacted by an age that is read once. [Tying every write to its client](bug-untied-writes.md) tied these too, so they waited for the client's pings while the age stood still.
 
-**Fix.** They follow from a Compact that has been applied, so they are no longer tied. A shard that is slow to take the write still moves the cut by that delay, which is at most a second.
+**Fix.** They follow from a Compact that has been applied, so they are no longer tied. A shard that is slow to take the write still moved the cut by that delay, [until later](bug-a-late-shard-compacts-too-much.md).
 
 **Cost.** A canceled Compact could then [reach another shard after a read](bug-a-canceled-compact-goes-on.md). The fix for that ties these writes again, with a revision in place of the age.
 

@@ -129,6 +129,33 @@ func TestAFarClientsCompactKeepsLaterHistoryOfOtherShards(t *testing.T) {
 	get(t, near, podKey, clientv3.WithRev(later))
 }
 
+func TestACompactKeepsLaterHistoryOfAShardThatAnswersLate(t *testing.T) {
+	t.Parallel()
+	for name, replicas := range map[string]int{"a pause": 1, "a failover": 3} {
+		t.Run(name, func(t *testing.T) {
+			cluster := harness.Start(t, harness.Options{Config: fmt.Sprintf("shards: [{name: pods, replicas: %d}, {name: default, replicas: 1}]", replicas)})
+			client := cluster.Client("")
+			put(t, client, podKey, "")
+			leader := harness.Find(cluster.Status(), cluster.Leader("pods")).PID
+			put(t, client, defaultKey, "")
+			time.Sleep(100 * time.Millisecond)
+			older := put(t, client, defaultKey, "")
+			later := put(t, client, podKey, "")
+			put(t, client, podKey, "")
+			must(t, syscall.Kill(leader, syscall.SIGSTOP)) // with no status, which would wait for it
+			resumed := make(chan error, 1)
+			time.AfterFunc(600*time.Millisecond, func() { resumed <- syscall.Kill(leader, syscall.SIGCONT) })
+			_, err := client.Compact(within(t), older)
+			must(t, errors.Join(err, <-resumed))
+			eventually(t, "an answer of the pods", func() bool {
+				_, err = client.Get(within(t), podKey, clientv3.WithRev(later))
+				return err == nil || errors.Is(err, rpctypes.ErrCompacted)
+			})
+			must(t, err)
+		})
+	}
+}
+
 func TestAReadOfAnotherShardSettlesACanceledCompact(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})

@@ -12,9 +12,12 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// compactOthersTime is how long a Compact on the unified port waits for the
-// other shards to answer. One that misses it still compacts by age.
+// compactOthersTime is how long a Compact on the unified port waits for each
+// answer of another shard. One that misses it still compacts by age.
 const compactOthersTime = time.Second
+
+// firstAgeAllowance is how long a shard is first expected to take to turn an age into a revision.
+const firstAgeAllowance = 50 * time.Millisecond
 
 func (p *port) compact(call *rpc.Call) {
 	c, fields, ok := p.admitKeyless(call, access.Compact)
@@ -27,37 +30,57 @@ func (p *port) compact(call *rpc.Call) {
 		return
 	}
 	c.serve(call, func(ctx context.Context) (response, error) {
+		began := time.Now()
 		reply := p.home.client.Do(ctx, shardapi.OpCompact, encodeInts(revision), c.ticket)
 		if reply.Code == shardapi.OK {
-			p.compactOthers(ctx, revision)
+			p.compactOthers(ctx, revision, began)
 		}
 		return p.home.respond(reply)
 	})
 }
 
 // compactOthers compacts each shard that is up to the time at which the default shard wrote revision.
-// Each of those writes is the client's own, so a read of that shard settles it.
-func (p *port) compactOthers(ctx context.Context, revision int64) {
+// Each of those writes is the client's own, so a read of that shard settles it. The default shard was compacted after began.
+func (p *port) compactOthers(ctx context.Context, revision int64, began time.Time) {
 	ctx, cancel := context.WithTimeout(ctx, compactOthersTime+shardapi.LongestHold) // which a far client's write may need
 	defer cancel()
 	// An age would go stale while it waited for the client, so it is first turned into a revision.
 	finding, stop := context.WithTimeout(presence.Detach(ctx), compactOthersTime)
 	defer stop()
-	age := p.home.readLatest(finding, shardapi.OpRevisionAge, codec.AppendInt(nil, revision))
-	if age.Code != shardapi.OK {
+	reply := p.home.readLatest(finding, shardapi.OpRevisionAge, codec.AppendInt(nil, revision))
+	age, err := shardapi.ParseAge(reply.Body)
+	if reply.Code != shardapi.OK || err != nil {
 		return
 	}
 	var compacting sync.WaitGroup
 	for _, s := range p.shards {
 		if s != p.home && s.client.View().Healthy {
 			compacting.Go(func() {
-				found := s.client.Do(finding, shardapi.OpRevisionOfAge, age.Body, housekeeping())
-				r := codec.NewReader(found.Body)
-				if own := r.Int(); found.Code == shardapi.OK && own > 0 {
+				// The age is as of the default shard's last entry, which is no older than the Compact.
+				if own := s.revisionBy(ctx, began.Add(-time.Duration(age))); own > 0 {
 					s.client.Do(ctx, shardapi.OpCompact, encodeInts(own), housekeeping())
 				}
 			})
 		}
 	}
 	compacting.Wait()
+}
+
+// revisionBy returns a revision that s had written by a time, or 0. The shard counts an age back from
+// whenever it takes the question, so that has an allowance for the wait, and an answer that took longer is not used.
+func (s *shard) revisionBy(ctx context.Context, when time.Time) int64 {
+	for allowance := firstAgeAllowance; ctx.Err() == nil; {
+		asked := time.Now()
+		asking, stop := context.WithTimeout(presence.Detach(ctx), compactOthersTime)
+		found := s.client.Do(asking, shardapi.OpRevisionOfAge, shardapi.Age(asked.Sub(when)+allowance).Append(nil), housekeeping())
+		took, r := time.Since(asked), codec.NewReader(found.Body)
+		switch stop(); {
+		case found.Code != shardapi.OK:
+			return 0
+		case took <= allowance:
+			return r.Int()
+		}
+		allowance = min(2*took, compactOthersTime)
+	}
+	return 0
 }
