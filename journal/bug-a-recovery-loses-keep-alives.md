@@ -15,3 +15,13 @@ A restore begins an epoch too, and its leases still resume with the time that th
 **What stays**, by reading. Every entry of the chosen log runs first. A lease that expires in a deposed leader's last, uncommitted entries is therefore gone, even if the next leader renewed it.
 
 **Tests.** `TestKeepAlivesThatARecoveryLosesEndNoLeaseEarly`, with real processes, and `TestOnlyARecoverysEpochRenewsLeases`.
+
+**Two bugs in this fix** were found by an independent test of recoveries, with real processes. The ordering groups' renewal had the same code.
+
+| How it showed | Cause | Fix |
+|---|---|---|
+| A lease of 10 s had 69 s left after an import, and 9 s after a recovery | The renewal set the deadline even if that was sooner | It keeps the later one |
+| A lease of 10 s had 50 s left after an export, a recovery 40 s later, and `reopen` | The TTL counted from the recovery, and the thaw then added the whole freeze | In a freeze it counts from the freeze's start, also for a lease that only the stripes remembered |
+
+A stripe's claim has one more byte that asks for these rules, so that those in 1b3e25a's logs replay as they ran.
+The tests are `TestARecoveryShortensNoLease` and `TestARecoveryAddsNoFreezeToLeases`.

@@ -334,7 +334,7 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
 		s.sessions, s.leases.audited = sessions{}, nil
 		if recovered { // the lost entries may have had keep-alives
-			s.renewLeases()
+			s.renewLeases(s.leaseClock(), true)
 		}
 	}
 	return shardapi.OK

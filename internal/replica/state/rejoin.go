@@ -25,7 +25,7 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, ForgottenDelete: p.ForgottenDelete}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, ForgottenDelete: p.ForgottenDelete, KeepsLeaseTime: true}
 	p.deletes.each(r.Done, func(d shardapi.Directive) { r.Claim.Deletes = append(r.Claim.Deletes, d) })
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
@@ -87,12 +87,12 @@ func (s *Store) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
 	if slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned && l.claimed == nil }) {
 		return shardapi.StripeAway
 	}
-	s.rejoinClaimants()
+	s.rejoinClaimants(r.Claim.KeepsLeaseTime)
 	return shardapi.OK
 }
 
 // rejoinClaimants takes stripes back. They may have lost changes that clients have seen, so the whole shard drops its history, which makes clients list again.
-func (s *Store) rejoinClaimants() {
+func (s *Store) rejoinClaimants(keepLeaseTime bool) {
 	var claimants []*ledger
 	var epoch uint64
 	var absences []shardapi.Absence
@@ -110,10 +110,14 @@ func (s *Store) rejoinClaimants() {
 			}
 		}
 	}
-	if s.leasesWait() {
-		s.renewLeases()
+	now := s.clock
+	if keepLeaseTime {
+		now = s.leaseClock()
 	}
-	s.learnLeases(claimants, dropDeadEnd(claimants))
+	if s.leasesWait() {
+		s.renewLeases(now, keepLeaseTime)
+	}
+	s.learnLeases(claimants, dropDeadEnd(claimants), now)
 	for _, l := range claimants {
 		r := l.claimed
 		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)

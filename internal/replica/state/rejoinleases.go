@@ -5,6 +5,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -36,7 +37,7 @@ func (s *Store) MayLackLease(c *shardapi.Command) bool {
 
 // learnLeases brings the group's leases up to what its stripes know. To end a lease deletes keys, so that
 // takes proof: the best informed stripe lacks it, and every stripe that has it stopped before that one did.
-func (s *Store) learnLeases(claimants []*ledger, f fork) {
+func (s *Store) learnLeases(claimants []*ledger, f fork, now time.Duration) {
 	witnesses := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return !l.overtaken() })
 	if len(witnesses) == 0 {
 		return
@@ -80,7 +81,7 @@ func (s *Store) learnLeases(claimants []*ledger, f fork) {
 			if f.ends[id] && held.Granted <= f.revision {
 				serial = cmp.Or(s.leases.reclaimCopies(id), serial)
 			}
-			s.leases.renew(lease{id: id, serial: serial, ttl: held.TTL, date: held.Granted}, s.clock)
+			s.leases.renew(lease{id: id, serial: serial, ttl: held.TTL, date: held.Granted}, now)
 		}
 	}
 }
@@ -94,8 +95,11 @@ func (cr *copyRecords) reclaimCopies(id int64) (serial uint64) {
 	return serial
 }
 
-func (s *Store) renewLeases() {
+// renewLeases starts each lease's TTL anew. With keepLonger it leaves one that has more left, as after an import.
+func (s *Store) renewLeases(now time.Duration, keepLonger bool) {
 	for _, l := range s.leases.byDeadline.Items() {
-		s.leases.renew(l, s.clock)
+		if !keepLonger || l.deadline-now < time.Duration(l.ttl)*time.Second {
+			s.leases.renew(l, now)
+		}
 	}
 }

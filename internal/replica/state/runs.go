@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -67,6 +68,9 @@ func (s *Store) freeze(body []byte) shardapi.Code {
 	}
 	return code
 }
+
+// leaseClock returns the time from which a TTL counts. It stands still in a freeze, since thaw adds all of that.
+func (s *Store) leaseClock() time.Duration { return cmp.Or(s.guard.frozenAt, s.clock) }
 
 // thaw gives each lease the time that it had left when a freeze began, if that has now ended.
 func (s *Store) thaw() {

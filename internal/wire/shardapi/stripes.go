@@ -195,6 +195,8 @@ type Claim struct {
 	Lineage  Lineage
 	// ForgottenDelete is the revision of the last range delete before Deletes, or 0.
 	ForgottenDelete int64
+	// KeepsLeaseTime is unset in the claims of earlier builds, whose renewal of leases could shorten one, and counted a freeze twice.
+	KeepsLeaseTime bool
 }
 
 // Append appends the report's encoding to b.
@@ -217,7 +219,10 @@ func (p Report) Append(b []byte) []byte {
 		return append(b, 0)
 	}
 	b = p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
-	return codec.AppendInt(b, p.Claim.ForgottenDelete)
+	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime {
+		b = codec.AppendBool(b, true)
+	}
+	return b
 }
 
 // ParseReport decodes what Report.Append wrote.
@@ -238,6 +243,7 @@ func ParseReport(b []byte) (Report, error) {
 		if r.Len() > 0 {
 			p.Claim.ForgottenDelete = r.Int()
 		}
+		p.Claim.KeepsLeaseTime = r.Len() > 0 && r.Bool()
 	}
 	return p, r.Err()
 }
