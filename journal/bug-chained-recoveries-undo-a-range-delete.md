@@ -30,3 +30,9 @@ unless one stripe has all deletes from there on as they were first issued. The n
 The check errs towards refusing: two stripes that each have the original of the other's repeat could do without it. Like the check for forgotten deletes, it sees only what a survivor has applied.
 
 **Tests.** `TestARepeatedRangeDeleteReachesAnotherStripeOrIsNoticed`, `TestARepeatedDeleteIsLackingUnlessAStripeHasItsOriginal` and, with real processes, `TestRecoverRefusesADeleteThatAStripeHasOnlyAsARepeat`.
+
+**A stripe that started late escaped both refusals.** An independent test of recoveries started the survivor with the repeat 3 s after `recover`, which exited 0 with 12 of 30 deleted keys back (4 of 4).
+The check ran once, and took a stripe that did not answer for one that knew of no delete.
+It now runs again just before the ordering group is forced, on the survivor chosen there and on the leaders of the restarted stripes, which have loaded their data.
+A refusal at that point leaves the stripes restarted and the ordering group down, and `--from` goes on from there.
+Refusing until every stripe answers was not built: a more current replica could still start after the check. The test is `TestAStripeThatStartsLateIsAskedForItsDeletesToo`.

@@ -354,4 +354,14 @@ func TestRecoverRefusesADeleteThatAStripeHasOnlyAsARepeat(t *testing.T) {
 	loseMost("leases")
 	loseMost("leases-s1")
 	refused(t, c, "--shard leases --from leases-3", "recover", "--shard", "leases", "--accept-data-loss", "--dir", c.Dir)
+
+	run(t, c, "recover", "--shard", "leases", "--from", "leases-3", "--accept-data-loss", "--dir", c.Dir)
+	c.WaitFor("the range delete to be repeated", func(adminapi.Status) bool {
+		_, err := client.Delete(patient(t), leaseKey, clientv3.WithPrefix())
+		return err == nil
+	})
+	put(t, client, leaseKey+"later", "v")
+	if left := list(t, client, leaseKey).Count; left != 1 {
+		t.Errorf("there are %d keys after following the advice and putting one", left)
+	}
 }

@@ -30,7 +30,7 @@ func missedForgottenDelete(ctx context.Context, client *adminapi.Client, group *
 	})
 }
 
-// checkLostDeletes refuses to recover an ordering group if it and a stripe have both missed a range delete that the other stripes cannot give it.
+// checkLostDeletes is vetSurvivors before anything is changed, as far as the replicas answer.
 func checkLostDeletes(ctx context.Context, client *adminapi.Client, shard *topology.Shard) error {
 	order := furthest(survey(ctx, client, shard))
 	stripes := make([]replica.Status, len(shard.Stripes))
@@ -38,6 +38,11 @@ func checkLostDeletes(ctx context.Context, client *adminapi.Client, shard *topol
 		stripes[stripe.Stripe] = furthest(survey(ctx, client, stripe))
 		return nil
 	})
+	return vetSurvivors(shard, &order, stripes)
+}
+
+// vetSurvivors refuses to recover an ordering group if it and a stripe have both missed a range delete that the other stripes cannot give it.
+func vetSurvivors(shard *topology.Shard, order *replica.Status, stripes []replica.Status) error {
 	for _, behind := range stripes {
 		if behind.ID != "" && lackDeleteAfter(stripes, max(order.Revision, behind.Revision)) {
 			return errDeleteForgotten(order.ID+" and "+behind.ID, shard, order.ID)

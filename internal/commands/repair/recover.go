@@ -24,6 +24,16 @@ var errUnconfirmed = errors.New("nothing was changed")
 // replicas that answer, or from the log of the one that from names. Writes that only the
 // others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
 func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
+	return recoverVetted(ctx, client, shard, from, acceptLoss, progress, func(survivor *replica.Status) error {
+		if missedForgottenDelete(ctx, client, shard, survivor) {
+			return errDeleteForgotten(survivor.ID, shard, survivor.ID)
+		}
+		return nil
+	})
+}
+
+// recoverVetted lets vet refuse the replica that it has chosen, unless from names that one.
+func recoverVetted(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	statuses, leader := settle(ctx, client, shard)
 	if leader != "" {
@@ -59,9 +69,12 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 		return fmt.Errorf("%d of the %d replicas must be running, if only with empty directories, and %d answer", quorum, len(statuses), answering)
 	case from == "" && slices.ContainsFunc(statuses, func(s *replica.Status) bool { return rivals(s, statuses[best]) }):
 		return errors.New("the replicas hold data from different foundings, restores or recoveries: name the one to keep with --from")
-	case from == "" && missedForgottenDelete(ctx, client, shard, statuses[best]):
-		return errDeleteForgotten(statuses[best].ID, shard, statuses[best].ID)
-	case !acceptLoss:
+	case from == "":
+		if err := vet(statuses[best]); err != nil {
+			return err
+		}
+	}
+	if !acceptLoss {
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
 

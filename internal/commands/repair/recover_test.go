@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -113,5 +114,48 @@ func TestARepeatedDeleteIsLackingUnlessAStripeHasItsOriginal(t *testing.T) {
 		if got := lackDeleteAfter([]replica.Status{{Revision: c.after}, repeater, c.other}, c.after); got != c.lacking {
 			t.Errorf("%s: got %v", name, got)
 		}
+	}
+}
+
+// playLateStripe answers for a stripe's only replica, which has not opened its log until it is told to stand down.
+func playLateStripe(t *testing.T, r *topology.Replica, loaded replica.Status) {
+	var opened, forced atomic.Bool
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		opened.CompareAndSwap(false, request.URL.Path == "/stand-down")
+		forced.CompareAndSwap(false, request.URL.Path == "/force")
+		s := replica.Status{LogClosed: true}
+		if opened.Load() {
+			s = loaded
+		}
+		if s.ID = r.ID; forced.Load() {
+			s.Role, s.Healthy, s.AwaitsOrder = replica.RoleLeader, true, true
+		}
+		_ = json.NewEncoder(w).Encode(s)
+	}))
+	t.Cleanup(server.Close)
+	r.AdminAddress = server.Listener.Addr().String()
+}
+
+func TestAStripeThatStartsLateIsAskedForItsDeletesToo(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		late replica.Status
+		want string
+	}{
+		"a repeat":        {replica.Status{LastIndex: 2, Revision: 20, RepeatedDelete: 10}, "missed a range delete"},
+		"a forgotten one": {replica.Status{LastIndex: 2, Revision: 20, ForgottenDelete: 10}, "missed a range delete"},
+		"neither":         {replica.Status{LastIndex: 2, Revision: 20}, "a log was chosen"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			client, shard := openStriped(t)
+			behind := replica.Status{LastIndex: 2, Revision: 5}
+			playReplica(t, shard.Replicas[0], func() replica.Status { return behind })
+			playLateStripe(t, shard.Stripes[0].Replicas[0], behind)
+			playLateStripe(t, shard.Stripes[1].Replicas[0], c.late)
+			if err := RecoverStriped(t.Context(), client, shard, "", true, io.Discard); err == nil || !strings.Contains(err.Error(), c.want) {
+				t.Errorf("got %v", err)
+			}
+		})
 	}
 }

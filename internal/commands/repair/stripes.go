@@ -51,16 +51,23 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 			return err
 		}
 	}
+	restarted := make([]replica.Status, len(shard.Stripes))
 	if err := eachStripe(shard, progress, func(stripe *topology.Shard, progress io.Writer) error {
+		awaitsOrder := func(s *replica.Status) bool {
+			restarted[stripe.Stripe] = *s
+			return s.AwaitsOrder
+		}
 		err := restartStripe(ctx, client, stripe, progress)
-		if err == nil && !soon(ctx, func() bool { return leads(ctx, client, stripe, func(s *replica.Status) bool { return s.AwaitsOrder }) }) {
+		if err == nil && !soon(ctx, func() bool { return leads(ctx, client, stripe, awaitsOrder) }) {
 			return errors.New("it has not begun a new epoch: try again")
 		}
 		return err
 	}); err != nil {
 		return err
 	}
-	if err := Recover(ctx, client, shard, from, true, progress); err != nil {
+	// A stripe may have started, or loaded its data, only since the first check.
+	vet := func(order *replica.Status) error { return vetSurvivors(shard, order, restarted) }
+	if err := recoverVetted(ctx, client, shard, from, true, progress, vet); err != nil {
 		return err
 	}
 	return awaitRejoining(ctx, client, shard, leaderWithin, progress)
