@@ -172,17 +172,31 @@ func TestARevokeUnderTheCorruptAlarmIsRefusedAndStopsNoRead(t *testing.T) {
 // The Revoke has 7 s, and each of its steps that waits for the client can take two pings.
 func TestReadersDoNotStarveAFarClientsRevoke(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
+	must(t, revokeBesideReaders(t, "{name: pods, replicas: 1}", 700*time.Millisecond, podKey))
+}
+
+func TestReadersDoNotStarveAFarClientsFirstRevokeOverClasses(t *testing.T) {
+	t.Parallel()
+	err := revokeBesideReaders(t, "{name: events, replicas: 1}, {name: pods, replicas: 1}", 1300*time.Millisecond, eventKey, podKey)
+	knownbug.MayShow(t, "a far client's Revoke is refused if it is its connection's first write", err)
+}
+
+// revokeBesideReaders returns the outcome of a new connection's Revoke of a lease with some keys, which are read meanwhile.
+func revokeBesideReaders(t *testing.T, shards string, ping time.Duration, keys ...string) error {
+	cluster := harness.Start(t, harness.Options{Config: "shards: [" + shards + ", {name: default, replicas: 1}]"})
 	near := cluster.Client("")
 	far, line := dialHeld(t, cluster, cluster.Endpoints("")[0])
-	id := leaseWith(t, near, podKey)
+	id := grant(t, near, 600)
+	for _, key := range keys {
+		put(t, near, key, "", clientv3.WithLease(id))
+	}
 	get(t, far, defaultKey)
-	line.lag.Store(int64(700 * time.Millisecond))
+	line.lag.Store(int64(ping))
 	ctx, stop := context.WithCancel(t.Context())
 	var reading sync.WaitGroup
 	defer reading.Wait()
 	defer stop()
-	for _, key := range []string{podKey, defaultKey} {
+	for _, key := range append([]string{defaultKey}, keys...) {
 		reading.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 				_, _ = near.Get(ctx, key) // only to get in the way
@@ -191,7 +205,11 @@ func TestReadersDoNotStarveAFarClientsRevoke(t *testing.T) {
 	}
 	revoking, cancel := context.WithTimeout(ctx, 7*time.Second)
 	defer cancel()
-	if must(t, revokeOnce(revoking, far, id)); get(t, near, podKey).Count > 0 {
-		t.Error("the key outlives the revoke")
+	err := revokeOnce(revoking, far, id)
+	for _, key := range keys {
+		if err == nil && get(t, near, key).Count > 0 {
+			t.Error("the key outlives the revoke")
+		}
 	}
+	return err
 }
