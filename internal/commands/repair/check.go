@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -50,5 +51,29 @@ func checkShard(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	if check.Undecided {
 		problems = append(problems, errors.New("nothing is rebuilt, since the rest may be copies of one wrong replica: find out which side is right, and rebuild the other by hand"))
 	}
+	if len(problems) == 0 && shard.Whole == nil { // a stripe's follower may hear from the ordering group before its leader
+		return checkNoneAhead(ctx, client, shard, leaderWithin)
+	}
 	return errors.Join(problems...)
+}
+
+// checkNoneAhead fails if a follower has a revision that its leader does not reach. Hashes at the leader's revision cannot show that.
+func checkNoneAhead(ctx context.Context, client *adminapi.Client, shard *topology.Shard, patience time.Duration) error {
+	var ahead replica.Status
+	for _, s := range survey(ctx, client, shard) {
+		if s != nil && s.Role == replica.RoleFollower && s.Revision > ahead.Revision {
+			ahead = *s
+		}
+	}
+	for began := time.Now(); ; time.Sleep(pollEvery) {
+		late := time.Since(began) > patience
+		_, leader, err := AwaitLeader(ctx, client, shard)
+		if err != nil || leader.Revision >= ahead.Revision {
+			return err
+		}
+		if late {
+			return fmt.Errorf("%s is at revision %d, and its leader %s stays at %d: check again after a write to %s, to see which of them differs",
+				ahead.ID, ahead.Revision, leader.ID, leader.Revision, shard.Name)
+		}
+	}
 }
