@@ -22,6 +22,7 @@ and the reads that meet more share one wait for all of the shard's.
 | Report young seals too, and drop the replica's wait | Each read would carry every Revoke under way. Not built |
 
 **Cost.** Availability. If the default shard stops during such a Revoke, all linearizable reads of the shards with its seal fail until it is back, where only those that covered its keys did.
-A Revoke that waits for another holder which is down can hold them up for 4 s, and so does a router's death. When one died as 20,000 sessions closed, the slowest get of another key took 5.7 s, from 0.9 s, in one run each. Writes that read nothing, health checks, serializable reads and watches go on.
+A Revoke that waits for another holder which is down can hold them up for 4 s, and so does a router's death. When one died as 20,000 sessions closed, the slowest get of another key took 5.7 s, from 0.9 s, in one run each. Writes that read nothing, serializable reads and watches go on.
+That holds for any lender. An independent test stopped a split's source during the Revokes of its own port's leases, and 15 of 15 gets of the split-off shard failed. The manual had denied that, and now names every lender.
 
 **Tests.** `TestTheRevisionOfAnyReadSettlesARevokeThatIsHeldUp` failed before. `TestAReadThatMeetsTooManySealsToListWaitsForAll` is in `router`. `TestOnlyLinearizableReadsWaitForARevokeInDoubt` replaces a test that required the old answer for other keys.

@@ -27,4 +27,4 @@ That version passed if one of three tries did, and took a shard that did not ans
 `TestAWriteLiftsTheSealOfARevokeWhoseRouterDied` passed even if no write lifted a seal, since the holder's leader does so too.
 Writes must still do it: no leader lifts an owner's seal that has no sealed copy, and a leader may not reach the lender. The test now stops the leader with the fault switch `keep-seals`.
 
-Health checks waited 0.4 s beside the Revokes of a client with a ping of 0.4 s, and the README said that they do not wait. A Revoke can change any key, so they give way once they have kept overtaking it. The README now says so.
+Health checks waited 0.4 s beside the Revokes of a client with a ping of 0.4 s, and the README said that they do not wait. A Revoke can change any key, so they give way once they have kept overtaking it. They are [ordinary reads now](bug-a-health-gets-revision.md).

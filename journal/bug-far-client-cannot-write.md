@@ -21,7 +21,7 @@ In a first version a router that answered one recall late was not recalled again
 
 **Cost.** One such client slows all linearizable reads of its shard, as the table shows. By [proof 1](bug-late-write-after-read.md#what-cannot-be-settled) that is the only way to let it write.
 
-**Open.** A client whose every ping takes over 2 s is still refused. The limit is a choice: a longer hold would make others' reads wait as long ([health checks no longer do](bug-what-turns-cost-other-clients.md)), and past 3.5 s two pings no longer fit into a write's 7 s.
+**Open.** A client whose every ping takes over 2 s is still refused. The limit is a choice: a longer hold would make others' reads wait as long, and past 3.5 s two pings no longer fit into a write's 7 s.
 
 **Tests.** `TestAFarClientAndReadsTakeTurns`, `TestAClientThatBecomesSlowStillWrites` and, with real processes, `TestReadsDoNotStarveAVeryFarClientsWrites`.
 `TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime` checks the refusal, and marks the rest as a known bug.

@@ -15,7 +15,7 @@ on a crowded machine. None lost data or gave a wrong answer, and none showed bef
 
 By [proof 1](bug-late-write-after-read.md#what-cannot-be-settled), a read that settles a write must wait for that client's ping or overtake the write. So the fix makes fewer reads settle it, and has the others wait only once.
 
-**A health read and a failed swap settle only their own key** (`proposer/keyreads.go`). The leader keeps a stamp for each key so read, and recalls nobody. A write of that key needs that stamp,
+**A health read and a failed swap settle only their own key** (since [removed](bug-a-health-gets-revision.md)). The leader keeps a stamp for each key so read, and recalls nobody. A write of that key needs that stamp,
 and so does one that does not name its keys, such as a range delete or a Revoke. Only the overtaken write asks its client again. If such reads keep a write back for over 50 ms, they recall the routers for 4 s, so that it can pass.
 The leader keeps 16,384 keys, and forgets them only after a read of the whole shard.
 
@@ -47,8 +47,8 @@ In 29af93a all 135 did. That is [now fixed](bug-a-narrow-reads-revision.md).
 **Open.** Other linearizable reads still wait for one ping of a slow writer, up to 2 s, and still starve a client whose pings take longer. Proof 1 allows only a choice between the two.
 `TestAFarClientWhoseWriteReadsOvertakeHearsOfItInTime` stays marked.
 
-**Tests.** `keyreads_test.go` and `TestAReadDoesNotWaitForTheHoldsOfLaterReads` in `proposer`. `TestAReadOfOneKeyHasOnlyItsOwnWriteAskTheClientAgain` and `TestARecallWaitsForOneAnswerOfASlowClientAndALaterRecallForTheNext` in `session`.
-With real processes, `TestProbesDoNotStarveASlowClientsOtherKeys` and `TestConflictsDoNotStarveAFarClientsWritesOfTheirKey`. The simulation makes no reads of one key.
+**Tests.** `TestAReadDoesNotWaitForTheHoldsOfLaterReads` in `proposer`. `TestARecallWaitsForOneAnswerOfASlowClientAndALaterRecallForTheNext` in `session`.
+With real processes, `TestConflictsDoNotStarveAFarClientsWritesOfTheirKey`.
 
 ## A lossy router
 

@@ -272,6 +272,8 @@ func TestOnlyLinearizableReadsWaitForARevokeInDoubt(t *testing.T) {
 		"a list of stripes at a revision": {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix(), clientv3.WithRev(eventsAt))},
 		"a get of a stripe":               {events, clientv3.OpGet(event)},
 		"a get of another key":            {unified, clientv3.OpGet(podKey)},
+		"a conflict on another key":       {unified, clientv3.OpTxn([]clientv3.Cmp{clientv3.Compare(clientv3.ModRevision(podKey), "=", 1)}, []clientv3.Op{clientv3.OpPut(podKey, "")}, nil)},
+		"a health check":                  {events, clientv3.OpGet("health")},
 		"a list of other keys":            {events, clientv3.OpGet(prefix, clientv3.WithPrefix())},
 		"a list of stripes":               {events, clientv3.OpGet("/registry/events/", clientv3.WithPrefix())},
 	} {
@@ -284,7 +286,9 @@ func TestOnlyLinearizableReadsWaitForARevokeInDoubt(t *testing.T) {
 		})
 	}
 	put(t, unified, podKey, "")
-	get(t, events, "health")
+	if revision := get(t, events, "/registry/health").Header.Revision; revision != 0 {
+		t.Errorf("kube-apiserver's probe has revision %d, though a revoke is in doubt", revision)
+	}
 	get(t, events, prefix+"leased", clientv3.WithSerializable())
 	if got := get(t, events, prefix, clientv3.WithPrefix(), clientv3.WithSerializable()); got.Count != 2 {
 		t.Errorf("a serializable list found %d", got.Count)

@@ -38,8 +38,8 @@ func TestEventShardDown(t *testing.T) {
 	cluster.Kill("events-a") // it must open its port again with no shard to talk to
 	for _, endpoint := range events.Endpoints() {
 		client := cluster.Dial(nil, endpoint)
-		if get(t, client, "/registry/health").Header.Revision < 1 {
-			t.Error("the health key has no revision")
+		if revision := get(t, client, "/registry/health").Header.Revision; revision != 0 {
+			t.Errorf("the health key has revision %d, which no read has settled", revision)
 		}
 		eventually(t, "status to show the outage", func() bool {
 			status, err := client.Status(within(t), endpoint)

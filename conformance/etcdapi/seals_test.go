@@ -213,3 +213,31 @@ func revokeBesideReaders(t *testing.T, shards string, ping time.Duration, keys .
 	}
 	return err
 }
+
+func TestThreeHoldersRecoverFromARevokeThatOneOfThemMissed(t *testing.T) {
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: events, replicas: 1}, {name: default, replicas: 1}]"})
+	client := cluster.Client("")
+	id, keys := grant(t, client, 600), []string{leaseKey, podKey, leasedEvent}
+	for _, key := range keys {
+		put(t, client, key, "", clientv3.WithLease(id))
+	}
+	cluster.Pause("events-1")
+	err := revokeOnce(within(t), client, id)
+	if cluster.Resume("events-1"); err == nil {
+		t.Fatal("a lease was revoked while a shard with its key was down")
+	}
+	for _, key := range keys {
+		eventually(t, key+" to be served", func() bool {
+			got, err := client.Get(within(t), key)
+			return err == nil && got.Count == 1
+		})
+	}
+	_, err = client.Revoke(within(t), id)
+	must(t, err)
+	for _, key := range keys {
+		if get(t, client, key).Count > 0 {
+			t.Errorf("%s outlives the revoke", key)
+		}
+	}
+}

@@ -38,18 +38,12 @@ func (c *core) enqueue(from *router, received *proposer.Batch) {
 
 // readAfterWrites calls done(true) once the state shows the outcome of every
 // write that has been received, or whose client has given up. Done runs under the core's lock.
-func (c *core) readAfterWrites(done func(ok bool)) { c.readAfterWritesOf(nil, done) }
-
-// readAfterWritesOf is that for the writes of one key, or for all if the key is nil.
-func (c *core) readAfterWritesOf(key []byte, done func(ok bool)) {
+func (c *core) readAfterWrites(done func(ok bool)) {
 	c.drive(func(n *consensus.Node) {
-		switch {
-		case !c.role.healthy:
-			done(false)
-		case key == nil:
+		if c.role.healthy {
 			c.proposer.ReadAfterWrites(n, c.now(), done)
-		default:
-			c.proposer.ReadAfterWritesOf(key, n, c.now(), done)
+		} else {
+			done(false)
 		}
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,7 +100,7 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		return q, id.Err()
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
-	q.Keys, q.OnlyKey = bytes.Clone(q.Keys), bytes.Clone(q.OnlyKey)
+	q.Keys = bytes.Clone(q.Keys)
 	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
 		q.ctx = r.open.begin(q.ID)
 	}
@@ -109,20 +108,10 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 }
 
 func (r *reader) startAfterWrites(group []question) {
-	r.startAfter(nil, slices.DeleteFunc(group, func(q question) bool {
-		if len(q.OnlyKey) > 0 {
-			r.startAfter(q.OnlyKey, []question{q})
-		}
-		return len(q.OnlyKey) > 0
-	}))
-}
-
-// startAfter starts reads after the writes of one key, or of all if that is nil.
-func (r *reader) startAfter(key []byte, group []question) {
 	if len(group) == 0 {
 		return
 	}
-	r.readAfterWritesOf(key, func(ok bool) {
+	r.readAfterWrites(func(ok bool) {
 		go func() {
 			for _, q := range group {
 				r.start(q, ok)
@@ -163,7 +152,7 @@ func (r *reader) answerInTime(q question) {
 
 // youngSeals is Store.YoungSeals for a read whose revision must settle the revokes of other shards' leases.
 func (r *reader) youngSeals(q question) (remain func() bool) {
-	if len(q.Keys) == 0 || len(q.OnlyKey) > 0 {
+	if len(q.Keys) == 0 {
 		return nil
 	}
 	return r.store.Load().YoungSeals()
@@ -249,7 +238,7 @@ func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply
 	if q.ctx.Err() != nil {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
-	if seals := r.store.Load().SealsOn(q.Keys, len(q.OnlyKey) == 0); len(seals) > 0 {
+	if seals := r.store.Load().SealsOn(q.Keys); len(seals) > 0 {
 		return shardapi.Reply{Code: shardapi.LeaseSealed, Body: seals}
 	}
 	if !r.isQuick(q.Op) {

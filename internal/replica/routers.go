@@ -102,9 +102,6 @@ func (in *intake) take(kind link.Kind, payload []byte) error {
 		in.pass()
 	}
 	in.received.Add(&in.from.Router, &w)
-	if c := &w.Command; c.Op == shardapi.OpPut || c.Op == shardapi.OpTxn || c.Op == shardapi.OpDeleteRange && in.request.ParseCommand(c) == nil {
-		in.received.NameKeys(&in.request) // check has parsed the first two
-	}
 	return nil
 }
 

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
@@ -24,6 +25,31 @@ import (
 
 // checkTime is how long a health check waits for a replica.
 const checkTime = 3 * time.Second
+
+// A router has this many probes of a bulk shard wait this long for its revision. kube-apiserver gives each 2 s.
+const mostProbes, probePatience = 64, 250 * time.Millisecond
+
+// answerProbe says that kube-apiserver's health key is absent, whatever the state of the port's shard.
+// Only a read gives a revision that is in order and settles timed-out writes. Without one it is 0, which a later call takes for the current one.
+func (p *port) answerProbe(call *rpc.Call, linearizable bool) {
+	s := p.home
+	if s.probes.Add(1) > mostProbes || !s.client.View().Healthy {
+		s.probes.Add(-1)
+		call.Reply(s.header(0))
+		return
+	}
+	go func() {
+		defer s.probes.Add(-1)
+		ctx, cancel := context.WithTimeout(call.Context(), probePatience)
+		defer cancel()
+		ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
+		reply, buffer := s.read(ctx, ticket, shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: linearizable})
+		if buffer.Recycle(); reply.Code != shardapi.OK {
+			reply.Revision = 0
+		}
+		call.Reply(s.header(reply.Revision))
+	}()
+}
 
 type check func(context.Context) error
 

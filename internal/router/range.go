@@ -82,7 +82,7 @@ func (q *query) summary(t totals) []byte {
 
 func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) error {
 	if op := &request.Ops[0]; len(op.End) == 0 && p.answersItself(op.Key) {
-		call.Reply(p.home.header(shardapi.NoOneRevision))
+		p.answerProbe(call, !op.Serializable)
 		return nil
 	}
 	q, err := p.newQuery(call.Peer(), request, len(call.Body()))
@@ -92,10 +92,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 	q.detour = d
 	if q.small() || q.pieces == nil && !q.op.InKeyOrder() {
 		read := shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: !q.op.Serializable, Bulk: !q.small()}
-		if len(q.op.End) == 0 && q.op.Revision <= 0 && p.cluster.IsHealthKey(q.op.Key) {
-			read.OnlyKey = q.op.Key // a probe must not fail for another client's slowness
-		}
-		q.prompt = !read.Linearizable || read.OnlyKey != nil
+		q.prompt = !read.Linearizable || len(q.op.End) == 0 && p.cluster.IsHealthKey(q.op.Key)
 		q.serveWhole(call, read.Bulk, func(ctx context.Context, room *room) (response, error) { return q.readOnePage(ctx, room, read) })
 		return nil
 	}
@@ -111,9 +108,7 @@ func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) e
 
 func (q *query) readOnePage(ctx context.Context, room *room, read shardclient.Read) (response, error) {
 	p := q.shard.readPage(ctx, q.ticket, read)
-	if room.keep(p.buffer); read.Linearizable && read.OnlyKey != nil {
-		p.revision = shardapi.NoOneRevision // a write of another key that was given up could follow the real one
-	}
+	room.keep(p.buffer)
 	return response{parts: [][]byte{q.summary(totals{revision: p.revision, count: p.Count, more: p.More}), p.KVs}}, p.err
 }
 

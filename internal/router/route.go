@@ -58,7 +58,7 @@ func (p *port) soleOwner(span *etcdwire.Span) *topology.Shard {
 	return owner
 }
 
-// answersItself reports whether the router says that key is absent without asking the shard.
+// answersItself reports whether the router says that key is absent even if the shard does not answer.
 // An outage of a bulk shard must not fail the probes of every kube-apiserver.
 func (p *port) answersItself(key []byte) bool {
 	return !p.unified && p.home.Class.Policy().Floods && p.cluster.IsAPIServerHealthKey(key)

@@ -71,8 +71,9 @@ type shard struct {
 	writeReplies   *readroom.Pool
 	statusReads    *semaphore.Weighted
 	lastAdvisories atomic.Pointer[shardapi.Advisories]
-	movedOut       atomic.Bool // as read with those
-	loading        atomic.Bool // likewise
+	movedOut       atomic.Bool  // as read with those
+	loading        atomic.Bool  // likewise
+	probes         atomic.Int32 // see answerProbe
 
 	waitingLists, waitingOthers atomic.Int64 // calls that hold a goroutine
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -46,14 +47,14 @@ func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
 	})
 }
 
-// The shard holds every get that settles all writes, as it does for a far client's ping, and each compare fails.
+// The shard holds the linearizable gets of one key, and each compare fails.
 func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 	held := make(chan struct{})
 	p := newFakeRouter(t, func(string) fakeShard {
 		return fakeShard{
 			write: func() shardapi.Reply { return shardapi.Reply{} },
 			read: func(_ context.Context, q shardclient.Read) shardapi.Reply {
-				if q.Op == shardapi.OpRange && q.Linearizable && q.OnlyKey == nil {
+				if q.Op == shardapi.OpRange && q.Linearizable && !bytes.Contains(q.Body, []byte("health")) {
 					<-held
 				}
 				return shardapi.Reply{Code: shardapi.Compacted} // which shows that the read got here

@@ -36,10 +36,6 @@ type pendingWrite struct {
 	appendBy time.Duration
 	size     int // of its command
 	cost     int
-
-	again     bool
-	key       keyHash
-	otherKeys []keyHash
 }
 
 var batchPool = sync.Pool{New: func() any { return new(Batch) }}
@@ -76,7 +72,6 @@ func (b *Batch) Add(from *Router, w *shardapi.WriteRequest) {
 	b.commands = w.Command.Append(b.commands)
 	b.writes = append(b.writes, pendingWrite{
 		from: from, seq: w.Command.Seq, op: w.Command.Op, tied: w.Tied, stamp: w.Stamp, appendBy: w.AppendBy, size: len(b.commands) - start, cost: w.Cost,
-		again: w.Again,
 	})
 	b.term = w.Term
 	b.cost += w.Cost

@@ -26,8 +26,6 @@ type recalls struct {
 	earlier        []round   // still held, oldest first. They go on with inRound at the latest
 	writing        []*Router // those that have lately sent a client's write or said that one waits, and missed no recall since
 	commits        delays
-	latest         shardapi.Stamp // of any read, in a round or not
-	keys           keyReads
 }
 
 // recalled is what recalls knows of one router.
@@ -132,13 +130,8 @@ func (p *Proposer) beginRound(now time.Duration) {
 }
 
 func (k *recalls) issue(now time.Duration) shardapi.Stamp {
-	k.issued = k.stamp(now)
+	k.issued = max(shardapi.Stamp(now), k.issued+1)
 	return k.issued
-}
-
-func (k *recalls) stamp(now time.Duration) shardapi.Stamp {
-	k.latest = max(shardapi.Stamp(now), k.latest+1)
-	return k.latest
 }
 
 // enlist has the next reads wait for a router.
@@ -157,11 +150,7 @@ func (k *recalls) admit(from *Router, received *Batch, now time.Duration) {
 	overtaken := func(w pendingWrite) bool { return w.tied && w.stamp < k.passed }
 	size := len(received.commands)
 	if slices.ContainsFunc(received.writes, overtaken) {
-		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: k.passed}.Append(nil)})
-	}
-	barred := func(w pendingWrite) bool { return k.keys.bars(w, now) }
-	if slices.ContainsFunc(received.writes, barred) {
-		received.drop(barred, shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: k.latest, Alone: true}.Append(nil)})
+		received.drop(overtaken, shardapi.Reply{Code: shardapi.Overtaken, Body: k.passed.Append(nil)})
 	}
 	taken := len(received.commands)
 	if from.resends = max(from.resends-taken, size-taken); taken < size {

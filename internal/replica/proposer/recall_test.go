@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -16,7 +15,6 @@ type paperRouter struct {
 	deafConn
 	recall    shardapi.Stamp
 	overtaken int
-	stamp     shardapi.Stamp // of the last read that overtook a write
 }
 
 func (r *paperRouter) Queue(kind link.Kind, payload func([]byte) []byte) {
@@ -24,8 +22,6 @@ func (r *paperRouter) Queue(kind link.Kind, payload func([]byte) []byte) {
 		r.recall, _ = shardapi.ParseStamp(payload(nil))
 	} else if answer, _ := shardapi.ParseWriteAnswer(payload(nil)); kind == shardapi.FrameWriteAnswer && answer.Reply.Code == shardapi.Overtaken {
 		r.overtaken++
-		by, _ := shardapi.ParseOvertaking(answer.Reply.Body)
-		r.stamp = by.Stamp
 	}
 }
 
@@ -48,15 +44,8 @@ func newRecallScene(t *testing.T) *recallScene {
 
 // write reports whether a client's write with that stamp was appended.
 func (s *recallScene) write(stamp shardapi.Stamp) bool {
-	return s.offer(shardapi.WriteRequest{Stamp: stamp}, nil)
-}
-
-func (s *recallScene) offer(w shardapi.WriteRequest, request *etcdwire.Request) bool {
-	w.Term, w.AppendBy, w.Tied = s.node.Term(), time.Hour, true
 	received, overtaken := new(Batch), s.router.overtaken
-	if received.Add(&s.router.Router, &w); request != nil {
-		received.NameKeys(request)
-	}
+	received.Add(&s.router.Router, &shardapi.WriteRequest{Term: s.node.Term(), AppendBy: time.Hour, Tied: true, Stamp: stamp})
 	s.p.Enqueue(&s.router.Router, received, s.now)
 	appended := s.p.Take(s.node, s.now).Len() == 1
 	s.p.Propose(s.node, []byte("entry"), s.now)

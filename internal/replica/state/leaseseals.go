@@ -130,9 +130,9 @@ func (ls *leases) meets(id, condition int64) bool {
 	return condition == 0 || condition == ls.seals[id]
 }
 
-// SealsOn returns the ID and the seal's number of each sealed copy that has one of a ReadRequest's Keys.
-// With orOld it adds the others that are past their SealYouth. It stops once it has over MostSeals.
-func (s *Store) SealsOn(keys []byte, orOld bool) (seals []byte) {
+// SealsOn returns the ID and the seal's number of each sealed copy that has one of a ReadRequest's Keys,
+// or is past its SealYouth. It stops once it has over MostSeals.
+func (s *Store) SealsOn(keys []byte) (seals []byte) {
 	if len(keys) == 0 {
 		return nil
 	}
@@ -146,7 +146,7 @@ func (s *Store) SealsOn(keys []byte, orOld bool) (seals []byte) {
 		young[seal.id] = seal.number
 	}
 	for id, number := range s.leases.seals {
-		if l, _ := s.leases.get(id); l.isCopy() && (orOld && young[id] != number || s.db.HasKeyThat(id, covers)) {
+		if l, _ := s.leases.get(id); l.isCopy() && (young[id] != number || s.db.HasKeyThat(id, covers)) {
 			seals = codec.AppendInt(codec.AppendInt(seals, id), number)
 			if found++; found > shardapi.MostSeals {
 				break

@@ -32,7 +32,7 @@ var (
 	errEmptyRange     = errors.New("mvcc: watcher range is empty")
 	errDuplicateID    = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
 	errStreamIsFull   = errors.New("keyspace: too many watches on this stream")
-	errMergedRevision = status.Error(codes.InvalidArgument, "keyspace: this revision is that of a range over shards or a health check: list the watched keys alone, and watch from that revision")
+	errMergedRevision = status.Error(codes.InvalidArgument, "keyspace: this revision is that of a range over shards: list the watched keys alone, and watch from that revision")
 	errMalformedCall  = status.Error(codes.InvalidArgument, "keyspace: malformed watch request")
 )
 

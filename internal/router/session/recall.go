@@ -94,14 +94,6 @@ func (w *Writer) adopt(m mark) {
 	}
 }
 
-// markOf returns the mark whose stamp a write is to carry.
-func (w *Writer) markOf(p *progress) mark {
-	if p.mark.stamp > w.mark.stamp && p.mark.heardAt > w.followedAt { // another leader's stamps mean nothing
-		return p.mark
-	}
-	return w.mark
-}
-
 // tell sends a Hold behind the writes so far.
 func (w *Writer) tell(h shardapi.Hold, now time.Duration) {
 	h.More = w.clients.parked > 0

@@ -94,7 +94,7 @@ func TestAStalledClientHoldsReadsOnceAndItsWriteIsRefusedInTime(t *testing.T) {
 func TestAWriteThatIsOvertakenOrMovedAsksItsClientAgain(t *testing.T) {
 	for name, event := range map[string]func(*recallScene){
 		"overtaken": func(s *recallScene) {
-			reply := shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: 7}.Append(nil)}
+			reply := shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Stamp(7).Append(nil)}
 			s.w.Answered(s, shardapi.WriteAnswer{Seq: s.last().Command.Seq, Term: 1, Reply: reply}, s.now)
 		},
 		"a new term": func(s *recallScene) { s.w.Follow(Leader{Conn: s, Term: 2, Clock: new(PeerClock)}, s.now, quorumGrace) },
@@ -110,27 +110,6 @@ func TestAWriteThatIsOvertakenOrMovedAsksItsClientAgain(t *testing.T) {
 		if s.clientAnswers(); len(s.attempts) != 2 {
 			t.Errorf("%s: it was not sent again", name)
 		}
-	}
-}
-
-func TestAReadOfOneKeyHasOnlyItsOwnWriteAskTheClientAgain(t *testing.T) {
-	s := newRecallScene(0)
-	s.submit()
-	s.clientAnswers()
-	s.pass(time.Millisecond)
-	reply := shardapi.Reply{Code: shardapi.Overtaken, Body: shardapi.Overtaking{Stamp: 7, Alone: true}.Append(nil)}
-	s.w.Answered(s, shardapi.WriteAnswer{Seq: s.last().Command.Seq, Term: 1, Reply: reply}, s.now)
-	if s.submit(); len(s.attempts) != 2 || s.last().Stamp != 0 || s.last().Again {
-		t.Fatalf("with another write there were attempts %+v", s.attempts)
-	}
-	s.pass(2 * leastPatience)
-	if s.clientAnswers(); len(s.attempts) != 3 || s.last().Stamp != 7 || !s.last().Again {
-		t.Fatalf("after a new answer there were attempts %+v", s.attempts)
-	}
-	s.pass(time.Millisecond)
-	s.w.Follow(Leader{Conn: s, Term: 2, Clock: new(PeerClock)}, s.now, quorumGrace)
-	if s.clientAnswers(); len(s.attempts) != 5 || s.last().Stamp != 0 {
-		t.Errorf("for the next leader there were attempts %+v", s.attempts)
 	}
 }
 

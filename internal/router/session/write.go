@@ -60,9 +60,7 @@ type progress struct {
 	term   uint64
 	sentAt time.Duration
 
-	roundTrip   time.Duration // of its last attempt
-	mark        mark          // of the last read of its key that overtook it
-	overtakenAt time.Duration // by the first such read
+	roundTrip time.Duration // of its last attempt
 
 	parked  bool // it has had its turn in the queue, and then waited to hear from its caller
 	missed  bool // a read has overtaken it, or an answer of its caller's was of no use to it

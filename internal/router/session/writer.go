@@ -10,7 +10,6 @@
 package session
 
 import (
-	"cmp"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
@@ -55,7 +54,6 @@ type Writer struct {
 	leader       *PeerClock
 	conn         Conn
 	term         uint64
-	followedAt   time.Duration // when those changed
 	leaderLost   time.Duration
 	leaderlessAt time.Duration // when there was last none
 	trips        roundTrips
@@ -190,7 +188,7 @@ func (w *Writer) Follow(leader Leader, now, grace time.Duration) {
 	if w.leader == nil || (leader.Conn == w.conn && leader.Term == w.term) {
 		return
 	}
-	w.conn, w.term, w.followedAt, w.credit = leader.Conn, leader.Term, now, newCredit()
+	w.conn, w.term, w.credit = leader.Conn, leader.Term, newCredit()
 	w.mark, w.recalls = mark{heardAt: now}, nil // an earlier leader may have answered reads until now
 	for _, write := range w.numbered {
 		if write != nil && write.progress.conn != nil {
@@ -312,8 +310,7 @@ func (w *Writer) attempt(write *Write, now time.Duration) {
 		Term:     w.term,
 		AppendBy: w.leader.at(until),
 		Tied:     p.tie.Line != nil,
-		Stamp:    w.markOf(p).stamp,
-		Again:    p.mark.stamp != 0 && now-p.overtakenAt > leastPatience,
+		Stamp:    w.mark.stamp,
 		Cost:     write.Ticket.Cost,
 		InDoubt:  p.inDoubt,
 		Regular:  write.Ticket.Regular,
@@ -341,12 +338,8 @@ func (w *Writer) Answered(conn Conn, a shardapi.WriteAnswer, now time.Duration) 
 		w.session = 0
 	}
 	if code == shardapi.Overtaken {
-		by, _ := shardapi.ParseOvertaking(a.Reply.Body) // a wrong one only has the write overtaken again
-		if by.Alone {
-			p.mark, p.overtakenAt = mark{by.Stamp, now}, cmp.Or(p.overtakenAt, now)
-		} else {
-			w.adopt(mark{by.Stamp, now})
-		}
+		stamp, _ := shardapi.ParseStamp(a.Reply.Body) // a wrong one only has the write overtaken again
+		w.adopt(mark{stamp, now})
 	}
 	if code == shardapi.Overtaken || code == shardapi.Resend || (code == shardapi.NoSession && !p.inDoubt) {
 		if w.clients.addUnsent(p); code == shardapi.Overtaken && w.leader != nil {

@@ -20,8 +20,6 @@ type Read struct {
 	// Any other may be answered by any proven replica that has reached MinRevision.
 	Linearizable bool
 	MinRevision  int64
-	// OnlyKey is as in shardapi.ReadRequest.
-	OnlyKey []byte
 	// Bulk marks lists and catch-up, which get connections of their own and, given a MinRevision, go to followers.
 	Bulk bool
 	// A Cheap read is answered Underpriced if it turns out to scan many keys.
@@ -72,7 +70,7 @@ func (c *Client) read(ctx context.Context, q Read) result {
 	began := c.now()
 	if q.Linearizable {
 		defer c.linearizable.Add(-1)
-		if routes := c.routes.Load(); c.worthVouching(routes, c.linearizable.Add(1)) && q.OnlyKey == nil { // a vouched read bars all writes
+		if routes := c.routes.Load(); c.worthVouching(routes, c.linearizable.Add(1)) {
 			if reply := c.askVouched(ctx, routes, q); reply.Code != shardapi.Resend {
 				return reply
 			}

@@ -22,7 +22,7 @@ func (c *Client) readOne(ctx context.Context, stripe Shard, code shardapi.Code, 
 	if stripe == nil {
 		return shardapi.Reply{Code: code}, nil
 	}
-	if q.Linearizable && q.OnlyKey == nil && len(c.stripes) > 1 {
+	if q.Linearizable && len(c.stripes) > 1 {
 		round := c.settler.Next()
 		select {
 		case <-round.Done:

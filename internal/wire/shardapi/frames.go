@@ -31,7 +31,6 @@ type WriteRequest struct {
 	// A Tied write is a client's, which was still waiting after its router had heard of Stamp.
 	Tied    bool
 	Stamp   Stamp
-	Again   bool // reads of its key have kept it back for a while
 	Cost    int  // against the router's credit
 	InDoubt bool // an earlier attempt may have been appended
 	Command Command
@@ -41,7 +40,7 @@ type WriteRequest struct {
 // Append appends the request's encoding to b.
 func (w WriteRequest) Append(b []byte) []byte {
 	b = codec.AppendInt(codec.AppendUint(b, w.Term), int64(w.AppendBy))
-	b = codec.AppendBool(w.Stamp.Append(codec.AppendBool(b, w.Tied)), w.Again)
+	b = w.Stamp.Append(codec.AppendBool(b, w.Tied))
 	if b = w.Command.Append(codec.AppendBool(codec.AppendInt(b, int64(w.Cost)), w.InDoubt)); w.Regular {
 		b = codec.AppendBool(b, true)
 	}
@@ -51,7 +50,7 @@ func (w WriteRequest) Append(b []byte) []byte {
 // ParseWriteRequest decodes what WriteRequest.Append wrote.
 func ParseWriteRequest(b []byte) (WriteRequest, error) {
 	r := codec.NewReader(b)
-	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int()), Again: r.Bool()}
+	w := WriteRequest{Term: r.Uint(), AppendBy: time.Duration(r.Int()), Tied: r.Bool(), Stamp: Stamp(r.Int())}
 	w.Cost, w.InDoubt, w.Command = int(r.Int()), r.Bool(), ReadCommand(&r)
 	w.Regular = r.Len() > 0 && r.Bool()
 	return w, r.Err()
@@ -103,15 +102,13 @@ type ReadRequest struct {
 	Linearizable bool
 	Cheap        bool // if it is not, the answer is Underpriced
 	MinRevision  int64
-	// OnlyKey, if it is set, says that a linearizable read need settle only the writes that can change that key.
-	OnlyKey []byte
 	// Reign is what OpVouch asks about. On a linearizable read it says that the
 	// router is asking the followers, so a leader that vouches for it need not.
 	Reign Reign
 	// Dictionaries are those that the router holds, with which values may be sent packed.
 	Dictionaries []packing.ID
 	// Keys is a run of KeyRanges. If a key in them is on a sealed copy of a lease, the answer is LeaseSealed.
-	// A read that has Keys and no OnlyKey first waits for the seals of all copies, within their SealYouth, and gets that answer for any that are older.
+	// A read that has Keys first waits for the seals of all copies, within their SealYouth, and gets that answer for any that are older.
 	Keys []byte
 	Body []byte
 }
@@ -131,7 +128,6 @@ func (q ReadRequest) Append(b []byte) []byte {
 	for _, id := range q.Dictionaries {
 		b = codec.AppendUint(b, uint64(id))
 	}
-	b = codec.AppendBytes(b, q.OnlyKey)
 	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	b = codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters))
@@ -146,8 +142,8 @@ func ParseReadRequest(b []byte) (ReadRequest, error) {
 		dictionaries = append(dictionaries, packing.ID(r.Uint()))
 	}
 	q := ReadRequest{
-		Dictionaries: dictionaries, OnlyKey: r.Bytes(),
-		ID: r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
+		Dictionaries: dictionaries,
+		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
 		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Keys: r.Bytes(), Body: r.Rest(),
 	}
 	return q, r.Err()

@@ -10,8 +10,7 @@
 // end of each list and never renumber.
 package shardapi
 
-// NoOneRevision heads a range over shards, whose revisions are unrelated, and a health check, which settles no other key.
-// No shard reaches it, so a read at it fails, and so does a watch from it.
+// NoOneRevision heads a range over shards, whose revisions are unrelated. No shard reaches it, so a read at it fails, and so does a watch from it.
 const NoOneRevision = 7 << 60
 
 // An Op names an operation.

@@ -20,24 +20,8 @@ const (
 )
 
 // Overtaken is decided before the log, between replica and shard client only: a read has gone on since the write's client was
-// last heard from. Reply.Body is an Overtaking.
+// last heard from. Reply.Body is that read's Stamp.
 const Overtaken Code = 96
-
-// An Overtaking names the Stamp that an overtaken write needs.
-type Overtaking struct {
-	Stamp Stamp
-	Alone bool // the read was of that write's key, so the router's other writes do not need it
-}
-
-// Append appends the encoding to b.
-func (o Overtaking) Append(b []byte) []byte { return codec.AppendBool(o.Stamp.Append(b), o.Alone) }
-
-// ParseOvertaking decodes what Overtaking.Append wrote.
-func ParseOvertaking(b []byte) (Overtaking, error) {
-	r := codec.NewReader(b)
-	o := Overtaking{Stamp: Stamp(r.Int()), Alone: r.Bool()}
-	return o, r.Err()
-}
 
 // LongestHold bounds Hold.For.
 const LongestHold = 2 * time.Second
