@@ -14,8 +14,12 @@ import (
 	"example.com/keyspace.git/internal/replica/consensus"
 )
 
-// A shard that is only between leaders has one again within this time.
-const settleFor = 2 * time.Second
+const (
+	// Replicas that have just lost their leader know it within settleFor.
+	settleFor = 2 * time.Second
+	// electWithin outlasts the slowest election, which needs a follower that is far behind.
+	electWithin = 30 * time.Second
+)
 
 // errUnconfirmed says that a recovery lacks only the operator's consent.
 var errUnconfirmed = errors.New("nothing was changed")
@@ -24,7 +28,12 @@ var errUnconfirmed = errors.New("nothing was changed")
 // replicas that answer, or from the log of the one that from names. Writes that only the
 // others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
 func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
-	return recoverVetted(ctx, client, shard, from, acceptLoss, progress, func(survivor *replica.Status) error {
+	return recoverAfter(ctx, electWithin, client, shard, from, acceptLoss, progress)
+}
+
+// recoverAfter is Recover, which gives a majority that votes so long to elect a leader.
+func recoverAfter(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
+	return recoverVetted(ctx, patience, client, shard, from, acceptLoss, progress, func(survivor *replica.Status) error {
 		if missedForgottenDelete(ctx, client, shard, survivor) {
 			return errDeleteForgotten(survivor.ID, shard, survivor.ID)
 		}
@@ -33,9 +42,15 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 }
 
 // recoverVetted lets vet refuse the replica that it has chosen, unless from names that one.
-func recoverVetted(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
+func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	statuses, leader := settle(ctx, client, shard)
+	if leader == "" && patience > 0 && mostVote(statuses) {
+		say("most replicas of %s vote: waiting up to %v for them to elect a leader", shard.Name, patience)
+		for began := time.Now(); leader == "" && mostVote(statuses) && time.Since(began) < patience && ctx.Err() == nil; {
+			statuses, leader = settle(ctx, client, shard)
+		}
+	}
 	if leader != "" {
 		say("%s leads %s: there is nothing to recover", leader, shard.Name)
 		return nil
@@ -143,6 +158,17 @@ func settle(ctx context.Context, client *adminapi.Client, shard *topology.Shard)
 		}
 	}
 	return statuses, ""
+}
+
+// mostVote reports whether a majority is up and has recovered.
+func mostVote(statuses []*replica.Status) bool {
+	voting := 0
+	for _, s := range statuses {
+		if s != nil && s.Role != replica.RoleRecovering {
+			voting++
+		}
+	}
+	return voting > len(statuses)/2
 }
 
 // regrow makes voters of the replicas that joined after the chosen log ends.

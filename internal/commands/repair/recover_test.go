@@ -63,6 +63,24 @@ func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
 	}
 }
 
+func TestRecoverLeavesAShardThatElectsSlowly(t *testing.T) {
+	t.Parallel()
+	client := openCluster(t, "shards: [default]")
+	shard, began := client.Cluster.Default(), time.Now()
+	for i, role := range []string{replica.RoleFollower, replica.RoleFollower, replica.RoleRecovering} {
+		playReplica(t, shard.Replicas[i], func() replica.Status {
+			if i == 0 && time.Since(began) > settleFor*5/4 {
+				return replica.Status{Role: replica.RoleLeader, Healthy: true}
+			}
+			return replica.Status{Role: role, LastIndex: 5}
+		})
+	}
+	var said strings.Builder
+	if err := Recover(t.Context(), client, shard, "", true, &said); err != nil || !strings.Contains(said.String(), "nothing to recover") {
+		t.Errorf("got %v:\n%s", err, &said)
+	}
+}
+
 func TestRecoverWaitsForAStripeWhileItsClaimIsWorkedOn(t *testing.T) {
 	for _, refused := range []bool{false, true} {
 		client, shard := openStriped(t)

@@ -67,7 +67,7 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 	}
 	// A stripe may have started, or loaded its data, only since the first check.
 	vet := func(order *replica.Status) error { return vetSurvivors(shard, order, restarted) }
-	if err := recoverVetted(ctx, client, shard, from, true, progress, vet); err != nil {
+	if err := recoverVetted(ctx, 0, client, shard, from, true, progress, vet); err != nil {
 		return err
 	}
 	return awaitRejoining(ctx, client, shard, leaderWithin, progress)
@@ -111,7 +111,7 @@ func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topolog
 	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, always) }) {
 		return errors.New("its leader does not stand down")
 	}
-	return Recover(ctx, client, stripe, "", true, progress)
+	return recoverAfter(ctx, 0, client, stripe, "", true, progress)
 }
 
 // standDown tells all replicas at once and waits briefly, since each obeys for only so long.

@@ -112,7 +112,7 @@ func writeProblems(w io.Writer, problems []adminapi.ProcessStatus, all bool) {
 	}
 }
 
-// writeAdvice gives each problem of a shard once, and names the override for the first that is down while a replica waits to recover.
+// writeAdvice gives each problem of a shard once, and names the override for the first that lacks a majority while a replica waits to recover.
 func writeAdvice(w io.Writer, s adminapi.Status, all bool) {
 	troubled := map[string][]string{}
 	for _, shard := range s.Shards {
@@ -124,7 +124,7 @@ func writeAdvice(w io.Writer, s adminapi.Status, all bool) {
 		fmt.Fprintf(w, "\n%s: %s.\n", adminapi.Abridge(troubled[problem], all), printable(problem))
 	}
 	for _, shard := range s.Shards {
-		if !shard.Committing && shard.Problem != adminapi.OldPlaces && shard.Problem != adminapi.NewPlaces && slices.ContainsFunc(shard.AllReplicas(), func(r adminapi.ReplicaStatus) bool { return r.Role == replica.RoleRecovering }) {
+		if !shard.Committing && shard.Problem != adminapi.OldPlaces && shard.Problem != adminapi.NewPlaces && shard.AwaitsProof() {
 			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If a recovering replica's machine only lost power, `keyspace vouch MACHINE` lets it vote.\n"+
 				"If data is gone for good, `keyspace recover --shard %[1]s` goes on without it, and may lose acknowledged writes.\n", shard.Name)
 			return

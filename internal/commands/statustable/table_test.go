@@ -45,3 +45,30 @@ func TestALargeTableShowsWhatIsWrong(t *testing.T) {
 		t.Errorf("the table is\n%s", text)
 	}
 }
+
+func TestOverridesAreAdvisedOnlyForAGroupThatLacksAMajority(t *testing.T) {
+	group := func(stripe *int, roles ...string) (replicas []adminapi.ReplicaStatus) {
+		for _, role := range roles {
+			replicas = append(replicas, adminapi.ReplicaStatus{Role: role, Stripe: stripe})
+		}
+		return replicas
+	}
+	const follower, recovering, down = replica.RoleFollower, replica.RoleRecovering, adminapi.RoleDown
+	electing, stuck := group(nil, follower, follower, recovering), group(nil, follower, down, recovering)
+	for name, c := range map[string]struct {
+		shard   adminapi.ShardStatus
+		advised bool
+	}{
+		"electing in a move":       {adminapi.ShardStatus{Replicas: electing}, false},
+		"stuck":                    {adminapi.ShardStatus{Replicas: stuck}, true},
+		"a stripe elects":          {adminapi.ShardStatus{Stripes: 1, Order: electing, Replicas: group(new(0), follower, follower, recovering)}, false},
+		"a stripe is stuck":        {adminapi.ShardStatus{Stripes: 1, Order: electing, Replicas: group(new(0), follower, down, recovering)}, true},
+		"its ordering group stuck": {adminapi.ShardStatus{Stripes: 1, Order: stuck, Replicas: group(new(0), follower, follower, follower)}, true},
+	} {
+		var table strings.Builder
+		err := Write(&table, adminapi.Status{Shards: []adminapi.ShardStatus{c.shard}}, false)
+		if text := table.String(); err != nil || strings.Contains(text, "keyspace recover") != c.advised || strings.Contains(text, "keyspace vouch") != c.advised {
+			t.Errorf("%s: got %v:\n%s", name, err, text)
+		}
+	}
+}

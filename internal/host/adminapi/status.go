@@ -18,6 +18,8 @@ import (
 const (
 	// statusTimeout leaves the rest of a second for starting and printing.
 	statusTimeout = 600 * time.Millisecond
+	// A handover, or the new term that a moved replica asks for, leaves a shard with no leader for less than handoverTime.
+	handoverTime, lookEvery = 250 * time.Millisecond, 25 * time.Millisecond
 	// asksPerCore keeps our own TLS handshakes, of over a millisecond each, from using up that time.
 	asksPerCore = 64
 )
@@ -136,6 +138,38 @@ func (c *Client) Describe(ctx context.Context) Status {
 	return status
 }
 
+// DescribeSettled is Describe, but looks again for a moment while a shard seems to be between leaders.
+func (c *Client) DescribeSettled(ctx context.Context) Status {
+	for began := time.Now(); ; time.Sleep(lookEvery) {
+		status := c.Describe(ctx)
+		if time.Since(began) > handoverTime || !slices.ContainsFunc(status.Shards, func(s ShardStatus) bool { return !s.Committing && s.HasMajority() }) {
+			return status
+		}
+	}
+}
+
+// HasMajority reports whether most voters of each of the shard's Raft groups vote, so that it needs no override to elect a leader.
+func (s ShardStatus) HasMajority() bool {
+	return !slices.ContainsFunc(s.groups(), ShardStatus.lacksMajority)
+}
+
+// AwaitsProof reports whether one of the shard's Raft groups lacks a majority while a replica of it waits to recover.
+func (s ShardStatus) AwaitsProof() bool {
+	return slices.ContainsFunc(s.groups(), func(group ShardStatus) bool {
+		return group.lacksMajority() && slices.ContainsFunc(group.Replicas, func(r ReplicaStatus) bool { return r.Role == replica.RoleRecovering })
+	})
+}
+
+func (s ShardStatus) lacksMajority() bool {
+	voting := 0
+	for _, r := range s.Replicas {
+		if r.Voting() {
+			voting++
+		}
+	}
+	return voting <= s.voterCount()/2
+}
+
 // DescribeShard is Describe for one Raft group, which may come from another file of the same cluster.
 // It then says only whether the shard commits.
 func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) ShardStatus {
@@ -158,7 +192,6 @@ func (c *Client) DescribeShard(ctx context.Context, shard *topology.Shard) Shard
 // judge settles who leads, since a deposed leader may not know yet, and whether the shard is healthy.
 func (s *ShardStatus) judge() {
 	var leader *ReplicaStatus
-	voters := 0
 	s.judgePeers()
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
@@ -170,14 +203,9 @@ func (s *ShardStatus) judge() {
 		}
 	}
 	s.judgeVoters(leader)
-	for _, r := range s.Replicas {
-		if r.Voting() {
-			voters++
-		}
-	}
 	if leader != nil {
 		leader.Role = replica.RoleLeader
-		s.Committing = leader.progressing && voters > s.voterCount()/2
+		s.Committing = leader.progressing && !s.lacksMajority()
 		s.Healthy = s.Committing
 	}
 }

@@ -13,6 +13,18 @@ import (
 // AllReplicas returns the shard's replicas, with those of its ordering group if it is striped.
 func (s ShardStatus) AllReplicas() []ReplicaStatus { return slices.Concat(s.Replicas, s.Order) }
 
+// groups returns the replicas of each of the shard's Raft groups.
+func (s ShardStatus) groups() []ShardStatus {
+	if s.Stripes == 0 {
+		return []ShardStatus{s}
+	}
+	groups := make([]ShardStatus, s.Stripes)
+	for _, r := range s.Replicas {
+		groups[*r.Stripe].Replicas = append(groups[*r.Stripe].Replicas, r)
+	}
+	return append(groups, ShardStatus{Replicas: s.Order})
+}
+
 // joinStripes makes one entry of each striped shard, given one for each of the cluster's Raft groups.
 func joinStripes(c *topology.Cluster, groups []ShardStatus) (shards []ShardStatus) {
 	for i, shard := range c.Shards {
