@@ -54,6 +54,31 @@ func TestLeasesOnTheUnifiedPort(t *testing.T) {
 		}
 	})
 
+	t.Run("beside a revoke, a lease is listed whole or as ended", func(t *testing.T) {
+		for range 20 {
+			id := grant(t, unified, 600)
+			attach(t, id)
+			var readers errgroup.Group
+			for range 4 {
+				readers.Go(func() error {
+					for ctx := within(t); ; {
+						switch got, err := unified.TimeToLive(ctx, id, clientv3.WithAttachedKeys()); {
+						case err != nil || got.TTL == -1 && len(got.Keys) == 0:
+							return err
+						case got.TTL == -1 || len(got.Keys) != len(keys):
+							return fmt.Errorf("the lease has %d s left, and the keys %q", got.TTL, got.Keys)
+						}
+					}
+				})
+			}
+			_, err := unified.Revoke(within(t), id)
+			must(t, err)
+			if err := readers.Wait(); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+
 	t.Run("keys expire a TTL after the last renewal", func(t *testing.T) {
 		const ttl = 10 * time.Second
 		id := grant(t, unified, int64(ttl.Seconds()))

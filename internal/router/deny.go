@@ -46,13 +46,17 @@ func (r *router) endRestrictedWatches() {
 
 // leaseWithKeys answers a LeaseTimeToLive that asks for keys, unless verb is denied on one of them.
 func (p *port) leaseWithKeys(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (response, error) {
-	lease, err := p.readLease(ctx, t, id)
+	read := p.readLease
+	if verb == access.Get {
+		read = p.readWholeLease
+	}
+	lease, err := read(ctx, t, id)
 	if err != nil {
 		return response{}, err
 	}
 	if p.restricts(identity, verb) && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, verb, key, nil) }) {
 		return response{}, outcome{code: shardapi.Denied}
 	}
-	body, err := proto.Marshal(lease)
+	body, err := proto.Marshal(lease.LeaseTimeToLiveResponse)
 	return response{parts: [][]byte{body}}, err
 }

@@ -15,16 +15,44 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
+// A gatheredLease has the keys that each shard gave at its own moment.
+type gatheredLease struct {
+	*pb.LeaseTimeToLiveResponse
+	lacking bool // a shard had no copy, though one was on record
+}
+
+// readWholeLease is readLease for a client, which must see a lease with all its keys, or as ended with none.
+// A lease ends before its copies do, so they were whole if it lives afterwards, unless its ID was granted again.
+func (p *port) readWholeLease(ctx context.Context, t admission.Ticket, id int64) (gatheredLease, error) {
+	const tries = 4 // a copy that is on record may never have been made
+	lease, err := p.readLease(ctx, t, id)
+	for try := 1; err == nil && lease.lacking && lease.TTL != -1 && try < tries; try++ {
+		lease, err = p.readLease(ctx, t, id)
+	}
+	if err != nil || !p.reachesOthers {
+		return lease, err
+	}
+	if lease.TTL == -1 {
+		lease.Keys = nil
+		return lease, nil
+	}
+	after, err := p.home.leaseHere(ctx, t, ifServing(encodeInts(id)), true)
+	if err != nil || after.TTL == -1 {
+		return gatheredLease{LeaseTimeToLiveResponse: after}, err
+	}
+	return lease, nil
+}
+
 // readLease returns a lease of the port's home, with its keys in every shard that the port serves. In a split's cutover it waits, as a read of those keys would.
-func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb.LeaseTimeToLiveResponse, error) {
+func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (lease gatheredLease, err error) {
 	cutover := p.cluster.PendingCutover()
-	lease, err := p.home.leaseHere(ctx, t, ifServing(askingKeys(id)), true)
+	lease.LeaseTimeToLiveResponse, err = p.home.leaseHere(ctx, t, ifServing(askingKeys(id)), true)
 	if err != nil || !p.reachesOthers {
 		return lease, err
 	}
 	copies, err := p.home.copiesOf(ctx, id)
 	if err != nil {
-		return nil, err
+		return lease, err
 	}
 	var taker *shard
 	for _, c := range copies {
@@ -34,7 +62,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 		}
 		s := p.shards[holder]
 		if s == nil {
-			return nil, outcome{code: shardapi.WrongKey}
+			return lease, outcome{code: shardapi.WrongKey}
 		}
 		if cutover != nil && s.Split == topology.Copying {
 			taker = s
@@ -42,13 +70,14 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 		}
 		held, err := s.leaseHere(ctx, t, askingKeys(id), true)
 		if err != nil {
-			return nil, err
+			return lease, err
 		}
 		if another, err := s.isOfAnother(ctx, held, c, p.home); err != nil {
-			return nil, err
+			return lease, err
 		} else if !another {
 			lease.Keys = append(lease.Keys, held.Keys...)
 		}
+		lease.lacking = lease.lacking || held.TTL == -1
 	}
 	if taker == nil && cutover == p.cluster.PendingCutover() {
 		return lease, nil
@@ -56,7 +85,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 	if taker != nil {
 		reply := taker.readLatest(ctx, shardapi.OpMoveState, nil)
 		if err := errorOf(reply); err != nil {
-			return nil, err
+			return lease, err
 		}
 		if move, err := shardapi.ParseMoveState(reply.Body); err != nil || move.Loading { // so the old shard's keys were current
 			return lease, err
@@ -68,7 +97,7 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (*pb
 	case <-ctx.Done():
 	case <-time.After(maxPause):
 	}
-	return nil, outcome{shardapi.Refused, crowdedRetryAfter}
+	return lease, outcome{shardapi.Refused, crowdedRetryAfter}
 }
 
 // askingKeys returns a TimeToLive that asks for a lease's keys.
