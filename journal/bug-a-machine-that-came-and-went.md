@@ -13,3 +13,4 @@ No machine is sent it, and it is not written while a supervisor of an earlier re
 **Cost.** An earlier release refuses the operator's file until the setting is deleted.
 
 **Left.** `cluster.yaml` in a machine's directory lacks the list, since an earlier build may read that file. To restore with it, the operator copies the names from `removed-machines`.
+`TestAMachineThatCameAndWentStaysOutOfARestoreWithAMachinesFile` shows it, as an expected failure.

@@ -18,6 +18,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -337,6 +338,28 @@ func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
 	if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
 		t.Errorf("the export gave %q, want %q", got, want.Load())
 	}
+}
+
+func TestAnExportTakesALeaseIDThatComesBackWithAnotherTTL(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	leased(t, ours, 1, 300, "/app/session")
+	var comingBack sync.Once
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") {
+			comingBack.Do(func() {
+				must(ours.Revoke(t.Context(), 1))(t)
+				leased(t, ours, 1, 600, "/app/session")
+			})
+		}
+		return c.send(ctx)
+	})
+	output, err := command{args: []string{"export", "--to", link, "--cut-over"}}.run(t, cluster)
+	if err != nil && !strings.Contains(output, "granted anew") {
+		t.Fatalf("got %v\n%s", err, output)
+	}
+	knownbug.Shows(t, "a lease ID that comes back with another TTL fails an export", err)
 }
 
 func TestAnExportKeepsLeasesAliveThoughAMemberDoesNotAnswer(t *testing.T) {

@@ -3,6 +3,7 @@ package operate
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // planWithTLS plans a, b and c, and issues their certificates.
@@ -151,6 +153,22 @@ func TestARemovedNameStaysOutThroughARestoreUntilAMemberTakesIt(t *testing.T) {
 
 func TestAMachineThatCameAndWentAfterABackupStaysOut(t *testing.T) {
 	t.Parallel()
+	g := restoreAfterDCameAndWent(t, false)
+	g.everywhere(credentials(t, g.certs, "peer-d"), false)
+}
+
+func TestAMachineThatCameAndWentStaysOutOfARestoreWithAMachinesFile(t *testing.T) {
+	t.Parallel()
+	g := restoreAfterDCameAndWent(t, true)
+	var broken error
+	if !letsIn(g.file(), credentials(t, g.certs, "peer-d"), false) {
+		broken = errors.New("the certificate of d is a peer's again")
+	}
+	knownbug.Shows(t, "a restore with a machine's file lets in a machine that came and went", broken)
+}
+
+// restoreAfterDCameAndWent restores a backup from before d joined, with the operator's file or that in a machine's directory.
+func restoreAfterDCameAndWent(t *testing.T, withMachinesFile bool) gate {
 	g := planWithTLS(t)
 	g.foundWithSpare()
 	saved, stores := filepath.Join(t.TempDir(), "backup"), []string{"b", "c", "e"}
@@ -165,7 +183,11 @@ func TestAMachineThatCameAndWentAfterABackupStaysOut(t *testing.T) {
 	})
 	run(t, g.Cluster, g.asOperator("replace-machine", "d", "e", "--force")...)
 	g.stop("d")
-	if given := read(t, filepath.Join(g.Dir, "b", "cluster.yaml")); strings.Contains(given, "removed:") {
+	given := read(t, filepath.Join(g.Dir, "b", "cluster.yaml"))
+	if withMachinesFile {
+		write(t, g.ConfigFile, given)
+	}
+	if strings.Contains(given, "removed:") {
 		t.Error("a machine was given a setting that earlier releases refuse:\n", given)
 	}
 	g.wipe(stores...)
@@ -174,7 +196,7 @@ func TestAMachineThatCameAndWentAfterABackupStaysOut(t *testing.T) {
 	}
 	g.waitWhole()
 	g.everywhere(credentials(t, g.certs, "peer-e"), true)
-	g.everywhere(credentials(t, g.certs, "peer-d"), false)
+	return g
 }
 
 // letsIn reports whether every port of the machines other than a gives the verdict that is wanted.

@@ -3,9 +3,13 @@ package operate
 import (
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/backup"
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestRepairsRefuseAFileThatMisplacesAReplica(t *testing.T) {
@@ -71,4 +75,41 @@ func TestStatusAndBackupTakeTheFileOfAnUnfinishedMove(t *testing.T) {
 		}
 		run(t, f.Cluster, "verify", dir)
 	}
+}
+
+// A firstLine runs something when a command first reports progress, and holds the command up meanwhile.
+type firstLine func()
+
+func (do firstLine) Write(p []byte) (int, error) {
+	do()
+	return len(p), nil
+}
+
+func TestABackupFollowsReplicasThatMoveWhileItRuns(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
+	f.waitReady()
+	f.add("d")
+	client, err := adminapi.OpenFile(f.ConfigFile, "", "")
+	check(t, err)
+	defer client.Close()
+	dir := t.TempDir()
+	files, err := client.BulkFiles(dir)
+	check(t, err)
+	err = backup.Take(t.Context(), client, files, dir, firstLine(sync.OnceFunc(func() { // the default shard is copied last
+		for _, args := range [][]string{{"move-replica", "default-1", "d"}, {"move-leader", "default-1"}} {
+			f.waitUntil(args[0]+" to succeed", func() bool {
+				_, err := f.Run(append(args, "--config", f.ConfigFile)...)
+				return err == nil
+			})
+		}
+	})))
+	if err != nil && !strings.Contains(err.Error(), "default has no healthy leader") {
+		t.Fatal(err)
+	}
+	knownbug.MayShow(t, "a backup fails if replicas move while it runs", err) // unless the leader hands over again
 }
