@@ -45,9 +45,9 @@ func recoverAfter(ctx context.Context, patience time.Duration, client *adminapi.
 func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	statuses, leader := settle(ctx, client, shard)
-	if leader == "" && patience > 0 && mostVote(statuses) {
+	if leader == "" && patience > 0 && mostVote(shard, statuses) {
 		say("most replicas of %s vote: waiting up to %v for them to elect a leader", shard.Name, patience)
-		for began := time.Now(); leader == "" && mostVote(statuses) && time.Since(began) < patience && ctx.Err() == nil; {
+		for began := time.Now(); leader == "" && mostVote(shard, statuses) && time.Since(began) < patience && ctx.Err() == nil; {
 			statuses, leader = settle(ctx, client, shard)
 		}
 	}
@@ -160,11 +160,11 @@ func settle(ctx context.Context, client *adminapi.Client, shard *topology.Shard)
 	return statuses, ""
 }
 
-// mostVote reports whether a majority is up and has recovered.
-func mostVote(statuses []*replica.Status) bool {
+// mostVote reports whether a majority is up, has recovered and has a vote.
+func mostVote(shard *topology.Shard, statuses []*replica.Status) bool {
 	voting := 0
-	for _, s := range statuses {
-		if s != nil && s.Role != replica.RoleRecovering {
+	for i, s := range statuses {
+		if s != nil && s.Role != replica.RoleRecovering && (len(s.Voters) == 0 || slices.Contains(s.Voters, shard.Replicas[i].RaftID)) {
 			voting++
 		}
 	}
