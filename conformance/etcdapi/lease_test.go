@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -16,6 +17,18 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 )
+
+// listUntilEnded fails if a lease is listed with any but all its keys while it lives, or with any once it has ended.
+func listUntilEnded(ctx context.Context, client *clientv3.Client, id clientv3.LeaseID, keys int) error {
+	for {
+		switch got, err := client.TimeToLive(ctx, id, clientv3.WithAttachedKeys()); {
+		case err != nil || got.TTL == -1 && len(got.Keys) == 0:
+			return err
+		case got.TTL == -1 || len(got.Keys) != keys:
+			return fmt.Errorf("the lease has %d s left, and the keys %q", got.TTL, got.Keys)
+		}
+	}
+}
 
 func TestLeasesOnTheUnifiedPort(t *testing.T) {
 	t.Parallel()
@@ -60,16 +73,7 @@ func TestLeasesOnTheUnifiedPort(t *testing.T) {
 			attach(t, id)
 			var readers errgroup.Group
 			for range 4 {
-				readers.Go(func() error {
-					for ctx := within(t); ; {
-						switch got, err := unified.TimeToLive(ctx, id, clientv3.WithAttachedKeys()); {
-						case err != nil || got.TTL == -1 && len(got.Keys) == 0:
-							return err
-						case got.TTL == -1 || len(got.Keys) != len(keys):
-							return fmt.Errorf("the lease has %d s left, and the keys %q", got.TTL, got.Keys)
-						}
-					}
-				})
+				readers.Go(func() error { return listUntilEnded(within(t), unified, id, len(keys)) })
 			}
 			_, err := unified.Revoke(within(t), id)
 			must(t, err)
