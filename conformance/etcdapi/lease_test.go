@@ -30,6 +30,17 @@ func listUntilEnded(ctx context.Context, client *clientv3.Client, id clientv3.Le
 	}
 }
 
+func revokeWhileListed(t *testing.T, client *clientv3.Client, id clientv3.LeaseID, keys int) {
+	var readers errgroup.Group
+	for range 4 {
+		readers.Go(func() error { return listUntilEnded(within(t), client, id, keys) })
+	}
+	_, err := client.Revoke(within(t), id)
+	if err := errors.Join(err, readers.Wait()); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestLeasesOnTheUnifiedPort(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{})
@@ -71,15 +82,7 @@ func TestLeasesOnTheUnifiedPort(t *testing.T) {
 		for range 20 {
 			id := grant(t, unified, 600)
 			attach(t, id)
-			var readers errgroup.Group
-			for range 4 {
-				readers.Go(func() error { return listUntilEnded(within(t), unified, id, len(keys)) })
-			}
-			_, err := unified.Revoke(within(t), id)
-			must(t, err)
-			if err := readers.Wait(); err != nil {
-				t.Error(err)
-			}
+			revokeWhileListed(t, unified, id, len(keys))
 		}
 	})
 
