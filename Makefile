@@ -29,8 +29,9 @@ peak: build
 # it makes too much for two cores, so it checks them in one test.
 TEST := go test -count=1 -timeout 30m
 # With -j2 the first three parts overlap. The last fills the machine, and runs alone.
+# With fewer than four cores it takes one package at a time, since the loads of two would starve each other.
 test: test-packages test-kubernetes test-faults
-	cd conformance && $(TEST) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults)
+	cd conformance && $(TEST) $(if $(filter 1 2 3,$(shell nproc 2>/dev/null)),-p 1) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults)
 
 test-packages:
 	$(TEST) -race ./...
