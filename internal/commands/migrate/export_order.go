@@ -28,8 +28,9 @@ func (t *transfer) isObject(kv *keyValue) bool {
 
 // A line is the keys that go from one shard to one etcd, other than Kubernetes' objects.
 type line struct {
-	to    *etcd
-	begun bool
+	to     *etcd
+	begun  bool
+	raised []string // a key for each put by which the last ordering raised versions
 
 	mu      sync.Mutex
 	through int64               // the shard's revision up to which etcd has its order
@@ -162,7 +163,7 @@ func (l *line) order(ctx context.Context) error {
 			deletions = append(deletions, keyValue{Key: kv.Key})
 		}
 	}
-	turns := l.turns()
+	turns := counts.asTurns(l.turns())
 	if l.begun, l.pending = true, map[string]keyValue{}; len(turns) == 0 {
 		return nil
 	}

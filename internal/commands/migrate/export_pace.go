@@ -22,6 +22,7 @@ type pace struct {
 	took    time.Duration // by it
 	backlog int           // its keys
 	behind  int           // the rounds in a row that were too long, and left about as much to do
+	rounds  int           // that have begun
 	steady  bool          // the rounds get no shorter, and a freeze has room for one
 }
 
@@ -33,23 +34,31 @@ func (p *pace) outpaced(now time.Time, backlog int) bool {
 	}
 	const much = 5000
 	far := p.took > livecopy.MaxFreeze && p.backlog >= much
-	p.began, p.backlog = now, backlog
+	p.began, p.backlog, p.rounds = now, backlog, p.rounds+1
 	return p.behind >= 2 || p.behind == 1 && far
 }
 
 // keepPace fails if etcd cannot follow, and would not catch up in a freeze.
 func (m *exporter) keepPace(now time.Time) error {
-	var keys []string
+	var keys, raised []string
 	for _, l := range m.lines {
 		keys = slices.AppendSeq(keys, maps.Keys(l.pending))
+		raised = append(raised, l.raised...)
+	}
+	if m.pace.rounds == 1 && len(raised) > m.pace.backlog {
+		m.pace.took = 0 // It went on the keys' past versions, which are made only once.
 	}
 	expected := now.Sub(m.pace.began).Seconds() * float64(len(keys)) / float64(max(m.pace.backlog, 1))
 	outpaced := m.pace.outpaced(now, len(keys))
 	if m.pace.steady = outpaced && expected < longestSteadyRound.Seconds(); !outpaced || m.pace.steady {
 		return nil
 	}
+	remedy := "slow down or stop their writers"
+	if len(raised) > len(keys) {
+		remedy += ", or give them to --will-restart if their clients compare no versions or will all be restarted"
+	}
 	return fmt.Errorf("the keys under %q change faster than etcd can take them in order, and a freeze would take %.0f s: "+
-		"slow down or stop their writers, and repeat the command", busiest(keys), expected)
+		"%s, and repeat the command", busiest(append(keys, raised...)), expected, remedy)
 }
 
 // busiest returns long prefixes that cover at least half of the keys.

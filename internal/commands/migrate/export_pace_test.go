@@ -74,3 +74,28 @@ func TestAnOutpacedExportFencesOnlyIfItsBacklogFitsAFreeze(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyPutsForVersionsAfterTheFirstRoundCountAgainstTheirKeys(t *testing.T) {
+	l := &line{pending: map[string]keyValue{"/hot/key": {Key: []byte("/hot/key"), Create: 1, Mod: 100_000, Version: 100_000}}}
+	for i := range 5000 {
+		l.pending[fmt.Sprint("/quiet/", i)] = keyValue{}
+	}
+	m, now := &exporter{lines: map[lineID]*line{{}: l}}, time.Now()
+	round := func() error {
+		refusal := m.keepPace(now)
+		if _, err := l.countsFor(nil); err != nil {
+			t.Fatal(err)
+		}
+		m.pace.took = 30 * time.Second
+		now = now.Add(m.pace.took)
+		return refusal
+	}
+	for n := range 2 {
+		if err := round(); err != nil {
+			t.Fatalf("after %d rounds, got %v", n, err)
+		}
+	}
+	if err := fmt.Sprint(round()); !strings.Contains(err, `["/hot/"]`) || !strings.Contains(err, "--will-restart") {
+		t.Errorf("after two long rounds, got %v", err)
+	}
+}

@@ -42,7 +42,33 @@ func (l *line) countsFor(copies map[string]keyValue) (*counts, error) {
 		return nil, fmt.Errorf("etcd would need %d puts to reach the keys' versions, such as %d of %q, and without them a client that is redirected there could swap on a stale read: "+
 			"give --will-restart a prefix whose clients compare no versions, or which you will all restart", total, highest.Version, highest.Key)
 	}
+	l.raised = nil
+	for _, lacking := range []map[string]int64{c.uncreated, c.due} {
+		for key, lacks := range lacking {
+			l.raised = append(l.raised, slices.Repeat([]string{key}, int(lacks))...)
+		}
+	}
 	return c, nil
+}
+
+// asTurns adds as turns the few puts of keys whose last change closely follows their creation. For each such key, makeDue would cost two waits for etcd's disks.
+func (c *counts) asTurns(turns []turn) (all []turn) {
+	for i, t := range turns {
+		var between []turn
+		for _, put := range t {
+			lacks := c.uncreated[string(put.Key)]
+			if lacks == 0 || lacks > 2*togetherTurns || put.Create == put.Mod || put.Create < turns[max(0, i-togetherTurns)][0].Mod {
+				continue
+			}
+			delete(c.uncreated, string(put.Key))
+			between = append(between, make([]turn, max(0, int(lacks)-len(between)))...)
+			for n := range lacks {
+				between[n] = append(between[n], keyValue{Key: put.Key, Create: put.Create, Mod: put.Mod, Version: n + 2})
+			}
+		}
+		all = append(append(all, between...), t)
+	}
+	return all
 }
 
 // admit returns how many of the first turns can be taken before makeDue is needed. They must be taken next.

@@ -16,6 +16,10 @@ import (
 // readOrWrite ends the keys of clientv3's read-write lock.
 var readOrWrite = regexp.MustCompile(`/(read|write)/\d+$`)
 
+// namedForLease ends a leader's key, which has another lease than that once it has resumed with a new session.
+// Shorter numbers are taken for plain names.
+var namedForLease = regexp.MustCompile(`/-?[0-9a-f]{8,16}$`)
+
 // isOfLock reports whether a key is named as clientv3 and the Lock and Election services name theirs.
 func isOfLock(kv *keyValue) bool {
 	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, fmt.Appendf(nil, "/%x", kv.Lease))
@@ -25,6 +29,7 @@ func isOfLock(kv *keyValue) bool {
 type lockKeys struct {
 	mu sync.Mutex
 	// excludes has for each the prefix under which it tolerates no other, which for a reader's is the key itself.
+	// A resumed leader waits for nobody, and has none.
 	excludes map[string]string
 }
 
@@ -46,7 +51,7 @@ func (l *lockKeys) note(kv *keyValue) {
 	if l.excludes == nil {
 		l.excludes = map[string]string{}
 	}
-	if l.excludes[key] = prefix; prefix == "" || kv.Version == 0 {
+	if l.excludes[key] = prefix; kv.Version == 0 || prefix == "" && (kv.Lease == 0 || !namedForLease.MatchString(key)) {
 		delete(l.excludes, key)
 	}
 }
@@ -56,7 +61,7 @@ func (l *lockKeys) contended() []string {
 	keys, prefixes := slices.Sorted(maps.Keys(l.excludes)), slices.Compact(slices.Sorted(maps.Values(l.excludes)))
 	return slices.DeleteFunc(prefixes, func(prefix string) bool {
 		first, _ := slices.BinarySearch(keys, prefix)
-		return first+1 == len(keys) || !strings.HasPrefix(keys[first+1], prefix)
+		return prefix == "" || first+1 == len(keys) || !strings.HasPrefix(keys[first+1], prefix)
 	})
 }
 

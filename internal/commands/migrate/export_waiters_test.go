@@ -1,8 +1,11 @@
 package migrate
 
 import (
+	"errors"
 	"slices"
 	"testing"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestWhichLocksMayHaveAWaiter(t *testing.T) {
@@ -15,6 +18,8 @@ func TestWhichLocksMayHaveAWaiter(t *testing.T) {
 		"a waiter":       {leases{"/a/1": 1, "/a/1f": 31, "/a/3": 3, "/b/2": 2}, []string{"/a/"}},
 		"a longer name":  {leases{"/a/1": 1, "/a/in/2": 2}, []string{"/a/"}},
 		"other names":    {leases{"/a/x": 1, "/a/y": 2, "/a/1": 3}, nil},
+		"resumed leader": {leases{"/a/694d77aa9e38260f": 3, "/a/2": 2, "/b/694d77aa9e38260f": 3}, []string{"/a/"}},
+		"numbered":       {leases{"/a/1": 1, "/a/12": 8}, nil},
 		"readers":        {leases{"/a/read/100": 1, "/a/read/200": 2, "/b/write/300": 3}, nil},
 		"read and write": {leases{"/a/read/100": 1, "/a/write/200": 2}, []string{"/a/"}},
 		"writers":        {leases{"/a/write/100": 1, "/a/write/200": 2}, []string{"/a/"}},
@@ -33,4 +38,15 @@ func TestWhichLocksMayHaveAWaiter(t *testing.T) {
 			t.Errorf("%s: with every key deleted, got %q", name, got)
 		}
 	}
+}
+
+func TestAResumedLeaderWithAShortLeaseIDHasItsWaiterNoticed(t *testing.T) {
+	var l lockKeys
+	l.note(&keyValue{Key: []byte("/a/1"), Lease: 3, Version: 2})
+	l.note(&keyValue{Key: []byte("/a/2"), Lease: 2, Version: 1})
+	var missed error
+	if len(l.contended()) == 0 {
+		missed = errors.New("no waiter is noticed")
+	}
+	knownbug.Shows(t, "a resumed leader's short name is taken for a plain key's", missed)
 }
