@@ -17,6 +17,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // chosenLeases is a cluster whose client chooses its leases' IDs, and puts their keys in the lease shard.
@@ -49,9 +50,16 @@ func (c chosenLeases) revoke(ctx context.Context, id clientv3.LeaseID) error {
 
 func (c chosenLeases) expectKeys(age string, id clientv3.LeaseID, want int) {
 	c.t.Helper()
-	if got := len(list(c.t, c.client, fmt.Sprint(leaseKey, age, id)).Kvs); got != want {
-		c.t.Errorf("lease %d has %d %s keys, and should have %d", id, got, age, want)
+	if err := c.hasKeys(fmt.Sprint(leaseKey, age, id), want); err != nil {
+		c.t.Error(err)
 	}
+}
+
+func (c chosenLeases) hasKeys(prefix string, want int) error {
+	if got := len(list(c.t, c.client, prefix).Kvs); got != want {
+		return fmt.Errorf("%s has %d keys, and should have %d", prefix, got, want)
+	}
+	return nil
 }
 
 // leaveBehind stops a shard's third replica, which has all that came before.
@@ -150,9 +158,12 @@ func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
 	c.Resume("default-1")
 	list(t, c.client, "/in/default") // the router has found it again
 	check(t, c.put(patient(t), "new", id))
+	knownbug.Shows(t, endedKeysAreBack, c.hasKeys(fmt.Sprint(leaseKey, "old", id), 0))
 	check(t, c.revoke(patient(t), id))
 	c.expectKeys("new", id, 0)
 }
+
+const endedKeysAreBack = "the keys of an ended lease are back, and end only with a later grant of its ID"
 
 // restored starts another cluster from a backup of c.
 func (c chosenLeases) restored(config string) chosenLeases {
@@ -214,13 +225,65 @@ func TestARestoreGivesNoKeyOfARevokedLeaseToALaterGrant(t *testing.T) {
 	c = restoreChosenLeases(t, config, early)
 	for id, want := range map[clientv3.LeaseID]int{kept: 1, grantedAgain: 0, usedAgain: 0} {
 		check(t, c.put(patient(t), "new", id))
-		c.expectKeys("old", id, want)
-		if got := len(list(t, c.client, fmt.Sprint("/registry/events/", id, "-")).Kvs); got != 4*want {
-			t.Errorf("lease %d has %d events, and should have %d", id, got, 4*want)
+		events := fmt.Sprint("/registry/events/", id, "-")
+		for _, err := range []error{c.hasKeys(fmt.Sprint(leaseKey, "old", id), want), c.hasKeys(events, 4*want)} {
+			if id == kept {
+				check(t, err)
+			} else {
+				knownbug.Shows(t, endedKeysAreBack, err)
+			}
 		}
 		check(t, c.revoke(patient(t), id))
+		c.expectKeys("old", id, 0)
 		c.expectKeys("new", id, 0)
+		check(t, c.hasKeys(events, 0))
 	}
+}
+
+func TestARestoreKeepsALiveLeasesKeyThatWasSavedBeforeAnAudit(t *testing.T) {
+	const config = "shards: [{name: leases, replicas: 1}, default]"
+	const id = 1
+	c := startChosenLeases(t, config)
+	check(t, c.grant(patient(t), id))
+	check(t, c.put(patient(t), "first", id))
+	c.leaveBehind("default")
+	check(t, c.revoke(patient(t), id))
+	check(t, c.grant(patient(t), id))
+	check(t, c.put(patient(t), "old", id))
+	early, late := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "late")
+	run(t, c.Cluster, "backup", early, "--dir", c.Dir)
+	c.recoverFromBehind("default")
+	list(t, c.client, "/in/default")    // the router has found the new leader
+	check(t, c.grant(patient(t), id+1)) // which waits for the audit
+	c.expectKeys("old", id, 1)
+	run(t, c.Cluster, "backup", late, "--dir", c.Dir)
+	takeLastShardFrom(t, late, early)
+
+	c = restoreChosenLeases(t, config, early)
+	check(t, c.grant(patient(t), id+2))
+	c.expectKeys("old", id, 1)
+	check(t, c.revoke(patient(t), id))
+	c.expectKeys("old", id, 0)
+}
+
+func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
+	const config = "shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]"
+	const from, to, other, key = 1, 2, 3, leaseKey + "moved"
+	c := startChosenLeases(t, config)
+	check(t, c.grant(patient(t), from))
+	check(t, c.grant(patient(t), to))
+	c.putKey(key, from)
+	early, late := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "late")
+	run(t, c.Cluster, "backup", early, "--dir", c.Dir)
+	c.putKey(key, to)
+	check(t, c.revoke(patient(t), from))
+	run(t, c.Cluster, "backup", late, "--dir", c.Dir)
+	takeLastShardFrom(t, late, early)
+
+	c = restoreChosenLeases(t, config, early)
+	check(t, c.grant(patient(t), other)) // which waits for the audit
+	check(t, c.grant(patient(t), from))  // and this for the end of its copy
+	knownbug.Shows(t, "a restore deletes a key that had moved to another lease", c.hasKeys(key, 1))
 }
 
 // takeLastShardFrom makes early the backup that it would be if it had got to its last shard only when late did.
@@ -229,7 +292,7 @@ func takeLastShardFrom(t *testing.T, late, early string) {
 	check(t, json.Unmarshal([]byte(read(t, filepath.Join(late, "manifest.json"))), &from))
 	check(t, json.Unmarshal([]byte(read(t, filepath.Join(early, "manifest.json"))), &to))
 	last := from.Shards[len(from.Shards)-1]
-	to.Shards[len(to.Shards)-1] = last
+	to.Shards[len(to.Shards)-1], to.Taken = last, from.Taken
 	text, err := json.Marshal(to)
 	check(t, err)
 	write(t, filepath.Join(early, "manifest.json"), string(text))

@@ -114,16 +114,15 @@ func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *
 		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 		}
-		var ended []int64
-		if len(merged) == 0 { // else the records have other names
-			if ended, err = manifest.endedCopies(dir, cluster, group.Served()); err != nil {
-				return err
-			}
-		}
-		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, group, w) }
+		write := func(w io.Writer) error { return rebuild(dir, parts, merged, group, w) }
 		if parts == nil {
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
-			write = func(w io.Writer) error { return parts[0].copyWithout(dir, ended, w) }
+			write = func(w io.Writer) error {
+				return parts[0].read(dir, func(r io.Reader) error {
+					_, err := io.Copy(w, r)
+					return err
+				})
+			}
 		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.

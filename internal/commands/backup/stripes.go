@@ -50,8 +50,8 @@ func (s Shard) isStripe() bool { return strings.HasPrefix(s.Owns, stripeOwns) }
 
 const orderOwns, stripeOwns = "the order of ", "stripe "
 
-// rebuild writes the state of one Raft group, with the keys that are its own among the parts', and without the ended copies. It holds one part at a time.
-func rebuild(dir string, parts []Shard, merged map[string]string, ended []int64, group *topology.Shard, w io.Writer) error {
+// rebuild writes the state of one Raft group, with the keys that are its own among the parts'. It holds one part at a time.
+func rebuild(dir string, parts []Shard, merged map[string]string, group *topology.Shard, w io.Writer) error {
 	store := replica.EmptyState(group)
 	defer store.Close()
 	stripes := len(group.Served().Stripes)
@@ -73,7 +73,6 @@ func rebuild(dir string, parts []Shard, merged map[string]string, ended []int64,
 			if err := result.AddLeases(source, merged); err != nil {
 				return err
 			}
-			result.DropCopies(ended)
 			if part.isOrder() || len(group.Stripes) > 0 {
 				ordered = part.Revision
 				return nil

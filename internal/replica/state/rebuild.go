@@ -51,13 +51,6 @@ func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	return nil
 }
 
-// DropCopies leaves out copies of leases, and so their keys. Call it between AddLeases and AddKeys.
-func (b *Rebuild) DropCopies(ids []int64) {
-	for _, id := range ids {
-		b.store.leases.byID.Delete(lease{id: id})
-	}
-}
-
 // AddKeys takes the wanted keys as a source had them at a revision, but for those whose leases have ended. Call AddLeases first.
 func (b *Rebuild) AddKeys(source *Store, revision int64, wanted func(key []byte) bool) error {
 	if revision < source.oldestHeld() || revision > source.revision {

@@ -20,7 +20,10 @@ func Restore(r io.Reader) (*Store, error) {
 	rs := restoration{store: New()}
 	rs.blocks.Start(rs.addVersions)
 	if err := rs.readAll(r); err != nil {
-		rs.abandon()
+		if rs.blocks.Finish(); rs.versions != nil {
+			rs.versions.Close()
+		}
+		rs.store.Close()
 		return nil, fmt.Errorf("restore state: %w", err)
 	}
 	rs.store.digests.record(rs.store.revision)
@@ -34,7 +37,6 @@ type restoration struct {
 	store   *Store
 	format  byte
 	lean    bool
-	keyless bool
 	kind    byte // of the last record
 	session *session
 	blocks  mvcc.Relay[savedBlock]
@@ -43,16 +45,6 @@ type restoration struct {
 	versions     *mvcc.Restorer
 	inconsistent bool
 }
-
-func (rs *restoration) abandon() {
-	if rs.blocks.Finish(); rs.versions != nil {
-		rs.versions.Close()
-	}
-	rs.store.Close()
-}
-
-// hasEnough reports whether only the keys are left, and are not wanted.
-func (rs *restoration) hasEnough() bool { return rs.keyless && sectionOf(rs.kind) >= versionRecord }
 
 type savedBlock struct {
 	bytes    []byte
@@ -90,7 +82,7 @@ func (rs *restoration) readAll(r io.Reader) error {
 		rs.lean = start[0] == 1
 	}
 	for {
-		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord || rs.hasEnough() {
+		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord {
 			return err
 		}
 		rs.blocks.Pass()
@@ -110,7 +102,7 @@ func (rs *restoration) readBlock(r io.Reader, b *savedBlock) error {
 	if _, err := io.ReadFull(r, b.bytes); err != nil {
 		return err
 	}
-	for fields := codec.NewReader(b.bytes); fields.Len() > 0 && !rs.hasEnough(); {
+	for fields := codec.NewReader(b.bytes); fields.Len() > 0; {
 		if !rs.readRecord(&fields) || fields.Err() != nil {
 			return fmt.Errorf("%w: bad record of kind %d", ErrCorrupt, rs.kind)
 		}
