@@ -41,12 +41,17 @@ func TestEventShardDown(t *testing.T) {
 		if revision := get(t, client, "/registry/health").Header.Revision; revision != 0 {
 			t.Errorf("the health key has revision %d, which no read has settled", revision)
 		}
+		stream, err := pb.NewKVClient(client.ActiveConnection()).RangeStream(within(t), &pb.RangeRequest{Key: []byte("/registry/health")})
+		must(t, err)
+		if part, err := stream.Recv(); err != nil || part.RangeResponse.GetHeader() == nil || part.RangeResponse.Header.Revision != 0 {
+			t.Errorf("a stream of the health key: %v, %v", part, err)
+		}
 		eventually(t, "status to show the outage", func() bool {
 			status, err := client.Status(within(t), endpoint)
 			must(t, err)
 			return status.Leader == 0 && len(status.Errors) == 1
 		})
-		_, err := pb.NewKVClient(client.ActiveConnection()).Range(within(t), &pb.RangeRequest{Key: []byte("health")})
+		_, err = pb.NewKVClient(client.ActiveConnection()).Range(within(t), &pb.RangeRequest{Key: []byte("health")})
 		if !errors.Is(rpctypes.Error(err), rpctypes.ErrNoLeader) {
 			t.Errorf("etcdctl's health key: %v", err)
 		}

@@ -31,24 +31,20 @@ const mostProbes, probePatience = 64, 250 * time.Millisecond
 
 // answerProbe says that kube-apiserver's health key is absent, whatever the state of the port's shard.
 // Only a read gives a revision that is in order and settles timed-out writes. Without one it is 0, which a later call takes for the current one.
-func (p *port) answerProbe(call *rpc.Call, linearizable bool) {
+func (p *port) answerProbe(ctx context.Context, body []byte, linearizable bool) []byte {
 	s := p.home
+	defer s.probes.Add(-1)
 	if s.probes.Add(1) > mostProbes || !s.client.View().Healthy {
-		s.probes.Add(-1)
-		call.Reply(s.header(0))
-		return
+		return s.header(0)
 	}
-	go func() {
-		defer s.probes.Add(-1)
-		ctx, cancel := context.WithTimeout(call.Context(), probePatience)
-		defer cancel()
-		ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
-		reply, buffer := s.read(ctx, ticket, shardclient.Read{Op: shardapi.OpRange, Body: call.Body(), Linearizable: linearizable})
-		if buffer.Recycle(); reply.Code != shardapi.OK {
-			reply.Revision = 0
-		}
-		call.Reply(s.header(reply.Revision))
-	}()
+	ctx, cancel := context.WithTimeout(ctx, probePatience)
+	defer cancel()
+	ticket := admission.Ticket{Level: admission.System, Cost: admission.Cost(0)}
+	reply, buffer := s.read(ctx, ticket, shardclient.Read{Op: shardapi.OpRange, Body: body, Linearizable: linearizable})
+	if buffer.Recycle(); reply.Code != shardapi.OK {
+		return s.header(0)
+	}
+	return s.header(reply.Revision)
 }
 
 type check func(context.Context) error

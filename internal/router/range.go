@@ -82,7 +82,8 @@ func (q *query) summary(t totals) []byte {
 
 func (p *port) startRange(call *rpc.Call, request *etcdwire.Request, d detour) error {
 	if op := &request.Ops[0]; len(op.End) == 0 && p.answersItself(op.Key) {
-		p.answerProbe(call, !op.Serializable)
+		linearizable := !op.Serializable
+		go func() { call.Reply(p.answerProbe(call.Context(), call.Body(), linearizable)) }()
 		return nil
 	}
 	q, err := p.newQuery(call.Peer(), request, len(call.Body()))
@@ -151,6 +152,9 @@ func (p *port) rangeStream(stream *rpc.Stream) error {
 		return status.Error(codes.Unimplemented, "RangeStream does not support custom sort orders")
 	case op.Filtered():
 		return status.Error(codes.Unimplemented, "RangeStream does not support revision filters")
+	case len(op.End) == 0 && p.answersItself(op.Key):
+		answer := p.answerProbe(stream.Context(), body, !op.Serializable)
+		return sendPromptly(stream, etcdwire.AppendLength(nil, 1, len(answer)), answer)
 	}
 	cutover := p.cluster.PendingCutover()
 	q, err := p.newQuery(stream.Peer(), &request, len(body))
