@@ -25,5 +25,17 @@ In `TestUpgradeAcrossAProtocolChange` from 29af93a, on four shared cores, the lo
 **Tests.** `TestUpgradeGoesOnWithoutASupervisorThatHangs` gave up after 60 s without the fix. `TestUpgradeGoesOnWithoutAMachineThatHangs` had a marker for this bug, and requires a renewal in every run again.
 `TestASupervisorEndsAReplicaWithoutASeal` and `TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead` cover the other two paths.
 
-**Still open,** in the upgrade from 29af93a alone. On a machine with no router, and no replica that was tried, nothing of this release runs until the first replica has stopped, so that one may seal.
+**Faults in that fix.** An independent test found the first two, and the third showed on reading.
+
+| Fault | Cause | Fix |
+|---|---|---|
+| In the default plan for four machines, leases stayed down in 4 runs of 6 | A lease replica went before an Events router, so nothing could kill it | With nothing else to kill replicas, one router of any class goes first. The leases' replica there waits for that restart |
+| Under `--no-restart` an upgrade took 16 s | It waited 3 s for each killed replica in turn | One wait for each machine. The same upgrade took 3.5 s |
+| A supervisor of protocol 7 was taken to kill on request | It keeps a heritage, which was the test for that | The command goes by the protocol |
+
+`TestUpgradeKillsLeaseReplicasBesideRoutersOfAnyClass` shows the first, and `TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead` the second.
+
+Static pods stop cleanly, so the second of three seals with the third alone. With the third away, shards stayed down. With the first or second away, they served (one run each). The old release makes that seal, so the manual states it.
+
+**Still open,** in an upgrade from protocol 7 or earlier. On a machine with no router, and no replica that was tried, nothing of this release runs until the first replica has stopped, so that one may seal.
 Only the old release's code decides that, and overruling its seal is unsafe. The first test marks this case.

@@ -1,8 +1,10 @@
 package operate
 
 import (
+	"bufio"
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -110,11 +112,38 @@ func TestUpgradeGoesOnWithoutASupervisorThatHangs(t *testing.T) {
 
 func TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead(t *testing.T) {
 	t.Parallel()
-	u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease), "shards: [default]\n", "--no-restart")
+	u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease), "shards: [default, pods]\n", "--no-restart")
 	put(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
 	u.install(u.Executable, upgraded...)
-	u.change("restart", "--together")
+	command := exec.CommandContext(t.Context(), u.Executable, "restart", "--together", "--config", u.ConfigFile)
+	out, err := command.StdoutPipe()
+	check(t, err)
+	check(t, command.Start())
+	// A replica is named when it is killed, and again when its supervisor is told.
+	killed, told, shortest := map[string]bool{}, map[string]time.Time{}, time.Hour
+	for lines := bufio.NewScanner(out); lines.Scan(); killed[lines.Text()] = true {
+		if _, machine, _ := strings.Cut(lines.Text(), " on "); killed[lines.Text()] && strings.HasPrefix(lines.Text(), "restarting ") {
+			shortest, told[machine] = min(shortest, time.Since(told[machine])), time.Now()
+		}
+	}
+	check(t, command.Wait())
+	if shortest > 2500*time.Millisecond {
+		t.Errorf("every machine waited %v or more between two replicas", shortest)
+	}
 	expect(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
+}
+
+func TestUpgradeKillsLeaseReplicasBesideRoutersOfAnyClass(t *testing.T) {
+	t.Parallel()
+	u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease),
+		"shards: [leases, events]\nlanes: [{name: events, shards: [events], routers: 3}, {name: main, shards: [leases, default], unified: true, routers: 1}]\n")
+	u.install(u.Executable, upgraded...)
+	u.change("restart", "--together")
+	for _, r := range harness.Shard(u.waitReady(), "leases").Replicas {
+		if strings.Contains(read(t, filepath.Join(u.Dir, r.Machine, "logs", r.ID+".log")), "sealing the log") {
+			t.Errorf("%s made a seal", r.ID)
+		}
+	}
 }
 
 // This is how an upgrade to a later protocol ends a replica of this release.

@@ -205,15 +205,21 @@ func (s *session) restartByMachine(ctx context.Context, c census, processes []*p
 	return errors.Join(errs...)
 }
 
+// firstToKill is the first protocol whose supervisors all kill a replica on request.
+const firstToKill = 8
+
 // restartOn restarts some processes of a machine in turn. It kills a replica where it can: one that stopped
 // cleanly would seal its log with the peers that have yet to restart, and be held up by one that hangs.
 func (s *session) restartOn(ctx context.Context, c census, m *topology.Machine, processes []*process) error {
 	var killers []string
-	if !s.supervisors[m.Name].FromEarlierRelease() {
+	if s.supervisors[m.Name].Build.Protocol >= firstToKill {
 		killers = append(killers, m.AdminAddress)
 	}
 	for _, p := range c.where(func(p *process) bool { return p.Machine == m && c.isUpgraded(p) }) {
 		killers = append(killers, p.AdminAddress)
+	}
+	if i := slices.IndexFunc(processes, func(p *process) bool { return p.Shard == nil }); i > 0 && len(killers) == 0 {
+		processes = slices.Concat(processes[i:i+1], processes[:i], processes[i+1:]) // a router of any class will do
 	}
 	var killed []*process
 	for _, p := range processes {
@@ -226,8 +232,9 @@ func (s *session) restartOn(ctx context.Context, c census, m *topology.Machine, 
 		}
 		killers = append(killers, p.AdminAddress)
 	}
+	due := time.Now().Add(askTimeout)
 	for _, p := range killed { // a supervisor with --no-restart must be told
-		if s.await(ctx, askTimeout, func() error { return s.checkRuns(ctx, p, c.installed) }) != nil {
+		if s.await(ctx, time.Until(due), func() error { return s.checkRuns(ctx, p, c.installed) }) != nil {
 			if err := s.tellToRestart(ctx, p.ID, m); err != nil {
 				return err
 			}
