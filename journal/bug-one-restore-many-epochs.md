@@ -42,6 +42,11 @@ Dropped on paper:
 **The first** is now refused. A machine tells which others it awaits, and a restore stops if most other machines with replicas answer with a later file and do not await it.
 The message gives both ways on: restore with their file, or stop them if the whole cluster is to be restored. The cost is that such a restore must begin by stopping the old machines.
 
+An independent test found that this refusal left no file to restore with after a split, since the current one has a shard that the backup lacks.
+While most other machines run the same file, the restore now does without the shards that were split off others' shards. With those machines away it is refused as before, since a whole cluster would lose the keys that moved.
+A shard that was itself split is still refused: in the backup it has keys that are now another's. So is a machine that has got a replica of the new shard. Taking the older file would bring back the first fault.
+`TestAMachineIsRestoredAfterASplit` shows the fix, and marks the shard that was itself split.
+
 **For the second,** a restored machine tells the epochs that it and its fellows were restored in, while it awaits any other. A machine stops awaiting once it is told, with an older file, that most of those that it had heard, and two at least, have a later one.
 One is not enough, since it may only have lost its disk. At first each machine told only its own epoch, and the fault stayed while the fellows were away. Now the machine that was missing tells of them.
 

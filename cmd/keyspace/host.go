@@ -55,6 +55,7 @@ func hostCommand() *cobra.Command {
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	addRestoreFlag(cmd, func(found host.Founder, dir string) {
 		o.Found, o.Layout, o.Removals = found, backup.Layout(dir), backup.Removals(dir)
+		o.Rejoin = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr())
 	})
 	return cmd
 }

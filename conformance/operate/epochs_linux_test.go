@@ -108,6 +108,48 @@ func TestAMachineThatIsRestoredAgainAfterAnApply(t *testing.T) {
 		refused(t, f.Cluster, "move their directories aside, and restore them with that file", "apply", "--config", f.ConfigFile)
 	}
 	knownbug.MayShow(t, "a machine that is restored again while the others are away keeps the first file", broken)
+
+	f.wipe("d")
+	f.start("d", "--restore", saved)
+	f.waitReady()
+	f.change("apply")
+	expectDenied(t, f.Dial(nil, routerOn(f.file(), "d")), "/secret/a", true)
+}
+
+func TestAMachineIsRestoredAfterASplit(t *testing.T) {
+	t.Parallel()
+	others := []string{"a", "b", "c"}
+	f, saved := placed(t), filepath.Join(t.TempDir(), "backup")
+	client := f.Dial(nil, routerOn(f.file(), "a"))
+	put(t, client, "/registry/pods/n/a", "saved")
+	put(t, client, "/jobs/a", "moved")
+	f.change("backup", saved)
+	splitAndWipe := func(prefix, name string) {
+		f.change("split", prefix, name, "--replicas", "1", "--no-kubernetes")
+		write(t, f.ConfigFile, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
+		if f.file().Shard(name).Replicas[0].Machine.Name == "d" {
+			t.Fatal("d is to have no replica of ", name)
+		}
+		f.wipe("d")
+	}
+	splitAndWipe("/jobs/", "jobs")
+
+	f.stopEach(others) // as for a restore of the whole cluster, which would lack the keys of jobs
+	refused(t, f.Cluster, "the backup has no shard jobs", f.args("d", "--restore", saved)...)
+	f.startEach(others)
+	f.start("d", "--restore", saved)
+	f.waitReady()
+	f.change("apply")
+	client = f.Dial(nil, routerOn(f.file(), "d"))
+	expect(t, client, "/registry/pods/n/a", "saved")
+	expect(t, client, "/jobs/a", "moved")
+
+	splitAndWipe("/registry/pods/n/", "some") // in the backup, d's shard has keys that are now another's
+	out, err := f.Run(f.args("d", "--restore", saved)...)
+	if !strings.Contains(out, "the backup has no shard some") {
+		t.Fatal(out)
+	}
+	knownbug.Shows(t, "a shard that was split since the backup cannot be restored alone", err)
 }
 
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {

@@ -35,24 +35,37 @@ func (s *site) noteRestore() {
 // checkAwaited refuses to restore a machine among others that have gone on to a later file, and would not take it for
 // one of themselves. It would take them for left behind, and keep rules that they have changed.
 func (s *site) checkAwaited(answers map[string]adminapi.MachineFile) error {
+	ahead, most := s.storesThat(answers, func(a adminapi.MachineFile) bool {
+		awaits := a.Restoring.Includes(adminapi.LayoutName(s.cluster)) && slices.Contains(a.Restoring.Awaited, s.Machines[0])
+		return a.Generation > s.cluster.Generation && !awaits
+	})
+	if !most || len(s.ownReplicas()) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a later cluster file than this one runs on %s: to join that cluster, restore this machine with its current file. "+
+		"To restore the whole cluster, first stop `keyspace host` there", adminapi.Abridge(ahead, false))
+}
+
+// runsElsewhere reports whether most other machines with replicas run the site's file.
+func (s *site) runsElsewhere(answers map[string]adminapi.MachineFile) bool {
+	layout := adminapi.LayoutName(s.cluster)
+	_, most := s.storesThat(answers, func(a adminapi.MachineFile) bool { return a.Layout == layout })
+	return most
+}
+
+// storesThat returns the other machines with replicas whose confirmed file passes a test, and whether they are most of those asked.
+func (s *site) storesThat(answers map[string]adminapi.MachineFile, pass func(adminapi.MachineFile) bool) (names []string, most bool) {
 	var asked int
-	var ahead []string
 	for _, m := range s.informants() {
 		if !s.isStore(m.Name) {
 			continue
 		}
 		asked++
-		a := answers[m.Name]
-		awaits := a.Restoring.Includes(adminapi.LayoutName(s.cluster)) && slices.Contains(a.Restoring.Awaited, s.Machines[0])
-		if a.Generation > s.cluster.Generation && !a.Unconfirmed && !awaits {
-			ahead = append(ahead, m.Name)
+		if a := answers[m.Name]; !a.Unconfirmed && pass(a) {
+			names = append(names, m.Name)
 		}
 	}
-	if 2*len(ahead) <= asked || len(s.ownReplicas()) == 0 {
-		return nil
-	}
-	return fmt.Errorf("a later cluster file than this one runs on %s: to join that cluster, restore this machine with its current file. "+
-		"To restore the whole cluster, first stop `keyspace host` there", adminapi.Abridge(ahead, false))
+	return names, 2*len(names) > asked
 }
 
 // withFellowsEpochs returns the site's restore with all that the machines which run its file have heard of theirs.

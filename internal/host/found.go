@@ -97,7 +97,9 @@ func (d dir) endFounding() error {
 // checkUnfounded refuses to found a replica whose shard has already had a
 // leader: it would claim to hold all that it ever acknowledged, and hold nothing.
 // Only peers that answer can tell, so this catches a mistake and proves nothing.
-func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
+// Their answers also choose o's founder.
+func (s *site) checkUnfounded(ctx context.Context, o *MachineOptions) error {
+	restoring := o.Layout != ""
 	client, err := s.asker()
 	if err != nil {
 		return err
@@ -120,6 +122,9 @@ func (s *site) checkUnfounded(ctx context.Context, restoring bool) error {
 	if restoring {
 		if err := s.checkAwaited(answers); err != nil {
 			return err
+		}
+		if o.Rejoin != nil && s.runsElsewhere(answers) {
+			o.Found = o.Rejoin
 		}
 		s.Heritage, s.Restoring = heritageOf(s.cluster, answers), s.withFellowsEpochs(answers)
 	}

@@ -97,6 +97,7 @@ type MachineOptions struct {
 	Machine    string
 	Init       bool    // found this machine's replicas; only for the cluster's first start
 	Found      Founder // if set, it implies Init and founds the replicas
+	Rejoin     Founder // if set, it takes Found's place while most other machines run the same file
 	Layout     string  // with Found, the cluster file of the backup that it restores
 	Insecure   bool    // allow plaintext beyond loopback
 	NoRestart  bool
@@ -163,7 +164,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if before != nil && before.unconfirmed {
 		before = nil // it has held no data, so this counts as its first start
 	}
-	if err := l.checkMachine(ctx, o, before); err != nil {
+	if err := l.checkMachine(ctx, &o, before); err != nil {
 		return err
 	}
 	if o.Layout != "" && len(l.ownReplicas()) == 0 { // it has nothing to restore, and the others may have gone on
@@ -289,7 +290,7 @@ func (l *Local) checkFits(before *topology.Cluster) error {
 	return nil
 }
 
-func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site) error {
+func (l *Local) checkMachine(ctx context.Context, o *MachineOptions, before *site) error {
 	if before != nil && before.cluster.ID == l.cluster.ID && before.cluster.Generation > l.cluster.Generation {
 		l.log.Warn("the cluster has been changed since this file was written, so it runs as last changed", "file", o.Config)
 		changed, err := before.cluster.WithTLSOf(l.cluster)
@@ -304,7 +305,7 @@ func (l *Local) checkMachine(ctx context.Context, o MachineOptions, before *site
 	case before != nil && before.cluster.ID != l.cluster.ID:
 		return l.checkFits(before.cluster)
 	case before == nil && o.Found != nil:
-		return l.checkUnfounded(ctx, o.Layout != "")
+		return l.checkUnfounded(ctx, o)
 	case o.Found != nil:
 		return fmt.Errorf("%s has been used already: leave out --init, which is for a cluster's first start only", l.dir)
 	}

@@ -81,6 +81,15 @@ const clockSlack = time.Minute
 // the shard serves, its revision jumps past any that the old cluster can have
 // issued and its history is compacted, so that every client lists afresh.
 func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
+	return founder(ctx, dir, progress, false)
+}
+
+// Rejoiner is Founder for a machine whose cluster runs on. That may have split other shards since the backup.
+func Rejoiner(ctx context.Context, dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
+	return founder(ctx, dir, progress, true)
+}
+
+func founder(ctx context.Context, dir string, progress io.Writer, rejoins bool) func(cluster *topology.Cluster, id, dataDir string) error {
 	var first uint64 // the same for all of the machine's replicas
 	return func(cluster *topology.Cluster, id, dataDir string) error {
 		if err := ctx.Err(); err != nil {
@@ -98,7 +107,11 @@ func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *
 				now.UTC().Format(time.RFC3339), manifest.Taken.Format(time.RFC3339), filepath.Join(dir, manifestFile))
 		}
 		merged := manifest.mergePartitions(cluster)
-		if err := manifest.fits(cluster); err != nil {
+		group := cluster.Replica(id).Shard
+		runsOn := func(shard *topology.Shard) bool {
+			return rejoins && shard.From != nil && shard != group.Served() && shard.From != group.Served()
+		}
+		if err := manifest.fits(cluster, runsOn); err != nil {
 			return fmt.Errorf("%w: the backup's own layout is in %s", err, filepath.Join(dir, clusterFile))
 		}
 		if first == 0 {
@@ -109,7 +122,7 @@ func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *
 				_, _ = fmt.Fprintf(progress, "the backup takes no note of this restore, so see that the clocks are right before the next: %v\n", err)
 			}
 		}
-		began, group := time.Now(), cluster.Replica(id).Shard
+		began := time.Now()
 		parts := manifest.parts(group.Served())
 		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
@@ -141,8 +154,8 @@ func (m Manifest) find(name string) int {
 	return slices.IndexFunc(m.Shards, func(s Shard) bool { return s.Name == name })
 }
 
-// fits reports why a cluster would not give every key of the backup the home that it had.
-func (m Manifest) fits(cluster *topology.Cluster) error {
+// fits reports why a cluster would not give every key of the backup the home that it had. It may lack the shards that run on.
+func (m Manifest) fits(cluster *topology.Cluster, runsOn func(*topology.Shard) bool) error {
 	var rebuilt []Shard
 	for _, shard := range cluster.Served() {
 		if parts := m.parts(shard); parts != nil {
@@ -153,6 +166,9 @@ func (m Manifest) fits(cluster *topology.Cluster) error {
 			continue
 		}
 		i := m.find(shard.Name)
+		if i < 0 && runsOn(shard) {
+			continue
+		}
 		if i < 0 {
 			return fmt.Errorf("the backup has no shard %s", shard.Name)
 		}
