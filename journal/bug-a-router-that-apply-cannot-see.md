@@ -39,3 +39,11 @@ These tests also check that `apply` fails for no other reason. A second reader f
 Now each replica reports the dropped routers that are still connected, and that `apply` waits until there are none. It costs one more request to each process, and up to 5 s just after such a change.
 A fixed wait in the command that drops the router would be lost if that was interrupted, and one in every `apply` would mostly be for nothing.
 `TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff` now requires that nothing is served once `apply` has ended.
+
+**A replica that never hangs up.** An independent test of that fix killed only a supervisor, so that its replica lived on. A replica learns the file from its own supervisor, so this one went on serving the dropped router, for all 12 s that were watched after `apply` had succeeded.
+The wrong guess was that the replicas which `apply` can ask are all that a router can reach. The one that serves it may be on the dropped machine, whose address no file has any more.
+But a router that runs dials every replica several times a second. So a replica now reports a dropped router for 2 s after it last turned it away, and `apply` fails until that router is stopped.
+The cost is that it also fails for a dropped router that no replica serves. `TestAnApplyOfADenialFailsWhileADroppedRouterHasAReplica` shows the bug, and `TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff` the way on.
+We did not have a refused router end itself: a replica that a restore has left behind refuses sound routers too.
+
+**Still open.** A dropped router that is paused or cut off during the `apply` looks like a stopped one, and can later read from a replica that lacks the file. The first of those tests marks this.

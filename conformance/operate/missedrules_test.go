@@ -2,6 +2,7 @@ package operate
 
 import (
 	"context"
+	"errors"
 	"path/filepath"
 	"regexp"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // firstRouter returns a router, a client of it alone, and the machines that it is not on.
@@ -136,11 +138,7 @@ func TestARouterThatWasReplacedWhilePausedServesNobody(t *testing.T) {
 	f.change("apply")
 	check(t, syscall.Kill(harness.Find(paused, router.ID).PID, syscall.SIGCONT)) // not yet its supervisor, which would stop it
 	for range 4 {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		_, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable())
-		if cancel(); err == nil {
-			t.Fatal("it serves a denied key")
-		}
+		check(t, checkHidden(t, client))
 	}
 	if log := read(t, filepath.Join(f.Dir, name, "logs", router.ID+".log")); !strings.Contains(log, "has no "+router.ID) {
 		t.Fatal("no replica refused it:\n", log)
@@ -155,19 +153,59 @@ func TestARouterThatWasDroppedWithoutItsSupervisorIsCutOff(t *testing.T) {
 	name := router.Machine.Name
 	argv := harness.Find(f.statusOn(name), router.ID).Argv
 	f.stop(name)
-	f.Spawn(argv...) // as if it had outlived its supervisor
+	orphan := f.Spawn(argv...) // as if it had outlived its supervisor
 	put(t, client, "/secret/a", "secret")
 	expect(t, client, "/secret/a", "secret") // so that it has a connection for reads
 	f.change("replace-machine", name, "d", "--force")
 	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
-	f.change("apply")
+	refused(t, f.Cluster, "stop that router, and run the command again", "apply", "--config", f.ConfigFile) // it cannot know of every replica
 	for range 2 {
-		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
-		_, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable())
-		if cancel(); err == nil {
-			t.Fatal("it serves a denied key")
+		check(t, checkHidden(t, client))
+	}
+	orphan.Signal(syscall.SIGTERM)
+	check(t, orphan.Wait())
+	f.change("apply")
+}
+
+// checkHidden fails if a router answers a read of the denied key within a second.
+func checkHidden(t *testing.T, client *clientv3.Client) error {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := client.Get(ctx, "/secret/a", clientv3.WithSerializable()); err == nil {
+		return errors.New("it serves a denied key")
+	}
+	return nil
+}
+
+// The replica beside the router has no supervisor to bring it the file, so it never hangs up.
+func TestAnApplyOfADenialFailsWhileADroppedRouterHasAReplica(t *testing.T) {
+	t.Parallel()
+	f := foundOneShard(t)
+	router, client, _ := f.firstRouter()
+	f.add("d")
+	name := router.Machine.Name
+	processes := harness.Processes(f.statusOn(name))
+	f.stop(name)
+	var orphans []*harness.Process
+	for _, p := range processes {
+		if p.Machine == name {
+			orphans = append(orphans, f.Spawn(p.Argv...))
 		}
 	}
+	signal := func(sig syscall.Signal) {
+		for _, p := range orphans {
+			p.Signal(sig)
+		}
+	}
+	put(t, client, "/secret/a", "secret")
+	f.change("replace-machine", name, "d", "--force")
+	write(t, f.ConfigFile, read(t, f.ConfigFile)+hiding)
+	refused(t, f.Cluster, "stop that router, and run the command again", "apply", "--config", f.ConfigFile)
+
+	signal(syscall.SIGSTOP) // which no other machine can tell from a stop
+	f.change("apply")
+	signal(syscall.SIGCONT)
+	knownbug.MayShow(t, "a dropped router that was paused reads from a replica without a supervisor", errors.Join(checkHidden(t, client), checkHidden(t, client)))
 }
 
 func TestAnApplyOfADenialFailsUntilADeadReplicasMachineIsGivenUp(t *testing.T) {

@@ -12,6 +12,9 @@ import (
 // It says who it is when it dials, and replicas that have the later file turn it away.
 const callerFormat = "%d %q %q"
 
+// stillCalling is how long a router that was turned away is taken to run on. One that does dials several times a second.
+const stillCalling = 2 * time.Second
+
 // callerName is how a router that starts from a file names itself to replicas.
 func callerName(file *topology.Cluster, self topology.Process) string {
 	return fmt.Sprintf(callerFormat, file.Generation, self.ID, self.Machine.Name)
@@ -45,6 +48,7 @@ func (all *callers) admit(name string, hangUp func()) (release func(), err error
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if c.isDroppedBy(all.file) {
+		all.noteTurnedAway(*c)
 		return nil, fmt.Errorf("generation %d of the cluster file has no %s on %s", all.file.Generation, c.id, c.machine)
 	}
 	all.open[c] = true
@@ -57,6 +61,22 @@ func (all *callers) forget(c *caller) {
 	delete(all.open, c)
 }
 
+// noteTurnedAway counts a router as connected for a while, since a replica that lacks the file may still serve it. It needs the lock.
+func (all *callers) noteTurnedAway(c caller) {
+	all.open[&c] = true
+	time.AfterFunc(stillCalling, func() { all.forget(&c) })
+}
+
+func (all *callers) turnAway(c *caller) {
+	all.mu.Lock()
+	if all.open[c] {
+		all.noteTurnedAway(*c)
+		delete(all.open, c)
+	}
+	all.mu.Unlock()
+	c.hangUp()
+}
+
 // follow takes a later file. A router that it drops has as long to finish its calls as its supervisor would give it.
 func (all *callers) follow(file *topology.Cluster) {
 	all.mu.Lock()
@@ -64,15 +84,12 @@ func (all *callers) follow(file *topology.Cluster) {
 	all.file = file
 	for c := range all.open {
 		if c.isDroppedBy(file) {
-			time.AfterFunc(stopGrace, func() {
-				c.hangUp()
-				all.forget(c)
-			})
+			time.AfterFunc(stopGrace, func() { all.turnAway(c) })
 		}
 	}
 }
 
-// dropped returns the routers that are still connected, though the file has dropped them.
+// dropped returns the routers that are still connected or dialing, though the file has dropped them.
 func (all *callers) dropped() (names []string) {
 	all.mu.Lock()
 	defer all.mu.Unlock()

@@ -154,12 +154,14 @@ func (s *session) checkEnforced(ctx context.Context, before *topology.Cluster, d
 	return errors.Join(append(open, ctx.Err())...)
 }
 
-// awaitHangUps waits until no replica serves a router that this command or an earlier one has dropped, whose rules may be old.
+// awaitHangUps waits until no replica hears from a router that this command or an earlier one has dropped, whose rules may be old.
+// To refuse it is not enough: a replica whose supervisor is dead has not learnt the file, and serves it.
 func (s *session) awaitHangUps(ctx context.Context) error {
 	return s.await(ctx, safeTimeout, func() error {
 		for _, p := range s.askProcesses(ctx) {
 			if len(p.report.Dropped) > 0 {
-				return fmt.Errorf("%s still serves %s, which the file no longer has: stop that router, and run the command again", p.ID, p.report.Dropped[0])
+				return fmt.Errorf("the file no longer has %s, but it still calls %s and may allow what the file denies, though the change is made: stop that router, and run the command again",
+					p.report.Dropped[0], p.ID)
 			}
 		}
 		return nil

@@ -46,7 +46,7 @@ type ProcessReport struct {
 	ID string `json:"id"`
 	// Peers has the address at which a replica accepts each member of its shard, and at no other.
 	Peers map[string]string `json:"peers,omitempty"`
-	// Dropped names the routers that a replica's file no longer has, and on which it has yet to hang up.
+	// Dropped names the routers that a replica's file no longer has, and that are still connected or dialing.
 	Dropped []string `json:"dropped,omitempty"`
 	// OldSettings and OldProgram say that a restart would change something.
 	OldSettings bool `json:"old_settings"`
