@@ -239,6 +239,8 @@ func TestUpgradeAsksAgainWhenTheProgramIsSlowToStart(t *testing.T) {
 	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
 	once := t.TempDir() + "/once"
 	u.install(script(t, `[ "$1" = version ] && mkdir `+once+` 2>/dev/null && exec sleep 5; exec `+u.Executable+` "$@"`), upgraded...)
+	refused(t, u.Cluster, "keyspace restart --together", "restart", "--config", u.ConfigFile)
+	check(t, os.Remove(once))
 	u.change("restart", "--together")
 	u.waitReady()
 }

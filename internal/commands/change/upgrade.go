@@ -46,14 +46,28 @@ func (s *session) askProcesses(ctx context.Context) []*process {
 	return slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.ID })
 }
 
+// tooSlow ends what a process of any release says of a program that did not tell its version in time, as on a busy machine.
+const tooSlow = "signal: killed"
+
 // takeCensus fails unless every machine has a program that runs, and all those speak one protocol.
 func (s *session) takeCensus(ctx context.Context) (c census, err error) {
-	c.processes = s.askProcesses(ctx)
+	err = s.await(ctx, safeTimeout, func() error {
+		c.processes = s.askProcesses(ctx)
+		for _, p := range c.processes {
+			if strings.HasSuffix(p.report.BadProgram, tooSlow) {
+				return errBadProgram(p)
+			}
+		}
+		return nil
+	})
+	if err != nil {
+		return c, err
+	}
 	installed := map[string]build.Info{}
 	for _, p := range c.processes {
 		switch name, r := p.Machine.Name, p.report; {
 		case r.BadProgram != "":
-			return c, fmt.Errorf("nothing was stopped, since on %s %s", name, r.BadProgram)
+			return c, errBadProgram(p)
 		case r.Build.Protocol > 0:
 			installed[name] = r.Installed
 		case r.OldProgram: // it is too old to look, so this program is taken to be the one until it has been tried
@@ -71,6 +85,10 @@ func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 	}
 	s.installed = c.installed
 	return c, nil
+}
+
+func errBadProgram(p *process) error {
+	return fmt.Errorf("nothing was stopped, since on %s %s", p.Machine.Name, p.report.BadProgram)
 }
 
 func processesOf(c *topology.Cluster) (all []*process) {
@@ -126,9 +144,6 @@ func (s *session) checkOneProtocol(ctx context.Context) error {
 	return err
 }
 
-// tooSlow ends what a process of any release says of a program that did not tell its version in time, as on a busy machine.
-const tooSlow = "signal: killed"
-
 // restartTogether takes every process to the installed program's protocol.
 func (s *session) restartTogether(ctx context.Context) error {
 	var c census
@@ -140,10 +155,7 @@ func (s *session) restartTogether(ctx context.Context) error {
 		if c, refusal = s.takeCensus(ctx); refusal == nil {
 			behind, refusal = c.behind()
 		}
-		if refusal != nil && strings.HasSuffix(refusal.Error(), tooSlow) {
-			return refusal
-		}
-		if len(behind) == 0 { // also after another refusal, which no wait would change
+		if len(behind) == 0 { // also after a refusal, which no wait would change
 			return nil
 		}
 		return c.checkMajorities(s.cluster)
