@@ -54,3 +54,39 @@ all succeeded, and none took an apiserver over 100 ms. One earlier run of the ri
 Bold misses an aim: 50 ms for an event's write, or 100 ms for its delivery. The new build missed one in two runs, and the release in none that counted.
 But the new build also had the fastest writes, and the builds' ranges overlap for every rate and p99, so the figures in the README and the manual stay.
 Three runs cannot rule out a small cost. In every pair the new build used 3 to 5% more CPU, had slightly higher p99s for pods and leases on the rig, and stored fewer of `TestPromise`'s direct events.
+
+## Again, with failed swaps and gets of `health` as ordinary reads
+
+The release 29af93a against c6d39d4, with the same commands, seeds and order, on 32 idle EPYC cores. Times are milliseconds, in the order of the runs.
+
+| Measurement | Figure | 29af93a | c6d39d4 |
+|---|---|---|---|
+| The rig | Events stored/s | 149,891, 149,930, 149,905 | 149,924, 149,914, 149,939 |
+| | Events delivered/s | 149,773, 149,903, 149,905 | 149,901, 149,884, 149,895 |
+| | Event write p99 | **52.7**, 22.0, **50.9** | **61.4**, 39.7, 39.7 |
+| | Event delivery p99 | 78.8, 44.3, 64.0 | 82.9, 53.2, 63.7 |
+| | The quiet tenant's p99 | 21.4, 16.2, 25.6 | 23.8, 20.9, 18.7 |
+| | Pod write p99 | 14.4, 11.0, 14.1 | 16.1, 12.5, 13.1 |
+| | Pod delivery p99 | 28.0, 17.4, 20.9 | 25.9, 19.5, 20.0 |
+| | Lease p99 | 9.0, 7.3, 9.5 | 8.6, 7.8, 8.1 |
+| | Cores that the host withheld | 0.07, 0.02, 1.49 | 0.12, 0.03, 0.04 |
+| `TestPromise`, the flood | Lease update p99 | 11.3, 12.1, 15.0 | 12.0, 13.5, 14.6 |
+| | Lease updates that took the store over 25 ms | 0, 0, 0 | 0, 0, 0 |
+| | The slowest of 28 probes of apiservers | 20, 19, 20 | 99, 120, 180 |
+| | p99 of Events through apiservers | 272, 199, 232 | 205, 209, 294 |
+| | Events stored directly, in thousands | 5,674, 5,491, 5,211 | 5,448, 5,141, 4,673 |
+| `TestPromise`, no quorum | Lease update p99 | 13.8, 14.7, 16.4 | 14.0, 15.1, 14.6 |
+| | Lease updates that took the store over 25 ms | 0, 1, 0 | 0, 1, 0 |
+| | The slowest of 28 probes of apiservers | 36, 19, 15 | 547, 513, 522 |
+| Both together | The machine's CPU seconds, load included | 1,474, 1,454, 1,511 | 1,548, 1,516, 1,521 |
+
+The rig stored every renewal, and had no refusal, time-out, relist or wrong answer. `TestPromise` passed all six times: every Lease update and probe succeeded,
+and no update took an apiserver over 100 ms. Each build first had one run of the rig, with seed 6, that is not counted. The p99s for the write, delivery and leases
+were **78.8**, 91.1 and 11.0 ms for the release, and **75.3**, 94.2 and 8.8 ms for the new build. Bold misses an aim, as above.
+
+The apiservers' `/livez` and `/readyz` are clearly slower: the slowest took 0.1 to 0.2 s in the flood, and over 0.5 s with no quorum. These runs do not show which change did that.
+In every pair the new build also used 1 to 5% more CPU, and stored 4 to 10% fewer of `TestPromise`'s direct events. The ranges overlap for every other rate and p99 in the table.
+Neither load was chosen to make swaps fail, so this does not measure what a failed swap costs.
+
+The new build's counted runs are all within the ranges of the first row in docs/performance.md. Their medians for the write, delivery and leases are 39.7, 63.7 and 8.1 ms,
+above the README's 24, 48 and 7.9 ms. So are the release's, at 50.9, 64.0 and 9.0 ms. No figure on either page is shown to be untrue, and their other figures were not measured.
