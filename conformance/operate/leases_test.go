@@ -81,7 +81,7 @@ func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	if now.Shards[1].Name != "default" {
 		t.Fatalf("the lender was not the last to be saved: %v", now.Shards)
 	}
-	now.Shards = []backup.Shard{was.Shards[1], now.Shards[0]} // in the order in which they were saved
+	now.Shards[1] = was.Shards[1]
 	mixed, err := json.Marshal(now)
 	check(t, err)
 	write(t, filepath.Join(later, "manifest.json"), string(mixed))
