@@ -152,6 +152,30 @@ func TestAMachineIsRestoredAfterASplit(t *testing.T) {
 	knownbug.Shows(t, "a shard that was split since the backup cannot be restored alone", err)
 }
 
+func TestAMachineIsRestoredAfterASplitTookAListedPrefix(t *testing.T) {
+	t.Parallel()
+	f, saved := newFleet(t), filepath.Join(t.TempDir(), "backup")
+	f.edit(small, "shards: [default, {name: pods, replicas: 1}, {name: apps, replicas: 1, prefixes: [/a/, /b/]}]\nlanes: [{name: main, unified: true, routers: 4}]\n")
+	f.edit("machines:\n", "placement: {default-1: a, default-2: b, default-3: c, apps-1: a, pods-1: d}\nmachines:\n"+machine("d"))
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		f.start(name, "--init")
+	}
+	f.waitReady()
+	f.change("backup", saved)
+	f.change("split", "/b/", "bees", "--replicas", "1", "--no-kubernetes")
+	write(t, f.ConfigFile, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
+	if f.file().Shard("bees").Replicas[0].Machine.Name == "d" {
+		t.Fatal("d is to have no replica of the new shard")
+	}
+	f.wipe("d")
+	out, err := f.Run(f.args("d", "--restore", saved)...)
+	if !strings.Contains(out, "the shard apps owns") {
+		t.Fatal(out)
+	}
+	knownbug.Shows(t, "a split of a listed prefix keeps another shard from being restored alone", err)
+}
+
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 	t.Parallel()
 	for how, c := range map[string]struct{ restored, away []string }{

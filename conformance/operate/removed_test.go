@@ -104,6 +104,33 @@ func TestARemovedMachineIsShutOut(t *testing.T) {
 	}
 }
 
+// The router reads from the replica beside it, which has no supervisor to bring it the file.
+func TestAnApplyOfADenialFailsWhileAReplacedMachinesRouterRuns(t *testing.T) {
+	t.Parallel()
+	g := planWithTLS(t)
+	g.foundWithSpare()
+	router := g.file().Routers[0]
+	name := router.Machine.Name
+	client := g.Dial(credentials(t, g.certs, "admin-operator"), router.Ports[0].Address)
+	processes := harness.Processes(g.statusOn(name))
+	g.stop(name)
+	for _, p := range processes {
+		if p.Machine == name {
+			g.Spawn(p.Argv...)
+		}
+	}
+	put(t, client, "/secret/a", "secret")
+	run(t, g.Cluster, g.asOperator("replace-machine", name, "d", "--force")...)
+	write(t, g.ConfigFile, read(t, g.ConfigFile)+hiding)
+	var served error
+	if out, err := g.Run(g.asOperator("apply")...); err == nil {
+		served = checkHidden(t, client)
+	} else if !strings.Contains(out, "stop that router") {
+		t.Fatal(out)
+	}
+	knownbug.MayShow(t, "with TLS, apply does not see a replaced machine's router", served) // unless that router has lost its replica
+}
+
 func TestAReplaceShutsOutNoCertificateThatAMemberShares(t *testing.T) {
 	t.Parallel()
 	g := planWithTLS(t)
