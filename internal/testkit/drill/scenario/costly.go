@@ -49,7 +49,8 @@ const CostlyPrefix = "costly-"
 func costlyLoads() (scenarios []Scenario) {
 	const leaseBytes, createRate, podRate, grantRate = 700, 10_000, 1000, 100_000
 	fixed := func(bytes float64) func(*plan.Plan) float64 { return func(*plan.Plan) float64 { return bytes } }
-	nodeLeases := func(p *plan.Plan) float64 { return leaseBytes * float64(p.Nodes) }
+	// They may all be stored plain, and must then stop short of the reserve, which is the last tenth.
+	nodeLeases := func(p *plan.Plan) float64 { return leaseBytes * float64(p.Nodes) / 0.9 }
 	for _, load := range []costlyLoad{
 		{
 			name: "lease-creates", about: "10,000 creates/s beside the node leases fill the lease shard",
