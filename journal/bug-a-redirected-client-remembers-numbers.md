@@ -39,7 +39,7 @@ The first fails on a build of 1b3e25a, which has no `--will-restart`. With that 
 
 An independent test of exports found them, with no fault injected.
 
-- **A resumed leader hid its waiter,** and the election got two leaders. After `ResumeElection` with a new session, the key has another lease than it is named for. Now any leased key whose name ends in 8 to 16 hex digits counts as one that a candidate may wait for. Taking shorter ones too refused plain numbered keys in `TestAnExportKeepsTheOrderOfRevisions`, so a resumed leader whose first lease had a short chosen ID is still missed. Test: `TestWhichLocksMayHaveAWaiter`.
+- **A resumed leader hid its waiter,** and the election got two leaders. After `ResumeElection` with a new session, the key has another lease than it is named for. Now any leased key whose name ends in 8 to 16 hex digits counts as one that a candidate may wait for. Taking shorter ones too refused plain numbered keys in `TestAnExportKeepsTheOrderOfRevisions`, so those have [a narrower rule](bug-a-resumed-leader-with-a-short-name.md). Test: `TestWhichLocksMayHaveAWaiter`.
 - **170 new keys a second, each put three times, outpaced an export.** Each key's version put cut the batch of turns, and cost two serial commits. Up to 32 such puts are now turns themselves, if the key's last change is within 16 turns of its creation. Test: `TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd`.
 - **A calm store of 5,000 keys at version 190 was refused.** The first round's time went on past versions, and was taken for the pace. A first round with more version puts than keys is no longer judged, so a store that is truly outpaced may be refused later.
 - **A hot key's refusal named a quiet prefix.** Each key counted once. Now each of the last round's version puts counts too, and if those prevail the refusal offers `--will-restart`. Test of the last two: `TestOnlyPutsForVersionsAfterTheFirstRoundCountAgainstTheirKeys`.

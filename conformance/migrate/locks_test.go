@@ -156,3 +156,23 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		t.Errorf("the lock's line is %q, want %q", got, want)
 	}
 }
+
+func TestAnExportDoesNotCutOverPastTheWaiterOfAResumedLeader(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	exporting, ours := []string{"export", "--to", cluster.StartEtcd(bump), "--cut-over"}, cluster.Client("")
+	session := func(id clientv3.LeaseID) *concurrency.Session {
+		leased(t, ours, id, 600)
+		s := must(concurrency.NewSession(ours, concurrency.WithLease(id)))(t)
+		t.Cleanup(s.Orphan)
+		return s
+	}
+	first := concurrency.NewElection(session(1), "/election")
+	must(0, first.Campaign(t.Context(), "me"))(t)
+	must(0, concurrency.ResumeElection(session(3), "/election", first.Key(), first.Rev()).Proclaim(t.Context(), "me again"))(t)
+	leased(t, ours, 2, 600)
+	queueUp(t, ours, "/election", 2)
+	refuse(t, cluster, `such as ["/election/"]`, exporting...)
+	must(ours.Revoke(t.Context(), 2))(t)
+	succeed(t, cluster, exporting...)
+}

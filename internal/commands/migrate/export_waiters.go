@@ -17,20 +17,29 @@ import (
 var readOrWrite = regexp.MustCompile(`/(read|write)/\d+$`)
 
 // namedForLease ends a leader's key, which has another lease than that once it has resumed with a new session.
-// Shorter numbers are taken for plain names.
 var namedForLease = regexp.MustCompile(`/-?[0-9a-f]{8,16}$`)
+
+// namedForShortLease ends one too, and many a plain key. So it counts only if it has been put again, as it must be to change its lease.
+var namedForShortLease = regexp.MustCompile(`/-?[1-9a-f][0-9a-f]{0,6}$`)
 
 // isOfLock reports whether a key is named as clientv3 and the Lock and Election services name theirs.
 func isOfLock(kv *keyValue) bool {
 	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, fmt.Appendf(nil, "/%x", kv.Lease))
 }
 
-// lockKeys are the copied keys of locks and elections.
-type lockKeys struct {
-	mu sync.Mutex
-	// excludes has for each the prefix under which it tolerates no other, which for a reader's is the key itself.
+// A lockKey is a copied key of a lock or an election.
+type lockKey struct {
+	// excludes is the prefix under which it tolerates no other, which for a reader's is the key itself.
 	// A resumed leader waits for nobody, and has none.
-	excludes map[string]string
+	excludes string
+	lease    int64
+	// mayBePlain keeps it from counting against a key of the same lease. A session never excludes itself.
+	mayBePlain bool
+}
+
+type lockKeys struct {
+	mu   sync.Mutex
+	keys map[string]lockKey
 }
 
 func (l *lockKeys) note(kv *keyValue) {
@@ -48,21 +57,36 @@ func (l *lockKeys) note(kv *keyValue) {
 	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.excludes == nil {
-		l.excludes = map[string]string{}
+	if l.keys == nil {
+		l.keys = map[string]lockKey{}
 	}
-	if l.excludes[key] = prefix; kv.Version == 0 || prefix == "" && (kv.Lease == 0 || !namedForLease.MatchString(key)) {
-		delete(l.excludes, key)
+	switch {
+	case kv.Version == 0 || kv.Lease == 0:
+		delete(l.keys, key)
+	case prefix != "" || namedForLease.MatchString(key):
+		l.keys[key] = lockKey{excludes: prefix, lease: kv.Lease}
+	case kv.Version > 1 && namedForShortLease.MatchString(key):
+		l.keys[key] = lockKey{lease: kv.Lease, mayBePlain: true}
+	default:
+		delete(l.keys, key)
 	}
 }
 
 // contended returns the prefixes of the locks that may have a waiter. A lock also waits for those of longer names.
 func (l *lockKeys) contended() []string {
-	keys, prefixes := slices.Sorted(maps.Keys(l.excludes)), slices.Compact(slices.Sorted(maps.Values(l.excludes)))
-	return slices.DeleteFunc(prefixes, func(prefix string) bool {
-		first, _ := slices.BinarySearch(keys, prefix)
-		return prefix == "" || first+1 == len(keys) || !strings.HasPrefix(keys[first+1], prefix)
-	})
+	names, prefixes := slices.Sorted(maps.Keys(l.keys)), map[string]bool{}
+	for name, waiter := range l.keys {
+		if waiter.excludes == "" {
+			continue
+		}
+		for i, _ := slices.BinarySearch(names, waiter.excludes); i < len(names) && strings.HasPrefix(names[i], waiter.excludes); i++ {
+			if other := l.keys[names[i]]; names[i] != name && (!other.mayBePlain || other.lease != waiter.lease) {
+				prefixes[waiter.excludes] = true
+				break
+			}
+		}
+	}
+	return slices.Sorted(maps.Keys(prefixes))
 }
 
 // willRestart reports whether the operator has said that no client of a key is redirected.

@@ -1,11 +1,8 @@
 package migrate
 
 import (
-	"errors"
 	"slices"
 	"testing"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestWhichLocksMayHaveAWaiter(t *testing.T) {
@@ -41,12 +38,30 @@ func TestWhichLocksMayHaveAWaiter(t *testing.T) {
 }
 
 func TestAResumedLeaderWithAShortLeaseIDHasItsWaiterNoticed(t *testing.T) {
-	var l lockKeys
-	l.note(&keyValue{Key: []byte("/a/1"), Lease: 3, Version: 2})
-	l.note(&keyValue{Key: []byte("/a/2"), Lease: 2, Version: 1})
-	var missed error
-	if len(l.contended()) == 0 {
-		missed = errors.New("no waiter is noticed")
+	for name, c := range map[string]struct {
+		key            string
+		lease, version int64
+		want           []string
+	}{
+		"resumed":              {"/a/1", 3, 2, []string{"/a/"}},
+		"seven digits":         {"/a/abcdef0", 3, 2, []string{"/a/"}},
+		"a negative ID":        {"/a/-1", 3, 5, []string{"/a/"}},
+		"never put again":      {"/a/1", 3, 1, nil},
+		"of the same session":  {"/a/1", 2, 2, nil},
+		"with no lease":        {"/a/1", 0, 2, nil},
+		"not named for an ID":  {"/a/leader", 3, 2, nil},
+		"with a leading zero":  {"/a/01", 3, 2, nil},
+		"of another election":  {"/b/1", 3, 2, nil},
+		"after the waiter too": {"/a/f", 3, 2, []string{"/a/"}},
+	} {
+		var l lockKeys
+		l.note(&keyValue{Key: []byte(c.key), Lease: c.lease, Version: c.version})
+		l.note(&keyValue{Key: []byte("/a/2"), Lease: 2, Version: 1})
+		for lease, key := range []string{"/plain/10", "/plain/11", "/plain/12"} {
+			l.note(&keyValue{Key: []byte(key), Lease: int64(lease), Version: 2})
+		}
+		if got := l.contended(); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %q, want %q", name, got, c.want)
+		}
 	}
-	knownbug.Shows(t, "a resumed leader's short name is taken for a plain key's", missed)
 }
