@@ -48,5 +48,4 @@ We did not have a refused router end itself: a replica that a restore has left b
 
 **Still open.** A dropped router that is paused or cut off during the `apply` looks like a stopped one, and can later read from a replica that lacks the file. The first of those tests marks this.
 
-**Still open with TLS.** An independent test killed a supervisor, replaced its machine with `--force` and applied a denial. `apply` exited 0, and the dropped router served the denied key from its own replica for all 12 s watched, in 2 of 2 runs.
-By reading, the other replicas refuse the removed certificate in `checkHello`, before `AdmitCaller` could note who dials. A fix to try: note the caller there too. `TestAnApplyOfADenialFailsWhileAReplacedMachinesRouterRuns` marks it.
+With TLS, that missed [the router of a machine whose certificate is shut out](bug-a-shut-out-router-goes-unseen.md).

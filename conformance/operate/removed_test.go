@@ -8,7 +8,9 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -18,6 +20,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/wire/link"
 )
 
 // planWithTLS plans a, b and c, and issues their certificates.
@@ -114,21 +117,23 @@ func TestAnApplyOfADenialFailsWhileAReplacedMachinesRouterRuns(t *testing.T) {
 	client := g.Dial(credentials(t, g.certs, "admin-operator"), router.Ports[0].Address)
 	processes := harness.Processes(g.statusOn(name))
 	g.stop(name)
+	orphans := map[string]*harness.Process{}
 	for _, p := range processes {
 		if p.Machine == name {
-			g.Spawn(p.Argv...)
+			orphans[p.ID] = g.Spawn(p.Argv...)
 		}
 	}
 	put(t, client, "/secret/a", "secret")
 	run(t, g.Cluster, g.asOperator("replace-machine", name, "d", "--force")...)
 	write(t, g.ConfigFile, read(t, g.ConfigFile)+hiding)
-	var served error
-	if out, err := g.Run(g.asOperator("apply")...); err == nil {
-		served = checkHidden(t, client)
-	} else if !strings.Contains(out, "stop that router") {
-		t.Fatal(out)
+	refused(t, g.Cluster, "stop that router, and run the command again", g.asOperator("apply")...)
+	for _, r := range g.file().Routers {
+		expectDenied(t, g.Dial(credentials(t, g.certs, "admin-operator"), r.Ports[0].Address), "/secret/a", true)
 	}
-	knownbug.MayShow(t, "with TLS, apply does not see a replaced machine's router", served) // unless that router has lost its replica
+
+	orphans[router.ID].Signal(syscall.SIGTERM) // its replica runs on
+	check(t, orphans[router.ID].Wait())
+	run(t, g.Cluster, g.asOperator("apply")...)
 }
 
 func TestAReplaceShutsOutNoCertificateThatAMemberShares(t *testing.T) {
@@ -236,10 +241,30 @@ func letsIn(cluster *topology.Cluster, config *tls.Config, want bool) bool {
 		same = same && get(config, p.AdminAddress, "/process") == status
 	}
 	for _, r := range cluster.Default().Replicas {
-		same = same && accepts(config, r.Address) == want
+		same = same && linksTo(cluster, r, config, want)
 	}
 	for _, r := range cluster.Routers {
 		same = same && accepts(config, r.Ports[0].Address) == want
 	}
 	return same
+}
+
+// linksTo reports whether a replica gives the verdict that is wanted for every purpose. It hears a removed machine's Hello before it refuses.
+func linksTo(cluster *topology.Cluster, r *topology.Replica, config *tls.Config, want bool) bool {
+	peer := r.Shard.Replicas[(slices.Index(r.Shard.Replicas, r)+1)%len(r.Shard.Replicas)]
+	for purpose := link.Writes; purpose <= link.Snapshots; purpose++ {
+		if want && purpose >= link.Raft {
+			break // it would be taken for that peer
+		}
+		hello := link.Hello{Cluster: cluster.ID, Shard: r.Shard.Name, To: r.RaftID, From: peer.RaftID, FromAddress: peer.Address, Purpose: purpose}
+		ctx, cancel := context.WithTimeout(context.Background(), harness.Patience)
+		conn, err := link.Dial(ctx, r.Address, config, hello)
+		if cancel(); err == nil {
+			conn.Close()
+		}
+		if want != (err == nil) || !want && !strings.Contains(err.Error(), "has been removed") {
+			return false
+		}
+	}
+	return true
 }

@@ -12,7 +12,7 @@ import (
 // It says who it is when it dials, and replicas that have the later file turn it away.
 const callerFormat = "%d %q %q"
 
-// stillCalling is how long a router that was turned away is taken to run on. One that does dials several times a second.
+// stillCalling is how long a router whose connection was refused or has ended is taken to run on. One that does dials several times a second.
 const stillCalling = 2 * time.Second
 
 // callerName is how a router that starts from a file names itself to replicas.
@@ -47,34 +47,21 @@ func (all *callers) admit(name string, hangUp func()) (release func(), err error
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
+	all.open[c] = true
 	if c.isDroppedBy(all.file) {
-		all.noteTurnedAway(*c)
+		all.forgetSoon(c)
 		return nil, fmt.Errorf("generation %d of the cluster file has no %s on %s", all.file.Generation, c.id, c.machine)
 	}
-	all.open[c] = true
-	return func() { all.forget(c) }, nil
+	return func() { all.forgetSoon(c) }, nil
 }
 
-func (all *callers) forget(c *caller) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	delete(all.open, c)
-}
-
-// noteTurnedAway counts a router as connected for a while, since a replica that lacks the file may still serve it. It needs the lock.
-func (all *callers) noteTurnedAway(c caller) {
-	all.open[&c] = true
-	time.AfterFunc(stillCalling, func() { all.forget(&c) })
-}
-
-func (all *callers) turnAway(c *caller) {
-	all.mu.Lock()
-	if all.open[c] {
-		all.noteTurnedAway(*c)
+// forgetSoon counts a router as connected until it would have dialed again, since a replica that lacks the file may still serve it.
+func (all *callers) forgetSoon(c *caller) {
+	time.AfterFunc(stillCalling, func() {
+		all.mu.Lock()
+		defer all.mu.Unlock()
 		delete(all.open, c)
-	}
-	all.mu.Unlock()
-	c.hangUp()
+	})
 }
 
 // follow takes a later file. A router that it drops has as long to finish its calls as its supervisor would give it.
@@ -84,7 +71,10 @@ func (all *callers) follow(file *topology.Cluster) {
 	all.file = file
 	for c := range all.open {
 		if c.isDroppedBy(file) {
-			time.AfterFunc(stopGrace, func() { all.turnAway(c) })
+			time.AfterFunc(stopGrace, func() {
+				c.hangUp()
+				all.forgetSoon(c)
+			})
 		}
 	}
 }

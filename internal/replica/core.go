@@ -19,7 +19,6 @@ import (
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/trust"
 )
 
 const (
@@ -236,16 +235,17 @@ func (c *core) serveConnection(socket net.Conn) {
 	hangUp, release := func() { _ = socket.Close() }, func() {}
 	defer context.AfterFunc(c.ctx, hangUp)()
 	var claimed *claim
-	conn, hello, err := link.Accept(socket, c.Trust.ServerTLS(trust.Peer), func(h link.Hello) error {
+	config, refusal := c.Trust.PeerTLS()
+	conn, hello, err := link.Accept(socket, config, func(h link.Hello) error {
 		err := c.checkHello(h)
 		switch {
 		case err != nil:
 		case h.Purpose == link.Raft || h.Purpose == link.Snapshots:
-			release, err = c.admitPeer(h, hangUp)
-		default:
-			if claimed, err = c.admitRouter(h.Claim); err == nil && c.AdmitCaller != nil {
-				release, err = c.AdmitCaller(h.FromAddress, hangUp)
+			if err = refusal(); err == nil {
+				release, err = c.admitPeer(h, hangUp)
 			}
+		default:
+			claimed, release, err = c.admitCaller(h, refusal(), hangUp)
 		}
 		return err
 	})
@@ -266,6 +266,24 @@ func (c *core) serveConnection(socket net.Conn) {
 	case link.Snapshots:
 		c.receiveSnapshot(conn)
 	}
+}
+
+// admitCaller tells AdmitCaller also of a router that it refuses for its certificate or its claim, since another replica may serve that one.
+func (c *core) admitCaller(h link.Hello, refusal error, hangUp func()) (claimed *claim, release func(), err error) {
+	release = func() {}
+	if c.AdmitCaller != nil {
+		if release, err = c.AdmitCaller(h.FromAddress, hangUp); err != nil {
+			return nil, nil, err
+		}
+	}
+	if err = refusal; err == nil {
+		claimed, err = c.admitRouter(h.Claim)
+	}
+	if err != nil {
+		release()
+		return nil, nil, err
+	}
+	return claimed, release, nil
 }
 
 func (c *core) checkHello(h link.Hello) error {

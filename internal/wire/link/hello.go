@@ -142,18 +142,18 @@ func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn
 	return c, hello, nil
 }
 
-// begin ends the handshake.
+// begin ends the handshake, and lifts its limit on frames.
 func (c *Conn) begin(purpose Purpose) {
+	c.frames.limit = maxFrameBytes
 	c.packs.Store(packs(c, purpose))
 	c.open.Store(true)
 }
 
-// handshakeFrame returns the first frame that is not a ping, and lifts the limit on later ones.
+// handshakeFrame returns the first frame that is not a ping.
 func (c *Conn) handshakeFrame() ([]byte, error) {
 	for {
 		_, payload, err := c.frames.next()
 		if err != nil || len(payload) > 0 {
-			c.frames.limit = maxFrameBytes
 			return payload, err
 		}
 	}

@@ -32,6 +32,34 @@ func TestARemovedMachineIsOnlyAMonitor(t *testing.T) {
 	}
 }
 
+func TestOnlyTheHolderOfARemovedKeyIsHeardOut(t *testing.T) {
+	a, list := newAuthority(t), filepath.Join(t.TempDir(), "removed")
+	if err := os.WriteFile(list, []byte("gone\n"), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	server := must(Open(new(must(a.Issue(Peer, "x"))).ShuttingOut(list)))
+	pairOf := func(a *Authority, role Role) tls.Certificate {
+		return must(Open(new(must(a.Issue(role, "gone"))))).current.Load().pair
+	}
+	gone, member := pairOf(a, Peer), server.current.Load().pair
+	for name, c := range map[string]struct {
+		pair           tls.Certificate
+		heard, refused bool
+	}{
+		"a member":               {member, true, false},
+		"a removed machine":      {gone, true, true},
+		"its certificate alone":  {pair: tls.Certificate{Certificate: gone.Certificate, PrivateKey: member.PrivateKey}},
+		"another authority's":    {pair: pairOf(newAuthority(t), Peer)},
+		"a monitor of that name": {pair: pairOf(a, Monitor)},
+	} {
+		config, refusal := server.PeerTLS()
+		err := handshake(t, config, &tls.Config{InsecureSkipVerify: true, Certificates: []tls.Certificate{c.pair}})
+		if (err == nil) != c.heard || c.heard && (refusal() != nil) != c.refused {
+			t.Errorf("%s: the handshake gave %v, and the refusal is %v", name, err, refusal())
+		}
+	}
+}
+
 func TestADialedConnectionEndsWithItsServersCertificate(t *testing.T) {
 	a := newAuthority(t)
 	dialer, ended := open(a, Peer), make(chan string, 2)
