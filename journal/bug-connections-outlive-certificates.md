@@ -17,3 +17,5 @@ Commands, and supervisors that ask each other, do not: their connections are sho
 Among members, checking names would keep nobody from anything. Any machine may run a router, which may read and write every key, and `--dir` commands administer with the machine's certificate.
 Nor can it be done with the certificates that exist: the manual lets an operator's own have any common name, list only a load balancer's address, and be shared by all machines. It would take
 a new certificate for each such machine, a check of its name against the replica in each hello, and an administrator's certificate for every command.
+To check a server's address only against certificates from `keyspace certs` would pass that test, but we left it too. A thief with a member's key dials in, and need not pose as a server.
+And it would cut off machines that share such a certificate, or have changed their address.

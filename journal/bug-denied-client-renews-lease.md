@@ -22,6 +22,14 @@ A check that cannot finish in 0.5 s passes, so that an outage ends no lease that
 **What stays open.** The granter's own renewals, and leases with no known granter. For a lease with one denied and one permitted key, any answer either keeps the first or deletes the second,
 so a rule would end its owner's live keys. We keep them.
 
+**A failed attempt at the rest.** We gave each renewal of a restricted client the stranger's check, before its one commit. That refused the granter, as the marked test asks, and was taken out for two reasons:
+
+- It lets one client delete another's keys. Bob, who is denied alice's keys and cannot revoke her lease, puts a key that is denied to her on it. Her renewal is then refused, so her own keys would end.
+- Renewals of leases with no denied key slowed from 38,700 a second to 6,200. Those are medians of 5 passes over 5,000 leases on one stream, each with a key in another shard that a rule covers, on 3 cores of a busy machine.
+
+To refuse only a lease whose keys are all denied would avoid the first, but needs the same reads, and the client passes by adding one permitted key. We did not build that.
+A full fix would end the denied keys alone, one TTL after the last renewal that was permitted for them. That takes a deadline for each key, and so new formats of the log and the state.
+
 **Cost.** Eight bytes in each lease. A restricted stranger's renewal takes two commits and up to three reads in the usual layout. With 20,000 leases of 10 s, each with a key in another shard and all renewed by one such stranger, none ended in 25 s (one run, 4 shared cores).
 
-**Tests.** `TestADeniedClientKeepsNoKeyAlive`, whose last step is marked as a known bug, `TestADeniedClientsFirstRenewalIsRefused` and `TestALeaseKnowsItsGranterAfterASnapshot`.
+**Tests.** `TestADeniedClientKeepsNoKeyAlive`, whose last step is marked as a known bug, `TestADeniedClientsFirstRenewalIsRefused`, `TestAKeyThatIsDeniedToAGranterEndsNoneOfItsOthers` and `TestALeaseKnowsItsGranterAfterASnapshot`.

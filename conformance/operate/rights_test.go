@@ -308,6 +308,25 @@ func TestADeniedClientKeepsNoKeyAlive(t *testing.T) {
 	}
 }
 
+// Bob may not revoke alice's lease, so he must not be able to have its renewals refused either.
+func TestAKeyThatIsDeniedToAGranterEndsNoneOfItsOthers(t *testing.T) {
+	t.Parallel()
+	g := foundGate(t, "tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: /bob/, deny: true}, {identity: bob, prefix: /alice/, deny: true}]}\n")
+	run(t, g.Cluster, "certs", "--config", g.ConfigFile, "--out", g.certs, "--client", "bob")
+	alice, bob := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "client-bob"))
+	lease, err := alice.Grant(patient(t), 600)
+	check(t, err)
+	for key, client := range map[string]*clientv3.Client{"/alice/lock": alice, "/bob/a": bob} {
+		_, err = client.Put(patient(t), key, "1", clientv3.WithLease(lease.ID))
+		check(t, err)
+	}
+	if _, err := bob.Revoke(patient(t), lease.ID); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Fatalf("bob's Revoke gave %v", err)
+	}
+	_, err = alice.KeepAliveOnce(patient(t), lease.ID)
+	check(t, err)
+}
+
 // A renewal may pass unchecked only if a shard is slow. With one replica each, that shows as a slow call here.
 func TestADeniedClientsFirstRenewalIsRefused(t *testing.T) {
 	t.Parallel()
