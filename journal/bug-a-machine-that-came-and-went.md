@@ -14,3 +14,4 @@ No machine is sent it, and it is not written while a supervisor of an earlier re
 
 **Left.** `cluster.yaml` in a machine's directory lacks the list, since an earlier build may read that file. To restore with it, the operator copies the names from `removed-machines`.
 `TestAMachineThatCameAndWentStaysOutOfARestoreWithAMachinesFile` shows it, as an expected failure.
+A comment with the names would pass an earlier build. It was not built: a machine also learns names without writing that file, so the comment could be stale.

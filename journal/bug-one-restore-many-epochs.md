@@ -68,5 +68,4 @@ The refusal of changes in the first case begins with the way on, which is to res
 **Limits**, by reading. A machine that is restored late with a file that has its replicas elsewhere than the first restore's, and is older than the cluster's, still counts as a later restore unless most of the others answer.
 Shards that were split off are no witnesses, so a recovery of all the others by an earlier release still looks like a restore to a machine that missed it.
 
-**Still open.** If a split took one of a shard's listed prefixes whole, another shard's only machine can be restored with neither file: 3 of 3 runs of an independent test.
-`fits` still compares what the source shard owns, though that shard is not being restored. A fix to try: compare only this machine's shards. `TestAMachineIsRestoredAfterASplitTookAListedPrefix` marks it.
+A split of [a listed prefix](bug-a-split-prefix-bars-a-restore.md) still barred such a restore.

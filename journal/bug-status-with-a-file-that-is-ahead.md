@@ -16,5 +16,4 @@
 
 **Cost.** With such a file, `status` takes two more round trips. With `--config`, `backup` waits up to 2 s more for a hung supervisor.
 
-**Left.** `backup` chooses its file once. If leaders move to new replicas while it runs, it can fail, and must be repeated.
-`TestABackupFollowsReplicasThatMoveWhileItRuns` shows it, as an expected failure.
+A backup also failed [if replicas moved while it ran](bug-a-backup-misses-a-moved-leader.md).

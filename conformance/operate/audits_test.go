@@ -266,26 +266,6 @@ func TestARestoreKeepsALiveLeasesKeyThatWasSavedBeforeAnAudit(t *testing.T) {
 	c.expectKeys("old", id, 0)
 }
 
-func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
-	const config = "shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]"
-	const from, to, other, key = 1, 2, 3, leaseKey + "moved"
-	c := startChosenLeases(t, config)
-	check(t, c.grant(patient(t), from))
-	check(t, c.grant(patient(t), to))
-	c.putKey(key, from)
-	early, late := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "late")
-	run(t, c.Cluster, "backup", early, "--dir", c.Dir)
-	c.putKey(key, to)
-	check(t, c.revoke(patient(t), from))
-	run(t, c.Cluster, "backup", late, "--dir", c.Dir)
-	takeLastShardFrom(t, late, early)
-
-	c = restoreChosenLeases(t, config, early)
-	check(t, c.grant(patient(t), other)) // which waits for the audit
-	check(t, c.grant(patient(t), from))  // and this for the end of its copy
-	knownbug.Shows(t, "a restore deletes a key that had moved to another lease", c.hasKeys(key, 1))
-}
-
 // takeLastShardFrom makes early the backup that it would be if it had got to its last shard only when late did.
 func takeLastShardFrom(t *testing.T, late, early string) {
 	var from, to backup.Manifest

@@ -162,6 +162,9 @@ func TestAMachineIsRestoredAfterASplitTookAListedPrefix(t *testing.T) {
 		f.start(name, "--init")
 	}
 	f.waitReady()
+	client := f.Dial(nil, routerOn(f.file(), "a"))
+	put(t, client, "/registry/pods/n/a", "saved")
+	put(t, client, "/b/a", "moved")
 	f.change("backup", saved)
 	f.change("split", "/b/", "bees", "--replicas", "1", "--no-kubernetes")
 	write(t, f.ConfigFile, read(t, filepath.Join(f.Dir, "a", "cluster.yaml")))
@@ -169,11 +172,12 @@ func TestAMachineIsRestoredAfterASplitTookAListedPrefix(t *testing.T) {
 		t.Fatal("d is to have no replica of the new shard")
 	}
 	f.wipe("d")
-	out, err := f.Run(f.args("d", "--restore", saved)...)
-	if !strings.Contains(out, "the shard apps owns") {
-		t.Fatal(out)
-	}
-	knownbug.Shows(t, "a split of a listed prefix keeps another shard from being restored alone", err)
+	f.start("d", "--restore", saved)
+	f.waitReady()
+	f.change("apply")
+	client = f.Dial(nil, routerOn(f.file(), "d"))
+	expect(t, client, "/registry/pods/n/a", "saved")
+	expect(t, client, "/b/a", "moved")
 }
 
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {

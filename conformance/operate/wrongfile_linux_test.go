@@ -7,9 +7,6 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/commands/backup"
-	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestRepairsRefuseAFileThatMisplacesAReplica(t *testing.T) {
@@ -77,14 +74,6 @@ func TestStatusAndBackupTakeTheFileOfAnUnfinishedMove(t *testing.T) {
 	}
 }
 
-// A firstLine runs something when a command first reports progress, and holds the command up meanwhile.
-type firstLine func()
-
-func (do firstLine) Write(p []byte) (int, error) {
-	do()
-	return len(p), nil
-}
-
 func TestABackupFollowsReplicasThatMoveWhileItRuns(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)
@@ -94,13 +83,7 @@ func TestABackupFollowsReplicasThatMoveWhileItRuns(t *testing.T) {
 	}
 	f.waitReady()
 	f.add("d")
-	client, err := adminapi.OpenFile(f.ConfigFile, "", "")
-	check(t, err)
-	defer client.Close()
-	dir := t.TempDir()
-	files, err := client.BulkFiles(dir)
-	check(t, err)
-	err = backup.Take(t.Context(), client, files, dir, firstLine(sync.OnceFunc(func() { // the default shard is copied last
+	dir := backUp(t, f.ConfigFile, firstLine(sync.OnceFunc(func() { // the default shard is copied last
 		for _, args := range [][]string{{"move-replica", "default-1", "d"}, {"move-leader", "default-1"}} {
 			f.waitUntil(args[0]+" to succeed", func() bool {
 				_, err := f.Run(append(args, "--config", f.ConfigFile)...)
@@ -108,8 +91,5 @@ func TestABackupFollowsReplicasThatMoveWhileItRuns(t *testing.T) {
 			})
 		}
 	})))
-	if err != nil && !strings.Contains(err.Error(), "default has no healthy leader") {
-		t.Fatal(err)
-	}
-	knownbug.MayShow(t, "a backup fails if replicas move while it runs", err) // unless the leader hands over again
+	run(t, f.Cluster, "verify", dir)
 }

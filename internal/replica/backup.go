@@ -96,7 +96,9 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	compressed := s2.NewWriter(impatientWriter{w, func() bool { return c.pinsTooMuch(snapshot.stats) }}, s2.WriterConcurrency(1))
 	_, err = snapshot.WriteTo(compressed)
 	if err = cmp.Or(err, compressed.Close()); err != nil {
-		c.Log.Warn("could not send the state for a backup", "error", err)
+		if r.FormValue("leases") == "" { // a caller that wants only those hangs up once it has them
+			c.Log.Warn("could not send the state for a backup", "error", err)
+		}
 		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil

@@ -22,6 +22,7 @@ import (
 
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/replica/state"
 )
 
 // Format is the version of a backup's layout.
@@ -42,6 +43,8 @@ type Manifest struct {
 	Shards []Shard   `json:"shards"`
 	// Removals has the machines whose certificates the cluster shut out.
 	Removals adminapi.Removals `json:"removals,omitempty"`
+	// EndedLeases has the TTL leases that some shard's file needs and their lender's lacks.
+	EndedLeases []state.EndedLease `json:"ended_leases,omitempty"`
 }
 
 // A Shard describes one shard's file.

@@ -10,6 +10,8 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 
 	"github.com/klauspost/compress/s2"
@@ -127,15 +129,11 @@ func founder(ctx context.Context, dir string, progress io.Writer, rejoins bool) 
 		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 		}
-		write := func(w io.Writer) error { return rebuild(dir, parts, merged, group, w) }
+		ended := manifest.endedIn(group.Served().Name)
+		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, group, w) }
 		if parts == nil {
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
-			write = func(w io.Writer) error {
-				return parts[0].read(dir, func(r io.Reader) error {
-					_, err := io.Copy(w, r)
-					return err
-				})
-			}
+			write = func(w io.Writer) error { return parts[0].copyReviving(dir, ended, w) }
 		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
@@ -158,6 +156,7 @@ func (m Manifest) find(name string) int {
 func (m Manifest) fits(cluster *topology.Cluster, runsOn func(*topology.Shard) bool) error {
 	var rebuilt []Shard
 	for _, shard := range cluster.Served() {
+		shard = m.beforeSplits(cluster, shard, runsOn)
 		if parts := m.parts(shard); parts != nil {
 			if err := checkParts(shard.Name, parts); err != nil {
 				return err
@@ -182,4 +181,23 @@ func (m Manifest) fits(cluster *topology.Cluster, runsOn func(*topology.Shard) b
 		}
 	}
 	return nil
+}
+
+// beforeSplits returns a shard with those of its listed prefixes that shards which run on have taken since the backup.
+func (m Manifest) beforeSplits(cluster *topology.Cluster, shard *topology.Shard, runsOn func(*topology.Shard) bool) *topology.Shard {
+	was, i := *shard, m.find(shard.Name)
+	for _, taker := range cluster.Served() {
+		if i < 0 || taker.From != shard || m.find(taker.Name) >= 0 || !runsOn(taker) {
+			continue
+		}
+		for _, prefix := range taker.Prefixes {
+			if strings.Contains(m.Shards[i].Owns, strconv.Quote(prefix)) {
+				was.Prefixes = append(slices.Clip(was.Prefixes), prefix)
+			}
+		}
+	}
+	if len(was.Prefixes) == len(shard.Prefixes) {
+		return shard
+	}
+	return &was
 }

@@ -51,7 +51,7 @@ func (s Shard) isStripe() bool { return strings.HasPrefix(s.Owns, stripeOwns) }
 const orderOwns, stripeOwns = "the order of ", "stripe "
 
 // rebuild writes the state of one Raft group, with the keys that are its own among the parts'. It holds one part at a time.
-func rebuild(dir string, parts []Shard, merged map[string]string, group *topology.Shard, w io.Writer) error {
+func rebuild(dir string, parts []Shard, merged map[string]string, ended []state.EndedLease, group *topology.Shard, w io.Writer) error {
 	store := replica.EmptyState(group)
 	defer store.Close()
 	stripes := len(group.Served().Stripes)
@@ -70,6 +70,7 @@ func rebuild(dir string, parts []Shard, merged map[string]string, group *topolog
 			if part.isStripe() {
 				return result.AddKeys(source, ordered, wanted)
 			}
+			source.Revive(ended)
 			if err := result.AddLeases(source, merged); err != nil {
 				return err
 			}

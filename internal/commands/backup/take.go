@@ -51,22 +51,28 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 		return err
 	}
 	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
+	lent := loans{}
 	for _, shard := range lendersLast(client.Cluster) {
 		began := time.Now()
-		saved, err := takeShard(ctx, client, shard, 0, files, dir)
-		var stripes []Shard
-		if err == nil {
-			stripes, err = takeStripes(ctx, client, shard, saved.Revision, files, dir)
-		}
+		var groups []Shard
+		client, err = followingMoves(ctx, client, func(client *adminapi.Client) (err error) {
+			placed := client.Cluster.Shard(shard.Name)
+			lent.note(ctx, client, placed)
+			groups, err = takeGroups(ctx, client, placed, files, dir)
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("back up %s: %w", shard.Name, err)
 		}
-		for _, group := range append([]Shard{saved}, stripes...) {
+		for _, group := range groups {
 			manifest.Shards = append(manifest.Shards, group)
 			group.report(progress, "saved", began)
 		}
 	}
-	if err := client.CheckShards(ctx); err != nil {
+	if client, err = followingMoves(ctx, client, func(client *adminapi.Client) error { return client.CheckShards(ctx) }); err != nil {
+		return err
+	}
+	if manifest.EndedLeases, err = lent.ended(dir, manifest.Shards); err != nil {
 		return err
 	}
 	layout, err := client.Cluster.WithAdmission(runningRules(ctx, client)).Encode()
@@ -82,6 +88,31 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 		return err
 	}
 	return save(files, filepath.Join(dir, manifestFile), writing(listing))
+}
+
+// followingMoves repeats a step that failed, by the machines' file, if replicas have moved and all else is as it was. It returns the client that it used last.
+func followingMoves(ctx context.Context, client *adminapi.Client, step func(*adminapi.Client) error) (*adminapi.Client, error) {
+	const maxRepeats = 5
+	sameKeys := func(a, b *topology.Shard) bool { return a.Name == b.Name && a.Split == b.Split && owns(a) == owns(b) }
+	err := step(client)
+	for i := 0; err != nil && ctx.Err() == nil && i < maxRepeats; i++ {
+		moved := client.AfterMoves(ctx)
+		if moved == client || !slices.EqualFunc(moved.Cluster.Shards, client.Cluster.Shards, sameKeys) {
+			break
+		}
+		client, err = moved, step(moved)
+	}
+	return client, err
+}
+
+// takeGroups saves a shard, and then any stripes that it has.
+func takeGroups(ctx context.Context, client *adminapi.Client, shard *topology.Shard, files disk.FS, dir string) ([]Shard, error) {
+	saved, err := takeShard(ctx, client, shard, 0, files, dir)
+	if err != nil {
+		return nil, err
+	}
+	stripes, err := takeStripes(ctx, client, shard, saved.Revision, files, dir)
+	return append([]Shard{saved}, stripes...), err
 }
 
 // lendersLast orders the shards so that a backup which has a key also has the key's TTL lease, unless that has ended.

@@ -58,9 +58,17 @@ func (c *Client) AsRunning(ctx context.Context) *Client {
 	if c.local != nil || c.Cluster.Generation == 0 {
 		return c
 	}
+	if moved := c.AfterMoves(ctx); moved.Cluster.Generation <= c.Cluster.Generation {
+		return moved
+	}
+	return c
+}
+
+// AfterMoves returns a client with the machines' file, if a replica answers where only that has one. Otherwise it returns c.
+func (c *Client) AfterMoves(ctx context.Context) *Client {
 	patient := c.Patient()
 	running := patient.otherFile(ctx, patient.askStores(ctx)())
-	if running == nil || running.Generation > c.Cluster.Generation {
+	if running == nil {
 		return c
 	}
 	for _, shard := range running.Shards {

@@ -20,10 +20,7 @@ func Restore(r io.Reader) (*Store, error) {
 	rs := restoration{store: New()}
 	rs.blocks.Start(rs.addVersions)
 	if err := rs.readAll(r); err != nil {
-		if rs.blocks.Finish(); rs.versions != nil {
-			rs.versions.Close()
-		}
-		rs.store.Close()
+		rs.abandon()
 		return nil, fmt.Errorf("restore state: %w", err)
 	}
 	rs.store.digests.record(rs.store.revision)
@@ -37,6 +34,7 @@ type restoration struct {
 	store   *Store
 	format  byte
 	lean    bool
+	keyless bool
 	kind    byte // of the last record
 	session *session
 	blocks  mvcc.Relay[savedBlock]
@@ -45,6 +43,16 @@ type restoration struct {
 	versions     *mvcc.Restorer
 	inconsistent bool
 }
+
+func (rs *restoration) abandon() {
+	if rs.blocks.Finish(); rs.versions != nil {
+		rs.versions.Close()
+	}
+	rs.store.Close()
+}
+
+// hasEnough reports whether only the keys are left, and are not wanted.
+func (rs *restoration) hasEnough() bool { return rs.keyless && sectionOf(rs.kind) >= versionRecord }
 
 type savedBlock struct {
 	bytes    []byte
@@ -82,7 +90,7 @@ func (rs *restoration) readAll(r io.Reader) error {
 		rs.lean = start[0] == 1
 	}
 	for {
-		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord {
+		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord || rs.hasEnough() {
 			return err
 		}
 		rs.blocks.Pass()
@@ -102,7 +110,7 @@ func (rs *restoration) readBlock(r io.Reader, b *savedBlock) error {
 	if _, err := io.ReadFull(r, b.bytes); err != nil {
 		return err
 	}
-	for fields := codec.NewReader(b.bytes); fields.Len() > 0; {
+	for fields := codec.NewReader(b.bytes); fields.Len() > 0 && !rs.hasEnough(); {
 		if !rs.readRecord(&fields) || fields.Err() != nil {
 			return fmt.Errorf("%w: bad record of kind %d", ErrCorrupt, rs.kind)
 		}

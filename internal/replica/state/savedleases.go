@@ -1,0 +1,136 @@
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// SavedLeases are what a snapshot says of TTL leases.
+type SavedLeases struct {
+	leases leases
+	clock  time.Duration
+}
+
+// NoLeases stands for a snapshot that could not be had.
+func NoLeases() *SavedLeases { return &SavedLeases{leases: newLeases()} }
+
+// ReadLeases reads a snapshot only as far as its keys.
+func ReadLeases(r io.Reader) (*SavedLeases, error) {
+	rs := restoration{store: New(), keyless: true}
+	rs.blocks.Start(func(*savedBlock) {})
+	defer rs.abandon()
+	if err := rs.readAll(r); err != nil {
+		return nil, fmt.Errorf("read leases: %w", err)
+	}
+	return &SavedLeases{rs.store.leases, rs.store.clock}, nil
+}
+
+func (s *SavedLeases) own(id int64) (lease, bool) {
+	l, exists := s.leases.get(id)
+	return l, exists && !l.isCopy()
+}
+
+func (s *SavedLeases) records(c shardapi.LeaseCopy) bool {
+	recorded, _ := s.leases.shared.Get(c)
+	return recorded == c
+}
+
+func (s *SavedLeases) longestTTLIn(holder string) (ttl int64) {
+	for c := range s.leases.shared.Scan {
+		if l, _ := s.leases.get(c.ID); c.Shard == holder {
+			ttl = max(ttl, l.ttl)
+		}
+	}
+	return ttl
+}
+
+// A Lender is a shard's leases before and after another shard was saved, which may have copies of them.
+type Lender struct {
+	Name          string
+	Before, After *SavedLeases
+}
+
+// An EndedLease lived when a shard with its copy was saved, and no longer when its lender was.
+type EndedLease struct {
+	Lender  string        `json:"lender"`
+	ID      int64         `json:"id"`
+	Serial  uint64        `json:"serial"`
+	TTL     int64         `json:"ttl"`
+	Left    time.Duration `json:"left,omitempty"` // 0 for the whole TTL
+	Granter int64         `json:"granter,omitempty"`
+}
+
+// leastGuessedTTL is in seconds.
+const leastGuessedTTL = 60
+
+// EndedLeases returns the leases whose copies s, the state of holder, has in vain. The default shard is the last lender.
+//
+// One that no lender had before either was granted in between, and its TTL is unknown. It is given the longest
+// that the holder uses, so that a key lasts as long as it would on any lease to which it may have moved.
+func (s *SavedLeases) EndedLeases(holder string, lenders []Lender) (ended []EndedLease) {
+	guess := int64(leastGuessedTTL)
+	for _, lender := range lenders {
+		guess = max(guess, lender.Before.longestTTLIn(holder), lender.After.longestTTLIn(holder))
+	}
+	for held := range s.leases.byID.Scan {
+		c := shardapi.LeaseCopy{ID: held.id, Serial: held.serial, Shard: holder}
+		if !held.isCopy() {
+			continue
+		}
+		lender := lenderOf(c, lenders)
+		if _, taken := lender.After.leases.get(c.ID); taken {
+			continue // the audit ties the copy to that lease
+		}
+		e := EndedLease{Lender: lender.Name, ID: c.ID, Serial: c.Serial, TTL: guess}
+		if l, lived := lender.Before.own(c.ID); lived && (l.serial == c.Serial || lender.Before.records(c)) {
+			e.Serial, e.TTL, e.Left, e.Granter = l.serial, l.ttl, max(l.deadline-lender.Before.clock, 1), l.granter
+		} else if lender.Before.records(c) {
+			continue // it had ended, and its keys were about to go
+		}
+		ended = append(ended, e)
+	}
+	return ended
+}
+
+// lenderOf goes by the best sign that there is, since several lenders may have leases with one ID.
+func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
+	hasGranted := func(s *SavedLeases) bool {
+		l, exists := s.own(c.ID)
+		return exists && l.serial == c.Serial
+	}
+	for _, isIt := range []func(Lender) bool{
+		func(l Lender) bool { return l.After.records(c) },
+		func(l Lender) bool { return l.Before.records(c) },
+		func(l Lender) bool { return hasGranted(l.After) || hasGranted(l.Before) },
+		func(l Lender) bool { _, exists := l.After.own(c.ID); return exists },
+	} {
+		if i := slices.IndexFunc(lenders, isIt); i >= 0 {
+			return lenders[i]
+		}
+	}
+	return lenders[len(lenders)-1]
+}
+
+// Revive gives ended leases back to their lender's store, which has been restored only to be saved again.
+func (s *Store) Revive(ended []EndedLease) {
+	s.leases.began = nil
+	for _, e := range ended {
+		l, known := s.leases.get(e.ID) // from another holder
+		if !known {
+			if e.Serial == unknownSerial {
+				e.Serial = s.leases.lastSerial + 1
+			}
+			l = lease{id: e.ID, serial: e.Serial, granter: e.Granter}
+			s.leases.lastSerial = max(s.leases.lastSerial, e.Serial)
+		}
+		left := cmp.Or(e.Left, time.Duration(e.TTL)*time.Second)
+		l.ttl, l.deadline = max(l.ttl, e.TTL), max(l.deadline, s.clock+min(left, math.MaxInt64-s.clock))
+		s.leases.set(l)
+	}
+}

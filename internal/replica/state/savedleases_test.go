@@ -1,0 +1,58 @@
+package state
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+func TestAnEndedLeaseIsTracedToItsLenderAndItsTTL(t *testing.T) {
+	const holder = "a"
+	save := func(leases []lease, recorded ...lease) *SavedLeases {
+		s := New()
+		defer s.Close()
+		for _, l := range leases {
+			s.leases.set(l)
+		}
+		for _, l := range recorded {
+			s.leases.shared.Set(shardapi.LeaseCopy{ID: l.id, Serial: l.serial, Shard: holder})
+		}
+		snapshot := s.Snapshot()
+		defer snapshot.Close()
+		var b bytes.Buffer
+		if _, err := snapshot.WriteTo(&b); err != nil {
+			t.Fatal(err)
+		}
+		saved, err := ReadLeases(&b)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return saved
+	}
+	it := lease{id: 7, serial: 5, ttl: 30, deadline: 20 * time.Second, granter: 3}
+	used, unused, namesake := lease{id: 8, serial: 6, ttl: 600}, lease{id: 9, serial: 7, ttl: 9000}, lease{id: 7, serial: 9, ttl: 5}
+	none, lives, ended, other := NoLeases(), save([]lease{it}, it), save(nil, it), save([]lease{namesake})
+	known := func(lender string) []EndedLease { return []EndedLease{{lender, 7, 5, 30, 20 * time.Second, 3}} }
+	guessed := func(lender string, ttl int64) []EndedLease { return []EndedLease{{lender, 7, 5, ttl, 0, 0}} }
+	for name, c := range map[string]struct {
+		lenders []Lender
+		want    []EndedLease
+	}{
+		"lives":                     {[]Lender{{"d", lives, lives}}, nil},
+		"ended":                     {[]Lender{{"d", lives, none}}, known("d")},
+		"ended, and not yet swept":  {[]Lender{{"d", lives, ended}}, known("d")},
+		"ended before":              {[]Lender{{"d", ended, none}}, nil},
+		"granted again":             {[]Lender{{"d", lives, other}}, nil},
+		"granted and ended":         {[]Lender{{"d", none, save([]lease{used, unused}, used)}}, guessed("d", 600)},
+		"no other lease":            {[]Lender{{"b", none, ended}, {"d", none, none}}, guessed("b", leastGuessedTTL)},
+		"another lender has its ID": {[]Lender{{"b", lives, none}, {"d", other, other}}, known("b")},
+		"awaits an audit":           {[]Lender{{"b", other, other}, {"d", none, none}}, nil},
+	} {
+		if got := save([]lease{{id: 7, serial: 5}, used}).EndedLeases(holder, c.lenders); !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
