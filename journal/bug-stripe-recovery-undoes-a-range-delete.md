@@ -39,7 +39,7 @@ A lease from before the upgrade or a restore has no date, and counts as older th
 
 *A range delete that no group still holds.* Its bounds are gone, so nothing can repeat it. Without a limit on what is kept, one dead replica would fill the ordering group's memory, and refusing deletes at the limit would let it stop them.
 But the loss can be noticed. Each ledger and each stripe keeps the revision of the last delete that it has forgotten. `recover` refuses a survivor from before that, unless the operator names it with `--from`.
-It cannot check a stripe's survivor while no replica of the ordering group answers, and knows nothing of what was forgotten before the upgrade.
+It [also refuses](bug-recover-takes-silence-for-consent.md) while the ordering group does not answer, and knows nothing of what was forgotten before the upgrade.
 
 **Tests.** `TestDeletedKeysStayAwayAfterARecovery`, `TestRecoverRefusesADeleteThatOnlyTheLostReplicasHeld` and, with real processes, `TestRecoverRefusesAStripesReplicaThatMissedAForgottenDelete`. `TestARangeDeleteThatOnlyAnotherStripeHoldsKeepsItsPlace` and the others in its file.
 The rows on range deletes and on an ID's first grant in `TestRecoveryKeepsWhatAnyGroupHolds`. With real processes, `TestRecoverOfAStripeRepeatsTheDeletesThatItsSurvivorMissed`, in which 10 keys came back before.

@@ -53,7 +53,7 @@ func TestOrderingGroupIsLostJustAfterAStripesRecovery(t *testing.T) {
 	before := harness.Shard(s.Status(), "leases").Order[0].Revision
 	loseTwo(stripe)
 	s.Pause(order...)
-	command("recover", "--shard", "leases-s0", "--accept-data-loss")
+	command("recover", "--shard", "leases-s0", "--from", stripe[2], "--accept-data-loss")
 	flipStripe(switches.HangApply)
 	s.Resume(order...)
 	s.WaitFor("the ordering group to take the stripe back", func(status adminapi.Status) bool {

@@ -15,19 +15,49 @@ import (
 // A recovery repeats the range deletes that a stripe has missed, but the groups keep only so many. Without one,
 // that stripe's keys would come back while the other stripes' stayed away. So that takes the operator's choice of a replica.
 
-// missedForgottenDelete reports whether a stripe's replica is from before a range delete that the ordering group cannot issue again.
-// One of a later epoch than that group knows has been chosen already.
-func missedForgottenDelete(ctx context.Context, client *adminapi.Client, group *topology.Shard, survivor *replica.Status) bool {
-	return group.Whole != nil && slices.ContainsFunc(group.Whole.Replicas, func(r *topology.Replica) bool {
-		ctx, cancel := context.WithTimeout(ctx, askWithin)
-		defer cancel()
-		var forgotten []state.ForgottenDelete
-		if client.Get(ctx, r.AdminAddress, "/forgotten-deletes", &forgotten) != nil || group.Stripe >= len(forgotten) {
-			return false
-		}
-		last := forgotten[group.Stripe]
-		return survivor.Revision < last.Revision && survivor.Epoch <= last.Epoch
+// vetForStripe returns a check that refuses a stripe's replica from before a range delete that the ordering group cannot issue again.
+// One of a later epoch than that group knows has been chosen already. orderLost says that that group is about to be recovered too.
+func vetForStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, orderLost bool) func(*replica.Status) error {
+	var forgotten []state.ForgottenDelete
+	heard := soon(ctx, func() (enough bool) {
+		forgotten, enough = askForgotten(ctx, client, stripe, orderLost)
+		return enough
 	})
+	return func(survivor *replica.Status) error {
+		for _, last := range forgotten {
+			if survivor.Revision < last.Revision && survivor.Epoch <= last.Epoch {
+				return errDeleteForgotten(survivor.ID, stripe, survivor.ID)
+			}
+		}
+		if !heard {
+			return fmt.Errorf("%s does not say whether it can repeat the range deletes that %s may have missed: "+
+				"start its replicas and try again, recover it too with `--shard %[1]s`, or go on with `--shard %[3]s --from %[2]s --accept-data-loss` and repeat your range deletes",
+				stripe.Whole.Name, survivor.ID, stripe.Name)
+		}
+		return nil
+	}
+}
+
+// askForgotten returns what the ordering group's replicas say of a stripe. Any but its leader may be behind, so that one's answer is needed.
+// From a group that is lost, it needs those of all the replicas that its recovery would choose from.
+func askForgotten(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, orderLost bool) (forgotten []state.ForgottenDelete, enough bool) {
+	running, answering := 0, 0
+	for i, s := range survey(ctx, client, stripe.Whole) {
+		if s == nil {
+			continue
+		}
+		var all []state.ForgottenDelete
+		asking, stop := context.WithTimeout(ctx, askWithin)
+		err := client.Get(asking, stripe.Whole.Replicas[i].AdminAddress, "/forgotten-deletes", &all)
+		stop()
+		if running++; err != nil {
+			continue
+		}
+		if answering++; stripe.Stripe < len(all) {
+			forgotten, enough = append(forgotten, all[stripe.Stripe]), enough || s.Role == replica.RoleLeader
+		}
+	}
+	return forgotten, enough || orderLost && answering == running && answering > len(stripe.Whole.Replicas)/2
 }
 
 // checkLostDeletes is vetSurvivors before anything is changed, as far as the replicas answer.

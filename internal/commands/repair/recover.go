@@ -28,20 +28,15 @@ var errUnconfirmed = errors.New("nothing was changed")
 // replicas that answer, or from the log of the one that from names. Writes that only the
 // others held are lost. Unless acceptLoss is set, it says what it would do and returns an error.
 func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
-	return recoverAfter(ctx, electWithin, client, shard, from, acceptLoss, progress)
+	vet := func(*replica.Status) error { return nil }
+	if shard.Whole != nil && from == "" {
+		vet = vetForStripe(ctx, client, shard, false)
+	}
+	return recoverVetted(ctx, electWithin, client, shard, from, acceptLoss, progress, vet)
 }
 
-// recoverAfter is Recover, which gives a majority that votes so long to elect a leader.
-func recoverAfter(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer) error {
-	return recoverVetted(ctx, patience, client, shard, from, acceptLoss, progress, func(survivor *replica.Status) error {
-		if missedForgottenDelete(ctx, client, shard, survivor) {
-			return errDeleteForgotten(survivor.ID, shard, survivor.ID)
-		}
-		return nil
-	})
-}
-
-// recoverVetted lets vet refuse the replica that it has chosen, unless from names that one.
+// recoverVetted is Recover, which gives a majority that votes so long to elect a leader.
+// It lets vet refuse the replica that it has chosen, unless from names that one.
 func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	statuses, leader := settle(ctx, client, shard)

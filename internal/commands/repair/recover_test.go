@@ -43,6 +43,10 @@ func playReplica(t *testing.T, r *topology.Replica, status func() replica.Status
 			http.Error(w, "a log was chosen", http.StatusConflict)
 			return
 		}
+		if request.URL.Path == "/forgotten-deletes" {
+			_, _ = io.WriteString(w, "[]")
+			return
+		}
 		s := status()
 		s.ID = r.ID
 		_ = json.NewEncoder(w).Encode(s)
@@ -167,7 +171,7 @@ func TestAStripeThatStartsLateIsAskedForItsDeletesToo(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			client, shard := openStriped(t)
-			behind := replica.Status{LastIndex: 2, Revision: 5}
+			behind := replica.Status{Role: replica.RoleRecovering, LastIndex: 2, Revision: 5}
 			playReplica(t, shard.Replicas[0], func() replica.Status { return behind })
 			playLateStripe(t, shard.Stripes[0].Replicas[0], behind)
 			playLateStripe(t, shard.Stripes[1].Replicas[0], c.late)

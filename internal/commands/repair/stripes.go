@@ -24,18 +24,20 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 	if from != "" && !slices.ContainsFunc(shard.Replicas, func(r *topology.Replica) bool { return r.ID == from }) {
 		return fmt.Errorf("%s is striped: to keep a stripe's replica with --from, name that stripe, such as --shard %s", shard.Name, shard.Stripes[0].Name)
 	}
+	err := Recover(ctx, client, shard, from, false, progress)
+	orderLost := err != nil
 	ifDown := func(stripe *topology.Shard, progress io.Writer) error {
 		switch disowned := leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Disowned && !s.AwaitsOrder }); {
 		case disowned && acceptLoss:
-			return restartStripe(ctx, client, stripe, progress)
+			return restartStripe(ctx, client, stripe, orderLost, progress)
 		case disowned:
 			return fmt.Errorf("%w: its ordering group has lost track of it: to restart it from its most current log, repeat with --accept-data-loss", errUnconfirmed)
 		case leads(ctx, client, stripe, func(s *replica.Status) bool { return s.Healthy }):
 			return nil
 		}
-		return Recover(ctx, client, stripe, "", acceptLoss, progress)
+		return recoverVetted(ctx, electWithin, client, stripe, "", acceptLoss, progress, vetForStripe(ctx, client, stripe, orderLost))
 	}
-	switch err := Recover(ctx, client, shard, from, false, progress); {
+	switch {
 	case err == nil: // the ordering group is well
 		if err := eachStripe(shard, progress, ifDown); err != nil {
 			return err
@@ -57,7 +59,7 @@ func RecoverStriped(ctx context.Context, client *adminapi.Client, shard *topolog
 			restarted[stripe.Stripe] = *s
 			return s.AwaitsOrder
 		}
-		err := restartStripe(ctx, client, stripe, progress)
+		err := restartStripe(ctx, client, stripe, orderLost, progress)
 		if err == nil && !soon(ctx, func() bool { return leads(ctx, client, stripe, awaitsOrder) }) {
 			return errors.New("it has not begun a new epoch: try again")
 		}
@@ -106,12 +108,13 @@ func always(*replica.Status) bool { return true }
 
 // restartStripe gives a stripe a new epoch, even if it is well or has only just begun one.
 // The ordering group may have heard of that one, and would then never take the stripe back.
-func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, progress io.Writer) error {
+func restartStripe(ctx context.Context, client *adminapi.Client, stripe *topology.Shard, orderLost bool, progress io.Writer) error {
+	vet := vetForStripe(ctx, client, stripe, orderLost)
 	standDown(ctx, client, stripe)
 	if !soon(ctx, func() bool { return !leads(ctx, client, stripe, always) }) {
 		return errors.New("its leader does not stand down")
 	}
-	return recoverAfter(ctx, 0, client, stripe, "", true, progress)
+	return recoverVetted(ctx, 0, client, stripe, "", true, progress, vet)
 }
 
 // standDown tells all replicas at once and waits briefly, since each obeys for only so long.
