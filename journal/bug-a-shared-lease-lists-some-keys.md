@@ -11,6 +11,6 @@ The check of a Revoke's rights reads as before: it must see the keys of an ended
 
 **Cost.** One more linearizable read of the default shard for each TimeToLive with keys on the unified port.
 
-**What is left.** By reading, and not seen: the lists are of different moments within the call. They can mix writes that overlap it, or two grants of one ID if a Revoke and a grant both fit between two of its reads.
+**What is left.** By reading, and not seen: the lists are of different moments within the call. They can mix writes that overlap it. They also [mixed two grants](bug-a-lease-lists-two-grants.md).
 
 **Test.** `TestLeasesOnTheUnifiedPort`, "beside a revoke".

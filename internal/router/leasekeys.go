@@ -18,35 +18,48 @@ import (
 // A gatheredLease has the keys that each shard gave at its own moment.
 type gatheredLease struct {
 	*pb.LeaseTimeToLiveResponse
-	lacking bool // a shard had no copy, though one was on record
+	serial int64
 }
 
-// readWholeLease is readLease for a client, which must see a lease with all its keys, or as ended with none.
-// A lease ends before its copies do, so they were whole if it lives afterwards, unless its ID was granted again.
+// readWholeLease is readLease for a client, which must see one grant of a lease with all its keys, or the lease as ended with none.
+// A lease ends before its keys in other shards and in stripes do, so they were whole if the same grant lives afterwards.
 func (p *port) readWholeLease(ctx context.Context, t admission.Ticket, id int64) (gatheredLease, error) {
-	const tries = 4 // a copy that is on record may never have been made
-	lease, err := p.readLease(ctx, t, id)
-	for try := 1; err == nil && lease.lacking && lease.TTL != -1 && try < tries; try++ {
-		lease, err = p.readLease(ctx, t, id)
+	const tries = 4 // a recovery changes a serial too, but only new grants do so that often
+	for try := 1; ; try++ {
+		lease, err := p.readLease(ctx, t, id)
+		if err != nil || !p.reachesOthers && len(p.home.Stripes) == 0 {
+			return lease, err
+		}
+		if lease.TTL == -1 {
+			lease.Keys = nil
+			return lease, nil
+		}
+		switch after, err := p.homeLease(ctx, t, encodeInts(id)); {
+		case err != nil || after.TTL == -1:
+			return after, err
+		case after.serial == lease.serial:
+			return lease, nil
+		case try == tries: // between two of them it had ended
+			return gatheredLease{LeaseTimeToLiveResponse: &pb.LeaseTimeToLiveResponse{Header: after.Header, ID: id, TTL: -1}}, nil
+		}
 	}
-	if err != nil || !p.reachesOthers {
-		return lease, err
+}
+
+// homeLease puts a TimeToLive to the port's home alone.
+func (p *port) homeLease(ctx context.Context, t admission.Ticket, request []byte) (gatheredLease, error) {
+	lease, err := p.home.leaseHere(ctx, t, etcdwire.AppendInt(ifServing(request), shardapi.SerialField, 1), true)
+	if err != nil {
+		return gatheredLease{}, err
 	}
-	if lease.TTL == -1 {
-		lease.Keys = nil
-		return lease, nil
-	}
-	after, err := p.home.leaseHere(ctx, t, ifServing(encodeInts(id)), true)
-	if err != nil || after.TTL == -1 {
-		return gatheredLease{LeaseTimeToLiveResponse: after}, err
-	}
-	return lease, nil
+	serial, _ := etcdwire.Int(lease.ProtoReflect().GetUnknown(), shardapi.SerialField)
+	lease.ProtoReflect().SetUnknown(nil)
+	return gatheredLease{lease, serial}, nil
 }
 
 // readLease returns a lease of the port's home, with its keys in every shard that the port serves. In a split's cutover it waits, as a read of those keys would.
 func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (lease gatheredLease, err error) {
 	cutover := p.cluster.PendingCutover()
-	lease.LeaseTimeToLiveResponse, err = p.home.leaseHere(ctx, t, ifServing(askingKeys(id)), true)
+	lease, err = p.homeLease(ctx, t, askingKeys(id))
 	if err != nil || !p.reachesOthers {
 		return lease, err
 	}
@@ -77,7 +90,6 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (lea
 		} else if !another {
 			lease.Keys = append(lease.Keys, held.Keys...)
 		}
-		lease.lacking = lease.lacking || held.TTL == -1
 	}
 	if taker == nil && cutover == p.cluster.PendingCutover() {
 		return lease, nil

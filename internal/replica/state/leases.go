@@ -221,6 +221,9 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	// A lease is never reported at its full TTL: some time has passed that the clock has not yet shown.
 	x.out = etcdwire.AppendInt(x.out, 3, int64(max(l.deadline-x.clock-1, 0)/time.Second))
 	x.out = etcdwire.AppendInt(x.out, 4, l.ttl)
+	if wantSerial, _ := etcdwire.Int(body, shardapi.SerialField); wantSerial != 0 {
+		x.out = etcdwire.AppendInt(x.out, shardapi.SerialField, int64(l.serial))
+	}
 	if wantKeys, _ := etcdwire.Int(body, 2); wantKeys == 0 {
 		return shardapi.OK
 	}

@@ -65,6 +65,9 @@ const AuditsField = 15
 // ServingField of an OpLeaseTimeToLive, if it is set, asks for Fenced from a shard that is loading, whose leases do not have their time yet.
 const ServingField = 14
 
+// SerialField of an OpLeaseTimeToLive, if it is set, asks for the lease's serial in that field of the reply. It tells one grant of an ID from the next.
+const SerialField = 13
+
 // MostSeals is how many seals a LeaseSealed answer to a read lists. One with more is cut short, and stands for all the shard's.
 const MostSeals = 64
 

@@ -58,7 +58,7 @@ const (
 	OpRange                          // etcd's request; replies with a Page
 	OpRangeMore                      // the same for a later page, whose Count is not computed
 	OpReadTxn                        // etcd's Txn, with no write in any branch
-	OpLeaseTimeToLive                // etcd's
+	OpLeaseTimeToLive                // etcd's, perhaps with a SerialField
 	OpLeaseLeases                    // etcd's
 	OpHashKV                         // etcd's
 	OpRevisionAge                    // a varint revision; replies with an Age, or Compacted if the leader cannot tell
