@@ -30,8 +30,8 @@ const (
 	askCopyWithin = 10 * time.Second
 	// The rest after a comparison doubles with each, since a difference that cannot be mended now would keep the shard hashing.
 	firstRest = time.Second
-	// A compaction that reaches some replicas before they hash, and others after, spoils a try.
-	checkTries, checkAgainAfter = 5, 100 * time.Millisecond
+	// A compaction that reaches some replicas before they hash, and others after, spoils a try. The pause doubles with each.
+	checkTries, checkAgainAfter = 6, 100 * time.Millisecond
 	// checkShownFor lets a scrape see the check of a replica that does not lead, or no longer does.
 	checkShownFor = 2 * time.Minute
 )
@@ -101,7 +101,7 @@ func (c *core) serveCheck(w http.ResponseWriter, r *http.Request) error {
 func (c *core) check(ctx context.Context) (*Check, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkWithin)
 	defer cancel()
-	for range checkTries {
+	for try := range checkTries {
 		applied := c.status().Applied
 		check := &Check{Revision: c.store.Load().Stats().Revision, Replicas: make([]Hash, len(c.self.Shard.Replicas))}
 		var hashing sync.WaitGroup
@@ -128,7 +128,7 @@ func (c *core) check(ctx context.Context) (*Check, error) {
 			c.lastCheck.Store(check)
 			return check, nil
 		}
-		c.await(time.After(checkAgainAfter))
+		c.await(time.After(checkAgainAfter << try))
 	}
 	return nil, errors.New("the shard kept compacting while its replicas were hashed")
 }

@@ -313,7 +313,7 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 			case <-time.After(reportRetry):
 			}
 		}
-		if behind() {
+		if behind() || q.Op == shardapi.OpHashKV { // a compaction takes no revision, and hashes compare only once all have heard of it
 			s.quick.Next()
 		}
 		return true
