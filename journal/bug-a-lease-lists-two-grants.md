@@ -9,9 +9,9 @@ That was 134 of 12,360 answers on the unified port, and 682 of 10,134 on a strip
 
 **Fix.** The lease's shard gives its serial before and after, and the answer stands only if they are equal. Otherwise the read is made again.
 After four changes in a row the answer is that the lease has ended, as it had between any two grants. One change is not enough for that, since a recovery may renumber a live lease.
-This replaces the retry for a missing copy. The same load then gave 0 of 12,253 and 0 of 5,012.
+This replaces the retry for a missing copy.
 
-**Tried.** `too many requests` after the fourth change. It came to about 1 call in 30 on the stripes.
+**Tried.** `too many requests` after the fourth change. The same load then had no mixed answer in 17,265, but about 1 call in 30 on the stripes failed.
 
 **Cost.** One more linearizable read for a TimeToLive with keys on a striped shard's port. An optional field in that read, which is in no log. A replica that does not know it gives no serial, and the check passes.
 

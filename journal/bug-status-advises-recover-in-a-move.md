@@ -18,4 +18,4 @@
 
 **Left.** `status` says `DOWN`, with no advice, if an election outlasts those 250 ms, or if a process that hangs has used them up.
 
-**Tests.** `TestOverridesAreAdvisedOnlyForAGroupThatLacksAMajority`, `TestRecoverLeavesAShardThatElectsSlowly`.
+**Tests.** `TestOverridesAreAdvisedOnlyForAGroupThatLacksAMajority`, `TestRecoverLeavesAShardThatElectsSlowly`, and `TestRecoverWaitsForNoElectionAmongLearners`. Each fails on the code before its fix.

@@ -16,6 +16,11 @@ many keys holds up its shard. A create that also pays for one expiry and its com
 **A keep-alive that comes in the entry that passes the deadline fails**, though the lease is still there. Otherwise
 its outcome would depend on how far the paced expiry had got.
 
+**A deposed leader cannot end a renewed lease.** An expiry is no entry of its own, and a keep-alive is answered only once it has been applied.
+So an old leader's entry either commits before the keep-alive, which then fails, or is overwritten. Reads see only applied entries, and the clock in them.
+In 16 trials with real processes, a leader lost both followers less than a second before a deadline, and was paused while they returned. It never called the lease gone.
+The new leader confirmed a keep-alive in 2 of them, and the key then lived its whole TTL after the old one had resumed.
+
 **History outlasts a compaction by 3 s.** This was not in the first design. Watches pull their events, so a put
 followed at once by Compact cancelled a watcher that was up to date, which etcd does not do, and a list of several
 pages starved under back-to-back compactions. The grace is counted on the shard's clock and saved in snapshots, so

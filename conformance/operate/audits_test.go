@@ -161,6 +161,7 @@ func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
 	knownbug.Shows(t, endedKeysAreBack, c.hasKeys(fmt.Sprint(leaseKey, "old", id), 0))
 	check(t, c.revoke(patient(t), id))
 	c.expectKeys("new", id, 0)
+	c.expectKeys("old", id, 0)
 }
 
 const endedKeysAreBack = "the keys of an ended lease are back, and end only with a later grant of its ID"

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -81,6 +82,21 @@ func TestRecoverLeavesAShardThatElectsSlowly(t *testing.T) {
 	}
 	var said strings.Builder
 	if err := Recover(t.Context(), client, shard, "", true, &said); err != nil || !strings.Contains(said.String(), "nothing to recover") {
+		t.Errorf("got %v:\n%s", err, &said)
+	}
+}
+
+func TestRecoverWaitsForNoElectionAmongLearners(t *testing.T) {
+	t.Parallel()
+	client := openCluster(t, "shards: [default]")
+	shard := client.Cluster.Default()
+	for i, role := range []string{replica.RoleRecovering, replica.RoleFollower, replica.RoleFollower} {
+		playReplica(t, shard.Replicas[i], func() replica.Status {
+			return replica.Status{Role: role, LastIndex: 5, Voters: []uint64{shard.Replicas[0].RaftID}}
+		})
+	}
+	var said strings.Builder
+	if err := Recover(t.Context(), client, shard, "", false, &said); !errors.Is(err, errUnconfirmed) || strings.Contains(said.String(), "elect a leader") {
 		t.Errorf("got %v:\n%s", err, &said)
 	}
 }
