@@ -198,28 +198,22 @@ func TestAReplicaLeavesADataFolderThatIsADiskOfItsOwn(t *testing.T) {
 
 func TestAShardIsRecoveredFromALearner(t *testing.T) {
 	t.Parallel()
-	for _, voter := range []string{"wiped", "dead"} {
-		t.Run(voter, func(t *testing.T) {
-			t.Parallel()
-			f, expectKey := foundWithLearners(t)
-			if f.wipe("a"); voter == "wiped" {
-				f.start("a")
-			}
-			f.change("recover", "--shard", "default", "--accept-data-loss")
-			expectKey()
-			if voter == "dead" {
-				f.start("a")
-			}
-			f.waitReady()
-			for _, name := range []string{"b", "c"} { // their own logs must say that they vote
-				f.stop(name)
-				f.start(name)
-				f.waitReady()
-			}
-			f.stop("a")
-			expectKey()
-		})
+	f, expectKey := foundWithLearners(t)
+	f.stop("a") // its replica could return, and serve alone what the recovery has left behind
+	refused(t, f.Cluster, "bring back default-1", "recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+	f.wipe("a")
+	f.start("a")
+	f.waitUntil("default-1 to start", func() bool { return f.defaultShard().Replicas[0].Role != adminapi.RoleDown })
+	f.change("recover", "--shard", "default", "--accept-data-loss")
+	expectKey()
+	f.waitReady()
+	for _, name := range []string{"b", "c"} { // their own logs must say that they vote
+		f.stop(name)
+		f.start(name)
+		f.waitReady()
 	}
+	f.stop("a")
+	expectKey()
 }
 
 func TestANewRouterTakesAPortThatAnotherGivesUp(t *testing.T) {

@@ -84,6 +84,9 @@ func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi
 			return err
 		}
 	}
+	if err := enoughVoters(shard, statuses, statuses[best]); err != nil {
+		return err
+	}
 	if !acceptLoss {
 		return fmt.Errorf("%w: to restart %s from the log of %s, repeat with --accept-data-loss", errUnconfirmed, shard.Name, statuses[best].ID)
 	}
