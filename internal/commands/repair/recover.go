@@ -40,12 +40,16 @@ func Recover(ctx context.Context, client *adminapi.Client, shard *topology.Shard
 func recoverVetted(ctx context.Context, patience time.Duration, client *adminapi.Client, shard *topology.Shard, from string, acceptLoss bool, progress io.Writer, vet func(*replica.Status) error) error {
 	say := func(format string, args ...any) { _, _ = fmt.Fprintf(progress, format+"\n", args...) }
 	statuses, leader := settle(ctx, client, shard)
-	if leader == "" && patience > 0 && mostVote(shard, statuses) {
-		say("most replicas of %s vote: waiting up to %v for them to elect a leader", shard.Name, patience)
-		for began := time.Now(); leader == "" && mostVote(shard, statuses) && time.Since(began) < patience && ctx.Err() == nil; {
+	waitWhile := func(hopeful func(*topology.Shard, []*replica.Status) bool, why string) {
+		if leader == "" && patience > 0 && hopeful(shard, statuses) {
+			say(why, shard.Name, patience)
+		}
+		for began := time.Now(); leader == "" && hopeful(shard, statuses) && time.Since(began) < patience && ctx.Err() == nil; {
 			statuses, leader = settle(ctx, client, shard)
 		}
 	}
+	waitWhile(someLogIsClosed, "a replica of %s has yet to read its log: waiting up to %v for it")
+	waitWhile(mostVote, "most replicas of %s vote: waiting up to %v for them to elect a leader")
 	if leader != "" {
 		say("%s leads %s: there is nothing to recover", leader, shard.Name)
 		return nil
@@ -156,6 +160,10 @@ func settle(ctx context.Context, client *adminapi.Client, shard *topology.Shard)
 		}
 	}
 	return statuses, ""
+}
+
+func someLogIsClosed(_ *topology.Shard, statuses []*replica.Status) bool {
+	return slices.ContainsFunc(statuses, func(s *replica.Status) bool { return s != nil && s.LogClosed })
 }
 
 // mostVote reports whether a majority is up, has recovered and has a vote.

@@ -63,7 +63,24 @@ func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
 		status.Role = replica.RoleRecovering
 		playReplica(t, shard.Replicas[i], func() replica.Status { return status })
 	}
-	if err := Recover(t.Context(), client, shard, "", true, io.Discard); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
+	if err := recoverVetted(t.Context(), settleFor, client, shard, "", true, io.Discard, nil); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestRecoverWaitsForALogThatIsBeingRead(t *testing.T) {
+	t.Parallel()
+	client := openCluster(t, "shards: [default]")
+	shard, began := client.Cluster.Default(), time.Now()
+	for i, r := range shard.Replicas {
+		playReplica(t, r, func() replica.Status {
+			if i == 2 && time.Since(began) < settleFor*5/4 {
+				return replica.Status{Role: replica.RoleRecovering, LogClosed: true}
+			}
+			return replica.Status{Role: replica.RoleRecovering, LastIndex: uint64(5 + i)}
+		})
+	}
+	if err := Recover(t.Context(), client, shard, "", false, io.Discard); !errors.Is(err, errUnconfirmed) || !strings.Contains(err.Error(), "the log of default-3") {
 		t.Errorf("got %v", err)
 	}
 }
