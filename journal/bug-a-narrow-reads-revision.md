@@ -18,6 +18,6 @@
 | Settle all keys, as a get does | Kept. It gave the right answer, and only removes code. But conflicts again wait for a slow writer's ping, and a client 2.1 s away was refused beside constant ones. They would also fail beside [a Revoke in doubt](bug-a-revision-passes-an-old-seal.md) |
 
 **Open.** A failed swap keeps one of its router's 128 turns on a critical shard while the leader holds its read. An independent test sent 3,000 a second beside one writer 60 ms away:
-their median was 1.4 to 2.0 s, from 9 to 16 ms, and 12% were refused in a run of 15 s. Renewals and other flows' conflicts were served. Giving the turn up was not tried, for [the same reason as for gets](bug-held-gets-take-all-turns.md).
+their median was 1.4 to 2.0 s, from 9 to 16 ms, and 12% were refused in a run of 15 s. Renewals and other flows' conflicts were served. [More turns cost the renewals too much](bug-failed-swaps-queue-for-turns.md).
 
 **Tests.** `TestNoReadAtTheRevisionOfAHealthCheckMissesAPut` failed before in all four cases. `TestTheRevisionOfAConflictSettlesOtherKeys` failed too.

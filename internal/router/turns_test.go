@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -47,6 +48,28 @@ func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
 	})
 }
 
+// callerOf serves a port, and returns a function that begins a call on one connection to it.
+func callerOf(t *testing.T, p *port) func(method string, request proto.Message) <-chan error {
+	server, err := p.newServer(t.Context(), nil, nil)
+	must(t, err)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go func() { _ = server.Serve(listener) }()
+	t.Cleanup(func() { server.Shutdown(t.Context()) })
+	conn, err := rpc.Dial(t.Context(), listener.Addr().String(), nil)
+	must(t, err)
+	t.Cleanup(conn.Close)
+	return func(method string, request proto.Message) <-chan error {
+		body, err := proto.Marshal(request)
+		must(t, err)
+		answer := make(chan error, 1)
+		if !conn.Go(method, body, time.Minute, func(_ []byte, st *status.Status) { answer <- st.Err() }) {
+			t.Fatal("the connection takes no more calls")
+		}
+		return answer
+	}
+}
+
 // The shard holds the linearizable gets of one key, and each compare fails.
 func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 	held := make(chan struct{})
@@ -62,25 +85,8 @@ func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 		}
 	}).newPort(nil)
 	p.home.gets = newGetTurns(1, 0)
-	server, err := p.newServer(t.Context(), nil, nil)
-	must(t, err)
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	must(t, err)
-	go func() { _ = server.Serve(listener) }()
-	defer server.Shutdown(t.Context())
-	conn, err := rpc.Dial(t.Context(), listener.Addr().String(), nil)
-	must(t, err)
-	defer conn.Close()
+	call := callerOf(t, p)
 	defer close(held)
-	call := func(method string, request proto.Message) <-chan error {
-		body, err := proto.Marshal(request)
-		must(t, err)
-		answer := make(chan error, 1)
-		if !conn.Go(method, body, time.Minute, func(_ []byte, st *status.Status) { answer <- st.Err() }) {
-			t.Fatal("the connection takes no more calls")
-		}
-		return answer
-	}
 
 	key := []byte("/a")
 	call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: key}) // it takes the only turn, before the next call is read
@@ -98,4 +104,53 @@ func TestHeldGetsKeepNoOtherKindOfReadWaiting(t *testing.T) {
 			t.Errorf("%s did not reach the shard: %v", name, err)
 		}
 	}
+}
+
+// The lease shard holds the reads of one tenant's failed swaps, as it does for a writer's ping. A swap that gets no turn is refused in the end.
+func TestHeldSwapsKeepNoOtherSwapWaiting(t *testing.T) {
+	t.Parallel()
+	const swaps = 360 // 60 ms of 6,000 a second
+	const busy, quiet = "/registry/leases/busy/", "/registry/leases/quiet/"
+	held, outcomes := make(chan struct{}), make(chan error, 2*swaps)
+	r := newFakeRouter(t, func(string) fakeShard {
+		return fakeShard{
+			write: func() shardapi.Reply { return shardapi.Reply{} },
+			read: func(_ context.Context, q shardclient.Read) shardapi.Reply {
+				if bytes.Contains(q.Body, []byte(busy)) {
+					outcomes <- nil
+					<-held
+				}
+				return shardapi.Reply{Code: shardapi.Compacted} // which shows that the read got here
+			},
+		}
+	})
+	call := callerOf(t, r.newPort(r.cluster.Shard("leases")))
+	defer close(held)
+	swap := func(key []byte) <-chan error {
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key}}}
+		return call(pb.KV_Txn_FullMethodName, &pb.TxnRequest{Compare: []*pb.Compare{{Key: key}}, Success: []*pb.RequestOp{put}})
+	}
+	for i := range swaps {
+		answer := swap(fmt.Append(nil, busy, i))
+		go func() { outcomes <- <-answer }()
+	}
+	reached := 0
+	for range swaps {
+		if err := <-outcomes; err == nil {
+			reached++
+		} else if !errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) {
+			t.Fatal(err)
+		}
+	}
+	if reached < rationedGets {
+		t.Errorf("only %d swaps had a turn", reached)
+	}
+	if err := <-swap([]byte(quiet + "a")); !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+		t.Errorf("another tenant's swap did not reach the shard: %v", err)
+	}
+	var refused error
+	if reached < swaps {
+		refused = fmt.Errorf("%d of %d swaps reached the shard, and the rest were refused", reached, swaps)
+	}
+	knownbug.Shows(t, "a failed swap keeps its turn while the leader holds its read", refused)
 }
