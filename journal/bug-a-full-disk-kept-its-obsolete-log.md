@@ -15,4 +15,7 @@ That failed too. The disk had filled within the 3 s for which compacted history 
 
 **Tests.** `TestAReplicaOnAFullDiskFreesItsOwnLog`, `TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot`, `TestLeavingLetsASnapshotTakeAQuarterOfWhatIsLeft`, `TestASnapshotWithoutCompactedHistoryGrowsIntoTheSameState`.
 
+**Open.** A snapshot that fits is still refused if it needs over a quarter of what is free, and the log then stays. `TestALogOnAFullDiskGivesWayToASnapshotThatFits` marks that, with a log over the real reserve.
+A test of a whole replica did not show it: those tests' faults wrap the reserve, which so sees the real disk's free space.
+
 **Cost.** 512 more bytes in each large write, which the next one overwrites. A snapshot that proves too large holds a quarter of the last free space for a moment, every 10 s.

@@ -69,3 +69,5 @@ The refusal of changes in the first case begins with the way on, which is to res
 Shards that were split off are no witnesses, so a recovery of all the others by an earlier release still looks like a restore to a machine that missed it.
 
 A split of [a listed prefix](bug-a-split-prefix-bars-a-restore.md) still barred such a restore.
+
+A restore makes every replica of its machine, so it is refused where one of those belongs to a shard that runs. A shard whose only replica was there cannot be restored alone. `TestALoneReplicaIsRestoredBesideOneOfAShardThatRuns` marks it.

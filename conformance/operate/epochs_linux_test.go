@@ -180,6 +180,26 @@ func TestAMachineIsRestoredAfterASplitTookAListedPrefix(t *testing.T) {
 	expect(t, client, "/b/a", "moved")
 }
 
+func TestALoneReplicaIsRestoredBesideOneOfAShardThatRuns(t *testing.T) {
+	t.Parallel()
+	f, saved := newFleet(t), filepath.Join(t.TempDir(), "backup")
+	f.edit(small, "shards: [default, {name: pods, replicas: 1}]\nlanes: [{name: main, unified: true, routers: 3}]\n")
+	f.edit("machines:\n", "placement: {default-1: a, default-2: b, default-3: c, pods-1: c}\nmachines:\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
+	f.waitReady()
+	put(t, f.Dial(nil, routerOn(f.file(), "a")), "key", "saved")
+	f.change("backup", saved)
+	f.wipe("c")
+	out, err := f.Run(f.args("c", "--restore", saved)...)
+	if !strings.Contains(out, "the shard default is already running") {
+		t.Fatal(out)
+	}
+	knownbug.Shows(t, "a shard of one replica cannot be restored on a machine that also has one of a running shard", err)
+}
+
 func TestAMachineFromAnUnfinishedRestoreIsLeftBehindByTheNext(t *testing.T) {
 	t.Parallel()
 	for how, c := range map[string]struct{ restored, away []string }{

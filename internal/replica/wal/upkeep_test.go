@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"crypto/rand"
 	"errors"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestWritesGoOnWhenTheDirectoryIsRemoved(t *testing.T) {
@@ -55,4 +57,28 @@ func TestAnUnprovenLogAsksForRoomForTheWriteThatFailed(t *testing.T) {
 	if err := l.CheckRoom(); !errors.Is(err, syscall.ENOSPC) {
 		t.Errorf("CheckRoom: %v", err)
 	}
+}
+
+func TestALogOnAFullDiskGivesWayToASnapshotThatFits(t *testing.T) {
+	const logBytes = 2 << 20
+	replace := func(snapshotBytes int) error {
+		m := foundedMachine(t, 1)
+		l := m.open(t)
+		appendEntries(t, l, 2, logBytes)
+		must(t, l.Close())
+		l, err := Open(Options{FS: disk.Leaving(crampedFS{m.disk}, testDir, logBytes, logBytes), Dir: testDir, Identity: testID})
+		must(t, err)
+		state := make([]byte, snapshotBytes)
+		_, _ = rand.Read(state) // never fails
+		if err = l.SaveSnapshot(metaAt(2, 2), writing(state)); errors.Is(err, syscall.ENOSPC) {
+			return err
+		}
+		must(t, errors.Join(err, l.Truncate(3)))
+		if sizes := l.Sizes(); sizes.SinceSnapshot >= logBytes {
+			t.Errorf("the log stays: %+v", sizes)
+		}
+		return nil
+	}
+	must(t, replace(100<<10))
+	knownbug.Shows(t, "a full disk keeps a log that it no longer needs", replace(400<<10))
 }
