@@ -11,4 +11,4 @@ Those are spared since its Events would otherwise stay up to an hour longer, and
 
 **Limit.** A client that writes values like kube-apiserver's under `etcd_prefix` is taken for it.
 
-**Test.** `TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport`, which fails on a build of 1b3e25a. The leases in `TestLeasesKeepTheirTimeAndSpanShards` now each have such an object.
+**Test.** `TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport`, which fails on a build of 1b3e25a. The leases in `TestLeasesKeepTheirTimeAndSpanShards` now each have such an object, but for the one with no keys. It must have its TTL and a minute, less the time since the cutover began, and no more.

@@ -34,6 +34,7 @@ In `TestUpgradeAcrossAProtocolChange` from 29af93a, on four shared cores, the lo
 | A supervisor of protocol 7 was taken to kill on request | It keeps a heritage, which was the test for that | The command goes by the protocol |
 
 `TestUpgradeKillsLeaseReplicasBesideRoutersOfAnyClass` shows the first, and `TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead` the second.
+That one bounds only the shortest gap, since a stall can lengthen any other. So `TestAMachinesKilledReplicasShareOneWait` counts the waits for nine replicas: one, and nine with the fault put back.
 
 Static pods stop cleanly, so the second of three seals with the third alone. With the third away, shards stayed down. With the first or second away, they served (one run each). The old release makes that seal, so the manual states it.
 

@@ -108,7 +108,12 @@ func TestLeasesKeepTheirTimeAndSpanShards(t *testing.T) {
 	}
 	succeed(t, cluster, "import", "--from", endpoint)
 	time.Sleep(3 * time.Second)
+	cutOver := time.Now()
 	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	const renewable = 500 + 60 // a lease that is not kube-apiserver's gets its whole TTL and a minute
+	if left := must(ours.TimeToLive(t.Context(), keyless))(t).TTL; left > renewable || left < renewable-int64(time.Since(cutOver).Seconds())-2 {
+		t.Errorf("%v after the cutover began, the lease with no keys has %d s", time.Since(cutOver), left)
+	}
 	left := must(ours.TimeToLive(t.Context(), long, clientv3.WithAttachedKeys()))(t)
 	if left.GrantedTTL != 3000 || left.TTL > 3000-2 || left.TTL < 3000-int64(time.Since(granted).Seconds())-2 || len(left.Keys) != len(prefixes) {
 		t.Errorf("after %v, the long lease is %+v", time.Since(granted), left)
