@@ -97,6 +97,10 @@ func TestClientsKeepTheirLastEndpoint(t *testing.T) {
 	resume()
 	put(t, client, key, "3")
 	check(t, client.Close())
+	f.waitUntil("the router to notice that the client has gone", func() bool {
+		_, err := f.Run("drain", homes[1], "--dry-run", "--config", f.ConfigFile)
+		return err == nil
+	})
 	f.change("drain", homes[1])
 }
 

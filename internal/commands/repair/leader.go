@@ -74,13 +74,13 @@ func AcknowledgedIndex(ctx context.Context, client *adminapi.Client, shard *topo
 	}
 }
 
-// MoveLeader makes a replica the leader of its shard.
+// MoveLeader makes a replica the leader of its shard. One that stalls in the handover loses the election, so it gets a few.
 func MoveLeader(ctx context.Context, client *adminapi.Client, to *topology.Replica, progress io.Writer) error {
 	leader, _, err := AwaitLeader(ctx, client, to.Shard)
 	if err != nil {
 		return err
 	}
-	if leader != to {
+	for tries := 3; leader != to && tries > 0; tries-- {
 		if err := client.Post(ctx, leader.AdminAddress, "/handover?to="+url.QueryEscape(to.ID), nil, nil); err != nil {
 			return err
 		}
