@@ -9,6 +9,6 @@ The same load then passed four exports of four.
 
 **Rejected,** without being built. Leaving such keys out, as a split does, or revoking the ID and granting it anew: a key that has gone to another lease would lose its turn.
 
-**Limit.** An ID that comes back with another TTL while etcd still has it fails the run, as before. `TestAnExportTakesALeaseIDThatComesBackWithAnotherTTL` shows it, as an expected failure.
+**Since.** An ID that comes back with another TTL [has a fix of its own](bug-a-lease-id-with-another-ttl.md).
 
 **Test.** `TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack`, which fails on a build of 1b3e25a.

@@ -18,7 +18,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -342,24 +341,82 @@ func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
 
 func TestAnExportTakesALeaseIDThatComesBackWithAnotherTTL(t *testing.T) {
 	t.Parallel()
+	// The ID comes back as the export grants a lease in etcd.
+	for name, c := range map[string]struct {
+		granting   int64
+		key, value string
+	}{
+		"in the copy":      {1, "/app/session", "x"},
+		"before the fence": {2, "/app/session", "x"},
+		"with an object":   {2, "/registry/events/ns/a", "k8s\x00"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, small)
+			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+			leased(t, ours, 1, 300, "/app/outlives", "/app/session", "/app/ends")
+			leased(t, ours, 2, 300) // with no key, it is granted after the copy
+			must(ours.Put(t.Context(), "/app/newer", ""))(t)
+			var comingBack sync.Once
+			var want atomic.Value
+			link := relay(t, cluster, endpoint, func(ctx context.Context, call etcdCall) (proto.Message, error) {
+				if call.is("LeaseGrant") && as(call.request, new(pb.LeaseGrantRequest)).ID == c.granting {
+					comingBack.Do(func() {
+						must(ours.Put(t.Context(), "/app/outlives", ""))(t)
+						must(ours.Revoke(t.Context(), 1))(t)
+						leased(t, ours, 1, 600)
+						must(ours.Put(t.Context(), c.key, c.value, clientv3.WithLease(1)))(t)
+						must(ours.Put(t.Context(), "/app/newest", ""))(t)
+						want.Store(historyOf(t, ours, "/app/"))
+					})
+				}
+				return call.send(ctx)
+			})
+			succeed(t, cluster, "export", "--to", link, "--cut-over")
+			fresh := cluster.Dial(nil, endpoint)
+			expectLease(t, fresh, 1, 600)
+			if kvs := must(fresh.Get(t.Context(), c.key))(t).Kvs; len(kvs) != 1 || string(kvs[0].Value) != c.value || kvs[0].Lease != 1 {
+				t.Errorf("etcd has %v", kvs)
+			}
+			if listed := must(fresh.Leases(t.Context()))(t).Leases; len(listed) != 2 {
+				t.Errorf("etcd has the leases %v, want 1 and 2", listed)
+			}
+			if got := historyOf(t, fresh, "/app/"); !slices.Equal(got, want.Load().([]string)) {
+				t.Errorf("the export gave %q, want %q", got, want.Load())
+			}
+		})
+	}
+}
+
+// The survivor of two leases with one ID also has another TTL than etcd's, but its keys have had their turns.
+func TestAnExportChangesNoTTLAtTheCostOfAKeysTurn(t *testing.T) {
+	t.Parallel()
 	cluster := start(t, small)
-	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
-	leased(t, ours, 1, 300, "/app/session")
-	var comingBack sync.Once
+	endpoint, prefixOf := cluster.StartEtcd(bump), map[int64]string{300: "/app/", 600: "/registry/leases/ns/"}
+	shardOf := map[int64]*clientv3.Client{300: cluster.Client("default"), 600: cluster.Client("leases")}
+	for ttl, ours := range shardOf {
+		leased(t, ours, 1, ttl, prefixOf[ttl]+"older")
+		must(ours.Put(t.Context(), prefixOf[ttl]+"newer", ""))(t)
+	}
+	var copied atomic.Int64
+	var ending sync.Once
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("LeaseGrant") {
-			comingBack.Do(func() {
-				must(ours.Revoke(t.Context(), 1))(t)
-				leased(t, ours, 1, 600, "/app/session")
-			})
+			copied.CompareAndSwap(0, as(c.request, new(pb.LeaseGrantRequest)).TTL)
+		} else if c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "request_delete_range") { // the ordering begins so
+			ending.Do(func() { must(shardOf[copied.Load()].Revoke(t.Context(), 1))(t) })
 		}
 		return c.send(ctx)
 	})
-	output, err := command{args: []string{"export", "--to", link, "--cut-over"}}.run(t, cluster)
-	if err != nil && !strings.Contains(output, "granted anew") {
-		t.Fatalf("got %v\n%s", err, output)
+	refuse(t, cluster, "lease 1 has another TTL", "export", "--to", link, "--cut-over")
+	survivor := 900 - copied.Load()
+	want := historyOf(t, shardOf[survivor], prefixOf[survivor])
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	expectLease(t, fresh, 1, survivor)
+	if got := historyOf(t, fresh, prefixOf[survivor]); !slices.Equal(got, want) {
+		t.Errorf("the export gave %q, want %q", got, want)
 	}
-	knownbug.Shows(t, "a lease ID that comes back with another TTL fails an export", err)
 }
 
 func TestAnExportKeepsLeasesAliveThoughAMemberDoesNotAnswer(t *testing.T) {

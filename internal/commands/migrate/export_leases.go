@@ -1,6 +1,7 @@
 package migrate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -25,7 +26,7 @@ type etcdLease struct {
 	id int64
 }
 
-// A grant is made once in a run, unless its lease ends and is released.
+// A grant is made once in a run, unless its lease ends and is released, or comes back with another TTL.
 type grant struct {
 	ttl  int64 // the cluster's then
 	make func() error
@@ -148,16 +149,16 @@ type shardLease struct {
 }
 
 // wantedLeases returns the lease that each ID must stand for in each target: in those that have had its keys, or else in the main one.
-func (m *exporter) wantedLeases(ctx context.Context) (map[etcdLease]shardLease, error) {
+// clash tells of an ID that would stand for two.
+func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shardLease, clash, err error) {
 	owned := map[*shard]map[int64]shardapi.OwnLease{}
 	for _, s := range m.shards.all {
 		leases, err := s.ownLeases(ctx)
 		if owned[s] = leases; err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 	}
 	wanted, withKeys := map[etcdLease]shardLease{}, map[livecopy.LeaseUse]bool{}
-	var clash error
 	want := func(e *etcd, l shardLease) {
 		// An import gives a lease of an override to each shard that has some of its keys, and those are one lease again.
 		if other, ok := wanted[etcdLease{e, l.ID}]; ok && other.of != l.of && (!l.Loaded || !other.Loaded || l.TTL != other.TTL) {
@@ -182,7 +183,7 @@ func (m *exporter) wantedLeases(ctx context.Context) (map[etcdLease]shardLease, 
 			}
 		}
 	}
-	return wanted, clash
+	return wanted, clash, nil
 }
 
 // check does ahead of the freeze what settle would have to do in it.
@@ -200,11 +201,14 @@ func (m *exporter) settle(ctx context.Context) error {
 	if _, err := m.shards.exported(ctx); err != nil {
 		return err
 	}
-	wanted, err := m.wantedLeases(ctx)
-	if err != nil {
+	wanted, clash, err := m.wantedLeases(ctx)
+	if err := cmp.Or(err, clash); err != nil {
 		return err
 	}
 	read := time.Now()
+	if err := m.regrant(ctx, wanted); err != nil {
+		return err
+	}
 	m.lasting = wanted
 	err = each(ctx, slices.Collect(maps.Keys(wanted)), func(ctx context.Context, l etcdLease) error {
 		ours := wanted[l]
@@ -213,7 +217,7 @@ func (m *exporter) settle(ctx context.Context) error {
 		case err != nil:
 			return err
 		case g.ttl != ours.TTL:
-			return fmt.Errorf("%v: the lease %x has been granted anew since it was copied: repeat the command", ours.of, l.id)
+			return fmt.Errorf("%v: the lease %x has another TTL than when its ID was copied: repeat the command", ours.of, l.id)
 		case time.Duration(g.ttl)*time.Second-read.Sub(g.from) > ours.Remaining+clockSlack:
 			return nil
 		}

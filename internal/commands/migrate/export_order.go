@@ -26,6 +26,8 @@ func (t *transfer) isObject(kv *keyValue) bool {
 		slices.ContainsFunc(objectMarks, func(mark string) bool { return bytes.HasPrefix(kv.Value, []byte(mark)) })
 }
 
+func (m *exporter) keepsOrder(kv *keyValue) bool { return !m.isObject(kv) || isOfLock(kv) }
+
 // A line is the keys that go from one shard to one etcd, other than Kubernetes' objects.
 type line struct {
 	to     *etcd
@@ -54,7 +56,7 @@ func (m *exporter) note(kv *keyValue) {
 	m.locks.note(kv)
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if kv.Version == 0 || kv.Mod <= l.through || m.isObject(kv) && !isOfLock(kv) {
+	if kv.Version == 0 || kv.Mod <= l.through || !m.keepsOrder(kv) {
 		delete(l.pending, string(kv.Key))
 		return
 	}
@@ -71,6 +73,9 @@ func (m *exporter) orderLines(ctx context.Context) error {
 		return err
 	}
 	defer func() { m.pace.took = time.Since(m.pace.began) }()
+	if err := m.regrantBeforeOrdering(ctx); err != nil {
+		return err
+	}
 	return each(ctx, slices.Collect(maps.Values(m.lines)), func(ctx context.Context, l *line) error { return l.order(ctx) })
 }
 

@@ -43,27 +43,38 @@ func (a *attachments) note(in *etcd, kv *keyValue) {
 // It is worth looking for so many keys in the shards, to revoke their lease a round sooner.
 const fewKeys = 8
 
-// spareLeasesOfLiveKeys takes out of ended each lease with a copied key that its shard still has.
-// That key may have gone to another lease, and a revoke would lose its turn.
-func (m *exporter) spareLeasesOfLiveKeys(ctx context.Context, ended map[etcdLease]*grant) error {
+// keysOf returns the copied keys that have one of the leases.
+func (m *exporter) keysOf(leases map[etcdLease]*grant) map[string]etcdLease {
 	leaseOf := map[string]etcdLease{}
 	for key, id := range m.attached.leaseOf {
 		for _, e := range m.etcds.all {
-			if l := (etcdLease{e, id}); ended[l] != nil && m.etcds.owner([]byte(key)) == e {
+			if l := (etcdLease{e, id}); leases[l] != nil && m.etcds.owner([]byte(key)) == e {
 				leaseOf[key] = l
 			}
 		}
 	}
+	return leaseOf
+}
+
+// spare takes out of leases each one with a copied key that needs it.
+func (m *exporter) spare(ctx context.Context, leases map[etcdLease]*grant, needs func(context.Context, shardapi.KeyRange) (bool, error)) error {
+	leaseOf := m.keysOf(leases)
 	var mu sync.Mutex
 	return each(ctx, slices.Collect(maps.Keys(leaseOf)), func(ctx context.Context, key string) error {
-		n, err := m.shards.owner([]byte(key)).count(ctx, shardapi.KeyRange{Start: []byte(key), End: []byte(key + "\x00")})
-		if n > 0 {
+		needed, err := needs(ctx, shardapi.KeyRange{Start: []byte(key), End: []byte(key + "\x00")})
+		if needed {
 			mu.Lock()
 			defer mu.Unlock()
-			delete(ended, leaseOf[key])
+			delete(leases, leaseOf[key])
 		}
 		return err
 	})
+}
+
+// isLive reports whether a key's shard still has it. It may have gone to another lease, and a revoke would lose its turn.
+func (m *exporter) isLive(ctx context.Context, key shardapi.KeyRange) (bool, error) {
+	n, err := m.shards.owner(key.Start).count(ctx, key)
+	return n > 0, err
 }
 
 // releaseEndedLeases revokes and forgets the leases that no shard has and whose copied keys are gone, so an ID that comes back is granted anew.
@@ -86,16 +97,23 @@ func (m *exporter) releaseEndedLeases(ctx context.Context) error {
 		}
 		maps.DeleteFunc(ended, func(l etcdLease, _ *grant) bool { _, lasts := owned[l.id]; return lasts })
 	}
-	if err := m.spareLeasesOfLiveKeys(ctx, ended); err != nil {
+	if err := m.spare(ctx, ended, m.isLive); err != nil {
 		return err
 	}
-	ids := map[*etcd][]int64{}
-	for l, g := range ended {
-		g.stop()
-		m.granted.Delete(l)
+	for l := range ended {
 		for _, s := range m.shards.all {
 			m.Release(livecopy.LeaseUse{From: s, To: l.in, ID: l.id})
 		}
+	}
+	return m.endGrants(ctx, ended)
+}
+
+// endGrants revokes and forgets leases in the targets.
+func (m *exporter) endGrants(ctx context.Context, grants map[etcdLease]*grant) error {
+	ids := map[*etcd][]int64{}
+	for l, g := range grants {
+		g.stop()
+		m.granted.Delete(l)
 		ids[l.in] = append(ids[l.in], l.id)
 	}
 	return each(ctx, slices.Collect(maps.Keys(ids)), func(ctx context.Context, e *etcd) error { return e.revoke(ctx, ids[e]...) })
