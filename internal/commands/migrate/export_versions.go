@@ -52,12 +52,14 @@ func (l *line) countsFor(copies map[string]keyValue) (*counts, error) {
 }
 
 // asTurns adds as turns the few puts of keys whose last change closely follows their creation. For each such key, makeDue would cost two waits for etcd's disks.
+// It leaves to makeDue those that would cost more as turns, of which the fewer fit together the wider they are.
 func (c *counts) asTurns(turns []turn) (all []turn) {
 	for i, t := range turns {
 		var between []turn
+		few := int64(2 * min(togetherTurns, livecopy.MaxBatchKeys/len(t)))
 		for _, put := range t {
 			lacks := c.uncreated[string(put.Key)]
-			if lacks == 0 || lacks > 2*togetherTurns || put.Create == put.Mod || put.Create < turns[max(0, i-togetherTurns)][0].Mod {
+			if lacks == 0 || lacks > few || put.Create == put.Mod || put.Create < turns[max(0, i-togetherTurns)][0].Mod {
 				continue
 			}
 			delete(c.uncreated, string(put.Key))

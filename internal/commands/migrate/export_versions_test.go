@@ -40,3 +40,34 @@ func TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd(t *testing.T) {
 		}
 	}
 }
+
+func TestWideTxnsThatAreRepeatedShareTheirWaitsForEtcd(t *testing.T) {
+	const txns = 10
+	for _, c := range []struct{ width, versions int64 }{{64, 34}, {128, 34}, {16, 34}, {8, 34}, {1, 34}, {64, 3}} {
+		l := &line{pending: map[string]keyValue{}}
+		for i := range txns * c.width {
+			key, created := fmt.Sprint("/jobs/", i), i/c.width*c.versions+1
+			l.pending[key] = keyValue{Key: []byte(key), Create: created, Mod: created + c.versions - 1, Version: c.versions}
+		}
+		counts, err := l.countsFor(nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		var waits, puts int64
+		for rest := counts.asTurns(l.turns()); len(rest) > 0; waits++ {
+			n := counts.admit(rest[:fitTogether(rest)])
+			for _, taken := range rest[:n] {
+				puts += int64(len(taken))
+			}
+			if rest = rest[n:]; n == 0 { // makeDue sends its puts side by side
+				for _, lacks := range counts.due {
+					puts += lacks
+				}
+				clear(counts.due)
+			}
+		}
+		if waits > 3*txns || puts != txns*c.width*c.versions {
+			t.Errorf("%d Txns of %d keys, each made %d times, take %d puts and %d waits in a row", txns, c.width, c.versions, puts, waits)
+		}
+	}
+}
