@@ -14,3 +14,23 @@ Refusing every empty resource was rejected, since most clusters have dozens, and
 
 **A second reading.** It is a proof for a command that reads only the etcds that it is given: the two control planes give it the same input, and need different answers.
 It does not cover one that also asks the apiservers. That would need their credentials, and was not tried.
+
+## Other objects as evidence
+
+The proof holds only for a resource that nothing in the named etcd refers to. The worst cases are referred to: with the StatefulSets left behind, the garbage collector would delete their pods.
+
+**Fix** (`import_dependents.go`). If there is no CronJob, DaemonSet, Job, StatefulSet or PersistentVolume, the import reads the objects that would depend on one: Jobs, ControllerRevisions, Pods and claims.
+An owner reference or a bound claim makes it refuse. That comes before the copy, so the same cluster takes the corrected command.
+With the apiservers and controller manager of Kubernetes 1.34, it named each of the five when its etcd was left out, and passed with the overrides given.
+
+**Test.** `TestAResourceThatOtherObjectsDependOnMustBeThere`, which fails without it.
+
+**Cost.** One more reading of the Pods in a cluster with no Job, and likewise for the others. A refusal while the last Job's pods are still being deleted, which a repeat or `--empty` ends.
+
+**Still open** for what nothing refers to, such as NetworkPolicies or a CronJob with no Job. Also where the dependents are encrypted, stored as JSON or in the forgotten etcd too, or the main etcd has old keys of the resource.
+
+**Rejected,** without being built.
+
+- ReplicationControllers as owners: few clusters have one, so nearly every import would read its Pods once more.
+- Events: they outlive their objects by an hour.
+- etcd's watchers: an apiserver watches each resource in the etcd that holds it, but the metrics give only their number.

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -62,6 +63,28 @@ func TestAClusterInUseMustHaveItsUsualResources(t *testing.T) {
 		unnoticed = errors.New("the import cut over with no CronJobs")
 	}
 	knownbug.Shows(t, "an import cannot notice every forgotten override", unnoticed)
+}
+
+func TestAResourceThatOtherObjectsDependOnMustBeThere(t *testing.T) {
+	t.Parallel()
+	ownedBy := func(version, kind string) string { // as in kube-apiserver's protobuf
+		return fmt.Sprintf("k8s\x00\n%c%s\x1a\x01a\"\x011*%c%s0\x01", len(kind), kind, len(version), version)
+	}
+	cluster := start(t, small)
+	other := cluster.StartEtcd(0)
+	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/statefulsets/shop/a", "x"))(t)
+	importing := []string{"import", "--cut-over", "--from", startControlPlane(t, cluster, map[string]string{
+		"controllerrevisions/shop/a":    ownedBy("apps/v1", "StatefulSet"),
+		"controllerrevisions/shop/b":    ownedBy("apps.example.com/v1", "DaemonSet"),
+		"jobs/shop/a":                   ownedBy("batch/v1", "CronJob"),
+		"pods/shop/b":                   ownedBy("batch/v1", "Job"),
+		"persistentvolumeclaims/shop/a": "k8s\x00\n\x1fpv.kubernetes.io/bind-completed\x12\x03yes",
+	})}
+	refuse(t, cluster, "--empty cronjobs,persistentvolumes,statefulsets\n", importing...)
+	succeed(t, cluster, append(importing, "--override", "/registry/statefulsets/="+other, "--empty", "cronjobs,persistentvolumes")...)
+	if must(cluster.Client("").Get(t.Context(), "/registry/statefulsets/shop/a"))(t).Count != 1 {
+		t.Error("the StatefulSet was left behind")
+	}
 }
 
 func TestAnImportLeavesNoKeyInAnOverridesEtcd(t *testing.T) {

@@ -39,6 +39,12 @@ func (m *importer) holds(ctx context.Context, beginning string) (bool, error) {
 	return n > 0, err
 }
 
+// pages lists the keys that begin so, after the etcd prefix.
+func (m *importer) pages(ctx context.Context, beginning string, use func(shardapi.KeyRange, []keyValue) error) error {
+	start := m.cluster.EtcdPrefix + beginning
+	return m.etcds.owner([]byte(start)).Pages(ctx, shardapi.KeyRange{Start: []byte(start), End: etcdwire.PrefixEnd(start)}, use)
+}
+
 // signs are keys that show a control plane to have other resources too, which are named as in their keys.
 var signs = []struct {
 	key       string
@@ -63,21 +69,23 @@ func (m *importer) checkNoneLeftOut(ctx context.Context, empty []string) error {
 			return fmt.Errorf("a kube-apiserver's pod has %s in its --etcd-servers-overrides: add --override %s=URLS. If there really are none, add --empty %[1]s", resource, prefix)
 		}
 	}
-	var missing []string
+	expected, err := m.dependedOn(ctx, empty)
+	if err != nil {
+		return err
+	}
 	for _, sign := range signs {
-		expected, err := m.holds(ctx, sign.key)
-		if err != nil {
+		if found, err := m.holds(ctx, sign.key); err != nil {
 			return err
+		} else if found {
+			expected = append(expected, sign.resources...)
 		}
-		for _, resource := range sign.resources {
-			if !expected || slices.Contains(empty, resource) {
-				continue
-			}
-			if found, err := m.holds(ctx, resource+"/"); err != nil {
-				return err
-			} else if !found {
-				missing = append(missing, resource)
-			}
+	}
+	var missing []string
+	for _, resource := range expected {
+		if found, err := m.holds(ctx, resource+"/"); err != nil {
+			return err
+		} else if !found && !slices.Contains(empty, resource) {
+			missing = append(missing, resource)
 		}
 	}
 	if len(missing) == 0 {
@@ -118,8 +126,7 @@ var keyNames = map[string]string{
 
 // overriddenResources reads the apiservers' flags, if they run as pods.
 func (m *importer) overriddenResources(ctx context.Context) (resources []string, err error) {
-	start := m.cluster.EtcdPrefix + "pods/kube-system/kube-apiserver"
-	err = m.etcds.owner([]byte(start)).Pages(ctx, shardapi.KeyRange{Start: []byte(start), End: etcdwire.PrefixEnd(start)}, func(_ shardapi.KeyRange, pods []keyValue) error {
+	err = m.pages(ctx, "pods/kube-system/kube-apiserver", func(_ shardapi.KeyRange, pods []keyValue) error {
 		for _, pod := range pods {
 			_, flags, _ := bytes.Cut(pod.Value, []byte("--etcd-servers-overrides"))
 			for _, item := range overrideItem.FindAllSubmatch(flags, -1) {
