@@ -43,3 +43,7 @@ An independent test of exports found them, with no fault injected.
 - **170 new keys a second, each put three times, outpaced an export.** Each key's version put cut the batch of turns, and cost two serial commits. Up to 32 such puts are now turns themselves, if the key's last change is within 16 turns of its creation. Test: `TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd`.
 - **A calm store of 5,000 keys at version 190 was refused.** The first round's time went on past versions, and was taken for the pace. A first round with more version puts than keys is no longer judged, so a store that is truly outpaced may be refused later.
 - **A hot key's refusal named a quiet prefix.** Each key counted once. Now each of the last round's version puts counts too, and if those prevail the refusal offers `--will-restart`. Test of the last two: `TestOnlyPutsForVersionsAfterTheFirstRoundCountAgainstTheirKeys`.
+
+**Checked** by undoing each part of those four fixes in turn. The tests missed five changes: the ordering's call of `asTurns`, its bound of 16 turns, the judging of a first round with few version puts,
+an offer of `--will-restart` in every refusal, and counting earlier rounds' puts. `TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd` now runs the ordering itself.
+With `TestKeysThatChangeLongAfterTheirCreationGetTheirVersionsSideBySide` and `TestPutsForVersionsThatAreFewOrPastDoNotCount`, each of them fails a test.

@@ -99,3 +99,27 @@ func TestOnlyPutsForVersionsAfterTheFirstRoundCountAgainstTheirKeys(t *testing.T
 		t.Errorf("after two long rounds, got %v", err)
 	}
 }
+
+func TestPutsForVersionsThatAreFewOrPastDoNotCount(t *testing.T) {
+	for _, earlierRounds := range []int{0, 1} {
+		l := &line{through: 1, pending: map[string]keyValue{"/hot/key": {Key: []byte("/hot/key"), Create: 1, Mod: 100_000, Version: 100_000}}}
+		for i := range 5000 {
+			l.pending[fmt.Sprint("/busy/", i)] = keyValue{}
+		}
+		m, now := &exporter{lines: map[lineID]*line{{}: l}}, time.Now()
+		copies := slices.Repeat([]map[string]keyValue{nil}, earlierRounds)
+		for _, copied := range append(copies, map[string]keyValue{"/hot/key": {Version: 99_990}}) {
+			if err := m.keepPace(now); err != nil {
+				t.Fatal(err)
+			}
+			if _, err := l.countsFor(copied); err != nil {
+				t.Fatal(err)
+			}
+			m.pace.took = 30 * time.Second
+			now = now.Add(m.pace.took)
+		}
+		if err := fmt.Sprint(m.keepPace(now)); !strings.Contains(err, `["/busy/"]`) || strings.Contains(err, "--will-restart") {
+			t.Errorf("after a long round with few of them, and %d with many, got %v", earlierRounds, err)
+		}
+	}
+}

@@ -1,9 +1,15 @@
 package migrate
 
 import (
+	"context"
 	"fmt"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 )
 
 func TestVersionsThatAreOutOfReachAreRefused(t *testing.T) {
@@ -20,8 +26,26 @@ func TestVersionsThatAreOutOfReachAreRefused(t *testing.T) {
 	}
 }
 
+// A loneWrites stands for an empty etcd, and counts the Txns with puts that were not sent together with other turns.
+type loneWrites struct {
+	pb.KVClient
+	atomic.Int64
+}
+
+func (*loneWrites) Range(context.Context, *pb.RangeRequest, ...grpc.CallOption) (*pb.RangeResponse, error) {
+	return &pb.RangeResponse{Header: &pb.ResponseHeader{}}, nil
+}
+
+func (w *loneWrites) Txn(_ context.Context, txn *pb.TxnRequest, _ ...grpc.CallOption) (*pb.TxnResponse, error) {
+	if txn.Success[0].GetRequestPut() != nil {
+		w.Add(1)
+	}
+	return &pb.TxnResponse{Header: &pb.ResponseHeader{}, Succeeded: true}, nil
+}
+
 func TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd(t *testing.T) {
-	l := &line{pending: map[string]keyValue{}}
+	var lone loneWrites
+	l := &line{to: &etcd{Client: &clientv3.Client{KV: clientv3.NewKVFromKVClient(&lone, nil)}}, pending: map[string]keyValue{}}
 	for i := range int64(100) {
 		key := fmt.Sprint("/jobs/", i)
 		l.pending[key] = keyValue{Key: []byte(key), Create: 3*i + 1, Mod: 3*i + 3, Version: 3}
@@ -38,6 +62,25 @@ func TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd(t *testing.T) {
 		if len(puts) != 1 || string(puts[0].Key) != fmt.Sprint("/jobs/", i/3) || puts[0].Version != int64(i%3+1) {
 			t.Fatalf("turn %d is %+v", i, puts)
 		}
+	}
+	if err := l.order(t.Context()); err != nil || lone.Load() > 0 {
+		t.Errorf("the ordering made %d writes on their own, and returned %v", lone.Load(), err)
+	}
+}
+
+func TestKeysThatChangeLongAfterTheirCreationGetTheirVersionsSideBySide(t *testing.T) {
+	const keys = 100
+	l := &line{pending: map[string]keyValue{}}
+	for i := range int64(keys) {
+		key := fmt.Sprint("/jobs/", i)
+		l.pending[key] = keyValue{Key: []byte(key), Create: i + 1, Mod: 2*keys + i + 1, Version: 3}
+	}
+	c, err := l.countsFor(nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if turns := c.asTurns(l.turns()); len(turns) != 2*keys || c.admit(turns) != keys || len(c.due) != keys {
+		t.Errorf("there are %d turns, and %d keys have puts due", len(turns), len(c.due))
 	}
 }
 
