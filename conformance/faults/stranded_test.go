@@ -49,6 +49,9 @@ func TestAStripeIsCutFromItsOrderingGroup(t *testing.T) {
 			shard := harness.Shard(status, s.shard)
 			return !shard.Healthy && strings.Contains(shard.Problem, s.shard+"-s0 get no revisions")
 		})
+		for _, endpoint := range s.Endpoints(s.shard) {
+			s.eventually(endpoint+" is unhealthy", func() bool { return !answersOK(endpoint, "/health") })
+		}
 		const puts, size = 60, 512 << 10
 		value, keys := make([]byte, size), make([]string, puts)
 		for i := range keys {

@@ -147,7 +147,7 @@ func (p *process) status() Status {
 	if p := c.store.Load().Progress(); p != nil {
 		s.AwaitsOrder, s.Disowned = p.AwaitsOrder, c.stripe != nil && c.stripe.disowned.Load()
 		s.ForgottenDelete, s.RepeatedDelete = p.ForgottenDelete, p.RepeatedDelete
-		s.Unordered = c.stripe != nil && c.stripe.stalledFor() > strandedAfter
+		s.Unordered = c.unordered()
 	}
 	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {
 		s.Differing, s.Undecided = check.Differing, check.Undecided

@@ -153,9 +153,10 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 func (c *core) sendBeaconsLocked(all bool) {
 	now := c.now()
 	status, stats := c.node.Status(), c.store.Load().Stats()
+	healthy := c.role.healthy && (!c.role.serving || !c.unordered())
 	beacon := shardapi.Beacon{
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
-		Serving: c.role.serving, Readable: c.role.readable, Healthy: c.role.healthy, Relays: now < c.relaysUntil,
+		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Relays: now < c.relaysUntil,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary,
 	}

@@ -102,6 +102,9 @@ func (c *core) stripingRefuses(command *shardapi.Command) bool {
 
 func (s *stripe) stalledFor() time.Duration { return time.Duration(s.stalled.Load()) }
 
+// unordered reports whether this is a stripe whose writes get no revisions.
+func (c *core) unordered() bool { return c.stripe != nil && c.stripe.stalledFor() > strandedAfter }
+
 // strandingLoop notices that entries get no revisions, and keeps leadership from a replica that cannot ask for them.
 // It also has a slow stripe report between its commits, and finds how far all replicas have come.
 func (s *stripe) strandingLoop() {

@@ -27,14 +27,14 @@ func (r *router) handleAdmin(mux *http.ServeMux) {
 		status := Status{ID: r.self.ID}
 		for _, s := range r.servedShards() {
 			view := r.shards[s].client.View()
-			status.Shards = append(status.Shards, ShardStatus{s.Name, view.Healthy, view.Term, view.Revision})
+			status.Shards = append(status.Shards, ShardStatus{s.Name, r.shards[s].commitsEveryKey(), view.Term, view.Revision})
 		}
 		writeJSON(w, http.StatusOK, status)
 	})
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
-	// One shard that is down must not take the router away from the others.
+	// One shard or stripe that is down must not take the router away from the others.
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
-		if !slices.ContainsFunc(r.servedShards(), func(s *topology.Shard) bool { return r.shards[s].client.View().Healthy }) {
+		if !slices.ContainsFunc(r.servedShards(), func(s *topology.Shard) bool { return r.shards[s].commitsAnyKey() }) {
 			http.Error(w, "none of this router's shards is committing", http.StatusServiceUnavailable)
 			return
 		}

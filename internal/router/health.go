@@ -18,6 +18,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -49,16 +50,41 @@ func (p *port) answerProbe(ctx context.Context, body []byte, linearizable bool) 
 
 type check func(context.Context) error
 
-// serializableRead needs one replica of the port's shard.
+// keyGroups returns the clients of the Raft groups that have the shard's keys.
+func (s *shard) keyGroups() []stripes.Shard {
+	if striped, ok := s.client.(*stripes.Client); ok {
+		return striped.Stripes()
+	}
+	return []stripes.Shard{s.client}
+}
+
+func commits(group stripes.Shard) bool { return group.View().Healthy }
+
+// commitsAnyKey reports whether the shard takes writes, though perhaps not in every stripe.
+func (s *shard) commitsAnyKey() bool {
+	return commits(s.client) && slices.ContainsFunc(s.keyGroups(), commits)
+}
+
+// commitsEveryKey is the shard's health.
+func (s *shard) commitsEveryKey() bool {
+	return commits(s.client) && !slices.ContainsFunc(s.keyGroups(), func(group stripes.Shard) bool { return !commits(group) })
+}
+
+// serializableRead needs one replica of the port's shard, or of each of its stripes.
 func (p *port) serializableRead(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, checkTime)
 	defer cancel()
-	return errorOf(p.home.client.Read(ctx, shardclient.Read{Op: shardapi.OpRevision}))
+	for _, group := range p.home.keyGroups() {
+		if err := errorOf(group.Read(ctx, shardclient.Read{Op: shardapi.OpRevision})); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-// linearizableRead needs a leader that commits, which its beacons show without a read.
+// linearizableRead needs a leader that commits in every group, which its beacons show without a read.
 func (p *port) linearizableRead(context.Context) error {
-	if !p.home.client.View().Healthy {
+	if !p.home.commitsEveryKey() {
 		return outcome{code: shardapi.NoLeader}
 	}
 	return nil

@@ -83,7 +83,7 @@ func (p *port) replyStatus(call *rpc.Call, revision int64) {
 		Version: version.Version, StorageVersion: clusterVersion(), DowngradeInfo: &pb.DowngradeInfo{},
 		RaftTerm: view.Term, RaftIndex: view.Index, RaftAppliedIndex: view.Index,
 	}
-	if view.Healthy {
+	if p.home.commitsEveryKey() {
 		s.Leader = p.shownLeader(advisories)
 	} else {
 		s.Errors = []string{rpctypes.ErrNoLeader.Error()}

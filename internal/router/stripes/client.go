@@ -105,6 +105,9 @@ func (c *Client) View() shardclient.View {
 	return v
 }
 
+// Stripes returns the clients of the groups that have the keys.
+func (c *Client) Stripes() []Shard { return c.stripes }
+
 // addUpSizes sums the stripes' sizes in the background, so that View, which every answer calls, need not.
 func (c *Client) addUpSizes() {
 	for pause.For(c.ctx, sizesEvery) {

@@ -172,7 +172,7 @@ type Beacon struct {
 	Term, Index        uint64
 	Serving            bool          // it leads in Term, and takes writes and linearizable reads
 	Readable           bool          // it takes other reads
-	Healthy            bool          // it is applying new entries
+	Healthy            bool          // it is applying new entries, which get revisions if it leads a stripe
 	Relays             bool          // it is passing the log on to another follower, so its link has little room
 	Clock              time.Duration // the process's monotonic clock, for WriteRequest.AppendBy
 	Revision           int64
