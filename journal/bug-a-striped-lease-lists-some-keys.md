@@ -11,7 +11,6 @@ was granted again. The same case now gives 0 of 60.
 
 **Not chosen.** Answering that the lease has ended if any stripe lacks it. That would call a live lease ended if it ever failed to reach a stripe.
 
-**What is left.** By reading, and not seen: the stripes' lists are of different moments within the call. So they can mix writes that overlap it.
-They also [mixed two grants](bug-a-lease-lists-two-grants.md). A list at one revision would need a scan of every key.
+**What is left.** Nothing known. The stripes' lists were still [of different revisions](bug-a-striped-lease-lists-keys-it-never-had.md), and [mixed two grants](bug-a-lease-lists-two-grants.md).
 
 **Test.** `TestALeaseIsListedWholeOrAsEnded`.

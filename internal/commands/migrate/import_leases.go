@@ -127,7 +127,7 @@ func (m *importer) dropEndedLeases(context.Context) error { return nil }
 // requireNoKeys is for a lease that etcd does not have. A key that still names it would last for ever there, and not a moment here.
 func requireNoKeys(ctx context.Context, use livecopy.LeaseUse) error {
 	var left pb.LeaseTimeToLiveResponse
-	err := use.To.(*shard).ask(ctx, shardapi.OpLeaseTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID, Keys: true}, &left)
+	err := use.To.(*shard).ask(ctx, shardapi.OpMoveTimeToLive, &pb.LeaseTimeToLiveRequest{ID: use.ID, Keys: true}, &left)
 	if err == nil && len(left.Keys) > 0 {
 		err = fmt.Errorf("the key %q has the lease %x, which %v does not have: delete the key there, or put it again", left.Keys[0], use.ID, use.From)
 	}

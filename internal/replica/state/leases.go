@@ -227,14 +227,20 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	if wantKeys, _ := etcdwire.Int(body, 2); wantKeys == 0 {
 		return shardapi.OK
 	}
-	keys, few := x.store.db.LeasedKeys(id, maxKeysInOneStep)
+	revision, _ := etcdwire.Int(body, shardapi.KeysAtField)
+	if revision == 0 {
+		revision = x.revision
+	} else if code := x.checkRevision(revision, x.kept); code != shardapi.OK {
+		return code
+	}
+	keys, few := x.store.db.LeasedKeys(id, revision, maxKeysInOneStep)
 	slices.SortFunc(keys, bytes.Compare)
 	for _, key := range keys {
 		x.out = etcdwire.AppendBytes(x.out, 5, key)
 	}
 	if !few {
 		// A lease's list cannot be read across a pause, but all keys at one revision can.
-		x.reader.Scan(shardapi.KeyRange{}, x.view(), func(v *mvcc.Version) bool {
+		x.reader.Scan(shardapi.KeyRange{}, mvcc.At(revision), func(v *mvcc.Version) bool {
 			if v.Lease() == id {
 				x.out = etcdwire.AppendBytes(x.out, 5, v.Key())
 			}

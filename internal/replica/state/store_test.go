@@ -4,12 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -81,6 +83,43 @@ func TestTimeToLiveListsALargeLease(t *testing.T) {
 	var response pb.LeaseTimeToLiveResponse
 	s.decode(s.Read(shardapi.OpLeaseTimeToLive, encode(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}), nil).Body, &response)
 	same(t, "reply", []any{response.TTL, len(response.Keys), string(response.Keys[1])}, []any{int64(9), maxKeysInOneStep + 1, "k00003"})
+}
+
+func TestTimeToLiveListsTheKeysOfARevision(t *testing.T) {
+	s := newShard(t)
+	s.grant(1, 10, shardapi.OK)
+	s.grant(2, 10, shardapi.OK)
+	askAt := func(revision int64) shardapi.Reply {
+		request := etcdwire.AppendInt(encode(&pb.LeaseTimeToLiveRequest{ID: 1, Keys: true}), shardapi.KeysAtField, revision)
+		return s.Read(shardapi.OpLeaseTimeToLive, request, nil)
+	}
+	keysAt := func(revision int64) string {
+		var response pb.LeaseTimeToLiveResponse
+		s.decode(s.expect(askAt(revision), shardapi.OK).Body, &response)
+		return fmt.Sprintf("%s", response.Keys)
+	}
+	remove := func(key string) {
+		s.do(shardapi.OpDeleteRange, encode(&pb.DeleteRangeRequest{Key: []byte(key)}), shardapi.OK)
+	}
+	for _, key := range []string{"deleted", "gone", "kept", "moved", "rewritten"} {
+		s.put(key, nil, 1)
+	}
+	remove("gone")
+	then := s.put("joined", nil, 2)
+	remove("deleted")
+	s.put("moved", nil, 2)
+	for _, key := range []string{"gone", "joined", "new", "rewritten", "rewritten"} {
+		s.put(key, nil, 1)
+	}
+	const want = "[deleted kept moved rewritten]"
+	same(t, "then and now", []string{keysAt(then), keysAt(0)}, []string{want, "[gone joined kept new rewritten]"})
+	s.apply(slices.Repeat([]shardapi.Command{putCommand("other", nil, 0)}, 9*maxKeysInOneStep)...)
+	same(t, "after many writes", keysAt(then), want)
+	s.expect(askAt(s.Stats().Revision+1), shardapi.FutureRevision)
+	s.compact(s.Stats().Revision)
+	s.pass(time.Hour)
+	s.grant(1, 10, shardapi.OK)
+	s.expect(askAt(then), shardapi.Compacted)
 }
 
 func TestExpiryIsPacedAndOutrunsWrites(t *testing.T) {

@@ -209,7 +209,7 @@ func (c *Client) Borrow(ctx context.Context, q shardclient.Read) (shardapi.Reply
 		return c.readOne(ctx, stripe, code, q)
 	case shardapi.OpChanges:
 		return c.readChanges(ctx, q), nil
-	case shardapi.OpLeaseTimeToLive:
+	case shardapi.OpLeaseTimeToLive, shardapi.OpMoveTimeToLive:
 		return c.timeToLive(ctx, q), nil
 	case shardapi.OpHashKV:
 		return c.hash(ctx, q), nil

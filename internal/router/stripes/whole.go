@@ -32,7 +32,7 @@ func (c *Client) gatherLease(ctx context.Context, q shardclient.Read) (reply sha
 	if ttl, _ := etcdwire.Int(reply.Body, 3); reply.Code != shardapi.OK || wantKeys == 0 || ttl == -1 {
 		return reply, true
 	}
-	replies, outcome := c.readAll(ctx, q)
+	replies, outcome := c.readLeasedKeys(ctx, q)
 	if outcome.Code != shardapi.OK {
 		return outcome, true
 	}
@@ -50,6 +50,24 @@ func (c *Client) gatherLease(ctx context.Context, q shardclient.Read) (reply sha
 		reply.Body = etcdwire.AppendBytes(reply.Body, 5, key)
 	}
 	return reply, everywhere
+}
+
+// readLeasedKeys has every stripe list a lease's keys, at one revision if the read is linearizable.
+func (c *Client) readLeasedKeys(ctx context.Context, q shardclient.Read) (replies []shardapi.Reply, outcome shardapi.Reply) {
+	if !q.Linearizable || q.Op == shardapi.OpMoveTimeToLive { // stripes that are loading count their revisions apart
+		return c.readAll(ctx, q)
+	}
+	for {
+		now := c.present(ctx, q)
+		if now.Code != shardapi.OK {
+			return nil, now
+		}
+		at := q
+		at.Body, at.MinRevision = etcdwire.AppendInt(slices.Clip(q.Body), shardapi.KeysAtField, now.Revision), now.Revision
+		if replies, outcome = c.readAll(ctx, at); outcome.Code != shardapi.Compacted {
+			return replies, outcome
+		}
+	}
 }
 
 // hash answers HashKV with the sum of the stripes' hashes at one revision and one compaction.

@@ -19,7 +19,10 @@ type leasingGroup struct {
 	ttls []int64
 }
 
-func (g *leasingGroup) Read(context.Context, shardclient.Read) shardapi.Reply {
+func (g *leasingGroup) Read(_ context.Context, q shardclient.Read) shardapi.Reply {
+	if q.Op == shardapi.OpRevision {
+		return shardapi.Reply{Revision: 1}
+	}
 	body := etcdwire.AppendInt(nil, 3, g.ttls[0])
 	if g.ttls[0] != -1 && g.key != "" {
 		body = etcdwire.AppendBytes(body, 5, []byte(g.key))

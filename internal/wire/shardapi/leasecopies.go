@@ -68,6 +68,9 @@ const ServingField = 14
 // SerialField of an OpLeaseTimeToLive, if it is set, asks for the lease's serial in that field of the reply. It tells one grant of an ID from the next.
 const SerialField = 13
 
+// KeysAtField of an OpLeaseTimeToLive, if it is set, is the revision at which to list the lease's keys.
+const KeysAtField = 12
+
 // MostSeals is how many seals a LeaseSealed answer to a read lists. One with more is cut short, and stands for all the shard's.
 const MostSeals = 64
 

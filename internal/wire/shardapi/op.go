@@ -58,7 +58,7 @@ const (
 	OpRange                          // etcd's request; replies with a Page
 	OpRangeMore                      // the same for a later page, whose Count is not computed
 	OpReadTxn                        // etcd's Txn, with no write in any branch
-	OpLeaseTimeToLive                // etcd's, perhaps with a SerialField
+	OpLeaseTimeToLive                // etcd's, perhaps with a SerialField or a KeysAtField
 	OpLeaseLeases                    // etcd's
 	OpHashKV                         // etcd's
 	OpRevisionAge                    // a varint revision; replies with an Age, or Compacted if the leader cannot tell
@@ -73,7 +73,7 @@ const (
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
 	OpOwnLeases                      // no body; replies with an OwnLease for each lease that the shard times
 	OpLeaseSealOf                    // a varint lease ID; replies with the number of its seal or 0, and whether it is a copy
-	OpMoveTimeToLive                 // as OpLeaseTimeToLive of one group, but also once the shard has moved out
+	OpMoveTimeToLive                 // as OpLeaseTimeToLive, but of each stripe's own present, and also once the shard has moved out
 	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
 	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
 	OpSealedCopies                   // no body; replies with the ID, the Serial and the seal's number of each sealed copy, as varints

@@ -79,14 +79,25 @@ func (db *DB) Leases(yield func(lease int64) bool) {
 	}
 }
 
-// LeasedKeys returns copies of a lease's keys, in no order, unless it has more than most.
-func (db *DB) LeasedKeys(lease int64, most int) (keys [][]byte, ok bool) {
-	m := db.leased[lease]
-	if m != nil && int(m.live) > most {
+// LeasedKeys returns copies of the keys that a lease had at a revision, in no order, unless it now has more than most,
+// or several times as many versions have been written since. The revision must not be before Reclaim's horizon.
+func (db *DB) LeasedKeys(lease, revision int64, most int) (keys [][]byte, ok bool) {
+	const versionsForAKey = 8 // they are only looked at
+	m, later := db.leased[lease], db.positionOf(revision+1)
+	if m != nil && int(m.live) > most || db.log.end-later > versionsForAKey*int64(most) {
 		return nil, false
 	}
+	// A version that was live at the revision still is, or a later one has replaced it.
+	consider := func(v *Version) {
+		if v != nil && v.Mod <= revision && v.Lease() == lease && !v.Deleted() {
+			keys = append(keys, bytes.Clone(v.Key()))
+		}
+	}
 	for _, ref := range m.appendTo(nil) {
-		keys = append(keys, bytes.Clone(db.versions.at(ref).Key()))
+		consider(db.versions.at(ref))
+	}
+	for ; later < db.log.end; later++ {
+		consider(db.versions.at(db.logged(later).prev))
 	}
 	return keys, true
 }
