@@ -142,7 +142,8 @@ func (n *Node) ChangeMembers() (waiting string) {
 		return ""
 	}
 	id := learners[0]
-	if !n.isFit(id) || n.peers[id].applied+caughtUpEntries < n.applied.Index {
+	// At an election every peer is taken to have been heard, even a dead one.
+	if p := n.peers[id]; !n.isFit(id) || p.heardAt <= n.election.electedAt || p.applied+caughtUpEntries < n.applied.Index {
 		return fmt.Sprintf("waiting for %s to catch up", n.name(id))
 	}
 	return n.proposeChange(raftpb.ConfChangeAddNode, id, "making %s a voter")
