@@ -114,6 +114,9 @@ func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testin
 	c.Pause("leases-1")
 	c.recoverFromBehind("default")
 
+	if held, err := c.client.TimeToLive(briefly(t), unrecorded, clientv3.WithAttachedKeys()); err == nil {
+		t.Errorf("a lease was listed with the keys %q while its key was out of reach", held.Keys)
+	}
 	if c.revoke(briefly(t), tried) == nil {
 		t.Error("a Revoke succeeded while a key of its lease was out of reach")
 	}
@@ -127,6 +130,9 @@ func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testin
 
 	check(t, c.grant(patient(t), lost))
 	c.expectKeys("old", lost, 0)
+	if held, err := c.client.TimeToLive(patient(t), unrecorded, clientv3.WithAttachedKeys()); err != nil || len(held.Keys) != 1 {
+		t.Errorf("a lease with one key is listed as %v: %v", held, err)
+	}
 	check(t, c.put(patient(t), "new", lost))
 	for _, id := range []clientv3.LeaseID{unrecorded, revived} {
 		c.expectKeys("old", id, 1)

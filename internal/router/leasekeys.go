@@ -24,7 +24,12 @@ type gatheredLease struct {
 // readWholeLease is readLease for a client, which must see one grant of a lease with all its keys, or the lease as ended with none.
 // A lease ends before its keys in other shards and in stripes do, so they were whole if the same grant lives afterwards.
 func (p *port) readWholeLease(ctx context.Context, t admission.Ticket, id int64) (gatheredLease, error) {
-	const tries = 4 // a recovery changes a serial too, but only new grants do so that often
+	const tries = 4      // a recovery changes a serial too, but only new grants do so that often
+	if p.reachesOthers { // until then a recovered home may not have every copy on record
+		if err := p.home.awaitAudits(ctx, p.home.holders()...); err != nil {
+			return gatheredLease{}, err
+		}
+	}
 	for try := 1; ; try++ {
 		lease, err := p.readLease(ctx, t, id)
 		if err != nil || !p.reachesOthers && len(p.home.Stripes) == 0 {
