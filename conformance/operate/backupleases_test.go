@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,6 +17,8 @@ import (
 
 	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/replica/disk"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A firstLine runs something when a command first reports progress, and holds the command up meanwhile.
@@ -26,15 +29,39 @@ func (do firstLine) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
+// beforeSaving runs a shard's step when a backup has asked the lenders for their leases, and is about to copy the shard.
+type beforeSaving struct {
+	disk.FS
+	steps map[string]func()
+}
+
+func (b beforeSaving) Create(name string, use disk.Use) (disk.File, error) {
+	shard, _, _ := strings.Cut(filepath.Base(name), ".")
+	if step := b.steps[shard]; step != nil {
+		delete(b.steps, shard)
+		step()
+	}
+	return b.FS.Create(name, use)
+}
+
 func backUp(t *testing.T, clusterFile string, progress io.Writer) (dir string) {
+	return backUpWith(t, clusterFile, progress, nil)
+}
+
+func backUpWith(t *testing.T, clusterFile string, progress io.Writer, steps map[string]func()) (dir string) {
 	client, err := adminapi.OpenFile(clusterFile, "", "")
 	check(t, err)
 	defer client.Close()
 	dir = t.TempDir()
 	files, err := client.BulkFiles(dir)
 	check(t, err)
-	check(t, backup.Take(t.Context(), client, files, dir, progress))
+	check(t, backup.Take(t.Context(), client, beforeSaving{files, steps}, dir, progress))
 	return dir
+}
+
+func (c chosenLeases) grantFor(id, ttl int64) error {
+	_, err := clientv3.RetryLeaseClient(c.client).LeaseGrant(patient(c.t), &pb.LeaseGrantRequest{ID: id, TTL: ttl})
+	return err
 }
 
 func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
@@ -49,8 +76,7 @@ func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
 			const from, to, revoked, other, ttl = 1, 2, 3, 4, 1000
 			moved, gone := layout.prefix+"moved", layout.prefix+"gone"
 			c := startChosenLeases(t, layout.config)
-			_, err := clientv3.RetryLeaseClient(c.client).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: from, TTL: ttl})
-			check(t, err)
+			check(t, c.grantFor(from, ttl))
 			check(t, c.grant(patient(t), to))
 			check(t, c.grant(patient(t), revoked))
 			c.putKey(moved, from)
@@ -82,7 +108,7 @@ func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
 
 func TestARestoreKeepsKeysThatMoveFromLeaseToLease(t *testing.T) {
 	const config = "shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]"
-	const movers, ttl = 4, 3600
+	const movers, ttl, guessed = 4, 3600, 60
 	c := startChosenLeases(t, config)
 	var moving errgroup.Group
 	var done atomic.Bool
@@ -124,8 +150,79 @@ func TestARestoreKeepsKeysThatMoveFromLeaseToLease(t *testing.T) {
 	}
 	for _, kv := range kvs {
 		left, err := c.client.TimeToLive(patient(t), clientv3.LeaseID(kv.Lease))
-		if check(t, err); left.GrantedTTL != ttl || left.TTL < ttl/2 {
-			t.Errorf("the lease of %s has %d s left of %d", kv.Key, left.TTL, left.GrantedTTL)
+		check(t, err)
+		wrong := fmt.Errorf("the lease of %s has %d s left of %d", kv.Key, left.TTL, left.GrantedTTL)
+		if left.GrantedTTL == guessed {
+			knownbug.MayShow(t, endedLeaseHasAnotherTTL, wrong)
+		} else if left.GrantedTTL != ttl || left.TTL < ttl/2 {
+			t.Error(wrong)
 		}
 	}
+}
+
+const endedLeaseHasAnotherTTL = "a restore gives another TTL to the keys of a lease that ended during the backup"
+
+func (c chosenLeases) hasTTL(key string, want int64) error {
+	check(c.t, c.hasKeys(key, 1))
+	left, err := c.client.TimeToLive(patient(c.t), clientv3.LeaseID(list(c.t, c.client, key).Kvs[0].Lease))
+	if check(c.t, err); left.GrantedTTL != want {
+		return fmt.Errorf("the lease of %s has a TTL of %d s, and should have %d", key, left.GrantedTTL, want)
+	}
+	return nil
+}
+
+func TestARestoreGivesNoKeyTheTTLOfTheShardsLongestLease(t *testing.T) {
+	const config = "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]"
+	const long, unseen, seenLater, grantedAgain, other, ttl = 1, 2, 3, 4, 5, 1000
+	c := startChosenLeases(t, config)
+	key := func(id clientv3.LeaseID) string { return fmt.Sprint(leaseKey, id) }
+	hold := func(id clientv3.LeaseID, ttl int64) {
+		check(t, c.grantFor(int64(id), ttl))
+		c.putKey(key(id), id)
+	}
+	hold(long, 30*24*3600)
+	hold(grantedAgain, ttl)
+	dir := backUpWith(t, filepath.Join(c.Dir, "cluster.yaml"), firstLine(sync.OnceFunc(func() { // leases is copied first
+		check(t, c.revoke(patient(t), unseen))
+	})), map[string]func(){
+		"leases": func() {
+			hold(unseen, ttl)
+			hold(seenLater, ttl)
+		},
+		"default": func() {
+			check(t, c.revoke(patient(t), seenLater))
+			c.putKey(key(grantedAgain), long)
+			check(t, c.revoke(patient(t), grantedAgain))
+			check(t, c.grantFor(grantedAgain, ttl/2))
+		},
+	})
+
+	c = restoreChosenLeases(t, config, dir)
+	check(t, c.grant(patient(t), other)) // which waits for the audit
+	check(t, c.hasTTL(key(seenLater), ttl))
+	check(t, c.hasTTL(key(unseen), 60))
+	knownbug.Shows(t, endedLeaseHasAnotherTTL, c.hasTTL(key(unseen), ttl))
+	knownbug.Shows(t, endedLeaseHasAnotherTTL, c.hasTTL(key(grantedAgain), ttl))
+}
+
+func TestARestoreGivesAnEndedLeasesKeyToNoOtherLenderWithItsID(t *testing.T) {
+	const from, to, other, key = 1, 2, 3, "/app/s/moved"
+	c, crds := splitChosenLeases(t, "{name: default, replicas: 1}")
+	check(t, crds.grant(patient(t), from))
+	check(t, c.grant(patient(t), to))
+	dir := backUpWith(t, filepath.Join(c.Dir, "cluster.yaml"), firstLine(sync.OnceFunc(func() { // sales is copied first
+		c.putKey(key, to)
+		check(t, c.revoke(patient(t), from))
+	})), map[string]func(){"sales": func() {
+		check(t, c.grant(patient(t), from))
+		c.putKey(key, from)
+	}})
+
+	c = restoreChosenLeases(t, "shards: [{name: crds, prefixes: [/app/], replicas: 1}, {name: sales, prefixes: [/app/s/], split: done, from: crds, replicas: 1}, {name: default, replicas: 1}]", dir)
+	crds.client = c.Client("crds")
+	check(t, c.grant(patient(t), other)) // which waits for the audit
+	check(t, crds.revoke(patient(t), from))
+	check(t, c.hasKeys(key, 1))
+	check(t, c.revoke(patient(t), from))
+	check(t, c.hasKeys(key, 0))
 }

@@ -63,7 +63,12 @@ func askLeases(ctx context.Context, client *adminapi.Client, shard *topology.Sha
 
 // ended is called once all shards are in dir.
 func (l loans) ended(dir string, shards []Shard) (ended []state.EndedLease, err error) {
-	saved := map[string]*state.SavedLeases{}
+	saved, seen := map[string]*state.SavedLeases{}, map[string][]*state.SavedLeases{}
+	for _, lenders := range l {
+		for _, lender := range lenders {
+			seen[lender.Name] = append(seen[lender.Name], lender.Before)
+		}
+	}
 	for _, shard := range slices.Backward(shards) { // lenders first
 		if shard.isStripe() {
 			continue
@@ -73,7 +78,7 @@ func (l loans) ended(dir string, shards []Shard) (ended []state.EndedLease, err 
 		}
 		lenders := l[shard.Name]
 		for i := range lenders {
-			lenders[i].After = saved[lenders[i].Name]
+			lenders[i].After, lenders[i].Seen = saved[lenders[i].Name], seen[lenders[i].Name]
 		}
 		if len(lenders) > 0 {
 			ended = append(ended, saved[shard.Name].EndedLeases(shard.Name, lenders)...)

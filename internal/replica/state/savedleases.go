@@ -15,10 +15,11 @@ import (
 type SavedLeases struct {
 	leases leases
 	clock  time.Duration
+	unread bool
 }
 
 // NoLeases stands for a snapshot that could not be had.
-func NoLeases() *SavedLeases { return &SavedLeases{leases: newLeases()} }
+func NoLeases() *SavedLeases { return &SavedLeases{leases: newLeases(), unread: true} }
 
 // ReadLeases reads a snapshot only as far as its keys.
 func ReadLeases(r io.Reader) (*SavedLeases, error) {
@@ -28,7 +29,7 @@ func ReadLeases(r io.Reader) (*SavedLeases, error) {
 	if err := rs.readAll(r); err != nil {
 		return nil, fmt.Errorf("read leases: %w", err)
 	}
-	return &SavedLeases{rs.store.leases, rs.store.clock}, nil
+	return &SavedLeases{leases: rs.store.leases, clock: rs.store.clock}, nil
 }
 
 func (s *SavedLeases) own(id int64) (lease, bool) {
@@ -41,19 +42,17 @@ func (s *SavedLeases) records(c shardapi.LeaseCopy) bool {
 	return recorded == c
 }
 
-func (s *SavedLeases) longestTTLIn(holder string) (ttl int64) {
-	for c := range s.leases.shared.Scan {
-		if l, _ := s.leases.get(c.ID); c.Shard == holder {
-			ttl = max(ttl, l.ttl)
-		}
-	}
-	return ttl
-}
-
 // A Lender is a shard's leases before and after another shard was saved, which may have copies of them.
 type Lender struct {
 	Name          string
 	Before, After *SavedLeases
+	Seen          []*SavedLeases // at any time during the backup
+}
+
+// hasEndedSince reports whether the lender issued a copy's serial between Before and After, and is left with no lease of its ID.
+func (l Lender) hasEndedSince(c shardapi.LeaseCopy) bool {
+	_, taken := l.After.leases.get(c.ID)
+	return !taken && !l.Before.unread && l.Before.leases.lastSerial < c.Serial && c.Serial <= l.After.leases.lastSerial
 }
 
 // An EndedLease lived when a shard with its copy was saved, and no longer when its lender was.
@@ -66,18 +65,11 @@ type EndedLease struct {
 	Granter int64         `json:"granter,omitempty"`
 }
 
-// leastGuessedTTL is in seconds.
-const leastGuessedTTL = 60
+// guessedTTL, in seconds, is for a lease that began and ended unseen. Its key may be a lock, which nobody can take until then.
+const guessedTTL = 60
 
 // EndedLeases returns the leases whose copies s, the state of holder, has in vain. The default shard is the last lender.
-//
-// One that no lender had before either was granted in between, and its TTL is unknown. It is given the longest
-// that the holder uses, so that a key lasts as long as it would on any lease to which it may have moved.
 func (s *SavedLeases) EndedLeases(holder string, lenders []Lender) (ended []EndedLease) {
-	guess := int64(leastGuessedTTL)
-	for _, lender := range lenders {
-		guess = max(guess, lender.Before.longestTTLIn(holder), lender.After.longestTTLIn(holder))
-	}
 	for held := range s.leases.byID.Scan {
 		c := shardapi.LeaseCopy{ID: held.id, Serial: held.serial, Shard: holder}
 		if !held.isCopy() {
@@ -87,7 +79,12 @@ func (s *SavedLeases) EndedLeases(holder string, lenders []Lender) (ended []Ende
 		if _, taken := lender.After.leases.get(c.ID); taken {
 			continue // the audit ties the copy to that lease
 		}
-		e := EndedLease{Lender: lender.Name, ID: c.ID, Serial: c.Serial, TTL: guess}
+		e := EndedLease{Lender: lender.Name, ID: c.ID, Serial: c.Serial, TTL: guessedTTL}
+		for _, seen := range lender.Seen {
+			if l, lived := seen.own(c.ID); lived && l.serial == c.Serial {
+				e.TTL, e.Granter = l.ttl, l.granter
+			}
+		}
 		if l, lived := lender.Before.own(c.ID); lived && (l.serial == c.Serial || lender.Before.records(c)) {
 			e.Serial, e.TTL, e.Left, e.Granter = l.serial, l.ttl, max(l.deadline-lender.Before.clock, 1), l.granter
 		} else if lender.Before.records(c) {
@@ -108,6 +105,7 @@ func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
 		func(l Lender) bool { return l.After.records(c) },
 		func(l Lender) bool { return l.Before.records(c) },
 		func(l Lender) bool { return hasGranted(l.After) || hasGranted(l.Before) },
+		func(l Lender) bool { return l.hasEndedSince(c) },
 		func(l Lender) bool { _, exists := l.After.own(c.ID); return exists },
 	} {
 		if i := slices.IndexFunc(lenders, isIt); i >= 0 {

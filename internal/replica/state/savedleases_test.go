@@ -16,6 +16,7 @@ func TestAnEndedLeaseIsTracedToItsLenderAndItsTTL(t *testing.T) {
 		defer s.Close()
 		for _, l := range leases {
 			s.leases.set(l)
+			s.leases.lastSerial = max(s.leases.lastSerial, l.serial)
 		}
 		for _, l := range recorded {
 			s.leases.shared.Set(shardapi.LeaseCopy{ID: l.id, Serial: l.serial, Shard: holder})
@@ -41,15 +42,19 @@ func TestAnEndedLeaseIsTracedToItsLenderAndItsTTL(t *testing.T) {
 		lenders []Lender
 		want    []EndedLease
 	}{
-		"lives":                     {[]Lender{{"d", lives, lives}}, nil},
-		"ended":                     {[]Lender{{"d", lives, none}}, known("d")},
-		"ended, and not yet swept":  {[]Lender{{"d", lives, ended}}, known("d")},
-		"ended before":              {[]Lender{{"d", ended, none}}, nil},
-		"granted again":             {[]Lender{{"d", lives, other}}, nil},
-		"granted and ended":         {[]Lender{{"d", none, save([]lease{used, unused}, used)}}, guessed("d", 600)},
-		"no other lease":            {[]Lender{{"b", none, ended}, {"d", none, none}}, guessed("b", leastGuessedTTL)},
-		"another lender has its ID": {[]Lender{{"b", lives, none}, {"d", other, other}}, known("b")},
-		"awaits an audit":           {[]Lender{{"b", other, other}, {"d", none, none}}, nil},
+		"lives":                     {[]Lender{{"d", lives, lives, nil}}, nil},
+		"ended":                     {[]Lender{{"d", lives, none, nil}}, known("d")},
+		"ended, and not yet swept":  {[]Lender{{"d", lives, ended, nil}}, known("d")},
+		"ended before":              {[]Lender{{"d", ended, none, nil}}, nil},
+		"granted again":             {[]Lender{{"d", lives, other, nil}}, nil},
+		"granted and ended":         {[]Lender{{"d", none, save([]lease{used, unused}, used), nil}}, guessed("d", guessedTTL)},
+		"seen at another time":      {[]Lender{{"d", none, none, []*SavedLeases{none, lives, other}}}, []EndedLease{{"d", 7, 5, 30, 0, 3}}},
+		"unseen, beside its ID":     {[]Lender{{"b", other, other, nil}, {"d", save(nil), save([]lease{used}), nil}}, guessed("d", guessedTTL)},
+		"older than the backup":     {[]Lender{{"b", other, other, nil}, {"d", save([]lease{used}), save([]lease{unused}), nil}}, nil},
+		"perhaps older":             {[]Lender{{"b", other, other, nil}, {"d", none, save([]lease{used}), nil}}, nil},
+		"no other lease":            {[]Lender{{"b", none, ended, nil}, {"d", none, none, nil}}, guessed("b", guessedTTL)},
+		"another lender has its ID": {[]Lender{{"b", lives, none, nil}, {"d", other, other, nil}}, known("b")},
+		"awaits an audit":           {[]Lender{{"b", other, other, nil}, {"d", none, none, nil}}, nil},
 	} {
 		if got := save([]lease{{id: 7, serial: 5}, used}).EndedLeases(holder, c.lenders); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
