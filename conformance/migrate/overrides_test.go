@@ -116,3 +116,19 @@ func TestWhatAnExportWithAnOverrideMakesCanBeImported(t *testing.T) {
 	expectLease(t, second.Client("events"), 1, 600)
 	expectLease(t, second.Client("events"), 2, 600)
 }
+
+func TestAnOverridesLeaseStaysOneLeaseInTwoShards(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, "shards: [leases, events]")
+	main, other, ours := cluster.StartEtcd(0), cluster.StartEtcd(0), cluster.Client("")
+	leased(t, cluster.Dial(nil, other), 1, 600, events+"ns/a", "/registry/leases/ns/a")
+	succeed(t, cluster, "import", "--from", main, "--override", events+"="+other, "--override", "/registry/leases/="+other, "--cut-over")
+	if left := must(ours.TimeToLive(t.Context(), 1, clientv3.WithAttachedKeys()))(t); left.GrantedTTL != 600 || len(left.Keys) != 2 {
+		t.Fatalf("the lease has a TTL of %d and the keys %q", left.GrantedTTL, left.Keys)
+	}
+	must(ours.KeepAliveOnce(t.Context(), 1))(t)
+	must(ours.Revoke(t.Context(), 1))(t)
+	if left := single(ours).contents(t); len(left) > 0 {
+		t.Errorf("the Revoke left %v", left)
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -162,4 +163,30 @@ func TestAPassMayOutlastTheSourcesHistory(t *testing.T) {
 	})
 	succeed(t, cluster, "export", "--to", slow, "--cut-over")
 	writes.check(t, single(cluster.Dial(nil, endpoint)).contents(t))
+}
+
+func TestARepeatedExportLeavesAnEtcdThatItsClientsHaveEmptied(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(bump)
+	fresh := cluster.Dial(nil, endpoint)
+	must(cluster.Client("").Put(t.Context(), "/job", "x"))(t)
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	drained := must(fresh.Delete(t.Context(), "/job"))(t).Header.Revision
+	leased(t, fresh, 1, 600)
+	for _, flags := range [][]string{nil, {"--cut-over"}} {
+		output := succeed(t, cluster, append([]string{"export", "--to", endpoint}, flags...)...)
+		if now := must(fresh.Get(t.Context(), "/job"))(t); now.Header.Revision != drained || !strings.Contains(output, "Nothing was copied") {
+			t.Fatalf("etcd went from revision %d to %d, and has %v:\n%s", drained, now.Header.Revision, now.Kvs, output)
+		}
+	}
+	must(fresh.KeepAliveOnce(t.Context(), 1))(t)
+
+	// The way on, for those who want the old keys.
+	succeed(t, cluster, "reopen")
+	endpoint = cluster.StartEtcd(3 << 60)
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	if must(cluster.Dial(nil, endpoint).Get(t.Context(), "/job"))(t).Count != 1 {
+		t.Error("an export after a reopen left the key behind")
+	}
 }

@@ -21,6 +21,8 @@ import (
 // back, for as many writes as the shards may take until the cutover.
 const revisionLead = 1_000_000_000
 
+const exportAgain = "stop the etcd of its cutover and run `keyspace reopen` first"
+
 // An exporter moves a cluster's keys into etcds that have none.
 type exporter struct {
 	*transfer
@@ -80,20 +82,32 @@ func Export(ctx context.Context, o Options) error {
 	if err == nil && m.cutOver {
 		err = m.checkSameEtcds(ctx, earlier.to)
 	}
-	switch {
+	// The marks go last. So after a cutover an etcd with none may be in service, even if its clients have left it no key.
+	unmarked := slices.ContainsFunc(etcds.all, func(e *etcd) bool { return e.mark == 0 })
+	switch closed, recorded := earlier.closed == len(shards.all), earlier.to.Etcds != ""; {
 	case err != nil:
 		return err
-	case inUse != nil && earlier.closed == len(shards.all):
+	case inUse != nil && closed:
 		fmt.Fprintf(o.Progress, "An export has already fenced the cluster, and %v holds keys. Nothing was copied.\n", inUse)
 		return m.removeMarks(ctx)
 	case inUse != nil:
 		return fmt.Errorf("%v holds keys, and an export needs an empty one", inUse)
+	case unmarked && closed && recorded:
+		fmt.Fprintf(o.Progress, "An export has already cut over to this etcd. Nothing was copied. To export the cluster again, %s.\n", exportAgain)
+		return m.removeMarks(ctx)
+	case unmarked && (closed || recorded):
+		return errors.New("the cluster has cut over to an etcd, and this one does not hold that export's unfinished copy: to export it again, " + exportAgain)
 	}
 	if err := m.claimEtcds(ctx); err != nil {
 		return err
 	}
 	if err := all(etcds.all, func(e *etcd) error { return e.checkNoRevokeIsLost(ctx) }); err != nil {
 		return err
+	}
+	if o.CutOver && !m.cutOver {
+		if err := m.awaitImportedLeases(ctx); err != nil {
+			return err
+		}
 	}
 	return run(ctx, o, m.transfer, m)
 }
@@ -141,8 +155,7 @@ func (m *exporter) checkSameEtcds(ctx context.Context, cutover handover) error {
 	}
 	reached := func(now, then int64) bool { return now >= then }
 	if now.Etcds != cutover.Etcds || !slices.EqualFunc(now.Revisions, cutover.Revisions, reached) {
-		return fmt.Errorf("the cluster has cut over to another etcd, %s at revision %v: to export it again, stop that etcd and run `keyspace reopen` first",
-			cutover.Etcds, cutover.Revisions)
+		return fmt.Errorf("the cluster has cut over to another etcd, %s at revision %v: to export it again, %s", cutover.Etcds, cutover.Revisions, exportAgain)
 	}
 	return nil
 }

@@ -160,7 +160,7 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 	}
 	wanted, withKeys := map[etcdLease]shardLease{}, map[livecopy.LeaseUse]bool{}
 	want := func(e *etcd, l shardLease) {
-		// An import gives a lease of an override to each shard that has some of its keys, and those are one lease again.
+		// An earlier release's import gave a lease of an override to each shard that has some of its keys, and those are one lease again.
 		if other, ok := wanted[etcdLease{e, l.ID}]; ok && other.of != l.of && (!l.Loaded || !other.Loaded || l.TTL != other.TTL) {
 			clash = fmt.Errorf("%v and %v each have a lease %x, and %v would take the two for one: revoke one of them", other.of, l.of, l.ID, e)
 		}
@@ -184,6 +184,25 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 		}
 	}
 	return wanted, clash, nil
+}
+
+// awaitImportedLeases waits until the extra time that an import gave its leases has passed, since etcd gives none more than its TTL.
+func (m *exporter) awaitImportedLeases(ctx context.Context) error {
+	var extra time.Duration
+	for _, s := range m.shards.all {
+		leases, err := s.ownLeases(ctx)
+		if err != nil {
+			return err
+		}
+		for _, l := range leases {
+			extra = max(extra, min(l.Remaining-time.Duration(l.TTL)*time.Second, timeToMove))
+		}
+	}
+	if extra > 0 {
+		m.Say("waiting %v, until no imported lease has more time left than its TTL. The cluster serves meanwhile", extra.Round(time.Second))
+		pause.For(ctx, extra)
+	}
+	return context.Cause(ctx)
 }
 
 // check does ahead of the freeze what settle would have to do in it.

@@ -17,18 +17,18 @@ import (
 // timeToMove is how long after the cutover a keep-alive that etcd confirms is still honoured.
 const timeToMove = time.Minute
 
-// keeper returns the shard that times a lease. The main etcd's leases span
-// shards, as on the unified port. An override's belong to each shard, as on its own port.
-func (m *importer) keeper(use livecopy.LeaseUse) *shard {
-	if use.From == m.etcds.all[0] {
-		return m.shards.home()
+// keeper returns the shard that times an etcd's leases. They span shards, as on the unified port,
+// unless they are of an override that goes to one shard. Then they are that shard's, as on its own port.
+func (m *importer) keeper(e *etcd) *shard {
+	if targets := m.targetsOf(e); e != m.etcds.all[0] && len(targets) == 1 {
+		return targets[0]
 	}
-	return use.To.(*shard)
+	return m.shards.home()
 }
 
 // holdLease gives a lease no time yet. Nothing expires during a load, and settle sets the time of those that last.
 func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
-	keeper, holder := m.keeper(use), use.To.(*shard)
+	keeper, holder := m.keeper(use.From.(*etcd)), use.To.(*shard)
 	if keeper == holder {
 		return keeper.loadLeases(ctx, []shardapi.LoadedLease{{ID: use.ID, TTL: 1}})
 	}
@@ -83,6 +83,7 @@ func (m *importer) settle(ctx context.Context) error {
 	}
 	m.countClients(ctx)
 	loads, lasting := map[*shard][]shardapi.LoadedLease{}, map[livecopy.LeaseUse]bool{}
+	split := map[*shard][]shardapi.LoadedLease{} // an earlier release's run gave each shard of an override a lease of its own
 	for i, e := range m.etcds.all {
 		leases, err := e.timedLeases(ctx, func(id int64) bool {
 			_, unrenewed := m.apiservers.Load(id)
@@ -91,8 +92,12 @@ func (m *importer) settle(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		keeper := m.keeper(e)
+		loads[keeper] = append(loads[keeper], leases...)
 		for _, s := range m.targetsOf(e) {
-			loads[s] = append(loads[s], leases...)
+			if i > 0 && s != keeper {
+				split[s] = append(split[s], leases...)
+			}
 		}
 		for _, l := range leases {
 			lasting[livecopy.LeaseUse{From: e, ID: l.ID}] = true
@@ -111,6 +116,11 @@ func (m *importer) settle(ctx context.Context) error {
 			return err
 		}
 		leases := loads[s]
+		for _, l := range split[s] {
+			if _, has := others[l.ID]; has {
+				leases = append(leases, l)
+			}
+		}
 		for _, l := range leases {
 			delete(others, l.ID)
 		}
@@ -134,14 +144,14 @@ func requireNoKeys(ctx context.Context, use livecopy.LeaseUse) error {
 	return err
 }
 
-// targetsOf returns the shards that may be the keeper of an etcd's leases.
-func (m *importer) targetsOf(e *etcd) (keepers []*shard) {
+// targetsOf returns the shards that take an etcd's keys.
+func (m *importer) targetsOf(e *etcd) (targets []*shard) {
 	for _, r := range m.Routes {
-		if keeper := m.keeper(livecopy.LeaseUse{From: r.From, To: r.To}); r.From == e && !slices.Contains(keepers, keeper) {
-			keepers = append(keepers, keeper)
+		if to := r.To.(*shard); r.From == e && !slices.Contains(targets, to) {
+			targets = append(targets, to)
 		}
 	}
-	return keepers
+	return targets
 }
 
 // timedLeases returns a fenced etcd's leases with the time that each must be given. No fence stops
