@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A regrantedLease is an ID that is granted again and again. Each grant has a TTL of its own, which ends the names of its keys.
@@ -93,25 +92,34 @@ func TestTimeToLiveListsTheKeysOfOneGrant(t *testing.T) {
 
 func TestAPutOnAShardsPortJoinsNoLeaseOfAnotherPortWithItsID(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
-	unified, own := cluster.Client(""), cluster.Client("pods")
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]"})
+	unified := cluster.Client("")
 	const id = 7
-	lateWrite := func() error {
-		_, err := own.Put(within(t), podKey+"-late", "", clientv3.WithLease(id))
-		if errors.Is(err, rpctypes.ErrLeaseNotFound) {
-			return nil
+	for shard, key := range map[string]string{"pods": podKey, "events": eventKey + "a"} {
+		own := cluster.Client(shard)
+		late := clientv3.OpPut(key+"-late", "", clientv3.WithLease(id))
+		refusesLateWrites := func(when string) {
+			t.Helper()
+			for _, write := range []clientv3.Op{late, clientv3.OpTxn(nil, []clientv3.Op{late}, nil)} {
+				if _, err := own.Do(within(t), write); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+					t.Fatalf("%s, a put in %s gave %v, though its client's lease has been revoked", when, shard, err)
+				}
+			}
 		}
+		must(t, grantID(within(t), own, id, 600))
+		_, err := own.Revoke(within(t), id)
 		must(t, err)
-		return errors.New("a put was taken, though its client's lease has been revoked")
+		must(t, grantID(within(t), unified, id, 600))
+		refusesLateWrites("before the copy")
+		put(t, unified, key, "makes the copy", clientv3.WithLease(id))
+		refusesLateWrites("beside the copy")
+		put(t, own, key, "keeps its lease", clientv3.WithIgnoreLease())
+		_, err = unified.Revoke(within(t), id)
+		must(t, err)
+		refusesLateWrites("after the copy")
+
+		must(t, grantID(within(t), own, id, 600))
+		_, err = own.Do(within(t), late)
+		must(t, err)
 	}
-	must(t, grantID(within(t), own, id, 600))
-	_, err := own.Revoke(within(t), id)
-	must(t, err)
-	must(t, grantID(within(t), unified, id, 600))
-	must(t, lateWrite())
-	put(t, unified, podKey, "makes the copy", clientv3.WithLease(id))
-	knownbug.Shows(t, "a put on a shard's port joins another port's lease", lateWrite())
-	_, err = unified.Revoke(within(t), id)
-	must(t, err)
-	must(t, lateWrite())
 }

@@ -226,7 +226,7 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	case shardapi.OpDeleteAcross:
 		o.code = s.deleteAcross(c.Body)
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
-		if o.code, o.detail = s.writer.run.write(); o.code == shardapi.OK && shardapi.HoldsHistory(c.Session) {
+		if o.code, o.detail = s.writer.run.write(c.Session); o.code == shardapi.OK && shardapi.HoldsHistory(c.Session) {
 			o.detail |= s.writer.run.needs()
 		}
 	case shardapi.OpCompact:

@@ -63,7 +63,7 @@ const (
 )
 
 // write runs x.request, which is nil if it could not be parsed.
-func (x *execution) write() (code shardapi.Code, detail int64) {
+func (x *execution) write(session uint64) (code shardapi.Code, detail int64) {
 	x.begin()
 	if x.request == nil {
 		return shardapi.Malformed, 0
@@ -73,7 +73,7 @@ func (x *execution) write() (code shardapi.Code, detail int64) {
 		return shardapi.TooMuchWork, 0
 	}
 	x.expected = 0
-	if code := x.prepare(); code != shardapi.OK {
+	if code := x.prepare(shardapi.NamesLoans(session)); code != shardapi.OK {
 		return code, 0
 	}
 	if !x.quiet {
@@ -164,7 +164,7 @@ func (x *execution) eachOnPath(i int, visit func(i int) bool) bool {
 
 // prepare chooses every branch and finds any error before the first change, all
 // against the state that the request began from, as etcd does.
-func (x *execution) prepare() (code shardapi.Code) {
+func (x *execution) prepare(namesLoans bool) (code shardapi.Code) {
 	if x.store.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
@@ -178,6 +178,8 @@ func (x *execution) prepare() (code shardapi.Code) {
 		case etcdwire.Put:
 			if loan, ok := loans[op.Lease]; ok {
 				code = x.store.checkLoan(loan)
+			} else if namesLoans && x.store.needsLoan(op.Lease) {
+				code = shardapi.LeaseNotFound
 			}
 			if code == shardapi.OK {
 				code = x.checkPut(op)

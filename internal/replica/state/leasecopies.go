@@ -86,8 +86,10 @@ func (cr *copyRecords) appendOrphans(b []byte, holder string) []byte {
 func (s *Store) HoldsCopies() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.leases.byID.Len() > s.leases.byDeadline.Len()
+	return s.leases.hasCopies()
 }
+
+func (ls *leases) hasCopies() bool { return ls.byID.Len() > ls.byDeadline.Len() }
 
 // WouldAddLease reports whether the store is open to clients, and has no lease with that ID.
 func (s *Store) WouldAddLease(id int64) bool {
@@ -185,6 +187,15 @@ func (s *Store) adopt(c, replaced shardapi.LeaseCopy) shardapi.Code {
 	}
 	s.leases.set(lease{id: c.ID, serial: c.Serial, date: held.date})
 	return shardapi.OK
+}
+
+// needsLoan reports whether the store holds a copy under an ID that a lease of its own could have had.
+func (s *Store) needsLoan(id int64) bool {
+	if id == 0 || shardapi.IsDefaultShardsID(id) || !s.leases.hasCopies() {
+		return false
+	}
+	held, exists := s.leases.get(id)
+	return exists && held.isCopy()
 }
 
 // checkLoan fails if the store has another lease with the loan's ID than the one that is meant.

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"testing"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -39,4 +40,34 @@ func TestAWriteTakesOnlyTheLeaseOfItsLoan(t *testing.T) {
 	s.put("own", nil, id)
 	try(anyCopy, shardapi.LeaseExists)
 	try(ofFirst, shardapi.LeaseExists)
+}
+
+func TestAPutWithNoLoanTakesNoCopyButInOlderLogs(t *testing.T) {
+	const own, lent, defaults = 6, 7, shardapi.FirstDefaultShardsID
+	for session, onCopy := range map[uint64]shardapi.Code{
+		0: shardapi.OK, 1: shardapi.OK, 2: shardapi.OK, 7: shardapi.OK,
+		shardapi.SessionID(0): shardapi.LeaseNotFound, shardapi.SessionID(math.MaxUint64): shardapi.LeaseNotFound,
+	} {
+		s := newShard(t)
+		s.grant(own, 600, shardapi.OK)
+		s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: lent, Serial: 1}.Append(nil), shardapi.OK)
+		s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: defaults, Serial: 2}.Append(nil), shardapi.OK)
+		s.apply(shardapi.Command{Session: session, Op: shardapi.OpOpenSession})
+		var seq uint64
+		try := func(lease int64, loans []byte, want shardapi.Code) {
+			t.Helper()
+			c := putCommand("key", nil, lease)
+			if seq++; loans != nil {
+				c.Body = etcdwire.WithLoans(c.Body, loans)
+			}
+			c.Session, c.Seq = session, seq
+			s.expect(s.apply(c)[0], want)
+		}
+		try(0, nil, shardapi.OK)
+		try(own, nil, shardapi.OK)
+		try(defaults, nil, shardapi.OK)
+		try(lent, nil, onCopy)
+		try(lent, shardapi.Loan{ID: lent + 1, AnyCopy: true}.Append(nil), onCopy)
+		try(lent, shardapi.Loan{ID: lent, AnyCopy: true}.Append(nil), shardapi.OK)
+	}
 }

@@ -270,7 +270,7 @@ func (x *execution) readTxn(body []byte) shardapi.Code {
 		return shardapi.Underpriced
 	}
 	x.repeats = true
-	code := x.prepare()
+	code := x.prepare(false)
 	if code == shardapi.OK {
 		x.makeRoom()
 		x.perform(0)

@@ -27,10 +27,14 @@ const SessionIdleLimit = 10 * time.Minute
 const ResendWithin = 7 * time.Second
 
 // SessionID makes a session's ID of a random number.
-func SessionID(random uint64) uint64 { return random&^1 | 2 }
+func SessionID(random uint64) uint64 { return max(random&^3, 4) }
 
 // HoldsHistory reports whether a session's replies keep the history that they are rebuilt from. Sessions in older logs do not: their IDs are odd.
 func HoldsHistory(session uint64) bool { return session&1 == 0 }
+
+// NamesLoans reports whether a session's puts have a Loan whenever they mean another shard's lease, unless IsDefaultShardsID tells.
+// Sessions in older logs do not: no ID of theirs is a multiple of 4.
+func NamesLoans(session uint64) bool { return session != 0 && session&3 == 0 }
 
 // hasPacked is set in the byte of a command's Op if Packed follows its body.
 const hasPacked = 0x80

@@ -40,6 +40,7 @@ func ParseLeaseCopies(b []byte) (copies []LeaseCopy, err error) {
 
 // A Loan says that a write means another shard's lease by an ID. A put that names the ID gets LeaseExists
 // if the shard has a lease of its own with it, and LeaseChanged if it has another copy than the one that the router has checked.
+// A put with no loan means the shard's own lease, and gets LeaseNotFound from a copy: see NamesLoans.
 type Loan struct {
 	ID      int64
 	AnyCopy bool // the shard has one lender, so there is nothing to check
