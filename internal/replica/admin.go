@@ -77,6 +77,14 @@ type Status struct {
 	Access Access `json:"access"`
 }
 
+// waitsForPeers begins the Waiting of a replica that lacks only its peers.
+const waitsForPeers = "cannot talk to "
+
+// Current reports whether the replica has proven and loaded its data, even if it is cut off.
+func (s *Status) Current() bool {
+	return s.Role != RoleRecovering || strings.HasPrefix(s.Waiting, waitsForPeers)
+}
+
 func (p *process) addAdminRoutes() {
 	p.Admin.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
 		w.Header().Set("Content-Type", "application/json")
@@ -157,7 +165,7 @@ func (p *process) status() Status {
 	case role.serving:
 		s.Role, s.Sick = RoleLeader, p.sick()
 	case role.readable && isolated:
-		s.Waiting = "cannot talk to " + strings.Join(cutOff, ", ")
+		s.Waiting = waitsForPeers + strings.Join(cutOff, ", ")
 	case role.readable:
 		s.Role = RoleFollower
 	case s.Waiting == "":

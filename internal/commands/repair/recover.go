@@ -170,7 +170,7 @@ func someLogIsClosed(_ *topology.Shard, statuses []*replica.Status) bool {
 func mostVote(shard *topology.Shard, statuses []*replica.Status) bool {
 	voting := 0
 	for i, s := range statuses {
-		if s != nil && s.Role != replica.RoleRecovering && (len(s.Voters) == 0 || slices.Contains(s.Voters, shard.Replicas[i].RaftID)) {
+		if s != nil && s.Current() && (len(s.Voters) == 0 || slices.Contains(s.Voters, shard.Replicas[i].RaftID)) {
 			voting++
 		}
 	}

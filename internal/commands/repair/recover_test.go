@@ -103,6 +103,19 @@ func TestRecoverLeavesAShardThatElectsSlowly(t *testing.T) {
 	}
 }
 
+func TestRecoverWaitsForVotersThatAreCutOff(t *testing.T) {
+	t.Parallel()
+	shard := openCluster(t, "shards: [default]").Cluster.Default()
+	cutOff := &replica.Status{Role: replica.RoleRecovering, Waiting: "cannot talk to default-3"}
+	unproven := &replica.Status{Role: replica.RoleRecovering, Waiting: "asking the other replicas", CutOff: []string{"default-3"}}
+	if !mostVote(shard, []*replica.Status{cutOff, cutOff, nil}) {
+		t.Error("two voters of three get no time to elect")
+	}
+	if mostVote(shard, []*replica.Status{cutOff, unproven, nil}) {
+		t.Error("an unproven replica passes for a voter")
+	}
+}
+
 func TestRecoverWaitsForNoElectionAmongLearners(t *testing.T) {
 	t.Parallel()
 	client := openCluster(t, "shards: [default]")
