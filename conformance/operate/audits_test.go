@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,6 +96,41 @@ func briefly(t *testing.T) context.Context {
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	t.Cleanup(cancel)
 	return ctx
+}
+
+// Some of the calls are between two of their reads when the lease's shard dies, and still wait when it has been recovered.
+func TestAListingThatSpansARecoveryOmitsNoKey(t *testing.T) {
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, default]")
+	check(t, c.grant(patient(t), 1))
+	c.leaveBehind("default")
+	check(t, c.put(patient(t), "old", 1))
+	ctx, stop := context.WithCancel(t.Context())
+	var listers sync.WaitGroup
+	defer listers.Wait()
+	defer stop()
+	var listed atomic.Int64
+	for range 16 {
+		listers.Go(func() {
+			for ctx.Err() == nil {
+				switch held, err := c.client.TimeToLive(ctx, 1, clientv3.WithAttachedKeys()); {
+				case err != nil:
+					time.Sleep(10 * time.Millisecond)
+				case len(held.Keys) != 1:
+					t.Errorf("a lease with one key is listed as %v", held)
+					return
+				default:
+					listed.Add(1)
+				}
+			}
+		})
+	}
+	awaitListings := func() {
+		before := listed.Load()
+		c.WaitFor("the lease to be listed", func(adminapi.Status) bool { return listed.Load() > before+32 || t.Failed() })
+	}
+	awaitListings()
+	c.recoverFromBehind("default")
+	awaitListings()
 }
 
 func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testing.T) {

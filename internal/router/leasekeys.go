@@ -24,12 +24,7 @@ type gatheredLease struct {
 // readWholeLease is readLease for a client, which must see one grant of a lease with all its keys, or the lease as ended with none.
 // A lease ends before its keys in other shards and in stripes do, so they were whole if the same grant lives afterwards.
 func (p *port) readWholeLease(ctx context.Context, t admission.Ticket, id int64) (gatheredLease, error) {
-	const tries = 4      // a recovery changes a serial too, but only new grants do so that often
-	if p.reachesOthers { // until then a recovered home may not have every copy on record
-		if err := p.home.awaitAudits(ctx, p.home.holders()...); err != nil {
-			return gatheredLease{}, err
-		}
-	}
+	const tries = 4 // a recovery changes a serial too, but only new grants do so that often
 	for try := 1; ; try++ {
 		lease, err := p.readLease(ctx, t, id)
 		if err != nil || !p.reachesOthers && len(p.home.Stripes) == 0 {
@@ -66,6 +61,10 @@ func (p *port) readLease(ctx context.Context, t admission.Ticket, id int64) (lea
 	cutover := p.cluster.PendingCutover()
 	lease, err = p.homeLease(ctx, t, askingKeys(id))
 	if err != nil || !p.reachesOthers {
+		return lease, err
+	}
+	// Until then a recovered home may not have every copy on record. A later recovery changes the serial that was just read.
+	if err := p.home.awaitAudits(ctx, p.home.holders()...); err != nil {
 		return lease, err
 	}
 	copies, err := p.home.copiesOf(ctx, id)

@@ -63,7 +63,7 @@ func TestRecoverDoesNotTakeAnUnreadLogForAnEmptyOne(t *testing.T) {
 		status.Role = replica.RoleRecovering
 		playReplica(t, shard.Replicas[i], func() replica.Status { return status })
 	}
-	if err := recoverVetted(t.Context(), settleFor, client, shard, "", true, io.Discard, nil); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
+	if err := recoverVetted(t.Context(), settleFor, client, shard, "", true, io.Discard, func(*replica.Status) error { return nil }); err == nil || !strings.Contains(err.Error(), "default-3 has not opened its log") {
 		t.Errorf("got %v", err)
 	}
 }

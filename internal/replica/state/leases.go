@@ -222,7 +222,7 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	x.out = etcdwire.AppendInt(x.out, 3, int64(max(l.deadline-x.clock-1, 0)/time.Second))
 	x.out = etcdwire.AppendInt(x.out, 4, l.ttl)
 	if wantSerial, _ := etcdwire.Int(body, shardapi.SerialField); wantSerial != 0 {
-		x.out = etcdwire.AppendInt(x.out, shardapi.SerialField, int64(l.serial))
+		x.out = etcdwire.AppendInt(x.out, shardapi.SerialField, int64(l.serial+x.store.epoch))
 	}
 	if wantKeys, _ := etcdwire.Int(body, 2); wantKeys == 0 {
 		return shardapi.OK

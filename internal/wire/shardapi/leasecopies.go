@@ -66,7 +66,8 @@ const AuditsField = 15
 // ServingField of an OpLeaseTimeToLive, if it is set, asks for Fenced from a shard that is loading, whose leases do not have their time yet.
 const ServingField = 14
 
-// SerialField of an OpLeaseTimeToLive, if it is set, asks for the lease's serial in that field of the reply. It tells one grant of an ID from the next.
+// SerialField of an OpLeaseTimeToLive, if it is set, asks for the lease's serial plus the shard's epoch in that field of the reply.
+// That tells one grant of an ID from the next, and shows a recovery between two reads.
 const SerialField = 13
 
 // KeysAtField of an OpLeaseTimeToLive, if it is set, is the revision at which to list the lease's keys.
