@@ -27,3 +27,5 @@ A program that reads a key's lease and names it in a put on the shard's own port
 | The leader refuses it before the log | It would parse every write, and could refuse one that is sent again and has run |
 
 **Tests.** `TestAPutOnAShardsPortJoinsNoLeaseOfAnotherPortWithItsID`, with and without stripes, and `TestAPutWithNoLoanTakesNoCopyButInOlderLogs`.
+
+**Left as it is.** A review mixed this build with the one before it, which has the same protocol number, and the replicas differed on such a put. No release has that number, so none can join this build.

@@ -97,6 +97,9 @@ func (s *SavedLeases) EndedLeases(holder string, lenders []Lender) (ended []Ende
 
 // lenderOf goes by the best sign that there is, since several lenders may have leases with one ID.
 func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
+	if shardapi.IsDefaultShardsID(c.ID) {
+		return lenders[len(lenders)-1]
+	}
 	hasGranted := func(s *SavedLeases) bool {
 		l, exists := s.own(c.ID)
 		return exists && l.serial == c.Serial
@@ -104,7 +107,9 @@ func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
 	for _, isIt := range []func(Lender) bool{
 		func(l Lender) bool { return l.After.records(c) },
 		func(l Lender) bool { return l.Before.records(c) },
-		func(l Lender) bool { return hasGranted(l.After) || hasGranted(l.Before) },
+		func(l Lender) bool {
+			return hasGranted(l.After) || hasGranted(l.Before) || slices.ContainsFunc(l.Seen, hasGranted)
+		},
 		func(l Lender) bool { return l.hasEndedSince(c) },
 		func(l Lender) bool { _, exists := l.After.own(c.ID); return exists },
 	} {

@@ -38,6 +38,9 @@ func TestAnEndedLeaseIsTracedToItsLenderAndItsTTL(t *testing.T) {
 	none, lives, ended, other := NoLeases(), save([]lease{it}, it), save(nil, it), save([]lease{namesake})
 	known := func(lender string) []EndedLease { return []EndedLease{{lender, 7, 5, 30, 20 * time.Second, 3}} }
 	guessed := func(lender string, ttl int64) []EndedLease { return []EndedLease{{lender, 7, 5, ttl, 0, 0}} }
+	inStep := func(name string, seen ...*SavedLeases) Lender {
+		return Lender{name, save(nil), save([]lease{used}), seen}
+	}
 	for name, c := range map[string]struct {
 		lenders []Lender
 		want    []EndedLease
@@ -55,9 +58,14 @@ func TestAnEndedLeaseIsTracedToItsLenderAndItsTTL(t *testing.T) {
 		"no other lease":            {[]Lender{{"b", none, ended, nil}, {"d", none, none, nil}}, guessed("b", guessedTTL)},
 		"another lender has its ID": {[]Lender{{"b", lives, none, nil}, {"d", other, other, nil}}, known("b")},
 		"awaits an audit":           {[]Lender{{"b", other, other, nil}, {"d", none, none, nil}}, nil},
+		"seen, as serials fit both": {[]Lender{inStep("b"), inStep("d", lives)}, []EndedLease{{"d", 7, 5, 30, 0, 3}}},
 	} {
 		if got := save([]lease{{id: 7, serial: 5}, used}).EndedLeases(holder, c.lenders); !slices.Equal(got, c.want) {
 			t.Errorf("%s: got %v, want %v", name, got, c.want)
 		}
+	}
+	drawn := save([]lease{{id: shardapi.FirstDefaultShardsID, serial: 5}})
+	if got := drawn.EndedLeases(holder, []Lender{inStep("b"), inStep("d")}); len(got) != 1 || got[0].Lender != "d" {
+		t.Errorf("an ID that the default shard drew: got %v", got)
 	}
 }
