@@ -29,8 +29,13 @@ With the apiservers and controller manager of Kubernetes 1.34, it named each of 
 
 **Still open** for what nothing refers to, such as NetworkPolicies or a CronJob with no Job. Also where the dependents are encrypted, stored as JSON or in the forgotten etcd too, or the main etcd has old keys of the resource.
 
+An independent review then left the ControllerRevisions in the forgotten etcd too. The import cut over, and the garbage collector deleted the StatefulSet's pod.
+Now a pod of a DaemonSet or StatefulSet shows that ControllerRevisions exist, and those show their owner once they are named. That costs a reading of the Pods only in a cluster with no ControllerRevision.
+The test has a case for each row of the table.
+
 **Rejected,** without being built.
 
+- Looking for DaemonSets and StatefulSets in the Pods: every cluster with no StatefulSet would read them once more.
 - ReplicationControllers as owners: few clusters have one, so nearly every import would read its Pods once more.
 - Events: they outlive their objects by an hour.
 - etcd's watchers: an apiserver watches each resource in the etcd that holds it, but the metrics give only their number.

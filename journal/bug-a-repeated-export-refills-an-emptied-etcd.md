@@ -13,3 +13,4 @@ If all shards are closed and recorded these etcds, it deletes the marks that are
 
 **Left.** A cutover that recorded nothing, as an earlier release's, and has closed only some shards is still finished into an empty etcd with no mark.
 Refusing that too failed the two tests of [lapses in a rerun](bug-a-rerun-superseded-by-a-lapse.md), which start from that state. A live etcd is met so only if a `reopen` or a recovery has opened some shards since.
+`TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded` shows it, and is marked as expected to fail.

@@ -1,11 +1,14 @@
 package migrate
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"sync"
 	"testing"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
@@ -73,12 +76,31 @@ func TestAResourceThatOtherObjectsDependOnMustBeThere(t *testing.T) {
 	cluster := start(t, small)
 	other := cluster.StartEtcd(0)
 	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/statefulsets/shop/a", "x"))(t)
+	const boundClaim = "k8s\x00\n\x1fpv.kubernetes.io/bind-completed\x12\x03yes"
+	plain := startControlPlane(t, cluster, map[string]string{})
+	client := cluster.Dial(nil, plain)
+	for _, c := range []struct{ missing, in, value string }{
+		{"controllerrevisions", "pods", ownedBy("apps/v1", "DaemonSet")},
+		{"controllerrevisions", "pods", ownedBy("apps/v1", "StatefulSet")},
+		{"cronjobs", "jobs", ownedBy("batch/v1", "CronJob")},
+		{"daemonsets", "controllerrevisions", ownedBy("apps/v1", "DaemonSet")},
+		{"jobs", "pods", ownedBy("batch/v1", "Job")},
+		{"persistentvolumes", "persistentvolumeclaims", boundClaim},
+		{"statefulsets", "controllerrevisions", ownedBy("apps/v1", "StatefulSet")},
+	} {
+		key := "/registry/" + c.in + "/shop/dependent"
+		must(client.Put(t.Context(), key, c.value))(t)
+		refuse(t, cluster, "--empty "+c.missing+"\n", "import", "--cut-over", "--from", plain)
+		must(client.Delete(t.Context(), key))(t)
+	}
+
 	importing := []string{"import", "--cut-over", "--from", startControlPlane(t, cluster, map[string]string{
 		"controllerrevisions/shop/a":    ownedBy("apps/v1", "StatefulSet"),
 		"controllerrevisions/shop/b":    ownedBy("apps.example.com/v1", "DaemonSet"),
 		"jobs/shop/a":                   ownedBy("batch/v1", "CronJob"),
 		"pods/shop/b":                   ownedBy("batch/v1", "Job"),
-		"persistentvolumeclaims/shop/a": "k8s\x00\n\x1fpv.kubernetes.io/bind-completed\x12\x03yes",
+		"pods/shop/c":                   ownedBy("apps/v1", "StatefulSet"),
+		"persistentvolumeclaims/shop/a": boundClaim,
 	})}
 	refuse(t, cluster, "--empty cronjobs,persistentvolumes,statefulsets\n", importing...)
 	succeed(t, cluster, append(importing, "--override", "/registry/statefulsets/="+other, "--empty", "cronjobs,persistentvolumes")...)
@@ -130,5 +152,35 @@ func TestAnOverridesLeaseStaysOneLeaseInTwoShards(t *testing.T) {
 	must(ours.Revoke(t.Context(), 1))(t)
 	if left := single(ours).contents(t); len(left) > 0 {
 		t.Errorf("the Revoke left %v", left)
+	}
+}
+
+func TestALeaseGoesByTheKeysThatItHasAtTheCutover(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	main, other, ours := cluster.StartEtcd(bump), cluster.StartEtcd(bump), cluster.Client("default")
+	leased(t, ours, 1, 300, events+"ns/a")
+	leased(t, ours, 2, 300, events+"ns/b")
+	leased(t, ours, 3, 300) // with no key, it is granted in the main etcd after the copy
+	var comingBack sync.Once
+	link := relay(t, cluster, main, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") {
+			comingBack.Do(func() {
+				must(ours.Revoke(t.Context(), 1))(t)
+				leased(t, ours, 1, 600)
+				must(ours.Put(t.Context(), events+"ns/c", "x", clientv3.WithLease(3)))(t)
+			})
+		}
+		return c.send(ctx)
+	})
+	succeed(t, cluster, "export", "--to", link, "--override", events+"="+other, "--cut-over")
+	inMain, inOther := cluster.Dial(nil, main), cluster.Dial(nil, other)
+	if ttl := must(inMain.TimeToLive(t.Context(), 1))(t).GrantedTTL; ttl != 600 {
+		t.Errorf("in the main etcd, the lease with no key has a TTL of %d, want 600", ttl)
+	}
+	expectEnded(t, inOther, 1)
+	for _, id := range []clientv3.LeaseID{2, 3} {
+		expectLease(t, inOther, id, 300)
+		expectEnded(t, inMain, id)
 	}
 }

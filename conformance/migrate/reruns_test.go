@@ -18,6 +18,7 @@ import (
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -189,4 +190,24 @@ func TestARepeatedExportLeavesAnEtcdThatItsClientsHaveEmptied(t *testing.T) {
 	if must(cluster.Dial(nil, endpoint).Get(t.Context(), "/job"))(t).Count != 1 {
 		t.Error("an export after a reopen left the key behind")
 	}
+}
+
+func TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(bump)
+	fresh := cluster.Dial(nil, endpoint)
+	// What an earlier release's cutover leaves, once every shard but the default one has been opened again.
+	must(cluster.Client("").Put(t.Context(), "/job", "x"))(t)
+	must(fresh.Put(t.Context(), "/job", "x"))(t)
+	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	must(fresh.Delete(t.Context(), "/job"))(t)
+
+	output, err := command{args: []string{"export", "--to", endpoint, "--cut-over"}}.run(t, cluster)
+	var refilled error
+	if must(fresh.Get(t.Context(), "/job"))(t).Count > 0 {
+		refilled = errors.New("a key that was deleted in etcd is back")
+	}
+	t.Logf("the export: %v\n%s", err, output)
+	knownbug.Shows(t, "an export refills an emptied etcd after an earlier release's cutover", refilled)
 }

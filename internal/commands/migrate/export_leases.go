@@ -148,7 +148,7 @@ type shardLease struct {
 	of *shard
 }
 
-// wantedLeases returns the lease that each ID must stand for in each target: in those that have had its keys, or else in the main one.
+// wantedLeases returns the lease that each ID must stand for in each target: in those that have its keys, or else in the main one.
 // clash tells of an ID that would stand for two.
 func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shardLease, clash, err error) {
 	owned := map[*shard]map[int64]shardapi.OwnLease{}
@@ -168,6 +168,9 @@ func (m *exporter) wantedLeases(ctx context.Context) (wanted map[etcdLease]shard
 		wanted[etcdLease{e, l.ID}] = l
 	}
 	for _, use := range m.Held() {
+		if m.attached.keys[etcdLease{use.To.(*etcd), use.ID}] == 0 { // they are gone, and may have been an earlier lease's
+			continue
+		}
 		for _, s := range m.timers(use.From.(*shard)) {
 			if l, ok := owned[s][use.ID]; ok {
 				withKeys[livecopy.LeaseUse{From: s, ID: use.ID}] = true

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"regexp"
 	"slices"
+	"strings"
 
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -15,6 +16,7 @@ var dependents = []struct {
 	in       string // the resource of those objects
 	shows    *regexp.Regexp
 }{
+	{"controllerrevisions", "pods", ownedBy("apps/v1", "DaemonSet", "StatefulSet")},
 	{"cronjobs", "jobs", ownedBy("batch/v1", "CronJob")},
 	{"daemonsets", "controllerrevisions", ownedBy("apps/v1", "DaemonSet")},
 	{"jobs", "pods", ownedBy("batch/v1", "Job")},
@@ -23,8 +25,12 @@ var dependents = []struct {
 }
 
 // ownedBy matches an owner reference in protobuf, which has the owner's name and UID between its kind and its API version.
-func ownedBy(version, kind string) *regexp.Regexp {
-	return regexp.MustCompile(fmt.Sprintf(`(?s)\x0a\x%02x%s\x1a.{1,300}\x2a\x%02x%s`, len(kind), kind, len(version), version))
+func ownedBy(version string, kinds ...string) *regexp.Regexp {
+	var fields []string
+	for _, kind := range kinds {
+		fields = append(fields, fmt.Sprintf(`\x%02x%s`, len(kind), kind))
+	}
+	return regexp.MustCompile(fmt.Sprintf(`(?s)\x0a(?:%s)\x1a.{1,300}\x2a\x%02x%s`, strings.Join(fields, "|"), len(version), version))
 }
 
 // dependedOn returns the resources that have dependents and had no object, other than the empty ones.
