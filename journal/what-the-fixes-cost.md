@@ -90,3 +90,36 @@ Neither load was chosen to make swaps fail, so this does not measure what a fail
 
 The new build's counted runs are all within the ranges of the first row in docs/performance.md. Their medians for the write, delivery and leases are 39.7, 63.7 and 8.1 ms,
 above the README's 24, 48 and 7.9 ms. So are the release's, at 50.9, 64.0 and 9.0 ms. No figure on either page is shown to be untrue, and their other figures were not measured.
+
+## At the end
+
+The release 29af93a against 78f442b, alternately, the release first, three times each, on 32 idle EPYC cores: `keyspace drill rig --seed 7 --duration 20s`. Times are milliseconds, in the order of the runs.
+
+| Figure | 29af93a | 78f442b |
+|---|---|---|
+| Event write p99 | 19.7, 41.5, 31.7 | 35.8, **56.6**, **84.0** |
+| Event delivery p99 | 39.9, 79.9, 98.8 | 78.8, 70.7, **119** |
+| The quiet tenant's p99 | 16.5, 19.1, 16.8 | 20.1, 23.8, 20.7 |
+| Pod write p99 | 11.9, 13.2, 12.7 | 13.9, 14.5, 14.4 |
+| Lease p99 | 9.2, 10.4, 8.2 | 8.9, 9.8, 8.4 |
+| The machine's CPU seconds, load included | 489, 512, 508 | 517, 547, 548 |
+
+Every run passed and had no refusal. The host withheld under 0.1 cores. Each build first had one run that is not counted: the release's write p99 was 324 ms with 2.7 cores withheld, and the new build's 50.7 ms.
+
+The lease p99 has not moved. In every pair the new build used 6 to 8% more CPU, and its events' write p99 was higher. That p99 has now been above the README's 24 ms in eight of the nine counted runs of the last three builds, so the headline was measured again.
+
+That used the README's own method: seeds 7, 8 and 9, in this order, and otherwise as above.
+
+| Figure | 29af93a | 78f442b |
+|---|---|---|
+| Event write p99 | **57.1**, 34.0, 23.6 | **59.4**, 21.1, 35.3 |
+| Event delivery p99 | 72.7, 47.6, 46.8 | 72.2, 43.3, 42.5 |
+| The quiet tenant's p99 | 21.9, 19.1, 16.6 | 23.8, 17.9, 21.9 |
+| Lease p99 | 9.9, 7.5, 7.3 | 9.5, 7.2, 7.4 |
+| The machine's CPU seconds, load included | 552, 480, 484 | 552, 499, 511 |
+
+Every event and renewal was stored, with no refusal, relist or wrong answer. The host withheld at most 0.17 cores. In the uncounted first runs, with seed 6, the release's write p99 was 279 ms, with refusals, and the new build's 47.9 ms.
+
+The README now has the new build's medians, 35, 43 and 7.4 ms, for 24, 48 and 7.9. The release's medians here are 34, 48 and 7.5 ms, so the old headline was a good day's.
+With seed 7, in this section's two tables, the new build missed the write's aim of 50 ms in three runs of four, and the release in one.
+The other rows of docs/performance.md were not measured again.
