@@ -11,6 +11,9 @@ If all shards are closed and recorded these etcds, it deletes the marks that are
 
 **Cost.** An etcd that is made anew with the same cluster ID and a higher revision looks like an emptied one. The run exits 0, copies nothing, and says to run `reopen`.
 
-**Left.** A cutover that recorded nothing, as an earlier release's, and has closed only some shards is still finished into an empty etcd with no mark.
-Refusing that too failed the two tests of [lapses in a rerun](bug-a-rerun-superseded-by-a-lapse.md), which start from that state. A live etcd is met so only if a `reopen` or a recovery has opened some shards since.
-`TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded` shows it, and is marked as expected to fail.
+**A second way.** An earlier release's cutover recorded nothing. If a recovery or an interrupted `reopen` had since opened some shards, an empty etcd with no mark was still filled.
+A run now refuses an etcd with no mark as soon as any shard is closed. No unfinished export is refused by that, since every release writes its marks before it fences.
+`TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded` shows it, and exports again after `reopen`.
+
+**A wrong guess.** That refusal was first given up, because the two tests of [lapses in a rerun](bug-a-rerun-superseded-by-a-lapse.md) failed with it. They closed a shard by hand beside an etcd with no mark, which no killed run leaves.
+They now begin with an export of the empty cluster, which leaves the mark. Their fences, times and checks are the same.

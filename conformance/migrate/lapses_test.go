@@ -54,6 +54,7 @@ func TestAnExportsRerunOutlastsAnUnconfirmedFence(t *testing.T) {
 	const lapse = 5 * time.Second
 	cluster := start(t, striped)
 	ours, endpoint := single(cluster.Client("")), cluster.StartEtcd(bump)
+	succeed(t, cluster, "export", "--to", endpoint) // a run marks the etcd before it fences
 	for i := range 40 {
 		must(ours.main.Put(t.Context(), fmt.Sprint(prefixes[i%2], i), ""))(t)
 	}
@@ -78,6 +79,7 @@ func TestAFenceThatLapsesAsAnExportsRerunBegins(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(bump)
+	succeed(t, cluster, "export", "--to", endpoint) // a run marks the etcd before it fences
 	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
 	lapsing := leaveFence(t, cluster, "leases", shardapi.Fence{Level: shardapi.NoWrites}, 5*time.Second)
 	before := must(lapsing.MoveState(t.Context()))(t).Run.LapsesAt

@@ -18,7 +18,6 @@ import (
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/router/shardclient"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -182,14 +181,7 @@ func TestARepeatedExportLeavesAnEtcdThatItsClientsHaveEmptied(t *testing.T) {
 		}
 	}
 	must(fresh.KeepAliveOnce(t.Context(), 1))(t)
-
-	// The way on, for those who want the old keys.
-	succeed(t, cluster, "reopen")
-	endpoint = cluster.StartEtcd(3 << 60)
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
-	if must(cluster.Dial(nil, endpoint).Get(t.Context(), "/job"))(t).Count != 1 {
-		t.Error("an export after a reopen left the key behind")
-	}
+	expectExportAfterReopen(t, cluster, "/job")
 }
 
 func TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded(t *testing.T) {
@@ -201,13 +193,25 @@ func TestAnExportLeavesAnEmptiedEtcdWhoseCutoverWasNotRecorded(t *testing.T) {
 	must(cluster.Client("").Put(t.Context(), "/job", "x"))(t)
 	must(fresh.Put(t.Context(), "/job", "x"))(t)
 	leaveFence(t, cluster, "default", shardapi.Fence{Level: shardapi.NoAccess}, 0)
-	must(fresh.Delete(t.Context(), "/job"))(t)
+	drained := must(fresh.Delete(t.Context(), "/job"))(t).Header.Revision
+	leased(t, fresh, 1, 600)
 
-	output, err := command{args: []string{"export", "--to", endpoint, "--cut-over"}}.run(t, cluster)
-	var refilled error
-	if must(fresh.Get(t.Context(), "/job"))(t).Count > 0 {
-		refilled = errors.New("a key that was deleted in etcd is back")
+	for _, flags := range [][]string{nil, {"--cut-over"}} {
+		refuse(t, cluster, "keyspace reopen", append([]string{"export", "--to", endpoint}, flags...)...)
+		if now := must(fresh.Get(t.Context(), "", clientv3.WithPrefix()))(t); now.Header.Revision != drained {
+			t.Fatalf("etcd went from revision %d to %d, and has %v", drained, now.Header.Revision, now.Kvs)
+		}
 	}
-	t.Logf("the export: %v\n%s", err, output)
-	knownbug.Shows(t, "an export refills an emptied etcd after an earlier release's cutover", refilled)
+	must(fresh.KeepAliveOnce(t.Context(), 1))(t)
+	expectExportAfterReopen(t, cluster, "/job")
+}
+
+// expectExportAfterReopen takes the way on for those who want the old keys.
+func expectExportAfterReopen(t *testing.T, cluster *harness.Cluster, key string) {
+	succeed(t, cluster, "reopen")
+	endpoint := cluster.StartEtcd(3 << 60)
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	if must(cluster.Dial(nil, endpoint).Get(t.Context(), key))(t).Count != 1 {
+		t.Error("an export after a reopen left the key behind")
+	}
 }

@@ -82,7 +82,7 @@ func Export(ctx context.Context, o Options) error {
 	if err == nil && m.cutOver {
 		err = m.checkSameEtcds(ctx, earlier.to)
 	}
-	// The marks go last. So after a cutover an etcd with none may be in service, even if its clients have left it no key.
+	// The marks come first and go last. So once any shard has closed, an etcd with none may be in service, even if its clients have left it no key.
 	unmarked := slices.ContainsFunc(etcds.all, func(e *etcd) bool { return e.mark == 0 })
 	switch closed, recorded := earlier.closed == len(shards.all), earlier.to.Etcds != ""; {
 	case err != nil:
@@ -95,7 +95,7 @@ func Export(ctx context.Context, o Options) error {
 	case unmarked && closed && recorded:
 		fmt.Fprintf(o.Progress, "An export has already cut over to this etcd. Nothing was copied. To export the cluster again, %s.\n", exportAgain)
 		return m.removeMarks(ctx)
-	case unmarked && (closed || recorded):
+	case unmarked && m.cutOver:
 		return errors.New("the cluster has cut over to an etcd, and this one does not hold that export's unfinished copy: to export it again, " + exportAgain)
 	}
 	if err := m.claimEtcds(ctx); err != nil {
