@@ -11,5 +11,5 @@ The unified port said that the lease had expired. A Revoke on either shard's por
 
 **Test.** `TestAnOverridesLeaseStaysOneLeaseInTwoShards`.
 
-**Cost.** Those leases expire only while the default shard is up. A shard into which an earlier release has copied such a lease cannot borrow it.
+**Cost.** Those leases expire only while the default shard is up. A shard into which an earlier release has copied such a lease cannot borrow it, so [the import is refused](bug-an-old-import-ends-with-a-code.md).
 If the run gets to its cutover all the same, that shard's own lease is given its time as before, so that its keys do not end early. No test covers that.

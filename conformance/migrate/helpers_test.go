@@ -37,10 +37,14 @@ const layout = "shards: [default, leases, events, {name: tenants, prefixes: [/re
 // turns keeps these tests from taking all of a machine's ranges of ports, however many cores it has.
 var turns = make(chan struct{}, 6)
 
-// start returns a test's first cluster.
-func start(t *testing.T, config string) *harness.Cluster {
+func takeTurn(t *testing.T) {
 	turns <- struct{}{}
 	t.Cleanup(func() { <-turns })
+}
+
+// start returns a test's first cluster.
+func start(t *testing.T, config string) *harness.Cluster {
+	takeTurn(t)
 	return harness.Start(t, harness.Options{Config: config})
 }
 

@@ -155,6 +155,33 @@ func TestAnOverridesLeaseStaysOneLeaseInTwoShards(t *testing.T) {
 	}
 }
 
+func TestAnImportRefusesALeaseThatTheLastReleaseCutInTwo(t *testing.T) {
+	t.Parallel()
+	const config = "shards: [leases, events]"
+	takeTurn(t)
+	cluster := harness.New(t, harness.Options{Config: config})
+	current := cluster.Executable
+	cluster.Executable = harness.Release(t, harness.SecondRelease)
+	cluster.Up()
+	main, other := cluster.StartEtcd(0), cluster.StartEtcd(0)
+	theirs := cluster.Dial(nil, other)
+	leased(t, theirs, 1, 600, events+"ns/a", "/registry/leases/ns/a")
+	importing := []string{"import", "--from", main, "--override", events + "=" + other, "--override", "/registry/leases/=" + other}
+	succeed(t, cluster, importing...)
+	cluster.Stop()
+	cluster.Executable = current
+	cluster.Up()
+
+	importing = append(importing, "--cut-over")
+	refuse(t, cluster, "start again with a new cluster", importing...)
+	must(theirs.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(1)))(t)
+	second := harness.Start(t, harness.Options{Config: config})
+	succeed(t, second, importing...)
+	if left := must(second.Client("").TimeToLive(t.Context(), 1, clientv3.WithAttachedKeys()))(t); len(left.Keys) != 3 {
+		t.Errorf("the lease has the keys %q", left.Keys)
+	}
+}
+
 func TestALeaseGoesByTheKeysThatItHasAtTheCutover(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)

@@ -45,9 +45,13 @@ func Connect(cluster *topology.Cluster, shard *topology.Shard, store *trust.Stor
 
 func (s *Shard) String() string { return "shard " + s.Name }
 
+// ErrOtherLease is why a shard cannot borrow a lease.
+var ErrOtherLease = errors.New("it has another lease with that ID")
+
 var shardErrors = map[shardapi.Code]error{
 	shardapi.Compacted:     ErrOvertaken,
 	shardapi.LeaseNotFound: ErrNoLease,
+	shardapi.LeaseExists:   ErrOtherLease,
 	shardapi.NotEmpty:      errors.New("it is not empty"),
 	shardapi.Fenced:        errors.New("it is fenced, or no longer loading"),
 	shardapi.Superseded:    errors.New("another run has taken over, or this one took so long that its fence was lifted"),

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -35,7 +36,12 @@ func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	if err := m.HoldOnce(ctx, livecopy.LeaseUse{From: use.From, To: keeper, ID: use.ID}); err != nil {
 		return err
 	}
-	return holder.Borrow(ctx, keeper.Shard, use.ID)
+	err := holder.Borrow(ctx, keeper.Shard, use.ID)
+	if errors.Is(err, livecopy.ErrOtherLease) {
+		return fmt.Errorf("lease %x: %w, from an earlier run. An earlier release cut an override's leases into one for each shard, "+
+			"and such a copy cannot be continued: start again with a new cluster", use.ID, err)
+	}
+	return err
 }
 
 // noteLease finds kube-apiserver's leases, which it never renews. Any other's first keep-alive may be yet to come.
