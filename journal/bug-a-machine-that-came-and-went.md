@@ -12,6 +12,7 @@ No machine is sent it, and it is not written while a supervisor of an earlier re
 
 **Cost.** An earlier release refuses the operator's file until the setting is deleted.
 
-**Left.** `cluster.yaml` in a machine's directory lacks the list, since an earlier build may read that file. To restore with it, the operator copies the names from `removed-machines`.
-`TestAMachineThatCameAndWentStaysOutOfARestoreWithAMachinesFile` shows it, as an expected failure.
-A comment with the names would pass an earlier build. It was not built: a machine also learns names without writing that file, so the comment could be stale.
+**A second way.** `cluster.yaml` in a machine's directory lacked the list, since an earlier build may read that file, so a restore with it still let the machine in.
+It now has the names in a comment, which earlier builds pass over and a restore reads. A machine also learns names without a new file, so the comment is written again whenever `removed-machines` is.
+Reading `removed-machines` beside the given file was dropped on paper: operators copy the one file.
+The tests are `TestAMachineThatCameAndWentStaysOutOfARestoreWithAMachinesFile` and `TestAMachinesFileNamesThoseThatItHasHeardToHaveLeft`.

@@ -3,7 +3,6 @@ package operate
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -19,7 +18,6 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/link"
 )
 
@@ -192,11 +190,7 @@ func TestAMachineThatCameAndWentAfterABackupStaysOut(t *testing.T) {
 func TestAMachineThatCameAndWentStaysOutOfARestoreWithAMachinesFile(t *testing.T) {
 	t.Parallel()
 	g := restoreAfterDCameAndWent(t, true)
-	var broken error
-	if !letsIn(g.file(), credentials(t, g.certs, "peer-d"), false) {
-		broken = errors.New("the certificate of d is a peer's again")
-	}
-	knownbug.Shows(t, "a restore with a machine's file lets in a machine that came and went", broken)
+	g.everywhere(credentials(t, g.certs, "peer-d"), false)
 }
 
 // restoreAfterDCameAndWent restores a backup from before d joined, with the operator's file or that in a machine's directory.

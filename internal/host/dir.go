@@ -144,7 +144,7 @@ func (s *site) save() error {
 	if err := s.saveHost(); err != nil {
 		return err
 	}
-	if err := s.dir.saveCluster(s.cluster.WithAdmission(s.Rules.inForce())); err != nil || s.unconfirmed {
+	if err := s.saveCluster(); err != nil || s.unconfirmed {
 		return err
 	}
 	return errors.Join(os.RemoveAll(mark), disk.OS().SyncDir(string(s.dir)))
@@ -155,16 +155,16 @@ func (s *site) saveHost() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(s.dir.writeFile(s.dir.path("host.json"), text), s.saveRemoved())
+	return errors.Join(s.dir.writeFile(s.dir.path("host.json"), text), s.saveRemoved(), s.updateRemovedComment())
 }
 
-func (d dir) saveCluster(c *topology.Cluster) error {
-	text, err := c.Encode()
+func (s *site) saveCluster() error {
+	text, err := s.cluster.WithAdmission(s.Rules.inForce()).Encode()
 	if err != nil {
 		return err
 	}
 	const notice = "# The cluster as last started here. Edit your own cluster file, not this copy.\n"
-	return d.writeFile(d.clusterFile(), append([]byte(notice), text...))
+	return s.dir.writeFile(s.dir.clusterFile(), s.namingRemoved(append([]byte(notice), text...)))
 }
 
 func (s *site) runs(m *topology.Machine) bool { return slices.Contains(s.Machines, m.Name) }
