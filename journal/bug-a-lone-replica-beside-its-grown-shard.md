@@ -31,6 +31,10 @@ Then two more:
 
 Having the copy listen for its peers' Raft connections was dropped on paper. It needs a second way of sitting out, and nobody dials a first machine whose replica has moved.
 
+A last reading found that the writes which such a replica had confirmed were then destroyed. Its files were set aside with those of replicas that had moved, and the next change deleted them.
+They now go to `data/ID.*.old/`, which nothing deletes. The row `copy cut off` writes to the lone replica, lets it be set aside, runs `apply`, and reads the key back from those files.
+Merging the writes into the shard was dropped on paper: both sides have issued the same revisions, and may each have granted one lock.
+
 **Tests.** `TestALoneReplicaDoesNotServeBesideItsGrownShard`, `TestAFirstMachineThatKnowsNoOtherDoesNotServeAlone`, `TestALoneReplicaIsFoundedOnlyOnceAnotherMachineAnswers`.
 
 **Cost.** A shard of one replica serves 6 s later after a reboot or `--init`. `keyspace up` does not wait. The first machine's address is asked every 2 s for ever, and so are those noted at an upgrade. Each replica makes one small request to its supervisor every 2 s.
@@ -39,3 +43,4 @@ Having the copy listen for its peers' Raft connections was dropped on paper. It 
 That cluster has all its replicas and must serve, and a program cannot act in two ways on one input. Likewise `--init` with a file of one machine sees just what it saw at the first founding.
 Such a replica serves alone until a supervisor or replica of the grown shard reaches it, and the row `copy cut off` shows that as a known bug.
 If an earlier release grew the shard and also took the first machine out, the copy's file names no other machine, and no file of the others names it. Neither can send the other anything, so this is the same case.
+A mark on the machine's disk, outside the directory, would catch a copy of the directory alone. It was not built, since a snapshot of the whole disk takes the mark back with it, and a container loses it.

@@ -227,6 +227,7 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 					err = fmt.Errorf("the key is %q", value)
 				}
 				knownbug.Shows(t, "a copy from before a growth serves alone while no other machine is heard", err)
+				put(t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
 				resume()
 				f.waitUntil("the copy to be set aside", func() bool { return len(f.statusOn("a").Shards[0].Replicas) == 3 })
 				f.waitReady()
@@ -235,8 +236,28 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			}
 			expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "new")
 			f.waitReady()
+			if how == "copy cut off" {
+				f.change("apply") // which deletes the files of replicas that have left
+				f.runKeptCopy(first, saved)
+				expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
+			}
 		})
 	}
+}
+
+// runKeptCopy leaves only a running, from an old copy of its directory with the files that it has set aside.
+func (f *fleet) runKeptCopy(file, copied string) {
+	home, data := filepath.Join(f.Dir, "a"), filepath.Join(copied, "data", "default-1")
+	kept, err := filepath.Glob(filepath.Join(home, "data", "default-1.*.old"))
+	if len(kept) != 1 {
+		f.t.Fatalf("want the lone replica's files, got %v, %v", kept, err)
+	}
+	check(f.t, os.RemoveAll(data))
+	check(f.t, os.CopyFS(data, os.DirFS(kept[0])))
+	f.wipe("a", "b", "c")
+	check(f.t, os.CopyFS(home, os.DirFS(copied)))
+	f.startFrom(file, "a")
+	f.waitReadyOn("a", 1)
 }
 
 func TestTwoWipedMachinesLearnASplitFromTheThird(t *testing.T) {

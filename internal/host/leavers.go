@@ -2,12 +2,14 @@ package host
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -19,30 +21,48 @@ import (
 const movedSuffix = ".moved"
 
 // setAsideLeavers takes away the files of replicas that the site no longer runs, and
-// of some others. If one ever came back, they would pass for current.
-func (s *site) setAsideLeavers(others []string) error {
+// old copies. If one ever came back, they would pass for current.
+// An old copy may have served alone, and so hold writes that no other replica has. Nothing deletes it.
+func (s *site) setAsideLeavers(oldCopies []string) error {
 	entries, err := os.ReadDir(s.dir.path("data"))
 	if err != nil || s.unconfirmed {
 		return err
 	}
 	for _, entry := range entries {
 		r := s.cluster.Replica(entry.Name())
-		if r == nil || s.runs(r.Machine) && !slices.Contains(others, r.ID) {
+		setAside := s.dir.setAsideMoved
+		switch {
+		case r == nil:
+			continue
+		case slices.Contains(oldCopies, r.ID):
+			setAside = s.dir.setAsideForGood
+		case s.runs(r.Machine):
 			continue
 		}
-		aside, beside := s.dir.path("moved", r.ID), s.dir.dataDir(r.ID+movedSuffix)
-		if err := errors.Join(s.forgetWitness(r.Process()), os.RemoveAll(aside), os.RemoveAll(beside)); err != nil {
+		if err := s.forgetWitness(r.Process()); err != nil {
 			return err
 		}
-		err := os.Rename(s.dir.dataDir(r.ID), aside)
-		if errors.Is(err, syscall.EXDEV) {
-			err = os.Rename(s.dir.dataDir(r.ID), beside)
-		}
-		if err != nil {
+		if err := setAside(r.ID); err != nil {
 			return err
 		}
 	}
 	return errors.Join(disk.OS().SyncDir(s.dir.path("data")), s.forgetLeaversCaps())
+}
+
+func (d dir) setAsideMoved(id string) error {
+	aside, beside := d.path("moved", id), d.dataDir(id+movedSuffix)
+	if err := errors.Join(os.RemoveAll(aside), os.RemoveAll(beside)); err != nil {
+		return err
+	}
+	err := os.Rename(d.dataDir(id), aside)
+	if errors.Is(err, syscall.EXDEV) {
+		return os.Rename(d.dataDir(id), beside)
+	}
+	return err
+}
+
+func (d dir) setAsideForGood(id string) error {
+	return os.Rename(d.dataDir(id), d.dataDir(fmt.Sprintf("%s.%d.old", id, time.Now().UnixNano())))
 }
 
 // forgetLeaversCaps keeps a router that comes back from bringing caps that were lifted meanwhile.
