@@ -8,7 +8,7 @@
 
 **Limits**, by reading. If the read of that lender failed, or it has granted the ID again, the backup goes by the ID as before. Each lender counts its own serials, so two can fit by chance, and the nearer is taken.
 
-**A bug that this fix caused.** A review kept two lenders' serials in step, and in 10 backups of 10 a unified port's lease went to a split's source, with the guessed TTL. Two surer signs now come first:
-an ID that only the default shard draws, and any of the backup's reads that saw the lease. A chance fit is left only for a chosen ID that no read saw. Both cases are in `TestAnEndedLeaseIsTracedToItsLenderAndItsTTL`, and failed first.
+**A bug that this fix caused.** A review kept two lenders' serials in step, and in 10 backups of 10 a unified port's lease went to a split's source, with the guessed TTL. Two surer signs now come before the serial:
+any of the backup's reads that saw the lease, and an ID that only the default shard draws. A chance fit is left only for a chosen ID that no read saw. Both cases are in `TestAnEndedLeaseIsTracedToItsLenderAndItsTTL`, and failed first.
 
 **Test.** `TestARestoreGivesAnEndedLeasesKeyToNoOtherLenderWithItsID`.

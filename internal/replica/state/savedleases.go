@@ -97,9 +97,7 @@ func (s *SavedLeases) EndedLeases(holder string, lenders []Lender) (ended []Ende
 
 // lenderOf goes by the best sign that there is, since several lenders may have leases with one ID.
 func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
-	if shardapi.IsDefaultShardsID(c.ID) {
-		return lenders[len(lenders)-1]
-	}
+	last := lenders[len(lenders)-1]
 	hasGranted := func(s *SavedLeases) bool {
 		l, exists := s.own(c.ID)
 		return exists && l.serial == c.Serial
@@ -110,6 +108,7 @@ func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
 		func(l Lender) bool {
 			return hasGranted(l.After) || hasGranted(l.Before) || slices.ContainsFunc(l.Seen, hasGranted)
 		},
+		func(l Lender) bool { return l.Name == last.Name && shardapi.IsDefaultShardsID(c.ID) }, // unless it was imported
 		func(l Lender) bool { return l.hasEndedSince(c) },
 		func(l Lender) bool { _, exists := l.After.own(c.ID); return exists },
 	} {
@@ -117,7 +116,7 @@ func lenderOf(c shardapi.LeaseCopy, lenders []Lender) Lender {
 			return lenders[i]
 		}
 	}
-	return lenders[len(lenders)-1]
+	return last
 }
 
 // Revive gives ended leases back to their lender's store, which has been restored only to be saved again.

@@ -68,4 +68,8 @@ func TestAnEndedLeaseIsTracedToItsLenderAndItsTTL(t *testing.T) {
 	if got := drawn.EndedLeases(holder, []Lender{inStep("b"), inStep("d")}); len(got) != 1 || got[0].Lender != "d" {
 		t.Errorf("an ID that the default shard drew: got %v", got)
 	}
+	imported := save([]lease{{id: shardapi.FirstDefaultShardsID, serial: 5, ttl: 3600}})
+	if got := drawn.EndedLeases(holder, []Lender{{"b", imported, save(nil), nil}, inStep("d")}); len(got) != 1 || got[0].Lender != "b" || got[0].TTL != 3600 {
+		t.Errorf("such an ID that an import gave to another shard: got %v", got)
+	}
 }
