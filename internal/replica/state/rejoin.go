@@ -25,7 +25,7 @@ func (s *Store) Claim() shardapi.Report {
 	if r.Done > r.Logged {
 		return r
 	}
-	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, ForgottenDelete: p.ForgottenDelete, KeepsLeaseTime: true}
+	r.Claim = &shardapi.Claim{Revision: p.revision, Informed: p.informed, Absences: p.absences, Epochs: p.epochs, Lineage: p.lineage, ForgottenDelete: p.ForgottenDelete, KeepsLeaseTime: true, KeepsRevisions: true}
 	p.deletes.each(r.Done, func(d shardapi.Directive) { r.Claim.Deletes = append(r.Claim.Deletes, d) })
 	for _, e := range p.waiting {
 		if e.mark.Term < r.Held.Term {
@@ -269,7 +269,46 @@ func (l *ledger) inherit(old *ledger) {
 	}
 }
 
-// reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order and at new revisions.
+// followable returns the directives that a claimant can still follow just as its lost replicas would have, up to the last that runs
+// an entry which it holds. That one may be cut short. An orphan has none, since its own may never have been committed.
+func (l *ledger) followable(waiting unrun) []shardapi.Directive {
+	r, eras := l.claimed, l.claimed.Claim.Lineage.Eras
+	first := slices.IndexFunc(l.queue, func(d shardapi.Directive) bool { return d.Number == r.Done+1 })
+	if !r.Claim.KeepsRevisions || l.orphaned || first < 0 || len(eras) == 0 || lastEra(eras).StripeEpoch != l.epoch {
+		return nil
+	}
+	next, n := slices.Clone(l.queue[first:]), 0
+	for i, d := range next {
+		if d.Kind != shardapi.RunEntries && d.Kind != shardapi.SkipEntries {
+			continue
+		}
+		// An entry of an earlier term may have been replaced. With the other's revision, it would pass for what clients have seen.
+		last := waiting.take(d.Through)
+		if last.Term != d.Through.Term {
+			break
+		}
+		if next[i].Through, n = last, i+1; last != d.Through {
+			break
+		}
+	}
+	return next[:n]
+}
+
+// issueAsBefore issues a followable directive with the revision that it had.
+func (l *ledger) issueAsBefore(d shardapi.Directive, waiting *unrun) {
+	switch d.Kind {
+	case shardapi.Witness, shardapi.BeginEra: // these are issued anew
+	case shardapi.SkipEntries:
+		l.skip(waiting.take(d.Through))
+	case shardapi.RunEntries:
+		l.issue(d)
+		l.ordered = waiting.take(d.Through)
+	default:
+		l.issue(d)
+	}
+}
+
+// reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order. Those that are not followable get new revisions.
 func (s *Store) reissue(l *ledger, waiting *unrun) {
 	old, r, shared := *l, l.claimed, l.shared()
 	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
@@ -282,6 +321,10 @@ func (s *Store) reissue(l *ledger, waiting *unrun) {
 	// If only its lost replicas had the next few, those may have added leases that are forgotten.
 	if first := old.leaseChanges.first(); shared+uint64(len(old.queue)) < old.issued && (first == 0 || first > shared+1 || old.lostThrough > shared) {
 		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
+	}
+	for _, d := range old.followable(*waiting) {
+		l.issueAsBefore(d, waiting)
+		shared = d.Number
 	}
 	for _, d := range old.remembered(s.neededBy(r, shared)) {
 		if d.Number <= shared {

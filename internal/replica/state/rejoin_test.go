@@ -236,8 +236,10 @@ func TestRecoveryKeepsWhatAnyGroupHolds(t *testing.T) {
 	}
 }
 
+// The lost replicas have logged the holder's revision, so the ordering group has let go of it.
 func TestARecoveredStripeKeepsTheOrderOfALocksKeys(t *testing.T) {
 	s := newStripedShard(t, 2)
+	s.elect()
 	s.settle()
 	s.stripes[0].commit(putCommand("holder", nil, 0))
 	survivor := s.stripes[0].disk()

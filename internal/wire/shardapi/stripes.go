@@ -197,6 +197,8 @@ type Claim struct {
 	ForgottenDelete int64
 	// KeepsLeaseTime is unset in the claims of earlier builds, whose renewal of leases could shorten one, and counted a freeze twice.
 	KeepsLeaseTime bool
+	// KeepsRevisions is unset in the claims of earlier builds, whose held entries all got new revisions.
+	KeepsRevisions bool
 }
 
 // Append appends the report's encoding to b.
@@ -219,8 +221,8 @@ func (p Report) Append(b []byte) []byte {
 		return append(b, 0)
 	}
 	b = p.Claim.Lineage.Append(appendList(appendList(b, p.Claim.Absences), p.Claim.Epochs))
-	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime {
-		b = codec.AppendBool(b, true)
+	if b = codec.AppendInt(b, p.Claim.ForgottenDelete); p.Claim.KeepsLeaseTime || p.Claim.KeepsRevisions {
+		b = codec.AppendBool(codec.AppendBool(b, p.Claim.KeepsLeaseTime), p.Claim.KeepsRevisions)
 	}
 	return b
 }
@@ -244,6 +246,7 @@ func ParseReport(b []byte) (Report, error) {
 			p.Claim.ForgottenDelete = r.Int()
 		}
 		p.Claim.KeepsLeaseTime = r.Len() > 0 && r.Bool()
+		p.Claim.KeepsRevisions = r.Len() > 0 && r.Bool()
 	}
 	return p, r.Err()
 }
