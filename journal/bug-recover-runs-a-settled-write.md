@@ -18,10 +18,17 @@ A second reader checked this, and mended one step: the leader first died at the 
 
 So this is the loss that the operator accepts. The peers' first entry of their term replaced *e*, and only they held it.
 
-| Option, none built | Why not |
+**The two histories, played.** `TestAnAcknowledgedWriteAndASettledOneLeaveTheSameDisk` runs both on the product's consensus, log and sessions, in the simulation.
+The leader syncs a put and loses power. Its last messages arrive, and the next leader acknowledges the put. Or they are lost, and a read settles it. Every file of the survivor has the same bytes in both.
+
+**Tried, and failed: dropping the end of the log.** A prototype replaced all that follows the commit index on the survivor's disk, before the recovery. It kept the settled put out, and lost the acknowledged one in every seed that had kept it.
+Then one client wrote without pause, all three replicas lost power, and the leader's disk alone was left. In 96 of 200 seeds the prototype kept fewer acknowledged writes than `recover` does. So it would trade a rare wrong answer for a common loss.
+
+| Other option, none built | Why not |
 |---|---|
-| Drop what the survivor does not know to be committed | Loses acknowledged writes: any that were in flight when it died, and all after the last commit index that reached its disk |
+| Ask the other replicas that answer | One that holds the next leader's first entry has the more current log, and is chosen already. Any other knows no more than the survivor |
+| Drop a write whose caller's deadline has passed | By the time of a recovery every write's has |
 | Also sync the commit index on a majority before each answer, and then drop the rest | Two rounds of syncs for every write, renewals too. And the survivor need not be in that majority, so it would still drop acknowledged writes that it holds |
 | Let the operator choose | They know no more than the disk does |
 
-**Test.** `TestRecoverRunsNoWriteThatAReadHasSettled`, marked as a known bug.
+**Test.** `TestRecoverRunsNoWriteThatAReadHasSettled`, marked as a known bug. An ordering group's survivor has [the same limit](bug-order-recovery-runs-a-settled-write.md).
