@@ -2,15 +2,19 @@ package etcdapi
 
 import (
 	"bytes"
+	"context"
 	"sync"
 	"sync/atomic"
 	"testing"
 
+	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3election/v3electionpb"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/encoding/protowire"
 
 	"example.com/keyspace.git/conformance/harness"
 )
@@ -66,4 +70,49 @@ func TestObserversOfLongNamesAreRefusedPastThePortsMemory(t *testing.T) {
 	must(t, client.Close())
 	observing.Wait()
 	handOver(t, cluster.Dial(nil, cluster.Endpoints("")[0]), "afterwards")
+}
+
+// fillMemory observes an election that has a leader, until the port has less than a megabyte left for that client.
+func fillMemory(t *testing.T, c *clientv3.Client, name string) {
+	t.Helper()
+	for _, padding := range []int{1_000_000, 30_000} {
+		request := &v3electionpb.LeaderRequest{Name: []byte(name)}
+		request.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 4, protowire.BytesType), make([]byte, padding)))
+		var err error
+		for err == nil {
+			var changes v3electionpb.Election_ObserveClient
+			if changes, err = elections(c).Observe(t.Context(), request); err == nil {
+				_, err = changes.Recv()
+			}
+		}
+		expectStatus(t, err, codes.ResourceExhausted)
+	}
+}
+
+func TestACampaignThatStandsIsNotRefusedForMemory(t *testing.T) {
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1}]"})
+	endpoint := cluster.Endpoints("")[0]
+	client, crowded := cluster.Dial(nil, endpoint), cluster.Dial(nil, endpoint)
+	_, err := campaign(within(t), client, "other", grant(t, client, 600))
+	must(t, err)
+	won, err := campaign(within(t), client, "e", grant(t, client, 600))
+	must(t, err)
+	var waiting errgroup.Group
+	lease := grant(t, client, 600)
+	patient, giveUp := context.WithCancel(t.Context())
+	defer giveUp()
+	waiting.Go(func() error {
+		_, err := campaign(patient, crowded, "e", lease)
+		return err
+	})
+	eventually(t, "a second in line", func() bool { return inLine(t, client, "e") == 2 })
+	fillMemory(t, crowded, "other")
+	_, err = elections(client).Proclaim(within(t), &v3electionpb.ProclaimRequest{Leader: won, Value: make([]byte, 1_400_000)})
+	must(t, err)
+	_, err = elections(client).Resign(within(t), &v3electionpb.ResignRequest{Leader: won})
+	must(t, err)
+	context.AfterFunc(within(t), giveUp)
+	if err := waiting.Wait(); err != nil {
+		t.Errorf("a campaign that was in line is told %v", err)
+	}
 }

@@ -30,6 +30,7 @@ type call struct {
 	stream   *rpc.Stream
 	request  etcdwire.Message
 	name     string // by which the port knows its steps
+	joined   bool   // it has put a key in a line, so only takeTurn may refuse it
 }
 
 func (c *call) kv() pb.KVClient { return pb.NewKVClient(c.conn) }
@@ -92,7 +93,7 @@ func (c *call) follow(key, end []byte, after int64, visit func(*pb.ResponseHeade
 				return whyCanceled(changes)
 			}
 			held := proto.Size(changes)
-			if !c.stream.Charge(held) {
+			if !c.stream.Charge(held) && !c.joined { // a waiter drops the changes at once
 				c.stream.Abort(rpctypes.ErrGRPCRequestTooManyRequests)
 			}
 			for _, change := range changes.Events {

@@ -73,6 +73,7 @@ func (c *call) takeTurn(value []byte) (*place, error) {
 	if err != nil {
 		return nil, err
 	}
+	c.joined = true
 	err = cmp.Or(c.awaitFirst(l, p), c.stream.Context().Err())
 	if err != nil && !errors.Is(err, concurrency.ErrSessionExpired) && !c.withdraw(p) {
 		err = rpctypes.ErrGRPCTimeout // a refusal would say that nothing was written
