@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -53,12 +54,16 @@ func counters(t *testing.T, client *clientv3.Client) (finish func()) {
 // startFleet founds a cluster on a, b and c, with its routers on a machine that no test disturbs.
 func startFleet(t *testing.T) (*fleet, *clientv3.Client) {
 	f := newFleet(t)
-	f.edit("machines:\n", "lanes: [{name: main, unified: true, machines: [edge]}]\nmachines:\n  - {name: edge, address: 127.0.0.1, runs: routers}\n")
-	run(t, f.Cluster, "plan", f.ConfigFile)
+	return f, f.Dial(nil, f.foundWithEdge("[{name: main, unified: true, machines: [edge]}]").Endpoints...)
+}
+
+func (f *fleet) foundWithEdge(lanes string) adminapi.Status {
+	f.edit("machines:\n", "lanes: "+lanes+"\nmachines:\n  - {name: edge, address: 127.0.0.1, runs: routers}\n")
+	run(f.t, f.Cluster, "plan", f.ConfigFile)
 	for _, name := range []string{"a", "b", "c", "edge"} {
 		f.start(name, "--init")
 	}
-	return f, f.Dial(nil, f.waitReady().Endpoints...)
+	return f.waitReady()
 }
 
 func (f *fleet) edit(from, to string) {
@@ -106,6 +111,17 @@ func (f *fleet) statusOn(name string) adminapi.Status {
 	status, err := host.Describe(f.t.Context(), filepath.Join(f.Dir, name))
 	check(f.t, err)
 	return status
+}
+
+// pidOnEdge waits for the cluster to be ready, and returns the process ID of a router on the machine named edge.
+func (f *fleet) pidOnEdge(id string) (pid int) {
+	f.t.Helper()
+	f.waitReady()
+	f.waitUntil(id+" to run", func() bool {
+		pid = harness.Find(f.statusOn("edge"), id).PID
+		return pid != 0
+	})
+	return pid
 }
 
 func (f *fleet) expectEmpty(name string) {
@@ -242,6 +258,65 @@ func TestGrowToFiveReplicasUnderLoad(t *testing.T) {
 	f.stop("a")
 	f.stop("b") // two of the first three
 	finish()
+}
+
+func TestARevokeReachesTheNewReplicasOfAShardThatItsRouterDoesNotServe(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit("shards: [leases]", "shards: [{name: leases, replicas: 1}]")
+	before := f.foundWithEdge("[{name: main, unified: true, machines: [edge]}, {name: rest, shards: [default], machines: [edge]}]")
+	revoke := func() {
+		t.Helper()
+		unified, rest := f.Dial(nil, before.Endpoints...), f.Dial(nil, harness.Shard(before, "default").Endpoints...)
+		lease, err := unified.Grant(patient(t), 3600)
+		check(t, err)
+		_, err = unified.Put(patient(t), leaseKey, "", clientv3.WithLease(lease.ID))
+		check(t, err)
+		f.waitUntil("the Revoke", func() bool {
+			_, err := rest.Revoke(patient(t), lease.ID)
+			return err == nil || errors.Is(err, rpctypes.ErrLeaseNotFound)
+		})
+		awaitCount(t, unified, leaseKey, 0)
+	}
+	revoke()
+	router := f.pidOnEdge("rest-a")
+	f.edit("replicas: 1", "replicas: 3")
+	f.change("apply")
+	if f.pidOnEdge("rest-a") != router {
+		t.Error("the growth restarted a router that does not serve the shard")
+	}
+	f.stop(harness.Find(before, "leases-1").Machine)
+	f.waitUntil("the others to commit", func() bool {
+		return !slices.ContainsFunc(f.statusOn("edge").Shards, func(s adminapi.ShardStatus) bool { return !s.Committing })
+	})
+	revoke()
+}
+
+func TestRoutersGiveWayOnceTheirMachineGetsAReplica(t *testing.T) {
+	t.Parallel()
+	skipWithoutProc(t)
+	f, _ := startFleet(t)
+	router := f.pidOnEdge("main-a")
+	f.edit(", runs: routers", "")
+	f.change("apply")
+	_, own := niceness(t, os.Getpid())
+	if _, most := niceness(t, router); most != own {
+		t.Errorf("on a machine with no replica, the router has niceness %d and not %d", most, own)
+	}
+	f.change("move-replica", "leases-1", "edge")
+	if f.pidOnEdge("main-a") != router {
+		t.Fatal("the move restarted the router")
+	}
+	want := min(own+topology.Normal.Policy().Nice, 19)
+	f.waitUntil("the router to give way", func() bool {
+		least, _ := niceness(t, router)
+		return least >= want
+	})
+	f.change("move-replica", "default-1", "edge")
+	f.waitReady()
+	if _, most := niceness(t, router); most != want {
+		t.Errorf("after a second move, the router has niceness %d and not %d", most, want)
+	}
 }
 
 func TestRecoverFromALogOlderThanTheGrowth(t *testing.T) {

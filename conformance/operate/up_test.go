@@ -156,30 +156,36 @@ func TestABadClusterFileStartsNothing(t *testing.T) {
 	expectStopped(t, c)
 }
 
-func TestClassesRunAtTheirPriority(t *testing.T) {
+func skipWithoutProc(t *testing.T) {
 	if _, err := os.Stat("/proc/self/task"); err != nil {
 		t.Skip("needs Linux's /proc")
 	}
+}
+
+// niceness returns the range of that of a process's threads.
+func niceness(t *testing.T, pid int) (least, most int) {
+	least, most = 20, -20
+	threads, _ := filepath.Glob("/proc/" + strconv.Itoa(pid) + "/task/*/stat")
+	for _, thread := range threads {
+		stat, err := os.ReadFile(thread)
+		if err != nil {
+			continue // it has ended
+		}
+		_, fields, _ := strings.Cut(string(stat), ") ")
+		nice, err := strconv.Atoi(strings.Fields(fields)[16])
+		check(t, err)
+		least, most = min(least, nice), max(most, nice)
+	}
+	return least, most
+}
+
+func TestClassesRunAtTheirPriority(t *testing.T) {
+	skipWithoutProc(t)
 	c := harness.Start(t, harness.Options{Config: "shards: [leases, events]"})
 	status := c.Status()
-	niceness := func(id string) (least, most int) {
-		least, most = 20, -20
-		threads, _ := filepath.Glob("/proc/" + strconv.Itoa(harness.Find(status, id).PID) + "/task/*/stat")
-		for _, thread := range threads {
-			stat, err := os.ReadFile(thread)
-			if err != nil {
-				continue // it has ended
-			}
-			_, fields, _ := strings.Cut(string(stat), ") ")
-			nice, err := strconv.Atoi(strings.Fields(fields)[16])
-			check(t, err)
-			least, most = min(least, nice), max(most, nice)
-		}
-		return least, most
-	}
 	for _, ids := range [][2]string{{"leases-1", "default-1"}, {"default-1", "events-1"}, {"leases-a", "events-a"}} {
-		_, favoured := niceness(ids[0])
-		if other, _ := niceness(ids[1]); other <= favoured && favoured < 19 {
+		_, favoured := niceness(t, harness.Find(status, ids[0]).PID)
+		if other, _ := niceness(t, harness.Find(status, ids[1]).PID); other <= favoured && favoured < 19 {
 			t.Errorf("a thread of %s has niceness %d, and one of %s has %d", ids[1], other, ids[0], favoured)
 		}
 	}

@@ -170,8 +170,10 @@ func (s *site) saveCluster() error {
 func (s *site) runs(m *topology.Machine) bool { return slices.Contains(s.Machines, m.Name) }
 
 // processes lists the processes that run from the site.
-func (s *site) processes() []topology.Process {
-	return slices.DeleteFunc(s.cluster.Processes(), func(m topology.Process) bool { return !s.runs(m.Machine) })
+func (s *site) processes() []topology.Process { return s.processesIn(s.cluster) }
+
+func (s *site) processesIn(c *topology.Cluster) []topology.Process {
+	return slices.DeleteFunc(c.Processes(), func(m topology.Process) bool { return !s.runs(m.Machine) })
 }
 
 func (s *site) argv(m topology.Process) []string {

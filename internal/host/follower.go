@@ -20,8 +20,8 @@ import (
 
 const followPoll = time.Second
 
-// A follower keeps a process in step with cluster.yaml. Replicas' moves and shares
-// of memory take effect at once; for anything else it can only say that a restart is due.
+// A follower keeps a process in step with cluster.yaml. Replicas' moves, shares of memory
+// and a lower priority take effect at once; for anything else it can only say that a restart is due.
 type follower struct {
 	site    *site // as the process started
 	self    topology.Process
@@ -32,13 +32,15 @@ type follower struct {
 	share   atomic.Pointer[replica.Share]
 	callers callers
 
-	mu     sync.Mutex
-	seen   os.FileInfo // of the file that latest came from
-	latest *topology.Cluster
+	mu       sync.Mutex
+	seen     os.FileInfo // of the file that latest came from
+	latest   *topology.Cluster
+	priority share.Priority
 }
 
 func newFollower(s *site, self topology.Process, log *slog.Logger) (f *follower, err error) {
 	f = &follower{site: s, self: self, log: log, seen: s.readAfter, latest: s.cluster, callers: callers{file: s.cluster, open: map[*caller]bool{}}}
+	f.giveWay(s.cluster)
 	f.program, _ = os.Stat(s.Executable) // nil if it has gone, which counts as old
 	f.machine, err = share.Measure(s.dir.path("data"))
 	f.takeShare(s.cluster)
@@ -74,6 +76,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 		f.log.Info("a replica moved", "replica", id, "to", latest.Replica(id).Address)
 	}
 	f.takeShare(latest)
+	f.giveWay(latest)
 	f.callers.follow(latest)
 	f.seen, f.latest = info, latest
 	return latest, nil
@@ -104,6 +107,12 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 		}
 	}
 	return report, nil
+}
+
+func (f *follower) giveWay(c *topology.Cluster) {
+	if err := f.priority.GiveWay(f.self.Class, f.site.processesIn(c)); err != nil {
+		f.log.Warn("the CPU priority could not be set", "error", err)
+	}
 }
 
 func (f *follower) takeShare(c *topology.Cluster) {

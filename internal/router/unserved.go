@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -20,9 +19,16 @@ type unserved struct {
 
 // reach returns a way to any shard, or nil if the router's file has none of that name.
 func (r *router) reach(name string) *shard {
-	planned := cmp.Or(r.cluster.Shard(name), r.cluster.Latest().Shard(name))
-	if s := r.shards[planned]; s != nil || planned == nil {
+	planned := r.cluster.Shard(name)
+	if s := r.shards[planned]; s != nil {
 		return s
+	}
+	// The first file follows its replicas' moves. But no restart tells it of new ones in a shard that is not served.
+	if latest := r.cluster.Latest().Shard(name); planned == nil || latest != nil && len(latest.Replicas) != len(planned.Replicas) {
+		planned = latest
+	}
+	if planned == nil {
+		return nil
 	}
 	u := &r.unserved
 	u.mu.Lock()

@@ -35,6 +35,7 @@ type builder struct {
 	*source
 	cluster *Cluster
 	groups  []*group // what is to be placed
+	local   bool     // a Local has overridden the file
 }
 
 // build checks s and places its processes. Relative paths in it start at dir.
@@ -49,7 +50,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 	} else if s.has(path{"tls"}) {
 		return nil, s.errorf(path{"tls"}, "tls is empty: give it `dir`, or `ca`, `cert` and `key`")
 	}
-	b := builder{source: s, cluster: &Cluster{
+	b := builder{source: s, local: local != nil, cluster: &Cluster{
 		followed:              new(atomic.Pointer[Cluster]),
 		Name:                  cmp.Or(s.Name, "keyspace"),
 		ID:                    s.ID,

@@ -52,7 +52,7 @@ func (b *builder) addLane(at path, e laneEntry) error {
 	machines, err := b.candidates(at, e.Machines, runsRouters)
 	class := cmp.Or(e.Class, laneClass(ports))
 	err = cmp.Or(err, b.checkName(at.to("name"), e.Name), b.checkClass(at.to("class"), class),
-		b.checkCount(at.to("routers"), e.Routers, maxRouters), b.checkCount(at.to("port"), e.Port, maxPort), b.checkLaneNames(at, e))
+		b.checkCount(at.to("routers"), e.Routers, maxRouters), b.checkLanePort(at, e), b.checkLaneNames(at, e))
 	if err != nil {
 		return err
 	}
@@ -68,6 +68,13 @@ func (b *builder) addLane(at path, e laneEntry) error {
 	}
 	b.groups = append(b.groups, g)
 	return nil
+}
+
+func (b *builder) checkLanePort(at path, e laneEntry) error {
+	if b.local { // it has been set aside, whatever the text says
+		return nil
+	}
+	return b.checkCount(at.to("port"), e.Port, maxPort)
 }
 
 func (b *builder) checkLaneNames(at path, e laneEntry) error {

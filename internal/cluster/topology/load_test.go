@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"os"
+	"path/filepath"
 	"reflect"
 	"strings"
 	"testing"
@@ -118,6 +120,30 @@ func TestEncodeLoadsAsTheSameCluster(t *testing.T) {
 		if !reflect.DeepEqual(again, c) {
 			t.Errorf("this loads as another cluster:\n%s", text)
 		}
+	}
+}
+
+func TestALocalClusterIgnoresTheFilesPorts(t *testing.T) {
+	name, local := filepath.Join(t.TempDir(), "cluster.yaml"), Local{Port: 4000, ID: "founded"}
+	load := func(text []byte) *Cluster {
+		t.Helper()
+		if err := os.WriteFile(name, text, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		c, err := LoadLocal(name, local)
+		if err != nil {
+			t.Fatal(err)
+		}
+		return c
+	}
+	want := load([]byte("{machines: [{name: a}], lanes: [{name: main, unified: true, routers: 1}]}"))
+	text := []byte("{port: 5000, machines: [{name: a, port: 6000}], lanes: [{name: main, unified: true, routers: 1, port: 3379, names: [etcd.example]}]}")
+	saved, err := mustParse(t, string(text)).Encode()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !load(text).SameLayout(want) || !load(saved).SameLayout(want) {
+		t.Error("a port in the file changed the layout")
 	}
 }
 

@@ -29,20 +29,29 @@ func anythingToProtect(processes []topology.Process) bool {
 	return slices.ContainsFunc(processes, func(m topology.Process) bool { return m.Kind == topology.ReplicaKind })
 }
 
-// TakeCPU applies a class's share to the calling process. A machine runs
+// TakeCores applies a class's limit to the calling process. A machine runs
 // many processes, and each would otherwise spin and collect on every core. A
 // GOMAXPROCS in the environment wins.
-func TakeCPU(class topology.Class, neighbours []topology.Process) error {
+func TakeCores(class topology.Class) {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), class.Policy().MaxProcs)))
+	}
+}
+
+// A Priority is how far the calling process has stepped back.
+type Priority struct{ nice int }
+
+// GiveWay lowers the priority to what a class has among its neighbours. It never raises it, which only root could.
+func (p *Priority) GiveWay(class topology.Class, neighbours []topology.Process) error {
 	policy := class.Policy()
 	nice := policy.Nice
 	if policy.Floods && crowded(neighbours, runtime.NumCPU()) {
 		nice = crowdedNice
 	}
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(max(2, min(runtime.GOMAXPROCS(0), policy.MaxProcs)))
-	}
-	if nice == 0 || !anythingToProtect(neighbours) {
+	if nice <= p.nice || !anythingToProtect(neighbours) {
 		return nil
 	}
-	return lowerPriority(nice)
+	by := nice - p.nice
+	p.nice = nice // also if it fails, which may be halfway
+	return lowerPriority(by)
 }
