@@ -210,14 +210,7 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 				}
 				resume()
 			case "copy cut off":
-				others := map[string]adminapi.Status{"b": f.statusOn("b"), "c": f.statusOn("c")}
-				signal := func(sig syscall.Signal) {
-					for name, status := range others {
-						f.signalMachine(status, name, sig)
-					}
-				}
-				signal(syscall.SIGSTOP)
-				resume := sync.OnceFunc(func() { signal(syscall.SIGCONT) })
+				resume := f.pauseMachines("b", "c")
 				defer resume()
 				f.startFrom(first, "a")
 				f.waitReadyOn("a", 1)
@@ -243,6 +236,21 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			}
 		})
 	}
+}
+
+// pauseMachines stops every process of some machines, until resume is first called.
+func (f *fleet) pauseMachines(names ...string) (resume func()) {
+	statuses := map[string]adminapi.Status{}
+	for _, name := range names {
+		statuses[name] = f.statusOn(name)
+	}
+	signal := func(sig syscall.Signal) {
+		for name, status := range statuses {
+			f.signalMachine(status, name, sig)
+		}
+	}
+	signal(syscall.SIGSTOP)
+	return sync.OnceFunc(func() { signal(syscall.SIGCONT) })
 }
 
 // runKeptCopy leaves only a running, from an old copy of its directory with the files that it has set aside.
