@@ -20,4 +20,4 @@ And after Ctrl-C or at the freeze's limit it sends no more, waits up to 5 s, or 
 
 **Cost.** Two new operations in the log. Two more Txns in the freeze if leases have ended. A kill or a lost link between those two costs a whole new copy.
 
-**What remains.** A late grant can bring an ended lease back, without keys.
+**What remains.** [Late grants](bug-a-late-grant-follows-an-export.md).

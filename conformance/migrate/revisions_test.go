@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const pod = "/registry/pods/ns/a"
@@ -19,10 +20,14 @@ var podLayouts = map[string]string{"whole": "shards: [pods]", "striped": "shards
 
 // firstHeard returns the first answer to a watch of pod from a revision, given that it is then put.
 func firstHeard(t *testing.T, client *clientv3.Client, from int64) clientv3.WatchResponse {
+	return firstHeardOf(t, client, pod, from)
+}
+
+func firstHeardOf(t *testing.T, client *clientv3.Client, key string, from int64) clientv3.WatchResponse {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 	defer cancel()
-	watch := client.Watch(ctx, pod, clientv3.WithRev(from))
-	must(client.Put(ctx, pod, "later"))(t)
+	watch := client.Watch(ctx, key, clientv3.WithRev(from))
+	must(client.Put(ctx, key, "later"))(t)
 	return <-watch
 }
 
@@ -43,6 +48,32 @@ func TestAWatchOfEtcdsLastChangeIsToldThatItIsGone(t *testing.T) {
 			if heard := firstHeard(t, ours, last+1); len(heard.Events) == 0 {
 				t.Errorf("a watcher that was up to date got the error %v", heard.Err())
 			}
+		})
+	}
+}
+
+func TestAWatcherThatHasSeenEtcdsLastRevisionGoesOn(t *testing.T) {
+	t.Parallel()
+	for _, cause := range []string{"override", "leases"} {
+		t.Run(cause, func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, podLayouts["whole"])
+			endpoint := cluster.StartEtcd(0)
+			old, from := cluster.Dial(nil, endpoint), []string{endpoint}
+			if cause == "override" {
+				from = []string{cluster.StartEtcd(bump), "--override", "/registry/pods/=" + endpoint}
+			}
+			key := map[string]string{"override": pod, "leases": "/services/a"}[cause]
+			for id := range clientv3.LeaseID(5) {
+				leased(t, old, id+1, 600, fmt.Sprint(key, id))
+			}
+			last := must(old.Get(t.Context(), key))(t).Header.Revision
+			succeed(t, cluster, append([]string{"import", "--cut-over", "--from"}, from...)...)
+			heard := firstHeardOf(t, cluster.Client(""), key, last+1)
+			if len(heard.Events) == 0 && heard.CompactRevision == 0 {
+				t.Fatalf("the watcher heard %+v", heard)
+			}
+			knownbug.Shows(t, "after an import, a watcher that is up to date is told that it was compacted", heard.Err())
 		})
 	}
 }
@@ -82,11 +113,17 @@ func TestAWatcherThatAnExportLeavesBehindIsTold(t *testing.T) {
 			endpoint := cluster.StartEtcd(bump)
 			ctx, cancel := context.WithTimeout(t.Context(), harness.Patience)
 			defer cancel()
-			watch := cluster.Client("").Watch(ctx, pod, clientv3.WithCreatedNotify())
-			<-watch
+			client, watches := cluster.Client(""), map[int64]clientv3.WatchChan{}
+			now := must(client.Get(ctx, pod))(t).Header.Revision
+			for _, from := range []int64{0, now + 1, now + 2, now + 10, 2 * bump} {
+				watches[from] = client.Watch(ctx, pod, clientv3.WithRev(from), clientv3.WithCreatedNotify())
+				<-watches[from]
+			}
 			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
-			if heard := <-watch; heard.CompactRevision == 0 || heard.CompactRevision >= bump {
-				t.Errorf("the watcher heard %+v", heard)
+			for from, watch := range watches {
+				if heard := <-watch; heard.CompactRevision == 0 || heard.CompactRevision >= bump {
+					t.Errorf("the watcher from revision %d heard %+v", from, heard)
+				}
 			}
 		})
 	}

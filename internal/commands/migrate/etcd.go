@@ -74,6 +74,7 @@ type etcd struct {
 	mark int64 // in an export, the revision at which this run wrote exportMark
 
 	members []*etcd // in an export, one for each endpoint
+	grants  grants
 	revokes revokes
 }
 

@@ -104,6 +104,10 @@ func Export(ctx context.Context, o Options) error {
 	if err := all(etcds.all, func(e *etcd) error { return e.checkNoRevokeIsLost(ctx) }); err != nil {
 		return err
 	}
+	if err := all(etcds.all, func(e *etcd) error { return e.awaitEarlierGrants(ctx, o.Etcds.TLS) }); err != nil {
+		return err
+	}
+	defer etcds.leaveGrants(ctx)
 	if o.CutOver && !m.cutOver {
 		if err := m.awaitImportedLeases(ctx); err != nil {
 			return err

@@ -121,11 +121,7 @@ func (l etcdLease) keepAlive(ctx context.Context, ttl int64) {
 
 // grant replaces an earlier run's lease of that ID if it has another TTL. The keys that go with it have yet to be compared.
 func (l etcdLease) grant(ctx context.Context, ttl int64) error {
-	create := func(ctx context.Context) (*pb.LeaseGrantResponse, error) {
-		reply, err := clientv3.RetryLeaseClient(l.in.Client).LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: l.id, TTL: ttl})
-		return reply, rpctypes.Error(err)
-	}
-	if _, err := call(ctx, l.in, create); !errors.Is(err, rpctypes.ErrLeaseExist) {
+	if err := l.in.grantLease(ctx, l.id, ttl); !errors.Is(err, rpctypes.ErrLeaseExist) {
 		return err
 	}
 	old, err := l.renew(ctx, ttl)
@@ -138,8 +134,7 @@ func (l etcdLease) grant(ctx context.Context, ttl int64) error {
 			return err
 		}
 	}
-	_, err = call(ctx, l.in, create)
-	return err
+	return l.in.grantLease(ctx, l.id, ttl)
 }
 
 // A shardLease is a lease with the shard that times it.
@@ -253,6 +248,9 @@ func (m *exporter) settle(ctx context.Context) error {
 // dropEndedLeases also deletes the keys that a shard was about to delete, since their lease had ended in another.
 func (m *exporter) dropEndedLeases(ctx context.Context) error {
 	return each(ctx, m.etcds.all, func(ctx context.Context, e *etcd) error {
+		if err := e.closeGrants(ctx); err != nil {
+			return err
+		}
 		listed, err := e.currentLeases(ctx)
 		if err != nil {
 			return err

@@ -37,17 +37,19 @@ const (
 	exportMark = "keyspace_export_key"
 	// revokesKey stands while that export has had no answer to a revoke.
 	revokesKey = "keyspace_export_revokes"
+	// grantsKey stands while it may have had none to a grant.
+	grantsKey = "keyspace_export_grants"
 )
 
 // staysBehind reports whether a key describes a store, and so means nothing in another.
 func (t *transfer) staysBehind(key []byte) bool {
-	return t.cluster.EveryShardKey(key) || string(key) == exportMark || string(key) == revokesKey
+	return t.cluster.EveryShardKey(key) || string(key) == exportMark || string(key) == revokesKey || string(key) == grantsKey
 }
 
 // stretches cuts all keys into ranges within which neither side changes hands.
 func (t *transfer) stretches() (ranges []shardapi.KeyRange) {
 	bounds := slices.Concat([][]byte{{0}}, t.from.bounds(), t.to.bounds())
-	for _, key := range append(t.cluster.EveryShardKeys(), exportMark, revokesKey) {
+	for _, key := range append(t.cluster.EveryShardKeys(), exportMark, revokesKey, grantsKey) {
 		bounds = append(bounds, []byte(key), []byte(key+"\x00"))
 	}
 	slices.SortFunc(bounds, bytes.Compare)

@@ -109,6 +109,10 @@ func (h *Hub) movedOut(ctx context.Context, compacted int64) (bool, error) {
 	moved, err := h.options.MovedOut(ctx)
 	if err == nil && !moved {
 		h.presentAt.Store(compacted)
+	} else if err == nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.goneAt = max(h.goneAt, compacted)
 	}
 	return moved, err
 }

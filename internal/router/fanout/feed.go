@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -137,6 +138,12 @@ func (h *Hub) poll(ctx context.Context) bool {
 		read.Partial = func(reply shardapi.Reply, recycle func()) { h.takePartial(p, reply, recycle) }
 	}
 	c, ok := h.readChanges(ctx, read, request)
+	if c.lost != 0 && !c.tooLarge { // the skip rouses every watcher, and by then goneAt must be known
+		if _, err := h.movedOut(ctx, c.lost); err != nil {
+			ok = false
+			pause.For(ctx, retryPause)
+		}
+	}
 
 	h.update(p, c, func() (woken []*watcher) {
 		if c.tooLarge && p.waits {

@@ -98,6 +98,7 @@ type Hub struct {
 	head   int64 // every interest's trail is complete from its since through head
 	known  int64 // the newest revision that a barrier has read
 	due    int64 // a revision that the shard had a tick ago or more; the feed is late if head is before it
+	goneAt int64 // the newest compaction revision at which the shard had moved out
 	ticks  int32
 	recent history
 	feed   feedState

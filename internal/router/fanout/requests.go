@@ -209,6 +209,7 @@ func (s *stream) newWatcher(r *request) (*watcher, error) {
 	w := &watcher{
 		id:       create.WatchId,
 		start:    create.StartRevision,
+		created:  r.barrier.revision,
 		stream:   s,
 		hub:      r.hub,
 		next:     cmp.Or(create.StartRevision, r.barrier.revision+1),

@@ -5,6 +5,7 @@ type watcher struct {
 	// Fixed at creation.
 	id       int64
 	start    int64 // the revision asked for; 0 for "now"
+	created  int64 // the shard's revision then
 	stream   *stream
 	hub      *Hub
 	interest *interest
@@ -64,6 +65,9 @@ func (h *Hub) advance(w *watcher, maxBytes int, runs []run) step {
 	}
 	in := w.interest
 	in.unpark(w)
+	if w.created < h.goneAt && h.goneAt <= w.start { // it waits for a revision that will never come
+		return step{runs: runs, compacted: h.goneAt}
+	}
 
 	t, through := &in.trail, h.head
 	switch l := in.loanFor(w.next); {
