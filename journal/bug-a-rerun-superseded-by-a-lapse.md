@@ -12,3 +12,5 @@
 Canceling the lapse there would leave the fence for good if the rerun were killed next.
 
 **Tests.** `TestAnExportsRerunOutlastsAnUnconfirmedFence`, `TestAFenceThatLapsesAsAnExportsRerunBegins`, `TestATakeOverPutsALapseOffAndKeepsIt`.
+
+**The second fix blinded the first test.** It held the rerun for 6 s, which the take-over's 10 s now outlasted, so it passed with the first fix taken out. An independent reader found that by trying it, and proposed a longer hold. It is now 16 s.

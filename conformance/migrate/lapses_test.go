@@ -62,7 +62,7 @@ func TestAnExportsRerunOutlastsAnUnconfirmedFence(t *testing.T) {
 	leaveFence(t, cluster, "events", shardapi.Fence{Level: shardapi.NoAccess}, 0)
 	leaveFence(t, cluster, lastStripe(t, cluster), shardapi.Fence{Level: shardapi.NoWrites}, lapse)
 	leaveFence(t, cluster, "leases", shardapi.Fence{Level: shardapi.NoWrites}, lapse)
-	lapsed := time.Now().Add(lapse + time.Second)
+	lapsed := time.Now().Add(lapse + 11*time.Second) // the take-over puts it off by 10 s
 	slow := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("Txn") {
 			time.Sleep(time.Until(lapsed))
