@@ -39,7 +39,7 @@ request still waits for the feed.
 ## One large value marks a quiet range as busy
 
 [The independent check](checking-the-relay.md) found that the mark never ends while the feed is late, so a quiet watcher that once got 600 KB falls behind with the flood's, and may be told to list again.
-It misses nothing silently. Two tries failed before [the fix](bug-a-burst-marks-a-quiet-range.md):
+It misses nothing silently. Two tries failed before [the fix](bugs/a-burst-marks-a-quiet-range.md):
 
 | Tried | Result |
 |---|---|

@@ -29,4 +29,4 @@ and a router that forgets that a write is in doubt.
 - A Campaign wins with the value of an earlier one, with the same lease, that was given up and landed after it: 3 times.
 - An Observe's header has the revision of a batch of changes, at which its value has already been replaced: 12,472 times. etcd's Observe passes on its watch's header too.
 
-**Found on the way.** [A Campaign that was refused for memory could win](bug-a-campaign-refused-for-memory-wins.md). That takes a port whose 1 GiB is full, so it is unlikely to be the same finding.
+**Found on the way.** [A Campaign that was refused for memory could win](bugs/a-campaign-refused-for-memory-wins.md). That takes a port whose 1 GiB is full, so it is unlikely to be the same finding.

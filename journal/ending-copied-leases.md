@@ -45,9 +45,9 @@ rather than ended: a client may have put keys on it since, and late is better th
 The audit ran every 30 s, and for that long a restored shard took writes on a lease that no longer existed. It now runs when the holder
 or a lender has a new leader, which a restore or recovery always brings, and once a minute for an adoption that was in flight.
 
-That audit ran only in the background, which [was not enough](bug-copies-outlive-a-recovery.md).
+That audit ran only in the background, which [was not enough](bugs/copies-outlive-a-recovery.md).
 
 A backup now takes lenders last. Before, a lease granted between the two shards' moments was lost, and its keys with it.
 
 **Left as it is.** If a recovery of the lender brings back a lease whose copy had already ended, that shard refuses the lease for ten
-minutes with `lease not found`. Nothing is lost, and the lease had ended once. [It was fixed later](bug-a-revived-lease-is-refused.md).
+minutes with `lease not found`. Nothing is lost, and the lease had ended once. [It was fixed later](bugs/a-revived-lease-is-refused.md).

@@ -27,7 +27,7 @@ So suppose some start S between that one and this one took part in Raft, and tak
 2. *By all replicas' reports.* Every keeper answered S.
 3. *By a welcome.* The leader heard S, then won a term, then committed in it on a quorum Q without R. There are n − 1 other voters, |K| ≥ q − 1 and |Q| ≥ q, and 2q > n, so a keeper is in Q. It learnt of a leader that was
    elected after its token was drawn, and dropped the token before it acknowledged. This holds if S had an empty or older disk and knew nothing of K.
-4. *By the operator.* `vouch` [waits until a token is gone](bug-a-seal-worked-twice.md). `recover` is outside the claim: it changes the history, and a token counts only within the seal's, so what remains is a keeper
+4. *By the operator.* `vouch` [waits until a token is gone](bugs/a-seal-worked-twice.md). `recover` is outside the claim: it changes the history, and a token counts only within the seal's, so what remains is a keeper
    that missed the whole recovery and then meets the sealed copy.
 
 Case 3 counts on one set of voters. R seals, and a keeper gives a token, only with the same number of voters, no learner, and no unapplied change in its log. The first step of any later change is committed without R, so by a keeper,

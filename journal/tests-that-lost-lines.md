@@ -37,4 +37,4 @@ The new leaders' first bound, half of the reserve, cannot come back while that b
 | `cmd/keyspace/imports_test.go` | It allows the imports of the new packages, and two more of `traffic` and `adminapi` |
 
 Among the newer tests, the limit of `TestWritesGoOnWhenTheLeaderCannotHearItsRouters` went from 1 s to 4 s, and is 1 s again.
-The test of a restore with a slow clock repeats one write until a router has moved the revisions on, as [that fix](bug-restore-with-a-slow-clock.md) allows.
+The test of a restore with a slow clock repeats one write until a router has moved the revisions on, as [that fix](bugs/restore-with-a-slow-clock.md) allows.

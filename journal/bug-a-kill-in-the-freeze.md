@@ -1,24 +1,0 @@
-# A move that was killed in its freeze left no store in service
-
-**Found by** the test that kills moves, when they were [first built](moving-in-and-out.md). Renewals were refused until somebody ran the command again.
-
-**Cause.** A fence stayed for good, since one that lifts itself could do so beside a target that has opened.
-
-**Fix for an export.** The shard's log decides. The fence lapses after 22 s, and the same step supersedes its run. The cutover is a later entry that confirms the fence, and is refused after a lapse.
-So either the fence lifts and the run cannot cut over, or it stays. A split uses the same lapse.
-
-**Fix for an import.** etcd's alarms have no time limit, so something must be alive to lift one, and the supervisors have no way into etcd. Before it fences, the command starts a second process, in a session of its own, and holds a pipe to it.
-It writes a byte there before its first step of opening. If the pipe ends without one, no shard can have opened, and that process lifts the alarm.
-
-**What remains.**
-
-- An import whose machine dies, or whose whole control group is killed, leaves etcd fenced. So does one that is paused, until it goes on. `TestAnImportWhoseMachineIsLostInItsFreeze` shows the first.
-- A kill after the decision leaves the source fenced, and must: only the operator can move the clients.
-- Each shard decides for itself. A kill between two shards' confirmations leaves some fenced for good. The rerun fences the others again, and copies what they took.
-
-**Tests.** `TestAnExportThatIsKilledInItsFreezeLeavesTheClusterInService`, `TestAnImportThatIsKilledInItsFreezeLeavesEtcdInService`, `TestAFenceEitherLapsesOrIsConfirmed`.
-
-**A second reading.** The kill after the decision is a proof, unless a move may be taken back: no survivor can tell whether the operator has heard, and moved a client.
-The lost machine is one too, as long as only the command has etcd's credentials. etcd does three things by the clock: it expires leases, compacts, and expires tokens. None of them allows a write that was refused, so only a request can lift a fence.
-On etcd 3.7.4, a key with a lease of 2 s was still there 6 s after the alarm went up, so not even a sign of the command's death can appear in etcd.
-A stand-by on another machine could send that request, once it had superseded the run in every shard and found none open. That means handing etcd's credentials to the supervisors, and was not built. Repeating the command on any machine does the same.

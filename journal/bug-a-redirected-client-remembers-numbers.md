@@ -1,49 +1,0 @@
-# A client that was redirected to an export's etcd remembered numbers
-
-**Found by** a reading of [the fix for the order of keys](bug-an-export-loses-the-order-of-keys.md), whose file has the first attempts.
-
-## A waiter got a lock that was held
-
-**How it showed.** A `Lock` and a `Campaign` that stalled between their Txn and their first Get, and were redirected meanwhile, both succeeded beside the holder.
-
-**Cause.** They ask for keys that are older than their own key's revision in the cluster. etcd has none.
-
-**Fix** (`export_waiters.go`). The export keeps the names of the keys of clientv3's mutex, election and read-write lock. If one lock has two, and they are not all readers', it refuses:
-before the fence, and again in the freeze, when nobody can join. A lone key's owner is right to go ahead.
-
-Nothing tells a candidate from a service that registers under its lease's ID. A waiter has a watch, but the stalled one has none yet. So the operator can name such a prefix in `--will-restart`.
-
-**Cost.** Stand-bys must be stopped for the cutover, or their prefix named. A lock with one of a longer name counts as waiting, whichever came first.
-
-**Limits.** A lock that names its keys in another way is not noticed. A run that finishes an interrupted cutover only names the waiters, since some shards are closed for good.
-
-**Tests.** `TestAnExportDoesNotCutOverPastAWaiter`, `TestWhichLocksMayHaveAWaiter`. The first fails on a build of 1b3e25a, which cuts over past the waiter and exits 0.
-
-## A swap by version succeeded on a stale read
-
-**How it showed.** A key at version 5 was at version 2 in etcd, so a client that had read version 2, 3, 4 or 5 would find it again, with a later value.
-
-**Cause.** etcd's API raises a version only by one, with a put, and a Txn takes each key once.
-
-**Fix** (`export_versions.go`). Between a key's two turns, its creation and its last change, the export puts it with no value as often as it takes to reach the shard's version. Those puts need no order, so 128 keys share a Txn, and 64 Txns go at once.
-A version may end higher, since a round writes a changed key twice. A stale swap fails then too. A rerun takes a key with too low a version for one that is out of order.
-
-Nothing bounds a version, so the export refuses a round of over a million such puts. Keys under `--will-restart` need none. Neither do Kubernetes' objects, which kube-apiserver swaps by revision.
-
-**Cost.** etcd repeats every put that a live key has had, without the value. Each round also reads its keys in etcd.
-
-**Tests.** `TestNoVersionGoesBackInAnExport`, `TestVersionsThatAreOutOfReachAreRefused`. The tests of a move there and back now compare versions too.
-The first fails on a build of 1b3e25a, which has no `--will-restart`. With that flag left out, it fails since keys at versions 10, 13 and 5 come out at 3, 4 and 2.
-
-## Four faults of those two fixes
-
-An independent test of exports found them, with no fault injected.
-
-- **A resumed leader hid its waiter,** and the election got two leaders. After `ResumeElection` with a new session, the key has another lease than it is named for. Now any leased key whose name ends in 8 to 16 hex digits counts as one that a candidate may wait for. Taking shorter ones too refused plain numbered keys in `TestAnExportKeepsTheOrderOfRevisions`, so those have [a narrower rule](bug-a-resumed-leader-with-a-short-name.md). Test: `TestWhichLocksMayHaveAWaiter`.
-- **170 new keys a second, each put three times, outpaced an export.** Each key's version put cut the batch of turns, and cost two serial commits. Up to 32 such puts are now turns themselves, if the key's last change is within 16 turns of its creation. Test: `TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd`.
-- **A calm store of 5,000 keys at version 190 was refused.** The first round's time went on past versions, and was taken for the pace. A first round with more version puts than keys is no longer judged, so a store that is truly outpaced may be refused later.
-- **A hot key's refusal named a quiet prefix.** Each key counted once. Now each of the last round's version puts counts too, and if those prevail the refusal offers `--will-restart`. Test of the last two: `TestOnlyPutsForVersionsAfterTheFirstRoundCountAgainstTheirKeys`.
-
-**Checked** by undoing each part of those four fixes in turn. The tests missed five changes: the ordering's call of `asTurns`, its bound of 16 turns, the judging of a first round with few version puts,
-an offer of `--will-restart` in every refusal, and counting earlier rounds' puts. `TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd` now runs the ordering itself.
-With `TestKeysThatChangeLongAfterTheirCreationGetTheirVersionsSideBySide` and `TestPutsForVersionsThatAreFewOrPastDoNotCount`, each of them fails a test.

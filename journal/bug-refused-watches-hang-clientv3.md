@@ -1,24 +1,0 @@
-# Two refused watches could hang clientv3
-
-**Found by** a test of splits, which [hung once](a-new-shard-later.md). etcd's refusals hang that client too, but Keyspace refuses watches that etcd takes.
-
-**Cause.** clientv3 3.7.4 forgets a refused watch before that watch's goroutine has reported back. If the stream's last watch ends first, the stream stops listening, and it and `Close` wait for ever.
-
-| Answer, judged by reading the client | Verdict |
-|---|---|
-| Create, then cancel with a reason | It drops the reason, so the caller sees a closed channel and no error |
-| Create, then cancel as compacted | The caller is told to list again, for ever, and not why |
-| End the stream with the error | Cannot hang, but the stream's sound watches end with it, also those that the client has yet to send |
-| Refuse the first, and end the stream at the second | The same race as before |
-| **Refuse as etcd does, and on a stream without watches answer the next creation after 100 ms** | Built |
-
-Only a refusal or the stream's end gives the caller a reason, and the client sends nothing when a refused watch has reported. So no answer gives the error, spares the other watches and rules the race out.
-The pause widens the time that the goroutine has from one round trip to 100 ms.
-
-**Test.** `TestWatchesThatAreRefusedTogetherAllGetTheirError` refuses up to 2,000 pairs. Before, 12 of its 50 callers hung. With the pause, none of 10,000 pairs did.
-
-**Left.** A client that stalls for 100 ms at that point, or whose caller ends the stream's last other watch at the moment of a refusal, can still hang.
-`TestAWatchThatIsRefusedAsTheLastOtherEndsGetsItsError` shows the second, as a known bug, with Keyspace and with etcd. It ends the other watch within 2 ms of the request.
-In five runs all 16 callers hung, within 1,143 to 1,877 tries with Keyspace and 880 to 2,112 with etcd. Their goroutines were in the stream's `wg.Wait` and in the send to `closingc`, as above.
-
-**Cost.** 100 ms for each refusal in a row, on a stream that has no watch.

@@ -1,0 +1,41 @@
+# An import with a forgotten override left a resource behind
+
+**Found by** a [review of the manual's caveats](../caveats-that-admitted-harm.md). Only four resources were looked for.
+
+**Fix.** Where the apiservers are pods, as under kubeadm, their flags are in etcd. The import reads the overrides there, and refuses one that it was not given, even if the main etcd has old keys of that resource.
+It also expects what every apiserver creates, and what a cluster with a controller manager has, Secrets among them.
+
+**Still open** for a rarer resource, where the apiservers are no such pods. No check of etcd can close it: a control plane that has no CronJobs and one that keeps them elsewhere leave the same keys in the etcd that was named.
+Refusing every empty resource was rejected, since most clusters have dozens, and the operator would paste the list back unread.
+
+**Tests.** `TestAnOverrideInAnApiserversPodMustBeNamed`, and `TestAClusterInUseMustHaveItsUsualResources`, which also shows what is open.
+
+**Cost.** A control plane that really has no Secrets or Deployments needs them in `--empty`.
+
+**A second reading.** It is a proof for a command that reads only the etcds that it is given: the two control planes give it the same input, and need different answers.
+It does not cover one that also asks the apiservers. That would need their credentials, and was not tried.
+
+## Other objects as evidence
+
+The proof holds only for a resource that nothing in the named etcd refers to. The worst cases are referred to: with the StatefulSets left behind, the garbage collector would delete their pods.
+
+**Fix** (`import_dependents.go`). If there is no CronJob, DaemonSet, Job, StatefulSet or PersistentVolume, the import reads the objects that would depend on one: Jobs, ControllerRevisions, Pods and claims.
+An owner reference or a bound claim makes it refuse. That comes before the copy, so the same cluster takes the corrected command.
+With the apiservers and controller manager of Kubernetes 1.34, it named each of the five when its etcd was left out, and passed with the overrides given.
+
+**Test.** `TestAResourceThatOtherObjectsDependOnMustBeThere`, which fails without it.
+
+**Cost.** One more reading of the Pods in a cluster with no Job, and likewise for the others. A refusal while the last Job's pods are still being deleted, which a repeat or `--empty` ends.
+
+**Still open** for what nothing refers to, such as NetworkPolicies or a CronJob with no Job. Also where the dependents are encrypted, stored as JSON or in the forgotten etcd too, or the main etcd has old keys of the resource.
+
+An independent review then left the ControllerRevisions in the forgotten etcd too. The import cut over, and the garbage collector deleted the StatefulSet's pod.
+Now a pod of a DaemonSet or StatefulSet shows that ControllerRevisions exist, and those show their owner once they are named. That costs a reading of the Pods only in a cluster with no ControllerRevision.
+The test has a case for each row of the table.
+
+**Rejected,** without being built.
+
+- Looking for DaemonSets and StatefulSets in the Pods: every cluster with no StatefulSet would read them once more.
+- ReplicationControllers as owners: few clusters have one, so nearly every import would read its Pods once more.
+- Events: they outlive their objects by an hour.
+- etcd's watchers: an apiserver watches each resource in the etcd that holds it, but the metrics give only their number.

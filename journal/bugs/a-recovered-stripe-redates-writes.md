@@ -1,0 +1,36 @@
+# A recovered stripe gives its last writes new revisions
+
+**Fixed for a survivor that has missed nothing, and otherwise open. Found by** an independent test of the operator's tools.
+
+**How it showed.** A stripe's replica is killed just after it has acknowledged a Lock, the other two disks are lost, and `recover` uses it. With real processes the holder's key went from create revision 6 to 9, past a waiter's 7.
+Killed 2 s later, it kept its revision. That run's waiter had given up, so two holders at once were not seen, but they follow from the order.
+A swap on the old revision fails. None passes wrongly, by reading: the new revision is above every one issued.
+
+**Cause.** A write's revision reaches the stripe's log with a later entry. `reissue` ran every entry that the survivor only held at a new revision, even if the ordering group still had the directive with the old one.
+
+**Fix.** If the ledger's queue still has the survivor's next directive, the rejoin issues those directives as they were, up to the last that runs an entry which the survivor holds (`followable`).
+The stripe then does just what its lost replicas would have, with range deletes and ends of leases in their places and at their revisions. A survivor that holds only the start of a block gets the start of its revisions.
+That answers [the earlier objection](stripe-recovery-undoes-a-range-delete.md), that a survivor's entries may not fit the blocks. The claim says which rule applies, so earlier logs replay as they ran.
+
+An old revision on another value would let a swap pass wrongly, which is worse than a new revision. So these still get new ones:
+
+| Entries | Why |
+|---|---|
+| Of an earlier term than their directive names | A later leader may have replaced them |
+| Of a survivor that has not followed a directive of the ledger's epoch | Two recoveries can give the same term to different entries |
+| All, if the ordering group is recovered too | Its survivor's last directives may never have been committed, and a later leader may have given other revisions |
+
+**What is left, and why no rule for the recovery mends it.** The queue lets go of a directive once a majority of the stripe has logged it, so the case that was first seen remains if the peers ran on.
+`TestTwoOrdersOfALocksKeysLeaveTheSameDisks` plays two histories. Three stripes each hold one write, and the third's is refused. They report in one order or the reverse, so key `a` gets revision 2 or 4, and `b` gets 3.
+Afterwards the survivor's snapshot, the other stripes' and the ordering group's have the same bytes in both. Once logs are cut, nothing else is left, yet `a` holds the lock in one history and waits in the other.
+
+**Tried, and not kept: a longer record.** Keeping the queue until every replica has logged it makes the marked test pass. But with one replica away it grows with every commit, and it broke both tests of the ordering group's bounds
+(`TestLongRangeDeletesDoNotPileUp`, `TestAnOrderingGroupKeepsOnlyAPageOfWhatEveryReplicaHas`). A separate list with a limit was not built. It would add work to every report and a record to snapshots, and only narrow the case:
+at about 23 bytes for a directive, 8 MiB covers some 360,000 commits. No record helps when the ordering group's survivor has missed the directive too, since no disk then has the revision.
+A survivor that is behind may also lack the holder's key outright, with the same outcome.
+
+**Tests.** `TestARecoveredStripeKeepsTheRevisionsThatItsPeersHadNotLogged`, and with real processes `TestRecoverOfAStripeKeepsTheRevisionOfItsLastWrite`. `TestARecoveredStripeKeepsTheOrderOfALocksKeys` is marked, for what is left.
+A throwaway test played 1,500 random histories under both rules, with repeated recoveries, deposed leaders, exclusions, leases and range deletes. No key ever had two values at one revision.
+Four ended with other keys. In those the stripe now had a range delete as it was first issued, so it could pass that on when the ordering group was recovered later.
+
+**Cost.** One byte in a claim. Nothing changes outside a recovery.

@@ -1,0 +1,32 @@
+# After an import, etcd answers until it is stopped
+
+**Found by** a [review of the import](../what-import-did-not-check.md). It confirms keep-alives that Keyspace does not count, and serves old keys to an apiserver that was missed. **Still open.**
+
+**Cause.** The alarm stops only what passes through etcd's log.
+
+**Tried**, on a fenced etcd 3.7.4:
+
+| Attempt | Result |
+|---|---|
+| Revoke its leases | Refused by the alarm. Without the alarm it would delete their keys |
+| Add a root user and turn Auth on | Reads and keep-alives are refused. An open watch stays open and silent. But `alarm disarm` is refused too |
+
+Auth would trade this bug for two promises: that etcd's data can still be read, and that `etcdctl alarm disarm` is the way back. It also does nothing against clients that etcd already knows as users. So it was not built.
+Stopping etcd, the last step of the move, has the same effect.
+
+**Test.** `TestAClientThatStaysOnEtcdHearsOfNoChange`, marked as expected to fail.
+
+**Tried again,** on a fenced etcd 3.7.4 of one member, with a watch of `etcdctl` open:
+
+| Attempt | Linearizable get | Serializable get | Keep-alive | Open watch | Way back |
+|---|---|---|---|---|---|
+| Compact, to end watches | Served | Served | Confirmed | Stays | The alarm refuses the Compact |
+| Remove the member | Served | Served | Confirmed | Stays | etcd refuses the removal |
+| Add a voter that does not exist | Times out | Served | No answer | Ends | `alarm disarm` times out too |
+| Turn Auth on | Refused | Refused | Refused | Stays, silent | `auth disable` with the password, then `alarm disarm` |
+
+None ends all four. `NOSPACE` adds nothing, since by etcd's code alarms only wrap the applier, which neither a read nor a keep-alive passes.
+Deleting the keys and leases would end the wrong answers, and the data to go back to.
+
+So this is a proof only for as long as both promises stand. A read that an operator can make of etcd's data is one that a missed client can make, unless Auth tells them apart, and then the way back needs a password.
+Auth is the part of a fix that is left to build, for etcds that have none. It would have to go on before the shards open, and be undone by a call-off and by the stand-by.
