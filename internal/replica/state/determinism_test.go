@@ -247,5 +247,5 @@ func TestRestoreRefusesCutAndForeignSnapshots(t *testing.T) {
 	}
 	snapshot[len(snapshotMagic)] = 9
 	_, err := Restore(bytes.NewReader(snapshot))
-	same(t, "error", fmt.Sprint(err), "restore state: snapshot has format 9, and this build reads only formats 1 to 4")
+	same(t, "error", fmt.Sprint(err), "restore state: snapshot has format 9, and this build reads only formats 1 to 5")
 }

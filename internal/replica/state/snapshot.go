@@ -27,7 +27,7 @@ const (
 	snapshotMagic   = "keyspace state\n"
 	firstFormat     = 1
 	firstLeanFormat = 2
-	currentFormat   = 4
+	currentFormat   = 5
 
 	blockLengthBytes = 4
 	blockBytes       = mvcc.StepBytes

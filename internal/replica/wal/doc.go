@@ -19,7 +19,7 @@
 //
 //	checksum u32 | magic [8] | version | cluster | shard | replica | zeros
 //
-// Segments of versions 2 to 4 are laid out alike, and differ in what their
+// Segments of versions 2 to 5 are laid out alike, and differ in what their
 // entries may mean. The newest segment takes this build's version before this
 // build stores an entry or a peer's snapshot, and no sooner.
 //

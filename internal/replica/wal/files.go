@@ -35,7 +35,7 @@ func (id Identity) anyReplica() Identity { return Identity{Cluster: id.Cluster, 
 
 const (
 	// formatVersion is that of segments. Raise it when entries gain a meaning, so that older builds refuse them.
-	formatVersion   = 4
+	formatVersion   = 5
 	snapshotVersion = 2 // the state inside has a version of its own
 
 	headerBytes  = disk.SectorBytes

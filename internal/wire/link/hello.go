@@ -13,7 +13,7 @@ import (
 )
 
 // Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 8
+const Version = 9
 
 const (
 	magic         = "keyspace"
