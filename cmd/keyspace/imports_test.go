@@ -79,6 +79,15 @@ var mayImport = map[string]string{
 	"tenants":     "adminapi purge",
 	"drill":       "host purge rpc",
 
+	// The gateway, which is a program of its own.
+	"apicall":  "admission",
+	"identity": "trust",
+	"room":     "",
+	"gate":     "admission",
+	"front":    "identity quick",
+	"upstream": "apicall identity pause",
+	"gateway":  "front gate room upstream",
+
 	// For tests.
 	"knownbug":   "",
 	"randomreq":  "",
@@ -142,10 +151,10 @@ func TestReplayablePackagesReadNoClockAndDrawNoDice(t *testing.T) {
 	}
 }
 
-func TestTheProgramLinksNoEtcdServerAndNoTestCode(t *testing.T) {
+func TestTheProgramLinksNoEtcdServerNoKubernetesAndNoTestCode(t *testing.T) {
 	for path := range strings.FieldsSeq(goList(t, "-deps", ".")) {
 		name, internal := internalName(path)
-		if strings.HasPrefix(path, "go.etcd.io/etcd/server/") || internal && (name == "simulation" || name == "randomreq" || name == "knownbug") {
+		if strings.HasPrefix(path, "go.etcd.io/etcd/server/") || strings.Contains(path, "k8s.io/") || internal && (name == "simulation" || name == "randomreq" || name == "knownbug") {
 			t.Errorf("the program links %s", path)
 		}
 	}
