@@ -89,7 +89,7 @@ func savedLean(dir string) bool {
 		return false
 	}
 	snapshot, _ := os.ReadFile(names[len(names)-1])
-	return bytes.Contains(snapshot, []byte("keyspace state\n\x04\x01"))
+	return bytes.Contains(snapshot, []byte("keyspace state\n\x05\x01"))
 }
 
 // A start checks the snapshot only as it loads it.
