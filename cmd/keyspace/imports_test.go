@@ -78,6 +78,7 @@ var mayImport = map[string]string{
 	"migrate":     "adminapi livecopy",
 	"tenants":     "adminapi purge",
 	"drill":       "host purge rpc",
+	"kubelets":    "drill",
 
 	// The gateway, which is a program of its own.
 	"apicall":  "admission",

@@ -1,0 +1,65 @@
+package plane
+
+import (
+	"context"
+	"os"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"example.com/keyspace.git/internal/testkit/drill/record"
+)
+
+// Nodes is the role of this process, which plays the kubelets.
+const Nodes Role = "nodes"
+
+// A Meter reads the CPU time and the memory of the processes that ran when it was made.
+// Where there is no /proc it sees none.
+type Meter struct {
+	roles map[int]Role
+	used  map[int]float64 // CPU seconds at the last reading
+}
+
+// Meter returns a Meter that counts from now.
+func (p *Plane) Meter(ctx context.Context) (*Meter, error) {
+	m := &Meter{roles: map[int]Role{os.Getpid(): Nodes}, used: map[int]float64{}}
+	for _, process := range p.processes.started {
+		m.roles[process.Pid] = process.role
+	}
+	if p.options.Etcd == "" {
+		status, err := p.keyspaceStatus(ctx)
+		if err != nil {
+			return nil, err
+		}
+		for _, shard := range status.Shards {
+			for _, replica := range shard.AllReplicas() {
+				m.roles[replica.PID] = Store
+			}
+		}
+		for _, router := range status.Routers {
+			m.roles[router.PID] = Store
+		}
+	}
+	m.Read()
+	return m, nil
+}
+
+// Read returns each role's CPU time since the last call, and its memory.
+func (m *Meter) Read() map[string]record.Usage {
+	usage := map[string]record.Usage{}
+	for pid, role := range m.roles {
+		process, err := procfs.NewProc(pid)
+		if err != nil {
+			continue
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			continue
+		}
+		sum := usage[string(role)]
+		sum.CPU += time.Duration((stat.CPUTime() - m.used[pid]) * float64(time.Second))
+		sum.ResidentBytes += int64(stat.ResidentMemory())
+		usage[string(role)], m.used[pid] = sum, stat.CPUTime()
+	}
+	return usage
+}

@@ -1,0 +1,115 @@
+package plane
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+
+	"k8s.io/client-go/rest"
+
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+// startStore returns the flags by which an apiserver reaches the store.
+func (p *Plane) startStore(ctx context.Context) ([]string, error) {
+	if p.options.Etcd != "" {
+		return p.startSplitEtcd(ctx)
+	}
+	return p.startKeyspace(ctx)
+}
+
+func storeTLSFlags(ca string, client pair) []string {
+	return []string{"--etcd-cafile=" + ca, "--etcd-certfile=" + client.cert, "--etcd-keyfile=" + client.key}
+}
+
+func (p *Plane) keyspaceDir() string { return p.path("keyspace") }
+
+// startKeyspace uses the command line alone, so that it works for other builds too.
+func (p *Plane) startKeyspace(ctx context.Context) (_ []string, err error) {
+	program, file, certs := p.options.Keyspace, p.path("cluster.yaml"), p.path("certs")
+	var layout []byte
+	if p.options.ClusterFile != "" {
+		if layout, err = os.ReadFile(p.options.ClusterFile); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.WriteFile(file, append(layout, "\ntls: {dir: certs}\n"...), 0o600); err != nil {
+		return nil, err
+	}
+	if _, err := output(ctx, program, "certs", "--config", file, "--out", certs); err != nil {
+		return nil, err
+	}
+	if err := p.processes.start(Store, program, "up", "--config", file, "--dir", p.keyspaceDir(), "--port", "0"); err != nil {
+		return nil, err
+	}
+	if err := p.processes.await(ctx, Store, p.keyspaceReady); err != nil {
+		return nil, err
+	}
+	flags, err := output(ctx, program, "kube-flags", "--dir", p.keyspaceDir())
+	client := trust.Files(certs, trust.Client, "kube-apiserver")
+	return append(strings.Fields(string(flags)), storeTLSFlags(client.CA, pair{client.Cert, client.Key})...), err
+}
+
+func (p *Plane) keyspaceStatus(ctx context.Context) (status adminapi.Status, err error) {
+	text, err := output(ctx, p.options.Keyspace, "status", "--json", "--dir", p.keyspaceDir())
+	if err == nil {
+		err = json.Unmarshal(text, &status)
+	}
+	return status, err
+}
+
+func (p *Plane) keyspaceReady(ctx context.Context) error {
+	status, err := p.keyspaceStatus(ctx)
+	if slices.ContainsFunc(status.Shards, func(s adminapi.ShardStatus) bool { return !s.Healthy }) ||
+		slices.ContainsFunc(status.Routers, func(r adminapi.RouterStatus) bool { return !r.Up }) {
+		return errors.New("a shard or a router is down")
+	}
+	return err
+}
+
+// startSplitEtcd runs etcd as large operators do: three members each for Events, for Leases and for the rest.
+func (p *Plane) startSplitEtcd(ctx context.Context) ([]string, error) {
+	authority, err := newAuthority("etcd", p.path("etcd-ca.crt"))
+	if err != nil {
+		return nil, err
+	}
+	files, err := authority.issueFiles(p.path("etcd"), "etcd")
+	if err != nil {
+		return nil, err
+	}
+	urls := map[string][]string{}
+	for _, cluster := range []string{"main", "events", "leases"} {
+		if urls[cluster], err = p.startEtcd(ctx, cluster, authority.file, files); err != nil {
+			return nil, err
+		}
+	}
+	return append(storeTLSFlags(authority.file, files), "--etcd-servers="+strings.Join(urls["main"], ","),
+		"--etcd-servers-overrides=/events#"+strings.Join(urls["events"], ";")+",coordination.k8s.io/leases#"+strings.Join(urls["leases"], ";")), nil
+}
+
+// startEtcd runs three members with default settings, but for the largest quota that etcd recommends.
+func (p *Plane) startEtcd(ctx context.Context, cluster, ca string, files pair) (urls []string, err error) {
+	var members []string
+	for i := range 3 {
+		members = append(members, fmt.Sprint(cluster, "-", i+1, "=https://", p.takeAddress()))
+	}
+	for _, member := range members {
+		name, peer, _ := strings.Cut(member, "=")
+		url := "https://" + p.takeAddress()
+		urls = append(urls, url)
+		if err := p.processes.start(Store, p.options.Etcd, "--name", name, "--data-dir", p.path(name), "--log-level", "error",
+			"--quota-backend-bytes", fmt.Sprint(8<<30), "--initial-cluster", strings.Join(members, ","),
+			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--listen-client-urls", url, "--advertise-client-urls", url,
+			"--client-cert-auth", "--trusted-ca-file", ca, "--cert-file", files.cert, "--key-file", files.key,
+			"--peer-client-cert-auth", "--peer-trusted-ca-file", ca, "--peer-cert-file", files.cert, "--peer-key-file", files.key,
+		); err != nil {
+			return nil, err
+		}
+	}
+	return urls, p.awaitPage(ctx, Store, "/readyz", rest.TLSClientConfig{CAFile: ca, CertFile: files.cert, KeyFile: files.key}, urls...)
+}
