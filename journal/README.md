@@ -1,0 +1,134 @@
+# The journal
+
+Each file records one decision: the problem, the options with their numbers, and what failed. A file is true of the day on which it was written,
+and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file for each bug.
+
+## The job, and how it is measured
+
+- [the-job-and-its-number](the-job-and-its-number.md): The headline is events stored and delivered a second, and counts only inside the lease gate.
+- [drill](drill.md): The drill has a cheap generator of its own, and checks every answer.
+- [the-rig](the-rig.md): Six machines are made of one, from network namespaces.
+- [one-of-each-load](one-of-each-load.md): Each piece of a load is written once.
+- [timing-every-call](timing-every-call.md): Every call is timed beside etcd, and the worst ratio is fixed first.
+- [under-a-real-apiserver](under-a-real-apiserver.md): A real kube-apiserver showed what the store's own tests had not.
+
+## The gateway
+
+
+## etcd's API
+
+- [etcd-api](etcd-api.md): The store speaks etcd v3, and only routers pay for gRPC.
+- [grpc-on-frames](grpc-on-frames.md): Routers serve gRPC straight from HTTP/2 frames.
+- [the-unified-port](the-unified-port.md): One port serves shards that share no order.
+- [whole-answers](whole-answers.md): A port answers for every key that a call covers, or refuses.
+- [the-rest-of-the-client-port](the-rest-of-the-client-port.md): The client port also serves etcd's probes, proxy and other services.
+- [exactly-once-and-settled-writes](exactly-once-and-settled-writes.md): A write runs once, and a read settles one that timed out.
+- [session-outcomes](session-outcomes.md): A write's outcome is remembered in 32 bytes.
+- [shard-clock-and-expiry](shard-clock-and-expiry.md): TTL leases expire by a clock in the log.
+- [ending-copied-leases](ending-copied-leases.md): Each shard ended its copies of other shards' leases.
+- [large-reads](large-reads.md): Lists are fetched in pages, within a bound on memory.
+- [assumptions](assumptions.md): These behaviours of others' code carry our promises.
+
+## Watches
+
+- [watches](watches.md): Routers serve watches, and a watcher is a position in one feed.
+- [feeding-a-flood-across-machines](feeding-a-flood-across-machines.md): A flood reaches its watcher across machines.
+- [a-late-feed](a-late-feed.md): Quiet watchers do not wait for a feed that a flood has made late.
+- [the-bytes-of-watches](the-bytes-of-watches.md): Which replica feeds a router decides whose link fills.
+- [room-for-narrow-watchers](room-for-narrow-watchers.md): Narrow watchers keep room on a full link.
+- [who-writes-a-watchers-socket](who-writes-a-watchers-socket.md): A watcher's socket is written with fewer wake-ups.
+- [one-large-revision](one-large-revision.md): Large changes must not hold up the watch of all leases.
+
+## Overload
+
+- [fair-queuing-and-shedding](fair-queuing-and-shedding.md): Routers queue fairly, and refuse the flows that ask for most.
+- [the-leaders-window](the-leaders-window.md): A window bounded what a leader held. **Replaced** by [credit](credit.md).
+- [credit](credit.md): A leader gives routers credit for what it delivers.
+- [refusing-without-the-lock](refusing-without-the-lock.md): A refusal does not take the queue's lock.
+- [retry-storms](retry-storms.md): Clients that retry at once must not delay quiet ones.
+- [regular-keys](regular-keys.md): Nodes' renewals are told from a flood that looks like them.
+- [one-account](one-account.md): One account has all that a request costs.
+- [a-second-search-for-loads](a-second-search-for-loads.md): Each call was tried in bulk beside renewals.
+- [the-end-of-the-budget](the-end-of-the-budget.md): The last of a shard's budget is for quiet tenants.
+
+## Sharing machines
+
+- [a-process-per-replica](a-process-per-replica.md): Each replica and router is a process.
+- [sharing-a-machine](sharing-a-machine.md): Cores and memory are shared out by class, without root.
+- [pacing-bulk-writes](pacing-bulk-writes.md): Bulk writes slowed down only if that helped. **Replaced** by [telling-a-full-disk-from-a-stall](telling-a-full-disk-from-a-stall.md).
+- [telling-a-full-disk-from-a-stall](telling-a-full-disk-from-a-stall.md): Trials told a disk's limit from a stall. **Replaced** by [one-bucket-for-the-disk](one-bucket-for-the-disk.md).
+- [one-bucket-for-the-disk](one-bucket-for-the-disk.md): One token bucket and one estimator pace a disk.
+- [keeping-the-network-queue-short](keeping-the-network-queue-short.md): Busy sockets are paced, to keep the network's queue short.
+- [what-each-isolation-mechanism-buys](what-each-isolation-mechanism-buys.md): Each mechanism was taken out, and its loss measured.
+
+## Replication and failures
+
+- [simulation](simulation.md): A deterministic simulation runs the real code.
+- [log-format](log-format.md): Every sector of the log stands alone.
+- [distrusting-restarted-disks](distrusting-restarted-disks.md): A restarted disk does not vote until it is proven.
+- [sealing-a-disk](sealing-a-disk.md): A clean stop seals a disk, so a reboot does not need every machine.
+- [one-name-for-each-history](one-name-for-each-history.md): Each lineage has a name, and only a majority overrules one.
+- [failover-and-stalled-leaders](failover-and-stalled-leaders.md): Elections run on our own timers, and leaders are judged against their followers.
+- [a-roll-call](a-roll-call.md): Silence alone does not show that a router is cut off.
+- [two-failovers-a-minute](two-failovers-a-minute.md): Two failovers must fit in one minute's p99.
+- [sick-machines](sick-machines.md): A slow machine gives up leadership.
+- [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for the follower that a failover needs.
+- [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
+- [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
+
+## Speed
+
+- [carrying-the-whole-flood](carrying-the-whole-flood.md): The store went from 7,000 to 150,000 events a second.
+- [state-layout](state-layout.md): Keys are kept out of the collector's sight.
+- [encode-once](encode-once.md): A value is packed once, in the router.
+- [relaying-the-log](relaying-the-log.md): One follower passes the log on to the other.
+- [fewer-commits](fewer-commits.md): Writes are gathered into fewer commits, with fewer wake-ups.
+- [lean-snapshots](lean-snapshots.md): Snapshots leave history out.
+- [taking-work-off-the-apply-loop](taking-work-off-the-apply-loop.md): The apply loop does only what must be serial.
+- [waiting-less-for-memory](waiting-less-for-memory.md): Apply waits less for memory.
+- [one-shard-flat-out](one-shard-flat-out.md): One shard was held at its peak.
+
+## Scale
+
+- [scale-out](scale-out.md): Nothing may grow with the square of the cluster.
+- [stripes](stripes.md): Stripes spread one shard over many Raft groups, in one order.
+- [removing-partitions](removing-partitions.md): Stripes ended partitions.
+- [full-size](full-size.md): Four million objects and storms of lists found these faults.
+
+## Operating
+
+- [supervising-processes](supervising-processes.md): A supervisor looks after processes that anyone may start.
+- [stable-placement](stable-placement.md): Placement is computed, and stays put.
+- [changing-a-running-cluster](changing-a-running-cluster.md): Moves and restarts are commands that can be interrupted and repeated.
+- [a-change-says-what-it-will-do](a-change-says-what-it-will-do.md): No change causes an outage unawares.
+- [a-new-shard-later](a-new-shard-later.md): A prefix moves into a new shard while it serves.
+- [an-old-map](an-old-map.md): A process with an old cluster file is refused.
+- [certificates-and-roles](certificates-and-roles.md): Roles are in certificates, which rotate without a restart.
+- [moving-in-and-out](moving-in-and-out.md): Import and export need only a short freeze.
+- [one-live-copier](one-live-copier.md): Split, import and export share one copier.
+- [what-import-did-not-check](what-import-did-not-check.md): An import must distrust a lagging member.
+- [alerts-seen-to-fire](alerts-seen-to-fire.md): The alerts were evaluated by a real Prometheus.
+
+## Checks and reviews
+
+- [independent-check](independent-check.md): The promises are checked against a record of calls.
+- [checking-five-machines](checking-five-machines.md): That check ran on five machines, with stripes.
+- [checking-separate-machines](checking-separate-machines.md): It ran on separate machines, with real power cuts.
+- [checking-the-relay](checking-the-relay.md): It ran on the relay.
+- [code-review](code-review.md): A write, a read and a watch event were followed through the code.
+- [a-review-of-the-seams](a-review-of-the-seams.md): The code since 640632b was read for losses.
+- [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.
+- [one-name-each](one-name-each.md): Each word has one meaning.
+- [tests-that-lost-lines](tests-that-lost-lines.md): Tests that lost lines were compared for strictness.
+- [tests-on-two-cores](tests-on-two-cores.md): The tests were made to pass on two cores.
+- [a-test-that-counted-a-repeated-put](a-test-that-counted-a-repeated-put.md): One test was wrong, and the store right.
+- [a-suspected-wrong-proclaimed-value](a-suspected-wrong-proclaimed-value.md): One suspected wrong value was not reproduced.
+- [failures-that-were-never-explained](failures-that-were-never-explained.md): Four stalls have no proven cause.
+
+## Earlier measurements
+
+- [the-whole-rollout-before-and-after](the-whole-rollout-before-and-after.md): Two builds carried the whole rollout in turn.
+- [three-stores-against-their-links](three-stores-against-their-links.md): Three stores ran against the limit of their links.
+- [seventy-five-minutes-at-the-budget](seventy-five-minutes-at-the-budget.md): A shard ran for 75 minutes at its budget.
+- [what-the-fixes-cost](what-the-fixes-cost.md): The fixes after 29af93a were timed together.
+- [earlier-figures](earlier-figures.md): These figures left the manual.
