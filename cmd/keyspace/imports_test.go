@@ -22,6 +22,7 @@ var mayImport = map[string]string{
 	// Parts that know nothing of the store.
 	"codec":    "",
 	"packing":  "codec",
+	"version":  "codec",
 	"faults":   "",
 	"tlsio":    "",
 	"pause":    "",
@@ -34,7 +35,7 @@ var mayImport = map[string]string{
 	"disk":     "faults",
 
 	// What routers and replicas agree on.
-	"shardapi":  "packing",
+	"shardapi":  "packing version",
 	"etcdwire":  "shardapi",
 	"admission": "etcdwire",
 	"access":    "admission",
@@ -45,7 +46,7 @@ var mayImport = map[string]string{
 	"link":      "netpace pause quick tlsio topology",
 
 	// The replica's side and the router's side. A stripe's replica is also a client of its ordering group.
-	"wal":         "codec disk",
+	"wal":         "disk version",
 	"consensus":   "shardapi wal",
 	"state":       "etcdwire",
 	"replica":     "proposer relay rounds shardclient state topology traffic",

@@ -9,7 +9,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 func TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry(t *testing.T) {
@@ -32,12 +32,12 @@ func TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry(t *testing.T) {
 			restartAs(u.Executable)
 			u.waitUntil("the new program to open its log", func() bool {
 				p := replica()
-				return p.Protocol == link.Version && !strings.Contains(p.Problem, "reading the log")
+				return p.Protocol == int(version.Newest) && !strings.Contains(p.Problem, "reading the log")
 			})
 			restartAs(old)
 			u.waitUntil("the old program to take it back", func() bool {
 				r := replica()
-				return r.Protocol != link.Version && r.Voting()
+				return r.Protocol != int(version.Newest) && r.Voting()
 			})
 
 			u.install(u.Executable, upgraded...)

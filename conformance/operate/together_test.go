@@ -15,7 +15,7 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/knownbug"
-	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 func script(t *testing.T, text string) string {
@@ -53,7 +53,7 @@ func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 	defer wake()
 	u.waitUntil("the other machines to run the new program", func() bool {
 		return !slices.ContainsFunc(harness.Processes(u.statusOn("a")), func(p adminapi.ProcessStatus) bool {
-			return p.Machine != "b" && p.Protocol != link.Version
+			return p.Machine != "b" && p.Protocol != int(version.Newest)
 		})
 	})
 	u.expectRenewals(before, "b")
@@ -86,7 +86,7 @@ func TestUpgradeGoesOnWithoutASupervisorThatHangs(t *testing.T) {
 			command := u.startTogether("restarting main-")
 			u.waitUntil("the other machines to run the new program", func() bool {
 				return !slices.ContainsFunc(harness.Processes(u.statusOn("a")), func(p adminapi.ProcessStatus) bool {
-					return p.Machine != "b" && p.Protocol != link.Version
+					return p.Machine != "b" && p.Protocol != int(version.Newest)
 				})
 			})
 			ctx, cancel := context.WithCancel(patient(t))
@@ -183,7 +183,7 @@ func TestUpgradeFindsABadProgramBeforeItStopsTheLeases(t *testing.T) {
 			u.install(failsAsReplica(u), upgraded...)
 			router := harness.Find(u.statusOn(harness.Find(u.waitReady(), "main-a").Machine), "main-a")
 			check(u.t, syscall.Kill(router.PID, syscall.SIGKILL))
-			u.waitUntil("the router to return", func() bool { return harness.Find(u.statusOn("a"), router.ID).Protocol == link.Version })
+			u.waitUntil("the router to return", func() bool { return harness.Find(u.statusOn("a"), router.ID).Protocol == int(version.Newest) })
 			return ""
 		}},
 		"a machine is down": {harness.SecondRelease, func(u upgrade) string {
@@ -222,7 +222,7 @@ func TestUpgradeOutlivesASecondInterrupt(t *testing.T) {
 	u.hosts["a"].Signal(syscall.SIGCONT)
 	_ = command.Wait() // it may say that it was interrupted
 	for _, p := range harness.Processes(u.waitReady()) {
-		if p.Protocol != link.Version {
+		if p.Protocol != int(version.Newest) {
 			t.Errorf("%s was left with protocol %d", p.ID, p.Protocol)
 		}
 	}

@@ -17,7 +17,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 var upgradeLoad = flag.Int("upgrade-writers", 2, "TestUpgradeAcrossAProtocolChange: clients for each shard")
@@ -178,7 +178,7 @@ func upgradeUnderLoad(t *testing.T, old string) {
 	f.change("restart", "--together")
 	progress(5)
 	for _, p := range harness.Processes(f.waitReady()) {
-		if p.Protocol != link.Version || p.Version == "" {
+		if p.Protocol != int(version.Newest) || p.Version == "" {
 			t.Errorf("%s runs %+v", p.ID, p.Info)
 		}
 	}

@@ -127,7 +127,7 @@ func (in *intake) pass() {
 // check decides whether a write may enter the log.
 func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	op := w.Command.Op
-	if !op.IsWrite() || op == shardapi.OpNewEpoch || op == shardapi.OpAddDictionary || w.Command.Session == 0 {
+	if !op.IsWrite() || op == shardapi.OpNewEpoch || op == shardapi.OpAddDictionary || op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
 	if op == shardapi.OpPut || op == shardapi.OpTxn {

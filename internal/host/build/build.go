@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // release is set by `make dist`. Other builds take their version from the checkout.
@@ -31,11 +31,11 @@ type Info struct {
 
 // This returns the running program's Info.
 func This() Info {
-	version := release
+	name := release
 	if info, ok := debug.ReadBuildInfo(); ok {
-		version = cmp.Or(version, info.Main.Version)
+		name = cmp.Or(name, info.Main.Version)
 	}
-	return Info{cmp.Or(version, "unknown"), link.Version}
+	return Info{cmp.Or(name, "unknown"), int(version.Newest)}
 }
 
 // String is what `keyspace version` prints.

@@ -85,7 +85,7 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 // write runs change under the lock at the entry's time, unless the store is closed.
 func (s *Store) write(change func()) bool {
 	return s.change(func() {
-		s.clock = max(s.clock, s.writer.entry.clock)
+		s.clock, s.version = max(s.clock, s.writer.entry.clock), max(s.version, s.writer.entry.version)
 		s.changeFences(func() { s.guard.lapse(s.clock) })
 		change()
 	}) == nil
@@ -159,6 +159,7 @@ func (s *Store) doChores(commands int) {
 	}
 	s.leases.forgetEndedCopies(s.clock)
 	s.sessions.forgetIdle(s.clock)
+	s.comparison.forgetCheckpoint(s.clock)
 	s.kept = s.timeline.settle(s.clock, s.kept, &s.sessions)
 	if s.clock-s.memorySettled >= memorySettleTime {
 		s.memorySettled = s.clock
@@ -219,6 +220,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	switch c.Op {
 	case shardapi.OpAdvise:
 		o.code = s.advise(c.Body)
+	case shardapi.OpCheckpoint, shardapi.OpVerdict:
+		o.code = s.comparison.run(c, s.position, &s.leases)
 	case shardapi.OpReport:
 		o.code = s.takeReport(c.Body)
 	case shardapi.OpExclude:

@@ -247,5 +247,5 @@ func TestRestoreRefusesCutAndForeignSnapshots(t *testing.T) {
 	}
 	snapshot[len(snapshotMagic)] = 9
 	_, err := Restore(bytes.NewReader(snapshot))
-	same(t, "error", fmt.Sprint(err), "restore state: snapshot has format 9, and this build reads only formats 1 to 5")
+	same(t, "error", fmt.Sprint(err), "restore state: snapshot has format 9, which is of cluster version 13, and this build speaks cluster version 9: install a newer one")
 }

@@ -14,9 +14,10 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
-// An entry is a format byte, the shard's clock as a varint, and then commands,
+// An entry, after any version.Stamp, is a format byte, the shard's clock as a varint, and then commands,
 // either as they are or as one S2 block. In a split entry the commands' packed values
 // come before that block, together and after their length, so that nobody packs them again.
 const (
@@ -77,6 +78,7 @@ func (l Limits) EncodeEntry(clock time.Duration, commands []byte) []byte {
 // A DecodedEntry is what can be done with an entry without the store, and so
 // beside Apply. Its commands alias the entry or its own buffer. It may be reused.
 type DecodedEntry struct {
+	version  version.Number // that it puts in force, or 0
 	clock    time.Duration
 	limits   Limits
 	commands []shardapi.Command
@@ -131,8 +133,11 @@ func (d *DecodedEntry) fetch(i int) {
 }
 
 // Decode reads an entry.
-func (d *DecodedEntry) Decode(entry []byte) error {
+func (d *DecodedEntry) Decode(entry []byte) (err error) {
 	d.requests = d.requests[:0]
+	if d.version, entry, err = version.CutStamp(entry); err != nil {
+		return err
+	}
 	r := codec.NewReader(entry)
 	format := r.Byte()
 	d.clock = time.Duration(r.Int())

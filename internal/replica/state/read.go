@@ -180,6 +180,8 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 		return x.readChanges(body)
 	case shardapi.OpHashKV:
 		return x.hash(body)
+	case shardapi.OpHashCheckpoint:
+		return x.hashCheckpoint(body)
 	case shardapi.OpLeaseTimeToLive, shardapi.OpMoveTimeToLive:
 		return x.timeToLive(body)
 	case shardapi.OpLeaseLeases:
@@ -355,10 +357,18 @@ func (x *execution) hash(body []byte) shardapi.Code {
 	if revision <= 0 {
 		revision = x.revision
 	}
-	if code := x.checkRevision(revision, x.compacted); code != shardapi.OK {
-		return code
+	sum, code := x.hashKeys(revision)
+	if code == shardapi.OK {
+		x.out = etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(x.out[:0], 2, int64(sum)), 3, x.compacted), 4, revision)
 	}
-	var sum uint32
+	return code
+}
+
+// hashKeys hashes the keys and their history up to a revision. It spoils the output.
+func (x *execution) hashKeys(revision int64) (sum uint32, code shardapi.Code) {
+	if code := x.checkRevision(revision, x.compacted); code != shardapi.OK {
+		return 0, code
+	}
 	table := crc32.MakeTable(crc32.Castagnoli)
 	x.reader.Dump(x.compacted, revision, func(v *mvcc.Version, rank int64) {
 		x.out = appendVersion(x.out[:0], v, rank, x.value(v), false)
@@ -366,6 +376,5 @@ func (x *execution) hash(body []byte) shardapi.Code {
 		x.reader.Copied(len(x.out))
 		x.work += visitWork + int64(len(x.out))/8
 	})
-	x.out = etcdwire.AppendInt(etcdwire.AppendInt(etcdwire.AppendInt(x.out[:0], 2, int64(sum)), 3, x.compacted), 4, revision)
-	return shardapi.OK
+	return sum, shardapi.OK
 }

@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // Restore returns the store whose snapshot r holds. It reads no further than the snapshot's end.
@@ -80,8 +81,11 @@ func (rs *restoration) readAll(r io.Reader) error {
 	if string(start[:len(snapshotMagic)]) != snapshotMagic {
 		return fmt.Errorf("%w: not a snapshot", ErrCorrupt)
 	}
-	if rs.format = start[len(snapshotMagic)]; rs.format < firstFormat || rs.format > currentFormat {
-		return fmt.Errorf("snapshot has format %d, and this build reads only formats %d to %d", rs.format, firstFormat, currentFormat)
+	if rs.format = start[len(snapshotMagic)]; rs.format < firstFormat {
+		return fmt.Errorf("%w: snapshot has no format", ErrCorrupt)
+	}
+	if rs.store.version = version.OfFormat(uint64(rs.format)); rs.store.version > version.Newest {
+		return fmt.Errorf("snapshot has format %d, which %s", rs.format, rs.store.version.TooNew())
 	}
 	if rs.lean = rs.format == firstLeanFormat; rs.format > firstLeanFormat {
 		if _, err := io.ReadFull(r, start[:1]); err != nil {
@@ -129,7 +133,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	instant := func() time.Duration { return time.Duration(r.Int()) }
 	switch rs.kind {
 	case headRecord:
-		s.position = position{epoch: r.Uint(), clock: instant(), revision: r.Int(), compacted: r.Int(), kept: r.Int()}
+		s.position = position{version: s.version, epoch: r.Uint(), clock: instant(), revision: r.Int(), compacted: r.Int(), kept: r.Int()}
 		s.timeline.retired, s.sessions.sweptAt, s.leases.lastSerial = r.Int(), instant(), r.Uint()
 		if s.heldFrom = s.kept; rs.lean {
 			s.heldFrom = r.Int()
@@ -182,6 +186,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		s.guard.Run = shardapi.ReadRun(r)
 	case freezeRecord:
 		s.guard.frozenAt = instant()
+	case verdictRecord:
+		s.comparison.verdict = shardapi.ReadVerdict(r)
 	case ownershipRecord:
 		return s.own(r.Bytes()) == shardapi.OK
 	case openDictionaryRecord:

@@ -22,12 +22,11 @@ import (
 // applied the same entries write the same records.
 //
 // A lean snapshot has one more field in its head record. Formats 1 (whole) and 2 (lean) lack
-// the second byte, and are only read.
+// the second byte, and are only read. From 5 on, the format says which cluster version is in force.
 const (
 	snapshotMagic   = "keyspace state\n"
 	firstFormat     = 1
 	firstLeanFormat = 2
-	currentFormat   = 5
 
 	blockLengthBytes = 4
 	blockBytes       = mvcc.StepBytes
@@ -59,6 +58,8 @@ const (
 	freezeRecord  // left out if there is none; since format 4
 )
 
+const verdictRecord byte = 36 // left out if there is none; since format 5
+
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
 func sectionOf(kind byte) byte {
 	if isStripingRecord(kind) {
@@ -69,7 +70,7 @@ func sectionOf(kind byte) byte {
 		return sessionRecord
 	case datedLeaseRecord, granterRecord:
 		return leaseRecord
-	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord:
+	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -85,6 +86,7 @@ type Snapshot struct {
 	timeline           timeline
 	sessions           sessions
 	guard              guard
+	verdict            *shardapi.Verdict
 	lastSerial         uint64
 	leases             *btree.BTreeG[lease]
 	shared             *btree.BTreeG[shardapi.LeaseCopy]
@@ -110,7 +112,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 		store: s, guard: s.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
 		striping: s.copyStriping(), seals: maps.Clone(s.leases.seals), audited: s.leases.audited,
-		open: s.open, dictionaries: s.Dictionaries(),
+		open: s.open, dictionaries: s.Dictionaries(), verdict: s.comparison.verdict,
 	}
 }
 
@@ -119,7 +121,7 @@ func (p *Snapshot) Close() { p.release.Do(func() { p.store.pins.remove(p.heldFro
 
 // WriteTo writes the snapshot while the store goes on applying. It holds no lock while it waits for w.
 func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
-	n, err := w.Write(codec.AppendBool(append([]byte(snapshotMagic), currentFormat), p.incomplete()))
+	n, err := w.Write(codec.AppendBool(append([]byte(snapshotMagic), byte(p.version.Format())), p.incomplete()))
 	out := blockWriter{w: w, written: int64(n), err: err, block: make([]byte, blockLengthBytes)}
 	p.writeBookkeeping(&out)
 	p.striping.write(&out)
@@ -182,6 +184,10 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	}
 	if p.guard.frozenAt != 0 {
 		out.record(freezeRecord, int64(p.guard.frozenAt))
+	}
+	if p.verdict != nil {
+		out.record(verdictRecord)
+		out.block = p.verdict.Append(out.block)
 	}
 	for _, d := range p.open {
 		out.record(openDictionaryRecord)

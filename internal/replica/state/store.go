@@ -21,6 +21,7 @@ import (
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/packing"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // MaxResponseBytes bounds a reply that cannot be paged: a Txn, a sorted Range,
@@ -44,7 +45,10 @@ type Stats struct {
 	Epoch           uint64
 	Owned           *shardapi.Ownership // nil until a leader has recorded which keys the shard owns
 	MoveState       shardapi.MoveState
-	Dictionary      packing.ID // the one that values should be packed with, or 0
+	Version         version.Number    // in force
+	Checkpoint      uint64            // the name of the last, or 0
+	Dispute         *shardapi.Verdict // nil unless the group's replicas differ
+	Dictionary      packing.ID        // the one that values should be packed with, or 0
 }
 
 // A Store is the state of one shard. It holds memory that only Close frees.
@@ -52,16 +56,17 @@ type Store struct {
 	mu     sync.RWMutex // guards the fields down to the next blank line
 	closed bool
 	position
-	db       *mvcc.DB
-	timeline timeline
-	leases   leases
-	sessions sessions
-	guard    guard
-	digests  digests
-	open     packing.Set // the dictionaries that writes may use; replaced and never changed
-	stripe   *stripe     // nil unless the store is a stripe's
-	term     uint64      // of the entry that is being applied
-	ledgers  []ledger    // nil unless it is an ordering group's
+	db         *mvcc.DB
+	timeline   timeline
+	leases     leases
+	sessions   sessions
+	guard      guard
+	digests    digests
+	comparison comparison
+	open       packing.Set // the dictionaries that writes may use; replaced and never changed
+	stripe     *stripe     // nil unless the store is a stripe's
+	term       uint64      // of the entry that is being applied
+	ledgers    []ledger    // nil unless it is an ordering group's
 	// memorySettled is the clock at the last db.Settle. It differs between replicas.
 	memorySettled time.Duration
 
@@ -80,6 +85,7 @@ type Store struct {
 
 // A position is how far a store has come.
 type position struct {
+	version  version.Number // by which entries run
 	epoch    uint64
 	clock    time.Duration
 	revision int64
@@ -94,7 +100,7 @@ type position struct {
 
 // New returns an empty store at revision 1.
 func New() *Store {
-	s := &Store{position: position{revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
+	s := &Store{position: position{version: version.First, revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
 	s.tenants.init()
 	s.dictionaries.Store(new(packing.Set))
 	s.db = mvcc.New(func(old, now *mvcc.Version) {
@@ -139,6 +145,7 @@ func (s *Store) statsLocked() *Stats {
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0),
 		Owned:       s.guard.owned, MoveState: s.guard.MoveState, Dictionary: s.newestDictionary(),
+		Version: s.version, Checkpoint: s.comparison.checkpoint.name, Dispute: s.comparison.dispute(s.epoch),
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A stripe's store does not run an entry when it is committed. It holds it until a directive of the ordering
@@ -113,14 +114,23 @@ func (s *Store) publishProgress() {
 }
 
 // Wrap makes a stripe's entry of an ordinary one, which has so many commands of clients.
+// It repeats any stamp in front, so that a build which could not run the entry does not hold it either.
 func (p *Progress) Wrap(entry []byte, epoch uint64, slots int) []byte {
 	b := append(make([]byte, 0, len(entry)+128), stripeEntry)
 	b = codec.AppendInt(codec.AppendUint(b, epoch), int64(slots))
-	return append(shardapi.AppendDirectives(b, p.unlogged), entry...)
+	b = append(shardapi.AppendDirectives(b, p.unlogged), entry...)
+	if n, _, _ := version.CutStamp(entry); n != 0 {
+		return n.Stamp(b)
+	}
+	return b
 }
 
 // Hold takes a stripe's next committed entry, which it keeps, and follows the directives in it. It ignores one that it has had.
 func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error {
+	_, entry, err := version.CutStamp(entry)
+	if err != nil {
+		return err
+	}
 	st, r := s.stripe, codec.NewReader(entry)
 	format, epoch, slots := r.Byte(), r.Uint(), r.Int()
 	directives, ok := shardapi.ReadDirectives(&r)

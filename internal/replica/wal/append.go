@@ -102,16 +102,16 @@ var buffers = sync.Pool{New: func() any { return new(sectorBuffer) }}
 // store does a write's I/O, and returns its entries' slots and its size.
 func (l *Log) store(c change) ([]slot, int64, error) {
 	t := &l.tail
-	if t.version < formatVersion && (len(c.entries) > 0 || c.install) {
+	if l.format.Load() < formatVersion && (len(c.entries) > 0 || c.install) {
 		// An older build would replay these by its own rules. It reads the newest segment first, and refuses this version.
 		if err := l.syncHeader(formatVersion); err != nil {
 			return nil, 0, err
 		}
 	}
 	if c.endsSegment {
-		err := l.dir.createSegment(t.nextWrite+1, t.version, nil)
+		err := l.dir.createSegment(t.nextWrite+1, l.format.Load(), nil)
 		if errors.Is(err, fs.ErrNotExist) && l.reclaim() == nil { // failing would drop the state, which may be the last copy
-			err = l.dir.createSegment(t.nextWrite+1, t.version, nil)
+			err = l.dir.createSegment(t.nextWrite+1, l.format.Load(), nil)
 		}
 		if err != nil {
 			return nil, 0, err
@@ -151,11 +151,14 @@ func (l *Log) store(c change) ([]slot, int64, error) {
 // syncHeader writes the header of the tail's segment, and syncs that file.
 func (l *Log) syncHeader(version uint64) error {
 	t := &l.tail
-	t.version = version
-	if _, err := t.file.WriteAt(encodeHeader(segmentMagic, t.version, l.dir.id), 0); err != nil {
+	if _, err := t.file.WriteAt(encodeHeader(segmentMagic, version, l.dir.id), 0); err != nil {
 		return err
 	}
-	return t.file.Sync()
+	if err := t.file.Sync(); err != nil {
+		return err
+	}
+	l.format.Store(version)
+	return nil
 }
 
 // blankAhead returns how many zeros should follow a write of entries that lengthens its file.

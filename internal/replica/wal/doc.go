@@ -19,9 +19,9 @@
 //
 //	checksum u32 | magic [8] | version | cluster | shard | replica | zeros
 //
-// Segments of versions 2 to 5 are laid out alike, and differ in what their
-// entries may mean. The newest segment takes this build's version before this
-// build stores an entry or a peer's snapshot, and no sooner.
+// Segments from version 2 on are laid out alike, and differ in what their
+// entries may mean. The newest segment takes the format of this build's oldest cluster
+// version before this build stores an entry or a peer's snapshot, and no sooner. Require raises it.
 //
 // # Segments
 //

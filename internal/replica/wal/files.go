@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // ErrCorrupt marks stored or received bytes that are not what was written.
@@ -33,9 +34,10 @@ func (id Identity) String() string {
 // anyReplica returns the identity that a snapshot carries, since replicas exchange them.
 func (id Identity) anyReplica() Identity { return Identity{Cluster: id.Cluster, Shard: id.Shard} }
 
+// formatVersion is the least that a segment has once this build has stored an entry in it. Require raises it further.
+var formatVersion = version.Oldest.Format()
+
 const (
-	// formatVersion is that of segments. Raise it when entries gain a meaning, so that older builds refuse them.
-	formatVersion   = 5
 	snapshotVersion = 2 // the state inside has a version of its own
 
 	headerBytes  = disk.SectorBytes
@@ -68,14 +70,14 @@ func checkHeader(path string, b []byte, magic string, want Identity) (uint64, er
 		return 0, corrupt(path, 0, "bad file header")
 	}
 	r := codec.NewReader(b[4+len(magic) : headerBytes])
-	version := r.Uint()
-	if version == 0 || version > formatVersion {
-		return 0, fmt.Errorf("%s has format version %d, and this build reads versions up to %d", path, version, formatVersion)
+	format := r.Uint()
+	if n := version.OfFormat(format); format == 0 || format > version.Newest.Format() {
+		return 0, fmt.Errorf("%s has format version %d, which %s", path, format, n.TooNew())
 	}
 	if got := (Identity{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), Replica: r.Uint()}); got != want {
 		return 0, fmt.Errorf("%s belongs to %v, not to %v", path, got, want)
 	}
-	return version, nil
+	return format, nil
 }
 
 // A directory is where one replica's files are.

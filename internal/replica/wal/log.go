@@ -23,6 +23,7 @@ type Log struct {
 	segmentBytes int64
 	roomBytes    int64
 	refused      atomic.Int64
+	format       atomic.Uint64 // of the tail's segment; changes under the tail's lock
 	run          uint64
 	temps        atomic.Uint64 // numbers the temporary files of snapshots
 	removing     sync.Mutex    // held by Truncate
@@ -36,7 +37,6 @@ type Log struct {
 		size      int64 // of the file; blank from offset on
 		nextWrite uint64
 		commit    uint64 // in the last write
-		version   uint64 // of the segment's format
 	}
 
 	// view is what has been synced, apart from the commit index, and is never

@@ -27,6 +27,7 @@ import (
 
 	"example.com/keyspace.git/internal/wire/netpace"
 	"example.com/keyspace.git/internal/wire/quick"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A Kind says what a frame holds. Kind 0 is the link's own.
@@ -59,6 +60,8 @@ var (
 // A Conn is one framed connection.
 type Conn struct {
 	TLS *tls.ConnectionState // nil for plaintext
+	// Version is the newest that both ends speak. It says which frames they may send.
+	Version version.Number
 
 	socket net.Conn      // the TCP connection
 	quick  *quick.Socket // the same, or nil if it is of another kind

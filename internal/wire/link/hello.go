@@ -1,6 +1,7 @@
 package link
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,13 +11,12 @@ import (
 
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/tlsio"
+	"example.com/keyspace.git/internal/wire/version"
 )
-
-// Version is the version of the protocol between processes. A peer with another is refused.
-const Version = 9
 
 const (
 	magic         = "keyspace"
+	welcome       = magic + "\n" // and the connection's version; any other answer is the reason for a refusal
 	maxHelloBytes = 256 << 10
 	dialTimeout   = time.Second
 )
@@ -50,10 +50,13 @@ type Hello struct {
 	FromAddress string
 	// Claim is the encoded shardapi.Ownership that the dialer takes the shard to have.
 	Claim string
+	// Version is the newest that both ends speak. Accept fills it in.
+	Version version.Number
 }
 
+// append begins alike in all builds, and a later one may only add to its end.
 func (h Hello) append(b []byte) []byte {
-	b = codec.AppendUint(codec.AppendBytes(b, magic), Version)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendBytes(b, magic), uint64(version.Newest)), uint64(version.Oldest))
 	b = codec.AppendBytes(codec.AppendBytes(b, h.Cluster), h.Shard)
 	b = codec.AppendBytes(codec.AppendBytes(b, h.FromAddress), h.Claim)
 	return append(codec.AppendUint(codec.AppendUint(b, h.To), h.From), byte(h.Purpose))
@@ -64,10 +67,15 @@ func parseHello(b []byte) (Hello, error) {
 	if string(r.Bytes()) != magic {
 		return Hello{}, ErrBadFrame
 	}
-	if v := r.Uint(); v != Version {
-		return Hello{}, fmt.Errorf("peer protocol version %d is unknown here; this build speaks version %d", v, Version)
+	theirs := version.Span{Newest: version.Number(r.Uint())}
+	if theirs.Oldest = theirs.Newest; theirs.Newest >= version.First {
+		theirs.Oldest = version.Number(r.Uint())
 	}
-	h := Hello{Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), Claim: string(r.Bytes())}
+	common, ok := version.Spoken().Common(theirs)
+	if !ok {
+		return Hello{}, fmt.Errorf("the caller's build speaks %v, and this replica's speaks %v", theirs, version.Spoken())
+	}
+	h := Hello{Version: common, Cluster: string(r.Bytes()), Shard: string(r.Bytes()), FromAddress: string(r.Bytes()), Claim: string(r.Bytes())}
 	h.To, h.From, h.Purpose = r.Uint(), r.Uint(), Purpose(r.Byte())
 	return h, r.Err()
 }
@@ -92,7 +100,8 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 	defer context.AfterFunc(ctx, c.Close)()
 	c.Send(0, hello.append)
 	verdict, err := c.handshakeFrame()
-	if err == nil && string(verdict) != magic {
+	agreed, welcomed := bytes.CutPrefix(verdict, []byte(welcome))
+	if err == nil && !welcomed {
 		err = fmt.Errorf("%w by %s: %q", ErrRefused, address, verdict)
 	}
 	if err != nil {
@@ -102,6 +111,7 @@ func Dial(ctx context.Context, address string, config *tls.Config, hello Hello) 
 	if secured != nil {
 		c.TLS = new(secured.ConnectionState())
 	}
+	c.Version = version.Number(new(codec.NewReader(agreed)).Uint())
 	c.begin(hello.Purpose)
 	return c, nil
 }
@@ -137,7 +147,8 @@ func Accept(socket net.Conn, config *tls.Config, check func(Hello) error) (*Conn
 	if secured != nil {
 		c.TLS = new(secured.ConnectionState())
 	}
-	c.Send(0, func(b []byte) []byte { return append(b, magic...) })
+	c.Version = hello.Version
+	c.Send(0, func(b []byte) []byte { return codec.AppendUint(append(b, welcome...), uint64(c.Version)) })
 	c.begin(hello.Purpose)
 	return c, hello, nil
 }

@@ -11,7 +11,7 @@ import (
 	"testing/iotest"
 	"time"
 
-	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 func payloadOf(p []byte) func([]byte) []byte {
@@ -109,15 +109,25 @@ func TestRefusalReachesTheDialer(t *testing.T) {
 	if !errors.Is(err, ErrRefused) || !strings.Contains(err.Error(), "wrong cluster") {
 		t.Errorf("Dial returned %v", err)
 	}
-	if want := (Hello{Cluster: "c", Shard: "s", To: 2, From: 1, Purpose: Raft}); heard != want {
+	if want := (Hello{Cluster: "c", Shard: "s", To: 2, From: 1, Purpose: Raft, Version: version.Newest}); heard != want {
 		t.Errorf("the listener heard %+v", heard)
 	}
 }
 
-func TestUnknownVersionIsNamed(t *testing.T) {
-	_, err := parseHello(codec.AppendUint(codec.AppendBytes(nil, magic), 99))
-	if err == nil || !strings.Contains(err.Error(), "version 99") {
-		t.Errorf("got %v", err)
+func TestAConnectionHasTheNewestVersionOfBothBuilds(t *testing.T) {
+	from := func(oldest, newest version.Number) (Hello, error) {
+		b := Hello{}.append(nil)
+		b[1+len(magic)], b[2+len(magic)] = byte(newest), byte(oldest)
+		return parseHello(b)
+	}
+	if h, err := from(version.Newest, version.Newest+1); err != nil || h.Version != version.Newest {
+		t.Errorf("the next build gets version %d: %v", h.Version, err)
+	}
+	if _, err := from(98, 99); err == nil || !strings.Contains(err.Error(), "cluster versions 98 to 99") {
+		t.Errorf("a much later build gets %v", err)
+	}
+	if _, err := from(40, 8); err == nil || !strings.Contains(err.Error(), "cluster version 8,") { // it sends one number
+		t.Errorf("a build of protocol 8 gets %v", err)
 	}
 }
 
