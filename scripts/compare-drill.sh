@@ -1,111 +1,99 @@
 #!/usr/bin/env bash
-# Plays the full-size drill against each store in turn, on this machine, with the
-# store on one set of cores and the generator on another. Linux only.
+# Plays loads against stores in turn, all with one load generator, and prints a line for each run.
 #
-#   scripts/compare-drill.sh [STORE...]     keyspace, etcd, etcd-split (default: all three)
+#   scripts/compare-drill.sh [LOAD...]     the loads are listed in flags_of (default: rollout)
 #
-# The settings are the variables below. It prints a line for each run, and leaves the
-# reports in $OUT. It needs jq, taskset, and etcd 3.7 for the last two stores.
+# The settings are the variables below. It leaves the reports in $OUT. It needs jq, and what
+# `keyspace drill rig` needs: Linux, root, ip and tc, and 32 cores for the full size.
 set -euo pipefail
 
-cores=$(nproc)
-: "${KEYSPACE:=bin/keyspace}"             # the drill
-: "${STORE_KEYSPACE:=$KEYSPACE}"          # the store; set it to measure another build
-: "${ETCD:=etcd}"
-: "${STORE_CORES:=0-$((cores * 3 / 4 - 1))}"
-: "${DRILL_CORES:=$((cores * 3 / 4))-$((cores - 1))}"
-: "${DRILL_FLAGS:=--scale 1 --duration 60s}"
-: "${RUNS:=3}"
-: "${PORT:=23790}"                        # the first of 200
+: "${KEYSPACE:=bin/keyspace}"        # the generator
+: "${STORES:=$KEYSPACE etcd-split}"  # each is the path of a keyspace program, or etcd or etcd-split
+: "${ETCD:=bin/etcd}"
+: "${SEEDS:=1 2 3}"                  # a run for each
+: "${DRILL_FLAGS:=}"                 # more flags for every run
+: "${PORT:=23790}"                   # the first of 200, for the six-core loads
 : "${OUT:=bin/compare-drill}"
 
-pids=()
-data=
-
-stop_store() {
-	if ((${#pids[@]})); then
-		kill "${pids[@]}" 2>/dev/null || true
-		wait "${pids[@]}" || true
-	fi
-	pids=()
-	rm -rf "$data"
-}
-trap stop_store EXIT
-
-start() { # LOG COMMAND...
-	taskset -c "$STORE_CORES" "${@:2}" >>"$1" 2>&1 &
-	pids+=($!)
-}
-
-# start_etcd runs three members with default settings, but for the largest quota that
-# etcd recommends, so that it is not what stops the flood. It sets endpoints.
-start_etcd() { # LOG FIRST_PORT
-	local members=() clients=() i
-	for i in 0 1 2; do
-		members+=("m$i=http://127.0.0.1:$(($2 + 10 + i))")
-		clients+=("http://127.0.0.1:$(($2 + i))")
-	done
-	for i in 0 1 2; do
-		start "$1" "$ETCD" --name "m$i" --data-dir "$data/$2-$i" --log-level error --quota-backend-bytes $((8 << 30)) \
-			--initial-cluster "$(IFS=,; echo "${members[*]}")" \
-			--listen-peer-urls "${members[i]#*=}" --initial-advertise-peer-urls "${members[i]#*=}" \
-			--listen-client-urls "${clients[i]}" --advertise-client-urls "${clients[i]}"
-	done
-	endpoints=$(IFS=,; echo "${clients[*]}")
-}
-
-play() { # STORE NAME
-	local target
-	data=$(mktemp -d)
-	: >"$2.log"
+flags_of() { # LOAD
 	case $1 in
-	keyspace)
-		start "$2.log" "$STORE_KEYSPACE" up --dir "$data/cluster" --port "$PORT"
-		target=(--dir "$data/cluster")
-		;;
-	etcd)
-		start_etcd "$2.log" "$PORT"
-		target=(--endpoints "$endpoints")
-		;;
-	etcd-split)
-		start_etcd "$2.log" "$PORT"
-		target=(--endpoints "$endpoints")
-		start_etcd "$2.log" $((PORT + 100))
-		target+=(--shard-endpoints "events=$endpoints")
-		;;
+	rollout) echo --scenario whole-rollout ;;
+	stripes) echo --shard events:stripes=3 ;;
+	encrypted) echo --encrypted ;;
+	1.38) echo --calls 1.38 ;;
+	creates) echo --calls writes-only ;;
+	no-pods) echo --scenario events-and-leases ;;
+	flat-out) echo --scenario events-and-leases --flood 2 ;;
+	leases) echo --scenario events-and-leases --flood 0 --apiservers 0 ;;
+	killed | paused) echo --scenario "event-leader-$1" ;;
+	pod-job) echo --scenario pod-job --pod-rate 6667 ;;
+	restart) echo --scenario apiservers-restarted ;;
+	six-cores) echo --event-rate 100000 ;;
+	six-cores-x6) echo --event-rate 600000 ;;
 	*)
-		echo "unknown store $1: choose from keyspace, etcd and etcd-split" >&2
-		exit 2
+		echo "there is no load named $1" >&2
+		return 2
 		;;
 	esac
-	sleep 5 # for the first elections
-	rm -f "$2.json"
-	# shellcheck disable=SC2086 # DRILL_FLAGS is a list of words
-	taskset -c "$DRILL_CORES" "$KEYSPACE" drill "${target[@]}" --store-pids "$(IFS=,; echo "${pids[*]}")" --keep \
-		--seed "$run" --json "$2.json" --html "$2.html" $DRILL_FLAGS >"$2.txt" 2>&1 || true # a store may fail the drill
-	stop_store
-	if [[ ! -f $2.json ]]; then
-		tail "$2.txt" "$2.log" >&2
-		exit 1
-	fi
 }
 
-row() { printf '%-13s %8s %8s %8s %8s %9s %8s %8s %5s %6s %6s %6s %5s %8s %5s %s\n' "$@"; }
+on_rig() { # STORE FLAG...
+	local target=(--keyspace "$1")
+	case $1 in
+	etcd) target=(--etcd "$ETCD") ;;
+	etcd-split) target=(--etcd "$ETCD" --split) ;;
+	esac
+	"$KEYSPACE" drill rig "${target[@]}" "${@:2}"
+}
 
+# on_six_cores gives the whole of a Keyspace six cores, routers included, and the generator the rest.
+on_six_cores() ( # STORE FLAG...
+	data=$(mktemp -d)
+	trap 'kill $(jobs -p) 2>/dev/null; wait; rm -rf "$data"' EXIT
+	echo 'tls: {dir: certs}' >"$data/cluster.yaml"
+	"$1" certs --config "$data/cluster.yaml" --out "$data/certs" || exit
+	taskset -c 0-5 "$1" up --config "$data/cluster.yaml" --dir "$data/cluster" --port "$PORT" &
+	sleep 5 # for the first elections
+	mapfile -t target < <("$1" status --dir "$data/cluster" --json | jq -r '
+		"--endpoints=\(.endpoints | join(","))", "--store-pids=\([.shards[].replicas[].pid, .routers[].pid] | join(","))",
+		(.shards[] | select(.name != "default") | "--shard-endpoints=\(.name)=\(.endpoints | join(","))")')
+	taskset -c "6-$(($(nproc) - 1))" "$KEYSPACE" drill "${target[@]}" --keep --cacert "$data/certs/ca.crt" \
+		--cert "$data/certs/client-kube-apiserver.crt" --key "$data/certs/client-kube-apiserver.key" \
+		--scenario events-and-leases --scale 1 --apiservers 0 "${@:2}"
+)
+
+figures() { # REPORT
+	jq -r 'def short: if . == null then "-" elif . >= 100 then round else . * 10 | round / 10 end;
+		def percent: if . == null then "-" else . * 1e4 | floor / 100 end;
+		.flows as $f | [(.events_stored_and_delivered_per_s, ($f.events.stored // 0) / .plan.flood_ns * 1e9,
+			100 * (.counts["events stored by a get and a swap"] // 0) / ([$f.events.stored, 1] | max),
+			$f["event gets"].write_p99_ms, $f.events.write_p99_ms, $f.events.delivery_p99_ms, .cpu_per_event_us, $f["quiet tenant"].write_p99_ms | short),
+		($f.pods.success | percent), ($f["restarted apiservers"].write_max_ms // $f["apiservers\u0027 pods"].delivery_p99_ms | short),
+		($f.leases.success | percent), ($f.leases.write_p99_ms, $f.leases.delivery_p99_ms, .lease_cores,
+			.store_cores, .generator_cores, $f.events.generator_lateness_p99_ms, .withheld_cores, .counts["wrong answers"] // 0 | short),
+		(if .gate_held then "held" else "no" end), (if .passed then "pass" else "FAIL" end)] | @tsv' "$1"
+}
+
+(($#)) || set -- rollout
+for load; do flags_of "$load" >/dev/null; done
 mkdir -p "$OUT"
-(($#)) || set -- keyspace etcd etcd-split
-echo "Store on cores $STORE_CORES, generator on $DRILL_CORES. Times are p99s, in ms."
-row store events/s stored/s write delivery lease-ok% write delivery dead quiet% cores GB gen withheld gate verdict
-for run in $(seq "$RUNS"); do
-	for store; do
-		play "$store" "$OUT/$store-$run"
-		# shellcheck disable=SC2046 # one word for each column
-		row "$store-$run" $(jq -r 'def tenths: . * 10 | round / 10;
-			[(.events_stored_and_delivered_per_s | floor), (.flows.events.stored / .plan.flood_ns * 1e9 | floor),
-			(.flows.events | .write_p99_ms, .delivery_p99_ms | tenths),
-			(.flows.leases | (.success * 1e5 | floor / 1e3), (.write_p99_ms, .delivery_p99_ms | tenths)),
-			.counts["nodes declared dead"] // 0, (.flows["quiet tenant"].success * 100 | tenths),
-			(.store_cores, ([.seconds[] | [.store[]?.resident_bytes] | add] | max / 1e9), .generator_cores, .withheld_cores | tenths),
-			(if .gate_held then "held" else "no" end), (if .passed then "pass" else "FAIL" end)] | @tsv' "$OUT/$store-$run.json")
+tr ' ' '\t' <<<'load store seed events/s stored/s patched% get write delivery µs quiet pods% pod-watch leases% write delivery cores store gen late withheld wrong gate verdict'
+for load; do
+	for seed in $SEEDS; do
+		for store in $STORES; do
+			report=$OUT/$load-${store//\//_}-$seed
+			play=on_rig
+			[[ $load != six-cores* ]] || play=on_six_cores
+			rm -f "$report.json"
+			# shellcheck disable=SC2046,SC2086 # these are lists of words
+			$play "$store" $(flags_of "$load") --seed "$seed" --json "$report.json" --html "$report.html" $DRILL_FLAGS >"$report.txt" 2>&1 || true # a store may fail the drill
+			if [[ -f $report.json ]]; then
+				printf '%s\t%s\t%s\t%s\n' "$load" "$store" "$seed" "$(figures "$report.json")"
+			else
+				printf '%s\t%s\t%s\tcould not be played: %s\n' "$load" "$store" "$seed" "$(tail -n 1 "$report.txt")"
+				status=1
+			fi
+		done
 	done
 done
+exit "${status:-0}"

@@ -35,8 +35,8 @@ func drillCommand() *cobra.Command {
 		Short: "Play a bad rollout, and check that the promises hold",
 		Long: `Play a bad rollout, and check that the promises hold.
 
-With no flags it starts a cluster, sizes the load to this machine, and removes
-the cluster afterwards. With --endpoints, --cluster or --dir it floods a store
+With no flags it starts a cluster with TLS, sizes the load to this machine, and
+removes the cluster afterwards. With --endpoints, --cluster or --dir it floods a store
 that is already running; there it writes and deletes only keys of its own, and never
 compacts. With --dir, a scenario may also kill or pause processes, or empty a follower's disk.
 It exits with 0 only if every promise was kept.`,
@@ -52,12 +52,13 @@ It exits with 0 only if every promise was kept.`,
 	flags.IntSliceVar(&options.StorePIDs, "store-pids", nil, "with --endpoints, the store's processes, to record their CPU and memory")
 	flags.StringVar(&options.Dir, "dir", "", "drill the cluster that 'keyspace up' is running in this directory")
 	flags.StringVar(&options.ClusterFile, "config", "", "start the drill's cluster from this cluster file")
+	flags.BoolVar(&options.Plaintext, "plaintext", false, "start the drill's cluster without TLS")
 	flags.TimeVar(&options.StartAt, "start-at", time.Time{}, []string{time.RFC3339}, "begin the load at this time (RFC 3339), together with drills on other machines")
 	flags.StringSliceVar(&probes, "probes", nil, "measure the floor under the leases' latency against 'keyspace drill probe' at these addresses")
 	planFlags(flags, plan.New(1))
 	storeFlags(flags, plan.New(1))
 	files.addFlags(flags)
-	cmd.MarkFlagsMutuallyExclusive("endpoints", "cluster", "dir", "config")
+	cmd.MarkFlagsMutuallyExclusive("endpoints", "cluster", "dir", "config", "plaintext")
 
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
 		if !flags.Changed("scale") {
@@ -109,6 +110,9 @@ It exits with 0 only if every promise was kept.`,
 // planFlags adds the flags that each set one field of a plan.
 func planFlags(flags *pflag.FlagSet, p *plan.Plan) {
 	flags.DurationVar(&p.Flood, "duration", p.Flood, "how long the flood lasts")
+	flags.StringVar((*string)(&p.Calls), "calls", string(p.Calls), "send what this kube-apiserver does: 1.34 (to 1.37) or 1.38; or writes-only, with no gets and a watch for each node")
+	flags.BoolVar(&p.Encrypted, "encrypted", p.Encrypted, "store values that do not compress, as apiservers that encrypt do")
+	flags.IntVar(&p.Apiservers, "apiservers", p.Apiservers, "apiservers that each watch every resource but Events, in place of the scale's share")
 	flags.IntVar(&p.Nodes, "nodes", p.Nodes, "node agents, in place of the scale's share")
 	flags.Float64Var(&p.EventRate, "event-rate", p.EventRate, "events offered per second, in place of the scale's share")
 	flags.Float64Var(&p.Surge, "surge", p.Surge, "multiply the event rate by this during the middle third of the flood")

@@ -50,6 +50,8 @@ It exits with 0 if the drill could be played and no answer was wrong.`,
 	flags.IntVar(&o.Routers, "routers", 1, "routers of each lane on each client")
 	flags.StringVar(&o.Keyspace, "keyspace", "", "the build to play against (default: this one)")
 	flags.StringVar(&o.Etcd, "etcd", "", "play against three members of this etcd program")
+	flags.BoolVar(&o.Split, "split", false, "with --etcd, run three clusters: for events, for leases and for the rest")
+	flags.BoolVar(&o.Plaintext, "plaintext", false, "run the store without TLS")
 	flags.StringArrayVar(&o.ShardSettings, "shard", nil, "a shard's setting, such as events:budget=8GiB; may be repeated")
 	flags.Float64Var(&scale, "scale", 0, "the load, as a fraction of 60,000 nodes and 150,000 events/s (default: the cores over 32)")
 	flags.Float64Var(&flood, "flood", 1, "multiply the event rate by this")

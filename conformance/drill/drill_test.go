@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -18,12 +19,22 @@ import (
 	"example.com/keyspace.git/internal/testkit/drill/report"
 )
 
-// play runs `keyspace drill`, and checks that its exit code is its verdict,
+// writesOnly adds the flags for a load without TLS or gets, in which each node has a watch.
+func writesOnly(args ...string) []string {
+	if !slices.Contains(args, "--endpoints") {
+		args = append(args, "--plaintext")
+	}
+	return append(args, "--calls", "writes-only")
+}
+
+// play runs `keyspace drill` with writes only, and checks that its exit code is its verdict,
 // that it found no wrong answer and that it left no temporary file.
 func play(t *testing.T, args ...string) report.Report {
 	t.Helper()
-	return playWith(t, func(r report.Report) bool { return r.Passed }, args...)
+	return playWith(t, passed, writesOnly(args...)...)
 }
+
+func passed(r report.Report) bool { return r.Passed }
 
 func playWith(t *testing.T, verdict func(report.Report) bool, args ...string) (r report.Report) {
 	t.Helper()

@@ -19,6 +19,8 @@ func needRig(t *testing.T) {
 	}
 }
 
+func nothingWrong(r report.Report) bool { return len(r.Wrong) == 0 }
+
 func checkWholeRollout(t *testing.T, r report.Report) {
 	t.Helper()
 	for _, name := range []string{record.Leases, record.Events, record.Quiet, record.Pods, record.NodeStatus} {
@@ -39,7 +41,7 @@ func TestTheWholeRolloutIsStoredAndDelivered(t *testing.T) {
 func TestTheRigPutsEachProcessOnItsMachine(t *testing.T) {
 	t.Parallel()
 	needRig(t)
-	r := playWith(t, func(r report.Report) bool { return len(r.Wrong) == 0 }, "rig", "--scale", "0.005", "--duration", "2s")
+	r := playWith(t, nothingWrong, writesOnly("rig", "--scale", "0.005", "--duration", "2s")...)
 	checkWholeRollout(t, r)
 	if r.Flows[record.Syncs].Stored == 0 {
 		t.Error("no floor was measured")

@@ -121,7 +121,7 @@ func conduct(parent context.Context, o Options, s scenario.Scenario) (_ report.R
 		}
 		start = o.StartAt
 	}
-	stage := &scenario.Stage{Plan: o.Plan, Start: monotonic(start), Dir: o.Dir, Executable: o.Executable, Recorder: new(record.Recorder)}
+	stage := &scenario.Stage{Plan: o.Plan, Start: monotonic(start), Dir: o.Dir, Describe: o.describe, Executable: o.Executable, Recorder: new(record.Recorder)}
 	score := &score{stage: stage, progress: o.Progress, heard: make([]int, len(players))}
 	fmt.Fprintln(o.Progress, "\n"+report.ProgressHeading())
 	jobs = []func() error{func() error { meterStore(ctx, o, score); return nil }}

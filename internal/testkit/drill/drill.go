@@ -26,6 +26,8 @@ import (
 	"os/exec"
 	"time"
 
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/testkit/drill/report"
@@ -40,6 +42,8 @@ type Options struct {
 	Dir  string
 	// ClusterFile describes the cluster that Run starts, in place of the scenario's.
 	ClusterFile string
+	// Plaintext leaves TLS out of the scenario's cluster.
+	Plaintext bool
 	// StorePIDs names, for a store given by endpoints, the processes whose CPU and memory to record.
 	StorePIDs []int
 	// StartAt is when the load begins. If it is zero, that is as soon as all is ready.
@@ -56,8 +60,17 @@ type Site interface {
 	Start(machine int, cmd *exec.Cmd) error
 	// Endpoints are those that a machine's clients use.
 	Endpoints(machine int) map[plan.Resource][]string
+	// Describe returns the store's status.
+	Describe(context.Context) (adminapi.Status, error)
 	// Observe runs beside the load, and adds what the machines used to the record.
 	Observe(ctx context.Context, start time.Time, add func(second int, s record.Sample)) error
+}
+
+func (o Options) describe(ctx context.Context) (adminapi.Status, error) {
+	if o.Site != nil {
+		return o.Site.Describe(ctx)
+	}
+	return host.Describe(ctx, o.Dir)
 }
 
 // Run plays a drill. An error means that it could not be played, not that a promise was broken.
@@ -69,7 +82,7 @@ func Run(ctx context.Context, o Options) (_ *report.Report, err error) {
 	if err := o.Plan.Validate(); err != nil {
 		return nil, err
 	}
-	if s.Script != nil && len(o.Plan.Endpoints) > 0 {
+	if s.Script != nil && len(o.Plan.Endpoints) > 0 && o.Site == nil {
 		return nil, fmt.Errorf("scenario %s acts on the store's processes, so it needs --dir or a cluster of its own, not endpoints", s.Name)
 	}
 	fmt.Fprintf(o.Progress, "Scenario %s: %s.\n%s.\n", s.Name, s.About, report.Size(o.Plan))

@@ -3,6 +3,7 @@ package drill
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -66,10 +67,26 @@ func processStat(pid int) (procfs.ProcStat, error) {
 	return process.Stat()
 }
 
+// ProcessID returns the ID of a replica or a router, or the name of an etcd member, from its arguments. Any other process has none.
+func ProcessID(args []string) string {
+	if i := max(slices.Index(args, "--id"), slices.Index(args, "--name")) + 1; i > 0 && i < len(args) {
+		return args[i]
+	}
+	return ""
+}
+
 func storeProcesses(ctx context.Context, o Options) map[string]int {
 	pids := map[string]int{}
 	for _, pid := range o.StorePIDs {
-		pids[fmt.Sprint("process ", pid)] = pid
+		var args []string
+		if process, err := procfs.NewProc(pid); err == nil {
+			args, _ = process.CmdLine() // without them it has no name
+		}
+		name := ProcessID(args)
+		if name == "" || pids[name] != 0 {
+			name = fmt.Sprint("process ", pid)
+		}
+		pids[name] = pid
 	}
 	if o.Dir == "" {
 		return pids

@@ -28,9 +28,16 @@ func startCluster(ctx context.Context, o Options, s scenario.Scenario) (dir stri
 		shard, bytes := s.Budget(o.Plan)
 		s.Cluster = strings.Replace("shards: [leases, events, pods, nodes, default]", shard, fmt.Sprintf("{name: %s, budget: %dKiB}", shard, bytes>>10), 1)
 	}
+	certificates, secure := Certificates{filepath.Join(root, "certs")}, o.ClusterFile == "" && !o.Plaintext
+	if secure {
+		s.Cluster += "\ntls: {dir: certs}"
+	}
 	if options.Config == "" && s.Cluster != "" {
 		options.Config = filepath.Join(root, "cluster.yaml")
 		err = os.WriteFile(options.Config, []byte(s.Cluster), 0o600)
+	}
+	if secure && err == nil {
+		o.Plan.TLS, err = certificates.Client(), certificates.Issue(ctx, o.Executable, options.Config)
 	}
 	fmt.Fprintf(o.Progress, "Starting a cluster in %s.\n", options.Dir)
 	var cluster *host.Local

@@ -71,6 +71,14 @@ func (e *Env) kind(k objects.Kind) objects.Kind {
 	return k
 }
 
+// maker returns what makes the values of a kind, which are encrypted if the plan says so.
+func (e *Env) maker(k objects.Kind) *objects.Maker {
+	if e.Plan.Encrypted {
+		k = k.Encrypted()
+	}
+	return objects.NewMaker(k, e.Plan.Seed)
+}
+
 // Close ends every connection.
 func (e *Env) Close() {
 	for _, pool := range e.pools {

@@ -14,10 +14,12 @@ import (
 const testWrites = 100
 
 // play runs one actor for half a second against a store with a quirk.
-func play(t *testing.T, a Actor, q quirk) record.Sample {
+func play(t *testing.T, a Actor, q quirk) record.Sample { return playCalls(t, plan.WritesOnly, a, q) }
+
+func playCalls(t *testing.T, calls plan.Calls, a Actor, q quirk) record.Sample {
 	s, address := startStore(t)
 	p := plan.New(1)
-	p.Load = plan.Load{Nodes: 2, PodsPerNode: 200, PodRate: 2 * testWrites}
+	p.Calls, p.Load = calls, plan.Load{Nodes: 2, PodsPerNode: 200, PodRate: 2 * testWrites}
 	p.Calm, p.Flood, p.Recovery, p.Keep = 0, time.Second/2, 0, true
 	var err error
 	if p.Endpoints, err = plan.ParseEndpoints([]string{address}, nil); err != nil {

@@ -45,8 +45,10 @@ type Flood struct {
 	// Writer is which of Writers processes this is. They share the namespaces, and the first watches for all.
 	Writer, Writers int
 	UpdateShare     float64 // of the writes, those that change an earlier key
-	Keys            int64   // unless it is 0, every write is an update once there are this many
-	MaxInFlight     int     // raises the limit above a third of a second's writes
+	// Patches makes updates as a crash loop does: a few keys get many of them, and each begins with a get.
+	Patches     bool
+	Keys        int64 // unless it is 0, every write is an update once there are this many
+	MaxInFlight int   // raises the limit above a third of a second's writes
 
 	RetryAtOnce bool // offer another write for each one refused, until the schedule ends
 	Purged      bool // someone else deletes the keys, so that is no wrong answer
@@ -55,6 +57,7 @@ type Flood struct {
 	env      *Env
 	pool     *client.Pool
 	values   *objects.Maker
+	gets     *record.Flow
 	leases   *ttlLeases
 	prefixes []string  // by namespace
 	shares   []float64 // by namespace, cumulative up to 1
@@ -64,12 +67,16 @@ type Flood struct {
 	seen     seenKeys
 
 	stored, inDoubt atomic.Int64 // creates
+	updated         atomic.Int64
 	withoutPrev     atomic.Int64 // the last revision whose previous values were found to be compacted
 }
 
 // Prepare implements Actor.
 func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
-	f.env, f.audit, f.values = env, newAudit(env, f.Flow), objects.NewMaker(env.kind(f.Kind), env.Plan.Seed)
+	f.env, f.audit, f.values = env, newAudit(env, f.Flow), env.maker(env.kind(f.Kind))
+	if f.Patches {
+		f.gets, f.seen.versions = env.Recorder.Flow(record.EventGets), true
+	}
 	var total float64
 	for i := range f.Namespaces {
 		total += math.Pow(float64(i+1), -f.Skew)
@@ -97,8 +104,11 @@ func (f *Flood) Prepare(ctx context.Context, env *Env) (err error) {
 // prefix selects all of the flood's keys.
 func (f *Flood) prefix() string { return cmp.Or(f.Root, f.env.Plan.Prefix(f.Resource)) + f.Tenant }
 
-// Stored returns the number of creates acknowledged so far. A schedule's Rate may call it.
+// Stored returns the number of creates acknowledged so far.
 func (f *Flood) Stored() int64 { return f.stored.Load() }
+
+// Written returns the number of writes acknowledged so far. A schedule's Rate may call it.
+func (f *Flood) Written() int64 { return f.stored.Load() + f.updated.Load() }
 
 // Run implements Actor.
 func (f *Flood) Run(ctx context.Context) {
@@ -108,67 +118,98 @@ func (f *Flood) Run(ctx context.Context) {
 	for i := range senders {
 		senders[i] = func() {
 			random, buffer := rand.New(rand.NewPCG(f.env.Plan.Seed, uint64(f.Writer<<16+i))), make([]byte, 0, 256)
+			owed := 0 // patches that found no free key and became creates, for which later creates make up
 			f.env.Pace(ctx, share, f.flow, func(due time.Time) {
 				key, found := floodKey{}, false
-				if random.Float64() < f.UpdateShare || f.Keys > 0 && f.stored.Load() >= f.Keys {
-					key, found = f.recent.take(random, due, f.TTL)
+				update := random.Float64() < f.UpdateShare || f.Keys > 0 && f.stored.Load() >= f.Keys
+				if update && f.Patches {
+					owed++
 				}
-				if !found {
+				if update || owed > 0 {
+					key, found = f.recent.take(random, f.Patches, due, f.TTL)
+				}
+				if found {
+					owed = max(0, owed-1)
+				} else {
 					key.namespace, _ = slices.BinarySearch(f.shares, random.Float64())
 				}
 				// A millisecond's requests take one connection. Dealt out singly, each would cost a system call.
-				f.write(ctx, buffer, key, due, int(due.UnixMilli())+i)
+				f.begin(ctx, buffer, key, due, int(due.UnixMilli())+i)
 			})
 		}
 	}
 	Together(senders...)
 }
 
-// write creates a key or, if it has a revision, updates it, unless too many writes
+// begin creates a key or, if it has a revision, updates it, unless too many writes
 // are in flight: apiservers too have a limit. It builds the key in the buffer.
-func (f *Flood) write(ctx context.Context, buffer []byte, key floodKey, due time.Time, turn int) {
+func (f *Flood) begin(ctx context.Context, buffer []byte, key floodKey, due time.Time, turn int) {
 	if f.inFlight.Load() >= int64(f.MaxInFlight) {
+		if f.Patches && key.revision != 0 {
+			f.recent.put(key)
+		} else {
+			f.recent.drop(key)
+		}
 		f.flow.Finish(due, record.Unsent, "too many writes were in flight")
 		return
 	}
 	f.inFlight.Add(1)
-	w := client.Write{Values: f.values, Stamp: f.stamp(key.namespace, due), Turn: turn, Expected: key.revision, Read: key.revision != 0}
-	sequence := w.Stamp.Sequence
-	if key.revision == 0 {
-		key.number = sequence
+	if f.Patches && key.revision != 0 {
+		f.patch(ctx, key, due, turn)
+	} else {
+		f.write(ctx, buffer, key, due, turn)
 	}
+}
+
+func (f *Flood) write(ctx context.Context, buffer []byte, before floodKey, due time.Time, turn int) {
+	w := client.Write{Values: f.values, Stamp: f.stamp(before.namespace, due), Turn: turn, Expected: before.revision, Read: before.revision != 0}
+	key := before.numbered(w.Stamp.Sequence)
 	w.Stamp.Tag |= uint32(f.Writer) << writerShift
 	w.Stamp.Object = uint64(f.Writer)<<56 + key.number + 1
-	w.Key = appendEventName(f.appendOwnPrefix(buffer, key.namespace), key.number)
+	w.Key = f.appendName(buffer[:0], key)
 	if f.leases != nil {
 		w.Lease = f.leases.next(ctx)
 	}
-	lease := w.Lease
+	sequence, lease := w.Stamp.Sequence, w.Lease
 	f.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
 		f.answered(sequence, a)
 		if a.Outcome == record.Stored && !a.Succeeded {
-			if key.lease == 0 || a.Found != nil || !f.leases.mayHaveExpired(key.lease, time.Now()) {
+			if key.revision == 0 || a.Found != nil || !f.mayHaveGone(key) {
 				f.recorder.Wrong("%s: write %d failed its comparison with revision %d, though nothing else had changed its key", f.Flow, sequence, key.revision)
 			}
 			a.Outcome, a.Why = record.Unknown, "the comparison failed"
 		}
-		if key.revision == 0 && a.Succeeded {
+		switch {
+		case key.revision == 0 && a.Succeeded:
 			f.stored.Add(1)
-		} else if key.revision == 0 && a.Outcome == record.Unknown {
+		case key.revision == 0 && a.Outcome == record.Unknown:
 			f.inDoubt.Add(1)
+		case a.Succeeded:
+			f.updated.Add(1)
 		}
 		if a.Succeeded && (f.UpdateShare > 0 || f.Keys > 0) {
-			f.recent.put(floodKey{key.namespace, key.number, a.Revision, lease, due.UnixNano()})
-		} else if a.Outcome == record.Refused && key.revision != 0 && !f.RetryAtOnce {
-			f.recent.put(key)
+			f.recent.put(floodKey{key.namespace, key.number, sequence, a.Revision, lease, due.UnixNano(), key.rank})
+		} else if a.Outcome != record.Refused {
+			f.recent.drop(key)
 		}
-		f.flow.Finish(due, a.Outcome, a.Why)
-		if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {
-			f.flow.Offer(1, 0)
-			f.write(ctx, nil, key, time.Now(), turn)
-		}
-		f.inFlight.Add(-1)
+		f.finish(ctx, key, a, due, turn)
 	})
+}
+
+// finish records how a write ended. If it was refused, the key is tried again or given back.
+func (f *Flood) finish(ctx context.Context, key floodKey, a client.Answer, due time.Time, turn int) {
+	f.flow.Finish(due, a.Outcome, a.Why)
+	if a.Outcome == record.Refused && f.RetryAtOnce && time.Since(f.env.Start) < f.Schedule.To {
+		f.flow.Offer(1, 0)
+		f.begin(ctx, nil, key, time.Now(), turn)
+	} else if a.Outcome == record.Refused && key.revision != 0 {
+		f.recent.put(key)
+	}
+	f.inFlight.Add(-1)
+}
+
+func (f *Flood) appendName(b []byte, key floodKey) []byte {
+	return appendEventName(f.appendOwnPrefix(b, key.namespace), key.number)
 }
 
 // appendOwnPrefix appends what selects this writer's keys in a namespace.

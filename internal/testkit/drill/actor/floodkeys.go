@@ -15,45 +15,93 @@ const recentLimit = 1 << 18
 type floodKey struct {
 	namespace int
 	number    uint64 // the sequence of its create
-	revision  int64  // 0 before that
+	sequence  uint64 // of its last write
+	revision  int64  // 0 before its create
 	lease     int64
 	written   int64 // in Unix nanoseconds
+	rank      int32 // its place in recentKeys, from 1; 0 if it has none
 }
 
-// recentKeys are those that a Flood may update. A key is out of it while its update is in flight.
+// numbered gives a key that is yet to be created the number of the write that creates it.
+func (k floodKey) numbered(sequence uint64) floodKey {
+	if k.revision == 0 {
+		k.number = sequence
+	}
+	return k
+}
+
+// recentKeys are those that a Flood may update. A key that is taken keeps
+// its rank, and is not taken again until it has been put back.
 type recentKeys struct {
-	mu   sync.Mutex
-	keys []floodKey
+	mu     sync.Mutex
+	keys   []floodKey // by rank
+	free   []int32    // the ranks whose keys may be taken
+	freeAt []int32    // by rank: its index in free, or -1
+	vacant []int32    // the ranks whose keys were dropped
 }
 
+// put adds a new key, if need be in place of another, or gives back one that was taken.
 func (r *recentKeys) put(key floodKey) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.keys) < recentLimit {
-		r.keys = append(r.keys, key)
-	} else {
-		r.keys[key.revision%recentLimit] = key
+	switch last := len(r.vacant) - 1; {
+	case key.rank != 0:
+	case last >= 0:
+		key.rank, r.vacant = r.vacant[last], r.vacant[:last]
+	case len(r.free) < recentLimit:
+		r.keys, r.freeAt = append(r.keys, key), append(r.freeAt, -1)
+		key.rank = int32(len(r.keys))
+	default:
+		key.rank = r.takeFree(int32(key.revision % recentLimit)).rank
 	}
+	r.keys[key.rank-1], r.freeAt[key.rank-1], r.free = key, int32(len(r.free)), append(r.free, key.rank)
 }
 
-// take removes a key at random. It drops one that might expire before an update arrives.
-func (r *recentKeys) take(random *rand.Rand, now time.Time, ttl time.Duration) (floodKey, bool) {
+// drop gives up a key that was taken.
+func (r *recentKeys) drop(key floodKey) {
+	if key.rank == 0 {
+		return
+	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.keys) == 0 {
-		return floodKey{}, false
+	r.vacant = append(r.vacant, key.rank)
+}
+
+// take draws a key, and drops on the way any that might expire before an update arrives.
+// An uneven draw falls on the first thousandth of the ranks one time in ten, and on the first eighth
+// half of the time. If that key is taken already, any other will do.
+func (r *recentKeys) take(random *rand.Rand, uneven bool, now time.Time, ttl time.Duration) (floodKey, bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for len(r.free) > 0 {
+		i := int32(-1)
+		if uneven {
+			u := random.Float64()
+			i = r.freeAt[int(u*u*u*float64(len(r.keys)))]
+		}
+		if i < 0 {
+			i = int32(random.IntN(len(r.free)))
+		}
+		key := r.takeFree(i)
+		if ttl == 0 || now.UnixNano()-key.written <= int64(ttl/4) {
+			return key, true
+		}
+		r.vacant = append(r.vacant, key.rank)
 	}
-	i, last := random.IntN(len(r.keys)), len(r.keys)-1
-	key := r.keys[i]
-	r.keys[i], r.keys = r.keys[last], r.keys[:last]
-	if ttl > 0 && now.UnixNano()-key.written > int64(ttl/4) {
-		return floodKey{}, false
-	}
-	return key, true
+	return floodKey{}, false
+}
+
+func (r *recentKeys) takeFree(i int32) floodKey {
+	rank, last := r.free[i], r.free[len(r.free)-1]
+	r.free[i], r.freeAt[last-1] = last, i
+	r.free, r.freeAt[rank-1] = r.free[:len(r.free)-1], -1
+	return r.keys[rank-1]
 }
 
 // seenKeys counts the keys that exist, by a watch's events.
 type seenKeys struct {
+	versions bool // a key counts once for each write of it
+
 	mu             sync.Mutex
 	keys, revision int64
 	lists          int
@@ -62,9 +110,12 @@ type seenKeys struct {
 func (s *seenKeys) add(c *client.Change) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.revision = c.KV.Mod; c.Deleted {
+	switch s.revision = c.KV.Mod; {
+	case c.Deleted && s.versions:
+		s.keys -= c.Prev.Version
+	case c.Deleted:
 		s.keys--
-	} else if c.KV.Version == 1 {
+	case c.KV.Version == 1 || s.versions:
 		s.keys++
 	}
 }

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	"example.com/keyspace.git/internal/testkit/drill/client"
 	"example.com/keyspace.git/internal/testkit/drill/objects"
 	"example.com/keyspace.git/internal/testkit/drill/record"
-	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // watch opens one watch of the whole flood.
@@ -80,6 +80,9 @@ func (f *Flood) Settle(ctx context.Context) {
 		}
 		f.unwatch()
 	}
+	if f.Patches && f.Flow == record.Events {
+		f.recorder.Count(record.Patched, f.updated.Load())
+	}
 	f.env.SleepUntil(ctx, f.env.Plan.Length()) // counting is no part of the load
 	count, err := f.countOwn(ctx)
 	least, most := f.stored.Load(), f.stored.Load()+f.inDoubt.Load()
@@ -114,28 +117,38 @@ func (f *Flood) countOwn(ctx context.Context) (total int64, err error) {
 // watch to reach the present, and compares the keys that it has seen with the store's at the same revision.
 func (f *Flood) settleOthers(ctx context.Context) {
 	w := f.watcher
-	count := func(revision int64) (*pb.RangeResponse, error) {
-		return f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(w.Prefix), RangeEnd: client.PrefixEnd(w.Prefix), CountOnly: true, Revision: revision})
-	}
 	f.env.SleepUntil(ctx, f.env.Plan.Length())
-	present, err := count(0)
+	wanted, present, err := f.countAll(ctx, 0)
 	if err != nil {
 		f.recorder.Unchecked(f.Flow, err)
 		return
 	}
 	keys, revision, whole := f.seen.at(w.Reached())
-	for deadline := time.Now().Add(standstillLimit); revision < present.Header.Revision && keys != present.Count; keys, revision, whole = f.seen.at(w.Reached()) {
-		if time.Now().After(deadline) || !pause.For(ctx, auditInterval) {
-			f.recorder.Count(record.Undelivered, max(1, present.Count-keys))
+	for deadline := time.Now().Add(standstillLimit); revision < present && keys != wanted; keys, revision, whole = f.seen.at(w.Reached()) {
+		if time.Now().After(deadline) || ctx.Err() != nil {
+			f.recorder.Count(record.Undelivered, max(1, wanted-keys))
 			return
 		}
+		w.Await(present, 2*auditInterval)
 	}
 	if !whole || f.leases != nil && time.Since(f.leases.began) >= f.TTL { // an expiry's revision may be half handled
 		return
 	}
-	if stored, err := count(revision); err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
+	if stored, _, err := f.countAll(ctx, revision); err != nil && !errors.Is(err, rpctypes.ErrGRPCCompacted) {
 		f.recorder.Unchecked(f.Flow, err)
-	} else if err == nil && stored.Count != keys {
-		f.recorder.Wrong("%s: at revision %d the store holds %d keys, but its watch makes it %d", f.Flow, revision, stored.Count, keys)
+	} else if err == nil && stored != keys {
+		f.recorder.Wrong("%s: at revision %d the store counts %d keys or versions, but its watch makes it %d", f.Flow, revision, stored, keys)
 	}
+}
+
+// countAll counts in the store what seenKeys does in a watch. Given revision 0, it returns the present one too.
+func (f *Flood) countAll(ctx context.Context, revision int64) (count, present int64, err error) {
+	prefix := f.prefix()
+	if f.seen.versions {
+		listing := client.Listing{Prefix: prefix, PageKeys: listPageKeys, KeysOnly: true, Revision: revision}
+		present, err = f.pool.List(ctx, listing, func(kv *mvccpb.KeyValue) { count += kv.Version })
+		return count, present, err
+	}
+	response, err := f.pool.Range(ctx, &pb.RangeRequest{Key: []byte(prefix), RangeEnd: client.PrefixEnd(prefix), CountOnly: true, Revision: revision})
+	return response.GetCount(), response.GetHeader().GetRevision(), err
 }

@@ -1,8 +1,11 @@
 package actor
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,23 +32,33 @@ const (
 	startLimit = 180 * time.Second
 )
 
-// Followers all begin to watch pods at one moment. They write nothing, so they
+// A Connection says how a follower reaches the store. One of its own is opened before the run.
+type Connection int
+
+// The ways to connect.
+const (
+	Shared  Connection = iota // on the process's connections
+	Idle                      // on its own, which costs nothing while idle and is not replaced
+	Lasting                   // on its own to each endpoint, which are replaced if they break
+)
+
+// Followers all begin to watch a resource at one moment. They write nothing, so they
 // may be in any process. Each checks that every event follows on from the last
 // for its key, and at the end that it has all that the store had by its revision.
 //
 // Their flow's write latency is the time to list and create the watch.
 type Followers struct {
-	Flow   string
-	Count  int
-	Prefix func(i int) string
+	Flow     string
+	Resource plan.Resource // pods, unless it is set
+	Count    int
+	Prefix   func(i int) string
 
 	From, To time.Duration // since the start of the run
-	List     bool          // read every pod first, as an informer does
+	List     bool          // read every object first, as an informer does
 	// StallUntil is the time since the start before which they read nothing from their streams.
 	StallUntil time.Duration
 	Busy       bool // as for client.Watch
-	// OwnConnections gives each a connection to itself, which is opened before the run.
-	OwnConnections bool
+	Connection Connection
 
 	env       *Env
 	followers []*follower
@@ -58,17 +71,23 @@ type follower struct {
 	begun bool
 
 	mu      sync.Mutex
-	listed  int64            // the revision of its list
-	keys    int64            // under its prefix, by its own reckoning
-	changed map[string]int64 // the mod_revision, or 0, of each key that has changed since
-	last    int64            // the revision of its last event
+	listed  int64              // the revision of its list
+	keys    int64              // under its prefix, by its own reckoning
+	changed map[uint64]version // of each key that has changed since, by its hash
+	last    int64              // the revision of its last event
 	stopped bool
 }
+
+// A version is a key as a watch last saw it. It is zero for a deleted one.
+type version struct{ revision, number int64 }
+
+var keySeed = maphash.MakeSeed()
 
 // Prepare implements Actor.
 func (a *Followers) Prepare(ctx context.Context, env *Env) error {
 	a.env, a.followers = env, make([]*follower, a.Count)
-	shared, err := env.Pool(ctx, plan.Pods)
+	resource := cmp.Or(a.Resource, plan.Pods)
+	shared, err := env.Pool(ctx, resource)
 	if err != nil {
 		return err
 	}
@@ -79,8 +98,14 @@ func (a *Followers) Prepare(ctx context.Context, env *Env) error {
 	return Each(a.Count, dialsAtOnce, func(i int) (err error) {
 		f := &follower{Followers: a, flow: env.Recorder.Flow(a.Flow)}
 		f.watch = client.Watch{Pool: shared, Prefix: a.Prefix(i), Recorder: env.Recorder, Busy: a.Busy, List: f.list, Handle: f.handle}
-		if endpoints := env.Plan.Endpoints[plan.Pods]; a.OwnConnections {
-			f.watch.Pool, err = client.DialOnce(ctx, endpoints[i%len(endpoints)], config)
+		f.watch.NoPrev = env.Plan.Calls == plan.Kubernetes138
+		endpoints := env.Plan.Endpoints[resource]
+		switch first := i % len(endpoints); a.Connection {
+		case Idle:
+			f.watch.Pool, err = client.DialOnce(ctx, endpoints[first], config)
+		case Lasting:
+			f.watch.Pool, err = client.Dial(ctx, slices.Concat(endpoints[first:], endpoints[:first]), 1, config)
+		case Shared:
 		}
 		a.followers[i] = f
 		return err
@@ -138,7 +163,7 @@ func (f *follower) count(ctx context.Context) (*pb.RangeResponse, error) {
 func (f *follower) list(ctx context.Context) (revision int64, err error) {
 	var keys int64
 	if f.List {
-		revision, keys, err = listPods(ctx, f.env, f.watch.Pool, f.watch.Prefix)
+		revision, keys, err = listChecked(ctx, f.env, f.watch.Pool, f.watch.Prefix)
 	} else {
 		var counted *pb.RangeResponse
 		counted, err = f.count(ctx)
@@ -147,13 +172,13 @@ func (f *follower) list(ctx context.Context) (revision int64, err error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if err == nil && !f.stopped {
-		f.listed, f.last, f.keys, f.changed = revision, revision, keys, map[string]int64{}
+		f.listed, f.last, f.keys, f.changed = revision, revision, keys, map[uint64]version{}
 	}
 	return revision, err
 }
 
-// listPods reads and checks every pod with a prefix.
-func listPods(ctx context.Context, env *Env, pool *client.Pool, prefix string) (revision, keys int64, err error) {
+// listChecked reads and checks every object with a prefix.
+func listChecked(ctx context.Context, env *Env, pool *client.Pool, prefix string) (revision, keys int64, err error) {
 	var bytes int
 	revision, err = pool.List(ctx, client.Listing{Prefix: prefix, PageKeys: listPageKeys}, func(kv *mvccpb.KeyValue) {
 		keys, bytes = keys+1, bytes+len(kv.Key)+len(kv.Value)
@@ -173,21 +198,24 @@ func checkListed(env *Env, key, value []byte) {
 }
 
 func (f *follower) handle(c *client.Change) {
-	time.Sleep(time.Until(f.env.Start.Add(f.StallUntil)))
+	if f.StallUntil > 0 {
+		time.Sleep(time.Until(f.env.Start.Add(f.StallUntil)))
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if f.stopped {
 		return
 	}
-	if before, seen := f.changed[string(c.KV.Key)]; seen && c.Prev.Mod != before || !seen && c.Prev.Mod > f.listed {
-		f.env.Recorder.Wrong("%s: revision %d of %q follows %d, which the watch never saw", f.Flow, c.KV.Mod, c.KV.Key, c.Prev.Mod)
+	key := maphash.Bytes(keySeed, c.KV.Key)
+	if !f.followsOn(key, c) {
+		f.env.Recorder.Wrong("%s: revision %d of %q follows one that the watch never saw", f.Flow, c.KV.Mod, c.KV.Key)
 	}
 	if f.last = c.KV.Mod; c.Deleted {
-		f.changed[string(c.KV.Key)] = 0
+		f.changed[key] = version{}
 		f.keys--
 		return
 	}
-	if f.changed[string(c.KV.Key)] = c.KV.Mod; c.KV.Version == 1 {
+	if f.changed[key] = (version{c.KV.Mod, c.KV.Version}); c.KV.Version == 1 {
 		f.keys++
 	}
 	if stamp, ok := objects.Verify(c.KV.Key, c.KV.Value); !ok {
@@ -197,10 +225,23 @@ func (f *follower) handle(c *client.Change) {
 	}
 }
 
+func (f *follower) followsOn(key uint64, c *client.Change) bool {
+	switch before, seen := f.changed[key]; {
+	case f.watch.NoPrev && c.Deleted:
+		return !seen || before.revision != 0
+	case f.watch.NoPrev:
+		return !seen || c.KV.Version == before.number+1
+	case seen:
+		return c.Prev.Mod == before.revision
+	default:
+		return c.Prev.Mod <= f.listed
+	}
+}
+
 // finish waits for the watch to reach a revision, and compares what it has seen with the store.
 func (f *follower) finish(ctx context.Context, revision int64, deadline time.Time) {
-	for f.watch.Reached() < revision {
-		if time.Now().After(deadline) || !pause.For(ctx, auditInterval) {
+	for !f.watch.Await(revision, time.Second) {
+		if time.Now().After(deadline) || ctx.Err() != nil {
 			f.env.Recorder.Count(record.Undelivered, 1)
 			return
 		}
@@ -221,7 +262,7 @@ func (f *follower) finish(ctx context.Context, revision int64, deadline time.Tim
 		f.env.Recorder.Wrong("%s: at revision %d, %s has %d keys, but its watch makes it %d", f.Flow, revision, f.watch.Prefix, stored.Count, f.keys)
 	}
 	for _, kv := range stored.Kvs {
-		if f.changed[string(kv.Key)] != kv.ModRevision {
+		if f.changed[maphash.Bytes(keySeed, kv.Key)].revision != kv.ModRevision {
 			f.env.Recorder.Wrong("%s: a watch passed over revision %d of %q", f.Flow, kv.ModRevision, kv.Key)
 		}
 	}

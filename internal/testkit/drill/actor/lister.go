@@ -57,7 +57,7 @@ func (a *Lister) Run(ctx context.Context) {
 		return err
 	})
 	a.timed(FullList, func() error {
-		_, _, err := listPods(ctx, a.env, a.pool, p.Prefix(plan.Pods))
+		_, _, err := listChecked(ctx, a.env, a.pool, p.Prefix(plan.Pods))
 		return err
 	})
 	random := rand.New(rand.NewPCG(p.Seed, 1))

@@ -26,6 +26,8 @@ type Schedule struct {
 	From, To time.Duration // since the start of the run
 	// Rate gives the requests per second at a time since the start. It may be called from several goroutines.
 	Rate func(at time.Duration) float64
+
+	batch int64 // in place of batchRequests, for tests
 }
 
 // Steady returns a Schedule with one rate.
@@ -53,7 +55,7 @@ func (s Schedule) Run(ctx context.Context, start time.Time, batch func(requests 
 			continue
 		}
 		interval := float64(time.Second) / rate
-		due := min(batchRequests, 1+int64((float64(min(now, s.To-1))-next)/interval))
+		due := min(cmp.Or(s.batch, batchRequests), 1+int64((float64(min(now, s.To-1))-next)/interval))
 		batch(due, now-time.Duration(next))
 		for range due {
 			send(start.Add(time.Duration(next)))

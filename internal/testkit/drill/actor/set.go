@@ -3,7 +3,6 @@ package actor
 import (
 	"context"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +33,7 @@ type SetOptions struct {
 	Evictable bool
 	// KeysOnly leaves the values out of its watches' lists, which shortens the start.
 	KeysOnly bool
+	Busy     bool // as for client.Watch
 	// Among, if set, is a shorter prefix for its watches to follow. They pass over the keys that are not the set's.
 	Among string
 	// Heard, if set, is told of each object that a watch or a list finds changed.
@@ -49,6 +49,10 @@ type Set struct {
 	pool    *client.Pool
 	values  *objects.Maker
 	objects []object
+
+	getsFirst   bool   // a Status begins with a get
+	fromCache   bool   // the calls are plan.Kubernetes138
+	resourceKey []byte // the key that is read for the store's revision
 }
 
 type object struct {
@@ -59,10 +63,11 @@ type object struct {
 	// deleting is the mod_revision that the latest delete expected.
 	deleting atomic.Int64
 	identity uint64   // guarded by busy: its objects.Stamp.Object
+	sequence uint64   // guarded by busy: of the write at that revision
 	doubts   []uint64 // guarded by busy: writes that timed out, which a later comparison may find
 
 	watch *client.Watch
-	seen  int64 // owned by the watch: the mod_revision that it last saw, or 0
+	seen  atomic.Int64 // the mod_revision that the watch last saw, or 0
 }
 
 // NewSet creates the objects. Every one of them must then be watched.
@@ -73,7 +78,9 @@ func NewSet(ctx context.Context, env *Env, o SetOptions) (*Set, error) {
 	}
 	s := &Set{
 		SetOptions: o, audit: newAudit(env, o.Flow), pool: pool,
-		values: objects.NewMaker(o.Kind, env.Plan.Seed), objects: make([]object, o.Size),
+		values: env.maker(o.Kind), objects: make([]object, o.Size),
+		getsFirst: env.Plan.Calls != plan.WritesOnly, fromCache: env.Plan.Calls == plan.Kubernetes138,
+		resourceKey: []byte(env.Plan.Root + "/" + string(o.Resource)),
 	}
 	return s, Each(o.Size, createsAtOnce, func(i int) error {
 		s.objects[i].key, s.objects[i].identity = o.Key(i), uint64(env.Plan.Client)<<56+uint64(i)+1
@@ -105,7 +112,13 @@ const (
 	StaleUpdate
 	// Replace deletes the object and creates it again.
 	Replace
+	// Delete leaves the object missing, until the next edit creates it.
+	Delete
+	// Status is an Update that begins with a get, as kubelet's does.
+	Status
 )
+
+func (e Edit) deletes() bool { return e == Replace || e == Delete }
 
 // A change is one scheduled write, through all its attempts.
 type change struct {
@@ -124,11 +137,16 @@ func (s *Set) Write(i int, edit Edit, due time.Time) bool {
 		return false
 	}
 	s.inFlight.Add(1)
-	s.attempt(&change{object: i, edit: edit, due: due, done: func(a client.Answer) {
+	c := &change{object: i, edit: edit, due: due, done: func(a client.Answer) {
 		o.busy.Store(false)
 		s.flow.Finish(due, a.Outcome, a.Why)
 		s.inFlight.Add(-1)
-	}})
+	}}
+	if edit == Status && s.getsFirst {
+		s.read(c, func() { s.attempt(c) })
+	} else {
+		s.attempt(c)
+	}
 	return true
 }
 
@@ -150,22 +168,22 @@ func (s *Set) Play(ctx context.Context, env *Env, schedule Schedule, next func()
 func (s *Set) attempt(c *change) {
 	o := &s.objects[c.object]
 	known := o.revision.Load()
-	w := client.Write{Key: []byte(o.key), Expected: known, Read: true}
+	w := client.Write{Key: []byte(o.key), Expected: known, Read: !s.fromCache || known == 0}
 	if known == 0 {
 		c.edit = Update
 	}
 	if c.edit == StaleUpdate {
 		w.Expected--
 	}
-	if c.edit == Replace {
+	if c.edit.deletes() {
 		o.deleting.Store(known)
 	} else {
 		w.Values, w.Stamp = s.values, s.stamp(c.object, c.due)
 		w.Stamp.Object = o.identity
 	}
-	sequence, expected := w.Stamp.Sequence, w.Expected
+	sequence, expected, read := w.Stamp.Sequence, w.Expected, w.Read
 	s.pool.Write(&w, plan.WriteTimeout, func(a client.Answer) {
-		if c.edit != Replace {
+		if !c.edit.deletes() {
 			s.answered(sequence, a)
 			if a.Outcome == record.Unknown {
 				o.doubts = append(o.doubts, sequence)
@@ -175,9 +193,13 @@ func (s *Set) attempt(c *change) {
 		case a.Outcome != record.Stored:
 			c.done(a)
 		case a.Succeeded:
+			o.sequence = sequence
 			s.succeeded(c, a, known)
+		case read:
+			s.learn(o, a.Found.GetModRevision(), a.Found.GetValue())
+			s.conflicted(c, expected)
 		default:
-			s.conflicted(c, a, known, expected)
+			s.read(c, func() { s.conflicted(c, expected) })
 		}
 	})
 }
@@ -190,36 +212,24 @@ func (s *Set) succeeded(c *change, a client.Answer, known int64) {
 	if a.Revision <= known {
 		s.recorder.Wrong("%s: %s went from revision %d to %d", s.Flow, o.key, known, a.Revision)
 	}
-	if c.edit == Replace {
+	if c.edit.deletes() {
 		o.revision.Store(0)
 		o.identity += uint64(s.Size)
-		s.attempt(c)
-		return
+	} else {
+		o.revision.Store(a.Revision)
 	}
-	o.revision.Store(a.Revision)
-	c.done(a)
+	if c.edit == Replace {
+		s.attempt(c)
+	} else {
+		c.done(a)
+	}
 }
 
-// conflicted checks what a failed comparison found, and tries again from there.
-func (s *Set) conflicted(c *change, a client.Answer, known, expected int64) {
-	o := &s.objects[c.object]
-	found := a.Found.GetModRevision()
-	var stamp objects.Stamp
-	if a.Found != nil {
-		stamp, _ = s.verify([]byte(o.key), a.Found.Value)
+// conflicted tries again, once the set has learnt what a failed comparison met.
+func (s *Set) conflicted(c *change, expected int64) {
+	if o := &s.objects[c.object]; o.revision.Load() == expected {
+		s.recorder.Wrong("%s: a comparison with revision %d of %s failed, and found that revision", s.Flow, expected, o.key)
 	}
-	switch {
-	case found == expected:
-		s.recorder.Wrong("%s: a comparison with revision %d of %s failed, and found that revision", s.Flow, found, o.key)
-	case found == known:
-	case found == 0:
-		if !s.mayBeMissing(o, known) {
-			s.recorder.Wrong("%s: %s, acknowledged at revision %d, is missing", s.Flow, o.key, known)
-		}
-	case found < known || !slices.Contains(o.doubts, stamp.Sequence):
-		s.recorder.Wrong("%s: %s, acknowledged at revision %d, was found at %d, and no write in doubt explains it", s.Flow, o.key, known, found)
-	}
-	o.revision.Store(found)
 	if c.edit == StaleUpdate {
 		c.edit = Update
 	}
@@ -228,9 +238,4 @@ func (s *Set) conflicted(c *change, a client.Answer, known, expected int64) {
 		return
 	}
 	s.attempt(c)
-}
-
-// mayBeMissing reports whether an object that was at that revision can have been deleted since.
-func (s *Set) mayBeMissing(o *object, revision int64) bool {
-	return s.Evictable || o.deleting.Load() >= revision
 }

@@ -41,9 +41,20 @@ const (
 	wrongRevision  quirk = "acknowledges another revision"
 	ignoresCompare quirk = "ignores comparisons"
 	dropsEvent     quirk = "drops an event"
+	dropsUpdate    quirk = "drops every update's event"
 	repeatsEvent   quirk = "repeats an event"
 	corruptsEvent  quirk = "corrupts an event"
 	deletesKey     quirk = "deletes a key unasked"
+)
+
+// These befall gets. The first two are a store's right.
+const (
+	refusesGet  quirk = "refuses a get"
+	failsGet    quirk = "times a get out"
+	staleGet    quirk = "gets the version before"
+	missesKey   quirk = "gets nothing"
+	staleValue  quirk = "gets the value before"
+	staleHeader quirk = "gets at an old revision"
 )
 
 // store is as much of etcd as the actors use.
@@ -52,11 +63,11 @@ type store struct {
 	pb.UnimplementedWatchServer
 	pb.UnimplementedLeaseServer
 
-	mu      sync.Mutex
-	quirk   quirk
-	writes  int
-	keys    map[string]*mvccpb.KeyValue
-	history []*mvccpb.Event // the event of revision r is at r-2
+	mu           sync.Mutex
+	quirk        quirk
+	writes, gets int
+	keys         map[string]*mvccpb.KeyValue
+	history      []*mvccpb.Event // the event of revision r is at r-2
 }
 
 func startStore(t *testing.T) (*store, string) {
@@ -100,6 +111,9 @@ func (s *store) Txn(_ context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error
 	defer s.mu.Unlock()
 	key, value := r.Compare[0].Key, r.Success[0].GetRequestPut().GetValue()
 	if held := s.keys[string(key)]; held.GetModRevision() != r.Compare[0].GetModRevision() && s.quirk != ignoresCompare {
+		if len(r.Failure) == 0 {
+			return &pb.TxnResponse{Header: s.header()}, nil
+		}
 		found := &pb.RangeResponse{}
 		if held != nil {
 			found.Kvs = append(found.Kvs, held)
@@ -112,6 +126,7 @@ func (s *store) Txn(_ context.Context, r *pb.TxnRequest) (*pb.TxnResponse, error
 	}
 	if q != refuses && q != timesOut && q != losesWrite {
 		s.apply(key, value)
+		s.history[len(s.history)-1].Kv.Lease = r.Success[0].GetRequestPut().GetLease()
 	}
 	response := &pb.TxnResponse{Header: s.header(), Succeeded: true}
 	switch q {
@@ -136,12 +151,42 @@ func within(key, start, end []byte) bool {
 func (s *store) Range(_ context.Context, r *pb.RangeRequest) (*pb.RangeResponse, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	if len(r.RangeEnd) == 0 {
+		return s.get(r.Key)
+	}
 	response := &pb.RangeResponse{Header: s.header()}
 	for _, key := range slices.Sorted(maps.Keys(s.keys)) {
 		if within([]byte(key), r.Key, r.RangeEnd) {
 			response.Kvs = append(response.Kvs, s.keys[key])
 			response.Count++
 		}
+	}
+	return response, nil
+}
+
+func (s *store) get(key []byte) (*pb.RangeResponse, error) {
+	response, kv := &pb.RangeResponse{Header: s.header()}, proto.CloneOf(s.keys[string(key)])
+	var before *mvccpb.KeyValue
+	if kv != nil {
+		before = s.history[kv.ModRevision-2].PrevKv
+	}
+	s.gets++
+	switch now := s.gets%quirkEvery == 0; {
+	case s.quirk == refusesGet && now:
+		return nil, rpctypes.ErrGRPCRequestTooManyRequests
+	case s.quirk == failsGet && now:
+		return nil, rpctypes.ErrGRPCTimeout
+	case s.quirk == missesKey && now:
+		kv = nil
+	case s.quirk == staleHeader && now:
+		response.Header.Revision = 1
+	case s.quirk == staleGet && before != nil:
+		kv = before
+	case s.quirk == staleValue && before != nil:
+		kv.Value = before.Value
+	}
+	if kv != nil {
+		response.Kvs, response.Count = []*mvccpb.KeyValue{kv}, 1
 	}
 	return response, nil
 }
@@ -167,8 +212,14 @@ func (s *store) Watch(stream pb.Watch_WatchServer) error {
 				continue
 			}
 			q, response := none, &pb.WatchResponse{Events: []*mvccpb.Event{proto.CloneOf(event)}}
+			if !create.PrevKv {
+				response.Events[0].PrevKv = nil
+			}
 			if sent++; sent%quirkEvery == 0 {
 				q = armed
+			}
+			if armed == dropsUpdate && event.PrevKv != nil {
+				q = dropsEvent
 			}
 			switch q {
 			case breaksStream:

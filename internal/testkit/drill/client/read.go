@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,7 @@ type Listing struct {
 	Prefix   string
 	PageKeys int64 // 0 for one page
 	KeysOnly bool
+	Revision int64 // 0 for the present
 }
 
 // PrefixEnd returns the end of the range of keys with a prefix of printable characters.
@@ -48,7 +50,7 @@ func (p *Pool) Count(ctx context.Context, prefix string) (int64, error) {
 // Pages are read in place, so each key-value is valid only during the call that is given it.
 func (p *Pool) List(ctx context.Context, l Listing, each func(*mvccpb.KeyValue)) (revision int64, err error) {
 	const moreField, countField = 3, 4
-	request := &pb.RangeRequest{Key: []byte(l.Prefix), RangeEnd: PrefixEnd(l.Prefix), Limit: l.PageKeys, KeysOnly: l.KeysOnly}
+	request := &pb.RangeRequest{Key: []byte(l.Prefix), RangeEnd: PrefixEnd(l.Prefix), Limit: l.PageKeys, KeysOnly: l.KeysOnly, Revision: l.Revision}
 	var left int64
 	var lent mvccpb.KeyValue
 	readPage := func(page []byte) error {
@@ -58,8 +60,8 @@ func (p *Pool) List(ctx context.Context, l Listing, each func(*mvccpb.KeyValue))
 		}
 		count, _ := etcdwire.Int(page, countField)
 		more, _ := etcdwire.Int(page, moreField)
-		if request.Revision == 0 {
-			request.Revision, left = headerRevision(page), count
+		if left == 0 { // the first page
+			request.Revision, left = cmp.Or(l.Revision, headerRevision(page)), count
 		}
 		if n := int64(len(kvs)); count != left || n > left || (more != 0) != (n < left) || more != 0 && n == 0 {
 			return fmt.Errorf("%w: with %d keys left, a page has %d, a count of %d and more = %t", ErrWrongList, left, n, count, more != 0)

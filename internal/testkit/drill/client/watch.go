@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,11 +27,14 @@ const (
 	longestResumePause = 100 * time.Millisecond
 )
 
+// progressPeriod is how often kube-apiserver asks for progress while it waits for a watch.
+const progressPeriod = 100 * time.Millisecond
+
 var errCompacted = errors.New("the watch's revision has been compacted")
 
 // A Change is one watch event. It is valid only during the call that is given it.
 type Change struct {
-	KV, Prev etcdwire.KeyValue // Prev is zero for a create
+	KV, Prev etcdwire.KeyValue // Prev is zero for a create, and if the watch has NoPrev
 	Deleted  bool
 	Arrived  time.Time
 }
@@ -45,15 +49,25 @@ type Watch struct {
 	Recorder *record.Recorder
 	// Busy gives the stream the window that a stock client would grow for it. A megabyte a round trip cannot carry a flood.
 	Busy bool
+	// NoPrev leaves previous values out.
+	NoPrev bool
 	// List brings the watcher up to date by other means, and returns the revision that it reached.
 	List func(context.Context) (int64, error)
 	// Handle takes each event in turn. It never runs beside List.
 	Handle func(*Change)
 
-	reached atomic.Int64 // every change up to this revision is handled or listed
+	reached atomic.Int64                     // every change up to this revision is handled or listed
+	asked   atomic.Int64                     // when progress was last requested, in Unix nanoseconds
+	stream  atomic.Pointer[rpc.ClientStream] // the latest
 
-	mu     sync.Mutex
-	listed [][2]int64 // ranges of revisions, from exclusive to inclusive, that List stood in for
+	mu      sync.Mutex
+	waiting []waiter
+	listed  [][2]int64 // ranges of revisions, from exclusive to inclusive, that List stood in for
+}
+
+type waiter struct {
+	revision int64
+	reached  chan struct{}
 }
 
 // Start lists and returns once the store has created the watch, which then runs until ctx ends.
@@ -71,6 +85,42 @@ func (w *Watch) Start(ctx context.Context) error {
 
 // Reached returns the revision up to which the watcher is current.
 func (w *Watch) Reached() int64 { return w.reached.Load() }
+
+// Await reports whether the watch reaches a revision within a limit. It asks the store for progress meanwhile.
+func (w *Watch) Await(revision int64, limit time.Duration) bool {
+	const progressField = 3
+	reached := make(chan struct{})
+	w.mu.Lock()
+	w.waiting = append(w.waiting, waiter{revision, reached})
+	w.mu.Unlock()
+	w.wake()
+	for began := time.Now(); ; {
+		select {
+		case <-reached:
+			return true
+		case <-time.After(progressPeriod):
+		}
+		if time.Since(began) > limit {
+			return w.Reached() >= revision
+		}
+		if now, last := time.Now().UnixNano(), w.asked.Load(); now-last >= int64(progressPeriod) && w.asked.CompareAndSwap(last, now) {
+			_ = w.stream.Load().Send(etcdwire.AppendLength(nil, progressField, 0)) // a broken stream is opened again
+		}
+	}
+}
+
+// wake releases those who wait for what the watch has reached.
+func (w *Watch) wake() {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	reached := w.Reached()
+	w.waiting = slices.DeleteFunc(w.waiting, func(one waiter) bool {
+		if one.revision <= reached {
+			close(one.reached)
+		}
+		return one.revision <= reached
+	})
+}
 
 // Coverage says what the watch has done with a revision.
 func (w *Watch) Coverage(revision int64) ledger.Coverage {
@@ -103,7 +153,7 @@ func (w *Watch) list(ctx context.Context) error {
 
 func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
 	request, err := proto.Marshal(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{
-		Key: []byte(w.Prefix), RangeEnd: PrefixEnd(w.Prefix), StartRevision: w.Reached() + 1, PrevKv: true, ProgressNotify: true,
+		Key: []byte(w.Prefix), RangeEnd: PrefixEnd(w.Prefix), StartRevision: w.Reached() + 1, PrevKv: !w.NoPrev, ProgressNotify: true,
 	}}})
 	if err != nil {
 		return nil, err
@@ -122,6 +172,7 @@ func (w *Watch) open(ctx context.Context) (*rpc.ClientStream, error) {
 		stream.Close()
 		return nil, err
 	}
+	w.stream.Store(stream)
 	return stream, nil
 }
 
@@ -159,6 +210,7 @@ func (w *Watch) receive(stream *rpc.ClientStream) error {
 	if err != nil {
 		return err
 	}
+	defer w.wake()
 	head, events := splitAtEvents(message)
 	var response pb.WatchResponse
 	switch err := proto.Unmarshal(head, &response); {

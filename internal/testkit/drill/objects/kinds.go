@@ -12,7 +12,20 @@ type Kind struct {
 	variants int // as if there were that many applications; 0 for the usual number
 	// novelty is the share of the variant words that each object draws for itself or,
 	// if it is negative, of the objects' words that an application's objects share.
-	novelty float64
+	novelty   float64
+	encrypted bool
+}
+
+// Sized returns the kind with other bounds on its size.
+func (k Kind) Sized(minBytes, maxBytes int) Kind {
+	k.minBytes, k.maxBytes = minBytes, maxBytes
+	return k
+}
+
+// Encrypted returns the kind as an apiserver that encrypts stores it: a provider's name, and then bytes that each write draws.
+func (k Kind) Encrypted() Kind {
+	k.encrypted = true
+	return k
 }
 
 // Drawn returns the kind with a size and a compressibility that the seed decides.

@@ -32,6 +32,7 @@ const (
 	stampBytes    = 24
 	checksumBytes = 4
 	usualVariants = 64
+	providerName  = "k8s:enc:kms:v2:drill:"
 )
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -40,6 +41,7 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 type Maker struct {
 	seed      uint64
 	runBytes  uint64
+	encrypted bool
 	templates []template
 }
 
@@ -52,7 +54,7 @@ type text struct {
 
 // NewMaker returns a Maker whose values depend on the seed and their stamps alone.
 func NewMaker(kind Kind, seed uint64) *Maker {
-	m := &Maker{seed: seed, runBytes: uint64(kind.runBytes), templates: make([]template, cmp.Or(kind.variants, usualVariants))}
+	m := &Maker{seed: seed, runBytes: uint64(kind.runBytes), encrypted: kind.encrypted, templates: make([]template, cmp.Or(kind.variants, usualVariants))}
 	random := rand.New(rand.NewPCG(seed, uint64(kind.minBytes)))
 	for i := range m.templates {
 		size := kind.minBytes + random.IntN(kind.maxBytes-kind.runBytes-kind.minBytes+1) - stampBytes
@@ -112,10 +114,21 @@ func (m *Maker) Append(b, key []byte, stamp Stamp) []byte {
 		b = b[:min(len(b), end)]
 	}
 	b = t.tail.append(b, &object, &write)
+	if m.encrypted {
+		scramble(b[start:], &write)
+	}
 	b = binary.LittleEndian.AppendUint64(b, stamp.Sequence)
 	b = binary.LittleEndian.AppendUint64(b, uint64(stamp.Due))
 	b = binary.LittleEndian.AppendUint32(b, stamp.Tag)
 	return binary.LittleEndian.AppendUint32(b, checksum(key, b[start:]))
+}
+
+// scramble overwrites a value with what looks like its ciphertext.
+func scramble(value []byte, random *rand.PCG) {
+	for end := len(value); end >= 8; end -= 8 {
+		binary.LittleEndian.PutUint64(value[end-8:], random.Uint64())
+	}
+	copy(value, providerName)
 }
 
 // Verify returns a value's stamp, or false if no Maker made that value for that key.

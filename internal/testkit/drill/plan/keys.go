@@ -21,6 +21,14 @@ func (p *Plan) BesideNodeLeases() string { return p.Root + "/leases/kube-node-le
 // NodeLeasePrefix selects the leases of the drill's nodes.
 func (p *Plan) NodeLeasePrefix() string { return p.BesideNodeLeases() + "-" }
 
+// CachedPrefix selects what the drill's apiservers watch of a resource.
+func (p *Plan) CachedPrefix(r Resource) string {
+	if r == Leases {
+		return p.NodeLeasePrefix()
+	}
+	return p.Prefix(r)
+}
+
 // OwnPrefixes together select every key of a resource that the drill may write, and no other.
 func (p *Plan) OwnPrefixes(r Resource) []string {
 	if r == Leases {

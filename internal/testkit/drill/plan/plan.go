@@ -42,9 +42,10 @@ const (
 
 // The size of the cluster that Keyspace is built for. Other loads are fractions of it.
 const (
-	FullNodes     = 60_000
-	FullEventRate = 150_000
-	fullPodRate   = 1_000
+	FullNodes      = 60_000
+	FullEventRate  = 150_000
+	fullPodRate    = 1_000
+	fullApiservers = 32 // at about 5,000 Events a second each
 )
 
 // LocalGateP99 is the lease gate's limit on latency on one machine.
@@ -67,8 +68,13 @@ type Plan struct {
 	Probes []string `json:"probes,omitempty"`
 
 	// Clients is the number of machines' worth of processes that share the load, and Client is which one a plan is for.
-	Clients int `json:"clients,omitempty"`
-	Client  int `json:"-"`
+	Clients int   `json:"clients,omitempty"`
+	Client  int   `json:"-"`
+	Calls   Calls `json:"calls"`
+	// Encrypted makes values as an apiserver that encrypts them does, so that they do not compress.
+	Encrypted bool `json:"encrypted,omitempty"`
+	// RestartApiservers has every apiserver list and watch anew when the calm ends.
+	RestartApiservers bool `json:"restart_apiservers,omitempty"`
 	// Varied lets the seed decide the values' sizes and how well they compress.
 	Varied bool `json:"varied,omitempty"`
 	// Surge, unless it is 0, multiplies the event rate during the middle third of the flood.
@@ -105,7 +111,7 @@ func (p *Plan) SurgeTimes() (from, to time.Duration) {
 func New(fraction float64) *Plan {
 	return &Plan{
 		Seed: 1, Run: "drill-" + strings.ToLower(rand.Text()[:8]), Root: "/registry", Connections: 8,
-		Load: scaled(fraction), FloodTTL: EventTTL,
+		Calls: Kubernetes134, Load: scaled(fraction), FloodTTL: EventTTL,
 		Calm: 5 * time.Second, Flood: 45 * time.Second, Recovery: 3 * time.Second, GateP99: LocalGateP99,
 	}
 }
@@ -113,18 +119,19 @@ func New(fraction float64) *Plan {
 // Load is the size of the simulated cluster. Rates are per second.
 type Load struct {
 	Nodes        int     `json:"nodes"`
+	Apiservers   int     `json:"apiservers"` // unless the calls are WritesOnly
 	PodsPerNode  int     `json:"pods_per_node"`
 	OtherObjects int     `json:"other_objects,omitempty"` // stored before the run, and counted after it
 	Namespaces   int     `json:"namespaces"`              // that the flood is spread over
 	EventRate    float64 `json:"event_rate"`
-	UpdateShare  float64 `json:"update_share,omitempty"` // of the events, those that change an earlier one
-	QuietRate    float64 `json:"quiet_rate"`             // events of the tenant that has no part in the flood
+	QuietRate    float64 `json:"quiet_rate"` // events of the tenant that has no part in the flood
 	PodRate      float64 `json:"pod_rate"`
 }
 
 func scaled(fraction float64) Load {
 	return Load{
 		Nodes:       max(1, int(FullNodes*fraction)),
+		Apiservers:  min(fullApiservers, max(2, int(fullApiservers*fraction))),
 		PodsPerNode: 2,
 		Namespaces:  200,
 		EventRate:   FullEventRate * fraction,
@@ -136,6 +143,7 @@ func scaled(fraction float64) Load {
 // Plus returns the load of two drills side by side.
 func (l Load) Plus(other Load) Load {
 	l.Nodes += other.Nodes
+	l.Apiservers += other.Apiservers
 	l.OtherObjects += other.OtherObjects
 	l.Namespaces += other.Namespaces
 	l.EventRate += other.EventRate
@@ -174,7 +182,7 @@ func (p *Plan) Validate() error {
 		{"namespaces", float64(p.Namespaces), 1, 1_000_000},
 		{"events per second", p.EventRate, 0, 10_000_000},
 		{"the surge's events per second", p.Surge * p.EventRate, 0, 10_000_000},
-		{"the share of updates", p.UpdateShare, 0, 1},
+		{"apiservers", float64(p.Apiservers), 0, 1000},
 		{"pod writes per second", p.PodRate, 0, 1_000_000},
 		{"connections", float64(p.Connections), 1, 10_000},
 		{"seconds that events live", p.FloodTTL.Seconds(), 5, 24 * 3600},
@@ -183,6 +191,9 @@ func (p *Plan) Validate() error {
 		if !(limit.value >= limit.low && limit.value <= limit.high) {
 			return fmt.Errorf("%s must be from %.0f to %.0f, not %g", limit.name, limit.low, limit.high, limit.value)
 		}
+	}
+	if p.Calls != Kubernetes134 && p.Calls != Kubernetes138 && p.Calls != WritesOnly {
+		return fmt.Errorf("the calls must be %s, %s or %s, not %q", Kubernetes134, Kubernetes138, WritesOnly, p.Calls)
 	}
 	if p.Flood%time.Second != 0 {
 		return errors.New("the flood must last a whole number of seconds")

@@ -14,6 +14,8 @@ import (
 const (
 	Leases     = "leases"
 	Events     = "events"
+	EventGets  = "event gets"           // the first half of each update of an Event
+	Restarted  = "restarted apiservers" // from the restart until a resource is listed and watched
 	Quiet      = "quiet tenant"
 	Pods       = "pods"
 	NodeStatus = "node status"
@@ -24,6 +26,9 @@ const (
 	Syncs      = "probe syncs"   // a round trip with a write and a sync at the far end
 	Resumes    = "watch resumes" // from the break to the new watch's creation
 )
+
+// Cache names the flow of the apiservers' watches of a resource.
+func Cache(resource string) string { return "apiservers' " + resource }
 
 // What every drill counts. Scenarios may add more.
 const (
@@ -36,6 +41,7 @@ const (
 	PodsVanished   = "pods seen deleted by another"
 	WatchBreaks    = "watch streams broken"
 	Relists        = "relists"
+	Patched        = "events stored by a get and a swap"
 )
 
 // maxExamples bounds the wrong answers, and the kinds of error, that are kept word for word.

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"time"
 
+	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 )
 
@@ -47,6 +48,18 @@ func (r *Report) Recovery() string {
 	return fmt.Sprint("after ", after)
 }
 
+// FloodLost returns how many fewer events were stored from the first fault to the end of the flood than
+// at the rate before it, as a time at that rate. The flood's first second is no part of the rate, if there are others.
+func (r *Report) FloodLost() time.Duration {
+	if len(r.Faults) == 0 {
+		return 0
+	}
+	at := r.Faults[0].At
+	before, after := r.Seconds.Between(min(r.Plan.Calm+time.Second, max(0, at-time.Second)), at), r.Seconds.Between(at, r.Plan.FloodEnd())
+	rate := float64(max(1, before.Flow(record.Events).Stored)) / float64(max(1, len(before)))
+	return time.Duration(max(0, float64(len(after))-float64(after.Flow(record.Events).Stored)/rate) * float64(time.Second))
+}
+
 // Brief is the report in a few lines. Rates are of the flood's seconds, and all else is of the whole run.
 func (r *Report) Brief() string {
 	var b strings.Builder
@@ -58,6 +71,17 @@ func (r *Report) Brief() string {
 	if events.Offered > 0 {
 		fmt.Fprintf(&b, "events: %s; refused %d, timed out %d, unsent %d\n", rates(r.Flood()), events.Refused, events.Unknown, events.Unsent)
 		fmt.Fprintf(&b, "  p99: write %s, delivery %s, refusal %s, generator late %s\n", p99(events.Write), p99(events.Delivery), p99(events.Refusal), p99(events.Lateness))
+	}
+	if gets := r.Seconds.Flow(record.EventGets); gets.Offered > 0 {
+		fmt.Fprintf(&b, "  %.0f%% stored by a get and a swap; the get's p50 %s, p99 %s\n",
+			100*float64(r.Counts[record.Patched])/float64(max(1, events.Stored)), Time(gets.Write.Percentile(50)), p99(gets.Write))
+	}
+	if r.EventCPU > 0 {
+		fmt.Fprintf(&b, "  %s\n", r.eventCost())
+	}
+	if len(r.Faults) > 0 && events.Offered > 0 {
+		fmt.Fprintf(&b, "  %s at %.1f s: longest gap %s, and %s of the flood lost\n",
+			printable(r.Faults[0].What), r.Faults[0].At.Seconds(), Time(events.LongestGap), Time(r.FloodLost()))
 	}
 	if from, to := r.Plan.SurgeTimes(); r.Plan.Surge > 0 {
 		fmt.Fprintf(&b, "  in the surge: %s; back to normal %s\n", rates(r.Seconds.Between(from, to)), r.Recovery())
@@ -71,8 +95,12 @@ func (r *Report) Brief() string {
 		}
 	}
 	if pods := r.Seconds.Flow(record.Pods); pods.Offered > 0 {
+		all := max(r.Seconds.Flow(record.AllPods).Delivery.Percentile(99), r.Seconds.Flow(record.Cache(string(plan.Pods))).Delivery.Percentile(99))
 		fmt.Fprintf(&b, "pods: %s of %.0f/s stored; p99: write %s, delivery %s, to watchers of all %s\n",
-			percent(pods.Success()), r.Plan.PodRate, p99(pods.Write), p99(pods.Delivery), p99(r.Seconds.Flow(record.AllPods).Delivery))
+			percent(pods.Success()), r.Plan.PodRate, p99(pods.Write), p99(pods.Delivery), Time(all))
+	}
+	if t := r.Seconds.Flow(record.Restarted); t.Offered > 0 {
+		fmt.Fprintf(&b, "%s: %d of %d lists and watches done, in %s\n", record.Restarted, t.Stored, t.Offered, Time(t.Write.Percentile(100)))
 	}
 	fmt.Fprintf(&b, "leases: %s stored; p99: write %s, delivery %s; longest gap %s; gate held: %t\n  floor: %s\n",
 		percent(leases.Success()), Time(r.leaseP99(writes)), Time(r.leaseP99(deliveries)), Time(leases.LongestGap), r.GateHeld, r.Floor())

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"io"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/keyspace.git/internal/testkit/drill/plan"
@@ -35,8 +36,8 @@ func Merge(runs []Run) (Run, error) {
 	total.Plan.Load = plan.Load{PodsPerNode: total.Plan.PodsPerNode}
 	merged := map[string]bool{}
 	for _, r := range runs {
-		if !r.Start.Equal(total.Start) || r.Plan.Scenario != total.Plan.Scenario || r.Plan.Length() != total.Plan.Length() {
-			return Run{}, errors.New("the runs differ in start time, scenario or duration")
+		if !r.Start.Equal(total.Start) || r.Plan.Scenario != total.Plan.Scenario || r.Plan.Calls != total.Plan.Calls || r.Plan.Length() != total.Plan.Length() {
+			return Run{}, errors.New("the runs differ in start time, scenario, calls or duration")
 		}
 		if merged[r.Plan.Run] {
 			return Run{}, errors.New("the same run is given twice")
@@ -68,6 +69,10 @@ type Report struct {
 	GeneratorCores float64 `json:"generator_cores"`
 	StoreCores     float64 `json:"store_cores"`
 	WithheldCores  float64 `json:"withheld_cores"` // by the host of a virtual machine
+	// These are of the processes that are named for a shard: its replicas, and the routers of its own lane.
+	// EventCPU is their time during the flood, in microseconds, for each event that was then stored.
+	LeaseCores float64 `json:"lease_cores"`
+	EventCPU   float64 `json:"cpu_per_event_us"`
 
 	Run
 }
@@ -121,8 +126,15 @@ func New(run Run) *Report {
 			r.GeneratorCores += cpu.Seconds() / run.Plan.Flood.Seconds()
 		}
 	}
-	for _, usage := range flood.Store() {
-		r.StoreCores += usage.CPU.Seconds() / run.Plan.Flood.Seconds()
+	stored := flood.Flow(record.Events).Stored
+	for id, usage := range flood.Store() {
+		cores := usage.CPU.Seconds() / run.Plan.Flood.Seconds()
+		r.StoreCores += cores
+		if shard, _, _ := strings.Cut(id, "-"); shard == plan.Leases.Shard() {
+			r.LeaseCores += cores
+		} else if shard == plan.Events.Shard() && stored > 0 {
+			r.EventCPU += float64(usage.CPU.Microseconds()) / float64(stored)
+		}
 	}
 	r.checkPromises()
 	r.checkGate()

@@ -71,11 +71,18 @@ func (r *Report) Notes() []string {
 	if r.StoreCores > 0 {
 		cores += fmt.Sprintf(", %.1f in the store", r.StoreCores)
 	}
+	if r.EventCPU > 0 {
+		notes = append(notes, r.eventCost())
+	}
 	notes = append(notes, cores, "the floor under the leases: "+r.Floor())
 	for i, note := range notes {
 		notes[i] = printable(note)
 	}
 	return notes
+}
+
+func (r *Report) eventCost() string {
+	return fmt.Sprintf("CPU for each stored event: %.0f µs in the event shard's processes", r.EventCPU)
 }
 
 func printable(s string) string {

@@ -2,6 +2,7 @@ package rig
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
@@ -50,7 +51,7 @@ func (r *rig) keepPages(ctx context.Context, path, extension string) {
 	machines := r.machines()
 	_ = actor.Each(len(processes), len(processes), func(i int) error {
 		p := processes[i]
-		page, err := machines[slices.IndexFunc(machines, func(m *machine) bool { return m.name == p.Machine })].get(ctx, p.Admin, path)
+		page, err := r.get(ctx, machines[slices.IndexFunc(machines, func(m *machine) bool { return m.name == p.Machine })], p.Admin, path)
 		if err == nil {
 			err = os.WriteFile(filepath.Join(r.Keep, p.ID+extension), page, 0o644)
 		}
@@ -61,16 +62,29 @@ func (r *rig) keepPages(ctx context.Context, path, extension string) {
 	})
 }
 
-// get reads a page from one of the machine's own addresses.
-func (m *machine) get(ctx context.Context, address, path string) ([]byte, error) {
-	web := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, network, address string) (conn net.Conn, err error) {
+func (r *rig) url(address string) string {
+	if r.Plaintext {
+		return "http://" + address
+	}
+	return "https://" + address
+}
+
+// get reads a page from one of a machine's own addresses, as an administrator there.
+func (r *rig) get(ctx context.Context, m *machine, address, path string) (_ []byte, err error) {
+	var config *tls.Config
+	if !r.Plaintext {
+		if config, err = r.certificates.Admin().Config(); err != nil {
+			return nil, err
+		}
+	}
+	web := http.Client{Transport: &http.Transport{TLSClientConfig: config, DisableKeepAlives: true, DialContext: func(ctx context.Context, network, address string) (conn net.Conn, err error) {
 		err = m.do(func() (err error) {
 			conn, err = new(net.Dialer).DialContext(ctx, network, address)
 			return err
 		})
 		return conn, err
 	}}}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+address+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, r.url(address)+path, nil)
 	if err != nil {
 		return nil, err
 	}

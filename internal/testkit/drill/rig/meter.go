@@ -13,6 +13,8 @@ import (
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.com/keyspace.git/internal/host/adminapi"
+	"example.com/keyspace.git/internal/testkit/drill"
 	"example.com/keyspace.git/internal/testkit/drill/record"
 	"example.com/keyspace.git/internal/wire/pause"
 )
@@ -38,6 +40,26 @@ func (r *rig) Observe(ctx context.Context, start time.Time, add func(second int,
 		return nil
 	})
 	return group.Wait()
+}
+
+// Describe implements drill.Site. A status that is taken from afar has no process ids, so it finds those among the rig's own processes.
+func (r *rig) Describe(ctx context.Context) (adminapi.Status, error) {
+	status, err := r.describe(ctx)
+	if err != nil {
+		return status, err
+	}
+	processes, err := procfs.AllProcs()
+	pids := map[string]int{}
+	for _, p := range processes {
+		args, _ := p.CmdLine() // or else it has ended
+		pids[drill.ProcessID(args)] = p.PID
+	}
+	for _, shard := range status.Shards {
+		for i, replica := range shard.Replicas {
+			shard.Replicas[i].PID = pids[replica.ID]
+		}
+	}
+	return status, err
 }
 
 func (r *rig) cutOffLeaseLeader(ctx context.Context, start time.Time) error {
@@ -109,7 +131,7 @@ func (m *meter) read() (record.Sample, error) {
 				cpu := time.Duration(1e9 * m.growth(stat.CPUTime(), p.PID))
 				used.CPU[kindOf(args)] += cpu
 				used.ResidentBytes += int64(stat.ResidentMemory())
-				if id := idOf(args); id != "" {
+				if id := drill.ProcessID(args); id != "" {
 					sample.Store[id] = record.Usage{CPU: cpu, ResidentBytes: int64(stat.ResidentMemory())}
 				}
 			}
@@ -128,19 +150,9 @@ func network(pid int) string {
 	return name
 }
 
-// idOf returns a replica's or router's ID from its arguments, or nothing for any other process.
-func idOf(args []string) string {
-	if i := slices.Index(args, "--id") + 1; i > 0 && i < len(args) {
-		return args[i]
-	}
-	return ""
-}
-
-// kindOf names a process by its arguments: a replica by its shard, a router by its lane.
+// kindOf names a process by its arguments: a replica by its shard, a router by its lane, an etcd member by its cluster.
 func kindOf(args []string) string {
-	switch name, _, _ := strings.Cut(idOf(args), "-"); {
-	case slices.Contains(args, "--initial-cluster"):
-		return "etcd"
+	switch name, _, _ := strings.Cut(drill.ProcessID(args), "-"); {
 	case slices.Contains(args, "drill"):
 		return "drill"
 	case slices.Contains(args, "router"):

@@ -53,6 +53,8 @@ type Options struct {
 	Executable    string   // this program
 	Keyspace      string   // the store's program, unless it is Etcd
 	Etcd          string   // an etcd program
+	Split         bool     // etcd runs as three clusters: for events, for leases and for the rest
+	Plaintext     bool     // no TLS
 	ShardSettings []string // each SHARD:SETTING=VALUE
 
 	Keep     string // a directory for logs and metrics
@@ -66,7 +68,7 @@ func (o *Options) Validate() error {
 	switch {
 	case err != nil:
 		return err
-	case s.Script != nil || s.Cluster != "":
+	case s.Script != nil && !s.OnRig || s.Cluster != "":
 		return fmt.Errorf("scenario %s needs a cluster of its own, so it cannot be played on the rig", s.Name)
 	case !slices.Contains([]Layout{Own, Both, Stores}, o.Layout):
 		return fmt.Errorf("the layout must be %s, %s or %s, not %q", Own, Both, Stores, o.Layout)
@@ -76,8 +78,10 @@ func (o *Options) Validate() error {
 		return errors.New("cores and disks cannot be negative")
 	case o.Routers < 1:
 		return errors.New("there must be at least one router")
-	case o.Etcd != "" && (o.Cut || o.Profile || len(o.ShardSettings) > 0):
-		return errors.New("a cut, profiles and shards' settings are for Keyspace, not etcd")
+	case o.Etcd != "" && (s.Script != nil || o.Cut || o.Profile || len(o.ShardSettings) > 0):
+		return errors.New("faults, profiles and shards' settings are for Keyspace, not etcd")
+	case o.Split && o.Etcd == "":
+		return errors.New("only etcd is split: name its program with --etcd")
 	case o.Profile && o.Keep == "":
 		return errors.New("profiles need a directory to be kept in")
 	}
@@ -88,8 +92,9 @@ func (o *Options) Validate() error {
 // A rig is the machines, and the store that runs on them.
 type rig struct {
 	Options
-	dir  string
-	size float64 // as a share of the full rig
+	dir          string
+	certificates drill.Certificates
+	size         float64 // as a share of the full rig
 
 	stores, clients []*machine
 	agents          *machine
@@ -107,7 +112,7 @@ func Size() (float64, error) {
 // Run builds the rig in dir, which Enclose gave, and plays the drill. It returns the report and a summary.
 func Run(ctx context.Context, o Options, dir string) (_ *report.Report, summary string, err error) {
 	began := time.Now()
-	r := &rig{Options: o, dir: dir}
+	r := &rig{Options: o, dir: dir, certificates: drill.Certificates{Dir: filepath.Join(dir, "certs")}}
 	if r.size, err = Size(); err != nil {
 		return nil, "", err
 	}
@@ -139,7 +144,7 @@ func Run(ctx context.Context, o Options, dir string) (_ *report.Report, summary 
 
 // serve starts a process that runs until the rig ends.
 func (r *rig) serve(m *machine, name, program string, args ...string) error {
-	log, err := os.Create(r.logPath(m, name))
+	log, err := os.OpenFile(r.logPath(m, name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err
 	}

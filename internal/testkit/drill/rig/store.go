@@ -43,9 +43,9 @@ func shardSettings(given []string) (shards []settings, err error) {
 	return shards, nil
 }
 
-// hosts returns the machines that the store has processes on.
+// hosts returns the machines that Keyspace has processes on.
 func (r *rig) hosts() []*machine {
-	if r.Layout == Stores || r.Etcd != "" {
+	if r.Layout == Stores {
 		return r.stores
 	}
 	return r.machines()
@@ -70,6 +70,9 @@ func (r *rig) writeClusterFile() error {
 	if file["shards"], err = shardSettings(given); err != nil {
 		return err
 	}
+	if !r.Plaintext {
+		file["tls"] = settings{"dir": r.certificates.Dir}
+	}
 	var machines []settings
 	for _, m := range r.hosts() {
 		entry := settings{"name": m.name, "address": m.ip, "memory": fmt.Sprintf("%.0fMiB", max(1024, float64(memory>>20)/4*r.size))}
@@ -82,8 +85,12 @@ func (r *rig) writeClusterFile() error {
 	}
 	if file["machines"] = machines; r.Layout != Stores {
 		clients := []string{r.clients[0].name, r.clients[1].name}
+		leases := settings{"name": "leases", "shards": []string{"leases"}, "machines": []string{r.agents.name}}
+		if r.Plan.Calls != plan.WritesOnly && r.Plan.Apiservers > 0 { // they watch the leases through routers of their own machines
+			leases["machines"], leases["routers"] = append([]string{r.agents.name}, clients...), 3
+		}
 		file["lanes"] = []settings{
-			{"name": "leases", "shards": []string{"leases"}, "machines": []string{r.agents.name}},
+			leases,
 			{"name": "events", "shards": []string{"events"}, "machines": clients, "routers": 2 * r.Routers},
 			{"name": "main", "shards": []string{"pods", "nodes", "default"}, "machines": clients, "routers": 2 * r.Routers, "unified": true},
 		}
@@ -97,11 +104,17 @@ func (r *rig) writeClusterFile() error {
 
 // startStore uses the store's command line alone, so that it works for other builds too.
 func (r *rig) startStore(ctx context.Context) error {
-	if r.Etcd != "" {
-		return r.startEtcd(ctx)
-	}
 	if err := r.writeClusterFile(); err != nil {
 		return err
+	}
+	if !r.Plaintext {
+		if err := r.certificates.Issue(ctx, r.Keyspace, r.clusterFile()); err != nil {
+			return err
+		}
+		r.Plan.TLS = r.certificates.Client()
+	}
+	if r.Etcd != "" {
+		return r.startEtcd(ctx)
 	}
 	if output, err := exec.CommandContext(ctx, r.Keyspace, "plan", r.clusterFile()).CombinedOutput(); err != nil {
 		return fmt.Errorf("%w: %s", err, output)
@@ -128,7 +141,11 @@ func ready(status adminapi.Status) bool {
 }
 
 func (r *rig) describe(ctx context.Context) (status adminapi.Status, err error) {
-	output, err := exec.CommandContext(ctx, r.Keyspace, "status", "--config", r.clusterFile(), "--json").Output()
+	args := []string{"status", "--config", r.clusterFile(), "--json"}
+	if admin := r.certificates.Admin(); !r.Plaintext {
+		args = append(args, "--cert", admin.Cert, "--key", admin.Key)
+	}
+	output, err := exec.CommandContext(ctx, r.Keyspace, args...).Output()
 	if err == nil {
 		err = json.Unmarshal(output, &status)
 	}
@@ -149,30 +166,6 @@ func (r *rig) await(ctx context.Context, ready func() error) error {
 	}
 }
 
-// startEtcd runs three members with default settings, but for the largest quota that etcd recommends.
-func (r *rig) startEtcd(ctx context.Context) error {
-	var members []string
-	for _, m := range r.stores {
-		members = append(members, m.name+"=http://"+m.address(etcdPort+1))
-	}
-	for _, m := range r.stores {
-		peer, clients := "http://"+m.address(etcdPort+1), "http://"+m.address(etcdPort)
-		if err := r.serve(m, "store", r.Etcd, "--name", m.name, "--data-dir", filepath.Join(r.dir, m.name), "--log-level", "error",
-			"--quota-backend-bytes", fmt.Sprint(8<<30), "--initial-cluster", strings.Join(members, ","),
-			"--listen-peer-urls", peer, "--initial-advertise-peer-urls", peer, "--listen-client-urls", clients, "--advertise-client-urls", clients,
-		); err != nil {
-			return err
-		}
-	}
-	return r.await(ctx, func() (err error) {
-		for _, m := range r.stores {
-			_, failed := m.get(ctx, m.address(etcdPort), "/readyz")
-			err = errors.Join(err, failed)
-		}
-		return err
-	})
-}
-
 // Endpoints implements drill.Site.
 func (r *rig) Endpoints(number int) map[plan.Resource][]string {
 	endpoints, m := map[plan.Resource][]string{}, r.numbered(number)
@@ -184,7 +177,7 @@ func (r *rig) Endpoints(number int) map[plan.Resource][]string {
 			}
 		}
 		if r.Etcd != "" {
-			all = []string{r.stores[0].address(etcdPort), r.stores[1].address(etcdPort), r.stores[2].address(etcdPort)}
+			all = r.etcdEndpoints(resource)
 		}
 		for _, address := range all {
 			if strings.HasPrefix(address, m.ip+":") {

@@ -16,8 +16,8 @@ import (
 // summary is what was played, what came of it, and what each machine used during the flood.
 func (r *rig) summary(result *report.Report, began time.Time) string {
 	var b strings.Builder
-	fmt.Fprintf(&b, "%s on %s, layout %s, %.0f Mbit/s, seed %d, %s of flood (ready in %.0fs, %.0fs in all)\n%s",
-		r.Plan.Scenario, cmp.Or(r.Etcd, r.Keyspace), r.Layout, r.linkMbit(), r.Plan.Seed, r.Plan.Flood,
+	fmt.Fprintf(&b, "%s on %s, calls %s, TLS %t, layout %s, %.0f Mbit/s, seed %d, %s of flood (ready in %.0fs, %.0fs in all)\n%s",
+		r.Plan.Scenario, cmp.Or(r.Etcd, r.Keyspace), r.Plan.Calls, !r.Plaintext, r.Layout, r.linkMbit(), r.Plan.Seed, r.Plan.Flood,
 		result.Start.Sub(began).Seconds(), time.Since(began).Seconds(), result.Brief())
 	fmt.Fprintln(&b, "machine: MB/s out/in, GB, cores busy (* leads at the end)")
 	for _, m := range r.machines() {

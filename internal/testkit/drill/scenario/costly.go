@@ -162,6 +162,7 @@ func (l costlyLoad) scenario() Scenario {
 func shapeCostly(p *plan.Plan) {
 	p.Calm, p.Flood, p.Recovery, p.GateP99 = time.Second, 30*time.Second, time.Second, 25*time.Millisecond
 	p.PodsPerNode, p.PodRate, p.EventRate, p.QuietRate = 0, 0, 0, 0
+	p.Calls = plan.WritesOnly
 	p.WatchAllLeases = true // so what the offender writes comes down the same stream as the renewals
 }
 

@@ -138,7 +138,7 @@ func eventBudget() Scenario {
 		Name:    "events-full",
 		About:   "the flood fills the event shard's byte budget, and goes on as its events expire",
 		Cluster: "shards: [leases, {name: events, budget: 128MiB}, pods, nodes, default]",
-		Shape:   func(p *plan.Plan) { p.Flood, p.Namespaces = 100*time.Second, 10 },
+		Shape:   func(p *plan.Plan) { p.Calls, p.Flood, p.Namespaces = plan.WritesOnly, 100*time.Second, 10 },
 		Parts: func(p *plan.Plan) []Part {
 			flood := eventFlood(p)
 			flood.TTL = ttl(p)

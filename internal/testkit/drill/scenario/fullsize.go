@@ -84,7 +84,7 @@ func playActs(name, about string, acts ...act) Scenario {
 	s := Scenario{Name: name, About: about, Cluster: acts[0].cluster}
 	s.Shape = func(p *plan.Plan) {
 		p.PodsPerNode, p.PodRate = fullPodsPerNode, fullPodWrites*float64(p.Nodes)/plan.FullNodes
-		p.EventRate, p.QuietRate = 0, 0
+		p.Calls, p.EventRate, p.QuietRate = plan.WritesOnly, 0, 0
 		each(p, func(_ act, w window) { p.Flood = w.to - p.Calm })
 	}
 	s.Parts = func(p *plan.Plan) []Part {
@@ -138,7 +138,10 @@ func everyPod(p *plan.Plan) func(int) string {
 	return func(int) string { return p.Prefix(plan.Pods) }
 }
 
-// podDelivery is a percentile of the time from a pod's write to its watchers, agents or controllers, whichever is worse.
-func podDelivery(seconds record.Record, percentile float64) time.Duration {
-	return max(seconds.Flow(record.Pods).Delivery.Percentile(percentile), seconds.Flow(record.AllPods).Delivery.Percentile(percentile))
+// podDelivery is a percentile of the time from a pod's write to its watchers: the worst of agents', controllers' and apiservers'.
+func podDelivery(seconds record.Record, percentile float64) (worst time.Duration) {
+	for _, flow := range []string{record.Pods, record.AllPods, record.Cache(string(plan.Pods))} {
+		worst = max(worst, seconds.Flow(flow).Delivery.Percentile(percentile))
+	}
+	return worst
 }

@@ -38,11 +38,11 @@ func overload(name, by string, namespaces int, adjust func(*actor.Flood)) Scenar
 		Name:  name,
 		About: "the event shard, held to one core, is offered ten times its capacity " + by,
 		Shape: func(p *plan.Plan) {
-			p.Namespaces, p.Flood, p.Recovery = namespaces, searchLength+24*time.Second, 4*time.Second
+			p.Calls, p.Namespaces, p.Flood, p.Recovery = plan.WritesOnly, namespaces, searchLength+24*time.Second, 4*time.Second
 		},
 		Parts: func(p *plan.Plan) []Part {
 			search, flood := eventFlood(p), eventFlood(p)
-			rate := (&capacitySearch{plan: p, stored: search.Stored}).rate
+			rate := (&capacitySearch{plan: p, stored: search.Written}).rate
 			search.Flow, search.Tenant, search.Namespaces = capacityFlow, "capacity", 1
 			search.Schedule = actor.Schedule{From: p.Calm, To: p.Calm + searchLength, Rate: rate}
 			flood.Skew, flood.PeakRate = 0, 4*p.EventRate

@@ -29,8 +29,7 @@ func judgeRollout(r *report.Report) {
 	judgeQuietTenant(r)
 }
 
-// longRollout is the bad rollout as it is after an hour, once its first events have expired. Until then
-// the event shard has no history to compact, and its log is as small as a snapshot would be.
+// longRollout is the bad rollout as it is after an hour, once its first events have expired.
 func longRollout() Scenario {
 	const compactions, snapshots = "compactions of the event shard", "snapshots saved by event replicas"
 	return Scenario{
@@ -86,11 +85,15 @@ const leasePartName = "leases"
 func workloadPart() Part { return Part{"workloads", []actor.Actor{&actor.NodeStatus{}, &actor.Pods{}}} }
 
 func eventFlood(p *plan.Plan) *actor.Flood {
-	return &actor.Flood{
+	flood := &actor.Flood{
 		Flow: record.Events, Resource: plan.Events, Kind: objects.Event(), TTL: p.FloodTTL,
 		Tenant: "rollout", Namespaces: p.Namespaces, Skew: 1.1,
 		Schedule: actor.Steady(p.Calm, p.FloodEnd(), p.EventRate), PeakRate: p.EventRate,
 	}
+	if p.Calls != plan.WritesOnly {
+		flood.Patches, flood.UpdateShare = true, plan.PatchShare
+	}
+	return flood
 }
 
 // quietTenant goes in the flood's part, so that it shares the flood's connections as it would behind an apiserver.

@@ -27,10 +27,12 @@ type Scenario struct {
 	Budget func(*plan.Plan) (shard string, bytes int64)
 	// Shape changes the plan, which has been sized for the machine. The user's flags come after it.
 	Shape func(*plan.Plan)
-	// Parts divides the actors among processes.
+	// Parts divides the actors among processes. Named adds the apiservers.
 	Parts func(*plan.Plan) []Part
 	// Script runs from the start of the load, and must end by the end of it. It needs a cluster on this machine.
 	Script func(context.Context, *Stage) error
+	// OnRig says that the script only signals processes, and so works on the rig too.
+	OnRig bool
 	// Judge adds checks to those of the promises and the lease gate.
 	Judge func(*report.Report)
 }
@@ -58,6 +60,10 @@ func All() []Scenario {
 		longRollout(),
 		wholeRollout(),
 		eventsAndLeases(),
+		podJob(),
+		apiserversRestarted(),
+		eventLeaderKilled(),
+		eventLeaderPaused(),
 		leaseShardPaused(),
 		leaderKilled(),
 		leaderPaused(),
@@ -77,6 +83,8 @@ func Named(name string) (Scenario, error) {
 		if s.Parts == nil {
 			s.Parts = rolloutParts
 		}
+		own := s.Parts
+		s.Parts = func(p *plan.Plan) []Part { return append(own(p), apiserverParts(p)...) }
 		if s.Judge == nil {
 			s.Judge = func(*report.Report) {}
 		}

@@ -10,7 +10,6 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/testkit/drill/plan"
 	"example.com/keyspace.git/internal/testkit/drill/record"
@@ -25,7 +24,8 @@ var errUnsound = errors.New("the drill empties a replica's disk only while all t
 type Stage struct {
 	Plan       *plan.Plan
 	Start      time.Time
-	Dir        string           // the cluster's, as given to `keyspace up`
+	Dir        string // the cluster's, as given to `keyspace up`; empty on the rig
+	Describe   func(context.Context) (adminapi.Status, error)
 	Executable string           // the keyspace program
 	Recorder   *record.Recorder // for what the script measures itself
 
@@ -44,7 +44,7 @@ func (s *Stage) DescribeAt(ctx context.Context, at time.Duration) (adminapi.Stat
 	if !pause.For(ctx, time.Until(s.Start.Add(at))) {
 		return adminapi.Status{}, ctx.Err()
 	}
-	return host.Describe(ctx, s.Dir)
+	return s.Describe(ctx)
 }
 
 // ReplicasAt waits for a time since the start, and returns a shard's replicas that have

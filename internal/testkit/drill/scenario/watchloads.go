@@ -150,7 +150,7 @@ func separateConnections() act {
 			for first := 0; first < p.Nodes; first += perProcess {
 				parts = append(parts, Part{flow, []actor.Actor{&actor.Followers{
 					Flow: flow, Count: min(perProcess, p.Nodes-first), Prefix: func(i int) string { return p.PodPrefix(first + i) },
-					From: w.from, To: w.to, List: true, OwnConnections: true,
+					From: w.from, To: w.to, List: true, Connection: actor.Idle,
 				}}})
 			}
 			return parts

@@ -13,7 +13,7 @@ import (
 
 const (
 	clients = 2
-	// allPodWatchers on each client stand for an apiserver's cache and controllers that watch the store directly.
+	// allPodWatchers on each client take the apiservers' place, if the calls are plan.WritesOnly.
 	allPodWatchers = 3
 )
 
@@ -25,17 +25,19 @@ func wholeRollout() Scenario {
 		Name:  WholeRollout,
 		About: "one tenant's flood of events, beside renewals, node statuses, and thousands of pod writes a second with all their watchers",
 		Shape: func(p *plan.Plan) {
-			random := shapeSharedFlood(p)
-			p.PodsPerNode, p.PodRate = 1, p.PodRate*(4+1.5*random.Float64())
+			shapeSharedFlood(p)
+			_, podFactor := drawMix(p)
+			p.PodsPerNode, p.PodRate = 1, p.PodRate*podFactor
 		},
 		Parts: func(p *plan.Plan) []Part {
-			parts := sharedFloodParts(p)
+			parts := append(sharedFloodParts(p), clientWorkloads(p, func() actor.Actor { return &actor.Pods{Brief: true} })...)
+			if p.Calls != plan.WritesOnly {
+				return parts
+			}
 			for client := range p.Clients {
-				parts = append(parts,
-					Part{onClient("workloads", client), forPlan(p.ForClient(client), &actor.NodeStatus{Brief: true}, &actor.Pods{Brief: true})},
-					Part{onClient("controllers", client), []actor.Actor{
-						&actor.Followers{Flow: record.AllPods, Count: allPodWatchers, Prefix: everyPod(p), To: p.FloodEnd(), Busy: true},
-					}})
+				parts = append(parts, Part{onClient("controllers", client), []actor.Actor{
+					&actor.Followers{Flow: record.AllPods, Count: allPodWatchers, Prefix: everyPod(p), To: p.FloodEnd(), Busy: true},
+				}})
 			}
 			return parts
 		},
@@ -59,12 +61,23 @@ func eventsAndLeases() Scenario {
 	}
 }
 
-// shapeSharedFlood returns the source that it drew the mix from.
-func shapeSharedFlood(p *plan.Plan) *rand.Rand {
-	random := rand.New(rand.NewPCG(p.Seed, 0))
-	p.Clients, p.Varied, p.Namespaces, p.UpdateShare = clients, true, 1, 0.05+0.2*random.Float64()
+func shapeSharedFlood(p *plan.Plan) {
+	p.Clients, p.Varied, p.Namespaces = clients, true, 1
 	p.Calm, p.Flood, p.Recovery = 2*time.Second, 15*time.Second, time.Second
-	return random
+}
+
+// drawMix returns what the seed decides: the share of updates among events that have no gets, and a factor for the pod rate.
+func drawMix(p *plan.Plan) (updateShare, podFactor float64) {
+	random := rand.New(rand.NewPCG(p.Seed, 0))
+	return 0.05 + 0.2*random.Float64(), 4 + 1.5*random.Float64()
+}
+
+// clientWorkloads gives each client the statuses of its share of the nodes, and an actor for its share of the pods.
+func clientWorkloads(p *plan.Plan, pods func() actor.Actor) (parts []Part) {
+	for client := range p.Clients {
+		parts = append(parts, Part{onClient("workloads", client), forPlan(p.ForClient(client), &actor.NodeStatus{Brief: !p.RestartApiservers}, pods())})
+	}
+	return parts
 }
 
 // sharedFloodParts gives each client half of one flood. The first also watches all of it.
@@ -73,7 +86,9 @@ func sharedFloodParts(p *plan.Plan) []Part {
 	from, to := p.SurgeTimes()
 	for client := range p.Clients {
 		flood, quiet, rate := eventFlood(p), quietTenant(p), p.EventRate/float64(p.Clients)
-		flood.Writer, flood.Writers, flood.UpdateShare = client, p.Clients, p.UpdateShare
+		if flood.Writer, flood.Writers = client, p.Clients; !flood.Patches {
+			flood.UpdateShare, _ = drawMix(p)
+		}
 		flood.PeakRate, flood.MaxInFlight = rate*max(1, p.Surge), int(rate)
 		flood.Schedule.Rate = func(at time.Duration) float64 {
 			if p.Surge > 0 && at >= from && at < to {
