@@ -17,7 +17,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // twoRoundsOfAsking is long enough for a machine to learn what it ever will from those that answer.
@@ -164,7 +163,7 @@ func TestAClusterIsRenumberedWhileItIsDown(t *testing.T) {
 
 func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 	t.Parallel()
-	for _, how := range []string{"init", "copy", "copy alone", "copy cut off"} {
+	for _, how := range []string{"init", "copy", "copy alone", "copy cut off", "copy vouched for"} {
 		t.Run(how, func(t *testing.T) {
 			t.Parallel()
 			f := newFleet(t)
@@ -213,14 +212,22 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 				resume := f.pauseMachines("b", "c")
 				defer resume()
 				f.startFrom(first, "a")
-				f.waitReadyOn("a", 1)
-				got, err := f.Dial(nil, f.file().Endpoints(nil)...).Get(patient(t), "key")
-				check(t, err)
-				if value := string(got.Kvs[0].Value); value != "new" {
-					err = fmt.Errorf("the key is %q", value)
+				for range 2 { // longer than a founding sits out
+					f.expectNeverStarts(f.file().Replica("default-1").Address)
 				}
-				knownbug.Shows(t, "a copy from before a growth serves alone while no other machine is heard", err)
+				if problem := harness.Find(f.statusOn("a"), "default-1").Problem; !strings.Contains(problem, "keyspace vouch a") {
+					t.Errorf("status says %q", problem)
+				}
+				resume()
+			case "copy vouched for": // wrongly, so it forks. It then hears the other supervisors before their replicas.
+				resume := f.pauseMachines("b", "c")
+				defer resume()
+				f.startFrom(first, "a")
+				f.vouch("a")
 				put(t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
+				f.hosts["b"].Signal(syscall.SIGCONT)
+				f.hosts["c"].Signal(syscall.SIGCONT)
+				f.waitUntil("the copy to stop", func() bool { return !listening(f.file().Replica("default-1").Address) })
 				resume()
 				f.waitUntil("the copy to be set aside", func() bool { return len(f.statusOn("a").Shards[0].Replicas) == 3 })
 				f.waitReady()
@@ -229,7 +236,7 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			}
 			expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "key", "new")
 			f.waitReady()
-			if how == "copy cut off" {
+			if how == "copy vouched for" {
 				f.change("apply") // which deletes the files of replicas that have left
 				f.runKeptCopy(first, saved)
 				expect(t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
@@ -265,7 +272,29 @@ func (f *fleet) runKeptCopy(file, copied string) {
 	f.wipe("a", "b", "c")
 	check(f.t, os.CopyFS(home, os.DirFS(copied)))
 	f.startFrom(file, "a")
-	f.waitReadyOn("a", 1)
+	f.vouch("a")
+}
+
+// vouch lets a machine serve its one shard alone after a reboot.
+func (f *fleet) vouch(name string) {
+	run(f.t, f.Cluster, "vouch", name, "--dir", filepath.Join(f.Dir, name))
+	f.waitReadyOn(name, 1)
+}
+
+func TestOtherMachinesProveARebootedLoneReplica(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t)
+	f.edit(small, "shards: [default, {name: pods, replicas: 1}]\n")
+	run(t, f.Cluster, "plan", f.ConfigFile)
+	for _, name := range []string{"a", "b", "c"} {
+		f.start(name, "--init")
+	}
+	put(t, f.Dial(nil, f.waitReady().Endpoints...), "/registry/pods/a", "saved")
+	name := f.file().Replica("pods-1").Machine.Name
+	f.stop(name)
+	check(t, host.Release(filepath.Join(f.Dir, name)))
+	f.start(name)
+	expect(t, f.Dial(nil, f.waitReady().Endpoints...), "/registry/pods/a", "saved")
 }
 
 func TestTwoWipedMachinesLearnASplitFromTheThird(t *testing.T) {

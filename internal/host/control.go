@@ -29,6 +29,7 @@ const maxClusterFileBytes = 16 << 20
 //	POST /drop-edit   set aside the rules of the machine's own file
 //	POST /restart?id= stop one process and start it again
 //	POST /kill?id=    end one replica with no clean stop
+//	POST /vouch?id=   start a shard's only replica, on an operator's word for its disk
 //	POST /tidy        delete the files of replicas that have left
 //	GET  /connections who is connected to the routers here
 //	POST /backed-up   note the time of a backup
@@ -43,6 +44,7 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("POST /drop-edit", l.control(l.dropEdit))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
 	routes.Handle("POST /kill", l.control(func(r *http.Request) (any, error) { return nil, l.killReplica(r, "") }))
+	routes.Handle("POST /vouch", l.control(l.vouchForLoner))
 	routes.Handle("POST /tidy", adminserver.Answer(l.tidy))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))
 	routes.Handle("POST /backed-up", adminserver.Answer(func(*http.Request) (any, error) { return nil, l.dir.writeFile(l.dir.path(backupMark), nil) }))
@@ -80,6 +82,7 @@ func (l *Local) showCluster(r *http.Request) (any, error) {
 	file := adminapi.ClusterFile{
 		Build: build.This(), ID: l.cluster.ID, Generation: l.cluster.Generation, Layout: adminapi.LayoutName(l.cluster), Rules: adminapi.RulesName(l.cluster),
 		Certificate: l.certificates.Name(), Heritage: l.Heritage, Restoring: l.Restoring, Unconfirmed: l.unconfirmed, Doubt: l.doubt, Renumbered: l.Renumbered, Relocated: l.Relocated,
+		Unproven: l.unproven,
 	}
 	if after, err := strconv.Atoi(r.FormValue("after")); err == nil && after >= file.Generation {
 		return file, nil
@@ -148,7 +151,13 @@ func (l *Local) changeCluster(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	return nil, l.changeTo(lesson{file: cluster, heritage: file.Heritage, pushed: true}, func(topology.Process) bool { return false }, unfounded)
+	client, err := l.asker()
+	if err != nil {
+		return nil, err
+	}
+	defer client.Close()
+	old, _ := client.outgrown(r.Context(), l.cluster, cluster) // in a growth, the new peers have yet to start
+	return nil, l.changeTo(lesson{file: cluster, oldCopies: old, heritage: file.Heritage, pushed: true}, func(topology.Process) bool { return false }, unfounded)
 }
 
 // changeTo stops the processes that a file takes away and those that are due a restart,
@@ -178,7 +187,8 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 		return err
 	}
 	l.take(to, given)
-	l.dropped, l.doubt, l.sittingOut, l.oldCopies = false, "", nil, nil
+	l.unproven = l.stillUnproven()
+	l.dropped, l.doubt, l.sittingOut, l.oldCopies = false, "", slices.Clone(l.unproven), nil
 	l.unbriefed = l.unbriefed && !to.pushed
 	l.log.Info("the cluster changed", "generation", l.cluster.Generation)
 	return nil

@@ -88,6 +88,8 @@ type site struct {
 	written     int  // the generation in the machine's own file
 	disregarded int  // no file up to this generation is worth learning
 
+	unproven []string // lone replicas whose directories may be old copies; see lone.go
+
 	Executable string   `json:"executable"`
 	Machines   []string `json:"machines"`
 	Formerly   string   `json:"formerly,omitempty"`   // the machine's name, until a cluster.yaml that renames it is saved

@@ -80,7 +80,8 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 	}
 	for _, file := range c.bestFirst(heard) {
 		self := c.selfIn(file)
-		l.oldCopies = append(l.oldCopies, c.outgrown(ctx, given, file)...)
+		old, inDoubt := c.outgrown(ctx, given, file)
+		l.oldCopies = slices.Concat(l.oldCopies, old, inDoubt)
 		answers := c.filesOn(ctx, slices.Concat(adminapi.Stores(file), peersOf(file, self)), -1)
 		own := given == nil && c.agreesWith(file)
 		if refusal := c.checkBacked(file, answers); refusal != nil && !own {
@@ -97,8 +98,11 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 		if err := c.checkAdoption(ctx, given, file, self, answers); err != nil {
 			return l, fmt.Errorf("the cluster runs generation %d, but %w", file.Generation, err)
 		}
+		if len(inDoubt) > 0 {
+			return l, fmt.Errorf("the cluster runs generation %d, but the peers that it gives %s do not all answer", file.Generation, inDoubt[0])
+		}
 		l.missed, l.heritage = true, heritageOf(file, answers)
-		if l.file, l.oldCopies = file, c.outgrown(ctx, given, file); own {
+		if l.file, l.oldCopies = file, old; own {
 			l.file = c.Cluster.WithGeneration(file.Generation).WithAdmission(file.Admission)
 		}
 		for _, a := range answers {
@@ -215,7 +219,7 @@ func (l *Local) askAround(ctx context.Context, now *site, round int, commanded b
 	named := maps.Clone(all) // a machine that has left is only told, since it may have been put to another use
 	maps.DeleteFunc(named, func(name string, _ adminapi.MachineFile) bool { return now.cluster.Machine(name) == nil })
 	answers := client.heeded(ctx, named)
-	unsaved := l.noteHeard(len(named) > 0)
+	unsaved := l.noteHeard(now, named)
 	if given != nil {
 		known := heritageOf(given, named)
 		for _, a := range answers {

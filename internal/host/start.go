@@ -173,7 +173,7 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 	if o.Found != nil {
 		if o.Layout == "" {
 			l.Original, l.Unheard = true, true
-			l.sittingOut = l.unprovenLoners()
+			l.holdLoners()
 		} else {
 			l.Heritage.Removals = restoredRemovals(own, o)
 		}
@@ -216,12 +216,13 @@ func (l *Local) startMachine(ctx context.Context, o MachineOptions, own *topolog
 			return err
 		}
 		l.cluster = lesson.file
-		l.sittingOut, lesson.oldCopies = slices.Concat(l.unprovenLoners(), lesson.oldCopies), nil
+		l.sittingOut, lesson.oldCopies = lesson.oldCopies, nil
 	}
 	if before != nil {
 		l.Relocated, l.Renumbered = before.Relocated, before.Renumbered
 	}
 	l.take(lesson, given)
+	l.holdLoners()
 	l.noteRenumbered(given)
 	l.noteAbsence(lesson)
 	return l.start(ctx, last, nil, lesson.oldCopies)

@@ -44,3 +44,18 @@ That cluster has all its replicas and must serve, and a program cannot act in tw
 Such a replica serves alone until a supervisor or replica of the grown shard reaches it, and the row `copy cut off` shows that as a known bug.
 If an earlier release grew the shard and also took the first machine out, the copy's file names no other machine, and no file of the others names it. Neither can send the other anything, so this is the same case.
 A mark on the machine's disk, outside the directory, would catch a copy of the directory alone. It was not built, since a snapshot of the whole disk takes the mark back with it, and a container loses it.
+
+## How it ended
+
+The argument above assumed that a cluster must come back from a power cut unattended. For a shard of one replica we gave that up, because the harm was worse than we had thought.
+The copy elects itself in the same lineage and term as the grown shard. If it then heard the other supervisors before their replicas, it took silence for "no data there", and joined
+with its forked log. Raft cannot see such a fork, since the terms match. `status` said healthy, and with one peer paused clients read old values and lost acknowledged writes.
+
+| Option | Verdict |
+|---|---|
+| Refuse to grow a shard of one replica | Dropped: a lone replica could then never leave its machine |
+| Draw a new lineage ID at each unproven start of a lone replica | Dropped on paper. It makes the fork visible, but the copy still serves old values first |
+| **Keep the replica down until it is proven or vouched for** | Chosen. A command reserves its generation on machines with most replicas, so others with half of them can prove that the file is current. A cluster of one machine has only `vouch` |
+| **Count a silent peer as one that may hold data** | Chosen too, for the operator who vouches wrongly. The copy stops until its peers answer, and is then set aside |
+
+The rows `copy cut off` and `copy vouched for` test the two, and `TestOtherMachinesProveARebootedLoneReplica` the proof. A second `--init` by a file of one machine remains the operator's error.

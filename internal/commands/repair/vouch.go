@@ -27,7 +27,11 @@ func Vouch(ctx context.Context, client *adminapi.Client, machine *topology.Machi
 				(statuses[i] != nil && statuses[i].Role != replica.RoleRecovering) {
 				continue
 			}
-			if err := client.Post(ctx, r.AdminAddress, "/vouch", nil, nil); err != nil {
+			address := r.AdminAddress
+			if len(shard.Replicas) == 1 && statuses[i] == nil {
+				address = machine.AdminAddress // its supervisor has not started it
+			}
+			if err := client.Post(ctx, address, "/vouch?id="+r.ID, nil, nil); err != nil {
 				failures = append(failures, fmt.Errorf("%s: %w", r.ID, err))
 				continue
 			}

@@ -102,6 +102,8 @@ func (c *Client) judgeMachines(ctx context.Context, groups []ShardStatus, answer
 			case r.Role != RoleDown:
 			case answers[r.Machine].Unconfirmed:
 				r.Problem = "its directory is new, and waits: " + answers[r.Machine].Doubt
+			case slices.Contains(answers[r.Machine].Unproven, r.ID):
+				r.Problem = "waits, since its machine has rebooted and it has no peer: if its disk is not an older copy, run `keyspace vouch " + r.Machine + "`"
 			case slices.Contains(answers[r.Machine].Renumbered, r.ID):
 				r.Problem = "waits: " + answers[r.Machine].Doubt
 			}

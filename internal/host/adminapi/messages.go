@@ -29,6 +29,8 @@ type ClusterFile struct {
 	Doubt       string `json:"doubt,omitempty"`
 	// Renumbered has the machine's own replicas that wait for their peers to know their new address.
 	Renumbered []string `json:"renumbered,omitempty"`
+	// Unproven has those that are alone in their shard, and wait to be proven or vouched for after a reboot.
+	Unproven []string `json:"unproven,omitempty"`
 	// Relocated has the replicas that changed their address, which some of their peers may not know.
 	Relocated []string `json:"relocated,omitempty"`
 	// Edit is nil unless the rules in the machine's own file count. Text has the cluster's.

@@ -109,6 +109,9 @@ func (r ReplicaStatus) Voting() bool {
 // Holds reports whether the replica is up, with data of the history that has a name.
 func (r ReplicaStatus) Holds(history uint64) bool { return r.Applied > 1 && r.history == history }
 
+// Empty reports whether the replica has opened its log, and found nothing that a leader wrote.
+func (r ReplicaStatus) Empty() bool { return len(r.voters) > 0 && r.lastIndex <= 1 }
+
 // RouterStatus describes a router.
 type RouterStatus struct {
 	ProcessStatus
