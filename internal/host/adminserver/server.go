@@ -25,15 +25,9 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-// CommonRoutes returns the routes and metrics that every process serves. lastBackup returns a Unix time.
+// CommonRoutes returns the routes and metrics that every process of the store serves. lastBackup returns a Unix time.
 func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux, prometheus.Registerer) {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	this := build.This()
-	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "keyspace_build_info", Help: "Always 1. The labels name the build that the process runs.",
-		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(this.Protocol)},
-	}, func() float64 { return 1 }))
+	routes, registry := Routes()
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyspace_backup_timestamp_seconds", Help: "When the last backup that this machine has heard of was finished, or 0.",
 	}, lastBackup))
@@ -46,6 +40,18 @@ func CommonRoutes(store *trust.Store, lastBackup func() float64) (*http.ServeMux
 		}
 		return float64(store.Expiry().Unix())
 	}))
+	return routes, registry
+}
+
+// Routes returns the routes for metrics and profiles, and the metrics of any process.
+func Routes() (*http.ServeMux, prometheus.Registerer) {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	this := build.This()
+	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "keyspace_build_info", Help: "Always 1. The labels name the build that the process runs.",
+		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(this.Protocol)},
+	}, func() float64 { return 1 }))
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
 	routes.HandleFunc("/debug/pprof/", pprof.Index)

@@ -215,12 +215,16 @@ func (s *Store) verifier(usage x509.ExtKeyUsage, allowed []Role) func(tls.Connec
 	}
 }
 
-// verify returns until when a chain stays good.
 func (m *material) verify(chain []*x509.Certificate, usage x509.ExtKeyUsage) (until time.Time, err error) {
+	return Verify(chain, m.roots, usage)
+}
+
+// Verify returns until when a chain stays good.
+func Verify(chain []*x509.Certificate, roots *x509.CertPool, usage x509.ExtKeyUsage) (until time.Time, err error) {
 	if len(chain) == 0 {
 		return until, errors.New("no certificate was presented")
 	}
-	paths, err := chain[0].Verify(x509.VerifyOptions{Roots: m.roots, Intermediates: pool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
+	paths, err := chain[0].Verify(x509.VerifyOptions{Roots: roots, Intermediates: pool(chain[1:]), KeyUsages: []x509.ExtKeyUsage{usage}})
 	for _, path := range paths {
 		if first := slices.MinFunc(path, func(a, b *x509.Certificate) int { return a.NotAfter.Compare(b.NotAfter) }); first.NotAfter.After(until) {
 			until = first.NotAfter

@@ -1,0 +1,88 @@
+package main
+
+import (
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime/debug"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.com/keyspace.git/internal/gateway"
+	"example.com/keyspace.git/internal/host/adminserver"
+	"example.com/keyspace.git/internal/host/gctune"
+	"example.com/keyspace.git/internal/host/share"
+)
+
+type serveOptions struct {
+	gateway.Options
+	listen, metricsListen string
+}
+
+func serveCommand() *cobra.Command {
+	var o serveOptions
+	cmd := &cobra.Command{
+		Use:   "keyspace-gateway",
+		Short: "Forward nodes' requests to the apiservers, so that no flood of Events delays their Leases",
+		Args:  cobra.NoArgs,
+		RunE:  func(cmd *cobra.Command, _ []string) error { return o.run(cmd) },
+	}
+	flags := cmd.Flags()
+	required := func(value *string, name, usage string) {
+		flags.StringVar(value, name, "", usage)
+		cobra.CheckErr(cmd.MarkFlagRequired(name))
+	}
+	required(&o.listen, "listen", "the address that nodes connect to, such as :6444")
+	required(&o.Files.Kubeconfig, "kubeconfig", "names an apiserver, its authority, and the user as whom the gateway asks its own questions")
+	required(&o.Files.Cert, "tls-cert-file", "the certificate that nodes are shown")
+	required(&o.Files.Key, "tls-private-key-file", "the key of --tls-cert-file")
+	required(&o.Files.ClientCA, "client-ca-file", "the authorities of callers' certificates: the apiservers' own --client-ca-file")
+	required(&o.Files.ProxyCert, "proxy-client-cert-file", "the certificate by which apiservers know the gateway for a front proxy")
+	required(&o.Files.ProxyKey, "proxy-client-key-file", "the key of --proxy-client-cert-file")
+	flags.StringSliceVar(&o.APIServers, "apiservers", nil, "the URLs of the apiservers (default: the kubeconfig's server)")
+	flags.StringSliceVar(&o.LeaseAPIServers, "lease-apiservers", nil, "the URLs of apiservers that are kept for nodes' Leases")
+	flags.StringVar(&o.metricsListen, "metrics-listen", "", "an address at which to serve /metrics, /livez and /readyz, without TLS")
+	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay-duration", 5*time.Second, "how long to go on serving after a signal, while /readyz fails, so that load balancers can notice")
+	return cmd
+}
+
+func (o *serveOptions) run(cmd *cobra.Command) error {
+	if _, _, err := net.SplitHostPort(o.listen); err != nil {
+		return fmt.Errorf("--listen: %w", err)
+	}
+	memory, err := share.MachineMemory()
+	if err != nil {
+		return fmt.Errorf("find how much memory there is: %w", err)
+	}
+	o.Memory = min(memory/10*9, debug.SetMemoryLimit(-1)) // which is GOMEMLIMIT
+	debug.SetMemoryLimit(o.Memory)
+	gctune.Start(false)
+	o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
+
+	listener, err := net.Listen("tcp", o.listen)
+	if err != nil {
+		return err
+	}
+	defer listener.Close()
+	g, err := gateway.Start(listener, o.Options)
+	if err != nil {
+		return err
+	}
+	if o.metricsListen != "" {
+		routes, registry := adminserver.Routes()
+		g.Register(registry)
+		routes.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+		routes.HandleFunc("GET /readyz", g.Readyz)
+		server, err := adminserver.Serve(o.metricsListen, routes, nil, o.Log)
+		if err != nil {
+			return fmt.Errorf("--metrics-listen: %w", err)
+		}
+		defer server.Close()
+	}
+	o.Log.Info("serving", "address", listener.Addr())
+	<-cmd.Context().Done()
+	g.Shutdown()
+	return nil
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+func TestAFloodIsShedAndNothingRefusedIsApplied(t *testing.T) {
+	t.Parallel()
+	var applied sync.Map
+	quorum := make(chan struct{})
+	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
+		if strings.Contains(r.URL.Path, "/events") {
+			if _, twice := applied.LoadOrStore(string(must(io.ReadAll(r.Body))), nil); twice {
+				t.Error("an Event was sent twice")
+			}
+			<-quorum
+		}
+	})
+	node, answers := r.node(), make([]answer, 90)
+	node.call("PUT", leasePath, "a").want(t, 200)
+	var all sync.WaitGroup
+	var ended atomic.Int64
+	for i := range answers {
+		all.Go(func() {
+			answers[i] = node.call("POST", []string{eventPath, "/apis/events.k8s.io/v1/namespaces/shop/events"}[i%2], fmt.Sprint(i))
+			ended.Add(1)
+		})
+	}
+	eventually(t, "refusals", func() bool { return node.call("PUT", leasePath, "a").want(t, 200).status == 200 && ended.Load() > 45 })
+	close(quorum)
+	all.Wait()
+	for i, got := range answers {
+		if _, was := applied.Load(fmt.Sprint(i)); was {
+			got.want(t, 200)
+		} else if got.want(t, 429).header.Get("Retry-After") == "" {
+			t.Error("a 429 has no Retry-After")
+		}
+	}
+	eventually(t, "the seats to be free", func() bool { return r.handler.events.Stats().Seated == 0 })
+}
+
+func TestArrivingNodesListInTurn(t *testing.T) {
+	t.Parallel()
+	r := before(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path == "/api/v1/pods" { // whose shard is down
+			<-r.Context().Done()
+		}
+	})
+	node := r.node()
+	node.call("PUT", leasePath, "a").want(t, 200)
+	for range 60 {
+		request := node.request("GET", "/api/v1/pods", nil)
+		go node.do(request)
+	}
+	eventually(t, "lists to wait", func() bool { return r.handler.arrivals.Stats().Waiting > 0 })
+	node.call("PUT", leasePath, "a").want(t, 200)
+	node.call("GET", "/api/v1/services", "").want(t, 200)
+}
+
+func TestSlowBodiesHoldNoSeatAndOnlyTheirCallersRoom(t *testing.T) {
+	inBothProtocols(t, func(t *testing.T, speaking func(client) client) {
+		r := newRig(t)
+		r.options.Memory = 128 << 20
+		r.start(r.apiserver(nil))
+		slow := speaking(r.client(issue(r.ca, time.Hour, "slow")))
+		var refused atomic.Int64
+		never, end := io.Pipe()
+		for range 40 {
+			request := slow.request("POST", eventPath, io.MultiReader(strings.NewReader(strings.Repeat("a", 32<<10)), never))
+			request.ContentLength = 1 << 20
+			go func() {
+				if response, err := slow.RoundTrip(request); err == nil && response.StatusCode == http.StatusTooManyRequests {
+					refused.Add(1)
+					response.Body.Close()
+				}
+			}()
+		}
+		eventually(t, "the excess to be refused", func() bool { return refused.Load() >= 16 })
+		r.node().call("POST", eventPath, "a").want(t, 200)
+		r.node().call("PUT", leasePath, "a").want(t, 200)
+		end.Close()
+		eventually(t, "the room to be free", func() bool { return r.handler.room.Full() == 0 })
+	})
+}
+
+func TestAHugeEventIsRefusedAndAHugeUploadPasses(t *testing.T) {
+	node := before(t, func(w http.ResponseWriter, r *http.Request) { fmt.Fprint(w, must(io.Copy(io.Discard, r.Body))) }).node()
+	huge := strings.Repeat("a", mostBodyBytes+1)
+	node.call("POST", eventPath, huge).want(t, 413)
+	node.do(node.request("POST", eventPath, io.MultiReader(strings.NewReader(huge)))).want(t, 413)
+	if got := node.call("POST", "/api/v1/namespaces/shop/pods/a/proxy/upload", huge); got.body != fmt.Sprint(len(huge)) {
+		t.Fatal(got)
+	}
+}
+
+type answererOf string
+
+func (a answererOf) Answer(w http.ResponseWriter, r *Request) bool {
+	sure := string(must(io.ReadAll(must(r.GetBody())))) == string(a)
+	if sure {
+		fmt.Fprint(w, r.Caller.User.GetName(), " in ", r.Namespace)
+	}
+	return sure
+}
+
+func TestWhatAnAnswererDeclinesIsForwarded(t *testing.T) {
+	r := newRig(t)
+	r.options.Answerer = answererOf("plain")
+	a := r.apiserver(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) })
+	node := r.start(a).node()
+	if plain, odd := node.call("POST", eventPath, "plain"), node.call("POST", eventPath, "odd"); plain.body != "system:node:a in shop" || odd.body != "odd" || a.served.Load() != 1 {
+		t.Fatal(plain, odd, a.served.Load())
+	}
+}

@@ -1,0 +1,144 @@
+// Package front takes callers' connections. It paces their handshakes, checks each certificate once, and ends a connection when its certificate no longer holds.
+package front
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"net"
+	"net/http"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.com/keyspace.git/internal/gateway/identity"
+)
+
+const (
+	// A handshake costs up to a millisecond. At this rate for each core, the nodes of a gateway that has
+	// gone leave most of the time to the renewals of those that are connected.
+	handshakesPerCore = 250
+	handshakeTimeout  = 10 * time.Second
+
+	// idleTimeout is kube-apiserver's, and longer than client-go's.
+	idleTimeout     = 90 * time.Second
+	headerTimeout   = 30 * time.Second
+	mostHeaderBytes = 64 << 10
+	acceptRest      = 50 * time.Millisecond
+
+	// ConnectionBytes is about the most that a connection holds beside its requests.
+	ConnectionBytes = 256 << 10
+)
+
+// Options configures a Server.
+type Options struct {
+	Handler         http.Handler
+	Credentials     func() *identity.Credentials
+	MostConnections int
+	Log             *slog.Logger
+}
+
+// A Server serves HTTP/2 and HTTP/1.1 over TLS.
+type Server struct {
+	Options
+	listener   net.Listener
+	handshakes *rate.Limiter
+	tls        *tls.Config
+	http       *http.Server
+	secured    *handoff
+
+	peers       sync.Map // a set of *Peer
+	connections atomic.Int64
+}
+
+// Serve takes connections from a listener until Shutdown.
+func Serve(listener net.Listener, o Options) *Server {
+	perSecond := handshakesPerCore * runtime.GOMAXPROCS(0)
+	s := &Server{Options: o, listener: listener, handshakes: rate.NewLimiter(rate.Limit(perSecond), perSecond/100), secured: newHandoff(listener.Addr())}
+	s.tls = &tls.Config{
+		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
+		ClientAuth: tls.RequestClientCert, // as at an apiserver, a bad certificate fails the requests and not the handshake
+		GetConfigForClient: func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+			return nil, s.handshakes.Wait(hello.Context())
+		},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &s.Credentials().Serving, nil },
+	}
+	s.http = &http.Server{
+		Handler: o.Handler, IdleTimeout: idleTimeout, ReadHeaderTimeout: headerTimeout, MaxHeaderBytes: mostHeaderBytes,
+		ErrorLog: slog.NewLogLogger(o.Log.Handler(), slog.LevelWarn),
+		ConnContext: func(ctx context.Context, conn net.Conn) context.Context {
+			return context.WithValue(ctx, peerKey{}, conn.(*tls.Conn).NetConn().(*socket).peer)
+		},
+	}
+	go s.accept()
+	go func() { _ = s.http.Serve(s.secured) }() // which ends only with Shutdown
+	return s
+}
+
+func (s *Server) accept() {
+	for {
+		switch conn, err := s.listener.Accept(); {
+		case errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			s.Log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(acceptRest)
+		case s.connections.Load() >= int64(s.MostConnections):
+			_ = conn.Close() // nothing was written
+		default:
+			s.connections.Add(1)
+			go s.greet(conn)
+		}
+	}
+}
+
+func (s *Server) greet(tcp net.Conn) {
+	peer := &Peer{Since: time.Now()}
+	peer.socket = &socket{Conn: tcp, peer: peer, closed: sync.OnceFunc(func() {
+		s.peers.Delete(peer)
+		s.connections.Add(-1)
+	})}
+	conn := tls.Server(peer.socket, s.tls)
+	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	defer cancel()
+	if err := conn.HandshakeContext(ctx); err != nil {
+		peer.hangUp() // and log nothing, since a load balancer's checks look like this
+		return
+	}
+	peer.chain, peer.checked = conn.ConnectionState().PeerCertificates, s.Credentials()
+	peer.User, peer.Fault = peer.checked.UserOf(peer.chain)
+	s.peers.Store(peer, nil)
+	s.secured.give(conn)
+}
+
+// Recheck ends the connections whose certificates have expired or are no longer trusted. Only one call may run at a time.
+func (s *Server) Recheck() {
+	credentials, now := s.Credentials(), time.Now()
+	for key := range s.peers.Range {
+		peer := key.(*Peer)
+		if peer.User == nil || peer.checked == credentials && now.Before(peer.User.Until) {
+			continue
+		}
+		peer.checked = credentials
+		if _, err := credentials.UserOf(peer.chain); err != nil || !now.Before(peer.User.Until) {
+			s.Log.Warn("ending a connection, since its certificate no longer holds", "user", peer.User.GetName(), "error", err)
+			peer.hangUp()
+		}
+	}
+}
+
+// Connections returns how many are open.
+func (s *Server) Connections() int64 { return s.connections.Load() }
+
+// Shutdown takes no more connections, tells callers to go elsewhere, and lets their requests finish until ctx ends.
+func (s *Server) Shutdown(ctx context.Context) {
+	_ = s.listener.Close()   // an error means that it is closed
+	_ = s.http.Shutdown(ctx) // an error means that some have not finished
+	for key := range s.peers.Range {
+		key.(*Peer).hangUp()
+	}
+}

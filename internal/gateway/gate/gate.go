@@ -1,0 +1,161 @@
+// Package gate lets one kind of request pass to the apiservers only as fast as they take it without delaying Leases.
+//
+// A request needs a seat for as long as an apiserver works on it. Those that find none wait in a fair queue, which refuses the excess.
+// A limit on seats, unlike one on the rate, holds back at once when an apiserver slows down, as it does in each of its collections.
+package gate
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+)
+
+// A Policy is what differs among gates.
+type Policy struct {
+	// Level says how soon the queue takes a backlog for a flood.
+	Level admission.Level
+	// Patience, if longer than admission.MaxWait, is how long a request may wait for a seat.
+	Patience time.Duration
+	// LeastSeats are there however slow the apiservers are.
+	LeastSeats int
+	// Allowance is how much the gate's requests may slow each other down.
+	Allowance time.Duration
+}
+
+const shedEvery = 10 * time.Millisecond
+
+// A Gate is safe for concurrent use.
+type Gate struct {
+	level admission.Level
+	began time.Time
+	paces paces
+
+	mu       sync.Mutex
+	queue    *admission.Queue[*Turn]
+	limit    limit
+	seated   int
+	shedding bool // a call of shed is due
+}
+
+// New returns an empty gate.
+func New(p Policy) *Gate {
+	g := &Gate{level: p.Level, began: time.Now(), queue: admission.NewQueue[*Turn](), limit: newLimit(p)}
+	g.queue.Grace = p.Patience
+	return g
+}
+
+func (g *Gate) now() time.Duration { return time.Since(g.began) }
+
+// A Turn is one request's place at a gate. It must be left.
+type Turn struct {
+	gate    *Gate
+	verdict chan bool
+
+	// The gate's lock guards these.
+	seated, left bool
+	since        time.Duration // when it was seated
+}
+
+// Bars refuses a request of an account in a namespace if Join has just refused its like. It takes no lock, and makes most of a flood's refusals.
+func (g *Gate) Bars(namespace string, account uint64) bool {
+	now := g.now()
+	pace := g.paces.of(now, namespace, account)
+	_, barred := g.queue.Bars(now, pace.ticket(g.level))
+	if barred {
+		pace.count()
+	}
+	return barred
+}
+
+// Join queues a request, or returns nil if it is refused. It never waits.
+func (g *Gate) Join(namespace string, account uint64) *Turn {
+	pace := g.paces.of(g.now(), namespace, account)
+	pace.count()
+	t := &Turn{gate: g, verdict: make(chan bool, 1)}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.now()
+	if _, ok := g.queue.Push(now, pace.ticket(g.level), t); !ok {
+		return nil
+	}
+	g.seat(now)
+	return t
+}
+
+// Wait reports whether the request has got a seat.
+func (t *Turn) Wait(ctx context.Context) bool {
+	select {
+	case seated := <-t.verdict:
+		return seated
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// Leave gives up the seat, or the place in the queue. served says that the apiserver has done the work, so that the
+// time shows how busy it is. Later calls do nothing.
+func (t *Turn) Leave(served bool) {
+	g := t.gate
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if t.left = true; !t.seated {
+		return
+	}
+	now := g.now()
+	t.seated = false
+	g.seated--
+	if served {
+		g.limit.own.add(now - t.since)
+	}
+	g.seat(now)
+}
+
+// LeaseTook tells the gate how long an apiserver that it guards took to write a Lease.
+func (g *Gate) LeaseTook(d time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.limit.leases.add(d)
+	g.seat(g.now())
+}
+
+// seat fills the free seats.
+func (g *Gate) seat(now time.Duration) {
+	g.limit.adjust(now)
+	for g.seated < int(g.limit.seats) {
+		t, ok := g.queue.Pop(now)
+		if !ok {
+			break
+		}
+		if !t.left {
+			t.seated, t.since = true, now
+			g.seated++
+			t.verdict <- true
+		}
+	}
+	g.limit.used = max(g.limit.used, g.seated)
+	if !g.shedding && g.queue.Len() > 0 {
+		g.shedding = true
+		time.AfterFunc(shedEvery, g.shed)
+	}
+}
+
+func (g *Gate) shed() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	now := g.now()
+	g.shedding = false
+	g.queue.Shed(now, func(t *Turn, _ time.Duration) { t.verdict <- false })
+	g.seat(now)
+}
+
+// Stats describes a gate at one moment.
+type Stats struct{ Seats, Seated, Waiting int }
+
+// Stats describes the gate.
+func (g *Gate) Stats() Stats {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return Stats{int(g.limit.seats), g.seated, g.queue.Len()}
+}

@@ -1,0 +1,126 @@
+// Package gateway stands between a cluster's nodes and its apiservers, and keeps a flood of Events from delaying the nodes' Leases.
+//
+// A request passes these packages in turn:
+//
+//	front      takes its connection
+//	identity   finds out who calls
+//	apicall    sorts it
+//	room       bounds the memory that it holds
+//	gate       holds it back, if it is an Event, or a node's list or watch on a new connection
+//	upstream   carries it to an apiserver
+//
+// The gateway gives a 429 only before a request is sent or an Answerer has seen it, so its 429 means that nothing was applied.
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/front"
+	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/gateway/room"
+	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	reloadEvery = time.Second
+	// At a shutdown, requests that are under way get this long, beside the time in which watches are ended.
+	finishTimeout = 10 * time.Second
+)
+
+// Options configures a Gateway.
+type Options struct {
+	Files identity.Files
+	// APIServers are URLs. If there are none, the kubeconfig's server is used. LeaseAPIServers get the nodes' Leases while they are well.
+	APIServers, LeaseAPIServers []string
+	// Memory is the bytes that the process may use.
+	Memory int64
+	// ShutdownDelay is how long the gateway goes on serving after it has begun to fail its readiness checks.
+	ShutdownDelay time.Duration
+	// Answerer may be nil.
+	Answerer Answerer
+	Log      *slog.Logger
+}
+
+// A Gateway holds no data, and knows nothing of other gateways.
+type Gateway struct {
+	options     Options
+	credentials atomic.Pointer[identity.Credentials]
+	apiservers  *upstream.Set
+	handler     *handler
+	front       *front.Server
+	stop        context.CancelFunc // what runs in the background
+}
+
+// Start serves a listener until Shutdown.
+func Start(listener net.Listener, o Options) (*Gateway, error) {
+	credentials, err := o.Files.Read()
+	if err != nil {
+		return nil, err
+	}
+	var files syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+		return nil, fmt.Errorf("read the limit on open files: %w", err)
+	}
+	if len(o.APIServers) == 0 {
+		o.APIServers = []string{credentials.Own.Host}
+	}
+	g := &Gateway{options: o}
+	g.credentials.Store(credentials)
+	if g.apiservers, err = upstream.New(o.APIServers, o.LeaseAPIServers, credentials); err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(context.Background())
+	g.stop = stop
+	g.apiservers.Probe(ctx, o.Log)
+	// Connections may fill a quarter of the memory, and requests the rest. A tenth of the files is left for the apiservers.
+	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3), o.Answerer, o.Log)
+	g.front = front.Serve(listener, front.Options{
+		Handler: g.handler, Credentials: g.credentials.Load, Log: o.Log,
+		MostConnections: int(min(uint64(o.Memory/4/front.ConnectionBytes), files.Cur/10*9)),
+	})
+	go g.reload(ctx)
+	return g, nil
+}
+
+// reload takes up changes to the credentials' files, and logs each change and each new problem.
+func (g *Gateway) reload(ctx context.Context) {
+	for reported := ""; pause.For(ctx, reloadEvery); g.front.Recheck() {
+		credentials, err := g.options.Files.Read()
+		if err == nil && !credentials.Equal(g.credentials.Load()) {
+			if err = g.apiservers.Use(credentials); err == nil {
+				g.credentials.Store(credentials)
+				g.options.Log.Info("credentials loaded")
+			}
+		}
+		if err != nil && err.Error() != reported {
+			g.options.Log.Error("the credentials' files are unusable, so the last good ones stay in use", "error", err)
+		}
+		reported = fmt.Sprint(err)
+	}
+}
+
+// Shutdown fails the readiness checks, waits for load balancers to notice, and then sends callers elsewhere.
+func (g *Gateway) Shutdown() {
+	defer g.stop()
+	g.handler.leaving.Store(true)
+	g.options.Log.Info("shutting down", "after", g.options.ShutdownDelay)
+	time.Sleep(g.options.ShutdownDelay)
+	ctx, cancel := context.WithTimeout(context.Background(), g.handler.watches.endAll()+finishTimeout)
+	defer cancel()
+	g.front.Shutdown(ctx)
+}
+
+// Readyz passes while the gateway takes new callers and has an apiserver that is ready for them.
+func (g *Gateway) Readyz(w http.ResponseWriter, _ *http.Request) {
+	if !g.handler.failUnready(w) {
+		fmt.Fprintln(w, "ok")
+	}
+}

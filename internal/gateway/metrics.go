@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/gate"
+)
+
+// An outcome is what became of a request.
+type outcome int
+
+const (
+	forwarded outcome = iota // an apiserver answered it
+	shed                     // a gate refused it
+	noRoom
+	rejected // for its certificate or its body
+	unsent
+	lost // it was sent, and got no answer
+	outcomes
+)
+
+var outcomeNames = [outcomes]string{"forwarded", "shed", "no_room", "rejected", "unsent", "lost"}
+
+// No label holds a caller's text.
+type metrics struct {
+	requests *prometheus.CounterVec
+	times    *prometheus.HistogramVec
+
+	counters  [apicall.Kinds][outcomes]prometheus.Counter
+	observers [apicall.Kinds]prometheus.Observer
+}
+
+func newMetrics() *metrics {
+	m := &metrics{
+		requests: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "keyspace_gateway_requests_total", Help: "Requests, by what became of them.",
+		}, []string{"kind", "outcome"}),
+		times: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "keyspace_gateway_request_seconds", Help: "From the arrival of a forwarded request to the beginning of its answer.",
+			Buckets: []float64{0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 2.5, 10},
+		}, []string{"kind"}),
+	}
+	for kind := range apicall.Kind(apicall.Kinds) {
+		m.observers[kind] = m.times.WithLabelValues(kind.String())
+		for o, name := range outcomeNames {
+			m.counters[kind][o] = m.requests.WithLabelValues(kind.String(), name)
+		}
+	}
+	return m
+}
+
+func (m *metrics) count(kind apicall.Kind, o outcome) { m.counters[kind][o].Inc() }
+
+func (m *metrics) forwarded(kind apicall.Kind, took time.Duration) {
+	m.count(kind, forwarded)
+	m.observers[kind].Observe(took.Seconds())
+}
+
+// Register adds the gateway's metrics to a registry.
+func (g *Gateway) Register(registry prometheus.Registerer) {
+	h := g.handler
+	registry.MustRegister(h.metrics.requests, h.metrics.times)
+	gauge := func(name, help string, labels prometheus.Labels, read func() float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read))
+	}
+	gauge("keyspace_gateway_connections", "Callers' open connections.", nil, func() float64 { return float64(g.front.Connections()) })
+	gauge("keyspace_gateway_connections_limit", "The most that the memory and the limit on open files allow.", nil, func() float64 { return float64(g.front.MostConnections) })
+	gauge("keyspace_gateway_watches", "Watches under way.", nil, func() float64 { return float64(h.watches.open.Load()) })
+	gauge("keyspace_gateway_room_used_ratio", "The part of the memory for requests that they have claimed.", nil, h.room.Full)
+	gauge("keyspace_gateway_certificate_expiry_timestamp_seconds", "When the serving certificate ends, or the front proxy's if that is sooner.", nil, func() float64 {
+		c := g.credentials.Load()
+		return float64(min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix()))
+	})
+	for name, of := range map[string]*gate.Gate{"events": h.events, "arrivals": h.arrivals} {
+		labels := prometheus.Labels{"gate": name}
+		gauge("keyspace_gateway_seats", "How many of a gate's requests may be at the apiservers at once.", labels, func() float64 { return float64(of.Stats().Seats) })
+		gauge("keyspace_gateway_waiting", "Requests that wait for a seat.", labels, func() float64 { return float64(of.Stats().Waiting) })
+	}
+	for _, server := range g.apiservers.Servers() {
+		gauge("keyspace_gateway_apiserver_ready", "1 while an apiserver is ready and takes the gateway for a front proxy.", prometheus.Labels{"apiserver": server.Host}, func() float64 {
+			if server.Ready() {
+				return 1
+			}
+			return 0
+		})
+	}
+}

@@ -1,0 +1,146 @@
+package upstream
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	authentication "k8s.io/api/authentication/v1"
+	core "k8s.io/api/core/v1"
+	"k8s.io/apiserver/pkg/authentication/user"
+
+	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	probeEvery   = 250 * time.Millisecond
+	probeTimeout = time.Second
+	// An apiserver's belief in the gateway is checked when its health or the credentials change, and this often.
+	beliefEvery   = 10 * time.Second
+	beliefTimeout = 3 * time.Second
+
+	// The version 0 lets an apiserver answer from its cache, so a gateway can start while the store is down.
+	publishedFlags = "/api/v1/namespaces/kube-system/configmaps/extension-apiserver-authentication?resourceVersion=0"
+)
+
+// probeUser has no rights but those of everybody.
+var probeUser = &user.DefaultInfo{Name: "keyspace-gateway:probe", Groups: []string{"keyspace-gateway:probes"}}
+
+var errDisbelief = errors.New("it does not take the gateway for a front proxy: compare its --requestheader flags with those of `keyspace kube-flags --gateway-ca`")
+
+// A prober keeps one Server's health and belief up to date.
+type prober struct {
+	server *Server
+	log    *slog.Logger
+
+	checked   *transports // with which belief was last found, or nil if it is due
+	checkedAt time.Time
+	reported  string
+}
+
+func (p *prober) run(ctx context.Context) {
+	for pause.For(ctx, probeEvery) {
+		if err := p.probe(ctx); ctx.Err() == nil {
+			p.report(err)
+		}
+	}
+	p.server.transports.Load().retire()
+}
+
+func (p *prober) report(err error) {
+	switch text := fmt.Sprint(err); {
+	case text == p.reported:
+	case err == nil:
+		p.log.Info("the apiserver is ready")
+	default:
+		p.log.Warn("the apiserver is not ready", "error", err)
+	}
+	p.reported = fmt.Sprint(err)
+}
+
+func (p *prober) probe(ctx context.Context) error {
+	t := p.server.transports.Load()
+	health, err := p.health(ctx, t)
+	if p.server.health.Swap(health) != health {
+		p.checked = nil
+	}
+	if health == silent || p.checked == t && time.Since(p.checkedAt) < beliefEvery {
+		return err
+	}
+	headers, beliefErr := p.belief(ctx, t)
+	switch {
+	case beliefErr == nil:
+		p.server.believes.Store(&headers)
+		p.checked, p.checkedAt = t, time.Now()
+	case errors.Is(beliefErr, errDisbelief):
+		p.server.believes.Store(nil)
+	}
+	return errors.Join(err, beliefErr)
+}
+
+func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	switch status, err := ask(t.own, p.request(ctx, http.MethodGet, "/readyz", ""), nil); {
+	case err == nil:
+		return ready, nil
+	case status == 0:
+		return silent, err
+	default:
+		return unready, err
+	}
+}
+
+// belief asks the apiserver whom it takes a made-up user for, and which headers it would believe.
+// One that ignored the headers might take every caller for the gateway.
+func (p *prober) belief(ctx context.Context, t *transports) (identity.ProxyHeaders, error) {
+	ctx, cancel := context.WithTimeout(ctx, beliefTimeout)
+	defer cancel()
+	whoAmI := p.request(ctx, http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews", "{}")
+	identity.Standard.Name(whoAmI, probeUser)
+	var review authentication.SelfSubjectReview
+	switch status, err := ask(t.proxy.single, whoAmI, &review); {
+	case status == http.StatusUnauthorized || status == http.StatusForbidden:
+		return nil, fmt.Errorf("%w: %w", errDisbelief, err)
+	case err != nil:
+		return nil, err
+	}
+	if seen := review.Status.UserInfo; seen.Username != probeUser.Name || !slices.Contains(seen.Groups, probeUser.Groups[0]) {
+		return nil, errDisbelief
+	}
+	var flags core.ConfigMap
+	if _, err := ask(t.own, p.request(ctx, http.MethodGet, publishedFlags, ""), &flags); err != nil {
+		return nil, fmt.Errorf("as the kubeconfig's user: %w", err)
+	}
+	return identity.Published(flags.Data)
+}
+
+func (p *prober) request(ctx context.Context, method, path, body string) *http.Request {
+	r, _ := http.NewRequestWithContext(ctx, method, "https://"+p.server.Host+path, strings.NewReader(body)) // New has parsed the host
+	r.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {"keyspace-gateway"}}
+	return r
+}
+
+// ask returns the answer's status, or 0 if there is none. It decodes a success, unless answer is nil.
+func ask(via http.RoundTripper, r *http.Request, answer any) (status int, err error) {
+	response, err := via.RoundTrip(r)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if response.StatusCode >= 300 {
+		err = fmt.Errorf("%s %s: %s", r.Method, r.URL.Path, response.Status)
+	} else if err == nil && answer != nil {
+		err = json.Unmarshal(body, answer)
+	}
+	return response.StatusCode, err
+}

@@ -1,0 +1,78 @@
+package upstream
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/identity"
+)
+
+// An apiserver's health, from worst to best. The best there is gets the requests, so a probe that fails everywhere stops nothing.
+const (
+	silent int32 = iota
+	unready
+	ready
+)
+
+const (
+	dialTimeout = 3 * time.Second
+	// After a dial has failed, others fail at once for this long. So the requests that waited for it do not each wait for their own.
+	dialRest = 100 * time.Millisecond
+)
+
+// A Server is one apiserver.
+type Server struct {
+	Host string
+	// General says that it is not kept for Leases alone.
+	General   bool
+	forLeases bool
+
+	transports atomic.Pointer[transports]
+	health     atomic.Int32
+	believes   atomic.Pointer[identity.ProxyHeaders] // nil until it has shown that it takes the gateway for a front proxy
+	owed       [apicall.Kinds]atomic.Int32           // requests whose answers have not begun
+	failedDial atomic.Pointer[failedDial]
+}
+
+type failedDial struct {
+	at  time.Time
+	err error
+}
+
+// Ready reports whether the apiserver is ready, and believes the gateway.
+func (s *Server) Ready() bool { return s.health.Load() == ready && s.believes.Load() != nil }
+
+func (s *Server) send(r *http.Request, kind apicall.Kind, caller identity.Caller) (*http.Response, error) {
+	r.URL.Scheme, r.URL.Host = "https", s.Host
+	if caller.User == nil {
+		identity.Standard.Strip(r)
+	} else if headers := s.believes.Load(); headers != nil {
+		headers.Name(r, caller.User)
+	} else {
+		return nil, ErrUnsent
+	}
+	s.owed[kind].Add(1)
+	defer s.owed[kind].Add(-1)
+	return s.transports.Load().of(r, kind, caller).RoundTrip(r)
+}
+
+func (s *Server) dial(ctx context.Context, address string, config *tls.Config) (net.Conn, error) {
+	if last := s.failedDial.Load(); last != nil && time.Since(last.at) < dialRest {
+		return nil, last.err
+	}
+	conn, err := (&tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: config}).DialContext(ctx, "tcp", address)
+	if err == nil {
+		return conn, nil
+	}
+	if err = fmt.Errorf("%w: %w", ErrUnsent, err); ctx.Err() == nil {
+		s.failedDial.Store(&failedDial{time.Now(), err})
+		s.health.Store(silent)
+	}
+	return nil, err
+}

@@ -1,0 +1,102 @@
+package upstream
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net"
+	"net/http"
+	"time"
+
+	"k8s.io/client-go/rest"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/identity"
+)
+
+// ways says how each kind of request travels.
+var ways = [apicall.Kinds]struct {
+	// window is how much of an answer the gateway takes ahead of its caller.
+	window int
+	// silence is how long a connection may ignore a ping, after which its requests fail. A kubelet gives
+	// a renewal 10 s, which leaves time for a second try. Watches cost much to start again, so they get longer.
+	silence time.Duration
+}{
+	apicall.Lease: {64 << 10, 3 * time.Second},
+	apicall.Event: {64 << 10, 3 * time.Second},
+	apicall.Watch: {64 << 10, 10 * time.Second},
+	apicall.List:  {512 << 10, 10 * time.Second},
+	apicall.Other: {256 << 10, 10 * time.Second},
+}
+
+// Window returns the most bytes of an answer that the gateway holds for a caller that does not read it.
+func Window(kind apicall.Kind) int { return ways[kind].window }
+
+// transports are the connections to one apiserver that were made with one reading of the credentials.
+type transports struct {
+	proxy, bare pools             // with the front proxy's certificate, and with none
+	own         http.RoundTripper // with the kubeconfig's user
+}
+
+type pools struct {
+	shared [apicall.Kinds]*http.Transport // HTTP/2
+	single *http.Transport                // HTTP/1.1, with a connection for each request
+}
+
+type dialer func(ctx context.Context, address string, config *tls.Config) (net.Conn, error)
+
+func newTransports(credentials *identity.Credentials, dial dialer) (*transports, error) {
+	own, err := rest.TransportFor(credentials.Own)
+	proxy := credentials.Anonymous.Clone()
+	proxy.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &credentials.Proxy, nil }
+	return &transports{proxy: newPools(proxy, dial), bare: newPools(credentials.Anonymous, dial), own: own}, err
+}
+
+func newPools(config *tls.Config, dial dialer) (p pools) {
+	one, two := config.Clone(), config.Clone()
+	one.NextProtos, two.NextProtos = []string{"http/1.1"}, []string{"h2"}
+	one.ClientSessionCache = tls.NewLRUClientSessionCache(1)
+	p.single = &http.Transport{
+		DialTLSContext:     func(ctx context.Context, _, address string) (net.Conn, error) { return dial(ctx, address, one) },
+		DisableCompression: true, DisableKeepAlives: true,
+	}
+	dialTwo := func(ctx context.Context, _, address string) (net.Conn, error) {
+		conn, err := dial(ctx, address, two)
+		if err == nil && conn.(*tls.Conn).ConnectionState().NegotiatedProtocol != "h2" {
+			_ = conn.Close() // nothing was written
+			return nil, fmt.Errorf("%w: %s does not speak HTTP/2", ErrUnsent, address)
+		}
+		return conn, err
+	}
+	for kind, way := range ways {
+		p.shared[kind] = &http.Transport{
+			DialTLSContext: dialTwo, ForceAttemptHTTP2: true, DisableCompression: true, IdleConnTimeout: time.Minute,
+			MaxConnsPerHost: 1, // of those with a stream to spare. Otherwise each request that finds none would dial
+			HTTP2:           &http.HTTP2Config{MaxReceiveBufferPerStream: way.window, SendPingTimeout: way.silence / 3, PingTimeout: way.silence},
+		}
+	}
+	return p
+}
+
+func (t *transports) of(r *http.Request, kind apicall.Kind, caller identity.Caller) *http.Transport {
+	p := &t.bare
+	if caller.User != nil {
+		p = &t.proxy
+	}
+	// An apiserver ends an HTTP/2 connection on which a request is anonymous or has a bad token, so strangers cannot share one.
+	if !caller.Known || r.Header.Get("Upgrade") != "" {
+		return p.single
+	}
+	return p.shared[kind]
+}
+
+// retire closes the idle connections. The others end once they are idle too.
+func (t *transports) retire() {
+	if t == nil {
+		return
+	}
+	for kind := range ways {
+		t.proxy.shared[kind].CloseIdleConnections()
+		t.bare.shared[kind].CloseIdleConnections()
+	}
+}

@@ -1,0 +1,121 @@
+// Package upstream carries requests to the apiservers. It keeps each kind on connections of its own, and chooses among the apiservers that are well.
+//
+// No write is sent twice. A request goes to a second apiserver only if no connection to the first could be made. On one apiserver,
+// net/http repeats an HTTP/2 request only when the server has said that it did not begin it, and an HTTP/1.1 request only
+// on a connection that was used before, which none here is.
+package upstream
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+
+	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/identity"
+)
+
+// ErrUnsent marks the failure of a request that no apiserver has begun.
+var ErrUnsent = errors.New("no apiserver could take the request")
+
+// A Set is the apiservers behind a gateway. It is safe for concurrent use.
+type Set struct{ servers []*Server }
+
+// New returns the apiservers at the given URLs. Those forLeases get Leases, and nothing else unless they are also general.
+func New(general, forLeases []string, credentials *identity.Credentials) (*Set, error) {
+	s := &Set{}
+	for i, address := range slices.Concat(general, forLeases) {
+		u, err := url.Parse(address)
+		if err != nil || u.Hostname() == "" || address != "https://"+u.Host && address != "https://"+u.Host+"/" {
+			return nil, fmt.Errorf("the apiserver %q must be given as https://HOST:PORT", address)
+		}
+		at := slices.IndexFunc(s.servers, func(o *Server) bool { return o.Host == u.Host })
+		if at < 0 {
+			at, s.servers = len(s.servers), append(s.servers, &Server{Host: u.Host})
+		}
+		if i < len(general) {
+			s.servers[at].General = true
+		} else {
+			s.servers[at].forLeases = true
+		}
+	}
+	return s, s.Use(credentials)
+}
+
+// Servers lists the apiservers.
+func (s *Set) Servers() []*Server { return s.servers }
+
+// Use gives later requests new connections, with these credentials.
+func (s *Set) Use(credentials *identity.Credentials) error {
+	for _, server := range s.servers {
+		next, err := newTransports(credentials, server.dial)
+		if err != nil {
+			return err
+		}
+		server.transports.Swap(next).retire()
+	}
+	return nil
+}
+
+// Probe keeps track of the apiservers' health until ctx ends. It returns once it has asked each for the first time.
+func (s *Set) Probe(ctx context.Context, log *slog.Logger) {
+	var all sync.WaitGroup
+	for _, server := range s.servers {
+		all.Go(func() {
+			p := &prober{server: server, log: log.With("apiserver", server.Host)}
+			p.report(p.probe(ctx))
+			go p.run(ctx)
+		})
+	}
+	all.Wait()
+}
+
+// Ready reports whether there is an apiserver that is ready for every request.
+func (s *Set) Ready() bool {
+	return slices.ContainsFunc(s.servers, func(o *Server) bool { return o.General && o.Ready() })
+}
+
+// Send sends a request, whose URL and headers it changes, and returns who has answered.
+func (s *Set) Send(r *http.Request, kind apicall.Kind, caller identity.Caller) (response *http.Response, from *Server, err error) {
+	var tried []*Server
+	for err = ErrUnsent; errors.Is(err, ErrUnsent); tried = append(tried, from) {
+		if from = s.choose(kind, caller, tried); from == nil {
+			break
+		}
+		if len(tried) > 0 && r.Body != nil {
+			if r.GetBody == nil {
+				break
+			}
+			r = r.Clone(r.Context())
+			r.Body, _ = r.GetBody() // which is in memory
+		}
+		response, err = from.send(r, kind, caller)
+	}
+	return response, from, err
+}
+
+// choose returns, of the fittest apiservers, the one that owes the fewest answers. One that freezes
+// soon owes the most, so it is left even before a probe has failed.
+func (s *Set) choose(kind apicall.Kind, caller identity.Caller, tried []*Server) (best *Server) {
+	var bestFitness, bestOwed int32
+	first := rand.N(len(s.servers))
+	for i := range s.servers {
+		o := s.servers[(first+i)%len(s.servers)]
+		if !o.General && kind != apicall.Lease || caller.User != nil && o.believes.Load() == nil || slices.Contains(tried, o) {
+			continue
+		}
+		fitness, owed := 2*o.health.Load(), o.owed[kind].Load()
+		if o.forLeases && kind == apicall.Lease {
+			fitness++
+		}
+		if best == nil || fitness > bestFitness || fitness == bestFitness && owed < bestOwed {
+			best, bestFitness, bestOwed = o, fitness, owed
+		}
+	}
+	return best
+}

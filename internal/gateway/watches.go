@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"context"
+	"io"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+)
+
+// At a shutdown a watch is ended every watchSpacing, or faster if that would take over longestDrain.
+const (
+	watchSpacing = 500 * time.Microsecond
+	longestDrain = 30 * time.Second
+)
+
+// watches can end all the watches under way, which would not end by themselves.
+type watches struct {
+	open   atomic.Int64
+	ending context.Context
+	end    context.CancelFunc
+	spread time.Duration // set before ending ends
+}
+
+func newWatches() *watches {
+	ending, end := context.WithCancel(context.Background())
+	return &watches{ending: ending, end: end}
+}
+
+// begin gives a watch a context that endAll ends.
+func (s *watches) begin(r *Request) (done func()) {
+	ctx, cancel := context.WithCancel(r.Context())
+	r.Request = r.WithContext(ctx)
+	s.open.Add(1)
+	forget := context.AfterFunc(s.ending, func() { time.AfterFunc(rand.N(s.spread+1), cancel) })
+	return func() {
+		forget()
+		cancel()
+		s.open.Add(-1)
+	}
+}
+
+// endAll returns the time over which it will end them, so that they do not all begin again at once.
+func (s *watches) endAll() time.Duration {
+	s.spread = min(time.Duration(s.open.Load())*watchSpacing, longestDrain)
+	s.end()
+	return s.spread
+}
+
+// A watchBody ends cleanly, whatever has cut it short. client-go then resumes the watch, as it
+// does when it loses its own connection. A stream that was reset would make it list again.
+type watchBody struct{ io.ReadCloser }
+
+func (b watchBody) Read(p []byte) (int, error) {
+	n, err := b.ReadCloser.Read(p)
+	if err != nil {
+		err = io.EOF
+	}
+	return n, err
+}
