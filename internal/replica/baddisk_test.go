@@ -90,7 +90,12 @@ func (f badFile) ReadAt(b []byte, offset int64) (int, error) {
 	return f.File.ReadAt(b, offset)
 }
 
-func (s *testShard) disk(r *topology.Replica) *diskFaults { return &s.disks[r.RaftID] }
+func (s *testShard) disk(r *topology.Replica) *diskFaults {
+	if r.Shard.Whole != nil {
+		return &s.disks[8+r.RaftID]
+	}
+	return &s.disks[r.RaftID]
+}
 
 func (s *testShard) follower() *topology.Replica { return s.replicas()[s.leader().RaftID%3] }
 

@@ -176,7 +176,7 @@ func (c *core) drive(step func(*consensus.Node)) {
 	status := c.node.Status()
 	stats := c.store.Load().Stats()
 	inEpoch := stats.Epoch >= status.Epoch
-	whole := inEpoch && !stats.Incomplete // a leader that serves has applied all that is committed, so it is complete
+	whole := inEpoch && !stats.Incomplete // an incomplete leader still serves writes, since only new entries can complete it
 	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && whole, healthy: status.Healthy && whole}
 	if now.dictionary = stats.Dictionary; now != c.role {
 		c.proposer.SetRole(now.term, now.serving, c.now())

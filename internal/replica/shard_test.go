@@ -39,7 +39,7 @@ type testShard struct {
 	stalls    atomic.Int64 // leaders that logged that they had fallen behind
 	said      sync.Map     // has "ID: message" for all that was logged
 	running   map[*topology.Replica]*testReplica
-	disks     [8]diskFaults // by Raft ID
+	disks     [16]diskFaults // by Raft ID; a stripe has the second half
 	admins    [8]atomic.Pointer[http.ServeMux]
 }
 

@@ -258,12 +258,17 @@ func (s *stripe) reportAgain() {
 }
 
 // settle does what the ordering group asks of a stripe that it had excluded, or that a router cannot reach. If that fails, the next report is asked again.
+//
+// It reads no state, so unlike a read it needs only leadership. It must need no more: an incomplete state becomes
+// whole by running entries, and an excluded stripe runs none until it has settled.
 func (s *stripe) settle(reported *atomic.Int64, token int64) {
-	s.readAfterWrites(func(ok bool) {
-		if ok {
-			reported.Store(token)
-			s.reportAgain()
-		}
+	s.drive(func(n *consensus.Node) {
+		s.proposer.ReadAfterWrites(n, s.now(), func(ok bool) {
+			if ok {
+				reported.Store(token)
+				s.reportAgain()
+			}
+		})
 	})
 }
 

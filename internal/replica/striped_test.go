@@ -92,22 +92,28 @@ func (s *testShard) holdReads(length time.Duration) {
 	}()
 }
 
-func TestAStripeAnswersReadsThatItsOrderingGroupHolds(t *testing.T) {
-	s := startOrderingGroup(t, 2)
+// startStripe runs the first stripe beside its ordering group.
+func (s *testShard) startStripe() (*topology.Shard, *shardclient.Client) {
 	stripe := s.cluster.Default().Stripes[0]
 	for _, r := range stripe.Replicas {
-		r.Address, r.AdminAddress = freeAddress(t), freeAddress(t)
+		r.Address, r.AdminAddress = freeAddress(s.t), freeAddress(s.t)
 		s.must(replica.Found(s.cluster, r.ID, s.dataDir(r)))
 	}
 	for _, r := range stripe.Replicas {
 		s.start(r)
-		defer func() {
+		s.t.Cleanup(func() {
 			s.stop(r)
 			s.must(wal.RemoveMachineWitness(wal.Identity{Cluster: s.cluster.ID, Shard: stripe.Name, Replica: r.RaftID}, s.dataDir(r)))
-		}()
+		})
 	}
 	client := shardclient.New(shardclient.Options{Cluster: s.cluster, Shard: stripe, Log: s.logger("stripe's client")})
-	defer client.Close()
+	s.t.Cleanup(client.Close)
+	return stripe, client
+}
+
+func TestAStripeAnswersReadsThatItsOrderingGroupHolds(t *testing.T) {
+	s := startOrderingGroup(t, 2)
+	_, client := s.startStripe()
 	read := func() bool {
 		return client.Read(t.Context(), shardclient.Read{Op: shardapi.OpRevision, Linearizable: true}).Code == shardapi.OK
 	}
@@ -115,4 +121,57 @@ func TestAStripeAnswersReadsThatItsOrderingGroupHolds(t *testing.T) {
 	s.holdReads(1500 * time.Millisecond)
 	time.Sleep(200 * time.Millisecond) // for the leader to hear of it
 	s.await("a read that is held", read)
+}
+
+// A replica on a full disk saves a snapshot without the history that has just been compacted.
+func TestAStripeEndsItsExclusionThoughItsSnapshotsLackHistory(t *testing.T) {
+	t.Parallel()
+	s := startOrderingGroup(t, 2)
+	stripe, client := s.startStripe()
+	do := func(c *shardclient.Client, op shardapi.Op, body []byte, want shardapi.Code) (reply shardapi.Reply) {
+		s.await(fmt.Sprint("operation ", op), func() bool {
+			reply = c.Do(t.Context(), op, body, admission.Ticket{Level: admission.System, Cost: admission.Cost(len(body))})
+			return reply.Code == want
+		})
+		return reply
+	}
+	each := func(step func(*topology.Replica)) {
+		for _, r := range stripe.Replicas {
+			step(r)
+		}
+	}
+	key := []byte("k")
+	for topology.StripeOf(key, 2) != 0 {
+		key = append(key, 'k')
+	}
+	put, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: key})
+	value := make([]byte, 1<<20)
+	_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+	churn, _ := proto.Marshal(&etcdserverpb.PutRequest{Key: key, Value: value, Lease: 1})
+
+	each(func(r *topology.Replica) { s.disk(r).noSnapshots.Store(true) })
+	for range 16 {
+		do(client, shardapi.OpPut, churn, shardapi.LeaseNotFound)
+	}
+	compact, _ := proto.Marshal(&etcdserverpb.CompactionRequest{Revision: do(client, shardapi.OpPut, put, shardapi.OK).Revision})
+	do(s.client, shardapi.OpCompact, compact, shardapi.Compacted)
+	for range 4 { // to bring the compaction into every log, as committed
+		do(client, shardapi.OpPut, put, shardapi.OK)
+	}
+	each(s.stop)
+	each(func(r *topology.Replica) {
+		s.disk(r).noSnapshots.Store(false)
+		s.disk(r).full.Store(true)
+		s.start(r)
+		s.await("a snapshot", func() bool { _, saved := s.said.Load(r.ID + ": saved a snapshot"); return saved })
+		s.stop(r)
+		s.disk(r).full.Store(false)
+	})
+	do(s.client, shardapi.OpExclude, shardapi.Exclusion{Begun: true}.Append(nil), shardapi.OK)
+
+	each(s.start)
+	do(client, shardapi.OpPut, put, shardapi.OK)
+	s.await("a read", func() bool {
+		return client.Read(t.Context(), shardclient.Read{Op: shardapi.OpRevision, Linearizable: true}).Code == shardapi.OK
+	})
 }

@@ -43,6 +43,7 @@ type server struct {
 	routers    []*connection
 	announced  shardapi.Beacon
 	unanswered map[uint64]*proposer.Batch // held by a stripe, by index
+	settled    shardapi.Report            // has what a stripe has settled and answered, for its next reports
 	uptime     time.Duration              // less the time now. Unlike readClock, this clock never jumps
 	planned    bool                       // a proposal is under way
 	waking     bool                       // a step is planned for when the next one will be due

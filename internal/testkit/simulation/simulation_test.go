@@ -24,7 +24,8 @@ func TestSeeds(t *testing.T) {
 }
 
 func TestStriped(t *testing.T) {
-	runSeeds(t, RunStriped, "write acknowledged", "write in doubt", "read answered", "lease expired", "range deleted", "snapshot received", "wiped disk", "old copy of a disk")
+	runSeeds(t, RunStriped, "write acknowledged", "write in doubt", "read answered", "lease expired", "range deleted", "snapshot received", "wiped disk", "old copy of a disk",
+		"stripe excluded", "stripe settled when asked", "incomplete stripe ended its exclusion")
 }
 
 // runSeeds fails unless some run has seen each of the wanted occurrences.

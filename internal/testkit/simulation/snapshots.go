@@ -22,6 +22,8 @@ func (p *process) planSnapshot() {
 		at, take := p.applied, p.store.Snapshot
 		if at.Index%4 == 0 {
 			take = p.store.LeanSnapshot
+		} else if p.shard != nil && at.Index%2 == 1 {
+			take = p.store.CompactedSnapshot // as on a full disk
 		}
 		p.saving = take()
 		p.planSave(p.saving, &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: p.conf}, p.upTo(500*time.Millisecond), 12)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"math"
@@ -14,6 +15,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -27,6 +29,7 @@ type stripedShard struct {
 
 	through   []int64          // for each stripe, the revision through which the history has its changes
 	putAt     map[int64]string // the key that was put at each revision
+	unchecked map[int][]func() // for each stripe, the checks that wait for through
 	frontiers []shardapi.Frontier
 	deletes   []int64 // the revisions of acknowledged range deletes
 	leasing   bool
@@ -35,7 +38,7 @@ type stripedShard struct {
 // RunStriped is Run for a striped shard.
 func RunStriped(seed uint64, trace io.Writer) (Result, error) {
 	order := newWorld(seed, trace)
-	s := &stripedShard{order: order, clients: map[*world]*client{}, putAt: map[int64]string{}, leasing: true}
+	s := &stripedShard{order: order, clients: map[*world]*client{}, putAt: map[int64]string{}, unchecked: map[int][]func(){}, leasing: true}
 	for i := range pick(order, 2, 3) {
 		s.stripes, s.through = append(s.stripes, order.newGroup(fmt.Sprint("stripe ", i))), append(s.through, 1)
 	}
@@ -51,6 +54,9 @@ func RunStriped(seed uint64, trace io.Writer) (Result, error) {
 		}
 		s.work()
 		order.runFor(order.between(2*time.Second, 6*time.Second))
+		if order.chance(0.5) {
+			s.cutPowerToAStripe()
+		}
 		for _, w := range groups {
 			w.endFaults()
 		}
@@ -92,7 +98,7 @@ func (s *stripedShard) work() {
 	case !c.open || c.calls >= mostCalls:
 	case n == 35:
 		for number := range s.stripes {
-			c.router.submit(shardapi.OpExclude, shardapi.Exclusion{Stripe: number, Begun: true}.Append(nil), time.Second, func(shardapi.Reply) {})
+			s.exclude(shardapi.Exclusion{Stripe: number})
 		}
 		c.call(shardapi.OpCompact, &etcdserverpb.CompactionRequest{Revision: slices.Min(s.through)}, func(shardapi.Reply) {})
 	case n == 36:
@@ -114,6 +120,42 @@ func (s *stripedShard) work() {
 	}
 }
 
+// exclude does what a router does for a read while it cannot reach a stripe.
+func (s *stripedShard) exclude(e shardapi.Exclusion) {
+	c := s.clients[s.order]
+	if !c.open {
+		return
+	}
+	c.router.submit(shardapi.OpExclude, e.Append(nil), time.Second, func(r shardapi.Reply) {
+		switch body := codec.NewReader(r.Body); {
+		case r.Code == shardapi.OK && e.Ticket != 0:
+			c.note("stripe settled when asked", "stripe", e.Stripe)
+			return
+		case r.Code == shardapi.StripeAway && !e.Begun:
+			c.note("stripe excluded", "stripe", e.Stripe)
+			e.Begun = true
+		case r.Code == shardapi.StripeReports && e.Ticket == 0:
+			e.Ticket = body.Int()
+		default:
+			return
+		}
+		c.after(c.upTo(time.Second), func() { s.exclude(e) })
+	})
+}
+
+// cutPowerToAStripe keeps one away for long enough to be excluded. Its replicas then start from their snapshots.
+func (s *stripedShard) cutPowerToAStripe() {
+	const outage = 2 * time.Second
+	w := pick(s.order, s.stripes...)
+	for _, m := range w.machines {
+		m.cutPower()
+		m.startAfter(outage + w.upTo(time.Second))
+	}
+	w.runFor(outage - outage/8)
+	s.exclude(shardapi.Exclusion{Stripe: s.number(w)})
+	w.runFor(outage / 8)
+}
+
 func (s *stripedShard) put(key string, lease int64) {
 	c := s.clientFor(key)
 	if !c.open || c.calls >= mostCalls {
@@ -122,16 +164,28 @@ func (s *stripedShard) put(key string, lease int64) {
 	value, began := fmt.Sprint(s.number(c.world), "-", c.lastSeq+1), c.now
 	check := s.order.history.beginPut(key, value)
 	c.call(shardapi.OpPut, &etcdserverpb.PutRequest{Key: []byte(key), Value: []byte(value), Lease: lease}, func(r shardapi.Reply) {
-		if check(r); r.Code == shardapi.OK {
-			c.history.newestAckedBegan = max(c.history.newestAckedBegan, began)
+		if r.Code != shardapi.OK {
+			check(r)
+			return
 		}
+		c.history.newestAckedBegan = max(c.history.newestAckedBegan, began)
+		s.onceRecorded(c.world, r.Revision, func() { check(r) })
 	})
 }
 
+// onceRecorded waits for the history to have a stripe's revision. An incomplete leader acknowledges writes that cannot be read from it yet.
+func (s *stripedShard) onceRecorded(stripe *world, revision int64, check func()) {
+	if number := s.number(stripe); s.through[number] < revision {
+		s.unchecked[number] = append(s.unchecked[number], func() { s.onceRecorded(stripe, revision, check) })
+		return
+	}
+	check()
+}
+
 // askOrder puts a stripe's report or question to every replica of the ordering group, and learns from each answer.
-func (p *process) askOrder(op shardapi.Op, settled time.Duration, then func(shardapi.Directives)) {
+func (p *process) askOrder(op shardapi.Op, then func(shardapi.Directives)) {
 	order, report := p.shard.order, p.store.Progress().Report
-	report.Settled = settled
+	report.Settled, report.Answered = p.settled.Settled, p.settled.Answered
 	r := request{Command: shardapi.Command{Op: op, Body: report.Append(nil)}, reply: func(reply shardapi.Reply) {
 		d, err := shardapi.ParseDirectives(reply.Body)
 		if reply.Code != shardapi.OK {
@@ -164,14 +218,30 @@ func (p *process) hold(data []byte, b *proposer.Batch) {
 	}
 	must(p.store.Hold(p.applied.Index, p.applied.Term, data, p.answerHeld))
 	if p.node.Serving() {
-		p.askOrder(shardapi.OpReport, 0, func(d shardapi.Directives) {
-			if d.Settle != 0 { // no read here relies on an exclusion, so the stripe waits for no write
-				p.askOrder(shardapi.OpReport, d.Settle, func(shardapi.Directives) { p.note("skipped entries") })
-			}
-		})
+		p.report()
 	} else if p.chance(0.2) {
-		p.askOrder(shardapi.OpDirectives, 0, func(shardapi.Directives) {})
+		p.askOrder(shardapi.OpDirectives, func(shardapi.Directives) {})
 	}
+}
+
+// report also settles, if the ordering group's answer asks for that.
+func (p *process) report() {
+	p.askOrder(shardapi.OpReport, func(d shardapi.Directives) {
+		had := p.settled
+		if cmp.Or(d.Settle, had.Settled) == had.Settled && cmp.Or(d.Asked, had.Answered) == had.Answered {
+			return
+		}
+		p.proposer.ReadAfterWrites(p.node, p.monotonic(), func(ok bool) {
+			if !ok {
+				return
+			}
+			if d.Settle != 0 && p.store.Stats().Incomplete {
+				p.note("incomplete stripe ended its exclusion")
+			}
+			p.settled.Settled, p.settled.Answered = max(p.settled.Settled, d.Settle), max(p.settled.Answered, d.Asked)
+			p.later(0, p.report)
+		})
+	})
 }
 
 func (p *process) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
@@ -182,7 +252,7 @@ func (p *process) answerHeld(index uint64) (func(int, shardapi.Reply), func()) {
 // readStripe answers a linearizable read that has waited for the stripe's own log.
 func (p *process) readStripe(r request) {
 	held := p.store.Progress().Held.Slots
-	p.askOrder(shardapi.OpDirectives, 0, func(d shardapi.Directives) {
+	p.askOrder(shardapi.OpDirectives, func(d shardapi.Directives) {
 		if now := p.store.Progress(); now.Knows(d) && now.Ran.Slots >= held {
 			r.answer(p.store.Read(r.Op, r.Body, nil))
 		}
@@ -236,7 +306,11 @@ func (s *stripedShard) addChanges(p *process, number int) {
 		}
 		h.add(key, v)
 	}
-	s.through[number] = changes.Through
+	waiting := s.unchecked[number]
+	s.through[number], s.unchecked[number] = changes.Through, nil
+	for _, check := range waiting {
+		check()
+	}
 }
 
 // awaitQuiet waits until the history has all that the ordering group has promised, and checks that.
