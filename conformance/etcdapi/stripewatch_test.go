@@ -1,8 +1,12 @@
 package etcdapi
 
 import (
+	"context"
+	"errors"
 	"testing"
+	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
@@ -57,5 +61,33 @@ func TestAWatchOfOneKeyNeedsOnlyItsStripe(t *testing.T) {
 	cluster.Restart("events-s1-1")
 	if got := nextEvents(t, wide, 2); got[0].Kv.ModRevision != written && got[1].Kv.ModRevision != written || got[0].Kv.ModRevision >= got[1].Kv.ModRevision {
 		t.Errorf("the wide watch went on with %v", got)
+	}
+}
+
+func TestAWatchThatWaitsForADeadStripeGetsAnError(t *testing.T) {
+	const least, most = 30 * time.Second, 45 * time.Second
+	t.Parallel()
+	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 3, replicas: 1}, {name: default, replicas: 1}]", Args: []string{"--no-restart"}})
+	client := cluster.Client("events")
+	first := put(t, client, keyInStripe(1, 0), "v")
+	cluster.Kill("events-s1-1")
+	put(t, client, keyInStripe(0, 0), "v")
+	watch := func(ctx context.Context) clientv3.WatchChan {
+		return client.Watch(ctx, events, clientv3.WithPrefix(), clientv3.WithRev(first))
+	}
+	began := time.Now()
+	for _, w := range []clientv3.WatchChan{watch(t.Context()), watch(clientv3.WithRequireLeader(t.Context()))} {
+		select {
+		case got := <-w:
+			if !errors.Is(got.Err(), rpctypes.ErrNoLeader) || time.Since(began) < least {
+				t.Errorf("after %v the watch got %+v", time.Since(began), got)
+			}
+		case <-time.After(most - time.Since(began)):
+			t.Fatal("the watch still waits")
+		}
+	}
+	cluster.Restart("events-s1-1")
+	if got := nextEvents(t, watch(t.Context()), 2); got[0].Kv.ModRevision != first {
+		t.Errorf("a watch from revision %d went on with %v", first, got)
 	}
 }

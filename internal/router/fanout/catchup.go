@@ -117,12 +117,6 @@ func (h *Hub) firstKept(ctx context.Context, cursors []int64, compacted, minRevi
 	return append(cursors, compacted)[first]
 }
 
-// stalled reports whether an interest needs a part of a striped shard that is down. It must then share no read with others.
-func (h *Hub) stalled(in *interest) bool {
-	source, striped := h.options.Source.(interface{ Stalled(shardapi.KeyRange) bool })
-	return striped && source.Stalled(cover{in.name.span}.ranges()[0])
-}
-
 // readLoans reads one page of the changes to these interests, from a replica that has
 // reached minRevision. If the read fails, the loans hold nothing.
 func (h *Hub) readLoans(ctx context.Context, interests []*interest, from, minRevision int64) (changes, map[*interest]*loan) {

@@ -106,6 +106,7 @@ type Hub struct {
 	lagging []*watcher // oldest first; may hold watchers that have since closed
 	passed  bool       // the last catch-up read did nothing for the oldest of them
 	lent    history
+	stalls  map[*watcher]stall
 
 	unfed      []*barrier // read, and waiting for head to reach them; about ascending
 	needLeader map[*stream]struct{}
@@ -140,6 +141,9 @@ func NewHub(o Options) *Hub {
 	h.running.Go(func() { h.overtakeWork.serve(ctx, h.overtake) })
 	h.running.Go(func() { h.tick(ctx) })
 	h.running.Go(func() { h.notices.run(ctx, o.ProgressInterval) })
+	if source, striped := o.Source.(stripedSource); striped {
+		h.running.Go(func() { h.watchStalls(ctx, source) })
+	}
 	return h
 }
 

@@ -20,6 +20,7 @@ type alarm uint8
 const (
 	notifyDue alarm = 1 << iota
 	leaderLost
+	stalledTooLong
 	overtook // a pass may have taken its watchers past what the feed has yet to bring
 )
 

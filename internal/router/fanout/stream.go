@@ -94,6 +94,9 @@ func (s *stream) turn(roomBytes int, hurried bool) (modestBytes int, declined bo
 		s.conn.Abort(rpctypes.ErrGRPCNoLeader)
 		return 0, false
 	}
+	if alarms&stalledTooLong != 0 && s.endStalled() {
+		return 0, false
+	}
 	for steps := 0; steps < maxTurnSteps && s.room > 0; steps++ {
 		w := s.inbox.pop()
 		if w == nil {

@@ -1,0 +1,82 @@
+package fanout
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// A shardWithAStripe has the keys before "b" in a stripe that can be down.
+type shardWithAStripe struct {
+	*testShard
+	down atomic.Bool
+}
+
+func addStripe(s *testShard) *shardWithAStripe {
+	striped, options := &shardWithAStripe{testShard: s}, s.hub.options
+	s.hub.Close()
+	options.Source = striped
+	s.hub = NewHub(options)
+	return striped
+}
+
+func (s *shardWithAStripe) Stalled(r shardapi.KeyRange) bool {
+	return s.down.Load() && string(r.Start) < "b"
+}
+
+func (s *shardWithAStripe) Read(ctx context.Context, q shardclient.Read) shardapi.Reply {
+	if request, _ := shardapi.ParseChangesRequest(q.Body); !q.Linearizable && slices.ContainsFunc(request.Ranges, s.Stalled) {
+		return shardapi.Reply{Code: shardapi.NoLeader}
+	}
+	return s.testShard.Read(ctx, q)
+}
+
+func TestAWatchThatWaitsForAStripeIsEndedInTime(t *testing.T) {
+	withShard(t, Options{}, func(t *testing.T, whole *testShard, mixed *testClient) {
+		s := addStripe(whole)
+		alone, strict, late := dial(t, s.resolve, false), dial(t, s.resolve, true), dial(t, s.resolve, false)
+		for _, c := range []*testClient{alone, strict, mixed} {
+			c.watch(prefix("a", 0))
+		}
+		strict.watch(prefix("c", 0))
+		mixed.watch(prefix("b", 0))
+		loseWith := func(key string) {
+			s.down.Store(true)
+			time.Sleep(time.Second) // for the poll in flight to end
+			s.put(key, "")
+		}
+
+		s.down.Store(true)
+		alone.expectSilence(2 * stallLimit) // it is owed nothing
+		loseWith("a1")
+		alone.expectSilence(stallLimit - time.Second)
+		s.down.Store(false)
+		for _, c := range []*testClient{alone, strict, mixed} {
+			c.expect("0@2 a1")
+		}
+
+		loseWith("a2")
+		late.watch(prefix("a1", 1))
+		time.Sleep(stallLimit + 2*stallCheckEvery)
+		for name, c := range map[string]*testClient{"alone": alone, "strict": strict, "late": late} {
+			if !errors.Is(context.Cause(c.ctx), rpctypes.ErrGRPCNoLeader) {
+				t.Errorf("the stream %s ended with %v", name, context.Cause(c.ctx))
+			}
+		}
+		if r := mixed.next(); !r.Canceled || r.WatchId != 0 || r.CompactRevision != 0 || r.CancelReason != rpctypes.ErrNoLeader.Error() {
+			t.Errorf("the mixed stream got %v", r)
+		}
+		s.put("b1", "")
+		if r := mixed.poll(time.Second); len(r.GetEvents()) != 1 {
+			t.Errorf("its other watch got %v", r)
+		}
+	})
+}
