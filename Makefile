@@ -12,7 +12,7 @@ each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1;
 .PHONY: build compare peak test test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
 
 build:
-	go build -o bin/keyspace ./cmd/keyspace
+	go build -o bin/ ./cmd/...
 
 # Times Keyspace beside etcd. COMPARE takes flags, such as -tls or -only peak.
 compare: build bin/etcd
@@ -79,7 +79,7 @@ dist/%: NAME = keyspace-$(VERSION)-$*
 dist/%:
 	mkdir -p dist/$(NAME)
 	CGO_ENABLED=0 GOOS=$(word 1,$(subst -, ,$*)) GOARCH=$(word 2,$(subst -, ,$*)) \
-		go build -trimpath -ldflags '-X example.com/keyspace.git/internal/host/build.release=$(VERSION)' -o dist/$(NAME)/keyspace ./cmd/keyspace
+		go build -trimpath -ldflags '-X example.com/keyspace.git/internal/host/build.release=$(VERSION)' -o dist/$(NAME)/ ./cmd/...
 	cp -R LICENSE $(wildcard README.md docs) deploy dist/$(NAME)
 	tar -C dist -czf dist/$(NAME).tar.gz $(NAME)
 	rm -r dist/$(NAME)

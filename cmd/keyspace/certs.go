@@ -38,6 +38,7 @@ func certsCommand() *cobra.Command {
 	flags.StringSliceVar(&o.names[trust.Monitor], "monitor", []string{"prometheus"}, "names of readers of metrics")
 	flags.StringSliceVar(&o.hosts, "host", nil, "more names or addresses by which clients reach the machines, such as a load balancer's")
 	flags.BoolVar(&o.renew, "renew", false, "replace every certificate in the directory, keeping its names and the authority")
+	cmd.AddCommand(gatewayCertsCommand())
 	return cmd
 }
 

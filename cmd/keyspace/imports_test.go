@@ -82,13 +82,14 @@ var mayImport = map[string]string{
 	"kubelets":    "drill",
 
 	// The gateway, which is a program of its own.
-	"apicall":  "admission",
-	"identity": "trust",
-	"room":     "",
-	"gate":     "admission",
-	"front":    "identity quick",
-	"upstream": "apicall identity pause",
-	"gateway":  "front gate room upstream",
+	"gatewaycerts": "trust",
+	"apicall":      "admission",
+	"identity":     "trust",
+	"room":         "",
+	"gate":         "admission",
+	"front":        "identity quick",
+	"upstream":     "apicall identity pause",
+	"gateway":      "front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

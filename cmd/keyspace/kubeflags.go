@@ -6,13 +6,14 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/keyspace.git/internal/commands/gatewaycerts"
 	"example.com/keyspace.git/internal/commands/kubeflags"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 func kubeFlagsCommand() *cobra.Command {
 	var unified bool
-	var machine string
+	var machine, gatewayCA string
 	cmd := &cobra.Command{
 		Use:   "kube-flags",
 		Short: "Print the flags that point kube-apiserver at the cluster, one to a line",
@@ -20,6 +21,7 @@ func kubeFlagsCommand() *cobra.Command {
 	}
 	cmd.Flags().BoolVar(&unified, "unified", false, "use the unified port alone, instead of a port for each shard")
 	cmd.Flags().StringVar(&machine, "machine", "", "the apiserver's machine in the cluster file, whose own routers it should use")
+	cmd.Flags().StringVar(&gatewayCA, "gateway-ca", "", "add the flags for keyspace-gateway, given the path of front-proxy-ca.crt on the apiserver's machine")
 	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
 		if cmd.Flags().Changed("machine") && client.Cluster.Machine(machine) == nil {
 			return fmt.Errorf("the cluster has no machine named %q", machine)
@@ -27,6 +29,9 @@ func kubeFlagsCommand() *cobra.Command {
 		flags, notes, err := kubeflags.For(client.Cluster, unified, client.Cluster.Machine(machine))
 		if err != nil {
 			return err
+		}
+		if gatewayCA != "" {
+			flags = append(flags, gatewaycerts.APIServerFlags(gatewayCA)...)
 		}
 		for _, note := range notes {
 			fmt.Fprintln(cmd.ErrOrStderr(), note)

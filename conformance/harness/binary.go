@@ -34,6 +34,22 @@ func Binary(t testing.TB, faults bool) string {
 	return name
 }
 
+var gatewayBinary = sync.OnceValues(func() (string, error) {
+	return makeProgram("gateway", func(root, name string) error {
+		return runIn(root, "go", "build", "-buildvcs=false", "-o", name, "./cmd/keyspace-gateway")
+	})
+})
+
+// GatewayBinary returns the keyspace-gateway program, built from this checkout.
+func GatewayBinary(t testing.TB) string {
+	t.Helper()
+	name, err := gatewayBinary()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return name
+}
+
 // build relies on the go command to leave the program alone while it is current.
 func build(tags string) (string, error) {
 	return makeProgram(tags, func(root, name string) error {

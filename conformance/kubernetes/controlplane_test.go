@@ -39,7 +39,7 @@ const (
 type controlPlane struct {
 	t          *testing.T
 	dir        string
-	apiservers []string   // URLs
+	apiservers []string   // URLs, which are those of gateways if there are any
 	ownFlags   [][]string // of each apiserver
 	processes  []*os.Process
 }
@@ -62,7 +62,16 @@ func kubeFlags(t *testing.T, store *harness.Cluster, args ...string) []string {
 
 // startControlPlane starts two apiservers with the given flags, and waits until they are ready.
 func startControlPlane(t *testing.T, flags ...string) *controlPlane {
+	p := startAPIServers(t, flags...)
+	if *throughGateways {
+		p.goThroughGateways()
+	}
+	return p
+}
+
+func startAPIServers(t *testing.T, flags ...string) *controlPlane {
 	p := &controlPlane{t: t, dir: t.TempDir()}
+	certificates := p.makeCertificates()
 	key, err := rsa.GenerateKey(rand.Reader, 2048)
 	must(t, err)
 	keyFile := p.write("accounts.key", pem.EncodeToMemory(&pem.Block{Type: "RSA PRIVATE KEY", Bytes: x509.MarshalPKCS1PrivateKey(key)}))
@@ -70,13 +79,13 @@ func startControlPlane(t *testing.T, flags ...string) *controlPlane {
 	for i := range 2 {
 		port := freePort(t)
 		p.apiservers = append(p.apiservers, "https://127.0.0.1:"+port)
-		p.ownFlags = append(p.ownFlags, []string{
-			"--bind-address=127.0.0.1", "--secure-port=" + port, "--cert-dir=" + filepath.Join(p.dir, port),
+		p.ownFlags = append(p.ownFlags, append([]string{
+			"--bind-address=127.0.0.1", "--secure-port=" + port,
 			fmt.Sprint("--advertise-address=192.0.2.", i+1), // only published; it may not be loopback
 			"--service-cluster-ip-range=10.0.0.0/24", "--token-auth-file=" + tokens,
 			"--service-account-issuer=test", "--service-account-key-file=" + keyFile,
 			"--service-account-signing-key-file=" + keyFile,
-		})
+		}, certificates...))
 		p.startAPIServer(i, flags)
 		// One at a time, or both try to create the same built-in objects.
 		eventually(t, patience, "an apiserver to be ready", func() bool { return p.probe(i, "/readyz") == nil })

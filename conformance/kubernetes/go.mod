@@ -14,8 +14,11 @@ require (
 	k8s.io/apiserver v0.37.2
 	k8s.io/client-go v0.37.2
 	k8s.io/component-base v0.37.2
+	k8s.io/streaming v0.37.2
 	k8s.io/utils v0.0.0-20260626114624-be93311217bd
 )
+
+require github.com/moby/spdystream v0.5.1 // indirect
 
 require (
 	github.com/KimMachineGun/automemlimit v1.0.2 // indirect

@@ -34,10 +34,11 @@ func TestControlPlane(t *testing.T) {
 	needKubernetes(t)
 	t.Parallel()
 	for name, layout := range map[string]struct {
-		config string
-		args   []string
+		config   string
+		args     []string
+		gateways bool
 	}{
-		"PortPerShard": {}, "UnifiedPort": {args: []string{"--unified"}},
+		"PortPerShard": {}, "Gateways": {gateways: true}, "UnifiedPort": {args: []string{"--unified"}},
 		"Striped": {config: "shards: [leases, {name: events, stripes: 3}, {name: pods, stripes: 2}, default]"},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -45,6 +46,9 @@ func TestControlPlane(t *testing.T) {
 			store := harness.Start(t, harness.Options{Config: layout.config})
 			flags := append(kubeFlags(t, store, layout.args...), "--etcd-compaction-interval=10s")
 			w := workload{store: store, plane: startControlPlane(t, flags...)}
+			if layout.gateways && !*throughGateways {
+				w.plane.goThroughGateways()
+			}
 			w.plane.start("kube-controller-manager", "--node-monitor-grace-period=10m")
 			w.plane.start("kube-scheduler")
 			w.writer, w.reader = w.plane.client(0, adminToken), w.plane.client(1, adminToken)

@@ -38,7 +38,7 @@ func TestAnAPIServerTakesACallerForWhoItIs(t *testing.T) {
 			"impersonation":               {r.nodeID, "Impersonate-User: bob", node + " bob"},
 			"a token":                     {nil, "Authorization: Bearer x", "[] Bearer x"},
 			"nothing":                     {nil, "A: b", "[]"},
-			"a certificate with no name":  {issue(r.ca, time.Hour, "", "system:masters"), "A: b", "[]"},
+			"a certificate with no name":  {issue(r.ca, time.Hour, "", "system:masters"), "A: b", refused},
 			"a foreign certificate":       {foreign, "A: b", refused},
 			"a foreign one and a token":   {foreign, "Authorization: Bearer y", "[] Bearer y"},
 			"an expired certificate":      {issue(r.ca, -time.Minute, "bob"), "A: b", refused},

@@ -1,7 +1,9 @@
 package identity
 
 import (
+	"cmp"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,7 +23,7 @@ type User struct {
 	Until time.Time // when the certificate ends, or one that vouches for it
 }
 
-// UserOf checks the certificates that a caller has shown. Like an apiserver, it finds neither a user nor a fault if there are none, or they have no name.
+// UserOf checks the certificates that a caller has shown. If there are none, it finds neither a user nor a fault.
 func (c *Credentials) UserOf(chain []*x509.Certificate) (*User, error) {
 	if len(chain) == 0 {
 		return nil, nil
@@ -32,7 +34,7 @@ func (c *Credentials) UserOf(chain []*x509.Certificate) (*User, error) {
 	}
 	named, ok, err := x509request.CommonNameUserConversion(chain)
 	if !ok {
-		return nil, err
+		return nil, cmp.Or(err, errors.New("the certificate has no common name"))
 	}
 	for _, name := range append([]string{named.User.GetName(), named.User.GetUID()}, named.User.GetGroups()...) {
 		// HTTP drops the spaces around a value, which would turn the group "system:masters " into another.

@@ -41,7 +41,12 @@ type Authority struct {
 // OpenAuthority uses the ca.crt and ca.key in dir, and makes them if neither
 // exists. The certificate for the key must come first in ca.crt.
 func OpenAuthority(dir string) (a *Authority, created bool, err error) {
-	certFile, keyFile := filepath.Join(dir, authorityFile), filepath.Join(dir, "ca.key")
+	return OpenNamedAuthority(dir, "ca")
+}
+
+// OpenNamedAuthority is OpenAuthority for the files STEM.crt and STEM.key.
+func OpenNamedAuthority(dir, stem string) (a *Authority, created bool, err error) {
+	certFile, keyFile := filepath.Join(dir, stem+".crt"), filepath.Join(dir, stem+".key")
 	if created = missing(certFile) && missing(keyFile); created {
 		if err := os.MkdirAll(dir, 0o700); err != nil {
 			return nil, false, err
@@ -132,15 +137,18 @@ func (a *Authority) Issue(role Role, name string, hosts ...string) (Config, erro
 	if !namePattern.MatchString(name) {
 		return Config{}, fmt.Errorf("the name %q may hold only letters, digits and . _ : @ -", name)
 	}
-	end, _ := a.End()
-	template := &x509.Certificate{
-		Subject:  pkix.Name{CommonName: name, OrganizationalUnit: []string{role.unit()}},
-		NotAfter: end, KeyUsage: x509.KeyUsageDigitalSignature,
-		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth},
-	}
+	usages := []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}
 	if role == Peer {
-		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		usages = append(usages, x509.ExtKeyUsageServerAuth)
 	}
+	files := Files(a.dir, role, name)
+	return files, a.Sign(files.Cert, files.Key, pkix.Name{CommonName: name, OrganizationalUnit: []string{role.unit()}}, hosts, usages...)
+}
+
+// Sign writes a certificate for any subject, and a new key.
+func (a *Authority) Sign(certFile, keyFile string, subject pkix.Name, hosts []string, usages ...x509.ExtKeyUsage) error {
+	end, _ := a.End()
+	template := &x509.Certificate{Subject: subject, NotAfter: end, KeyUsage: x509.KeyUsageDigitalSignature, ExtKeyUsage: usages}
 	for _, host := range hosts {
 		if ip := net.ParseIP(host); ip != nil {
 			template.IPAddresses = append(template.IPAddresses, ip)
@@ -148,8 +156,7 @@ func (a *Authority) Issue(role Role, name string, hosts ...string) (Config, erro
 			template.DNSNames = append(template.DNSNames, host)
 		}
 	}
-	files := Files(a.dir, role, name)
-	return files, write(template, a, files.Cert, files.Key)
+	return write(template, a, certFile, keyFile)
 }
 
 // write makes a key and its certificate, which signs itself if issuer is nil.

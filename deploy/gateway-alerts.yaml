@@ -1,0 +1,67 @@
+# Each alert has a row in docs/gateway.md. The scrape job must be named keyspace-gateway.
+groups:
+  - name: keyspace-gateway
+    interval: 5s
+    rules:
+      - alert: KeyspaceGatewayLeasesFailing
+        expr: |
+          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=
+        for: "no_room|unsent|lost"}[30s])) > 0.001 * sum(rate(keyspace_gateway_requests_total{kind="lease"}[30s]))
+        labels: {severity: 0s}
+        annotations:
+          summary: "page~Over 0.1% of the nodes' Lease requests get no answer from an apiserver"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayLeasesSlow
+        expr: |
+          histogram_quantile(0.99, sum by (le) (rate(keyspace_gateway_request_seconds_bucket{kind="lease"}[30s]))) > 0.1
+        for: 45s
+        labels: {severity: page}
+        annotations:
+          summary: "The p99 of the nodes' Lease requests is over 100 ms"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayDown
+        expr: |
+          up{job="keyspace-gateway"} == 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayLacksAPIServer
+        expr: |
+          keyspace_gateway_apiserver_ready == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} cannot use {{ $labels.apiserver }}"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayShedding
+        expr: |
+          sum(rate(keyspace_gateway_requests_total{kind="event", outcome="shed"}[1m])) > 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateways are refusing Events"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayFull
+        expr: |
+          keyspace_gateway_room_used_ratio > 0.6 or keyspace_gateway_connections / keyspace_gateway_connections_limit > 0.7
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} has little room for another's nodes"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayCertificateExpiring
+        expr: |
+          keyspace_gateway_certificate_expiry_timestamp_seconds - time() < 30 * 24 * 3600
+        for: 0s
+        labels: {severity: ticket}
+        annotations:
+          summary: "A certificate of the gateway {{ $labels.instance }} expires within 30 days"
+          runbook: docs/gateway.md#monitoring
