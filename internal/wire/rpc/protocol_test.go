@@ -316,11 +316,12 @@ func TestClientsThatDoNotReadAreNotRead(t *testing.T) {
 		s.call(2*id+1, methodFail, []byte(strings.Repeat("~", messageBytes-3)+string(randomBytes(uint64(id), 3))))
 	}
 
-	// taken offers the frames on several connections, and returns how many bytes the server reads in all.
-	taken := func(l limits, connections int) int64 {
+	// offer sends the frames on several connections. It returns how many bytes the server read in all, and how many of replies it then held.
+	offer := func(l limits, connections int) (taken, held int64) {
 		server := newTestServer(t, ServerOptions{}, l)
-		var total atomic.Int64
-		var clients sync.WaitGroup
+		var sent, received atomic.Int64
+		var clients, sending sync.WaitGroup
+		sending.Add(connections)
 		for range connections {
 			socket, serverSocket := net.Pipe()
 			server.admit(serverSocket)
@@ -328,20 +329,37 @@ func TestClientsThatDoNotReadAreNotRead(t *testing.T) {
 				must(io.WriteString(socket, http2.ClientPreface))
 				do(socket.SetWriteDeadline(time.Now().Add(300 * time.Millisecond)))
 				n, _ := socket.Write(frames.Bytes())
-				total.Add(int64(n))
+				sent.Add(int64(n))
+				sending.Done()
+				sending.Wait()
+				do(socket.SetReadDeadline(time.Now().Add(300 * time.Millisecond)))
+				replies, _ := io.Copy(io.Discard, socket)
+				received.Add(replies)
 			})
 		}
 		clients.Wait()
-		return total.Load()
+		return sent.Load(), received.Load()
 	}
 	// The writer may be stuck with the limit and one read's worth, and as much again may wait for it.
-	if n := taken(defaultLimits, 1); n > 5*maxUnreadBytes/2 {
-		t.Errorf("the server took %d bytes from one client", n)
+	if taken, _ := offer(defaultLimits, 1); taken > 5*maxUnreadBytes/2 {
+		t.Errorf("the server took %d bytes from one client", taken)
 	}
+	// Past its budget the server may read many calls and hold little, since a refusal is short.
 	small := defaultLimits
 	small.heldBytes = maxUnreadBytes
-	if n := taken(small, 10); n > 7*maxUnreadBytes {
-		t.Errorf("with a small budget, the server took %d bytes from ten clients", n)
+	if taken, held := offer(small, 10); held == 0 || held > 7*maxUnreadBytes {
+		t.Errorf("with a small budget, the server took %d bytes from ten clients, and held %d of replies", taken, held)
+	}
+	// Those refusals stop it too, and much sooner than replies do within the budget.
+	frames.Reset()
+	s = newScript(&frames, nil)
+	do(s.WriteSettings())
+	for id := range uint32(maxUnreadBytes / frameHeaderBytes) {
+		s.call(2*id+1, methodFail, []byte("~"))
+	}
+	small.heldBytes = 0
+	if _, held := offer(small, 1); held == 0 || held > maxUnreadBytes/4 {
+		t.Errorf("with no budget left, the server held %d bytes of refusals", held)
 	}
 }
 
