@@ -23,7 +23,7 @@ func importCommand() *cobra.Command {
 		Use:   "import --from URLS",
 		Short: "Copy a running etcd into a new cluster, and take over from it",
 	}
-	cmd.Flags().StringSliceVar(&o.Empty, "empty", nil, "resources that the command misses, and that the control plane really has none of")
+	cmd.Flags().StringVar(&o.ServersOverrides, "etcd-servers-overrides", "", "the apiservers' flag of this name, or none; required if etcd holds Kubernetes' keys")
 	cmd.Flags().Uint64(standByFlag, 0, "only lift this alarm, unless standard input has a byte before it ends")
 	_ = cmd.Flags().MarkHidden(standByFlag) // it exists
 	o.StandBy = func(alarm uint64) *exec.Cmd {
@@ -39,7 +39,7 @@ func exportCommand() *cobra.Command {
 		Use:   "export --to URLS",
 		Short: "Copy the running cluster into an empty etcd, and cut over to it",
 	}
-	cmd.Flags().StringArrayVar(&o.WillRestart, "will-restart", nil, "`PREFIX` of keys whose clients you will all restart, and not redirect while they run; may be repeated")
+	cmd.Flags().StringArrayVar(&o.WillRestart, "will-restart", nil, "`PREFIX` of keys whose clients you will all restart, and not redirect while they run; required for leased keys that are not Kubernetes'; may be repeated")
 	return migrateCommand("to", migrate.Export, &o, cmd)
 }
 
@@ -101,10 +101,13 @@ func reopenCommand() *cobra.Command {
 		Use:   "reopen",
 		Short: "Lift the fence that an export has left; writes that etcd has taken since are not brought back",
 		Long: "Lift the fence that an export has left; writes that etcd has taken since are not brought back.\n" +
-			"It also opens a shard that was recovered from a log before an import's cutover.",
+			"With --accept-data-loss, it also opens a shard that was recovered from a log before an import's cutover.",
 		Args: cobra.NoArgs,
 	}
+	acceptDataLoss := cmd.Flags().Bool("accept-data-loss", false, "open shards that an import has not finished loading, with the keys that they have")
 	return onCluster(cmd, func(client *adminapi.Client, _ []string) error {
-		return onAllShards(cmd.Context(), client, func(ctx context.Context) error { return migrate.Reopen(ctx, client.Cluster, client.Trust) })
+		return onAllShards(cmd.Context(), client, func(ctx context.Context) error {
+			return migrate.Reopen(ctx, client.Cluster, client.Trust, *acceptDataLoss)
+		})
 	})
 }

@@ -80,7 +80,7 @@ func openRecovered(cmd *cobra.Command, client *adminapi.Client, shard *topology.
 	}
 	if shard.Split != topology.SplitOff {
 		fmt.Fprintf(cmd.OutOrStdout(), "%s is closed, since its log ends in the middle of a copy: "+
-			"repeat the split or import that was making it or, if that import had cut over, run `keyspace reopen`\n", shard.Name)
+			"repeat the split or import that was making it or, if that import had cut over, run `keyspace reopen --accept-data-loss`\n", shard.Name)
 		return nil
 	}
 	fmt.Fprintf(cmd.OutOrStdout(), "the log of %s ends before its split did, so that is finished again\n", shard.Name)

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
+	"syscall"
 
 	"example.com/keyspace.git/internal/host"
 )
@@ -50,15 +52,38 @@ func (c *Cluster) StartEtcd(bump int64, flags ...string) string {
 		restore := []string{"snapshot", "restore", c.saveEtcd(c.StartEtcd(0)), "--mark-compacted", fmt.Sprint("--bump-revision=", bump)}
 		c.must(c.Spawn(slices.Concat([]string{c.tool("go.etcd.io/etcd/etcdutl/v3")}, restore, member)...).Wait())
 	}
-	c.Spawn(slices.Concat([]string{program}, member, flags, []string{
+	c.runEtcd(endpoint, slices.Concat([]string{program}, member, flags, []string{
 		"--listen-peer-urls=" + peer, "--listen-client-urls=http://" + endpoint, "--advertise-client-urls=http://" + endpoint,
 		"--quota-backend-bytes=8589934592", "--log-level=error",
-	})...)
+	}))
+	return endpoint
+}
+
+// A runningEtcd is what StopEtcd needs of one that StartEtcd has started.
+type runningEtcd struct {
+	beside  *Cluster
+	process *Process
+}
+
+// etcds has a runningEtcd for each endpoint, since several clusters may use one.
+var etcds sync.Map
+
+func (c *Cluster) runEtcd(endpoint string, argv []string) {
+	c.t.Helper()
+	etcds.Store(endpoint, runningEtcd{c, c.Spawn(argv...)})
 	ctx, cancel := context.WithTimeout(c.t.Context(), Patience)
 	defer cancel()
 	_, err := c.Dial(nil, endpoint).Get(ctx, "health")
 	c.must(err)
-	return endpoint
+}
+
+// StopEtcd ends the etcd at an endpoint of StartEtcd with a signal. It returns what starts that etcd again, with its data.
+func StopEtcd(endpoint string, signal syscall.Signal) (restart func()) {
+	found, _ := etcds.Load(endpoint)
+	e := found.(runningEtcd)
+	e.process.Signal(signal)
+	_ = e.process.Wait() // which reports the signal
+	return func() { e.beside.runEtcd(endpoint, e.process.cmd.Args) }
 }
 
 func (c *Cluster) saveEtcd(endpoint string) (file string) {

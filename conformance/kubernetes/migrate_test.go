@@ -1,11 +1,15 @@
 package kubernetes
 
 import (
+	"bufio"
 	"context"
 	"fmt"
+	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -141,11 +145,18 @@ func TestCutoverAndRollback(t *testing.T) {
 	r.await("on etcd")
 
 	move := func(args ...string) {
-		output, err := store.Run(append(args, "--cut-over", "--dir", store.Dir)...)
-		t.Log(output)
+		cmd := exec.Command(store.Executable, append(args, "--cut-over", "--dir", store.Dir)...)
+		progress, err := cmd.StderrPipe()
 		must(t, err)
+		must(t, cmd.Start())
+		for lines := bufio.NewScanner(progress); lines.Scan(); {
+			if t.Log(lines.Text()); strings.HasPrefix(lines.Text(), "Stop every member") {
+				harness.StopEtcd(before, syscall.SIGKILL)
+			}
+		}
+		must(t, cmd.Wait())
 	}
-	move("import", "--from", before, "--empty", "pods")
+	move("import", "--from", before, "--etcd-servers-overrides=none")
 	plane.restart(onKeyspace...)
 	r.await("on Keyspace")
 	move("export", "--to", after)

@@ -2,17 +2,15 @@ package migrate
 
 import (
 	"context"
-	"errors"
-	"sync/atomic"
+	"syscall"
 	"testing"
+	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // loseGrant has an export fail with no answer to the grant of lease 1, which then ends in the cluster.
@@ -32,65 +30,44 @@ func loseGrant(t *testing.T, cluster *harness.Cluster, endpoint string) *recordi
 	return &grants
 }
 
-// withSecondMember returns an endpoint at which an etcd lists one more member, which answers only while it is awake.
-func withSecondMember(t *testing.T, cluster *harness.Cluster, endpoint string, awake *atomic.Bool) string {
-	const id = 2
-	second := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		if !awake.Load() {
-			<-ctx.Done()
-		}
-		reply, err := c.send(ctx)
-		if err != nil {
-			return nil, err
-		}
-		read := as(reply, new(pb.RangeResponse))
-		read.Header.MemberId = id
-		return read, nil
-	})
-	return relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
-		reply, err := c.send(ctx)
-		if err != nil || !c.is("MemberList") {
-			return reply, err
-		}
-		list := as(reply, new(pb.MemberListResponse))
-		list.Members = append(list.Members, &pb.Member{ID: id, Name: "second", ClientURLs: []string{"http://" + second}})
-		return list, nil
-	})
-}
-
-func TestAnExportWaitsForAMemberThatMayStillRunAGrant(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	endpoint := cluster.StartEtcd(bump)
-	var awake atomic.Bool
-	first, grants := withSecondMember(t, cluster, endpoint, &awake), loseGrant(t, cluster, endpoint)
-	leased(t, cluster.Client("default"), 2, 600, "/b")
-	refuse(t, cluster, `["second"] do not answer`, "export", "--to", first)
-	refuse(t, cluster, `["second"] do not answer`, "export", "--to", first, "--cut-over")
-
-	grants.replay(t)
-	awake.Store(true)
-	succeed(t, cluster, "export", "--to", first)
-	awake.Store(false) // that run had an answer to every grant
-	succeed(t, cluster, "export", "--to", first, "--cut-over")
-	fresh := cluster.Dial(nil, endpoint)
-	expectEnded(t, fresh, 1)
-	expectLease(t, fresh, 2, 600)
-	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {
-		t.Errorf("the export left %v", left.Kvs)
-	}
-}
-
 func TestAGrantThatAProxyHoldsPastAnExportRevivesNoLease(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	endpoint := cluster.StartEtcd(bump)
 	grants := loseGrant(t, cluster, endpoint)
+	refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint, "--cut-over")
+	refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint)
+	if !single(cluster.Client("")).writable(t) {
+		t.Error("the refusal left the cluster fenced")
+	}
+	endpoint = cluster.StartEtcd(bump)
 	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
 	grants.replay(t)
-	var broken error
-	if must(cluster.Dial(nil, endpoint).TimeToLive(t.Context(), 1))(t).TTL > 0 {
-		broken = errors.New("a lease that was revoked before the cutover lives in etcd")
+	expectEnded(t, cluster.Dial(nil, endpoint), 1)
+}
+
+func TestAnExportThatIsInterruptedInItsGrantsCanBeRepeated(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	endpoint := cluster.StartEtcd(bump)
+	leased(t, cluster.Client("default"), 1, 600, "/a")
+	running := make(chan func(), 1)
+	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+		if c.is("LeaseGrant") {
+			(<-running)()
+			time.Sleep(50 * time.Millisecond)
+		}
+		return c.send(ctx)
+	})
+	run := cluster.Spawn(cluster.Executable, "export", "--to", link, "--dir", cluster.Dir)
+	running <- func() { run.Signal(syscall.SIGINT) }
+	if err := run.Wait(); len(running) > 0 {
+		t.Fatalf("the export granted nothing, and gave %v", err)
 	}
-	knownbug.Shows(t, "a late grant of an export revives a lease", broken)
+	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	expectLease(t, fresh, 1, 600)
+	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {
+		t.Errorf("the export left %v", left.Kvs)
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os/exec"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -20,6 +21,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
 )
@@ -27,6 +30,9 @@ import (
 const (
 	events = "/registry/events/"
 	bump   = 2_000_000_000
+
+	noOverrides = "--etcd-servers-overrides=none"
+	restartAll  = "--will-restart=/"
 )
 
 // Every shard of the tests' layout gets some of these.
@@ -98,6 +104,9 @@ func (s store) fill(t *testing.T, objects, size int) {
 		for i := first; i < min(first+100, objects); i++ {
 			value := make([]byte, size)
 			_, _ = random.Read(value) // never fails
+			if prefix == events {
+				copy(value, "k8s\x00")
+			}
 			ops = append(ops, clientv3.OpPut(fmt.Sprintf("%sns-%d/object-%d", prefix, i%50, i), string(value), options...))
 		}
 		writers.Go(func() error {
@@ -115,12 +124,18 @@ type churn struct {
 	acked   map[string]string // "" for a deleted key
 	writes  int
 	refused int
+	// stops is for an etcd that is stopped behind its fence. check would find a write that it took and did not answer.
+	stops bool
 }
 
-func (s store) startChurn(t *testing.T, writers int) *churn {
+func (s store) startChurn(t *testing.T, writers int) *churn { return s.churn(t, writers, false) }
+
+func (s store) startChurnOnEtcd(t *testing.T, writers int) *churn { return s.churn(t, writers, true) }
+
+func (s store) churn(t *testing.T, writers int, stops bool) *churn {
 	ctx, cancel := context.WithCancel(t.Context())
 	var running sync.WaitGroup
-	c := &churn{acked: map[string]string{}, stop: func() { cancel(); running.Wait() }}
+	c := &churn{stops: stops, acked: map[string]string{}, stop: func() { cancel(); running.Wait() }}
 	t.Cleanup(c.stop)
 	for writer := range writers {
 		random := rand.New(rand.NewPCG(uint64(writer), 1))
@@ -152,7 +167,7 @@ func (c *churn) record(t *testing.T, key, value string, err error) {
 	case err == nil:
 		c.acked[key] = value
 		c.writes++
-	case isFenced(err), errors.Is(err, rpctypes.ErrTooManyRequests):
+	case isFenced(err), errors.Is(err, rpctypes.ErrTooManyRequests), c.stops && status.Code(err) == codes.Unavailable:
 		c.refused++
 	default:
 		t.Errorf("writing %s: %v", key, err)
@@ -180,20 +195,40 @@ type command struct {
 	cue    string
 	delay  time.Duration
 	signal syscall.Signal
+	// atStop is called when an import asks for etcd to be stopped. Without it, the etcds
+	// in args are killed then, and started again at the end so that the test can read them.
+	atStop func()
 }
 
+var endpointInArgs = regexp.MustCompile(`127\.0\.0\.1:\d+`)
+
 func (c command) run(t *testing.T, cluster *harness.Cluster) (output string, err error) {
-	cmd := exec.Command(cluster.Executable, slices.Concat(c.args, []string{"--dir", cluster.Dir})...)
+	return c.follow(t, exec.Command(cluster.Executable, slices.Concat(c.args, []string{"--dir", cluster.Dir})...))
+}
+
+func (c command) follow(t *testing.T, cmd *exec.Cmd) (output string, err error) {
 	lines := bufio.NewScanner(must(cmd.StderrPipe())(t))
 	must(0, cmd.Start())(t)
+	var signaling *time.Timer
+	var restarts []func()
 	for lines.Scan() {
-		if output += lines.Text() + "\n"; c.cue != "" && strings.HasPrefix(lines.Text(), c.cue) {
-			time.Sleep(c.delay)
-			_ = cmd.Process.Signal(c.signal) // it may have ended
-			c.cue = ""
+		switch output += lines.Text() + "\n"; {
+		case c.cue != "" && signaling == nil && strings.HasPrefix(lines.Text(), c.cue):
+			signaling = time.AfterFunc(c.delay, func() { _ = cmd.Process.Signal(c.signal) }) // it may have ended
+		case !strings.HasPrefix(lines.Text(), "Stop every member"):
+		case c.atStop != nil:
+			c.atStop()
+		case signaling == nil || c.signal == syscall.SIGKILL || signaling.Stop(): // who calls a cutover off leaves etcd running
+			for _, endpoint := range slices.Compact(slices.Sorted(slices.Values(endpointInArgs.FindAllString(cmd.String(), -1)))) {
+				restarts = append(restarts, stopEtcd(endpoint))
+			}
 		}
 	}
-	return output, cmd.Wait()
+	err = cmd.Wait()
+	for _, restart := range restarts {
+		restart()
+	}
+	return output, err
 }
 
 func succeed(t *testing.T, cluster *harness.Cluster, args ...string) string {

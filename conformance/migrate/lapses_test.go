@@ -131,7 +131,7 @@ func TestAnImportTakesItsClusterFileFromAPipe(t *testing.T) {
 	cluster := start(t, small)
 	const script = `cat "$1" | "$0" import --config /dev/stdin --from "$2" --cut-over`
 	importing := exec.Command("sh", "-c", script, cluster.Executable, filepath.Join(cluster.Dir, "cluster.yaml"), cluster.StartEtcd(0))
-	if output, err := importing.CombinedOutput(); err != nil {
+	if output, err := (command{}).follow(t, importing); err != nil {
 		t.Fatalf("%v\n%s", err, output)
 	}
 }

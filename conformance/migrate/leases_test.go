@@ -49,12 +49,12 @@ func TestAnExportRefusesTwoLeasesWithOneID(t *testing.T) {
 	endpoint, home, leases := cluster.StartEtcd(bump), cluster.Client("default"), cluster.Client("leases")
 	leased(t, home, 1, 600, "/a")
 	leased(t, leases, 1, 600, "/registry/leases/ns/b")
-	if output, err := (command{args: []string{"export", "--to", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
+	if output, err := (command{args: []string{"export", restartAll, "--to", endpoint, "--cut-over"}}).run(t, cluster); err == nil ||
 		!strings.Contains(output, "each have a lease 1") || strings.Contains(output, "Fencing") {
 		t.Fatalf("got %v\n%s", err, output)
 	}
 	must(home.Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
 	expectLease(t, cluster.Dial(nil, endpoint), 1, 600)
 }
 
@@ -69,7 +69,7 @@ func TestAnExportBringsLeasesAsTheyAreAtTheCutover(t *testing.T) {
 	must(ours.Revoke(t.Context(), 1))(t)
 	must(ours.Revoke(t.Context(), 2))(t)
 	leased(t, ours, 2, 3600, "/grows")
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectEnded(t, fresh, 1)
 	expectLease(t, fresh, 2, 3600)
@@ -95,14 +95,14 @@ func TestAnExportRefusesAnEtcdThatMayStillRunARevoke(t *testing.T) {
 			if must(ours.Revoke(t.Context(), 1))(t); regranted {
 				leased(t, ours, 1, 600, "/a")
 			}
-			refuse(t, cluster, "timed out", "export", "--to", holding, "--cut-over")
+			refuse(t, cluster, "timed out", "export", restartAll, "--to", holding, "--cut-over")
 			refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint)
-			refuse(t, cluster, "export to a new, empty etcd", "export", "--to", endpoint, "--cut-over")
+			refuse(t, cluster, "export to a new, empty etcd", "export", restartAll, "--to", endpoint, "--cut-over")
 			if !single(cluster.Client("")).writable(t) {
 				t.Error("the refusal left the cluster fenced")
 			}
 			endpoint = cluster.StartEtcd(bump)
-			succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+			succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
 			expectLease(t, cluster.Dial(nil, endpoint), 2, 600)
 		})
 	}
@@ -125,12 +125,12 @@ func TestAnExportThatIsInterruptedInItsRevokesCanBeRepeated(t *testing.T) {
 		}
 		return reply, err
 	})
-	run := cluster.Spawn(cluster.Executable, "export", "--to", link, "--cut-over", "--dir", cluster.Dir)
+	run := cluster.Spawn(cluster.Executable, "export", restartAll, "--to", link, "--cut-over", "--dir", cluster.Dir)
 	running <- func() { run.Signal(syscall.SIGINT) }
 	if err := run.Wait(); !revoked.Load() {
 		t.Fatalf("the export revoked nothing, and gave %v", err)
 	}
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectEnded(t, fresh, 1)
 	if left := must(fresh.Get(t.Context(), "keyspace_export", clientv3.WithPrefix()))(t); left.Count > 0 {
@@ -146,9 +146,9 @@ func TestAnImportRevivesNoLease(t *testing.T) {
 	leased(t, old, 1, 600, "/registry/leases/ns/ends")
 	leased(t, old, 2, 600, "/registry/leases/ns/stays")
 	failing, _ := failInFreeze(t, cluster, endpoint)
-	refuse(t, cluster, "called off", "import", "--from", failing, "--cut-over")
+	refuse(t, cluster, "called off", "import", noOverrides, "--from", failing, "--cut-over")
 	must(old.Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
 	expectEnded(t, cluster.Client(""), 1)
 	expectLease(t, cluster.Client(""), 2, 600)
 }
@@ -159,11 +159,11 @@ func TestAnImportRefusesTwoLeasesWithOneID(t *testing.T) {
 	main, second := cluster.StartEtcd(0), cluster.StartEtcd(0)
 	leased(t, cluster.Dial(nil, main), 1, 3600, "/a")
 	leased(t, cluster.Dial(nil, second), 1, 300, events+"ns/b")
-	refuse(t, cluster, "both have a lease 1", "import", "--from", main, "--override", events+"="+second, "--cut-over")
+	refuse(t, cluster, "both have a lease 1", "import", noOverrides, "--from", main, "--override", events+"="+second, "--cut-over")
 	alias := relay(t, cluster, main, func(ctx context.Context, c etcdCall) (proto.Message, error) { return c.send(ctx) })
-	refuse(t, cluster, "if they are one etcd", "import", "--from", main, "--override", "/registry/leases/="+alias, "--cut-over")
+	refuse(t, cluster, "if they are one etcd", "import", noOverrides, "--from", main, "--override", "/registry/leases/="+alias, "--cut-over")
 	must(cluster.Dial(nil, second).Revoke(t.Context(), 1))(t)
-	succeed(t, cluster, "import", "--from", main, "--override", events+"="+second, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", main, "--override", events+"="+second, "--cut-over")
 	expectLease(t, cluster.Client("default"), 1, 3600)
 }
 
@@ -180,9 +180,9 @@ func TestAKeyWhoseLeaseEtcdLacksStopsTheImport(t *testing.T) {
 		}
 		return reply, err
 	})
-	refuse(t, cluster, `"/registry/leases/ns/a" has the lease 1`, "import", "--from", forgetful, "--cut-over")
+	refuse(t, cluster, `"/registry/leases/ns/a" has the lease 1`, "import", noOverrides, "--from", forgetful, "--cut-over")
 	must(old.Put(t.Context(), "/registry/leases/ns/a", "x"))(t)
-	succeed(t, cluster, "import", "--from", forgetful, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", forgetful, "--cut-over")
 }
 
 // A run that is killed in a revoke bars that etcd from later runs.
@@ -205,7 +205,7 @@ func TestAnExportRevokesNoLeaseThatLapsesAsItBegins(t *testing.T) {
 		}
 		return reply, err
 	})
-	if succeed(t, cluster, "export", "--to", member, "--cut-over"); !lapsed.Load() {
+	if succeed(t, cluster, "export", restartAll, "--to", member, "--cut-over"); !lapsed.Load() {
 		t.Fatal("the export did not meet the earlier run's lease")
 	}
 	expectLease(t, target, 1, 600)
@@ -234,7 +234,7 @@ func TestAnExportRevokesEndedLeasesAheadOfItsFreeze(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectLease(t, fresh, 1, 600)
 	expectEnded(t, fresh, 2)
@@ -254,7 +254,7 @@ func TestAnExportKeepsMoreLeasesAliveThanOneStreamCould(t *testing.T) {
 	link := slowRelay(t, cluster, endpoint, perRenewal, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("LeaseGrant") {
 			granted.Store(true)
-		} else if c.is("Txn") && granted.Load() && !stalled.Swap(true) {
+		} else if writesKeys(c) && granted.Load() && !stalled.Swap(true) {
 			time.Sleep((ttl + 2) * time.Second)
 		}
 		return c.send(ctx)
@@ -285,7 +285,7 @@ func TestAnExportRevokesWhatEndsAfterItsLastCopyAheadOfItsFreeze(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectEnded(t, fresh, 1)
 	expectEnded(t, fresh, 2)
@@ -321,12 +321,12 @@ func TestAnExportTakesLeaseIDsThatEndAsTheyAreCopiedAndComeBack(t *testing.T) {
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("LeaseGrant") {
 			ending.Do(end)
-		} else if c.is("Txn") && ended.Load() {
+		} else if writesKeys(c) && ended.Load() {
 			comingBack.Do(func() { grantAll(); want.Store(historyOf(t, ours, "/app/")) })
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	for id := range clientv3.LeaseID(leases) {
 		expectLease(t, fresh, id+1, ttl)
@@ -372,7 +372,7 @@ func TestAnExportTakesALeaseIDThatComesBackWithAnotherTTL(t *testing.T) {
 				}
 				return call.send(ctx)
 			})
-			succeed(t, cluster, "export", "--to", link, "--cut-over")
+			succeed(t, cluster, "export", restartAll, "--to", link, "--cut-over")
 			fresh := cluster.Dial(nil, endpoint)
 			expectLease(t, fresh, 1, 600)
 			if kvs := must(fresh.Get(t.Context(), c.key))(t).Kvs; len(kvs) != 1 || string(kvs[0].Value) != c.value || kvs[0].Lease != 1 {
@@ -403,15 +403,15 @@ func TestAnExportChangesNoTTLAtTheCostOfAKeysTurn(t *testing.T) {
 	link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("LeaseGrant") {
 			copied.CompareAndSwap(0, as(c.request, new(pb.LeaseGrantRequest)).TTL)
-		} else if c.is("Txn") && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "request_delete_range") { // the ordering begins so
+		} else if writesKeys(c) && strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "request_delete_range") { // the ordering begins so
 			ending.Do(func() { must(shardOf[copied.Load()].Revoke(t.Context(), 1))(t) })
 		}
 		return c.send(ctx)
 	})
-	refuse(t, cluster, "lease 1 has another TTL", "export", "--to", link, "--cut-over")
+	refuse(t, cluster, "lease 1 has another TTL", "export", restartAll, "--to", link, "--cut-over")
 	survivor := 900 - copied.Load()
 	want := historyOf(t, shardOf[survivor], prefixOf[survivor])
-	succeed(t, cluster, "export", "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	expectLease(t, fresh, 1, survivor)
 	if got := historyOf(t, fresh, prefixOf[survivor]); !slices.Equal(got, want) {
@@ -432,7 +432,7 @@ func TestAnExportKeepsLeasesAliveThoughAMemberDoesNotAnswer(t *testing.T) {
 	answer := func(ctx context.Context, c etcdCall) (proto.Message, error) {
 		if c.is("LeaseGrant") {
 			granted.Store(true)
-		} else if c.is("Txn") && granted.Load() && !stalled.Swap(true) {
+		} else if writesKeys(c) && granted.Load() && !stalled.Swap(true) {
 			time.Sleep((ttl + 2) * time.Second)
 		}
 		return c.send(ctx)
@@ -450,7 +450,7 @@ func TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport(t *testing.T) {
 	old := cluster.Dial(nil, endpoint)
 	leased(t, old, 1, 600, "/lock", "/registry/leases/ns/no-object")
 	leased(t, old, 2, 600)
-	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
 	time.Sleep(2 * time.Second)
 	for _, id := range []clientv3.LeaseID{1, 2} {
 		promised := must(old.KeepAliveOnce(t.Context(), id))(t).TTL

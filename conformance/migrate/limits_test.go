@@ -24,7 +24,7 @@ func TestAnImportNeedsRoomBeyondItsKeys(t *testing.T) {
 	cluster := start(t, fmt.Sprintf(config, 16))
 	endpoint := cluster.StartEtcd(0)
 	single(cluster.Dial(nil, endpoint)).fill(t, 3800, 4000) // 94% of it
-	importing := []string{"import", "--from", endpoint, "--cut-over"}
+	importing := []string{"import", noOverrides, "--from", endpoint, "--cut-over"}
 	if output, err := (command{args: importing}).run(t, cluster); err == nil || !strings.Contains(output, "larger `budget`") || strings.Contains(output, "Fencing") {
 		t.Fatalf("got %v\n%s", err, output)
 	}
@@ -78,7 +78,7 @@ func TestAnExportRenewsInItsFreezeOnlyWhatClientsHaveRenewed(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", slow, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", slow, "--cut-over")
 	fresh := cluster.Dial(nil, endpoint)
 	used := func(id clientv3.LeaseID) time.Duration {
 		return time.Duration(ttl-must(fresh.TimeToLive(t.Context(), id))(t).TTL) * time.Second // rounded up

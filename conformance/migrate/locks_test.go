@@ -14,6 +14,8 @@ import (
 	"go.etcd.io/etcd/client/v3/concurrency"
 	recipe "go.etcd.io/etcd/client/v3/experimental/recipes"
 	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // queueUp puts a lease in a lock's line, as clientv3 and the Lock service do.
@@ -54,7 +56,7 @@ func TestLocksKeepTheirOrderThereAndBack(t *testing.T) {
 			queueUp(t, old, name, id)
 		}
 	}
-	succeed(t, cluster, "import", "--from", oldAt, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", oldAt, "--cut-over")
 	if got, want := lines(ours), lines(old); !slices.Equal(got, want) {
 		t.Fatalf("the import gave %q, want %q", got, want)
 	}
@@ -113,8 +115,6 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 	cluster := start(t, small)
 	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
 	exporting := []string{"export", "--to", endpoint, "--cut-over"}
-	holder := must(concurrency.NewSession(ours, concurrency.WithTTL(600)))(t)
-	defer holder.Orphan()
 	for name, acquire := range map[string]func(*concurrency.Session, string) error{
 		"/lock": func(s *concurrency.Session, name string) error {
 			return concurrency.NewMutex(s, name).Lock(t.Context())
@@ -123,13 +123,24 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 			return concurrency.NewElection(s, name).Campaign(t.Context(), "me")
 		},
 		"/rw": func(s *concurrency.Session, name string) error { return recipe.NewRWMutex(s, name).Lock() },
+		"/own-names": func(s *concurrency.Session, name string) error { // clientv3's mutex, with other names
+			put, err := s.Client().Put(t.Context(), fmt.Sprintf("%s/%d.worker", name, s.Lease()), "", clientv3.WithLease(s.Lease()))
+			for err == nil {
+				var older *clientv3.GetResponse
+				if older, err = s.Client().Get(t.Context(), name, clientv3.WithPrefix(), clientv3.WithMaxCreateRev(put.Header.Revision-1)); err == nil && len(older.Kvs) == 0 {
+					break
+				}
+			}
+			return err
+		},
 	} {
+		holder := must(concurrency.NewSession(ours, concurrency.WithTTL(600)))(t)
 		must(0, acquire(holder, name))(t)
 		stalled := cluster.Client("")
 		waiter := must(concurrency.NewSession(stalled, concurrency.WithTTL(600)))(t)
 		var once sync.Once // OnceFunc would turn a Fatal into a panic
 		stall := func() {
-			refuse(t, cluster, fmt.Sprintf("such as [%q]", name+"/"), exporting...)
+			refuse(t, cluster, `such as ["`+name+"/", exporting...)
 			must(0, waiter.Close())(t)
 			_ = stalled.Close() // which ends the wait
 		}
@@ -137,6 +148,7 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		if acquire(waiter, name) == nil {
 			t.Errorf("%s has two holders", name)
 		}
+		must(0, holder.Close())(t)
 	}
 
 	// One that comes after the copy is found in the freeze.
@@ -148,31 +160,30 @@ func TestAnExportDoesNotCutOverPastAWaiter(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	refuse(t, cluster, "called off, and the source is as it was: 1 locks", "export", "--to", link, "--cut-over")
-	must(ours.Revoke(t.Context(), 1))(t)
+	refuse(t, cluster, "called off, and the source is as it was: 1 leased keys", "export", "--to", link, "--cut-over")
+	refuse(t, cluster, `such as ["/lock/1"]`, append(exporting, "--will-restart", "/election/")...)
 	want := lineOf(t, ours, "/lock")
-	succeed(t, cluster, exporting...)
+	succeed(t, cluster, append(exporting, "--will-restart", "/lock/")...)
 	if got := lineOf(t, cluster.Dial(nil, endpoint), "/lock"); !slices.Equal(got, want) || len(got) != 1 {
 		t.Errorf("the lock's line is %q, want %q", got, want)
 	}
 }
 
-func TestAnExportDoesNotCutOverPastTheWaiterOfAResumedLeader(t *testing.T) {
+// A run was killed once it had closed one shard. Another's fence lapsed, and it took a waiter.
+func TestAnExportDoesNotFinishACutoverPastAWaiter(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
-	exporting, ours := []string{"export", "--to", cluster.StartEtcd(bump), "--cut-over"}, cluster.Client("")
-	session := func(id clientv3.LeaseID) *concurrency.Session {
-		leased(t, ours, id, 600)
-		s := must(concurrency.NewSession(ours, concurrency.WithLease(id)))(t)
-		t.Cleanup(s.Orphan)
-		return s
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("default")
+	succeed(t, cluster, "export", "--to", endpoint) // a run marks the etcd before it fences
+	leaveFence(t, cluster, "leases", shardapi.Fence{Level: shardapi.NoAccess}, 0)
+	for id := range clientv3.LeaseID(2) {
+		leased(t, ours, id+1, 600)
+		queueUp(t, ours, "/lock", id+1)
 	}
-	first := concurrency.NewElection(session(1), "/election")
-	must(0, first.Campaign(t.Context(), "me"))(t)
-	must(0, concurrency.ResumeElection(session(3), "/election", first.Key(), first.Rev()).Proclaim(t.Context(), "me again"))(t)
-	leased(t, ours, 2, 600)
-	queueUp(t, ours, "/election", 2)
-	refuse(t, cluster, `such as ["/election/"]`, exporting...)
-	must(ours.Revoke(t.Context(), 2))(t)
-	succeed(t, cluster, exporting...)
+	want := lineOf(t, ours, "/lock")
+	refuse(t, cluster, `such as ["/lock/1" "/lock/2"]`, "export", "--to", endpoint, "--cut-over")
+	succeed(t, cluster, "export", "--to", endpoint, "--cut-over", "--will-restart", "/lock/")
+	if got := lineOf(t, cluster.Dial(nil, endpoint), "/lock"); !slices.Equal(got, want) {
+		t.Errorf("the lock's line is %q, want %q", got, want)
+	}
 }

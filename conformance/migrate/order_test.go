@@ -56,7 +56,11 @@ func TestAnExportKeepsTheOrderOfRevisions(t *testing.T) {
 	change := func(times int) {
 		for range times {
 			key := fmt.Sprintf("%sns-%d/%d", []string{whole, striped}[random.IntN(2)], random.IntN(5), random.IntN(10))
-			put := clientv3.OpPut(key, strings.Repeat("x", []int{0, 1, 1, 20_000}[random.IntN(4)]), clientv3.WithLease(clientv3.LeaseID(random.IntN(2))))
+			var lease clientv3.LeaseID
+			if strings.Contains(key, "ns-0/") { // the others need no --will-restart, and so also get their versions
+				lease = clientv3.LeaseID(random.IntN(2))
+			}
+			put := clientv3.OpPut(key, strings.Repeat("x", []int{0, 1, 1, 20_000}[random.IntN(4)]), clientv3.WithLease(lease))
 			ops := [][]clientv3.Op{{put}, {put}, {clientv3.OpDelete(key)}}
 			if strings.HasPrefix(key, whole) {
 				ops = append(ops, []clientv3.Op{put, clientv3.OpPut(key+"-tied", "")})
@@ -99,7 +103,7 @@ func TestAnExportKeepsTheOrderOfRevisions(t *testing.T) {
 		mu.Unlock()
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", link, "--cut-over")
+	succeed(t, cluster, "export", "--to", link, "--cut-over", "--will-restart", whole+"ns-0/", "--will-restart", striped+"ns-0/")
 	mu.Lock()
 	defer mu.Unlock()
 	if got := histories(fresh); !slices.Equal(got, want) {

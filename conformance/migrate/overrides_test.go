@@ -2,8 +2,6 @@ package migrate
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"sync"
 	"testing"
 
@@ -11,7 +9,6 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // startControlPlane returns an etcd with these keys under /registry/, beside those that any control plane has.
@@ -27,85 +24,25 @@ func startControlPlane(t *testing.T, cluster *harness.Cluster, values map[string
 	return endpoint
 }
 
-func TestAnOverrideInAnApiserversPodMustBeNamed(t *testing.T) {
+// Nothing in the main etcd shows that there are CronJobs in another.
+func TestAnImportNeedsTheApiserversOverrides(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	other := cluster.StartEtcd(0)
 	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/cronjobs/shop/a", "x"))(t)
-	main := startControlPlane(t, cluster, map[string]string{
-		"pods/kube-system/kube-apiserver-a": "\x1a\x63--etcd-servers-overrides=batch/cronjobs#https://a:2379;https://b:2379,networking.k8s.io/ingresses#https://a:2379\x1a",
-		"cronjobs/shop/old":                 "from before the override",
-	})
-	importing := []string{"import", "--from", main, "--cut-over"}
-	refuse(t, cluster, "--override /registry/cronjobs/=URLS", importing...)
+	importing := []string{"import", "--from", startControlPlane(t, cluster, map[string]string{"cronjobs/shop/old": "from before the override"}), "--cut-over"}
+	refuse(t, cluster, "copy their --etcd-servers-overrides", importing...)
+	refuse(t, cluster, "is empty", append(importing, "--etcd-servers-overrides=")...)
+	for _, bad := range []string{"cronjobs", "batch/cronjobs#", "None", "--etcd-servers-overrides=/events#https://a:2379", "/events#https://a:2379 /pods#https://b:2379"} {
+		refuse(t, cluster, "want group/resource#URLS", append(importing, "--etcd-servers-overrides="+bad)...)
+	}
+	importing = append(importing, "--etcd-servers-overrides=batch/cronjobs#https://a:2379;https://b:2379,networking.k8s.io/ingresses#https://a:2379")
+	refuse(t, cluster, "--override /registry/cronjobs/=https://a:2379,https://b:2379", importing...)
 	importing = append(importing, "--override", "/registry/cronjobs/="+other)
-	refuse(t, cluster, "--override /registry/ingress/=URLS", importing...)
-	succeed(t, cluster, append(importing, "--empty", "ingress")...)
+	refuse(t, cluster, "--override /registry/ingress/=https://a:2379", importing...)
+	succeed(t, cluster, append(importing, "--override", "/registry/ingress/="+other)...)
 	if must(cluster.Client("").Get(t.Context(), "/registry/cronjobs/shop/a"))(t).Count != 1 {
 		t.Error("the CronJob was left behind")
-	}
-}
-
-func TestAClusterInUseMustHaveItsUsualResources(t *testing.T) {
-	t.Parallel()
-	cluster := start(t, small)
-	values := map[string]string{"apiregistration.k8s.io/apiservices/v1.": "x", "leases/kube-system/kube-controller-manager": "x"}
-	for _, resource := range []string{
-		"flowschemas", "priorityclasses", "prioritylevelconfigurations", "services/specs",
-		"deployments", "endpointslices", "replicasets", "serviceaccounts", "services/endpoints",
-	} {
-		values[resource+"/a"] = "x"
-	}
-	importing := []string{"import", "--from", startControlPlane(t, cluster, values)}
-	refuse(t, cluster, "--empty configmaps,secrets\n", importing...)
-	succeed(t, cluster, append(importing, "--empty", "configmaps,secrets")...)
-
-	// This etcd is also that of apiservers which are no pods, and which keep their CronJobs in another.
-	var unnoticed error
-	if _, err := (command{args: append(importing, "--empty", "configmaps,secrets", "--cut-over")}).run(t, cluster); err == nil {
-		unnoticed = errors.New("the import cut over with no CronJobs")
-	}
-	knownbug.Shows(t, "an import cannot notice every forgotten override", unnoticed)
-}
-
-func TestAResourceThatOtherObjectsDependOnMustBeThere(t *testing.T) {
-	t.Parallel()
-	ownedBy := func(version, kind string) string { // as in kube-apiserver's protobuf
-		return fmt.Sprintf("k8s\x00\n%c%s\x1a\x01a\"\x011*%c%s0\x01", len(kind), kind, len(version), version)
-	}
-	cluster := start(t, small)
-	other := cluster.StartEtcd(0)
-	must(cluster.Dial(nil, other).Put(t.Context(), "/registry/statefulsets/shop/a", "x"))(t)
-	const boundClaim = "k8s\x00\n\x1fpv.kubernetes.io/bind-completed\x12\x03yes"
-	plain := startControlPlane(t, cluster, map[string]string{})
-	client := cluster.Dial(nil, plain)
-	for _, c := range []struct{ missing, in, value string }{
-		{"controllerrevisions", "pods", ownedBy("apps/v1", "DaemonSet")},
-		{"controllerrevisions", "pods", ownedBy("apps/v1", "StatefulSet")},
-		{"cronjobs", "jobs", ownedBy("batch/v1", "CronJob")},
-		{"daemonsets", "controllerrevisions", ownedBy("apps/v1", "DaemonSet")},
-		{"jobs", "pods", ownedBy("batch/v1", "Job")},
-		{"persistentvolumes", "persistentvolumeclaims", boundClaim},
-		{"statefulsets", "controllerrevisions", ownedBy("apps/v1", "StatefulSet")},
-	} {
-		key := "/registry/" + c.in + "/shop/dependent"
-		must(client.Put(t.Context(), key, c.value))(t)
-		refuse(t, cluster, "--empty "+c.missing+"\n", "import", "--cut-over", "--from", plain)
-		must(client.Delete(t.Context(), key))(t)
-	}
-
-	importing := []string{"import", "--cut-over", "--from", startControlPlane(t, cluster, map[string]string{
-		"controllerrevisions/shop/a":    ownedBy("apps/v1", "StatefulSet"),
-		"controllerrevisions/shop/b":    ownedBy("apps.example.com/v1", "DaemonSet"),
-		"jobs/shop/a":                   ownedBy("batch/v1", "CronJob"),
-		"pods/shop/b":                   ownedBy("batch/v1", "Job"),
-		"pods/shop/c":                   ownedBy("apps/v1", "StatefulSet"),
-		"persistentvolumeclaims/shop/a": boundClaim,
-	})}
-	refuse(t, cluster, "--empty cronjobs,persistentvolumes,statefulsets\n", importing...)
-	succeed(t, cluster, append(importing, "--override", "/registry/statefulsets/="+other, "--empty", "cronjobs,persistentvolumes")...)
-	if must(cluster.Client("").Get(t.Context(), "/registry/statefulsets/shop/a"))(t).Count != 1 {
-		t.Error("the StatefulSet was left behind")
 	}
 }
 
@@ -116,7 +53,7 @@ func TestAnImportLeavesNoKeyInAnOverridesEtcd(t *testing.T) {
 	for _, key := range []string{"compact_rev_key", "/registry/events/shop/a", "/registry/ingress/shop/a"} {
 		must(cluster.Dial(nil, other).Put(t.Context(), key, "x"))(t)
 	}
-	importing := []string{"import", "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over", "--override", events + "=" + other, "--override"}
+	importing := []string{"import", noOverrides, "--from", startControlPlane(t, cluster, map[string]string{}), "--cut-over", "--override", events + "=" + other, "--override"}
 	refuse(t, cluster, `"/registry/ingress/shop/a"`, append(importing, "/registry/ingresses/="+other)...)
 	succeed(t, cluster, append(importing, "/registry/ingress/="+other)...)
 	if must(cluster.Client("").Get(t.Context(), "/registry/ingress/shop/a"))(t).Count != 1 {
@@ -132,9 +69,9 @@ func TestWhatAnExportWithAnOverrideMakesCanBeImported(t *testing.T) {
 	leased(t, ours, 2, 600) // which the first run grants in the main etcd
 	succeed(t, cluster, "export", "--to", main, "--override", override)
 	must(ours.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(2)))(t)
-	succeed(t, cluster, "export", "--to", main, "--override", override, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", main, "--override", override, "--cut-over")
 	second := harness.Start(t, harness.Options{Config: "shards: [events]"})
-	succeed(t, second, "import", "--from", main, "--override", override, "--cut-over")
+	succeed(t, second, "import", noOverrides, "--from", main, "--override", override, "--cut-over")
 	expectLease(t, second.Client("events"), 1, 600)
 	expectLease(t, second.Client("events"), 2, 600)
 }
@@ -144,7 +81,7 @@ func TestAnOverridesLeaseStaysOneLeaseInTwoShards(t *testing.T) {
 	cluster := start(t, "shards: [leases, events]")
 	main, other, ours := cluster.StartEtcd(0), cluster.StartEtcd(0), cluster.Client("")
 	leased(t, cluster.Dial(nil, other), 1, 600, events+"ns/a", "/registry/leases/ns/a")
-	succeed(t, cluster, "import", "--from", main, "--override", events+"="+other, "--override", "/registry/leases/="+other, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", main, "--override", events+"="+other, "--override", "/registry/leases/="+other, "--cut-over")
 	if left := must(ours.TimeToLive(t.Context(), 1, clientv3.WithAttachedKeys()))(t); left.GrantedTTL != 600 || len(left.Keys) != 2 {
 		t.Fatalf("the lease has a TTL of %d and the keys %q", left.GrantedTTL, left.Keys)
 	}
@@ -172,7 +109,7 @@ func TestAnImportRefusesALeaseThatTheLastReleaseCutInTwo(t *testing.T) {
 	cluster.Executable = current
 	cluster.Up()
 
-	importing = append(importing, "--cut-over")
+	importing = append(importing, noOverrides, "--cut-over")
 	refuse(t, cluster, "start again with a new cluster", importing...)
 	must(theirs.Put(t.Context(), events+"ns/b", "x", clientv3.WithLease(1)))(t)
 	second := harness.Start(t, harness.Options{Config: config})
@@ -200,7 +137,7 @@ func TestALeaseGoesByTheKeysThatItHasAtTheCutover(t *testing.T) {
 		}
 		return c.send(ctx)
 	})
-	succeed(t, cluster, "export", "--to", link, "--override", events+"="+other, "--cut-over")
+	succeed(t, cluster, "export", restartAll, "--to", link, "--override", events+"="+other, "--cut-over")
 	inMain, inOther := cluster.Dial(nil, main), cluster.Dial(nil, other)
 	if ttl := must(inMain.TimeToLive(t.Context(), 1))(t).GrantedTTL; ttl != 600 {
 		t.Errorf("in the main etcd, the lease with no key has a TTL of %d, want 600", ttl)

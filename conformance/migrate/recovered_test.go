@@ -16,7 +16,7 @@ func TestAnImportedShardThatIsRecoveredFromItsCopyIsReopened(t *testing.T) {
 	cluster := start(t, "shards: [default, events]\n")
 	endpoint := cluster.StartEtcd(0)
 	must(cluster.Dial(nil, endpoint).Put(t.Context(), key, "v"))(t)
-	succeed(t, cluster, "import", "--from", endpoint)
+	succeed(t, cluster, "import", noOverrides, "--from", endpoint)
 	refuse(t, cluster, "still loading", "reopen")
 	cluster.WaitFor("every replica to have the copy", func(s adminapi.Status) bool {
 		return !slices.ContainsFunc(harness.Shard(s, "events").Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys == 0 })
@@ -28,7 +28,7 @@ func TestAnImportedShardThatIsRecoveredFromItsCopyIsReopened(t *testing.T) {
 	cluster.WaitFor("the shards", func(s adminapi.Status) bool {
 		return !slices.ContainsFunc(s.Shards, func(shard adminapi.ShardStatus) bool { return !shard.Committing })
 	})
-	succeed(t, cluster, "import", "--from", endpoint, "--cut-over")
+	succeed(t, cluster, "import", noOverrides, "--from", endpoint, "--cut-over")
 
 	cluster.Stop()
 	for _, id := range []string{"events-1", "events-2", "events-3"} {
@@ -40,10 +40,23 @@ func TestAnImportedShardThatIsRecoveredFromItsCopyIsReopened(t *testing.T) {
 		_, err := cluster.Run("recover", "--shard", "events", "--accept-data-loss", "--dir", cluster.Dir)
 		return err == nil
 	})
-	succeed(t, cluster, "reopen")
+	refuse(t, cluster, "--accept-data-loss", "reopen")
+	succeed(t, cluster, "reopen", "--accept-data-loss")
 	client := cluster.Client("")
 	if got := must(client.Get(t.Context(), key))(t); got.Count != 1 {
 		t.Errorf("got %v", got.Kvs)
 	}
 	must(client.Put(t.Context(), key, "w"))(t)
+}
+
+func TestReopenServesNoUnfinishedImportIntoAClusterWhoseRevisionsHaveJumped(t *testing.T) {
+	t.Parallel()
+	cluster := start(t, small)
+	succeed(t, cluster, "export", "--to", cluster.StartEtcd(bump), "--cut-over")
+	succeed(t, cluster, "reopen") // which jumps as a restore does
+	succeed(t, cluster, "import", "--from", cluster.StartEtcd(0))
+	refuse(t, cluster, "--accept-data-loss", "reopen")
+	if single(cluster.Client("")).writable(t) {
+		t.Error("the cluster takes writes beside an etcd that is in service")
+	}
 }

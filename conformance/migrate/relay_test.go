@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -67,8 +68,21 @@ func slowRelay(t *testing.T, cluster *harness.Cluster, endpoint string, each tim
 	}))
 	listener := must(new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0"))(t)
 	go func() { _ = server.Serve(listener) }()
-	t.Cleanup(server.Stop)
-	return listener.Addr().String()
+	at := listener.Addr().String()
+	relays.Store(at, func() string { server.Stop(); return endpoint })
+	t.Cleanup(func() { relays.Delete(at); server.Stop() })
+	return at
+}
+
+// relays has for each one's endpoint a function that stops it, and returns the endpoint behind it.
+var relays sync.Map
+
+// stopEtcd kills the etcd at an endpoint, and stops any relays before it for good.
+func stopEtcd(endpoint string) (restart func()) {
+	if stop, isRelay := relays.Load(endpoint); isRelay {
+		return stopEtcd(stop.(func() string)())
+	}
+	return harness.StopEtcd(endpoint, syscall.SIGKILL)
 }
 
 func pass(receive, send func(any) error) (err error) {
@@ -107,3 +121,8 @@ func (r *recording) replay(t *testing.T) {
 
 // isCount reports whether a call counts keys, as the last step of a freeze does.
 func isCount(c etcdCall) bool { return c.is("Range") && as(c.request, new(pb.RangeRequest)).CountOnly }
+
+// writesKeys reports whether a call is a Txn, other than those that come before and after grants.
+func writesKeys(c etcdCall) bool {
+	return c.is("Txn") && !strings.Contains(as(c.request, new(pb.TxnRequest)).String(), "keyspace_export_grants")
+}

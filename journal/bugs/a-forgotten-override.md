@@ -39,3 +39,13 @@ The test has a case for each row of the table.
 - ReplicationControllers as owners: few clusters have one, so nearly every import would read its Pods once more.
 - Events: they outlive their objects by an hour.
 - etcd's watchers: an apiserver watches each resource in the etcd that holds it, but the metrics give only their number.
+
+## How it ended
+
+Three rounds of guessing each left a case, and Kubernetes 1.38 compresses the values that two of them read. All of it is deleted, with `--empty`.
+An import of any key under the etcd prefix now needs the apiservers' own `--etcd-servers-overrides`, or `none`, and an `--override` for each item in it (`import_overrides.go`).
+An empty value is refused, since an unset shell variable gives one. Comparing the apiservers' counts of objects was the other choice. It needs their credentials, and was not built.
+
+**Cost.** An operator who says `none` falsely is believed, also where the guesses would have objected.
+
+**Test.** `TestAnImportNeedsTheApiserversOverrides` replaces those above.

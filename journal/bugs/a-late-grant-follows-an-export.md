@@ -17,3 +17,13 @@ A later run that finds the key refuses unless every voting member serves a linea
 - Barring that etcd, as after a lost revoke, would close it. But grants run through the whole copy, so a kill would often cost a new etcd.
   The manual says that a killed export can be repeated, and `TestMovesSurviveInterruptsAndKills` holds it to that.
 - Noting each ID, and refusing only if that lease has ended by the cutover, misses the lease that ends just after it.
+
+## How it ended
+
+The first of those designs was built after all, and the hearing of every member is deleted. Its cost had come from the key standing for the whole run.
+Now the key stands only while a grant is on its way: the first of those in flight puts it, and the last deletes it. Grants and revokes share that code (`export_unanswered.go`).
+An interrupt waits for the answers, so only a kill or a lost link during a grant bars the etcd.
+
+**Cost.** Two more Txns for a grant that overlaps no other.
+
+**Tests.** `TestAGrantThatAProxyHoldsPastAnExportRevivesNoLease`, `TestAnExportThatIsInterruptedInItsGrantsCanBeRepeated`.

@@ -14,3 +14,6 @@ It does so only if each shard that is loading has jumped in revision, as one tha
 **Tests.** `TestASplitShardThatIsRecoveredFromItsCopyOpens`, `TestASplitEndsAfterItsShardWasRecoveredEmpty`, `TestAnImportedShardThatIsRecoveredFromItsCopyIsReopened`.
 
 **Limits.** A copy goes by key, so what such a log holds is of no one moment. `reopen` takes an unfinished import into a restored cluster for a recovered one; etcd still has every key then.
+
+**That last limit was a bug.** Both stores then took writes, as `TestReopenServesNoUnfinishedImportIntoAClusterWhoseRevisionsHaveJumped` shows on a build of 5fccd61.
+The guess from the revision is deleted. `reopen` refuses a shard that an import is loading, unless it is given `--accept-data-loss`.

@@ -47,3 +47,12 @@ An independent test of exports found them, with no fault injected.
 **Checked** by undoing each part of those four fixes in turn. The tests missed five changes: the ordering's call of `asTurns`, its bound of 16 turns, the judging of a first round with few version puts,
 an offer of `--will-restart` in every refusal, and counting earlier rounds' puts. `TestKeysThatArePutThreeTimesInARowShareTheirWaitsForEtcd` now runs the ordering itself.
 With `TestKeysThatChangeLongAfterTheirCreationGetTheirVersionsSideBySide` and `TestPutsForVersionsThatAreFewOrPastDoNotCount`, each of them fails a test.
+
+## How the matching of names ended
+
+Both of its limits were real. On a build of 5fccd61, an export cut over past the waiter of a lock with names of its own, and a run that finished a cutover did so past clientv3's.
+The four patterns are deleted. Every run that cuts over now refuses any leased key that is not an object of Kubernetes, unless `--will-restart` covers it. A run that only copies names them.
+
+**Cost.** A lone holder, or a service's registration, needs the flag too. A lock whose keys have no lease is still not noticed.
+
+**Tests.** `TestAnExportDoesNotCutOverPastAWaiter`, `TestAnExportDoesNotFinishACutoverPastAWaiter`.

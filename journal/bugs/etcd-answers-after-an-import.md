@@ -1,6 +1,6 @@
 # After an import, etcd answers until it is stopped
 
-**Found by** a [review of the import](../what-import-did-not-check.md). It confirms keep-alives that Keyspace does not count, and serves old keys to an apiserver that was missed. **Still open.**
+**Found by** a [review of the import](../what-import-did-not-check.md). It confirms keep-alives that Keyspace does not count, and serves old keys to an apiserver that was missed.
 
 **Cause.** The alarm stops only what passes through etcd's log.
 
@@ -30,3 +30,18 @@ Deleting the keys and leases would end the wrong answers, and the data to go bac
 
 So this is a proof only for as long as both promises stand. A read that an operator can make of etcd's data is one that a missed client can make, unless Auth tells them apart, and then the way back needs a password.
 Auth is the part of a fix that is left to build, for etcds that have none. It would have to go on before the shards open, and be undone by a call-off and by the stand-by.
+
+## How it ended
+
+The shards now open only once etcd has stopped (`import_stop.go`). That keeps both promises, since etcd can be started again. The count of watchers, and the later run that reported it, are deleted.
+
+- **What counts as stopped.** Silence does not, since a paused member wakes. The first draft took a refused connection for proof. But after SIGTERM etcd closes its listener first,
+  and serves open streams until a timeout, keep-alives among them. So the import also holds a watch on each member, and waits for its end. That watch shows a write after a disarmed alarm too, which calls the cutover off.
+- **Which members.** Each must answer at a named endpoint before the fence, so a proxy is refused.
+- **How long.** A minute, which is what leases are given beyond their TTL. So every keep-alive that etcd confirms is honoured. After it the cutover is called off, and a kill in the wait has the stand-by lift the fence.
+- **Rejected:** a record in the shards by which a second run opens them without etcd. It could not know that nobody had disarmed etcd between the runs.
+
+**Cost.** The freeze includes the operator's stopping of etcd. A member that is down must be removed first. A command that is killed after etcd has stopped needs etcd started again.
+Nothing keeps an operator or a service manager from starting etcd later.
+
+**Tests.** `TestAClientThatStaysOnEtcdHearsOfNoChange`, `TestAWriteThatEtcdTakesBeforeItStopsCallsTheImportOff`, `TestAnImportThatEndsInItsWaitLeavesEtcdInService`, `TestAnImportRefusesAProxyWhoseMembersItCouldNotSeeStop`.

@@ -73,9 +73,8 @@ type etcd struct {
 	id   uint64
 	mark int64 // in an export, the revision at which this run wrote exportMark
 
-	members []*etcd // in an export, one for each endpoint
-	grants  grants
-	revokes revokes
+	members         []*etcd // one for each endpoint
+	grants, revokes unanswered
 }
 
 type etcdSide struct {
@@ -93,6 +92,9 @@ func connectEtcds(ctx context.Context, config Etcds) (*etcdSide, error) {
 		if err == nil {
 			s.byPrefix[prefix], err = s.connect(ctx, config.Overrides[prefix], config.TLS)
 		}
+	}
+	if err == nil {
+		err = s.dialMembers(config.TLS)
 	}
 	if err != nil {
 		s.close()
@@ -119,6 +121,7 @@ func (s *etcdSide) connect(ctx context.Context, endpoints []string, config *tls.
 		return nil, errors.Join(e.named(fmt.Errorf("cannot read from it: %w", cmp.Or(e.whyUnreachable(ctx), err))), e.Close())
 	}
 	e.id = reply.Header.ClusterId
+	e.grants, e.revokes = unanswered{in: e, key: grantsKey, kind: "grant"}, unanswered{in: e, key: revokesKey, kind: "revoke"}
 	s.all = append(s.all, e)
 	return e, nil
 }

@@ -35,7 +35,7 @@ type exporter struct {
 	standIn    int64                    // the ID of the lease that keys have in a target once their own has ended
 	attached   attachments
 	pace       pace
-	locks      lockKeys
+	mayWait    sync.Map // has each key that a redirected client may wait with
 	options    Options
 	lines      map[lineID]*line
 }
@@ -51,9 +51,6 @@ func Export(ctx context.Context, o Options) error {
 		return err
 	}
 	defer etcds.close()
-	if err := etcds.dialMembers(o.Etcds.TLS); err != nil {
-		return err
-	}
 	shards := connectShards(o.Cluster, o.Trust)
 	defer shards.close()
 	m := &exporter{transfer: newTransfer(o.Cluster, shards, etcds, livecopy.SameContent, o.Progress), shards: shards, etcds: etcds, keepAlives: ctx, options: o}
@@ -101,13 +98,9 @@ func Export(ctx context.Context, o Options) error {
 	if err := m.claimEtcds(ctx); err != nil {
 		return err
 	}
-	if err := all(etcds.all, func(e *etcd) error { return e.checkNoRevokeIsLost(ctx) }); err != nil {
+	if err := all(etcds.all, func(e *etcd) error { return e.checkNoCallIsLost(ctx) }); err != nil {
 		return err
 	}
-	if err := all(etcds.all, func(e *etcd) error { return e.awaitEarlierGrants(ctx, o.Etcds.TLS) }); err != nil {
-		return err
-	}
-	defer etcds.leaveGrants(ctx)
 	if o.CutOver && !m.cutOver {
 		if err := m.awaitImportedLeases(ctx); err != nil {
 			return err
@@ -272,6 +265,9 @@ func (m *exporter) close(ctx context.Context) error {
 	step.Outcome = to.String()
 	return m.shards.stepAll(ctx, step)
 }
+
+// retire has nothing to do, since open closes the shards first.
+func (m *exporter) retire(context.Context) error { return nil }
 
 func (m *exporter) open(ctx context.Context) error {
 	if err := m.close(ctx); err != nil {

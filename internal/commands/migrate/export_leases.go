@@ -248,7 +248,7 @@ func (m *exporter) settle(ctx context.Context) error {
 // dropEndedLeases also deletes the keys that a shard was about to delete, since their lease had ended in another.
 func (m *exporter) dropEndedLeases(ctx context.Context) error {
 	return each(ctx, m.etcds.all, func(ctx context.Context, e *etcd) error {
-		if err := e.closeGrants(ctx); err != nil {
+		if err := e.checkNoCallIsLost(ctx); err != nil {
 			return err
 		}
 		listed, err := e.currentLeases(ctx)

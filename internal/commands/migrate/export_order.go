@@ -3,6 +3,7 @@ package migrate
 import (
 	"bytes"
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -17,13 +18,18 @@ import (
 // The copy writes keys in batches and in no order. So after each round, their creations and last changes are
 // made again as the shard made them, one revision of etcd for each of the shard's.
 
-// objectMarks begin what kube-apiserver stores: protobuf, ciphertext, CBOR and JSON. It sorts nothing
+// objectMarks begin what kube-apiserver stores: protobuf, a compressed frame, ciphertext, CBOR and JSON. It sorts nothing
 // by revision, and changes its objects faster than etcd could take them in order.
-var objectMarks = []string{"k8s\x00", "k8s:enc:", "\xd9\xd9\xf7", `{"apiVersion":`, `{"kind":`}
+var objectMarks = []string{"k8s\x00", "\x00k8s", "k8s:enc:", "\xd9\xd9\xf7", `{"apiVersion":`, `{"kind":`}
 
 func (t *transfer) isObject(kv *keyValue) bool {
 	return bytes.HasPrefix(kv.Key, []byte(t.cluster.EtcdPrefix)) &&
 		slices.ContainsFunc(objectMarks, func(mark string) bool { return bytes.HasPrefix(kv.Value, []byte(mark)) })
+}
+
+// isOfLock reports whether a key is named as clientv3 and the Lock and Election services name theirs.
+func isOfLock(kv *keyValue) bool {
+	return kv.Lease != 0 && bytes.HasSuffix(kv.Key, fmt.Appendf(nil, "/%x", kv.Lease))
 }
 
 func (m *exporter) keepsOrder(kv *keyValue) bool { return !m.isObject(kv) || isOfLock(kv) }
@@ -53,7 +59,7 @@ func (m *exporter) note(kv *keyValue) {
 	from, to := m.Owners(kv.Key)
 	l := m.lines[lineID{from, to}]
 	m.attached.note(l.to, kv)
-	m.locks.note(kv)
+	m.noteWaiter(kv)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if kv.Version == 0 || kv.Mod <= l.through || !m.keepsOrder(kv) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -24,8 +25,7 @@ type importer struct {
 	standBy *standBy // from just before the fence
 	inDoubt bool     // some etcd did not say that it had raised the fence
 
-	watching bool      // the import has a watcher of its own on each etcd
-	left     []clients // of each etcd, as last counted
+	settledAt time.Time // no later than the leases were given their time
 
 	apiservers sync.Map // has the ID of each lease that one of Kubernetes' objects has had
 }
@@ -59,7 +59,7 @@ func Import(ctx context.Context, o Options) error {
 			return err
 		}
 	}
-	if err := m.checkNoneLeftOut(ctx, o.Empty); err != nil {
+	if err := m.checkNoneLeftOut(ctx); err != nil {
 		return err
 	}
 	if err := m.checkLeases(ctx); err != nil {
@@ -77,12 +77,7 @@ func Import(ctx context.Context, o Options) error {
 	if err != nil {
 		return err
 	}
-	m.watching = true
-	if err := run(ctx, o, m.transfer, m); err != nil || !o.CutOver {
-		return err
-	}
-	m.reportClients(o.Progress)
-	return nil
+	return run(ctx, o, m.transfer, m)
 }
 
 // A survey is how far earlier runs have come.
@@ -155,18 +150,22 @@ func (m *importer) finishEarlierRun(ctx context.Context, o Options, found survey
 		return err
 	}
 	if found.loading > 0 {
+		if err := m.checkMembers(ctx); err != nil {
+			return err
+		}
 		if err := m.settle(ctx); err != nil { // the closed shards' leases have been running down
+			return err
+		}
+		if err := m.awaitStop(ctx, cutover); err != nil {
 			return err
 		}
 		if err := m.openAt(ctx, cutover); err != nil {
 			return err
 		}
+		fmt.Fprintln(o.Progress, "The import is complete. Point the clients at the target now.")
+		return nil
 	}
-	fmt.Fprintln(o.Progress, "The import is complete.")
-	m.countClients(ctx)
-	if remain := m.reportClients(o.Progress); remain && !o.CutOver {
-		return errors.New("clients may still be using etcd")
-	}
+	fmt.Fprintln(o.Progress, "The import is complete. Stop etcd, which gives old answers to any client that still reaches it.")
 	return nil
 }
 
@@ -191,13 +190,18 @@ func (m *importer) checkUnchanged(ctx context.Context, cutover handover) (handov
 // committed is false, since a run that finds a shard open has no cutover to make.
 func (m *importer) committed() bool { return false }
 
-func (m *importer) open(ctx context.Context) error {
-	m.standBy.dismiss()
+// copied returns where the copy of each etcd stands.
+func (m *importer) copied() handover {
 	cutover := handover{Etcds: m.name}
 	for _, e := range m.etcds.all {
 		cutover.Revisions = append(cutover.Revisions, m.Copied(e))
 	}
-	return m.openAt(ctx, cutover)
+	return cutover
+}
+
+func (m *importer) open(ctx context.Context) error {
+	m.standBy.dismiss()
+	return m.openAt(ctx, m.copied())
 }
 
 // openAt opens each shard one revision past its etcd's last. A watch may start
@@ -210,8 +214,8 @@ func (m *importer) openAt(ctx context.Context, cutover handover) error {
 	err := all(m.shards.all, func(s *shard) error {
 		return s.Step(ctx, shardapi.Step{Op: shardapi.OpEndLoad, Outcome: cutover.String(), Body: codec.AppendInt(nil, revisions[s])})
 	})
-	if err == nil {
-		_, err = m.checkUnchanged(ctx, cutover)
+	if err != nil {
+		return fmt.Errorf("start etcd, which stays fenced, before you repeat the command: %w", err)
 	}
-	return err
+	return nil
 }

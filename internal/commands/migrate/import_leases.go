@@ -15,7 +15,7 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// timeToMove is how long after the cutover a keep-alive that etcd confirms is still honoured.
+// timeToMove is how long etcd may run on, and confirm keep-alives, once the leases have been given their time.
 const timeToMove = time.Minute
 
 // keeper returns the shard that times an etcd's leases. They span shards, as on the unified port,
@@ -87,13 +87,14 @@ func (m *importer) settle(ctx context.Context) error {
 	if err := m.checkLeases(ctx); err != nil {
 		return err
 	}
-	m.countClients(ctx)
+	m.settledAt = time.Now()
 	loads, lasting := map[*shard][]shardapi.LoadedLease{}, map[livecopy.LeaseUse]bool{}
 	split := map[*shard][]shardapi.LoadedLease{} // an earlier release's run gave each shard of an override a lease of its own
 	for i, e := range m.etcds.all {
+		renewers := e.mayHaveRenewers(ctx, m.options.Etcds)
 		leases, err := e.timedLeases(ctx, func(id int64) bool {
 			_, unrenewed := m.apiservers.Load(id)
-			return !unrenewed || m.left[i].mayRenew()
+			return !unrenewed || renewers
 		})
 		if err != nil {
 			return err
@@ -162,7 +163,7 @@ func (m *importer) targetsOf(e *etcd) (targets []*shard) {
 
 // timedLeases returns a fenced etcd's leases with the time that each must be given. No fence stops
 // keep-alives, which do not pass through etcd's log. So if a client may renew it, a lease has to
-// outlast any renewal that etcd confirms before they have moved.
+// outlast any renewal that etcd confirms before it is stopped.
 func (e *etcd) timedLeases(ctx context.Context, mayRenew func(id int64) bool) (leases []shardapi.LoadedLease, err error) {
 	listed, err := e.currentLeases(ctx)
 	if err != nil {

@@ -5,10 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
-	"net/url"
 	"os/exec"
-	"strings"
 	"syscall"
 	"time"
 
@@ -92,28 +89,18 @@ func StandBy(ctx context.Context, config Etcds, alarm uint64, input io.Reader, r
 
 // awaitMember returns once a member can hold no old request: for lateFor it has been either in touch with its leader, or not running.
 func awaitMember(ctx context.Context, config Etcds, member string) error {
-	address, err := url.Parse(member)
-	if err != nil {
-		return err
-	}
-	network, at := "tcp", address.Host
-	if strings.HasPrefix(address.Scheme, "unix") {
-		network, at = "unix", address.Host+address.Path
-	}
 	e, err := dial([]string{member}, config.TLS)
 	if err != nil {
 		return err
 	}
 	defer func() { _ = e.Close() }()
 	settled := func() bool {
+		if refusesConnections(ctx, member) {
+			return true
+		}
 		ctx, cancel := context.WithTimeout(ctx, memberLimit)
 		defer cancel()
-		conn, err := new(net.Dialer).DialContext(ctx, network, at)
-		if err != nil {
-			return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)
-		}
-		_ = conn.Close() // nothing was sent
-		_, err = e.Get(ctx, exportMark)
+		_, err := e.Get(ctx, exportMark)
 		return err == nil
 	}
 	for since := time.Now(); time.Since(since) < lateFor && pause.For(ctx, liftEvery); {

@@ -2,6 +2,7 @@ package migrate
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -18,10 +19,10 @@ const reopenGap = 1 << 36
 
 // Reopen lifts the fence that an export has left around a cluster. After a cutover clients
 // may have seen etcd's revisions, so every shard goes past those before any opens.
-func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) error {
+func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store, acceptDataLoss bool) error {
 	shards := connectShards(cluster, store)
 	defer shards.close()
-	if err := shards.openRecovered(ctx); err != nil {
+	if err := shards.endImport(ctx, acceptDataLoss); err != nil {
 		return err
 	}
 	if _, err := shards.exported(ctx); err != nil { // before an import is disturbed
@@ -41,22 +42,23 @@ func Reopen(ctx context.Context, cluster *topology.Cluster, store *trust.Store) 
 	return shards.stepAll(ctx, fenceStep(shardapi.Open))
 }
 
-// openRecovered opens the shards that were recovered from a log before an import's cutover, with the keys that they have.
-// It does nothing while any other is loading, since that import is unfinished.
-func (s *shardSide) openRecovered(ctx context.Context) error {
+// endImport opens the shards that an import is loading, with the keys that they have. Only the operator
+// knows whether they were recovered from a log before its cutover, or whether it has yet to cut over.
+func (s *shardSide) endImport(ctx context.Context, acceptDataLoss bool) error {
 	var closed []*shard
 	for _, each := range s.all {
-		move, err := each.MoveState(ctx)
-		if err != nil {
+		switch move, err := each.MoveState(ctx); {
+		case err != nil:
 			return err
-		} else if !move.Loading {
-			continue
+		case !move.Loading:
+		case move.Load == livecopy.SplitLoad:
+			return fmt.Errorf("%v is still loading: repeat `keyspace split`", each)
+		case !acceptDataLoss:
+			return fmt.Errorf("%v is still loading, and may lack any of etcd's keys: finish the import with `keyspace import --cut-over`. "+
+				"If that had ended, and the shard has been recovered since, add --accept-data-loss to serve what it has", each)
+		default:
+			closed = append(closed, each)
 		}
-		// A load only counts its batches, and a recovery jumps.
-		if revision, err := each.Revision(ctx); err != nil || revision < reopenGap || move.Load == livecopy.SplitLoad {
-			return err
-		}
-		closed = append(closed, each)
 	}
 	if len(closed) == 0 {
 		return nil

@@ -30,8 +30,8 @@ type Options struct {
 	CutOver bool
 	// Insecure allows a move from a store with TLS to one without.
 	Insecure bool
-	// Empty names the resources of which an import need find no object.
-	Empty []string
+	// ServersOverrides is the apiservers' --etcd-servers-overrides, or "none". An import of Kubernetes' keys needs it.
+	ServersOverrides string
 	// WillRestart has the prefixes whose clients are stopped before an export's etcd is put in their reach, and so remember nothing.
 	WillRestart []string
 	// StandBy returns a command that calls StandBy for an import, with its standard input and output.
@@ -52,6 +52,8 @@ type cutover interface {
 	settle(ctx context.Context) error
 	// dropEndedLeases ends the target's other leases, once the keys have been counted.
 	dropEndedLeases(ctx context.Context) error
+	// retire returns once the source can give no answer that open would make wrong, unless open sees to that itself.
+	retire(ctx context.Context) error
 	// open commits the move. Once it has been tried, the source stays fenced.
 	open(ctx context.Context) error
 }
@@ -66,7 +68,7 @@ func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
 		err = c.check(ctx)
 	}
 	if err == nil && o.CutOver {
-		err = cutOver(ctx, o, t, c, ignoreInterrupt)
+		err = cutOver(ctx, interrupt, o, t, c, ignoreInterrupt)
 	} else if err == nil {
 		fmt.Fprintln(o.Progress, "The source is untouched and still in use. Repeat with --cut-over to finish the move.")
 	}
@@ -76,7 +78,7 @@ func run(interrupt context.Context, o Options, t *transfer, c cutover) error {
 	return err
 }
 
-func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInterrupt func() bool) error {
+func cutOver(ctx, interrupt context.Context, o Options, t *transfer, c cutover, ignoreInterrupt func() bool) error {
 	if err := t.CloseIn(ctx, shortRound); err != nil {
 		return fmt.Errorf("the source was not fenced: %w", err)
 	}
@@ -89,6 +91,9 @@ func cutOver(ctx context.Context, o Options, t *transfer, c cutover, ignoreInter
 	}
 	start := time.Now()
 	keys, err := freeze(ctx, t, c)
+	if err == nil {
+		err = c.retire(interrupt) // ctx ends with the source's watch
+	}
 	// From here on an interrupt would leave no store in service, so it is not obeyed.
 	ctx = context.WithoutCancel(ctx)
 	if err != nil && c.committed() {

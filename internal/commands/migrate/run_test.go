@@ -90,6 +90,7 @@ type script struct {
 
 func (s *script) committed() bool { return s.final }
 
+func (*script) retire(context.Context) error          { return nil }
 func (*script) check(context.Context) error           { return nil }
 func (*script) dropEndedLeases(context.Context) error { return nil }
 

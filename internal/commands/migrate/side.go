@@ -37,7 +37,7 @@ const (
 	exportMark = "keyspace_export_key"
 	// revokesKey stands while that export has had no answer to a revoke.
 	revokesKey = "keyspace_export_revokes"
-	// grantsKey stands while it may have had none to a grant.
+	// grantsKey stands while it has had none to a grant.
 	grantsKey = "keyspace_export_grants"
 )
 

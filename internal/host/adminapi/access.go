@@ -37,7 +37,7 @@ func (s *ShardStatus) judgeAccess(c *topology.Cluster, shard *topology.Shard) {
 	case access.MoveState.Loading && shard.Split != "":
 		s.Obstacle, s.Problem = loading, unfinishedSplit(shard)
 	case access.MoveState.Loading:
-		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over or, if a recovery has undone that, until `keyspace reopen`"
+		s.Obstacle, s.Problem = loading, "it serves no client until `keyspace import` has cut over or, if a recovery has undone that, until `keyspace reopen --accept-data-loss`"
 	case slices.ContainsFunc(fences, wholeShard):
 		s.Obstacle, s.Problem = fenced, exported
 	case len(access.MoveState.Advisories.Alarms()) > 0:
