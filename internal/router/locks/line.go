@@ -50,7 +50,7 @@ func (l line) upTo(p *place) *pb.RangeRequest {
 //   - A call withdraws the key only while its own write is the last, and only if no call can have won before
 //     that write: the write created the key, or the key was seen to be behind another afterwards.
 type place struct {
-	key              []byte
+	key, value       []byte
 	lease            int64
 	created, written int64 // revisions
 	mayWithdraw      bool
@@ -82,7 +82,7 @@ func (c *call) takeTurn(value []byte) (*place, error) {
 }
 
 func (c *call) join(l line, value []byte) (*place, error) {
-	p := &place{lease: c.request.Ints[2]}
+	p := &place{value: value, lease: c.request.Ints[2]}
 	if p.lease == 0 {
 		granted, err := pb.NewLeaseClient(c.conn).LeaseGrant(c.writing(), &pb.LeaseGrantRequest{TTL: ownLeaseTTL})
 		if err != nil {
@@ -125,9 +125,9 @@ func (c *call) awaitFirst(l line, p *place) error {
 	}
 }
 
-// writeAgain wins a place that is first, and that another call has written since this one did.
+// writeAgain wins a place that is first, and that another call has written since this one did. It puts back this call's value.
 func (c *call) writeAgain(p *place) error {
-	done, err := c.kv().Txn(c.writing(), p.ifKept(put(&pb.PutRequest{Key: p.key, IgnoreValue: true, IgnoreLease: true})))
+	done, err := c.kv().Txn(c.writing(), p.ifKept(put(&pb.PutRequest{Key: p.key, Value: p.value, IgnoreLease: true})))
 	if p.mayWithdraw = false; err == nil && !done.Succeeded {
 		return concurrency.ErrSessionExpired
 	}
