@@ -76,6 +76,11 @@ func TestARestoreWithAClockThatIsBehind(t *testing.T) {
 	f.waitUntil("the revisions to move on", func() bool { return writeAgain() == nil })
 
 	restore(unmarked, all) // nothing knows
+	late := f.Dial(nil, f.waitReady().Endpoints...)
+	if got := <-late.Watch(patient(t), leaseKey, clientv3.WithRev(highest+1)); !errors.Is(got.Err(), rpctypes.ErrCompacted) {
+		t.Errorf("a watch from the abandoned history got %v, %v", got.Events, got.Err())
+	}
+	check(t, late.Close())
 	knownbug.Shows(t, "a restore with a clock that is behind issues revisions again", writeAgain())
 
 	write(t, name, regexp.MustCompile(`"taken": ".*"`).ReplaceAllString(manifest, `"taken": "`+tomorrow.Format(time.RFC3339)+`"`))

@@ -14,8 +14,6 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-const revisionsPerEpoch = 1 << 30 // see package state
-
 // keepRevisionsRising has the shard jump if it is found below a revision that it has had. A restore begins
 // by the clock, so with one that is behind, a router that has outlived the old cluster is all that knows better.
 // It saves the first revision that it sees of each epoch, so a restart takes little of that knowledge away.
@@ -25,7 +23,7 @@ func (s *shard) keepRevisionsRising(ctx context.Context, runDir string) {
 	saved, _ := strconv.ParseInt(string(text), 10, 64)
 	for highest := saved; pause.For(ctx, 250*time.Millisecond); {
 		view := s.client.View()
-		if highest = max(highest, view.Revision); highest/revisionsPerEpoch > saved/revisionsPerEpoch {
+		if highest = max(highest, view.Revision); highest/shardapi.RevisionsPerEpoch > saved/shardapi.RevisionsPerEpoch {
 			saved = highest
 			if err := renameio.WriteFile(name, strconv.AppendInt(nil, saved, 10), 0o600); err != nil {
 				s.router.log.Warn("the shard's revision could not be saved", "shard", s.Name, "error", err)

@@ -31,3 +31,14 @@ The hour is there because revisions begin when a shard first has a leader, which
 so it begins where that would, and the earlier restore's clock may have been any amount ahead.
 
 **Test.** `TestARestoreWithAClockThatIsBehind` has a restore for each witness alone, and one with none, as a known bug.
+
+## The silent part
+
+With no witness, a client that resumed its watch at an old revision was taken to watch the future, and heard nothing for ever. That client is itself a witness.
+A shard that has been restored or recovered now answers "compacted" to a watch that starts over half an epoch ahead, and the client lists again.
+
+- **Half an epoch,** since a history that began one epoch later is less than a whole one ahead once the shard has taken more writes than it had.
+- **Not in a shard that was never restored.** It has replaced no history, and etcd lets such a watch wait.
+- **Rejected: jumping past that revision,** as for a router's. Any client could then use up a shard's revisions, and end every watch, with one request.
+
+The numbers still go back, as proved above, and a restore into the very same epoch is not noticed. `TestAWatchFromALaterEpochIsCompacted` and the last restore of the test above check the watch.

@@ -317,7 +317,7 @@ func (s *Store) restartAt(revision int64) {
 // 1<<epochShift for each unit by which the two differ. With Unix seconds for
 // epochs, that is a billion writes a second.
 const (
-	epochShift       = 30
+	epochShift       = shardapi.EpochShift
 	maxEpoch         = 1 << 32
 	maxStartRevision = maxEpoch << epochShift // of an epoch or a load
 	maxRevision      = 3 << 61                // beyond any that epochs and writes can reach

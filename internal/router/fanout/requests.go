@@ -163,10 +163,20 @@ func (s *stream) create(r *request, reply response) {
 		s.endAsCompacted(w, compacted)
 		return
 	}
+	if isOfLaterEpoch(w.start, r.barrier.revision) {
+		s.endAsCompacted(w, max(r.barrier.compacted, 1))
+		return
+	}
 	if w.notify {
 		s.scheduleNotices(w.hub)
 	}
 	s.deliver(w)
+}
+
+// isOfLaterEpoch reports whether a watch may come from a history that a restore with a slow clock has replaced, and so
+// would wait for ever. One epoch ahead is a little less than RevisionsPerEpoch once the shard has taken writes.
+func isOfLaterEpoch(start, revision int64) bool {
+	return revision >= shardapi.RevisionsPerEpoch && start-revision > shardapi.RevisionsPerEpoch/2
 }
 
 // mayBeOfProxy knows the options of every watch by etcd's grpc-proxy. It passes on no end of a watch but a
