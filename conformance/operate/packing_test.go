@@ -10,6 +10,7 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/host/adminapi"
 )
 
 // Packed values are whole after a split, and in a backup that is restored with stripes.
@@ -55,4 +56,39 @@ func TestPackedValuesSurviveASplitAndARestore(t *testing.T) {
 	expectAll(c)
 	t.Log(run(t, c, "status", "--dir", c.Dir))
 	expectAll(harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2}, default]", Args: []string{"--restore", backup}}))
+}
+
+func TestABackupKeepsNoTextOfDeletedValues(t *testing.T) {
+	t.Parallel()
+	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6" // with no repeat in it, so that a compressed file shows it
+	settings := strings.Repeat("the same line of settings as in every other, ", 20)
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 1, history: 2s}]"})
+	client, written := c.Client(""), 0
+	c.WaitFor("a dictionary", func(adminapi.Status) bool {
+		for range 64 {
+			written++
+			put(t, client, fmt.Sprint("/gone/", written), settings+"password="+secret+" "+settings)
+		}
+		return strings.Contains(c.Log("default-1"), "learned a dictionary")
+	})
+	var backup string
+	backupHasSecret := func() bool {
+		put(t, client, "/kept", settings)
+		backup = filepath.Join(t.TempDir(), "backup")
+		run(t, c, "backup", backup, "--dir", c.Dir)
+		return strings.Contains(read(t, filepath.Join(backup, "default.state")), secret)
+	}
+	if !backupHasSecret() {
+		t.Fatal("a backup of the live values does not show their text")
+	}
+	_, err := client.Delete(patient(t), "/gone/", clientv3.WithPrefix())
+	check(t, err)
+	c.WaitFor("a backup without their text", func(adminapi.Status) bool { return !backupHasSecret() })
+
+	restored := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--restore", backup}}).Client("")
+	put(t, restored, "/new", settings+secret)
+	all, err := restored.Get(patient(t), "/", clientv3.WithPrefix())
+	if check(t, err); len(all.Kvs) != 2 || string(all.Kvs[0].Value) != settings || string(all.Kvs[1].Value) != settings+secret {
+		t.Errorf("the restored cluster has %v", all.Kvs)
+	}
 }

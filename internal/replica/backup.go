@@ -90,10 +90,17 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	if revision > 0 && !snapshot.Covers(revision) {
 		return fmt.Errorf("this replica no longer holds revision %d", revision)
 	}
+	tooSlow := func() bool { return c.pinsTooMuch(snapshot.stats) }
+	if r.FormValue("leases") == "" {
+		if err := snapshot.TrimDictionaries(keepWaiting(w, tooSlow)); err != nil {
+			c.Log.Warn("could not prepare the state for a backup", "error", err)
+			panic(http.ErrAbortHandler)
+		}
+	}
 	if err := json.NewEncoder(w).Encode(Summarize(snapshot.stats)); err != nil {
 		return err
 	}
-	compressed := s2.NewWriter(impatientWriter{w, func() bool { return c.pinsTooMuch(snapshot.stats) }}, s2.WriterConcurrency(1))
+	compressed := s2.NewWriter(impatientWriter{w, tooSlow}, s2.WriterConcurrency(1))
 	_, err = snapshot.WriteTo(compressed)
 	if err = cmp.Or(err, compressed.Close()); err != nil {
 		if r.FormValue("leases") == "" { // a caller that wants only those hangs up once it has them
@@ -102,6 +109,22 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil
+}
+
+// keepWaiting returns a function that sends a space each second, ahead of the summary, so that the caller does not take the replica for dead.
+func keepWaiting(w http.ResponseWriter, tooSlow func() bool) func() error {
+	sent := time.Now()
+	return func() error {
+		if tooSlow() {
+			return errSlowBackup
+		}
+		if time.Since(sent) < time.Second {
+			return nil
+		}
+		sent = time.Now()
+		_, err := w.Write([]byte{' '})
+		return cmp.Or(err, http.NewResponseController(w).Flush())
+	}
 }
 
 // pinsTooMuch reports whether history has grown past its ceiling by its whole share, since a snapshot began.

@@ -29,3 +29,19 @@ configuration digests that no other pod had, which stand in for secrets.
    - For memory and snapshots, replicas would have to agree through the log on when to do it, rewrite every header beside readers that hold no lock, and repeat it after deletes.
 
 **Tests.** `TestADictionaryKeepsNothingThatOneValueAloneSays`. `TestADictionaryKeepsNothingThatAFewValuesSay` shows the rest, as a known bug.
+
+## Backups
+
+The second attempt is now built for backups (`packing/trim.go`, `state/trim.go`). The replica first reads every version, and then writes each dictionary with zeros for the text that none takes, and each value with the new ID.
+A dictionary that no value uses is left out. No format changes.
+
+- **A stripe's held entries need no new IDs,** against the guess above. A restore takes a stripe's keys at the ordering group's revision, and runs none of them.
+- **The command gives up after 15 s of silence,** which that pass could take in a large shard. So the replica sends a space each second, ahead of the summary.
+- **Rejected, on paper: one pass, with the trimmed dictionaries at the end under their old IDs.** Two stripes, or two backups, would give one ID to different texts, and routers cache by ID.
+
+**Cost.** With 50,000 made-up values of 5 KB, the pass took 1.1 µs a value in each of three runs, and writing them to nowhere took 0.13 to 0.22 µs. The machine was busy, so that is only indicative. Recorded pods took 9 µs above.
+The replica keeps its history for that much longer.
+
+**Still open** for the replicas' memory, snapshots and logs, for the reasons above. A snapshot cannot be trimmed alone, since the entries after it name the open dictionaries and may take any of their text.
+
+**Tests.** `TestABackupKeepsNoTextOfDeletedValues`, `TestABackupHasOnlyTheTextThatItsValuesTake`, and the end of `TestPackingChangesNoAnswer`.

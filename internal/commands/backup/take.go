@@ -169,6 +169,10 @@ func (s *Shard) download(ctx context.Context, client *adminapi.Client, source *t
 	}
 	defer func() { _ = body.Close() }()
 	stream := bufio.NewReader(body)
+	for first, err := stream.Peek(1); err == nil && first[0] == ' '; first, err = stream.Peek(1) { // while the replica prepares
+		_, _ = stream.Discard(1) // it is in the buffer
+		silence.Reset(maxSilence)
+	}
 	summary, err := stream.ReadSlice('\n')
 	if err == nil {
 		err = json.Unmarshal(summary, &s.StateSummary)

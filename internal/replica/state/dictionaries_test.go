@@ -103,6 +103,11 @@ func TestPackingChangesNoAnswer(t *testing.T) {
 				op, body := randomRead(r)
 				same(t, fmt.Sprint("read ", op), answer(packs.readUnpacking(all[r.IntN(len(all)):], op, body)), answer(plain.Read(op, body, nil)))
 			}
+			packs.restore(packs.backUp())
+			for range 100 {
+				op, body := randomRead(r)
+				same(t, fmt.Sprint("from a backup, read ", op), answer(packs.readUnpacking(all, op, body)), answer(plain.Read(op, body, nil)))
+			}
 			if packedValues < 50 {
 				t.Errorf("only %d values were packed", packedValues)
 			}

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"encoding/binary"
 	"io"
 	"maps"
@@ -94,6 +95,7 @@ type Snapshot struct {
 	seals              map[int64]int64
 	audited            []string
 	open, dictionaries packing.Set
+	trimmed            packing.Trimmed // nil unless TrimDictionaries was called
 	striping           striping
 	sure               bool // to become complete
 	release            sync.Once
@@ -199,22 +201,25 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	}
 }
 
-func (p *Snapshot) writeVersions(out *blockWriter) {
+// eachVersion calls between now and then, with no lock held, and ends at its error. visit returns how many bytes' work it did.
+func (p *Snapshot) eachVersion(visit func(v *mvcc.Version, rank int64) int, between func() error) (err error) {
 	s := p.store
 	var reader mvcc.Reader
+	h := hold{store: s}
 	stopIfUseless := func() {
-		if s.closed && out.err == nil {
-			out.err = ErrClosed
+		if s.closed && err == nil {
+			err = ErrClosed
 		}
-		if out.err != nil {
+		if err != nil {
 			reader.Stop()
 		}
 	}
-	h := hold{store: s}
 	reader.Detach = h.detach
 	reader.Pause = func() {
 		h.release()
-		out.flushIfFull()
+		if err == nil {
+			err = between()
+		}
 		h.take()
 		stopIfUseless()
 	}
@@ -222,16 +227,33 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 	defer h.release()
 	reader.Reset(s.db)
 	stopIfUseless()
-	written := slices.Clone(p.open)
-	reader.Dump(p.heldFrom, p.revision, func(v *mvcc.Version, rank int64) {
-		if id, _ := packing.Header(v.Value()); v.Packed() && written.Find(id) == nil {
+	reader.Dump(p.heldFrom, p.revision, func(v *mvcc.Version, rank int64) { reader.Copied(visit(v, rank)) })
+	return err
+}
+
+func (p *Snapshot) writeVersions(out *blockWriter) {
+	written, renamed := slices.Clone(p.open), []byte(nil)
+	err := p.eachVersion(func(v *mvcc.Version, rank int64) int {
+		value, copied := v.Value(), int(v.Size())
+		if id, _ := packing.Header(value); v.Packed() {
 			d := p.dictionaries.Find(id)
-			out.block, written = codec.AppendBytes(append(out.block, dictionaryRecord), d.Bytes()), append(written, d)
-			reader.Copied(len(d.Bytes()))
+			if p.trimmed != nil {
+				d = p.trimmed[id]
+				renamed = packing.AppendRenamed(renamed[:0], value, d.ID())
+				value = renamed
+			}
+			if written.Find(d.ID()) == nil {
+				out.block, written = codec.AppendBytes(append(out.block, dictionaryRecord), d.Bytes()), append(written, d)
+				copied += len(d.Bytes())
+			}
 		}
-		out.block = appendVersion(out.block, v, rank, v.Value(), v.Packed())
-		reader.Copied(int(v.Size()))
+		out.block = appendVersion(out.block, v, rank, value, v.Packed())
+		return copied
+	}, func() error {
+		out.flushIfFull()
+		return out.err
 	})
+	out.err = cmp.Or(out.err, err)
 }
 
 func appendVersion(b []byte, v *mvcc.Version, rank int64, value []byte, packed bool) []byte {

@@ -21,6 +21,29 @@ func TestADictionaryKeepsNothingThatOneValueAloneSays(t *testing.T) {
 	}
 }
 
+func TestATrimmedDictionaryUnpacksTheKeptValuesAndLacksTheOthers(t *testing.T) {
+	samples := objectsLike(1, 200)
+	samples[1].Value = samples[0].Value
+	whole, secret := Learn(samples), uidPattern.Find(samples[0].Value)[8:24]
+	trimmer, packed := NewTrimmer(Set{whole}), map[int][]byte{}
+	for i := 2; i < len(samples); i++ {
+		packed[i], _ = whole.Pack(nil, samples[i].Key, samples[i].Value)
+		if err := trimmer.Keep(samples[i].Key, packed[i]); err != nil {
+			t.Fatal(err)
+		}
+	}
+	trimmed := trimmer.Trimmed()[whole.ID()]
+	if !bytes.Contains(whole.Bytes(), secret) || bytes.Contains(trimmed.Bytes(), secret) {
+		t.Error("want the deleted values' field in the whole dictionary alone")
+	}
+	for i, value := range packed {
+		got, err := Set{trimmed}.Unpack(nil, samples[i].Key, AppendRenamed(nil, value, trimmed.ID()))
+		if err != nil || !bytes.Equal(got, samples[i].Value) {
+			t.Fatalf("value %d unpacks to %q, %v", i, got, err)
+		}
+	}
+}
+
 func TestADictionaryKeepsNothingThatAFewValuesSay(t *testing.T) {
 	samples := objectsLike(1, 200)
 	samples[1].Value = samples[0].Value

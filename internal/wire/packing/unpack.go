@@ -3,7 +3,10 @@ package packing
 import "slices"
 
 // Unpack appends the value that was packed under key. It returns ErrCorrupt, and b, if it needs a dictionary that the set lacks.
-func (s Set) Unpack(b, key, packed []byte) ([]byte, error) {
+func (s Set) Unpack(b, key, packed []byte) ([]byte, error) { return s.unpack(b, key, packed, nil) }
+
+// unpack also copies what it takes of the dictionary's text to the same place in taken, unless that is nil.
+func (s Set) unpack(b, key, packed, taken []byte) ([]byte, error) {
 	id, size, rest := cutHeader(packed)
 	count, rest := cutNumber(rest)
 	d := s.Find(id)
@@ -13,14 +16,14 @@ func (s Set) Unpack(b, key, packed []byte) ([]byte, error) {
 	grown := slices.Grow(b, size)[:len(b)+size]
 	value := grown[len(b):]
 	steps, ok := d.code.decode(value[size-count:], rest)
-	if !ok || !d.follow(steps, key, value, size-count) {
+	if !ok || !d.follow(steps, key, value, taken, size-count) {
 		return b, ErrCorrupt
 	}
 	return grown, nil
 }
 
 // follow fills value, at whose end the literals wait from literalAt on.
-func (d *Dictionary) follow(steps, key, value []byte, literalAt int) bool {
+func (d *Dictionary) follow(steps, key, value, taken []byte, literalAt int) bool {
 	at, diagonal := 0, 0
 	for len(steps) >= 2 {
 		source, count, length := steps[0]>>6, int(steps[0]&manyLiterals), int(steps[1])
@@ -55,6 +58,9 @@ func (d *Dictionary) follow(steps, key, value []byte, literalAt int) bool {
 			return false
 		}
 		at += copy(value[at:], d.text[from:from+length])
+		if taken != nil {
+			copy(taken[from:], d.text[from:from+length])
+		}
 	}
 	return len(steps) == 0 && at == literalAt
 }
