@@ -66,6 +66,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [simulation](simulation.md): A deterministic simulation runs the real code.
 - [log-format](log-format.md): Every sector of the log stands alone.
 - [distrusting-restarted-disks](distrusting-restarted-disks.md): A restarted disk does not vote until it is proven.
+- [a-verdict-in-the-log](a-verdict-in-the-log.md): A replica that differs, and that no majority backs, serves nothing.
 - [sealing-a-disk](sealing-a-disk.md): A clean stop seals a disk, so a reboot does not need every machine.
 - [one-name-for-each-history](one-name-for-each-history.md): Each lineage has a name, and only a majority overrules one.
 - [failover-and-stalled-leaders](failover-and-stalled-leaders.md): Elections run on our own timers, and leaders are judged against their followers.
@@ -99,6 +100,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 
 - [supervising-processes](supervising-processes.md): A supervisor looks after processes that anyone may start.
 - [stable-placement](stable-placement.md): Placement is computed, and stays put.
+- [a-cluster-version](a-cluster-version.md): Each build speaks two versions, and a group's log says which is in force.
 - [changing-a-running-cluster](changing-a-running-cluster.md): Moves and restarts are commands that can be interrupted and repeated.
 - [a-change-says-what-it-will-do](a-change-says-what-it-will-do.md): No change causes an outage unawares.
 - [a-new-shard-later](a-new-shard-later.md): A prefix moves into a new shard while it serves.

@@ -61,7 +61,7 @@ func rootCommand() *cobra.Command {
 		moveReplicaCommand(),
 		drainCommand(),
 		replaceMachineCommand(),
-		restartCommand(),
+		restartCommand(), finalizeCommand(),
 		importCommand(),
 		exportCommand(),
 		reopenCommand(),

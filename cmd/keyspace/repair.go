@@ -92,6 +92,7 @@ func openRecovered(cmd *cobra.Command, client *adminapi.Client, shard *topology.
 
 func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "check [SHARD...]", Short: "Compare the replicas' hashes, and name any that differs"}
+	trusted := cmd.Flags().String("trust", "", "take this `replica` to be right, in a shard that has stopped because no majority agrees")
 	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
 		shards, err := namedShards(client.Cluster, args)
 		if err != nil {
@@ -100,7 +101,14 @@ func checkCommand() *cobra.Command {
 		if err := client.CheckPlaces(cmd.Context(), replicasOf(args)); err != nil {
 			return err
 		}
-		return repair.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
+		if *trusted == "" {
+			return repair.Check(cmd.Context(), client, shards, cmd.OutOrStdout())
+		}
+		r := client.Cluster.Replica(*trusted)
+		if r == nil || !slices.Contains(shards, r.Shard) {
+			return fmt.Errorf("--trust: the shards to check have no replica %q", *trusted)
+		}
+		return repair.Trust(cmd.Context(), client, r, cmd.OutOrStdout())
 	})
 }
 

@@ -447,7 +447,7 @@ func TestMachinesAreRestored(t *testing.T) {
 }
 
 func TestMachinesAreUpgraded(t *testing.T) {
-	y := newYard(t, harness.Release(t, harness.SecondRelease), "[{name: leases, replicas: 5}, events]")
+	y := newYard(t, harness.Release(t, harness.LastRelease), "[{name: leases, replicas: 5}, events]")
 	y.load("leases", "/registry/leases/", workload.Options{})
 	y.load("events", "/registry/events/", workload.Options{})
 	time.Sleep(10 * time.Second)

@@ -11,6 +11,8 @@ import (
 const (
 	FirstRelease  = "640632b"
 	SecondRelease = "29af93a"
+	ThirdRelease  = "1b3e25a"
+	LastRelease   = "5fccd61"
 )
 
 // Release returns the program of an earlier release, built from the repository's history.

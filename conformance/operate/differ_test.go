@@ -1,12 +1,17 @@
 package operate
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -34,21 +39,32 @@ func foundDiffering(t *testing.T, c *harness.Cluster, values []string, odd ...st
 }
 
 func foundWithValues(t *testing.T, c *harness.Cluster, odd map[string][]string) {
-	replicas := harness.Shard(c.Status(), "default").Replicas
-	c.Stop()
-	layout, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
-	check(t, err)
-	for _, r := range replicas {
-		store := replica.EmptyState(layout.Default())
-		values := odd[r.ID]
+	foundEach(t, c, func(id string, store *state.Store) {
+		values := odd[id]
 		if values == nil {
 			values = []string{"right", "right"}
 		}
 		for _, value := range values {
-			body, err := proto.Marshal(&pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
-			check(t, err)
-			check(t, store.Apply(state.EncodeEntry(0, shardapi.Command{Op: shardapi.OpPut, Body: body}.Append(nil)), func(int, shardapi.Reply) {}))
+			applyTo(t, store, shardapi.OpPut, &pb.PutRequest{Key: []byte("key"), Value: []byte(value)})
 		}
+	})
+}
+
+func applyTo(t *testing.T, store *state.Store, op shardapi.Op, request proto.Message) {
+	body, err := proto.Marshal(request)
+	check(t, err)
+	check(t, store.Apply(state.EncodeEntry(0, shardapi.Command{Op: op, Body: body}.Append(nil)), func(int, shardapi.Reply) {}))
+}
+
+// foundEach restarts a cluster's default shard with the state that fill gives each replica.
+func foundEach(t *testing.T, c *harness.Cluster, fill func(id string, store *state.Store)) {
+	replicas := harness.Shard(c.Status(), "default").AllReplicas()
+	c.Stop()
+	layout, err := topology.Load(filepath.Join(c.Dir, "cluster.yaml"))
+	check(t, err)
+	for _, r := range replicas {
+		store := replica.EmptyState(layout.Replica(r.ID).Shard)
+		fill(r.ID, store)
 		snapshot := store.Snapshot()
 		check(t, os.RemoveAll(r.DataDir))
 		check(t, replica.FoundFrom(layout, r.ID, r.DataDir, 0, func(w io.Writer) error {
@@ -100,11 +116,7 @@ func TestAReplicaThatDiffersIsRebuiltUnderLoad(t *testing.T) {
 			finish := counters(t, client)
 			run(t, c, "move-leader", leader, "--dir", c.Dir)
 			refused(t, c, odd+" has set its files aside", "check", "default", "--dir", c.Dir)
-			c.WaitFor("the replicas to agree", func(adminapi.Status) bool {
-				_, err := c.Run("check", "default", "--dir", c.Dir)
-				return err == nil
-			})
-			c.WaitReady()
+			awaitAgreement(c)
 			run(t, c, "move-leader", odd, "--dir", c.Dir)
 			if got := valueAt(t, client, 2); got != "right" {
 				t.Errorf("the key was %q", got)
@@ -127,20 +139,163 @@ func TestAReplicaThatDiffersAnswersNoClient(t *testing.T) {
 	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
 }
 
-// The third replica's history differs too, so that no majority has the odd one rebuilt before the swap.
-func TestAWrongValueDecidesNoSwap(t *testing.T) {
-	t.Parallel()
-	const odd = "default-1" // the best leader
-	c := harness.Start(t, harness.Options{Config: small})
-	foundWithValues(t, c, map[string][]string{odd: wrongNow, "default-3": wrongBefore})
-	run(t, c, "move-leader", odd, "--dir", c.Dir)
-	swap, err := c.Client("").Txn(patient(t)).If(clientv3.Compare(clientv3.Value("key"), "=", "right")).Then(clientv3.OpPut("other", "")).Commit()
-	check(t, err)
-	var wrong error
-	if !swap.Succeeded {
-		wrong = fmt.Errorf("%s answered by its own value", odd)
+// expectNoAnswer requires that the default shard answers no kind of request.
+func expectNoAnswer(t *testing.T, client *clientv3.Client, keys ...string) {
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	for _, key := range keys {
+		for kind, op := range map[string]clientv3.Op{
+			"a put": clientv3.OpPut(key, "late"), "a get": clientv3.OpGet(key), "a serializable get": clientv3.OpGet(key, clientv3.WithSerializable()),
+		} {
+			asking.Go(func() {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				defer cancel()
+				if _, err := client.Do(ctx, op); err == nil {
+					t.Errorf("%s of %s was answered", kind, key)
+				}
+			})
+		}
 	}
-	knownbug.MayShow(t, "a replica that differs serves until it is compared", wrong) // unless it has lost the lead
+}
+
+func awaitAgreement(c *harness.Cluster) {
+	c.WaitFor("the replicas to agree", func(adminapi.Status) bool {
+		_, err := c.Run("check", "default", "--dir", c.Dir)
+		return err == nil
+	})
+	c.WaitReady()
+}
+
+// Each replica has had another history.
+func TestAShardWithNoMajorityAnswersNobodyUntilAnOperatorChooses(t *testing.T) {
+	t.Parallel()
+	const odd, sound = "default-1", "default-2" // the first is the best leader
+	c := harness.Start(t, harness.Options{Config: small})
+	foundWithValues(t, c, map[string][]string{odd: wrongBefore, "default-3": {"worse", "right"}})
+	client := c.Client("")
+	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
+	c.Kill(odd)
+	c.WaitFor("every replica to serve nothing, also after a restart", func(s adminapi.Status) bool { return suspended(s) == 3 })
+	expectNoAnswer(t, client, "key")
+
+	run(t, c, "check", "--trust", sound, "--dir", c.Dir)
+	if got := valueAt(t, client, 2); got != "right" {
+		t.Errorf("the key was %q", got)
+	}
+	awaitAgreement(c)
+	run(t, c, "move-leader", odd, "--dir", c.Dir)
+	if got := valueAt(t, client, 2); got != "right" {
+		t.Errorf("after its rebuilding, %s says that the key was %q", odd, got)
+	}
+}
+
+func suspended(s adminapi.Status) (n int) {
+	for _, r := range harness.Shard(s, "default").AllReplicas() {
+		if strings.Contains(r.Problem, "no majority backs") {
+			n++
+		}
+	}
+	return n
+}
+
+func TestOneReplicaAgainstOneAnswersNobodyUntilTheThirdIsBack(t *testing.T) {
+	t.Parallel()
+	const odd, away = "default-1", "default-3"
+	c := harness.Start(t, harness.Options{Config: small, Args: []string{"--no-restart"}})
+	foundDiffering(t, c, wrongBefore, odd)
+	client, argv := c.Client(""), harness.Find(c.WaitReady(), away).Argv
+	c.Kill(away)
+	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
+	c.WaitFor("both to serve nothing", func(s adminapi.Status) bool { return suspended(s) == 2 })
+	expectNoAnswer(t, client, "key")
+
+	c.Spawn(argv...)
+	c.WaitFor("the shard to serve unasked", func(s adminapi.Status) bool { return harness.Shard(s, "default").Committing })
+	if got := valueAt(t, client, 2); got != "right" {
+		t.Errorf("the key was %q", got)
+	}
+}
+
+func TestAnOutvotedReplicaServesNothingWhileItCannotBeRebuilt(t *testing.T) {
+	t.Parallel()
+	const odd, away = "default-1", "default-5"
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n", Args: []string{"--no-restart"}})
+	foundDiffering(t, c, wrongBefore, odd)
+	run(t, c, "move-leader", odd, "--dir", c.Dir)
+	c.Kill(away)
+	refused(t, c, "differing from the rest of default: "+odd, "check", "default", "--dir", c.Dir)
+	for range 3 {
+		_, _ = c.Run("move-leader", odd, "--dir", c.Dir) // it hands leadership back
+		if got := valueAt(t, c.Client(""), 2); got != "right" {
+			t.Fatalf("the key was %q", got)
+		}
+	}
+}
+
+func TestCheckComparesMoreThanKeys(t *testing.T) {
+	t.Parallel()
+	const striped = "shards: [{name: default, stripes: 2}]\n"
+	grant := func(t *testing.T, s *state.Store) {
+		applyTo(t, s, shardapi.OpLeaseGrant, &pb.LeaseGrantRequest{ID: 7, TTL: 3600})
+	}
+	for name, test := range map[string]struct {
+		config string
+		odd    int // of the shard's AllReplicas
+		spoil  func(*testing.T, *state.Store)
+	}{
+		"a lease":                      {small, 1, grant},
+		"a lease of a stripe":          {striped, 1, grant},
+		"a lease of an ordering group": {striped, 7, grant},
+		"a follower that is ahead": {small, 2, func(t *testing.T, s *state.Store) {
+			applyTo(t, s, shardapi.OpPut, &pb.PutRequest{Key: []byte("key")})
+			applyTo(t, s, shardapi.OpDeleteRange, &pb.DeleteRangeRequest{Key: []byte("key")})
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := harness.Start(t, harness.Options{Config: test.config})
+			odd := harness.Shard(c.Status(), "default").AllReplicas()[test.odd].ID
+			foundEach(t, c, func(id string, store *state.Store) {
+				if id == odd {
+					test.spoil(t, store)
+				}
+			})
+			refused(t, c, odd+" has set its files aside", "check", "default", "--dir", c.Dir)
+			awaitAgreement(c)
+		})
+	}
+}
+
+// A stripe runs no entry without its ordering group, which excludes one that routers cannot reach.
+func TestAStripeThatServesNothingStillTakesAVerdict(t *testing.T) {
+	t.Parallel()
+	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, stripes: 2}]\n"})
+	stripe := harness.Shard(c.Status(), "default").Replicas[:3]
+	foundEach(t, c, func(id string, store *state.Store) {
+		if i := slices.IndexFunc(stripe, func(r adminapi.ReplicaStatus) bool { return r.ID == id }); i > 0 {
+			applyTo(t, store, shardapi.OpLeaseGrant, &pb.LeaseGrantRequest{ID: int64(i), TTL: 3600})
+		}
+	})
+	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
+	client, keys := c.Client(""), strings.Split("abcdefgh", "")
+	var answered atomic.Int64
+	var asking sync.WaitGroup
+	for _, key := range keys {
+		asking.Go(func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+			defer cancel()
+			if _, err := client.Get(ctx, key); err == nil {
+				answered.Add(1)
+			}
+		})
+	}
+	if asking.Wait(); int(answered.Load()) == len(keys) {
+		t.Error("both stripes answer")
+	}
+	run(t, c, "check", "--trust", stripe[0].ID, "--dir", c.Dir)
+	awaitAgreement(c)
+	for _, key := range keys {
+		put(t, client, key, "saved")
+	}
 }
 
 // A leader that differs passes that on with a snapshot. A follower that rebuilt before it would only copy it again.
@@ -167,7 +322,7 @@ func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
 	c.WaitReady()
 	// It has copied the odd one, unless that has lost the lead. Then the odd one is left alone against a copy and its source.
 	refused(t, c, "nothing is rebuilt", "check", "default", "--dir", c.Dir)
-	if out, _ := c.Run("status", "--dir", c.Dir); !strings.Contains(out, "may be copies of each other") {
+	if out, _ := c.Run("status", "--dir", c.Dir); !strings.Contains(out, "no majority backs") {
 		t.Errorf("status says:\n%s", out)
 	}
 	if strings.Contains(c.Log(sound), "not like those of a majority") {

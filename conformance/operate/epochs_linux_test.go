@@ -294,8 +294,12 @@ func TestAnUpgradeTakesNoRecoveryForARestore(t *testing.T) {
 			f.waitUntil("default to commit", func() bool { return harness.Shard(f.statusOn("b"), "default").Committing })
 
 			f.install(this, all...)
+			f.stopEach(all)
+			start(all)
 			f.Executable = this
-			f.change("restart", "--together")
+			f.waitUntil("every shard to commit again", func() bool {
+				return !slices.ContainsFunc(f.statusOn("b").Shards, func(s adminapi.ShardStatus) bool { return !s.Committing })
+			})
 			f.change("move-replica", "default-1", "d")
 			expect(t, client, "key", "saved")
 		})

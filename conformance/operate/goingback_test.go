@@ -14,7 +14,7 @@ import (
 
 func TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{harness.FirstRelease, harness.SecondRelease} {
+	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.LastRelease} {
 		t.Run(release, func(t *testing.T) {
 			old := harness.Release(t, release)
 			u := startUpgrade(t, old)
@@ -32,17 +32,16 @@ func TestAnEarlierReleaseTakesALogBackOnlyUntilItHasANewEntry(t *testing.T) {
 			restartAs(u.Executable)
 			u.waitUntil("the new program to open its log", func() bool {
 				p := replica()
-				return p.Protocol == int(version.Newest) && !strings.Contains(p.Problem, "reading the log")
+				return p.Protocol == version.Newest && !strings.Contains(p.Problem, "reading the log")
 			})
 			restartAs(old)
 			u.waitUntil("the old program to take it back", func() bool {
 				r := replica()
-				return r.Protocol != int(version.Newest) && r.Voting()
+				return r.Protocol != version.Newest && r.Voting()
 			})
 
 			u.install(u.Executable, upgraded...)
-			u.change("restart", "--together")
-			u.waitReady()
+			u.stopAllAndStart()
 			before := replica().Applied
 			u.waitUntil("a new entry", func() bool { return replica().Applied > before })
 			restartAs(old)

@@ -2,7 +2,6 @@ package operate
 
 import (
 	"bufio"
-	"context"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +13,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/version"
 )
 
@@ -44,7 +42,7 @@ func (u upgrade) expectRenewals(before adminapi.Status, avoid string) {
 
 func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 	t.Parallel()
-	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
+	u := startUpgrade(t, harness.Release(t, harness.LastRelease))
 	before, onB := u.waitReady(), u.statusOn("b")
 	u.install(u.Executable, upgraded...)
 	command := u.startTogether("restarting main-") // the trial is over
@@ -53,7 +51,7 @@ func TestUpgradeGoesOnWithoutAMachineThatHangs(t *testing.T) {
 	defer wake()
 	u.waitUntil("the other machines to run the new program", func() bool {
 		return !slices.ContainsFunc(harness.Processes(u.statusOn("a")), func(p adminapi.ProcessStatus) bool {
-			return p.Machine != "b" && p.Protocol != int(version.Newest)
+			return p.Machine != "b" && p.Protocol != version.Newest
 		})
 	})
 	u.expectRenewals(before, "b")
@@ -72,7 +70,7 @@ func TestUpgradeGoesOnWithoutASupervisorThatHangs(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease), layout)
+			u := startUpgradeOf(t, harness.Release(t, harness.LastRelease), layout)
 			var endpoints []string
 			for _, r := range u.waitReady().Routers {
 				if r.Machine != "b" {
@@ -86,22 +84,14 @@ func TestUpgradeGoesOnWithoutASupervisorThatHangs(t *testing.T) {
 			command := u.startTogether("restarting main-")
 			u.waitUntil("the other machines to run the new program", func() bool {
 				return !slices.ContainsFunc(harness.Processes(u.statusOn("a")), func(p adminapi.ProcessStatus) bool {
-					return p.Machine != "b" && p.Protocol != int(version.Newest)
+					return p.Machine != "b" && p.Protocol != version.Newest
 				})
 			})
-			ctx, cancel := context.WithCancel(patient(t))
-			defer cancel()
-			serves := func() bool {
+			ctx := patient(t)
+			u.waitUntil("a read", func() bool {
 				_, err := client.Get(ctx, "key")
 				return err == nil
-			}
-			if name == "some have none" {
-				defer time.AfterFunc(3*time.Second, cancel).Stop()
-				u.waitUntil("a read or its end", func() bool { return serves() || ctx.Err() != nil })
-				knownbug.MayShow(t, "the last release seals a log on a machine without routers", ctx.Err())
-			} else {
-				u.waitUntil("a read", serves)
-			}
+			})
 			_, _ = command.Process.Kill(), command.Wait() // it has nothing left to restart
 			resume()
 			u.change("restart", "--together")
@@ -112,7 +102,7 @@ func TestUpgradeGoesOnWithoutASupervisorThatHangs(t *testing.T) {
 
 func TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead(t *testing.T) {
 	t.Parallel()
-	u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease), "shards: [default, pods]\n", "--no-restart")
+	u := startUpgradeOf(t, harness.Release(t, harness.LastRelease), "shards: [default, pods]\n", "--no-restart")
 	put(t, u.Dial(nil, u.waitReady().Endpoints...), "key", "saved")
 	u.install(u.Executable, upgraded...)
 	command := exec.CommandContext(t.Context(), u.Executable, "restart", "--together", "--config", u.ConfigFile)
@@ -135,7 +125,7 @@ func TestUpgradeStartsReplicasThatTheSupervisorWouldLeaveDead(t *testing.T) {
 
 func TestUpgradeKillsLeaseReplicasBesideRoutersOfAnyClass(t *testing.T) {
 	t.Parallel()
-	u := startUpgradeOf(t, harness.Release(t, harness.SecondRelease),
+	u := startUpgradeOf(t, harness.Release(t, harness.LastRelease),
 		"shards: [leases, events]\nlanes: [{name: events, shards: [events], routers: 3}, {name: main, shards: [leases, default], unified: true, routers: 1}]\n")
 	u.install(u.Executable, upgraded...)
 	u.change("restart", "--together")
@@ -146,54 +136,33 @@ func TestUpgradeKillsLeaseReplicasBesideRoutersOfAnyClass(t *testing.T) {
 	}
 }
 
-// This is how an upgrade to a later protocol ends a replica of this release.
-func TestASupervisorEndsAReplicaWithoutASeal(t *testing.T) {
-	t.Parallel()
-	f := foundOneShard(t)
-	r, before := f.file().Shards[0].Replicas[0], f.waitReady()
-	if f.post(r.AdminAddress, "/kill?id="+r.ID, nil) == nil || f.post(r.Machine.AdminAddress, "/kill?id=main-a", nil) == nil {
-		t.Fatal("only a replica may be killed, and only by another process")
-	}
-	pid := harness.Find(f.statusOn(r.Machine.Name), r.ID).PID
-	check(t, f.post(r.Machine.AdminAddress, "/kill?id="+r.ID, nil))
-	f.waitUntil(r.ID+" to start again", func() bool {
-		return !slices.Contains([]int{0, pid}, harness.Find(f.statusOn(r.Machine.Name), r.ID).PID)
-	})
-	f.waitReady()
-	put(t, f.Dial(nil, before.Endpoints...), "key", "saved")
-	if log := read(t, filepath.Join(f.Dir, r.Machine.Name, "logs", r.ID+".log")); strings.Contains(log, "sealing the log") {
-		t.Fatal("it made a seal:\n", log)
-	}
-}
-
 func TestUpgradeFindsABadProgramBeforeItStopsTheLeases(t *testing.T) {
 	t.Parallel()
 	failsAsReplica := func(u upgrade) string { return script(u.t, `[ "$1" = replica ] && exit 1; exec `+u.Executable+` "$@"`) }
 	for name, c := range map[string]struct {
-		release string
 		prepare func(upgrade) (lost string)
 	}{
-		"a release that cannot check it": {harness.FirstRelease, func(u upgrade) string {
+		"it does not run on some machines": {func(u upgrade) string {
 			followers := harness.Shard(u.waitReady(), "events").Replicas
 			u.install(script(u.t, "exit 1"), upgraded...)
 			u.install(u.Executable, followers[slices.IndexFunc(followers, func(r adminapi.ReplicaStatus) bool { return r.Role == "follower" })].Machine)
 			return ""
 		}},
-		"a router has crashed into it": {harness.SecondRelease, func(u upgrade) string {
+		"a router has crashed into it": {func(u upgrade) string {
 			u.install(failsAsReplica(u), upgraded...)
 			router := harness.Find(u.statusOn(harness.Find(u.waitReady(), "main-a").Machine), "main-a")
 			check(u.t, syscall.Kill(router.PID, syscall.SIGKILL))
-			u.waitUntil("the router to return", func() bool { return harness.Find(u.statusOn("a"), router.ID).Protocol == int(version.Newest) })
+			u.waitUntil("the router to return", func() bool { return harness.Find(u.statusOn("a"), router.ID).Protocol == version.Newest })
 			return ""
 		}},
-		"a machine is down": {harness.SecondRelease, func(u upgrade) string {
+		"a machine is down": {func(u upgrade) string {
 			u.install(failsAsReplica(u), upgraded...)
 			u.stop("c")
 			return "c"
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			u := startUpgrade(t, harness.Release(t, c.release))
+			u := startUpgrade(t, harness.Release(t, harness.LastRelease))
 			before := u.waitReady()
 			lost := c.prepare(u)
 			out, err := u.Run("restart", "--together", "--config", u.ConfigFile)
@@ -211,7 +180,7 @@ func TestUpgradeFindsABadProgramBeforeItStopsTheLeases(t *testing.T) {
 
 func TestUpgradeOutlivesASecondInterrupt(t *testing.T) {
 	t.Parallel()
-	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
+	u := startUpgrade(t, harness.Release(t, harness.LastRelease))
 	u.install(u.Executable, upgraded...)
 	command := u.startTogether("restarting main-")
 	u.hosts["a"].Signal(syscall.SIGSTOP) // so that the command has restarts left
@@ -222,7 +191,7 @@ func TestUpgradeOutlivesASecondInterrupt(t *testing.T) {
 	u.hosts["a"].Signal(syscall.SIGCONT)
 	_ = command.Wait() // it may say that it was interrupted
 	for _, p := range harness.Processes(u.waitReady()) {
-		if p.Protocol != int(version.Newest) {
+		if p.Protocol != version.Newest {
 			t.Errorf("%s was left with protocol %d", p.ID, p.Protocol)
 		}
 	}
@@ -230,13 +199,13 @@ func TestUpgradeOutlivesASecondInterrupt(t *testing.T) {
 
 func TestUpgradeSaysThatTheProgramIsInstalledNowhere(t *testing.T) {
 	t.Parallel()
-	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
+	u := startUpgrade(t, harness.Release(t, harness.LastRelease))
 	refused(t, u.Cluster, "install it on every machine", "restart", "--together", "--config", u.ConfigFile)
 }
 
 func TestUpgradeAsksAgainWhenTheProgramIsSlowToStart(t *testing.T) {
 	t.Parallel()
-	u := startUpgrade(t, harness.Release(t, harness.SecondRelease))
+	u := startUpgrade(t, harness.Release(t, harness.LastRelease))
 	once := t.TempDir() + "/once"
 	u.install(script(t, `[ "$1" = version ] && mkdir `+once+` 2>/dev/null && exec sleep 5; exec `+u.Executable+` "$@"`), upgraded...)
 	refused(t, u.Cluster, "keyspace restart --together", "restart", "--config", u.ConfigFile)

@@ -116,12 +116,7 @@ func (r *raiser) run(t *testing.T, stop context.Context) {
 
 func TestUpgradeAcrossAProtocolChange(t *testing.T) {
 	t.Parallel()
-	for _, release := range []string{harness.FirstRelease, harness.SecondRelease} {
-		t.Run(release, func(t *testing.T) { upgradeUnderLoad(t, harness.Release(t, release)) })
-	}
-}
-
-func upgradeUnderLoad(t *testing.T, old string) {
+	old := harness.Release(t, harness.LastRelease)
 	f := startUpgrade(t, old)
 	current, machines, before := f.Executable, upgraded, f.waitReady()
 	pids := func() (all []int) {
@@ -178,17 +173,11 @@ func upgradeUnderLoad(t *testing.T, old string) {
 	f.change("restart", "--together")
 	progress(5)
 	for _, p := range harness.Processes(f.waitReady()) {
-		if p.Protocol != int(version.Newest) || p.Version == "" {
+		if p.Protocol != version.Newest || p.Version == "" {
 			t.Errorf("%s runs %+v", p.ID, p.Info)
 		}
 	}
-	for _, name := range machines {
-		f.stop(name)
-		f.Executable = filepath.Join(f.programs, name)
-		f.start(name)
-		f.waitUntil(name+" to be back", func() bool { return f.statusOn(name).Ready() })
-	}
-	f.Executable = current
+	f.restartSupervisors(machines...)
 	if out := f.change("restart"); strings.Contains(out, "restart") {
 		t.Error("the upgrade is not over")
 	}
@@ -205,4 +194,28 @@ func upgradeUnderLoad(t *testing.T, old string) {
 
 	f.install(old, machines...)
 	refused(t, f.Cluster, "put the newer program back", "restart", "--together", "--config", f.ConfigFile)
+}
+
+func TestReleasesBeforeTheLastAreUpgradedByAStopOfEveryMachine(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.ThirdRelease} {
+		t.Run(release, func(t *testing.T) {
+			u := startUpgradeOf(t, harness.Release(t, release), small)
+			client := u.Dial(nil, u.waitReady().Endpoints...)
+			put(t, client, "key", "saved")
+			u.install(u.Executable, upgraded...)
+			refused(t, u.Cluster, "stop the supervisor on every machine", "restart", "--together", "--config", u.ConfigFile)
+			u.stopAllAndStart()
+			expect(t, client, "key", "saved")
+			u.change("check")
+		})
+	}
+}
+
+func (u upgrade) stopAllAndStart() {
+	for _, name := range upgraded {
+		u.stop(name)
+	}
+	u.startInstalled(upgraded...)
+	u.waitReady()
 }

@@ -28,7 +28,6 @@ const maxClusterFileBytes = 16 << 20
 //	GET  /rules       the admission rules in force here
 //	POST /drop-edit   set aside the rules of the machine's own file
 //	POST /restart?id= stop one process and start it again
-//	POST /kill?id=    end one replica with no clean stop
 //	POST /vouch?id=   start a shard's only replica, on an operator's word for its disk
 //	POST /tidy        delete the files of replicas that have left
 //	GET  /connections who is connected to the routers here
@@ -43,7 +42,6 @@ func (l *Local) serveControl(ctx context.Context) error {
 	routes.Handle("GET /rules", l.control(func(*http.Request) (any, error) { return l.Rules.inForce(), nil }))
 	routes.Handle("POST /drop-edit", l.control(l.dropEdit))
 	routes.Handle("POST /restart", l.control(l.restartProcess))
-	routes.Handle("POST /kill", l.control(func(r *http.Request) (any, error) { return nil, l.killReplica(r, "") }))
 	routes.Handle("POST /vouch", l.control(l.vouchForLoner))
 	routes.Handle("POST /tidy", adminserver.Answer(l.tidy))
 	routes.Handle("GET /connections", adminserver.Answer(l.showConnections))

@@ -94,7 +94,6 @@ func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Log
 	go p.Trust.Watch(ctx, log)
 	p.Admin, p.Metrics = adminserver.CommonRoutes(p.Trust, s.dir.lastBackup)
 	p.Admin.Handle("GET /process", adminserver.Answer(func(*http.Request) (any, error) { return follower.report() }))
-	p.Admin.Handle("POST /kill", adminserver.Answer(func(r *http.Request) (any, error) { return nil, s.killReplica(r, m.ID) }))
 	server, err := adminserver.Serve(m.AdminAddress, p.Admin, p.Trust, log)
 	if err != nil {
 		return err

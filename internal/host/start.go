@@ -77,7 +77,7 @@ func (l *Local) startLocal(ctx context.Context, o LocalOptions, before *site) (e
 	}
 	l.Executable = o.Executable
 	if before == nil && o.Found == nil {
-		o.Found = replica.Found
+		o.Found = replica.FoundNewest
 	}
 	if before != nil {
 		if err := l.checkFits(before.cluster); err != nil {
@@ -123,7 +123,7 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 		return nil, fmt.Errorf("%s has no id: run `keyspace plan %[1]s` once, and copy the result to every machine", o.Config)
 	}
 	if o.Init && o.Found == nil {
-		o.Found = replica.Found
+		o.Found = replica.FoundNewest
 	}
 	l, before, err := newLocal(o.Dir, o.Output)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/replica/consensus"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // A replica whose ticks or applying have stood still for this long needs a restart.
@@ -29,7 +30,7 @@ type Status struct {
 	ID      string `json:"id"`
 	Role    string `json:"role"`
 	Leader  string `json:"leader,omitempty"`
-	Waiting string `json:"waiting,omitempty"` // why it is recovering
+	Waiting string `json:"waiting,omitempty"` // why it is recovering, or serves nothing
 	Healthy bool   `json:"healthy"`           // it is applying new entries
 	// LogClosed says that it is reading its log, or cannot, so the figures below are unknown.
 	LogClosed bool `json:"log_closed,omitempty"`
@@ -45,10 +46,8 @@ type Status struct {
 	RepeatedDelete int64 `json:"repeated_delete,omitempty"`
 	// Unordered says that a stripe's entries are committed, and get no revisions.
 	Unordered bool `json:"unordered,omitempty"`
-	// Differing names the replicas whose keys were not like the rest when this one, as leader, last compared them.
+	// Differing names the replicas that may not serve, or that this one has lately found to differ.
 	Differing []string `json:"differing,omitempty"`
-	// Undecided says that they were not outvoted, since the rest may only be copies of each other.
-	Undecided bool `json:"undecided,omitempty"`
 	// Copied says that its state came from a peer's snapshot, and that no comparison has found all replicas alike since.
 	Copied bool `json:"copied,omitempty"`
 	// Sick says, on a leader, what is slow on each replica that does not keep up.
@@ -57,6 +56,9 @@ type Status struct {
 	CutOff []string `json:"cut_off,omitempty"`
 	// Voters has the Raft IDs of the replicas that vote. The cluster file lists more while the shard grows.
 	Voters []uint64 `json:"voters,omitempty"`
+
+	// ClusterVersion is the one in force, or a later one that its log already requires.
+	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 
 	History   uint64 `json:"history"` // replicas that differ in it do not hold the same data
 	Epoch     uint64 `json:"epoch"`
@@ -98,14 +100,14 @@ func (p *process) addAdminRoutes() {
 	})
 	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
 	p.Admin.HandleFunc("POST /members", p.verb((*core).changeMembers))
-	p.Admin.HandleFunc("POST /check", p.withCore((*core).serveCheck))
-	p.Admin.HandleFunc("POST /compared", p.verb((*core).takeCompared))
+	p.Admin.HandleFunc("POST /version", p.verb(raiseVersion))
 	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
 	p.Admin.HandleFunc("GET /state", p.withCore((*core).serveState))
 	p.Admin.HandleFunc("GET /forgotten-deletes", p.withCore(func(c *core, w http.ResponseWriter, _ *http.Request) error {
 		return json.NewEncoder(w).Encode(c.store.Load().ForgottenDeletes())
 	}))
+	p.addCheckRoutes()
 	p.addOverrideRoutes()
 }
 
@@ -157,10 +159,7 @@ func (p *process) status() Status {
 		s.ForgottenDelete, s.RepeatedDelete = p.ForgottenDelete, p.RepeatedDelete
 		s.Unordered = c.unordered()
 	}
-	if check := c.lastCheck.Load(); check != nil && (role.serving || p.now()-check.ended < checkShownFor) {
-		s.Differing, s.Undecided = check.Differing, check.Undecided
-	}
-	s.Copied = c.log.Standing().Copied != 0
+	s.ClusterVersion = max(stats.Version, c.versions.least())
 	switch {
 	case role.serving:
 		s.Role, s.Sick = RoleLeader, p.sick()
@@ -176,6 +175,7 @@ func (p *process) status() Status {
 			s.Leader = r.ID
 		}
 	}
+	c.comparer.describe(&s)
 	return s
 }
 

@@ -59,6 +59,10 @@ func (c *core) applyLoop() {
 				return
 			}
 		}
+		if err := c.versions.require(c.store.Load().Stats().Version); err != nil {
+			c.fail(err)
+			return
+		}
 		a.offerSnapshot()
 		a.planCompaction()
 	}
@@ -128,7 +132,7 @@ func (a *applier) apply(entry *raftpb.Entry, b *proposer.Batch) error {
 
 // answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.
 func (a *applier) answerer(b *proposer.Batch) (answer func(int, shardapi.Reply), finish func()) {
-	if b == nil {
+	if b == nil || a.comparer.suspended() { // routers put the writes to the next leader
 		return nil, func() {}
 	}
 	if b.Asks(slowReplyBytes) {

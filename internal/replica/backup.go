@@ -87,6 +87,9 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 		return errors.New("this replica is applying nothing")
 	}
 	defer snapshot.Close()
+	if snapshot.stats.Dispute.Suspends(c.self.RaftID) {
+		return errSuspended
+	}
 	if revision > 0 && !snapshot.Covers(revision) {
 		return fmt.Errorf("this replica no longer holds revision %d", revision)
 	}

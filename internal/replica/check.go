@@ -7,63 +7,73 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
-	"net/url"
 	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
-
-	"go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
-	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/replica/state"
+	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
+
+// A leader compares its group's replicas in three steps. It logs a checkpoint, asks each replica
+// for its hashes there, and logs a verdict if they differ or have ceased to. verdict.go has the judging.
+//
+// Invariant: a replica that has run a verdict which does not back it answers no router, and sends no snapshot or backup.
+//
+// The verdict is part of the replicated state. So it outlasts restarts, a replica that was away meets it before any
+// later entry, and a new leader has run it before it serves. A suspended replica still votes, since its log has checksums
+// and only its state is in doubt. If it wins an election it hands over to one that is backed. If none is,
+// it keeps Raft's leadership and serves nothing, because only a leader can log the verdict that ends the dispute.
 
 const (
 	checkEvery  = 30 * time.Minute // on average
 	checkWithin = 5 * time.Minute
-	// askCopyWithin is for a peer to say whether it is a copy, or to note that it has been compared.
-	askCopyWithin = 10 * time.Second
+	// stepWithin is for an entry to run, or for a peer's admin port to answer.
+	stepWithin = 10 * time.Second
 	// The rest after a comparison doubles with each, since a difference that cannot be mended now would keep the shard hashing.
 	firstRest = time.Second
 	// A compaction that reaches some replicas before they hash, and others after, spoils a try. The pause doubles with each.
 	checkTries, checkAgainAfter = 6, 100 * time.Millisecond
-	// checkShownFor lets a scrape see the check of a replica that does not lead, or no longer does.
-	checkShownFor = 2 * time.Minute
+	// differenceShownFor lets a scrape see a difference that was soon mended.
+	differenceShownFor = 2 * time.Minute
 )
 
-// A Check compares the replicas' keys and history at one revision. POST /check answers one.
-type Check struct {
-	Revision int64  `json:"revision"`
-	Replicas []Hash `json:"replicas"`
-	// Differing names those whose hash is not the most common, or all that answered if none is.
-	Differing []string `json:"differing,omitempty"`
-	// Rebuilding names the one of them that has set its files aside, to copy the others'.
-	Rebuilding string `json:"rebuilding,omitempty"`
-	// Undecided says that only copies make the rest a majority, so that none is rebuilt.
-	Undecided bool `json:"undecided,omitempty"`
-	ended     time.Duration
+var (
+	errOvertaken = errors.New("it has compacted past the checkpoint")
+	errSuspended = errors.New("serves nothing, since the replicas differ and no majority backs this one: run `keyspace check`")
+	errNotLeader = errors.New("this replica does not lead")
+)
+
+// A comparer is a replica's part in the comparisons of its group.
+type comparer struct {
+	*core
+	digests chan toldDigest
+	turn    sync.Mutex                       // the state keeps one checkpoint, so there is one comparison at a time
+	unsent  atomic.Pointer[shardapi.Command] // for the leader's next entry
 }
 
-// A Hash is one replica's part of a Check.
-type Hash struct {
-	ID      string `json:"id"`
-	Hash    uint32 `json:"hash"`
-	Problem string `json:"problem,omitempty"` // why there is no hash
-	// Copied is Status.Copied, or that the replica did not say. It then has whatever was wrong with its source, and so has no vote.
-	Copied    bool `json:"copied,omitempty"`
-	compacted int64
-	overtaken bool
+// A difference is what a comparison found.
+type difference struct {
+	replicas []string
+	at       time.Duration
 }
 
-var errOvertaken = errors.New("it has compacted past the revision")
+func newComparer(c *core) *comparer {
+	return &comparer{core: c, digests: make(chan toldDigest, len(c.self.Shard.Replicas))}
+}
 
-// checkLoop has a leader compare the replicas from time to time, and when a follower's digest is not its own.
-func (c *core) checkLoop() {
+// suspended reports whether this replica may not serve.
+func (c *comparer) suspended() bool { return c.store.Load().Stats().Dispute.Suspends(c.self.RaftID) }
+
+// loop has a leader compare the replicas from time to time, and sooner while any is in doubt.
+func (c *comparer) loop() {
 	nextRound := func() <-chan time.Time { return time.After(checkEvery/2 + rand.N(checkEvery)) }
 	var restUntil time.Duration
 	for due, rest := nextRound(), firstRest; ; {
@@ -73,142 +83,218 @@ func (c *core) checkLoop() {
 		case <-due:
 			due, rest = nextRound(), firstRest
 		case d := <-c.digests:
-			if c.now() < restUntil || !c.contradicts(d) {
+			if c.now() < restUntil || !c.doubts(d) {
 				continue
 			}
-			c.Log.Warn("a follower's digest is not this replica's", "revision", d.Revision)
 		}
-		if c.status().Role != RoleLeader {
+		if !c.leading() {
 			continue
 		}
 		began := c.now()
-		if _, err := c.check(c.ctx); err != nil && c.ctx.Err() == nil {
+		if _, err := c.check(c.ctx, ""); err != nil && c.ctx.Err() == nil {
 			c.Log.Warn("could not compare the replicas", "error", err)
+		}
+		if c.suspended() { // the shard serves nothing meanwhile
+			rest = firstRest
 		}
 		rest = min(2*max(rest, c.now()-began), checkEvery)
 		restUntil = c.now() + rest
 	}
 }
 
-func (c *core) serveCheck(w http.ResponseWriter, r *http.Request) error {
-	check, err := c.check(r.Context())
-	if err != nil {
-		return err
-	}
-	return json.NewEncoder(w).Encode(check)
+func (c *comparer) leading() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.role.serving
 }
 
-func (c *core) check(ctx context.Context) (*Check, error) {
+func (p *process) addCheckRoutes() {
+	p.Admin.HandleFunc("POST /check", p.withCore(func(c *core, w http.ResponseWriter, r *http.Request) error {
+		check, err := c.comparer.check(r.Context(), r.FormValue("trust"))
+		if err != nil {
+			return err
+		}
+		return json.NewEncoder(w).Encode(check)
+	}))
+	p.Admin.HandleFunc("POST /compared", p.verb(func(c *core, r *http.Request) error { return c.comparer.takeCompared(r) }))
+	p.Admin.HandleFunc("POST /rebuild", p.verb(func(c *core, r *http.Request) error {
+		checkpoint, err := strconv.ParseUint(r.FormValue("checkpoint"), 10, 64)
+		if err != nil {
+			return err
+		}
+		return c.comparer.rebuild(r.Context(), checkpoint)
+	}))
+}
+
+func (c *comparer) check(ctx context.Context, trusted string) (*Check, error) {
+	c.turn.Lock()
+	defer c.turn.Unlock()
 	ctx, cancel := context.WithTimeout(ctx, checkWithin)
 	defer cancel()
+	defer context.AfterFunc(c.ctx, cancel)()
 	for try := range checkTries {
-		applied := c.status().Applied
-		check := &Check{Revision: c.store.Load().Stats().Revision, Replicas: make([]Hash, len(c.self.Shard.Replicas))}
-		var hashing sync.WaitGroup
-		for i, r := range c.self.Shard.Replicas {
-			hashing.Go(func() {
-				response, err := c.askHash(ctx, r, check.Revision)
-				check.Replicas[i] = Hash{ID: r.ID, Hash: response.GetHash(), compacted: response.GetCompactRevision()}
-				if err != nil {
-					check.Replicas[i].Problem, check.Replicas[i].overtaken = err.Error(), errors.Is(err, errOvertaken)
-				} else {
-					check.Replicas[i].Copied = c.mayBeCopy(ctx, r)
-				}
-			})
+		applied, checkpoint := c.status().Applied, rand.Uint64()|1
+		command := shardapi.Command{Op: shardapi.OpCheckpoint, Body: codec.AppendUint(nil, checkpoint)}
+		if err := c.runInLog(ctx, command, func(s state.Stats) bool { return s.Checkpoint == checkpoint }); err != nil {
+			return nil, err
 		}
-		hashing.Wait()
-		if check.judge() {
-			if len(check.Differing) > 0 {
-				c.Log.Error("replicas differ", "revision", check.Revision, "differing", check.Differing, "undecided", check.Undecided)
-				check.Rebuilding = c.rebuildOutvoted(ctx, check)
-			} else if check.complete() {
-				c.tellCopies(ctx, check, applied)
-			}
-			check.ended = c.now()
-			c.lastCheck.Store(check)
-			return check, nil
+		check := c.hashAll(ctx, checkpoint)
+		if err := ctx.Err(); err != nil {
+			return nil, err
 		}
-		c.await(time.After(checkAgainAfter << try))
+		if !check.comparable() {
+			pause.For(ctx, checkAgainAfter<<try)
+			continue
+		}
+		if err := c.pronounce(ctx, check, trusted); err != nil {
+			return nil, err
+		}
+		if len(check.Differing) == 0 && check.complete() {
+			c.tellCopies(ctx, check, applied)
+		}
+		check.Rebuilding = c.rebuildOutvoted(ctx, check, checkpoint)
+		return check, nil
 	}
 	return nil, errors.New("the shard kept compacting while its replicas were hashed")
 }
 
-// judge fills in Differing and Undecided, and reports whether the hashes could be compared.
-func (k *Check) judge() bool {
-	votes, compactions := map[uint32]int{}, map[int64]bool{}
-	for _, r := range k.Replicas {
-		if r.Problem == "" {
-			votes[r.Hash]++
-			compactions[r.compacted] = true
+// runInLog adds a command to this leader's next entry, and waits until the state shows that it has run.
+func (c *comparer) runInLog(ctx context.Context, command shardapi.Command, ran func(state.Stats) bool) error {
+	c.unsent.Store(&command)
+	defer c.unsent.Store(nil)
+	signal(c.proposer.wake)
+	err := awaitStep(ctx, func() bool { return ran(c.store.Load().Stats()) || !c.leading() })
+	if err == nil && !ran(c.store.Load().Stats()) {
+		return errNotLeader
+	}
+	return err
+}
+
+// awaitStep waits for the effect of an entry.
+func awaitStep(ctx context.Context, done func() bool) error {
+	ctx, cancel := context.WithTimeout(ctx, stepWithin)
+	defer cancel()
+	for !done() {
+		if !pause.For(ctx, 2*time.Millisecond) {
+			return errors.New("the group's entries are not being run: `keyspace status` says why")
 		}
 	}
-	for _, r := range k.Replicas {
-		for hash, n := range votes {
-			if r.Problem == "" && hash != r.Hash && n >= votes[r.Hash] {
-				k.Differing = append(k.Differing, r.ID)
-				break
+	return nil
+}
+
+func (c *comparer) hashAll(ctx context.Context, checkpoint uint64) *Check {
+	check := &Check{Replicas: make([]Hash, len(c.self.Shard.Replicas))}
+	var hashing sync.WaitGroup
+	for i, r := range c.self.Shard.Replicas {
+		hashing.Go(func() {
+			h, err := c.askHashes(ctx, r, checkpoint)
+			check.Replicas[i] = Hash{ID: r.ID, raftID: r.RaftID, Sums: Sums{h.Revision, h.Keys, h.Leases}, compacted: h.Compacted}
+			if err != nil {
+				check.Replicas[i].Problem, check.Replicas[i].overtaken = err.Error(), errors.Is(err, errOvertaken)
+			} else {
+				check.Replicas[i].Copied = c.mayBeCopy(ctx, r)
+			}
+		})
+	}
+	hashing.Wait()
+	return check
+}
+
+// pronounce judges a check, and logs the verdict unless it stands already.
+func (c *comparer) pronounce(ctx context.Context, check *Check, trusted string) error {
+	stats := c.store.Load().Stats()
+	verdict := check.judge(stats.Dispute, trusted)
+	if verdict.Epoch = stats.Epoch; len(check.Differing) > 0 {
+		c.lastDifference.Store(&difference{check.Differing, c.now()})
+	}
+	stands := func(s state.Stats) bool {
+		return verdict.Disputed == (s.Dispute != nil) && (s.Dispute == nil || slices.Equal(s.Dispute.Backed, verdict.Backed))
+	}
+	switch {
+	case stands(stats):
+		return nil
+	case verdict.Disputed:
+		c.Log.Error("replicas differ", "differing", check.Differing, "undecided", check.Undecided, "hashes", check.Replicas, "trusted", trusted)
+	default:
+		c.Log.Info("the replicas are alike again")
+	}
+	return c.runInLog(ctx, shardapi.Command{Op: shardapi.OpVerdict, Body: verdict.Append(nil)}, stands)
+}
+
+// rebuildOutvoted returns the replica that has given up its data, if any.
+func (c *comparer) rebuildOutvoted(ctx context.Context, check *Check, checkpoint uint64) string {
+	var err error
+	odd := c.Cluster.Replica(check.outvoted(c.self.ID))
+	switch odd {
+	case nil:
+		return ""
+	case c.self:
+		err = c.rebuild(ctx, checkpoint)
+	default:
+		err = c.ask(ctx, odd, http.MethodPost, fmt.Sprint("/rebuild?checkpoint=", checkpoint), nil)
+	}
+	if err != nil {
+		c.Log.Warn("could not have a replica rebuilt", "replica", odd.ID, "error", err)
+		return ""
+	}
+	return odd.ID
+}
+
+// rebuild sets this replica's data aside, if the comparison at a checkpoint is the last, and has backed others and not this one.
+func (c *comparer) rebuild(ctx context.Context, checkpoint uint64) error {
+	outvoted := func() bool {
+		s := c.store.Load().Stats()
+		return s.Checkpoint == checkpoint && s.Dispute.Suspends(c.self.RaftID) && len(s.Dispute.Backed) > 0
+	}
+	if checkpoint == 0 || awaitStep(ctx, outvoted) != nil {
+		return errors.New("the log has no such verdict against this replica")
+	}
+	c.drive((*consensus.Node).Rebuild)
+	return nil
+}
+
+// checkMaySend passes if a peer may copy this replica's snapshot. The log that is being replayed may hold a verdict.
+func (c *comparer) checkMaySend() error {
+	if err := awaitStep(c.ctx, func() bool { return c.status().Applied >= c.replayTo }); err != nil {
+		return err
+	}
+	if c.suspended() {
+		return errSuspended
+	}
+	return nil
+}
+
+// describe adds to a replica's status.
+func (c *comparer) describe(s *Status) {
+	if d := c.lastDifference.Load(); d != nil && c.now()-d.at < differenceShownFor {
+		s.Differing = d.replicas
+	}
+	if dispute := c.store.Load().Stats().Dispute; dispute != nil {
+		s.Differing = nil
+		for _, r := range c.self.Shard.Replicas {
+			if dispute.Suspends(r.RaftID) {
+				s.Differing = append(s.Differing, r.ID)
 			}
 		}
 	}
-	independent := 0
-	for _, r := range k.Replicas {
-		if !r.Copied && !slices.Contains(k.Differing, r.ID) {
-			independent++
-		}
+	if s.Copied = c.log.Standing().Copied != 0; c.suspended() && s.Role != RoleRecovering {
+		s.Role, s.Waiting, s.Healthy = RoleFollower, errSuspended.Error(), false
 	}
-	k.Undecided = k.hasMinority() && independent <= len(k.Differing)
-	return len(compactions) <= 1 && !slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.overtaken })
 }
 
-func (k *Check) complete() bool {
-	return !slices.ContainsFunc(k.Replicas, func(r Hash) bool { return r.Problem != "" })
-}
-
-// hasMinority reports whether some differ from a majority. All must have been hashed, so that the shard can spare one's data.
-func (k *Check) hasMinority() bool {
-	return len(k.Differing) > 0 && 2*len(k.Differing) < len(k.Replicas) && k.complete()
-}
-
-// outvoted returns a replica that is to give up its data, or "".
-// The one that checked comes first: if it leads, any other would only copy its keys.
-func (k *Check) outvoted(checker string) string {
-	if !k.hasMinority() || k.Undecided {
-		return ""
-	}
-	return k.Differing[max(0, slices.Index(k.Differing, checker))]
-}
-
-// rebuildOutvoted returns the replica that has given up its data, if any. Each does so only
-// after a check of its own, so a leader asks another for one.
-func (c *core) rebuildOutvoted(ctx context.Context, check *Check) string {
-	odd := c.Cluster.Replica(check.outvoted(c.self.ID))
-	if odd == c.self {
-		c.drive((*consensus.Node).Rebuild)
-		return odd.ID
-	}
-	if odd == nil || c.status().Role != RoleLeader {
-		return ""
-	}
-	var own Check
-	if err := c.ask(ctx, odd, http.MethodPost, "/check", &own); err != nil {
-		c.Log.Warn("could not have the replica check itself", "replica", odd.ID, "error", err)
-	}
-	return own.Rebuilding
-}
-
-func (c *core) mayBeCopy(ctx context.Context, r *topology.Replica) bool {
+func (c *comparer) mayBeCopy(ctx context.Context, r *topology.Replica) bool {
 	if r == c.self {
 		return c.log.Standing().Copied != 0
 	}
-	ctx, cancel := context.WithTimeout(ctx, askCopyWithin)
+	ctx, cancel := context.WithTimeout(ctx, stepWithin)
 	defer cancel()
 	var s Status
 	return c.ask(ctx, r, http.MethodGet, "/status", &s) != nil || s.Copied
 }
 
 // tellCopies gives them their votes back, after a check that found all alike and began when so much had been applied.
-func (c *core) tellCopies(ctx context.Context, check *Check, applied uint64) {
-	ctx, cancel := context.WithTimeout(ctx, askCopyWithin)
+func (c *comparer) tellCopies(ctx context.Context, check *Check, applied uint64) {
+	ctx, cancel := context.WithTimeout(ctx, stepWithin)
 	defer cancel()
 	for i, r := range c.self.Shard.Replicas {
 		if !check.Replicas[i].Copied {
@@ -220,7 +306,7 @@ func (c *core) tellCopies(ctx context.Context, check *Check, applied uint64) {
 	}
 }
 
-func (c *core) takeCompared(r *http.Request) error {
+func (c *comparer) takeCompared(r *http.Request) error {
 	applied, err := strconv.ParseUint(r.FormValue("applied"), 10, 64)
 	if err != nil || c.log.Standing().Copied == 0 {
 		return err
@@ -228,56 +314,32 @@ func (c *core) takeCompared(r *http.Request) error {
 	return c.log.MarkCompared(applied)
 }
 
-// ask calls a peer's admin port, and decodes its answer unless that is nil.
-func (p *process) ask(ctx context.Context, r *topology.Replica, method, path string, answer any) error {
-	target := url.URL{Scheme: "http", Host: r.AdminAddress}
-	if p.Trust != nil {
-		target.Scheme = "https"
-	}
-	request, err := http.NewRequestWithContext(ctx, method, target.String()+path, nil)
-	if err != nil {
-		return err
-	}
-	response, err := (&http.Transport{TLSClientConfig: p.Trust.ClientTLS(), DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return err
-	}
-	defer response.Body.Close()
-	if response.StatusCode != http.StatusOK {
-		return errors.New(response.Status)
-	}
-	if answer == nil {
-		return nil
-	}
-	return json.NewDecoder(response.Body).Decode(answer)
-}
-
-// askHash puts etcd's HashKV to a replica, this one included, as a router would.
-func (c *core) askHash(ctx context.Context, r *topology.Replica, revision int64) (*etcdserverpb.HashKVResponse, error) {
+// askHashes asks a replica, this one included, as a router would.
+func (c *comparer) askHashes(ctx context.Context, r *topology.Replica, checkpoint uint64) (none shardapi.Hashes, err error) {
 	conn, hangUp, err := c.dial(ctx, r, link.Bulk)
 	if err != nil {
-		return nil, err
+		return none, err
 	}
 	defer hangUp()
-	request := shardapi.ReadRequest{Op: shardapi.OpHashKV, MinRevision: revision, Body: etcdwire.AppendInt(nil, 1, revision)}
-	for range 10 { // each waits catchUpWithin
+	request := shardapi.ReadRequest{Op: shardapi.OpHashCheckpoint, Body: codec.AppendUint(nil, checkpoint)}
+	for wait := time.Millisecond; wait < 2*time.Second; wait *= 2 {
 		conn.Send(shardapi.FrameRead, request.Append)
 		_, payload, err := conn.Receive()
 		if err != nil {
-			return nil, err
+			return none, err
 		}
 		answer, err := shardapi.ParseReadAnswer(payload)
 		switch code := answer.Reply.Code; {
 		case err != nil:
-			return nil, err
+			return none, err
 		case code == shardapi.OK:
-			response := &etcdserverpb.HashKVResponse{}
-			return response, proto.Unmarshal(answer.Reply.Body, response)
+			return shardapi.ParseHashes(answer.Reply.Body)
 		case code == shardapi.Compacted:
-			return nil, errOvertaken
+			return none, errOvertaken
 		case code != shardapi.Resend:
-			return nil, fmt.Errorf("it cannot hash revision %d: code %d", revision, code)
+			return none, fmt.Errorf("it cannot hash its state: code %d", code)
 		}
+		pause.For(ctx, wait)
 	}
-	return nil, fmt.Errorf("it has not reached revision %d", revision)
+	return none, errors.New("it is behind, or has yet to recover")
 }

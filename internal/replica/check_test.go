@@ -1,50 +1,85 @@
 package replica
 
 import (
-	"slices"
+	"strings"
 	"testing"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-func TestCheckNamesTheOddOneOut(t *testing.T) {
-	for name, c := range map[string]struct {
-		hashes     []Hash
-		differing  []string
-		comparable bool
-	}{
-		"all alike":        {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}}, nil, true},
-		"one differs":      {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}}, []string{"b"}, true},
-		"a tie":            {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Problem: "down"}}, []string{"a", "b"}, true},
-		"one is down":      {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Problem: "down"}}, nil, true},
-		"one compacted it": {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Problem: "compacted", overtaken: true}}, nil, false},
-		"compacted midway": {[]Hash{{ID: "a", Hash: 1}, {ID: "b", Hash: 1, compacted: 9}}, nil, false},
+// checkOf makes replicas a, b, c... of words: a digit is a hash, * marks a copy, and - one that is down.
+func checkOf(words string) *Check {
+	check := &Check{}
+	for i, word := range strings.Fields(words) {
+		h := Hash{ID: string(rune('a' + i)), raftID: uint64('a' + i), Sums: Sums{Hash: uint32(word[0])}, Copied: strings.HasSuffix(word, "*")}
+		if word == "-" {
+			h.Problem = "down"
+		}
+		check.Replicas = append(check.Replicas, h)
+	}
+	return check
+}
+
+func TestOnlyReplicasThatAnIndependentMajorityBacksMayServe(t *testing.T) {
+	const all, none = "all", ""
+	for _, c := range []struct{ hashes, before, trusted, backed, outvoted string }{
+		{"1 1 1", all, "", all, ""},
+		{"1 - -", all, "", all, ""},
+		{"1 2 1", all, "", "ac", "b"},
+		{"2 1 1", all, "", "bc", "a"},
+		{"1 2* 1", all, "", "ac", "b"},
+		{"1 2 1 1* 1*", all, "", "acde", "b"},
+		{"1 1 1 2 -", all, "", "abc", ""},
+		{"1 2 -", all, "", none, ""},
+		{"1 2 3", all, "", none, ""},
+		{"1 2 1*", all, "", none, ""},
+		{"1 2 1 2 1*", all, "", none, ""},
+		{"1 1 2 3 4", all, "", none, ""},
+
+		// A dispute does not end because the dissenter is down, nor do those that were backed lose that with their majority.
+		{"1 - 1*", none, "", none, ""},
+		{"1 - 1", none, "", "ac", ""},
+		{"1 2 -", "ac", "", "ac", ""},
+		{"1 1* 2", "a", "", "ab", "c"},
+		{"- 2 3", "a", "", "a", ""},
+		{"1 2 3", "ac", "", none, ""},
+		{"1 1* 1", "ac", "", all, ""},
+
+		{"1 2 1*", none, "b", "b", "a"},
+		{"1 2 -", none, "b", "b", ""},
+		{"1 2 -", none, "c", none, ""},
+		{"1 2 1", none, "b", "ac", "b"},
 	} {
-		check := Check{Replicas: c.hashes}
-		if ok := check.judge(); ok != c.comparable || !slices.Equal(check.Differing, c.differing) {
-			t.Errorf("%s: comparable %v, differing %v", name, ok, check.Differing)
+		var open *shardapi.Verdict
+		if c.before != all {
+			open = &shardapi.Verdict{Disputed: true}
+			for _, id := range c.before {
+				open.Backed = append(open.Backed, uint64(id))
+			}
+		}
+		check, backed := checkOf(c.hashes), ""
+		verdict := check.judge(open, c.trusted)
+		for _, id := range verdict.Backed {
+			backed += string(rune(id))
+		}
+		if !verdict.Disputed {
+			backed = all
+		}
+		if backed != c.backed || check.outvoted("a") != c.outvoted || check.Undecided != (backed == none) {
+			t.Errorf("%+v: %q are backed and %q is outvoted in %+v", c, backed, check.outvoted("a"), check)
 		}
 	}
 }
 
-func TestOnlyAReplicaThatTheShardCanSpareIsOutvoted(t *testing.T) {
-	for want, shards := range map[string][][]Hash{
-		"b": {
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}},
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2, Copied: true}, {ID: "c", Hash: 1}},
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}, {ID: "d", Hash: 1, Copied: true}, {ID: "e", Hash: 1, Copied: true}},
-		},
-		"": {
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1, Copied: true}},
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 1}, {ID: "d", Hash: 2}, {ID: "e", Hash: 1, Copied: true}},
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 2}, {ID: "c", Hash: 3}},
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}, {ID: "c", Hash: 2}, {ID: "d", Hash: 3}, {ID: "e", Hash: 4}},
-			{{ID: "a", Hash: 1}, {ID: "b", Hash: 1}, {ID: "c", Hash: 1}, {ID: "d", Hash: 2}, {ID: "e", Problem: "down"}},
-		},
+func TestHashesCompareOnlyAtOneCompaction(t *testing.T) {
+	for name, spoil := range map[string]func(*Hash){
+		"":                 func(*Hash) {},
+		"one compacted it": func(h *Hash) { h.Problem, h.overtaken = "compacted", true },
+		"compacted midway": func(h *Hash) { h.compacted = 9 },
 	} {
-		for _, hashes := range shards {
-			check := Check{Replicas: hashes}
-			if check.judge(); check.outvoted("a") != want {
-				t.Errorf("%v: %q is outvoted, want %q", hashes, check.outvoted("a"), want)
-			}
+		check := checkOf("1 2 -")
+		if spoil(&check.Replicas[1]); check.comparable() != (name == "") {
+			t.Errorf("%q: comparable is %v", name, check.comparable())
 		}
 	}
 }

@@ -40,13 +40,14 @@ type core struct {
 	electorsKeys *shardapi.Ownership
 	stripe       *stripe // nil unless the replica is a stripe's
 	account      *account
+	comparer     *comparer
+	versions     *versionGate
 
 	diskJobs       *mailbox[consensus.DiskJob]
 	applyJobs      *mailbox[applyJob]
 	relayJobs      *mailbox[relayJob]
 	snapshotOrders chan snapshotOrder // for the applier
 	bulkReads      chan struct{}      // a slot for each that is running
-	digests        chan toldDigest    // for checkLoop
 	answeringAt    atomic.Int64       // when the entry being applied last had a large reply, or 0
 	readable       atomic.Bool
 	tickedAt       atomic.Int64
@@ -78,6 +79,7 @@ type role struct {
 	term              uint64
 	serving, readable bool
 	healthy           bool
+	suspended         bool // routers are told that it is none of those; see check.go
 	dictionary        packing.ID
 }
 
@@ -86,8 +88,8 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 		process: p, log: log, peers: map[uint64]*peer{}, routers: map[*router]struct{}{},
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](), relayJobs: newMailbox[relayJob](),
 		snapshotOrders: make(chan snapshotOrder), bulkReads: make(chan struct{}, bulkReaders()),
-		digests: make(chan toldDigest, len(p.self.Shard.Replicas)),
 	}
+	c.comparer, c.versions = newComparer(c), newVersionGate(log)
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
 	if !writable {
 		c.ahead.Log = unwritableLog{log}
@@ -124,7 +126,7 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
 	defer c.closeState(ctx)
-	return c.runLoops(ctx, c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.checkLoop, c.learnLoop)
+	return c.runLoops(ctx, c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.comparer.loop, c.learnLoop)
 }
 
 func (c *core) runLoops(ctx context.Context, loops ...func()) error {
@@ -178,7 +180,7 @@ func (c *core) drive(step func(*consensus.Node)) {
 	inEpoch := stats.Epoch >= status.Epoch
 	whole := inEpoch && !stats.Incomplete // an incomplete leader still serves writes, since only new entries can complete it
 	now := role{term: status.Term, serving: status.Serving && inEpoch, readable: status.Readable && whole, healthy: status.Healthy && whole}
-	if now.dictionary = stats.Dictionary; now != c.role {
+	if now.dictionary, now.suspended = stats.Dictionary, stats.Dispute.Suspends(c.self.RaftID); now != c.role {
 		c.proposer.SetRole(now.term, now.serving, c.now())
 		c.role = now
 		c.readable.Store(now.readable)
@@ -255,6 +257,7 @@ func (c *core) serveConnection(socket net.Conn) {
 	defer release()
 	defer conn.Close()
 	defer c.Trust.Hold(conn.TLS, hangUp)()
+	defer c.versions.hold(conn.Version, hangUp)()
 	c.pace(conn, hello.Purpose)
 	switch hello.Purpose {
 	case link.Writes:
@@ -293,7 +296,7 @@ func (c *core) checkHello(h link.Hello) error {
 	case h.Shard != c.self.Shard.Name || h.To != c.self.RaftID:
 		return fmt.Errorf("this is replica %s", c.self.ID)
 	default:
-		return nil
+		return c.versions.check(h.Version)
 	}
 }
 

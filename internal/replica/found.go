@@ -8,6 +8,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // Found makes the files of one replica of a new, empty shard. The shard starts once all its replicas are up.
@@ -17,6 +18,18 @@ func Found(cluster *topology.Cluster, id, dataDir string) error {
 		return err
 	}
 	return FoundFrom(cluster, id, dataDir, 0, writeEmpty(self.Shard))
+}
+
+// FoundNewest is Found for a new cluster. That has no older build to go back to, so its first leader puts the newest version in force.
+func FoundNewest(cluster *topology.Cluster, id, dataDir string) error {
+	if err := Found(cluster, id, dataDir); err != nil || version.Newest == version.Oldest {
+		return err
+	}
+	log, err := wal.Open(wal.Options{FS: disk.OS(), Dir: dataDir, Identity: identity(cluster, cluster.Replica(id))})
+	if err != nil {
+		return err
+	}
+	return errors.Join(log.Require(version.Newest), log.Close())
 }
 
 func writeEmpty(group *topology.Shard) func(io.Writer) error {

@@ -33,7 +33,7 @@ func (p *process) registerMetrics(diskRate func() int64) metrics {
 	flag("healthy", "1 if the replica is applying new entries.", func(s Status) bool { return s.Healthy })
 	flag("leader", "1 if the replica leads its shard.", func(s Status) bool { return s.Role == RoleLeader })
 	flag("recovering", "1 while the replica neither votes nor answers.", func(s Status) bool { return s.Role == RoleRecovering })
-	gauge("differing", "On a leader, the replicas whose keys were not like the rest at the last comparison.", func() int64 { return int64(len(p.status().Differing)) })
+	gauge("differing", "The replicas of the group that may not serve, or were lately found to differ.", func() int64 { return int64(len(p.status().Differing)) })
 	gauge("term", "The Raft term, which rises with each election.", func() int64 { return int64(p.status().Term) })
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "election_timeout_seconds", Help: "The silence after which the replica takes its leader or quorum to be gone."}, p.electionTimeout)
 	gauge("applied_index", "The last log entry applied.", func() int64 { return int64(p.status().Applied) })

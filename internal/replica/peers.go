@@ -87,6 +87,10 @@ func (c *core) admitPeer(h link.Hello, hangUp func()) (release func(), err error
 func (c *core) keepConnected(p *peer) {
 	link.Maintain(c.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
 		defer c.Trust.HoldDialed(conn.TLS, conn.Close)()
+		defer c.versions.hold(conn.Version, conn.Close)()
+		if c.versions.check(conn.Version) != nil {
+			return // the peer hears why when it dials
+		}
 		c.pace(conn, link.Raft)
 		c.mu.Lock()
 		p.conn = conn
@@ -117,7 +121,7 @@ func (c *core) servePeer(conn *link.Conn, from uint64, claim string) {
 			continue
 		}
 		if kind == frameDigest {
-			c.hearDigest(payload)
+			c.comparer.hearDigest(from, payload)
 			continue
 		}
 		m, err := consensus.ParseMessage(payload)
@@ -165,6 +169,9 @@ func receiveMessage(conn *link.Conn) (consensus.Message, error) {
 
 // sendSnapshot copies the newest snapshot file to a peer, and waits until the peer has stepped m.
 func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
+	if err := c.comparer.checkMaySend(); err != nil {
+		return err
+	}
 	conn, hangUp, err := c.dial(c.ctx, p.Replica, link.Snapshots)
 	if err != nil {
 		return err
@@ -176,6 +183,9 @@ func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
 		return err
 	}
 	defer func() { _ = file.Close() }()
+	if err := c.versions.check(conn.Version); err != nil {
+		return err
+	}
 
 	began, receipt := c.now(), make(chan error, 1)
 	go func() { // receiving also notices a peer that has gone silent

@@ -61,7 +61,7 @@ func (c *core) wakeProposerLocked() {
 
 func (c *core) proposalDueLocked() bool {
 	p, now := &c.proposer, c.now()
-	pressure := proposer.Pressure{Behind: c.store.Load().Behind}
+	pressure := proposer.Pressure{Behind: func() bool { return c.store.Load().Behind() || c.comparer.unsent.Load() != nil }}
 	if c.stripe != nil {
 		pressure.Unrun = int(c.stripe.unrun.Load())
 	}
@@ -100,6 +100,7 @@ func (c *core) proposeNext() {
 
 	entry := c.writeLimits().EncodeEntry(stamp, b.Commands(own, c.now()))
 	c.learner.count(b.Len(), len(entry))
+	entry = c.versions.stamp(entry, c.store.Load().Stats().Version)
 	if c.stripe != nil {
 		entry = c.stripe.wrap(entry, b)
 	}
@@ -117,7 +118,10 @@ func (c *core) ownCommandLocked() shardapi.Command {
 	if c.store.Load().Stats().Owned == nil {
 		return c.firstOwnership()
 	}
-	if revision := c.compactTo.Swap(0); revision != 0 {
+	if command := c.comparer.unsent.Swap(nil); command != nil {
+		return *command
+	}
+	if revision := c.compactTo.Swap(0); revision != 0 && !c.role.suspended {
 		return shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
 	}
 	if d := c.learner.learned.Swap(nil); d != nil {

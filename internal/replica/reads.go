@@ -235,7 +235,7 @@ func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply
 		r.bulkReads <- struct{}{}
 		defer func() { <-r.bulkReads }()
 	}
-	if q.ctx.Err() != nil {
+	if q.ctx.Err() != nil || r.comparer.suspended() && q.Op != shardapi.OpHashCheckpoint {
 		return shardapi.Reply{Code: shardapi.Resend}
 	}
 	if seals := r.store.Load().SealsOn(q.Keys); len(seals) > 0 {

@@ -73,8 +73,8 @@ type process struct {
 	metrics  metrics
 	link     linkLoad
 
-	diskReserve diskReserve
-	lastCheck   atomic.Pointer[Check]
+	diskReserve    diskReserve
+	lastDifference atomic.Pointer[difference]
 
 	core    atomic.Pointer[core]   // nil while the log is closed
 	trouble atomic.Pointer[string] // why it is closed

@@ -140,6 +140,9 @@ func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 			}
 		}
 	}
+	if in.comparer.suspended() {
+		return shardapi.Reply{Code: shardapi.Resend}
+	}
 	if w.InDoubt {
 		return shardapi.Reply{} // it may be in the log already, and only the log can tell its router
 	}
@@ -159,6 +162,9 @@ func (c *core) sendBeaconsLocked(all bool) {
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Relays: now < c.relaysUntil,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
 		Dictionary: stats.Dictionary,
+	}
+	if c.role.suspended {
+		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false
 	}
 	for r := range c.routers {
 		if beacon.SentPerSecond == 0 && r.conn.Remote() {

@@ -321,7 +321,7 @@ func (s *stripe) catchUp(q shardapi.ReadRequest) bool {
 			case <-time.After(reportRetry):
 			}
 		}
-		if behind() || q.Op == shardapi.OpHashKV { // a compaction takes no revision, and hashes compare only once all have heard of it
+		if behind() || q.Op == shardapi.OpHashKV || q.Op == shardapi.OpHashCheckpoint { // a compaction takes no revision, and hashes compare only once all have heard of it
 			s.quick.Next()
 		}
 		return true

@@ -82,7 +82,9 @@ func (c *core) tickLoop() {
 		c.tickedAt.Store(int64(c.now()))
 		c.drive(func(n *consensus.Node) {
 			n.SetIdle(c.proposer.Idle(c.now()))
-			n.SetAnswering(c.answering())
+			if n.SetAnswering(c.answering()); c.role.suspended {
+				n.Stranded()
+			}
 			n.Late(int(consensus.StarvedLateness * c.ticks.waited(c.now()) / starved))
 			c.ticks.ring(n, c.now())
 			c.proposer.Tick(n, c.now())

@@ -24,7 +24,7 @@ func (c *core) truncateLoop() {
 	var recent, mark uint64 // the applied index keepLogFor before markedAt, and at it
 	var markedAt time.Duration
 	for c.await(ticker.C) {
-		c.tellDigest()
+		c.comparer.tellDigest()
 		if c.shareDiskRoom() {
 			ticker.Reset(shortCheckEvery)
 		} else {

@@ -29,6 +29,8 @@ At first it was always written. That byte changed the course of the simulation, 
 After a snapshot, a growth or a recovery, a difference that arises within up to 45 minutes may need an operator.
 A sound replica that falls behind the log of a leader that differs still takes its snapshot.
 
+**Serving after a comparison is fixed.** A replica served on while a peer was down, or no majority agreed. [A verdict in the log](../a-verdict-in-the-log.md) now suspends it, also from sending a snapshot.
+
 **Still open.**
 
 | A replica serves on | What it would take |
@@ -36,11 +38,9 @@ A sound replica that falls behind the log of a leader that differs still takes i
 | For about a second, and for as long as the shard takes to hash | The wait above, and the same before a follower serves a revision |
 | Until the next round, if a value is spoilt as it lies in memory and is neither written nor loaded again | A checksum in each version, checked at each read. That would still miss the index, and a reply's buffer |
 | Until the next round, if only its history differs, or if it lags by more revisions than the leader remembers | A sum over history, which replicas free at different times |
-| While a peer is down, or no majority agrees | Stopping the shard, since one against one does not tell which is wrong |
-| Until an operator chooses, if one of the other two is a fresh copy | The same: it is one against one |
 
 Only two replicas giving every answer rules a wrong one out, and that doubles every read.
 
 **Tests.** `TestAReplicaWhoseKeysDifferIsRebuiltUnasked` and `TestADigestShowsOtherKeysAtARecentRevision`. `TestReplicasAgree` and `TestComparisonsBesideFaultsAccuseNobody` check that sound replicas' digests agree.
 The tests of `keyspace check` now spoil only history, or the replica would be rebuilt before they ask. So does `TestAReplicaThatDiffersAnswersNoClient`, which shows the rest as a known bug.
-`TestAWrongValueDecidesNoSwap` shows a swap that a wrong live value decides. For copies: `TestACopyOfAReplicaThatDiffersOutvotesNobody`, `TestACopyHasNoVoteUntilAllReplicasWereAlike` and `TestOnlyAReplicaThatTheShardCanSpareIsOutvoted`.
+For copies: `TestACopyOfAReplicaThatDiffersOutvotesNobody`, `TestACopyHasNoVoteUntilAllReplicasWereAlike` and `TestOnlyReplicasThatAnIndependentMajorityBacksMayServe`.

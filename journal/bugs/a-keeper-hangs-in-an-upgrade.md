@@ -38,5 +38,5 @@ That one bounds only the shortest gap, since a stall can lengthen any other. So 
 
 Static pods stop cleanly, so the second of three seals with the third alone. With the third away, shards stayed down. With the first or second away, they served (one run each). The old release makes that seal, so the manual states it.
 
-**Still open,** in an upgrade from protocol 7 or earlier. On a machine with no router, and no replica that was tried, nothing of this release runs until the first replica has stopped, so that one may seal.
-Only the old release's code decides that, and overruling its seal is unsafe. The first test marks this case.
+**How it ended.** From protocol 7 or earlier, a replica on a machine with no router could still seal. `restart --together` [no longer takes those releases](../a-cluster-version.md): it refuses, and they upgrade by a stop of every machine.
+Supervisors of protocol 8 kill on request, so the first test requires a read in both layouts.

@@ -20,7 +20,7 @@ const reconnectTime = 1500 * time.Millisecond
 // RestartOptions widen what Restart does.
 type RestartOptions struct {
 	All      bool // restart the processes that are up to date too
-	Together bool // if the installed program speaks another protocol, restart at once all that speak the old one
+	Together bool // restart at once all that speak only loneProtocol
 }
 
 // Restart restarts, one at a time, every process whose program file or settings
@@ -45,7 +45,7 @@ func Restart(ctx context.Context, client *adminapi.Client, o RestartOptions, out
 	for _, m := range s.cluster.Machines {
 		if s.running[m.Name] == nil {
 			s.say("%s does not answer, and was left out", m.Name)
-		} else if s.supervisors[m.Name].Build != s.installed {
+		} else if installed, known := s.installed[m.Name]; known && s.supervisors[m.Name].Build != installed {
 			s.say("the supervisor of %s still runs %s: restart its service, one machine at a time", m.Name, s.supervisors[m.Name].Build.Name())
 		}
 	}

@@ -49,9 +49,9 @@ type session struct {
 	running map[string]*topology.Cluster
 	// supervisors has what else each of those said.
 	supervisors map[string]adminapi.ClusterFile
-	heritage    adminapi.Heritage // all that those know
-	renew       bool              // the next file gets a new generation, even if it changes nothing
-	installed   build.Info        // as the last census found
+	heritage    adminapi.Heritage     // all that those know
+	renew       bool                  // the next file gets a new generation, even if it changes nothing
+	installed   map[string]build.Info // on each machine, as the last census found
 }
 
 // begin takes the cluster's lock and finds out what is running.

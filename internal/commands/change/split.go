@@ -59,6 +59,9 @@ func Split(ctx context.Context, client *adminapi.Client, n topology.NewShard, ou
 	if err := s.withMover(s.cluster, n.Name, func(m *split.Mover) error { return m.Purge(ctx) }); err != nil {
 		return err
 	}
+	if err := s.raiseVersion(ctx, s.cluster.Shard(n.Name), s.client.DescribeShard(ctx, shard.From).ClusterVersion()); err != nil {
+		return err
+	}
 	s.say("%s holds %s. The cluster runs generation %d, which is cluster.yaml in each machine's directory",
 		n.Name, shard.Prefixes[0], s.cluster.Generation)
 	return nil

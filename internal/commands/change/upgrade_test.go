@@ -10,7 +10,6 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/host/build"
 )
 
 // One server stands for a machine whose supervisor has --no-restart, and for its replicas, which stay dead.
@@ -44,11 +43,10 @@ func TestAMachinesKilledReplicasShareOneWait(t *testing.T) {
 	m.AdminAddress = server.Listener.Addr().String()
 	replicas := slices.DeleteFunc(processesOf(cluster), func(p *process) bool { return p.Shard == nil })
 	for _, p := range replicas {
-		p.AdminAddress, p.report.Build.Protocol = m.AdminAddress, firstToKill
+		p.AdminAddress = m.AdminAddress
 	}
 	s := session{
 		out: io.Discard, cluster: cluster, running: map[string]*topology.Cluster{m.Name: cluster},
-		supervisors: map[string]adminapi.ClusterFile{m.Name: {Build: build.Info{Protocol: firstToKill}}},
 	}
 	s.client, err = adminapi.OpenLocal(cluster, nil, nil)
 	check(err)
@@ -60,7 +58,7 @@ func TestAMachinesKilledReplicasShareOneWait(t *testing.T) {
 	}
 	defer s.lock.Close()
 
-	check(s.restartOn(t.Context(), census{}, m, replicas))
+	check(s.restartOn(t.Context(), m, replicas))
 	if int(restarts.Load()) != len(replicas) || waits.Load() > 1 {
 		t.Errorf("%d of %d replicas were restarted, after %d waits", restarts.Load(), len(replicas), waits.Load())
 	}

@@ -5,75 +5,83 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/url"
+	"slices"
 	"strings"
-	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica"
 )
 
-// Check compares the hashes of each shard's replicas at one revision. It fails
-// if any replica differs, or could not be hashed.
+// Check compares each shard's replicas at one place in its log. It fails if any replica differs, or could not be hashed.
 func Check(ctx context.Context, client *adminapi.Client, shards []*topology.Shard, progress io.Writer) error {
 	var problems []error
 	for _, shard := range shards {
-		if err := checkShard(ctx, client, shard, progress); err != nil {
-			problems = append(problems, err)
-		}
+		check, err := compare(ctx, client, shard, "", progress)
+		problems = append(problems, err, problemsOf(check, shard))
 	}
 	return errors.Join(problems...)
 }
 
-func checkShard(ctx context.Context, client *adminapi.Client, shard *topology.Shard, progress io.Writer) error {
-	leader, _, err := AwaitLeader(ctx, client, shard)
+// Trust settles a difference that no majority can: the replica, and those like it, serve again, and the others are rebuilt from them.
+func Trust(ctx context.Context, client *adminapi.Client, trusted *topology.Replica, progress io.Writer) error {
+	check, err := compare(ctx, client, trusted.Shard, trusted.ID, progress)
 	if err != nil {
 		return err
 	}
-	var check replica.Check
-	if err := client.Post(ctx, leader.AdminAddress, "/check", nil, &check); err != nil {
-		return fmt.Errorf("%s: %w", shard.Name, err)
+	hashed := slices.ContainsFunc(check.Replicas, func(r replica.Hash) bool { return r.ID == trusted.ID && r.Problem == "" })
+	if !hashed || slices.Contains(check.Differing, trusted.ID) {
+		return fmt.Errorf("%s cannot be trusted while it is down, or while other replicas are backed against it: %w", trusted.ID, problemsOf(check, trusted.Shard))
 	}
-	var problems []error
+	_, err = fmt.Fprintf(progress, "%s may serve, and any replica that differs from it is rebuilt once all are up\n", trusted.ID)
+	return err
+}
+
+// compare has a shard's leader compare the replicas. Leadership may move meanwhile, so it gets a few tries.
+func compare(ctx context.Context, client *adminapi.Client, shard *topology.Shard, trusted string, progress io.Writer) (check replica.Check, err error) {
+	for range 3 {
+		leader, _, lost := awaitNewest(ctx, client, shard, func(s *replica.Status) bool {
+			return leadsWell(s) || s.Leader == s.ID && slices.Contains(s.Differing, s.ID)
+		})
+		if lost != nil {
+			return check, lost
+		}
+		if err = client.Post(ctx, leader.AdminAddress, "/check?trust="+url.QueryEscape(trusted), nil, &check); err == nil {
+			break
+		}
+	}
+	if err != nil {
+		return check, fmt.Errorf("%s: %w", shard.Name, err)
+	}
 	for _, r := range check.Replicas {
-		if r.Problem != "" {
-			problems = append(problems, fmt.Errorf("%s could not be hashed: %s", r.ID, r.Problem))
-		} else {
-			_, _ = fmt.Fprintf(progress, "%s: hash %08x at revision %d\n", r.ID, r.Hash, check.Revision)
+		origin := ""
+		if r.Copied && len(check.Differing) > 0 {
+			origin = ", copied from a peer"
+		}
+		if r.Problem == "" {
+			_, _ = fmt.Fprintf(progress, "%s: hash %08x at revision %d, TTL leases %08x%s\n", r.ID, r.Hash, r.Revision, r.Leases, origin)
 		}
 	}
 	if check.Rebuilding != "" {
 		_, _ = fmt.Fprintf(progress, "%s has set its files aside, and is copying the others'\n", check.Rebuilding)
 	}
+	return check, nil
+}
+
+func problemsOf(check replica.Check, shard *topology.Shard) error {
+	var problems []error
+	for _, r := range check.Replicas {
+		if r.Problem != "" {
+			problems = append(problems, fmt.Errorf("%s could not be hashed: %s", r.ID, r.Problem))
+		}
+	}
 	if len(check.Differing) > 0 {
 		problems = append(problems, fmt.Errorf("differing from the rest of %s: %s", shard.Name, strings.Join(check.Differing, ", ")))
 	}
 	if check.Undecided {
-		problems = append(problems, errors.New("nothing is rebuilt, since the rest may be copies of one wrong replica: find out which side is right, and rebuild the other by hand"))
-	}
-	if len(problems) == 0 && shard.Whole == nil { // a stripe's follower may hear from the ordering group before its leader
-		return checkNoneAhead(ctx, client, shard, leaderWithin)
+		problems = append(problems, fmt.Errorf("%s serves nothing and nothing is rebuilt, since no majority agrees without copies: "+
+			"start any replica that is down, or name the right one with `keyspace check --trust REPLICA`", shard.Name))
 	}
 	return errors.Join(problems...)
-}
-
-// checkNoneAhead fails if a follower has a revision that its leader does not reach. Hashes at the leader's revision cannot show that.
-func checkNoneAhead(ctx context.Context, client *adminapi.Client, shard *topology.Shard, patience time.Duration) error {
-	var ahead replica.Status
-	for _, s := range survey(ctx, client, shard) {
-		if s != nil && s.Role == replica.RoleFollower && s.Revision > ahead.Revision {
-			ahead = *s
-		}
-	}
-	for began := time.Now(); ; time.Sleep(pollEvery) {
-		late := time.Since(began) > patience
-		_, leader, err := AwaitLeader(ctx, client, shard)
-		if err != nil || leader.Revision >= ahead.Revision {
-			return err
-		}
-		if late {
-			return fmt.Errorf("%s is at revision %d, and its leader %s stays at %d: check again after a write to %s, to see which of them differs",
-				ahead.ID, ahead.Revision, leader.ID, leader.Revision, shard.Name)
-		}
-	}
 }

@@ -41,10 +41,17 @@ func survey(ctx context.Context, client *adminapi.Client, shard *topology.Shard)
 
 // AwaitLeader waits briefly for a shard to have a healthy leader, and returns it with its status.
 func AwaitLeader(ctx context.Context, client *adminapi.Client, shard *topology.Shard) (*topology.Replica, *replica.Status, error) {
+	return awaitNewest(ctx, client, shard, leadsWell)
+}
+
+func leadsWell(s *replica.Status) bool { return s.Role == replica.RoleLeader && s.Healthy }
+
+// awaitNewest returns the replica with the highest term, of those that seem to lead.
+func awaitNewest(ctx context.Context, client *adminapi.Client, shard *topology.Shard, leads func(*replica.Status) bool) (*topology.Replica, *replica.Status, error) {
 	for deadline := time.Now().Add(leaderWithin); time.Now().Before(deadline); time.Sleep(pollEvery) {
 		statuses, leader := survey(ctx, client, shard), -1
 		for i, s := range statuses {
-			if s != nil && s.Role == replica.RoleLeader && s.Healthy && (leader < 0 || s.Term > statuses[leader].Term) {
+			if s != nil && leads(s) && (leader < 0 || s.Term > statuses[leader].Term) {
 				leader = i
 			}
 		}

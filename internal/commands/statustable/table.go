@@ -59,6 +59,7 @@ func Write(out io.Writer, s adminapi.Status, all bool) error {
 	if names := builds(s); names != "" {
 		fmt.Fprintf(w, "Version: %s\n", names)
 	}
+	writeClusterVersion(w, s)
 	fmt.Fprintln(w, "USED is one replica's keys, packed values and history, and 100 B for each key and TTL lease.")
 	writeProblems(w, problems, all)
 	writeAdvice(w, s, all)
@@ -170,4 +171,15 @@ func builds(s adminapi.Status) string {
 		}
 	}
 	return printable(strings.Join(names, ", "))
+}
+
+func writeClusterVersion(w io.Writer, s adminapi.Status) {
+	if s.ClusterVersion == 0 {
+		return
+	}
+	fmt.Fprintf(w, "Cluster version: %d", s.ClusterVersion)
+	if slices.ContainsFunc(s.Answering(), func(p *adminapi.ProcessStatus) bool { return p.Protocol > s.ClusterVersion }) {
+		fmt.Fprint(w, ". An upgrade is under way: once every machine runs the new build, `keyspace finalize` ends it.")
+	}
+	fmt.Fprintln(w)
 }

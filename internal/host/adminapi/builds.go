@@ -1,9 +1,11 @@
 package adminapi
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/keyspace.git/internal/host/build"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 // Answering returns every process that has answered.
@@ -25,8 +27,22 @@ func (s Status) Answering() (all []*ProcessStatus) {
 	return all
 }
 
-// judgeProtocols marks the processes that an upgrade has left behind.
-func (s Status) judgeProtocols() {
+// ClusterVersion returns the one in force in a Raft group, or 0 if no replica says.
+func (s ShardStatus) ClusterVersion() (n version.Number) {
+	for _, r := range s.Replicas {
+		n = max(n, r.ClusterVersion)
+	}
+	return n
+}
+
+// judgeProtocols finds the cluster's version, and marks the processes that an upgrade has left behind.
+func (s *Status) judgeProtocols() {
+	var highest version.Number
+	for _, group := range s.Shards {
+		if n := group.ClusterVersion(); n != 0 {
+			s.ClusterVersion, highest = min(cmp.Or(s.ClusterVersion, n), n), max(highest, n)
+		}
+	}
 	all, newest := s.Answering(), build.Info{}
 	for _, p := range all {
 		if p.Protocol > newest.Protocol {
@@ -34,8 +50,11 @@ func (s Status) judgeProtocols() {
 		}
 	}
 	for _, p := range all {
-		if p.Protocol < newest.Protocol {
+		switch {
+		case p.Protocol < version.First && !p.TalksTo(newest):
 			p.Problem = fmt.Sprintf("runs %s, which cannot talk to %s: run `keyspace restart --together`", p.Name(), newest.Name())
+		case p.Protocol < highest || !p.TalksTo(newest):
+			p.Problem = fmt.Sprintf("runs %s, which is too old for this cluster: install %s", p.Name(), newest.Name())
 		}
 	}
 }

@@ -29,8 +29,6 @@ func (s *ShardStatus) judgePeers() {
 		case !r.Voting():
 		case outvoted:
 			r.Role, r.Problem = replica.RoleRecovering, "holds data from another founding, restore or recovery"
-		case slices.ContainsFunc(s.Replicas, func(other ReplicaStatus) bool { return slices.Contains(other.undecided, r.ID) }) && r.Problem == "":
-			r.Problem = "differs from peers that may be copies of each other: run `keyspace check`"
 		case len(cutOff) > 0 && r.Problem == "":
 			r.Problem = "cannot talk to " + strings.Join(cutOff, ", ")
 		case r.access.DiskFull && r.Problem == "":

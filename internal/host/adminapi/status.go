@@ -13,6 +13,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/build"
 	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/version"
 )
 
 const (
@@ -32,6 +33,8 @@ type Status struct {
 	Endpoints []string       `json:"endpoints"` // the unified ports
 	Shards    []ShardStatus  `json:"shards"`
 	Routers   []RouterStatus `json:"routers"`
+	// ClusterVersion is the lowest that is in force in a group which answers.
+	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 }
 
 // ShardStatus describes a shard.
@@ -84,6 +87,9 @@ type ReplicaStatus struct {
 	CompactRevision int64 `json:"compact_revision"`
 	SnapshotBytes   int64 `json:"snapshot_bytes"` // of the newest
 
+	// ClusterVersion is the one in force in its group.
+	ClusterVersion version.Number `json:"cluster_version,omitempty"`
+
 	// Joining says that the file lists the replica, and the shard does not count it yet. Sick, that it votes but does not keep up.
 	Joining bool `json:"joining,omitempty"`
 	Sick    bool `json:"sick,omitempty"`
@@ -98,7 +104,6 @@ type ReplicaStatus struct {
 	epoch       uint64
 	cutOff      []string
 	findsSick   map[string]string
-	undecided   []string // the replicas that its last comparison found to differ, and could not outvote
 }
 
 // Voting reports whether the replica is up, has recovered and has a vote.
@@ -227,9 +232,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.Role, status.Problem, status.progressing = own.Role, own.Waiting, own.Healthy
 		status.Term, status.Applied, status.Revision, status.history = own.Term, own.Applied, own.Revision, own.History
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
-		if own.Undecided {
-			status.undecided = own.Differing
-		}
+		status.ClusterVersion = own.ClusterVersion
 		status.voters, status.lastIndex, status.unordered, status.epoch = own.Voters, own.LastIndex, own.Unordered, own.Epoch
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access

@@ -50,7 +50,7 @@ func Routes() (*http.ServeMux, prometheus.Registerer) {
 	this := build.This()
 	registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyspace_build_info", Help: "Always 1. The labels name the build that the process runs.",
-		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(this.Protocol)},
+		ConstLabels: prometheus.Labels{"version": this.Version, "protocol": strconv.Itoa(int(this.Protocol))},
 	}, func() float64 { return 1 }))
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -11,6 +11,7 @@ import (
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	clusterversion "example.com/keyspace.git/internal/wire/version"
 )
 
 const beaconEvery = 250 * time.Millisecond
@@ -142,6 +143,9 @@ func (p *process) planProposal() {
 	}
 	b := p.proposer.Take(p.node, p.monotonic())
 	entry := state.EncodeEntry(p.clock.Stamp(p.readClock()), b.Commands(own, p.monotonic()))
+	if stats := p.store.Stats(); stats.Version < clusterversion.Newest && stats.Revision > finalizeAfter {
+		entry = clusterversion.Newest.Stamp(entry)
+	}
 	if progress := p.store.Progress(); progress != nil {
 		entry = progress.Wrap(entry, p.node.Status().Epoch, b.Slots())
 	}
@@ -151,6 +155,9 @@ func (p *process) planProposal() {
 		p.proposer.Propose(p.node, entry, p.monotonic())
 	})
 }
+
+// In a build that speaks two cluster versions, leaders put the newer in force after this revision.
+const finalizeAfter = 200
 
 // answerer returns what answers a batch, which may be nil, as its entry runs, and what to call afterwards.
 func (p *process) answerer(b *proposer.Batch) (answer func(int, shardapi.Reply), finish func()) {

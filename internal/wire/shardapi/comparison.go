@@ -39,8 +39,8 @@ type Verdict struct {
 	Backed   []uint64 // the Raft IDs of those that may serve meanwhile
 }
 
-// Bars reports whether a replica may not serve.
-func (v *Verdict) Bars(id uint64) bool {
+// Suspends reports whether a replica may not serve.
+func (v *Verdict) Suspends(id uint64) bool {
 	return v != nil && v.Disputed && !slices.Contains(v.Backed, id)
 }
 

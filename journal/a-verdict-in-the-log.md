@@ -1,0 +1,34 @@
+# A verdict in the log
+
+**Problem.** A comparison could end in only one act: rebuilding a replica, when all were up and a majority agreed. In every other case a replica that was known to differ went on answering, leading and sending snapshots.
+And TTL leases were not compared at all, since they change without a revision, and the hashes were asked for at a revision.
+
+**Decision.** The leader logs a checkpoint, asks for the hashes there, and logs a verdict that lists who may serve. `internal/replica/check.go` states the invariant.
+
+| To compare leases | Verdict |
+|---|---|
+| A checkpoint entry, at which each store keeps a copy of its tree of leases | Taken. The copy is free, and on a stripe the entry runs in the directives' order, which an index does not |
+| A running sum for each log index | A cost in every keep-alive, and a ring to keep. It would find a difference in a second, not in 30 minutes |
+| Hashing whole snapshots | Replicas hold different history, and stripes different directives |
+
+The checkpoint also fixes each replica's own revision, so a follower that is ahead now differs like any other. The separate test for that is deleted.
+
+| To suspend a replica | Verdict |
+|---|---|
+| An entry | Taken. It is durable and ordered, and reaches a replica that was away before any later write |
+| A call to each replica, and a file there | The one that was down never hears, and may be elected |
+| No campaigns while suspended | With nobody backed there is then no leader, and so no checkpoint and no way out. So a suspended replica may hold Raft's leadership, serves nothing, and hands over as one does that routers cannot reach |
+
+**What judging had to learn.** Each was found by walking through the next comparison after a verdict.
+
+- A replica that is rebuilt from the trusted one is a copy, so the next comparison would be one against one, and stop the shard again. Those that were backed now stay so while they agree.
+- If the dissenter goes down, a replica and its copy would be a majority with nobody against them. So independent replicas must outnumber all the rest, hashed or not.
+- Rebuilding by hand needs a snapshot, which nobody may send. `check --trust` replaces it.
+- The outvoted replica used to compare for itself before it gave up its data. By then a flooded shard has compacted past the checkpoint. It now requires the verdict in its own state.
+
+**Cost.** One against one now stops a shard that used to give answers, of which some were wrong. That includes three replicas of which one is a copy, for up to 45 minutes after a move.
+A wrong hash would stop it too, so `TestComparisonsBesideFaultsAccuseNobody` matters more than it did. `check` needs a group that runs entries, so a stripe needs its ordering group.
+At first a suspended leader answered the writes that it had already logged as timed out, and `TestAReplicaThatDiffersIsRebuiltUnderLoad` saw two fail. It now leaves them to the next leader, as a deposed one does.
+The simulation has no replica that differs, so the verdict is tested only with real processes.
+
+**Still open.** A replica [serves until it is compared](bugs/a-differing-replica-serves.md).
