@@ -500,3 +500,32 @@ that [`status`](../docs/running.md#status) showed them as down.
 - Leases and nodes for a million agents: 10 GB of memory in use, and 3.6 cores on the busiest.
 - Ten flooded replicas of about 150 MB each filled a 4 GiB machine.
 - On a one-core virtual machine, 6,000 renewals a second had a p99 of 60 to 145 ms with no flood at all.
+
+## Costly clients, one by one, without TLS
+
+Each figure is a run of `keyspace drill --scenario costly-NAME --scale 1 --duration 6s`, with the store and the generator on 16 cores, and other work on the
+machine's other cores and its disk, or † on a quiet machine of 32 cores. Every renewal was stored and delivered, and every bystander's request was served. Figures in bold miss the gate.
+
+| Scenario | Renewals' p99, the worse of write and delivery, ms | The offender |
+|---|---|---|
+| `lease-creates` | 18 | Refused for space |
+| `lease-namespaces` | 10 | Refused for space |
+| `sorted-reads` | 9 | Waits 1.1 s |
+| `txn-lists` | 12 | Told that its reply is too large |
+| `range-compares` | 19 | 3 a second served, the rest refused |
+| `stale-swaps` | 12 | 5 a second served, the rest refused |
+| `lease-rewrites` † | 13, 12, **43** | The same |
+| `packed-rewrites` | 8 | 5 a second served, the rest refused |
+| `hot-lease` | 13 | All served |
+| `deleted-keys` † | 5, 5, 5 | Waits 0.15 s |
+| `large-gets` | 10, 7, 6 | Waits 0.2 s |
+| `large-puts` | 9 | Waits 1.4 s |
+| `middling-puts` | 8, 14, 6 | Waits 0.4 s |
+| `neighbour` | 15, 10, 8 | All served |
+| `swaps` † | 21, 24, **27** | Refused what the shard cannot store |
+| `updates` † | 6, 5, 13 | All served |
+| `history` | 8 | Mostly refused. A replica took 416 MiB, with a budget of 256 |
+| `empty-leases` | 7 | Refused for space |
+| `unread-watches` | 5 | Its watches wait |
+| `unread-lists` | 5 | Its replies are dropped |
+| `pods` | 5 | Refused for space |

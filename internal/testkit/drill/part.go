@@ -36,17 +36,13 @@ type update struct {
 	Error  string // why the part could not prepare
 }
 
-// partGCPercent trades memory, of which a part needs little, for fewer collections during its measurements.
-const partGCPercent = 300
-
-// partMaxProcs is a router's share. With more, a part's collections take every core of the
-// machine from the store, whose processes have a lower priority.
-const partMaxProcs = 8
+// A part trades memory, of which it needs little, for fewer collections during its measurements.
+// The ballast is never touched. It only makes the heap count as larger.
+const partGCPercent, ballastBytes = 300, 32 << 20
 
 // PlayPart is the whole of a process that Run has started.
 func PlayPart(ctx context.Context, in io.Reader, out io.Writer) error {
 	debug.SetGCPercent(partGCPercent)
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), partMaxProcs))
 	orders, updates := json.NewDecoder(in), json.NewEncoder(out)
 	var a assignment
 	if err := orders.Decode(&a); err != nil {
@@ -57,6 +53,10 @@ func PlayPart(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	part := s.Parts(a.Plan)[a.Part]
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), part.Threads(a.Plan)))
+	if a.Plan.Calls != plan.WritesOnly {
+		defer runtime.KeepAlive(make([]byte, ballastBytes))
+	}
 	env := &actor.Env{Plan: a.Plan, Recorder: new(record.Recorder)}
 	defer env.Close()
 	ctx, cancel := context.WithCancel(ctx)

@@ -12,6 +12,7 @@ import (
 // and holds about a megabyte of messages for a caller that stops receiving.
 type ClientStream struct {
 	duplex
+	spares       [][]byte // from Reuse
 	stopWatching func() bool
 	each         func(message []byte) // set by Each, under t.mu
 }
@@ -83,7 +84,20 @@ func (s *ClientStream) Each(each func(message []byte)) {
 	}
 }
 
+// Reuse takes back a message that Recv returned, and receives a later one into its memory.
+func (s *ClientStream) Reuse(message []byte) {
+	const maxSpares = 8
+	s.t.mu.Lock()
+	defer s.t.unlock()
+	if len(s.spares) < maxSpares {
+		s.spares = append(s.spares, message[:0])
+	}
+}
+
 func (s *ClientStream) messageLocked(message []byte) {
+	if last := len(s.spares) - 1; last >= 0 {
+		s.message, s.spares = s.spares[last], s.spares[:last]
+	}
 	if s.duplex.messageLocked(message); s.each != nil && len(s.inbox) == 1 {
 		s.t.notifyLocked(&s.stream)
 	}

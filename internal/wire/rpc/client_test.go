@@ -111,6 +111,27 @@ func TestEachTakesMessagesOldAndNewInOrder(t *testing.T) {
 	}
 }
 
+func TestOnlyAReusedMessageIsOverwritten(t *testing.T) {
+	stream := must(dial(t, startPlainServer(t).address, nil).NewStream(t.Context(), methodMirror))
+	kept := map[int][]byte{}
+	for i := range 3 * len(awkwardSizes) {
+		sent := randomBytes(uint64(i), awkwardSizes[i%len(awkwardSizes)])
+		do(stream.Send(sent))
+		if got := must(stream.Recv()); !bytes.Equal(got, sent) {
+			t.Fatalf("message %d differs", i)
+		} else if i%2 == 0 {
+			stream.Reuse(got)
+		} else {
+			kept[i] = got
+		}
+	}
+	for i, message := range kept {
+		if !bytes.Equal(message, randomBytes(uint64(i), len(message))) {
+			t.Errorf("message %d has changed", i)
+		}
+	}
+}
+
 func checkMirror(t *testing.T, stream *ClientStream) {
 	go func() {
 		for i, size := range awkwardSizes {

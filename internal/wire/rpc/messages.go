@@ -160,8 +160,10 @@ func (s *stream) assembleLocked(data []byte) (rest []byte) {
 	}
 	s.message = append(s.message, data[:n]...)
 	if s.missingBytes -= n; s.missingBytes == 0 {
-		s.exchange.messageLocked(s.message)
-		s.message, s.prefixFilled = nil, 0
+		message := s.message
+		s.message = nil // the exchange may give it a buffer for the next
+		s.exchange.messageLocked(message)
+		s.prefixFilled = 0
 	}
 	return data[n:]
 }

@@ -47,7 +47,8 @@ type Watch struct {
 	Pool     *Pool
 	Prefix   string
 	Recorder *record.Recorder
-	// Busy gives the stream the window that a stock client would grow for it. A megabyte a round trip cannot carry a flood.
+	// Busy gives the stream the window that a stock client would grow for it, since a megabyte a round trip
+	// cannot carry a flood. It also keeps the memory of responses for later ones.
 	Busy bool
 	// NoPrev leaves previous values out.
 	NoPrev bool
@@ -211,7 +212,13 @@ func (w *Watch) receive(stream *rpc.ClientStream) error {
 		return err
 	}
 	defer w.wake()
+	if w.Busy {
+		defer stream.Reuse(message)
+	}
 	head, events := splitAtEvents(message)
+	if len(events) > 0 && goesOn(head) {
+		return w.handle(events)
+	}
 	var response pb.WatchResponse
 	switch err := proto.Unmarshal(head, &response); {
 	case err != nil:
@@ -221,8 +228,6 @@ func (w *Watch) receive(stream *rpc.ClientStream) error {
 		return errCompacted
 	case response.Canceled:
 		return fmt.Errorf("canceled by the store: %q", response.CancelReason)
-	case len(events) > 0:
-		return w.handle(events)
 	case response.Created:
 	case response.GetHeader().GetRevision() < w.Reached():
 		w.Recorder.Wrong("the watch of %s was told of progress to revision %d, after %d", w.Prefix, response.GetHeader().GetRevision(), w.Reached())
@@ -230,6 +235,14 @@ func (w *Watch) receive(stream *rpc.ClientStream) error {
 		w.reached.Store(response.GetHeader().GetRevision())
 	}
 	return nil
+}
+
+// goesOn reports whether a response is well formed, and neither cancels its watch nor tells of a compaction.
+func goesOn(head []byte) bool {
+	const canceledField, compactRevisionField = 4, 5
+	canceled, ok := etcdwire.Int(head, canceledField)
+	compacted, _ := etcdwire.Int(head, compactRevisionField)
+	return ok && canceled == 0 && compacted == 0
 }
 
 // splitAtEvents divides a WatchResponse before its events, which are its last field.

@@ -38,6 +38,23 @@ func TestValuesAreBoundToTheirKeyAndContent(t *testing.T) {
 	}
 }
 
+func TestAnObjectsEncryptedVersionsShareNothing(t *testing.T) {
+	for name, kind := range kinds() {
+		maker := NewMaker(kind.Encrypted(), 1)
+		var batch []byte
+		for i := range uint64(200) {
+			start := len(batch)
+			batch = maker.Append(batch, []byte("key"), Stamp{Sequence: i, Object: 1})
+			if _, ok := Verify([]byte("key"), batch[start:]); !ok {
+				t.Fatalf("%s is not recognised", name)
+			}
+		}
+		if packed := len(s2.EncodeBest(nil, batch)); packed < len(batch)*9/10 {
+			t.Errorf("%d bytes of %s compress to %d", len(batch), name, packed)
+		}
+	}
+}
+
 // A store that compresses its batches must not get an easier load from the drill than from Kubernetes.
 func TestBatchesCompressLittle(t *testing.T) {
 	encoder, err := zstd.NewWriter(nil)

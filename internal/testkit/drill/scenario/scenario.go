@@ -9,6 +9,7 @@ package scenario
 import (
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -51,6 +52,30 @@ func (p Part) Machine() int {
 	}
 	n, _ := strconv.Atoi(p.Name[strings.LastIndexByte(p.Name, '-')+1:])
 	return max(0, n-1)
+}
+
+// Threads says how many cores the part may use at once. Spare threads would take CPU from
+// a store on the same machine: they spin, and they send requests singly that could share a system call.
+func (p Part) Threads(of *plan.Plan) int {
+	const (
+		most                                   = 8 // a router's share
+		eventsEach, podWritesEach, watchesEach = 40_000, 4000, 24
+	)
+	if of.Calls == plan.WritesOnly {
+		return most
+	}
+	var needed float64
+	for _, a := range p.Actors {
+		switch a := a.(type) {
+		case *actor.Flood:
+			needed += a.PeakRate / eventsEach
+		case *actor.Followers:
+			needed += float64(a.Count) / watchesEach * max(1, of.PodRate/podWritesEach)
+		case *actor.Pods:
+			needed += of.PodRate / podWritesEach
+		}
+	}
+	return min(most, max(2, int(math.Round(needed))))
 }
 
 // All lists the scenarios. The first is the default.
