@@ -32,7 +32,7 @@ func (f *Flood) watch(ctx context.Context) error {
 }
 
 func (f *Flood) changed(ctx context.Context, c *client.Change) {
-	f.seen.add(c)
+	defer f.seen.add(c) // last, since Settle ends once the count is right
 	if c.Deleted {
 		if !f.Purged && (f.leases == nil || !f.mayHaveExpired(ctx, c)) {
 			f.recorder.Wrong("%s: %q was deleted before its time", f.Flow, c.KV.Key)
