@@ -87,7 +87,8 @@ var mayImport = map[string]string{
 	"identity":     "trust",
 	"room":         "",
 	"gate":         "admission",
-	"front":        "identity quick",
+	"front":        "h2 identity pause quick",
+	"h2":           "",
 	"upstream":     "apicall identity pause",
 	"gateway":      "front gate room upstream",
 

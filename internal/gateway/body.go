@@ -10,6 +10,7 @@ import (
 	apierrors "k8s.io/apimachinery/pkg/api/errors"
 
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/room"
 	"example.com/keyspace.git/internal/gateway/upstream"
 )
@@ -43,9 +44,13 @@ func claimOf(r *Request) room.Claim {
 			head += len(name) + len(value) + fieldBytes
 		}
 	}
+	ahead := int64(h2.Window)
+	if r.ContentLength >= 0 {
+		ahead = min(ahead, r.ContentLength)
+	}
 	return room.Claim{
 		Account: r.Caller.Account(), Urgent: r.Kind == apicall.Lease && r.Caller.Known,
-		Bytes: heldBytes(r) + int64(requestBytes+2*head+upstream.Window(r.Kind)),
+		Bytes: heldBytes(r) + ahead + int64(requestBytes+2*head+upstream.Window(r.Kind)),
 	}
 }
 

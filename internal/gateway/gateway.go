@@ -83,7 +83,7 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 	// Connections may fill a quarter of the memory, and requests the rest. A tenth of the files is left for the apiservers.
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3), o.Answerer, o.Log)
 	g.front = front.Serve(listener, front.Options{
-		Handler: g.handler, Credentials: g.credentials.Load, Log: o.Log,
+		Handler: g.handler, Screen: g.handler.screen, Credentials: g.credentials.Load, Log: o.Log,
 		MostConnections: int(min(uint64(o.Memory/4/front.ConnectionBytes), files.Cur/10*9)),
 	})
 	go g.reload(ctx)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"log/slog"
 	"net/http"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +26,8 @@ const (
 )
 
 var (
-	eventPolicy   = gate.Policy{Level: admission.Bulk, LeastSeats: 2, Allowance: 25 * time.Millisecond}
-	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 4, Allowance: 50 * time.Millisecond, Patience: 20 * time.Second}
+	eventPolicy   = gate.Policy{Level: admission.Bulk, LeastSeats: 8, Allowance: 25 * time.Millisecond}
+	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, Patience: 20 * time.Second}
 )
 
 // A Request is one that the gateway has sorted.
@@ -65,6 +66,17 @@ func newHandler(apiservers *upstream.Set, room *room.Room, answerer Answerer, lo
 		log: slog.NewLogLogger(log.Handler(), slog.LevelDebug),
 	}
 	return h
+}
+
+// screen refuses an Event that the gate has barred, before it costs a goroutine.
+func (h *handler) screen(peer *front.Peer, method, uri, authorization string) (retryAfter string) {
+	path, query, _ := strings.Cut(uri, "?")
+	r := Request{Call: apicall.Of(method, path, query), Caller: h.callers.Of(peer.User, authorization)}
+	if r.Kind != apicall.Event || h.answerer != nil || !h.events.Bars(r.tenant(), r.Caller.Account()) {
+		return ""
+	}
+	h.metrics.count(r.Kind, shed)
+	return apicall.RetryAfter()
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {

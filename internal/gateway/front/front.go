@@ -15,7 +15,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/keyspace.git/internal/gateway/h2"
 	"example.com/keyspace.git/internal/gateway/identity"
+	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/quick"
 )
 
 const (
@@ -31,12 +34,14 @@ const (
 	acceptRest      = 50 * time.Millisecond
 
 	// ConnectionBytes is about the most that a connection holds beside its requests.
-	ConnectionBytes = 256 << 10
+	ConnectionBytes = 128 << 10
 )
 
 // Options configures a Server.
 type Options struct {
-	Handler         http.Handler
+	Handler http.Handler
+	// Screen is h2's, for a request of the given peer.
+	Screen          func(peer *Peer, method, uri, authorization string) (retryAfter string)
 	Credentials     func() *identity.Credentials
 	MostConnections int
 	Log             *slog.Logger
@@ -48,17 +53,20 @@ type Server struct {
 	listener   net.Listener
 	handshakes *rate.Limiter
 	tls        *tls.Config
-	http       *http.Server
+	http       *http.Server // for HTTP/1.1
 	secured    *handoff
+	leaving    context.Context
+	leave      context.CancelFunc
 
 	peers       sync.Map // a set of *Peer
 	connections atomic.Int64
 }
 
-// Serve takes connections from a listener until Shutdown.
+// Serve takes connections from a TCP listener until Shutdown.
 func Serve(listener net.Listener, o Options) *Server {
 	perSecond := handshakesPerCore * runtime.GOMAXPROCS(0)
 	s := &Server{Options: o, listener: listener, handshakes: rate.NewLimiter(rate.Limit(perSecond), perSecond/100), secured: newHandoff(listener.Addr())}
+	s.leaving, s.leave = context.WithCancel(context.Background())
 	s.tls = &tls.Config{
 		MinVersion: tls.VersionTLS12, NextProtos: []string{"h2", "http/1.1"},
 		ClientAuth: tls.RequestClientCert, // as at an apiserver, a bad certificate fails the requests and not the handshake
@@ -98,12 +106,12 @@ func (s *Server) accept() {
 
 func (s *Server) greet(tcp net.Conn) {
 	peer := &Peer{Since: time.Now()}
-	peer.socket = &socket{Conn: tcp, peer: peer, closed: sync.OnceFunc(func() {
+	peer.socket = &socket{Conn: quick.New(tcp), peer: peer, closed: sync.OnceFunc(func() {
 		s.peers.Delete(peer)
 		s.connections.Add(-1)
 	})}
 	conn := tls.Server(peer.socket, s.tls)
-	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
+	ctx, cancel := context.WithTimeout(s.leaving, handshakeTimeout)
 	defer cancel()
 	if err := conn.HandshakeContext(ctx); err != nil {
 		peer.hangUp() // and log nothing, since a load balancer's checks look like this
@@ -111,8 +119,24 @@ func (s *Server) greet(tcp net.Conn) {
 	}
 	peer.chain, peer.checked = conn.ConnectionState().PeerCertificates, s.Credentials()
 	peer.User, peer.Fault = peer.checked.UserOf(peer.chain)
+	if conn.ConnectionState().NegotiatedProtocol == "h2" {
+		go s.serveTwo(peer, conn) // on a new stack, since a handshake makes one large
+		return
+	}
 	s.peers.Store(peer, nil)
 	s.secured.give(conn)
+}
+
+func (s *Server) serveTwo(peer *Peer, conn net.Conn) {
+	// A ReverseProxy aborts an answer that was cut short only if the context has a server.
+	values := context.WithValue(context.WithValue(context.Background(), http.ServerContextKey, s.http), peerKey{}, peer)
+	two := h2.New(values, conn, h2.Options{
+		Handler: s.Handler, MostHeaderBytes: mostHeaderBytes, Patience: idleTimeout, Log: s.Log,
+		Screen: func(method, uri, authorization string) string { return s.Screen(peer, method, uri, authorization) },
+	})
+	s.peers.Store(peer, nil)
+	defer context.AfterFunc(s.leaving, two.GoAway)()
+	two.Serve()
 }
 
 // Recheck ends the connections whose certificates have expired or are no longer trusted. Only one call may run at a time.
@@ -136,8 +160,11 @@ func (s *Server) Connections() int64 { return s.connections.Load() }
 
 // Shutdown takes no more connections, tells callers to go elsewhere, and lets their requests finish until ctx ends.
 func (s *Server) Shutdown(ctx context.Context) {
-	_ = s.listener.Close()   // an error means that it is closed
+	_ = s.listener.Close() // an error means that it is closed
+	s.leave()
 	_ = s.http.Shutdown(ctx) // an error means that some have not finished
+	for s.connections.Load() > 0 && pause.For(ctx, acceptRest) {
+	}
 	for key := range s.peers.Range {
 		key.(*Peer).hangUp()
 	}

@@ -61,25 +61,24 @@ type Turn struct {
 // Bars refuses a request of an account in a namespace if Join has just refused its like. It takes no lock, and makes most of a flood's refusals.
 func (g *Gate) Bars(namespace string, account uint64) bool {
 	now := g.now()
-	pace := g.paces.of(now, namespace, account)
-	_, barred := g.queue.Bars(now, pace.ticket(g.level))
-	if barred {
-		pace.count()
-	}
-	return barred
+	return g.paces.ticket(now, g.level, namespace, account, func(ticket admission.Ticket) bool {
+		_, barred := g.queue.Bars(now, ticket)
+		return barred
+	})
 }
 
 // Join queues a request, or returns nil if it is refused. It never waits.
 func (g *Gate) Join(namespace string, account uint64) *Turn {
-	pace := g.paces.of(g.now(), namespace, account)
-	pace.count()
 	t := &Turn{gate: g, verdict: make(chan bool, 1)}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.now()
-	if _, ok := g.queue.Push(now, pace.ticket(g.level), t); !ok {
-		return nil
-	}
+	g.paces.ticket(now, g.level, namespace, account, func(ticket admission.Ticket) bool {
+		if _, ok := g.queue.Push(now, ticket, t); !ok {
+			t = nil
+		}
+		return true
+	})
 	g.seat(now)
 	return t
 }

@@ -39,7 +39,7 @@ type limit struct {
 
 func newLimit(p Policy) limit {
 	return limit{
-		seats: 4 * float64(p.LeastSeats), least: float64(p.LeastSeats),
+		seats: 2 * float64(p.LeastSeats), least: float64(p.LeastSeats),
 		leases: gauge{quantile: 0.9, allowance: leaseAllowance},
 		own:    gauge{quantile: 0.5, allowance: p.Allowance},
 	}
