@@ -26,6 +26,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [session-outcomes](session-outcomes.md): A write's outcome is remembered in 32 bytes.
 - [shard-clock-and-expiry](shard-clock-and-expiry.md): TTL leases expire by a clock in the log.
 - [ending-copied-leases](ending-copied-leases.md): Each shard ended its copies of other shards' leases.
+- [timing-leases-in-parts](timing-leases-in-parts.md): Each shard times its own part of another shard's lease.
 - [large-reads](large-reads.md): Lists are fetched in pages, within a bound on memory.
 - [assumptions](assumptions.md): These behaviours of others' code carry our promises.
 

@@ -1,5 +1,7 @@
 # Who ends a copied lease
 
+[Parts](timing-leases-in-parts.md) have since replaced copies.
+
 **Problem.** A lease that is granted on the unified port lives in the default shard, and other shards hold copies with no
 timer. At 640632b the unified routers ended them. Three things were wrong.
 

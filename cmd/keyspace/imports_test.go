@@ -56,9 +56,9 @@ var mayImport = map[string]string{
 	"shardclient": "session",
 	"stripes":     "rounds shardclient",
 	"fanout":      "shardclient",
-	"leaseaudit":  "shardclient",
+	"leaseparts":  "shardclient",
 	"locks":       "etcdwire pause rpc",
-	"router":      "leaseaudit locks readroom fanout stripes rpc traffic",
+	"router":      "leaseparts locks readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",
@@ -69,8 +69,7 @@ var mayImport = map[string]string{
 	"statustable": "adminapi",
 	"host":        "adminapi adminserver gctune",
 	"kubeflags":   "topology",
-	"leasecopy":   "leaseaudit rounds",
-	"livecopy":    "stripes",
+	"livecopy":    "leaseparts stripes",
 	"purge":       "shardapi",
 	"split":       "livecopy purge",
 	"change":      "host split traffic",

@@ -117,12 +117,19 @@ func TestAHolderThatIsCutFromItsLenderMissesNoRevoke(t *testing.T) {
 		_, _ = pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(ctx, &pb.LeaseRevokeRequest{ID: int64(lease.ID)}) // the reads tell
 		got, err := client.Get(t.Context(), key)
 		s.must(err)
-		left, err := client.TimeToLive(t.Context(), lease.ID)
-		switch s.must(err); {
-		case got.Count == 0 && left.TTL != -1:
-			t.Fatal("the key of a lease that lives is gone")
-		case got.Count > 0 && left.TTL == -1:
-			t.Fatal("a read found the key of a lease that a canceled revoke has ended")
-		}
+		s.expectSettled(client, lease.ID, key, got.Count > 0)
+	}
+}
+
+// expectSettled checks that a canceled Revoke has done to a key what a read showed.
+func (s *stage) expectSettled(client *clientv3.Client, id clientv3.LeaseID, key string, found bool) {
+	left, err := client.TimeToLive(s.t.Context(), id)
+	s.must(err)
+	again, err := client.Get(s.t.Context(), key)
+	switch s.must(err); {
+	case !found && left.TTL != -1:
+		s.t.Fatal("the key of a lease that lives is gone")
+	case found && again.Count == 0:
+		s.t.Fatal("a canceled revoke deleted a key that a read had found")
 	}
 }

@@ -52,7 +52,6 @@ func TestASlowLenderFailsNoReadOfStripes(t *testing.T) {
 	}
 }
 
-// The lender takes longer to forget copies than a sweep waits, and has more to list each time.
 func TestAReadSettlesARevokeWhileLeasesKeepEnding(t *testing.T) {
 	const delay = 52 * time.Millisecond
 	s, client := farFromLender(t, "")
@@ -77,10 +76,6 @@ func TestAReadSettlesARevokeWhileLeasesKeepEnding(t *testing.T) {
 		_, _ = pb.NewLeaseClient(client.ActiveConnection()).LeaseRevoke(revoking, &pb.LeaseRevokeRequest{ID: int64(id)}) // the reads tell
 		got, err := client.Get(ctx, key)
 		s.must(err)
-		left, err := client.TimeToLive(ctx, id)
-		s.must(err)
-		if found := got.Count > 0; found == (left.TTL == -1) {
-			t.Errorf("a read of %s found it: %v, and then its lease had the TTL %d", key, found, left.TTL)
-		}
+		s.expectSettled(client, id, key, got.Count > 0)
 	}
 }

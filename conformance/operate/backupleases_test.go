@@ -2,6 +2,7 @@ package operate
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"path/filepath"
@@ -12,13 +13,13 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/host/adminapi"
 	"example.com/keyspace.git/internal/replica/disk"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A firstLine runs something when a command first reports progress, and holds the command up meanwhile.
@@ -29,7 +30,7 @@ func (do firstLine) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// beforeSaving runs a shard's step when a backup has asked the lenders for their leases, and is about to copy the shard.
+// beforeSaving runs a shard's step when a backup is about to copy the shard.
 type beforeSaving struct {
 	disk.FS
 	steps map[string]func()
@@ -73,7 +74,7 @@ func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
 		"striped lender": {"shards: [{name: leases, replicas: 1}, {name: default, stripes: 2, replicas: 1}]", leaseKey},
 	} {
 		t.Run(name, func(t *testing.T) {
-			const from, to, revoked, other, ttl = 1, 2, 3, 4, 1000
+			const from, to, revoked, ttl = 1, 2, 3, 1000
 			moved, gone := layout.prefix+"moved", layout.prefix+"gone"
 			c := startChosenLeases(t, layout.config)
 			check(t, c.grantFor(from, ttl))
@@ -89,26 +90,15 @@ func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
 			run(t, c.Cluster, "verify", dir)
 
 			c = restoreChosenLeases(t, layout.config, dir)
-			check(t, c.grant(patient(t), other)) // which waits for the audit
-			check(t, c.grant(patient(t), revoked))
-			if c.grant(patient(t), from) == nil { // and this for the end of its copy
-				t.Error("the lease that the key was saved with has ended")
-			}
-			check(t, c.hasKeys(moved, 1))
 			check(t, c.hasKeys(gone, 0))
-			left, err := c.client.TimeToLive(patient(t), from)
-			if check(t, err); left.GrantedTTL != ttl || left.TTL < ttl/2 {
-				t.Errorf("the lease has %d s left of %d", left.TTL, left.GrantedTTL)
-			}
-			check(t, c.revoke(patient(t), from))
-			check(t, c.hasKeys(moved, 0))
+			c.expectTTL(moved, ttl)
 		})
 	}
 }
 
 func TestARestoreKeepsKeysThatMoveFromLeaseToLease(t *testing.T) {
 	const config = "shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]"
-	const movers, ttl, guessed = 4, 3600, 60
+	const movers, ttl = 4, 3600
 	c := startChosenLeases(t, config)
 	var moving errgroup.Group
 	var done atomic.Bool
@@ -143,37 +133,42 @@ func TestARestoreKeepsKeysThatMoveFromLeaseToLease(t *testing.T) {
 	check(t, moving.Wait())
 
 	c = restoreChosenLeases(t, config, dir)
-	check(t, c.grant(patient(t), 1<<30)) // which waits for the audit
-	kvs := list(t, c.client, leaseKey+"moving").Kvs
-	if len(kvs) != movers {
-		t.Errorf("%d of %d keys are left", len(kvs), movers)
-	}
-	for _, kv := range kvs {
-		left, err := c.client.TimeToLive(patient(t), clientv3.LeaseID(kv.Lease))
-		check(t, err)
-		wrong := fmt.Errorf("the lease of %s has %d s left of %d", kv.Key, left.TTL, left.GrantedTTL)
-		if left.GrantedTTL == guessed {
-			knownbug.MayShow(t, endedLeaseHasAnotherTTL, wrong)
-		} else if left.GrantedTTL != ttl || left.TTL < ttl/2 {
-			t.Error(wrong)
-		}
+	for i := range movers {
+		c.expectTTL(fmt.Sprint(leaseKey, "moving", i), ttl)
 	}
 }
 
-const endedLeaseHasAnotherTTL = "a restore gives another TTL to the keys of a lease that ended during the backup"
-
-func (c chosenLeases) hasTTL(key string, want int64) error {
+// expectTTL is for a key whose shard is named after its resource.
+func (c chosenLeases) expectTTL(key string, want int64) {
+	c.t.Helper()
 	check(c.t, c.hasKeys(key, 1))
-	left, err := c.client.TimeToLive(patient(c.t), clientv3.LeaseID(list(c.t, c.client, key).Kvs[0].Lease))
-	if check(c.t, err); left.GrantedTTL != want {
-		return fmt.Errorf("the lease of %s has a TTL of %d s, and should have %d", key, left.GrantedTTL, want)
+	part := c.part(strings.Split(key, "/")[2], clientv3.LeaseID(list(c.t, c.client, key).Kvs[0].Lease))
+	if left := int64(part.Left.Seconds()); part.TTL != want || left > want || left < want*3/4 {
+		c.t.Errorf("%s has %d s left of %d, and its TTL was %d", key, left, part.TTL, want)
 	}
-	return nil
+}
+
+func TestARestoreRevivesNoLeaseWithoutItsKeys(t *testing.T) {
+	const config = "shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]"
+	c := startChosenLeases(t, config)
+	lease, err := c.client.Grant(patient(t), shortTTL)
+	check(t, err)
+	keepAlive(t, c.client, lease.ID)
+	c.putKey("/lock/holder", lease.ID)
+	c.putKey(leaseKey, lease.ID)
+	dir := backUpWith(t, filepath.Join(c.Dir, "cluster.yaml"), io.Discard, map[string]func(){
+		"default": func() { check(t, c.revoke(patient(t), lease.ID)) },
+	})
+	c = restoreChosenLeases(t, config, dir)
+	if alive, err := c.client.KeepAliveOnce(patient(t), lease.ID); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
+		t.Errorf("the lock is gone, and a keep-alive of its lease gave %v, %v", alive, err)
+	}
+	awaitCount(t, c.client, leaseKey, 0)
 }
 
 func TestARestoreGivesNoKeyTheTTLOfTheShardsLongestLease(t *testing.T) {
 	const config = "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]"
-	const long, unseen, seenLater, grantedAgain, other, ttl = 1, 2, 3, 4, 5, 1000
+	const long, unseen, seenLater, grantedAgain, ttl = 1, 2, 3, 4, 1000
 	c := startChosenLeases(t, config)
 	key := func(id clientv3.LeaseID) string { return fmt.Sprint(leaseKey, id) }
 	hold := func(id clientv3.LeaseID, ttl int64) {
@@ -198,15 +193,13 @@ func TestARestoreGivesNoKeyTheTTLOfTheShardsLongestLease(t *testing.T) {
 	})
 
 	c = restoreChosenLeases(t, config, dir)
-	check(t, c.grant(patient(t), other)) // which waits for the audit
-	check(t, c.hasTTL(key(seenLater), ttl))
-	check(t, c.hasTTL(key(unseen), 60))
-	knownbug.Shows(t, endedLeaseHasAnotherTTL, c.hasTTL(key(unseen), ttl))
-	knownbug.Shows(t, endedLeaseHasAnotherTTL, c.hasTTL(key(grantedAgain), ttl))
+	for _, id := range []clientv3.LeaseID{seenLater, unseen, grantedAgain} {
+		c.expectTTL(key(id), ttl)
+	}
 }
 
-func TestARestoreGivesAnEndedLeasesKeyToNoOtherLenderWithItsID(t *testing.T) {
-	const from, to, other, key = 1, 2, 3, "/app/s/moved"
+func TestARestoreGivesAnEndedLeasesKeyToNoOtherHomeWithItsID(t *testing.T) {
+	const from, to, key = 1, 2, "/app/s/moved"
 	c, crds := splitChosenLeases(t, "{name: default, replicas: 1}")
 	check(t, crds.grant(patient(t), from))
 	check(t, c.grant(patient(t), to))
@@ -220,9 +213,7 @@ func TestARestoreGivesAnEndedLeasesKeyToNoOtherLenderWithItsID(t *testing.T) {
 
 	c = restoreChosenLeases(t, "shards: [{name: crds, prefixes: [/app/], replicas: 1}, {name: sales, prefixes: [/app/s/], split: done, from: crds, replicas: 1}, {name: default, replicas: 1}]", dir)
 	crds.client = c.Client("crds")
-	check(t, c.grant(patient(t), other)) // which waits for the audit
+	crds.expectListed(from, 0)
 	check(t, crds.revoke(patient(t), from))
 	check(t, c.hasKeys(key, 1))
-	check(t, c.revoke(patient(t), from))
-	check(t, c.hasKeys(key, 0))
 }

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"math"
@@ -15,6 +16,7 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/backup"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 func awaitCount(t *testing.T, client *clientv3.Client, prefix string, want int64) {
@@ -27,13 +29,27 @@ func awaitCount(t *testing.T, client *clientv3.Client, prefix string, want int64
 	}
 }
 
-func TestCopiedLeasesEndWithNoUnifiedRouter(t *testing.T) {
+// shortTTL is one that a test can wait out, and that a busy machine still renews in time.
+const shortTTL = 10
+
+// keepAlive renews a lease until the test ends, or stop is called.
+func keepAlive(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) (stop func()) {
+	ctx, stop := context.WithCancel(t.Context())
+	go func() {
+		for pause.For(ctx, 500*time.Millisecond) {
+			_, _ = client.KeepAliveOnce(ctx, id) // the keys tell
+		}
+	}()
+	return stop
+}
+
+func TestPartsEndWithNoUnifiedRouter(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--no-restart"}})
 	client := c.Client("")
 	var writers errgroup.Group
 	writers.SetLimit(64)
-	for i := range 3000 { // more than one sweep ends
+	for i := range 3000 { // more than one entry ends
 		writers.Go(func() error {
 			lease, err := client.Grant(t.Context(), 5)
 			if err == nil {
@@ -49,25 +65,26 @@ func TestCopiedLeasesEndWithNoUnifiedRouter(t *testing.T) {
 }
 
 // The default shard is restored from an earlier moment than the lease shard, as a recovery also leaves it.
-func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
+func TestPartsThatTheirHomeHasLostFollowTheirLeases(t *testing.T) {
 	t.Parallel()
 	const kept, grantedAgain = 1, 3
-	lost := []clientv3.LeaseID{math.MinInt64, 2, math.MaxInt64} // the audit goes through IDs in order
+	lost := []clientv3.LeaseID{math.MinInt64, 2, math.MaxInt64}
 	c := harness.Start(t, harness.Options{Config: twoShards})
 	client, earlier, later := c.Client(""), filepath.Join(t.TempDir(), "earlier"), filepath.Join(t.TempDir(), "later")
-	grant := func(id int64) {
-		_, err := clientv3.RetryLeaseClient(client).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: id, TTL: 3600})
+	grant := func(id, ttl int64) {
+		_, err := clientv3.RetryLeaseClient(client).LeaseGrant(patient(t), &pb.LeaseGrantRequest{ID: id, TTL: ttl})
 		check(t, err)
 	}
-	grant(kept)
-	grant(grantedAgain)
+	grant(kept, 3600)
+	grant(grantedAgain, 3600)
 	run(t, c, "backup", earlier, "--dir", c.Dir)
 	_, err := client.Revoke(patient(t), grantedAgain)
 	check(t, err)
 	for _, id := range lost {
-		grant(int64(id))
+		grant(int64(id), shortTTL)
+		keepAlive(t, client, id)
 	}
-	grant(grantedAgain)
+	grant(grantedAgain, 3600)
 	for _, id := range append(lost, kept, grantedAgain) {
 		_, err := client.Put(patient(t), fmt.Sprint(leaseKey, id), "v", clientv3.WithLease(id))
 		check(t, err)
@@ -103,7 +120,7 @@ func TestCopiesThatTheirLenderHasLostFollowTheirLeases(t *testing.T) {
 	awaitCount(t, client, leaseKey, 0)
 }
 
-func TestARecoveryOfTheLenderEndsOnlyTheLeasesThatItLost(t *testing.T) {
+func TestARecoveryOfTheHomeEndsOnlyTheLeasesThatItLost(t *testing.T) {
 	t.Parallel()
 	c := harness.Start(t, harness.Options{Config: twoShards, Args: []string{"--no-restart"}})
 	client := c.Client("")
@@ -118,7 +135,7 @@ func TestARecoveryOfTheLenderEndsOnlyTheLeasesThatItLost(t *testing.T) {
 
 	// What follows never reaches default-3, from whose log the shard is recovered.
 	c.Kill("default-3")
-	lost, err := client.Grant(patient(t), 3600)
+	lost, err := client.Grant(patient(t), shortTTL)
 	check(t, err)
 	putLeased("kept", kept.ID)
 	putLeased("lost", lost.ID)
@@ -132,7 +149,7 @@ func TestARecoveryOfTheLenderEndsOnlyTheLeasesThatItLost(t *testing.T) {
 	expect(t, client, leaseKey+"kept", "v")
 }
 
-// awaitRecord waits for a lease to list its one key, which it does only once the key's copy is on record.
+// awaitRecord waits for a lease to list its one key, which it does only once the key's part is on record.
 func awaitRecord(t *testing.T, client *clientv3.Client, id clientv3.LeaseID) {
 	t.Helper()
 	for ctx := patient(t); ; time.Sleep(10 * time.Millisecond) {

@@ -9,7 +9,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -20,7 +19,6 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A gate is one machine that has a cluster file of its own. The operator's is its ConfigFile.
@@ -275,14 +273,15 @@ func TestADeniedClientKeepsNoKeyAlive(t *testing.T) {
 		check(t, err)
 		return lease.ID
 	}
-	open := leaseOf(owner, "/registry/leases/open/a")
+	open := leaseOf(alice, "/registry/leases/open/a")
 	var denied clientv3.LeaseID
-	for _, prefix := range []string{here, elsewhere} {
-		denied = leaseOf(owner, prefix+"a")
-		g.waitUntil("a refused renewal for "+prefix, func() bool { // on a busy machine one may pass unchecked
-			_, err := alice.KeepAliveOnce(patient(t), denied)
-			return errors.Is(err, rpctypes.ErrPermissionDenied)
-		})
+	for _, key := range []string{"/open/a", here + "a", elsewhere + "a"} { // any of them may get a denied key at any time
+		denied = leaseOf(owner, key)
+		_, renewed := alice.KeepAliveOnce(patient(t), denied)
+		_, revoked := alice.Revoke(patient(t), denied)
+		if !errors.Is(renewed, rpctypes.ErrPermissionDenied) || !errors.Is(revoked, rpctypes.ErrPermissionDenied) {
+			t.Errorf("for the lease of %s, a keep-alive gave %v and a Revoke %v", key, renewed, revoked)
+		}
 	}
 
 	stream, err := pb.NewLeaseClient(alice.ActiveConnection()).LeaseKeepAlive(patient(t))
@@ -297,12 +296,6 @@ func TestADeniedClientKeepsNoKeyAlive(t *testing.T) {
 		}
 	}
 
-	var kept error
-	if _, err := alice.KeepAliveOnce(patient(t), leaseOf(alice, here+"b")); !errors.Is(err, rpctypes.ErrPermissionDenied) {
-		check(t, err)
-		kept = errors.New("alice renewed the lease of /secret/b")
-	}
-	knownbug.Shows(t, "a denied client keeps denied keys alive on a lease that it granted", kept)
 	if _, err := alice.KeepAliveOnce(patient(t), 7); !errors.Is(err, rpctypes.ErrLeaseNotFound) {
 		t.Errorf("keeping no lease alive gave %v", err)
 	}
@@ -327,33 +320,20 @@ func TestAKeyThatIsDeniedToAGranterEndsNoneOfItsOthers(t *testing.T) {
 	check(t, err)
 }
 
-// A renewal may pass unchecked only if a shard is slow. With one replica each, that shows as a slow call here.
-func TestADeniedClientsFirstRenewalIsRefused(t *testing.T) {
+func TestADeniedClientsRenewalIsRefusedWhileTheKeysShardIsDown(t *testing.T) {
 	t.Parallel()
-	const here, elsewhere = "/secret/", "/registry/leases/secret/"
-	const slow, recovery = 500 * time.Millisecond, time.Second
+	const secret = "/registry/leases/secret/"
 	g := foundGateOf(t, "{name: leases, replicas: 1}, {name: default, replicas: 1}",
-		"tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: "+here+", deny: true}, {identity: alice, prefix: "+elsewhere+", deny: true}]}\n")
+		"tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: "+secret+", deny: true}]}\n")
 	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
-	began := time.Now()
-	slowAt, last, judged := began, began, 0
-	for i := 0; judged < 40 && time.Since(began) < 10*time.Second; i++ {
-		key := fmt.Sprint([]string{here, elsewhere}[i%2], i)
-		lease, err := owner.Grant(patient(t), 600)
-		check(t, err)
-		_, err = owner.Put(patient(t), key, "1", clientv3.WithLease(lease.ID))
-		check(t, err)
-		_, err = alice.KeepAliveOnce(patient(t), lease.ID)
-		now := time.Now()
-		if now.Sub(last) >= slow {
-			slowAt = now
-		}
-		if last = now; now.Sub(slowAt) < recovery {
-			continue
-		}
-		if judged++; !errors.Is(err, rpctypes.ErrPermissionDenied) {
-			t.Fatalf("renewing the lease of %s gave %v", key, err)
-		}
+	lease, err := owner.Grant(patient(t), 600)
+	check(t, err)
+	_, err = owner.Put(patient(t), secret+"a", "1", clientv3.WithLease(lease.ID))
+	check(t, err)
+	pid := harness.Find(g.statusOn("a"), "leases-1").PID
+	check(t, syscall.Kill(pid, syscall.SIGSTOP))
+	defer func() { check(t, syscall.Kill(pid, syscall.SIGCONT)) }()
+	if _, err := alice.KeepAliveOnce(patient(t), lease.ID); !errors.Is(err, rpctypes.ErrPermissionDenied) {
+		t.Errorf("the renewal gave %v", err)
 	}
-	t.Log(judged, "renewals were judged")
 }

@@ -14,14 +14,11 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/commands/livecopy"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -223,19 +220,33 @@ func TestTheIDOfALeaseRevokedInASplitIsGrantedWithoutItsKeys(t *testing.T) {
 	putLeased(moved)
 	holdCommand(t, c.Cluster, "has the keys", "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir).kill()
 	check(t, c.revoke(patient(t), id))
-	barred := c.grant(patient(t), id)
-	if status.Code(barred) != codes.FailedPrecondition {
-		check(t, barred)
-	}
-	knownbug.Shows(t, "a split bars the ID of a revoked lease until it has ended", barred)
+	check(t, c.grant(patient(t), id))
 	if len(list(t, c.client, moved).Kvs) > 0 {
 		t.Error("the revoked lease's key is served")
 	}
 	run(t, c.Cluster, "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir)
-	check(t, c.grant(patient(t), id))
 	putLeased(stays)
 	left, err := c.client.TimeToLive(patient(t), id, clientv3.WithAttachedKeys())
 	if check(t, err); len(left.Keys) != 1 || string(left.Keys[0]) != stays || len(list(t, c.client, moved).Kvs) > 0 {
 		t.Errorf("the revoked lease's key is back, and the new one lists %q", left.Keys)
 	}
+}
+
+func TestKeepAlivesFollowKeysThroughASplit(t *testing.T) {
+	const id = 7
+	c := startChosenLeases(t, "shards: [{name: crds, prefixes: [/app/], replicas: 1}, {name: default, replicas: 1}]")
+	var stops []func()
+	for i, client := range []*clientv3.Client{c.Client(""), c.Client("crds")} {
+		by, id := chosenLeases{c.Cluster, t, client}, clientv3.LeaseID(id+i)
+		check(t, by.grantFor(int64(id), shortTTL))
+		stops = append(stops, keepAlive(t, client, id))
+		by.putKey(fmt.Sprint("/app/s/", i), id)
+	}
+	run(t, c.Cluster, "split", "/app/s/", "sales", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
+	time.Sleep((shortTTL + 1) * time.Second)
+	check(t, c.hasKeys("/app/s/", 2))
+	for _, stop := range stops {
+		stop()
+	}
+	awaitCount(t, c.client, "/app/s/", 0)
 }

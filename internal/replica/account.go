@@ -71,8 +71,8 @@ func (in *intake) afford(w shardapi.WriteRequest) shardapi.Reply {
 	case shardapi.OpLeaseGrant:
 		asker, _ := etcdwire.Int(body, 3) // its router has added the flow
 		return in.affordLease(admission.Flow(asker))
-	case shardapi.OpLeaseAdopt:
-		return in.affordCopy(body)
+	case shardapi.OpPartMake:
+		return in.affordPart(body)
 	case shardapi.OpDeleteRange:
 		if in.request.Parse(op, body) != nil {
 			return shardapi.Reply{Code: shardapi.Malformed}
@@ -133,9 +133,9 @@ func (in *intake) affordTurnover(stats state.Stats, key []byte, bytes int64) sha
 	return shardapi.Reply{Code: shardapi.Refused, RetryAfter: retryAfter}
 }
 
-// affordCopy judges a new copy of another shard's lease like a grant. A move of keys brings only those that it needs.
-func (in *intake) affordCopy(body []byte) shardapi.Reply {
-	if copies, _ := shardapi.ParseLeaseCopies(body); len(copies) == 1 && in.store.Load().WouldAddLease(copies[0].ID) {
+// affordPart judges a new part of another shard's lease like a grant. A move of keys brings only those that it needs.
+func (in *intake) affordPart(body []byte) shardapi.Reply {
+	if part, _ := shardapi.ParsePartChange(body); in.store.Load().WouldAddLease(part.ID) {
 		return in.affordLease(0)
 	}
 	return shardapi.Reply{}

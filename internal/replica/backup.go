@@ -94,11 +94,9 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 		return fmt.Errorf("this replica no longer holds revision %d", revision)
 	}
 	tooSlow := func() bool { return c.pinsTooMuch(snapshot.stats) }
-	if r.FormValue("leases") == "" {
-		if err := snapshot.TrimDictionaries(keepWaiting(w, tooSlow)); err != nil {
-			c.Log.Warn("could not prepare the state for a backup", "error", err)
-			panic(http.ErrAbortHandler)
-		}
+	if err := snapshot.TrimDictionaries(keepWaiting(w, tooSlow)); err != nil {
+		c.Log.Warn("could not prepare the state for a backup", "error", err)
+		panic(http.ErrAbortHandler)
 	}
 	if err := json.NewEncoder(w).Encode(Summarize(snapshot.stats)); err != nil {
 		return err
@@ -106,9 +104,7 @@ func (c *core) serveState(w http.ResponseWriter, r *http.Request) error {
 	compressed := s2.NewWriter(impatientWriter{w, tooSlow}, s2.WriterConcurrency(1))
 	_, err = snapshot.WriteTo(compressed)
 	if err = cmp.Or(err, compressed.Close()); err != nil {
-		if r.FormValue("leases") == "" { // a caller that wants only those hangs up once it has them
-			c.Log.Warn("could not send the state for a backup", "error", err)
-		}
+		c.Log.Warn("could not send the state for a backup", "error", err)
 		panic(http.ErrAbortHandler) // so that the part that was sent does not pass for the whole
 	}
 	return nil

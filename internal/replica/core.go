@@ -330,6 +330,5 @@ func (o outputs) SendSnapshot(to uint64, m consensus.Message) {
 }
 
 func (c *core) use(store *state.Store) {
-	store.TimeSealsBy(c.now)
 	c.store.Store(store)
 }

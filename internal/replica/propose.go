@@ -121,6 +121,9 @@ func (c *core) ownCommandLocked() shardapi.Command {
 	if command := c.comparer.unsent.Swap(nil); command != nil {
 		return *command
 	}
+	if c.store.Load().Stats().Sealed {
+		return shardapi.Command{Op: shardapi.OpLiftSeals}
+	}
 	if revision := c.compactTo.Swap(0); revision != 0 && !c.role.suspended {
 		return shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
 	}

@@ -11,15 +11,11 @@ import (
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
-	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // catchUpWithin is how long a read waits for its MinRevision before it is sent elsewhere.
 const catchUpWithin = 100 * time.Millisecond
-
-// A read that waits for young seals looks at them at intervals that double.
-const firstSealPoll, lastSealPoll = 500 * time.Microsecond, 8 * time.Millisecond
 
 // A small request can have a huge answer, so a connection builds and holds only this many at a time.
 const (
@@ -100,7 +96,6 @@ func (r *reader) take(kind link.Kind, payload []byte) (q question, err error) {
 		return q, id.Err()
 	}
 	q.ReadRequest, err = shardapi.ParseReadRequest(payload)
-	q.Keys = bytes.Clone(q.Keys)
 	if q.ctx = r.open.ctx; !r.isQuick(q.Op) {
 		q.ctx = r.open.begin(q.ID)
 	}
@@ -128,7 +123,7 @@ func (r *reader) start(q question, allowed bool) {
 		r.reply(q, shardapi.Reply{Code: shardapi.Resend})
 	case q.Op == shardapi.OpChanges:
 		r.startChanges(q)
-	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision && r.youngSeals(q) == nil:
+	case r.isQuick(q.Op) && (r.stripe == nil || !q.Linearizable) && q.MinRevision <= r.store.Load().Stats().Revision:
 		r.answer(q)
 	default:
 		q.Body = bytes.Clone(q.Body)
@@ -145,28 +140,7 @@ func (r *reader) isQuick(op shardapi.Op) bool {
 
 func (r *reader) answerInTime(q question) {
 	if r.inTime(q) {
-		r.awaitYoungSeals(q)
 		r.answer(q)
-	}
-}
-
-// youngSeals is Store.YoungSeals for a read whose revision must settle the revokes of other shards' leases.
-func (r *reader) youngSeals(q question) (remain func() bool) {
-	if len(q.Keys) == 0 {
-		return nil
-	}
-	return r.store.Load().YoungSeals()
-}
-
-func (r *reader) awaitYoungSeals(q question) {
-	remain := r.youngSeals(q)
-	for poll := firstSealPoll; remain != nil && remain(); poll = min(2*poll, lastSealPoll) {
-		if r.stripe != nil {
-			r.stripe.quick.Next()
-		}
-		if !pause.For(q.ctx, poll) {
-			return
-		}
 	}
 }
 
@@ -237,9 +211,6 @@ func (r *reader) build(q question, asker state.Asker, buf []byte) shardapi.Reply
 	}
 	if q.ctx.Err() != nil || r.comparer.suspended() && q.Op != shardapi.OpHashCheckpoint {
 		return shardapi.Reply{Code: shardapi.Resend}
-	}
-	if seals := r.store.Load().SealsOn(q.Keys); len(seals) > 0 {
-		return shardapi.Reply{Code: shardapi.LeaseSealed, Body: seals}
 	}
 	if !r.isQuick(q.Op) {
 		asker.GoesOn = r.betweenSteps(q.ctx)

@@ -8,7 +8,7 @@
 // sync, an apply or a network write. So a stuck disk or state stops neither the
 // ticks nor the heartbeats, and the Node can see the stall and act on it.
 //
-// The packages in this folder are a replica's parts: consensus, proposer, state, wal, disk, leasecopy and faults.
+// The packages in this folder are a replica's parts: consensus, proposer, state, wal, disk and faults.
 package replica
 
 import (
@@ -56,8 +56,8 @@ type Options struct {
 	Admin           *http.ServeMux
 	Metrics         prometheus.Registerer
 	// Beside, unless it is nil, runs for as long as the replica. It can ask whether
-	// the replica leads, and if so whether the shard holds copies of other shards' leases.
-	Beside func(ctx context.Context, standing func() (leads, holdsCopies bool))
+	// the replica leads a shard that has untimed parts of leases.
+	Beside func(ctx context.Context, leadsUntimed func() bool)
 	// AdmitCaller, unless it is nil, can refuse a router by the name in its Hello, or hang up on it later. It must not block.
 	AdmitCaller func(name string, hangUp func()) (release func(), err error)
 }
@@ -104,7 +104,7 @@ func (p *process) run(ctx context.Context) error {
 	}
 	go p.accept(listener)
 	if p.Beside != nil {
-		go p.Beside(ctx, p.standing)
+		go p.Beside(ctx, p.leadsUntimed)
 	}
 
 	stopped := make(chan error, 1)
@@ -165,15 +165,14 @@ func members(shard *topology.Shard) []uint64 {
 	return ids
 }
 
-func (p *process) standing() (leads, holdsCopies bool) {
+func (p *process) leadsUntimed() bool {
 	c := p.core.Load()
-	if c == nil {
-		return false, false
+	if c == nil || !c.store.Load().Stats().UntimedParts {
+		return false
 	}
 	c.mu.Lock()
-	leads = c.role.serving
-	c.mu.Unlock()
-	return leads, c.store.Load().HoldsCopies()
+	defer c.mu.Unlock()
+	return c.role.serving
 }
 
 // now reads the process's monotonic clock.

@@ -1,18 +1,14 @@
 package router
 
 import (
-	"context"
 	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/cluster/access"
-	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/rpc"
-	"example.com/keyspace.git/internal/wire/shardapi"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -44,19 +40,7 @@ func (r *router) endRestrictedWatches() {
 	}
 }
 
-// leaseWithKeys answers a LeaseTimeToLive that asks for keys, unless verb is denied on one of them.
-func (p *port) leaseWithKeys(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (response, error) {
-	read := p.readLease
-	if verb == access.Get {
-		read = p.readWholeLease
-	}
-	lease, err := read(ctx, t, id)
-	if err != nil {
-		return response{}, err
-	}
-	if p.restricts(identity, verb) && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, verb, key, nil) }) {
-		return response{}, outcome{code: shardapi.Denied}
-	}
-	body, err := proto.Marshal(lease.LeaseTimeToLiveResponse)
-	return response{parts: [][]byte{body}}, err
+// deniesAny reports whether a client is denied a verb on one of some keys.
+func (r *router) deniesAny(identity string, verb access.Verb, keys [][]byte) bool {
+	return r.restricts(identity, verb) && slices.ContainsFunc(keys, func(key []byte) bool { return !r.rules.Permits(identity, verb, key, nil) })
 }

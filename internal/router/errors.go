@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"example.com/keyspace.git/internal/cluster/admission"
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
@@ -30,7 +31,7 @@ var statuses = map[shardapi.Code]*status.Status{
 	shardapi.AlarmedCorrupt:   status.Convert(rpctypes.ErrGRPCCorrupt),
 	shardapi.Denied:           status.Convert(rpctypes.ErrGRPCPermissionDenied),
 	shardapi.NoLeader:         status.Convert(rpctypes.ErrGRPCNoLeader),
-	shardapi.Unaudited:        status.Convert(rpctypes.ErrGRPCNoLeader),
+	shardapi.LeaseSealed:      status.Convert(rpctypes.ErrGRPCRequestTooManyRequests),
 	shardapi.ResponseTooLarge: status.New(codes.ResourceExhausted,
 		"keyspace: the response would be too large: set a limit, or use RangeStream"),
 	shardapi.TooMuchWork: status.New(codes.InvalidArgument,
@@ -74,6 +75,9 @@ func outcomeOf(err error) outcome {
 	}
 	if o, ok := errors.AsType[outcome](err); ok {
 		return o
+	}
+	if failed, ok := errors.AsType[leaseparts.ShardError](err); ok {
+		return outcome{failed.Code, failed.RetryAfter}
 	}
 	if refused, ok := errors.AsType[*admission.RefusedError](err); ok {
 		return outcome{shardapi.Refused, refused.RetryAfter}

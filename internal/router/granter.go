@@ -1,75 +1,45 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
-	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
-	"example.com/keyspace.git/internal/router/shardclient"
-	"example.com/keyspace.git/internal/wire/codec"
-	"example.com/keyspace.git/internal/wire/rpc"
+	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/wire/shardapi"
-	"example.com/keyspace.git/internal/wire/trust"
 )
 
-// A lease knows the identity that granted it, whose renewals are never checked against the rules: they must not wait for other shards,
-// and one denied key must not end the lease's others. Any other identity must be free to put each of its keys.
+// A lease knows the identity that granted it, and whoever puts a key on it leaves that key's life to the granter.
+// So a client that is denied any put renews only its own leases, and one that is denied any delete revokes only those.
+// Its renewals are not checked against the rules, or a key that is denied to it would end the lease's others.
+// A lease with no known granter goes by its keys.
 
-// keyCheckTime bounds that check. A renewal passes without it, since a slow shard must not end a live lease.
-const keyCheckTime = 500 * time.Millisecond
-
-// granterOf returns 0 for a client with no identity, whose lease is anybody's.
-func granterOf(call *rpc.Call) int64 {
-	if identity := trust.Identity(call.Peer().TLS); identity != "" {
-		return numberOf(identity)
+// granterOf returns 0 only for a client with no identity.
+func granterOf(identity string) int64 {
+	if identity == "" {
+		return 0
 	}
-	return 0
-}
-
-// numberOf is never 0.
-func numberOf(identity string) int64 {
 	sum := sha256.Sum256([]byte(identity))
 	return int64(binary.BigEndian.Uint64(sum[:]) | 1)
 }
 
-// renewIfPermitted is for a restricted client's renewal of another identity's lease.
-func (r *renewal) renewIfPermitted() {
-	if r.meetsDeniedKey() {
-		r.Done(shardapi.Reply{Code: shardapi.Denied})
-	} else {
-		r.submit(0)
+// checkLease fails if another identity has granted a lease, or if the verb may be denied on one of its keys.
+func (p *port) checkLease(ctx context.Context, t admission.Ticket, identity string, verb access.Verb, id int64) (shardapi.LeaseFacts, error) {
+	isAnothers := func(f shardapi.LeaseFacts) bool { return f.Granter != 0 && f.Granter != granterOf(identity) }
+	if f, err := p.home.leases().Facts(ctx, id); err != nil || isAnothers(f) { // which needs no other shard
+		return f, cmp.Or[error](err, outcome{code: shardapi.Denied})
 	}
-}
-
-// meetsDeniedKey looks only in the shards that a rule covers, and with reads that wait for no write.
-func (r *renewal) meetsDeniedKey() bool {
-	ctx, cancel := context.WithTimeout(r.stream.Context(), keyCheckTime)
-	defer cancel()
-	p, identity := r.port, trust.Identity(r.stream.Peer().TLS)
-	hasDeniedKey := func(s *shard, c shardapi.LeaseCopy) bool {
-		if !p.restrictsIn(s.Shard, identity, access.Put) || !s.client.View().Healthy {
-			return false
-		}
-		lease, err := s.leaseHere(ctx, r.claim.ticket, askingKeys(r.id), false)
-		denied := err == nil && slices.ContainsFunc(lease.Keys, func(key []byte) bool { return !p.rules.Permits(identity, access.Put, key, nil) })
-		if !denied || s == p.home {
-			return denied
-		}
-		another, _ := s.isOfAnother(ctx, lease, c, p.home)
-		return !another
+	lease, err := p.readWholeLease(ctx, t, id)
+	hidesKeys := func(part shardapi.LeasePart) bool {
+		holder := p.cluster.Shard(part.Shard)
+		return holder == nil || !p.serves(holder) && p.restrictsIn(holder, identity, verb)
 	}
-	if denied := hasDeniedKey(p.home, shardapi.LeaseCopy{}); denied || !p.lends() {
-		return denied
+	if f := lease.facts; err == nil &&
+		(isAnothers(f) || slices.ContainsFunc(f.Parts, hidesKeys) || p.deniesAny(identity, verb, lease.Keys)) {
+		err = outcome{code: shardapi.Denied}
 	}
-	listed := p.home.client.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseCopies, Body: codec.AppendInt(nil, r.id)})
-	copies, _ := shardapi.ParseLeaseCopies(listed.Body) // none, if the read has failed
-	return slices.ContainsFunc(copies, func(c shardapi.LeaseCopy) bool {
-		if holder := p.shards[p.cluster.Shard(c.Shard)]; holder != nil {
-			return hasDeniedKey(holder, c)
-		}
-		return p.hides(c, identity, access.Put)
-	})
+	return lease.facts, err
 }

@@ -1,12 +1,17 @@
 package router
 
 import (
+	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"io"
+	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/presence"
@@ -18,6 +23,9 @@ import (
 // maxRenewals is how many keep-alives of one stream may be on their way through the log.
 const maxRenewals = 256
 
+// partsPatience is how long a renewal's parts hold up the answers behind it. A shard that is down must end no lease that has no key there.
+const partsPatience = 250 * time.Millisecond
+
 // A renewal is one keep-alive.
 type renewal struct {
 	session.Write
@@ -26,7 +34,8 @@ type renewal struct {
 	claim  claim
 	stream *rpc.Stream
 
-	done   chan struct{} // closed once the fields below are set
+	due    chan struct{} // closed once it is done, or should be waited for no longer
+	done   chan struct{} // closed once the fields below are set; is replaced before due is closed, if at all
 	answer []byte
 	err    error
 }
@@ -37,19 +46,80 @@ func (r *renewal) Tie() presence.Tie { return r.stream.Tie() }
 // Canceled reports whether the client has given up.
 func (r *renewal) Canceled() bool { return r.stream.Context().Err() != nil }
 
-// Done takes the shard's reply.
+// Done takes the home's reply.
 func (r *renewal) Done(reply shardapi.Reply) {
-	if reply.Code == shardapi.LeaseChanged {
-		go r.renewIfPermitted()
-		return
+	if lease, _ := leaseparts.FactsIn(reply.Body); reply.Code != shardapi.LeaseChanged && len(lease.Parts) == 0 && !lease.Unlisted {
+		r.finish(r.stream.Context(), reply)
+	} else if r.claim.startWaiting() {
+		r.done, reply.Body = make(chan struct{}), bytes.Clone(reply.Body)
+		go r.finishElsewhere(reply, lease)
+	} else {
+		r.finish(r.stream.Context(), shardapi.Reply{Code: shardapi.Refused})
 	}
-	r.claim.count(reply.Code)
-	r.answer, r.err = append(r.claim.shard.header(reply.Revision), reply.Body...), errorOf(reply)
+}
+
+// finishElsewhere is for a renewal that needs more than one write in its home.
+func (r *renewal) finishElsewhere(reply shardapi.Reply, lease shardapi.LeaseFacts) {
+	defer r.claim.stopWaiting()
+	p, patience := r.port, partsPatience
+	for _, part := range lease.Parts {
+		if holder := p.shards[p.cluster.Shard(part.Shard)]; holder != nil && holder.client.View().LeaderlessFor > partsPatience {
+			patience = 0
+		}
+	}
+	stopWaiting := sync.OnceFunc(func() { close(r.due) })
+	defer stopWaiting()
+	defer time.AfterFunc(patience, stopWaiting).Stop()
+	ctx, cancel := context.WithDeadline(r.stream.Context(), r.claim.limit())
+	defer cancel()
+	if reply.Code == shardapi.LeaseChanged { // the client is restricted, and is not known to have granted the lease
+		_, err := p.checkLease(ctx, r.claim.ticket, trust.Identity(r.stream.Peer().TLS), access.Put, r.id)
+		if reply = (shardapi.Reply{Code: notInDoubt(err).code}); err == nil {
+			reply = p.home.client.Do(ctx, shardapi.OpLeaseKeepAlive, leaseparts.AskingFacts(encodeInts(r.id)), r.claim.ticket)
+		}
+	}
+	r.finish(ctx, reply)
+}
+
+// finish renews any parts that the home's reply lists, and sets the answer.
+func (r *renewal) finish(ctx context.Context, reply shardapi.Reply) {
+	home := r.port.home
+	ttl, _ := etcdwire.Int(reply.Body, 3)
+	lease, malformed := leaseparts.FactsIn(reply.Body)
+	err := cmp.Or(errorOf(reply), malformed)
+	if lease.Kind != shardapi.WholeLease {
+		ttl = 0
+	} else if err == nil && ttl > 0 && (len(lease.Parts) > 0 || lease.Unlisted) {
+		if err = home.leases().Renew(ctx, lease); outcomeOf(err).code == shardapi.LeaseNotFound {
+			ttl, err = 0, nil
+		} else if err != nil {
+			err = outcome{code: shardapi.Unknown} // the home has renewed it
+		}
+	}
+	r.claim.count(outcomeOf(err).code)
+	r.answer, r.err = etcdwire.AppendInt(etcdwire.AppendInt(home.header(reply.Revision), 2, r.id), 3, ttl), err
 	close(r.done)
 }
 
-// leaseKeepAlive answers in order, but does not wait for one renewal before it
-// starts the next: a client renews all its leases on one stream.
+// send waits for the answer, and sends it. A failure that is the lease's own gets no answer
+// on a stream that has others, since an error would end the stream for those too.
+func (r *renewal) send(manyLeases *atomic.Bool) error {
+	select {
+	case <-r.done:
+	case <-r.stream.Context().Done():
+		return outcome{code: shardapi.Unknown}
+	}
+	switch {
+	case r.err == nil:
+		return r.stream.Send(r.answer)
+	case r.done != r.due && manyLeases.Load():
+		return nil
+	}
+	return r.err
+}
+
+// leaseKeepAlive answers in order, apart from renewals whose parts are slow. It does not wait for one
+// renewal before it starts the next: a client renews all its leases on one stream.
 func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
 	ctx, renewals := stream.Context(), make(chan *renewal, maxRenewals)
 	var ended error
@@ -70,23 +140,28 @@ func (p *port) leaseKeepAlive(stream *rpc.Stream) error {
 			}
 		}
 	}()
+	var late sync.WaitGroup
 	for r := range renewals {
 		select {
-		case <-r.done:
+		case <-r.due:
 		case <-ctx.Done():
 			return outcome{code: shardapi.Unknown}
 		}
-		if outcomeOf(r.err).code == shardapi.Denied && manyLeases.Load() {
-			continue // an error would end the stream for its other leases too
-		}
-		if r.err != nil {
-			return r.err
-		}
-		if err := stream.Send(r.answer); err != nil {
-			return err
+		select {
+		case <-r.done:
+			if err := r.send(&manyLeases); err != nil {
+				return err
+			}
+		default:
+			late.Go(func() {
+				if err := r.send(&manyLeases); err != nil {
+					stream.Abort(err)
+				}
+			})
 		}
 	}
 	if errors.Is(ended, io.EOF) {
+		late.Wait()
 		return nil
 	}
 	return ended
@@ -102,22 +177,18 @@ func (p *port) startRenewal(stream *rpc.Stream) (*renewal, error) {
 	if !ok {
 		return nil, etcdwire.ErrMalformed
 	}
-	r := &renewal{port: p, id: id, stream: stream, done: make(chan struct{})}
+	r := &renewal{port: p, id: id, stream: stream, due: make(chan struct{})}
+	r.done = r.due
 	if r.claim, err = p.admit(stream.Peer(), p.home, access.Lease, nil, len(body)); err != nil {
 		return nil, err
 	}
-	var renewer int64
+	request := encodeInts(id)
 	if identity := trust.Identity(stream.Peer().TLS); p.restricts(identity, access.Put) {
-		renewer = numberOf(identity)
+		request = encodeInts(id, granterOf(identity), etcdwire.Flag(true))
 	}
-	r.submit(renewer)
-	return r, nil
-}
-
-// submit sends the renewal. Unless renewer is 0, the shard turns it back if another identity has granted the lease.
-func (r *renewal) submit(renewer int64) {
 	r.Write = session.Write{
-		Op: shardapi.OpLeaseKeepAlive, Body: encodeInts(r.id, renewer), Deadline: r.stream.Deadline(), Ticket: r.claim.ticket, Caller: r,
+		Op: shardapi.OpLeaseKeepAlive, Body: leaseparts.AskingFacts(request), Deadline: stream.Deadline(), Ticket: r.claim.ticket, Caller: r,
 	}
-	r.port.home.client.Submit(&r.Write)
+	p.home.client.Submit(&r.Write)
+	return r, nil
 }

@@ -66,7 +66,7 @@ func (p *port) startOnOneShard(call *rpc.Call, op shardapi.Op, request *etcdwire
 		if c.reading = request.Reading(); s == p.home {
 			submit(call, c, op, call.Body(), nil)
 		} else {
-			p.submitWithCopies(call, c, op, spans)
+			p.submitElsewhere(call, c, op, spans)
 		}
 		return nil
 	}

@@ -114,9 +114,6 @@ func (m *merge) open(ctx context.Context, piece topology.Piece) error {
 	s := m.shard.router.shards[piece.Shard]
 	op.Revision = m.revisions[s]
 	h := &head{cursor: cursor{ticket: m.ticket, shard: s, op: op, bulk: true, pinned: op.Revision > 0}}
-	if !op.Serializable { // the shard's later pieces are read at this one's revision
-		h.settles = etcdwire.KeyRange(m.op.Key, m.op.End).Append(nil)
-	}
 	if h.pinned {
 		if err := h.goOn(ctx); err != nil {
 			return err

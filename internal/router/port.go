@@ -27,7 +27,7 @@ type port struct {
 	*router
 	home    *shard // the port's shard; on the unified port, the default one, which takes the calls with no key
 	unified bool
-	// reachesOthers says that calls may go to other shards than home, which then hold copies of its TTL leases.
+	// reachesOthers says that calls may go to other shards than home, which then hold parts of its TTL leases.
 	reachesOthers bool
 }
 

@@ -109,7 +109,7 @@ func (c claim) serveInTurn(call *rpc.Call, work func(context.Context) (response,
 		turns.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 			var r response
 			if err == nil {
-				r, err = work(withTurn(call.Context(), turn))
+				r, err = work(call.Context())
 				turn.Leave()
 			}
 			c.answer(call, r, err)

@@ -10,7 +10,7 @@
 // a goroutine of its own (call.go).
 //
 // The packages in this folder are a router's parts: session, shardclient and stripes reach the shards,
-// leaseaudit checks copies of leases, fanout serves watches, readroom bounds the memory of reads, and traffic counts requests.
+// leaseparts spreads TTL leases over them, fanout serves watches, readroom bounds the memory of reads, and traffic counts requests.
 package router
 
 import (
@@ -69,15 +69,13 @@ type router struct {
 	historyBytes        int64  // for each shard's watches
 	scheme              string // of the client URLs
 
-	shards    map[*topology.Shard]*shard // only those that some port serves
-	unserved  unserved
-	trust     *trust.Store
-	rules     *access.Rules
-	caps      *quota.Caps
-	merges    *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
-	adoptions singleflight.Group
-	sealWaits singleflight.Group
-	audits    singleflight.Group
+	shards   map[*topology.Shard]*shard // only those that some port serves
+	unserved unserved
+	trust    *trust.Store
+	rules    *access.Rules
+	caps     *quota.Caps
+	merges   *readroom.Pool // for ranges over several shards, so that a dead one holds no other's room
+	joins    singleflight.Group
 
 	watchStreams sync.Map // a set of *rpc.Stream
 }

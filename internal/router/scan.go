@@ -67,14 +67,13 @@ func (s *shard) readPage(ctx context.Context, t admission.Ticket, read shardclie
 
 // A cursor pages through a range of one shard, at one revision.
 type cursor struct {
-	settles []byte // the Keys of its first read, if they are more than its own
-	shard   *shard
-	ticket  admission.Ticket
-	op      etcdwire.Op // what is left to read
-	bulk    bool
-	pinned  bool // op.Revision is known to exist, so any replica that has reached it will do
-	begun   bool
-	sum     totals
+	shard  *shard
+	ticket admission.Ticket
+	op     etcdwire.Op // what is left to read
+	bulk   bool
+	pinned bool // op.Revision is known to exist, so any replica that has reached it will do
+	begun  bool
+	sum    totals
 
 	// cuts are what a replica foretold of the next pages. Each is checked against its page when that comes.
 	cuts []shardapi.Cut
@@ -94,12 +93,12 @@ func (c *cursor) request(skip int) shardclient.Read {
 	read := shardclient.Read{Op: shardapi.OpRangeMore, Body: etcdwire.EncodeRange(op), Linearizable: !op.Serializable, Bulk: c.bulk}
 	switch {
 	case !c.begun:
-		read.Op, read.Keys = shardapi.OpRange, c.settles
+		read.Op = shardapi.OpRange
 	case skip == len(c.cuts):
 		read.Op = shardapi.OpRangeAhead
 	}
 	if c.pinned {
-		read.Linearizable, read.MinRevision, read.Keys = false, op.Revision, nil
+		read.Linearizable, read.MinRevision = false, op.Revision
 	}
 	return read
 }

@@ -139,9 +139,9 @@ func (s *shard) readLatest(ctx context.Context, op shardapi.Op, body []byte) sha
 	return s.client.Read(ctx, shardclient.Read{Op: op, Body: body, Linearizable: true})
 }
 
-// readPriced makes a client's read. One that scans many keys takes its turn with others of that kind, by what it costs.
+// read makes a client's read. One that scans many keys takes its turn with others of that kind, by what it costs.
 // A get of large values takes a turn as a list's page does, or as a scan on a shard that rations work.
-func (s *shard) readPriced(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
+func (s *shard) read(ctx context.Context, t admission.Ticket, read shardclient.Read) (shardapi.Reply, *link.Buffer) {
 	read.Cheap = true
 	reply, buffer := s.ask(ctx, t.Flow, read)
 	if reply.Code == shardapi.Underpriced && !read.Bulk && s.ration == nil {

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"context"
-
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/readroom"
 )
@@ -27,17 +25,4 @@ func (pools getTurns) of(key []byte) *readroom.Pool {
 		return pools[stripes]
 	}
 	return pools[topology.StripeOf(key, stripes)]
-}
-
-type turnKey struct{}
-
-func withTurn(ctx context.Context, turn *readroom.Pass) context.Context {
-	return context.WithValue(ctx, turnKey{}, turn)
-}
-
-// leaveTurn is for a read that must wait for another shard, and would otherwise keep the reads of other keys waiting too.
-func leaveTurn(ctx context.Context) {
-	if turn, ok := ctx.Value(turnKey{}).(*readroom.Pass); ok {
-		turn.Leave()
-	}
 }

@@ -36,9 +36,9 @@ func (w *write) read(op shardapi.Op, body []byte) {
 			w.Done(shardapi.Reply{Code: shardapi.Refused, RetryAfter: outcomeOf(err).retryAfter})
 			return
 		}
-		ctx, cancel := context.WithDeadline(withTurn(w.call.Context(), turn), c.limit())
+		ctx, cancel := context.WithDeadline(w.call.Context(), c.limit())
 		defer cancel()
-		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true, Keys: keysRead(w.Op, w.Body)})
+		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true})
 		defer buffer.Recycle()
 		if turn.Leave(); reply.Code == shardapi.OK {
 			c.reading = etcdwire.NeverReads

@@ -11,7 +11,7 @@ import (
 // A router keeps no connection to a shard that it does not serve for longer than this.
 const unservedRestsAfter = 5 * time.Second
 
-// unserved has the shards that no port serves, and in which a router has had to set or lift a seal. Each has only a client.
+// unserved has the shards that no port serves, and in which a router has had to reach a part of a lease. Each has only a client.
 type unserved struct {
 	mu     sync.Mutex
 	shards map[*topology.Shard]*shard

@@ -19,15 +19,14 @@ import (
 // goroutine and is recycled, so that a write allocates nothing here.
 type write struct {
 	session.Write
-	claim  claim
-	call   *rpc.Call
-	lender *shard // may own a TTL lease that the write names, or is nil
+	claim     claim
+	call      *rpc.Call
+	leaseHome *shard // may own a TTL lease that the write names, or is nil
 	// mayRetry lets the router wait out one refusal and send the write again. It is set for costly
 	// writes, whose callers would otherwise send all those bytes again at once.
 	mayRetry  bool
 	ungranted bool // grantAgain has given up
-	adopted   bool // see adoptAndResend
-	unseals   int  // see unsealAndResend
+	joined    bool // see joinAndResend
 	// work is what the shard has quoted for it, which includes its reply. If that is much, it holds room.
 	work   int
 	room   *readroom.Pass
@@ -40,10 +39,10 @@ const retryCost = 64 << 10
 
 var writes = sync.Pool{New: func() any { return new(write) }}
 
-func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, lender *shard) {
+func submit(call *rpc.Call, c claim, op shardapi.Op, body []byte, leaseHome *shard) {
 	w := writes.Get().(*write)
-	w.claim, w.call, w.lender, w.mayRetry = c, call, lender, c.ticket.Cost >= retryCost || c.rationed()
-	w.ungranted, w.adopted, w.unseals, w.work = false, false, 0, 0
+	w.claim, w.call, w.leaseHome, w.mayRetry = c, call, leaseHome, c.ticket.Cost >= retryCost || c.rationed()
+	w.ungranted, w.joined, w.work = false, false, 0
 	w.send(op, body)
 }
 
@@ -142,16 +141,13 @@ func (w *write) Done(reply shardapi.Reply) {
 		w.mayRetry = false
 		time.AfterFunc(min(reply.RetryAfter, w.spareTime()), func() { w.send(w.Op, w.Body) })
 		return
-	case reply.Code == shardapi.LeaseNotFound && w.lender != nil && !w.adopted:
-		go w.adoptAndResend()
+	case reply.Code == shardapi.LeaseNotFound && w.leaseHome != nil && !w.joined:
+		go w.joinAndResend()
 		return
-	case reply.Code == shardapi.LeaseChanged && w.lender != nil: // the copy is not the one of its loan
+	case reply.Code == shardapi.LeaseChanged && w.leaseHome != nil: // the part is not the one of its loan
 		w.claim.fail(w.call, outcome{shardapi.Refused, crowdedRetryAfter})
-	case reply.Code == shardapi.LeaseSealed:
-		go w.unsealAndResend()
-		return
-	case (reply.Code == shardapi.LeaseExists || reply.Code == shardapi.Unaudited) && w.Op == shardapi.OpLeaseGrant && !w.ungranted:
-		go w.grantAgain(reply.Code)
+	case reply.Code == shardapi.LeaseExists && w.Op == shardapi.OpLeaseGrant && !w.ungranted:
+		go w.grantAgain()
 		return
 	case reply.Code == shardapi.NoLeader && w.Op == shardapi.OpLeaseGrant && w.claim.shard.Class.Policy().Floods:
 		// On "no leader" clientv3 would repeat the grant for 3 s, while

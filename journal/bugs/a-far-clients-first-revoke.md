@@ -14,3 +14,5 @@ In the one that passed, the seals took three and four pings, against two and thr
 **Not tried.** Taking the first round trip from the acknowledgement of HTTP/2's SETTINGS. It changes what every connection's first write may assume about its client.
 
 **Test.** `TestReadersDoNotStarveAFarClientsFirstRevokeOverClasses`, marked as expected to fail.
+
+**Later.** Still open with [parts](../timing-leases-in-parts.md), and the call now times out with the lease ended and its parts left. At a ping of 1.3 s the home's step took three pings, 3.9 s, and one more did not do for the parts'. Having reads wait for the parts' step from its first ping changed nothing: 5 of 5 failed. It was not kept.

@@ -27,3 +27,5 @@ By reading, a holder that is restored alone loses the keys of leases that its ru
 
 **Tests.** `TestARestoreKeepsAKeyThatMovedToAnotherLease`, `TestARestoreKeepsKeysThatMoveFromLeaseToLease` (0 of 4 keys were left without the fix) and `TestAnEndedLeaseIsTracedToItsLenderAndItsTTL`.
 The first used to join the files of two backups, which no fix in the backup can see. It now moves the key during one.
+
+**Later.** [Each shard now times its own part of a lease](../timing-leases-in-parts.md). No lease is revived any more. Reviving had brought one back without its own shard's keys, and keep-alives confirmed it: `TestARestoreRevivesNoLeaseWithoutItsKeys`.

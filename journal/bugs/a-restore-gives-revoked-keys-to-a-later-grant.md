@@ -22,3 +22,5 @@ It also dropped [a key that had moved to another lease](a-restore-drops-a-key-th
 A recovery of the keys' shard from a log that lacks the Revoke has the same effect.
 
 **Tests.** `TestARestoreGivesNoKeyOfARevokedLeaseToALaterGrant` and `TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant` are marked. `TestARestoreKeepsALiveLeasesKeyThatWasSavedBeforeAnAudit` guards against the loss.
+
+**Later.** Fixed. [Each shard now times its own part of a lease](../timing-leases-in-parts.md). A part names its grant, so a later grant neither lists nor renews it. Its keys go at their own time, or with the later grant's first put in that shard. Both tests have lost their markers; the second is now `TestAPartThatARecoveryBringsBackTakesNoKeyOfALaterGrant`.

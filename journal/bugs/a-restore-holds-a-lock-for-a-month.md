@@ -20,3 +20,5 @@ Beside 25,000 other leases, with 30 keys that change their lease all the time, 0
 
 **Tests.** `TestARestoreGivesNoKeyTheTTLOfTheShardsLongestLease`, which also marks what is open, and `TestAnEndedLeaseIsTracedToItsLenderAndItsTTL`.
 `TestARestoreKeepsKeysThatMoveFromLeaseToLease` got the right TTL from the old guess only because all its leases have the same. It now marks a TTL of exactly 60 s as this bug, and fails on any other wrong one.
+
+**Later.** Fixed. [Each shard now times its own part of a lease](../timing-leases-in-parts.md). A shard's file has its keys' time, so nothing is guessed.

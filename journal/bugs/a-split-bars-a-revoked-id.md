@@ -17,3 +17,5 @@ A refusal is better than a wrong answer. A key names its lease by ID alone, so a
 **Not chosen.** Deleting the old keys at the grant. A watcher on a router with the old map would hear of the delete of a key that may have been written again in the new shard.
 
 **Test.** `TestTheIDOfALeaseRevokedInASplitIsGrantedWithoutItsKeys`, in which the refusal is marked as known.
+
+**Later.** Fixed. A lease that begins while a fence spares keys with its ID is dated with the shard's revision, as leases on stripes already were. Keys that are no newer are not listed, are deleted if the fence is lifted, and are left out of a repeated copy. The test has lost its marker, and `TestALaterGrantTakesNoKeyThatOutlastsItsLease` is new.

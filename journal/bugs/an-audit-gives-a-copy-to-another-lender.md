@@ -24,3 +24,5 @@ Such a copy's serial is now the next unused one that differs from its lease's by
 
 It was first thought that a derived serial could not work, since a second revival would derive one that has ended. Only its remainder needs to be derived.
 The cost is a new write, `OpLeaseReshare`, since old entries must replay as they ran. Copies that those made still go by ID. `TestALenderKnowsEachSerialThatItGaveACopyOfARevivedLease` checks both.
+
+**Later.** Fixed. [Each shard now times its own part of a lease](../timing-leases-in-parts.md). A part names its home. `TestTheKeysOfALostLeaseJoinNoOtherShardsLeaseWithItsID` shows the case that had stayed.

@@ -23,3 +23,5 @@ A put that lifts a copy's seal needs the lender, as the first put does. That hol
 The log has two new operations and a directive, and the snapshot a record.
 
 **Tests.** `TestARevokeDeletesNoDeniedKey`, `TestAWriteLiftsTheSealOfARevokeWhoseRouterDied` and `TestASealOutlastsASnapshotAndTheStepsOfAnEarlierOne`.
+
+**Later.** The seals are gone. [Each shard now times its own part of a lease](../timing-leases-in-parts.md). A restricted client now revokes only leases that no other identity granted. A key that is put on such a lease while its Revoke runs goes with it, as it would if the granter stopped renewing.

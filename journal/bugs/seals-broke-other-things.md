@@ -58,3 +58,5 @@ A seal is left alone for 3.5 s. The same case then succeeded in 4.8 s. `TestRead
 
 **Fix.** It refuses the seal, so the Revoke is not applied. An alarm that is raised between the two steps still leaves the seal until it is disarmed.
 Earlier logs have seals, so an entry says by one more byte that this rule and the stripes' apply. `TestARevokeUnderTheCorruptAlarmIsRefusedAndStopsNoRead`.
+
+**Later.** The seals are gone. [Each shard now times its own part of a lease](../timing-leases-in-parts.md). `TestEventsAreListedThoughTheDefaultShardStopsInARevoke` has lost its marker.

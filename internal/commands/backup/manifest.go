@@ -43,7 +43,7 @@ type Manifest struct {
 	Shards []Shard   `json:"shards"`
 	// Removals has the machines whose certificates the cluster shut out.
 	Removals adminapi.Removals `json:"removals,omitempty"`
-	// EndedLeases has the TTL leases that some shard's file needs and their lender's lacks.
+	// EndedLeases is only in earlier releases' backups.
 	EndedLeases []state.EndedLease `json:"ended_leases,omitempty"`
 }
 

@@ -126,14 +126,14 @@ func founder(ctx context.Context, dir string, progress io.Writer, rejoins bool) 
 		}
 		began := time.Now()
 		parts := manifest.parts(group.Served())
-		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has copies of its leases
+		if parts == nil && len(merged) > 0 && group == cluster.Default() { // it knows who has parts of its leases
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 		}
-		ended := manifest.endedIn(group.Served().Name)
+		ended := manifest.EndedLeases
 		write := func(w io.Writer) error { return rebuild(dir, parts, merged, ended, group, w) }
 		if parts == nil {
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
-			write = func(w io.Writer) error { return parts[0].copyReviving(dir, ended, w) }
+			write = func(w io.Writer) error { return parts[0].copyTimed(dir, ended, w) }
 		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.

@@ -70,7 +70,7 @@ func rebuild(dir string, parts []Shard, merged map[string]string, ended []state.
 			if part.isStripe() {
 				return result.AddKeys(source, ordered, wanted)
 			}
-			source.Revive(ended)
+			state.TimeCopies(source, ended)
 			if err := result.AddLeases(source, merged); err != nil {
 				return err
 			}

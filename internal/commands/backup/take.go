@@ -51,14 +51,11 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 		return err
 	}
 	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
-	lent := loans{}
 	for _, shard := range lendersLast(client.Cluster) {
 		began := time.Now()
 		var groups []Shard
 		client, err = followingMoves(ctx, client, func(client *adminapi.Client) (err error) {
-			placed := client.Cluster.Shard(shard.Name)
-			lent.note(ctx, client, placed)
-			groups, err = takeGroups(ctx, client, placed, files, dir)
+			groups, err = takeGroups(ctx, client, client.Cluster.Shard(shard.Name), files, dir)
 			return err
 		})
 		if err != nil {
@@ -70,9 +67,6 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 		}
 	}
 	if client, err = followingMoves(ctx, client, func(client *adminapi.Client) error { return client.CheckShards(ctx) }); err != nil {
-		return err
-	}
-	if manifest.EndedLeases, err = lent.ended(dir, manifest.Shards); err != nil {
 		return err
 	}
 	layout, err := client.Cluster.WithAdmission(runningRules(ctx, client)).Encode()

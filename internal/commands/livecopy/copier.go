@@ -45,6 +45,9 @@ type Copier struct {
 	// Hold makes a lease exist in a target for as long as the copy lasts. If it
 	// returns ErrNoLease, the source is deleting the lease's keys, and they are left out, unless it is a StandInError.
 	Hold func(ctx context.Context, use LeaseUse) error
+	// Outlasted, unless it is nil, reports whether a key had an earlier lease with the ID that has been held. Such a key is left out.
+	// Hold is then called again for each round of changes, in case an ID has passed to another lease.
+	Outlasted func(*KeyValue) bool
 	// Vet, unless it is nil, refuses a key that the target could not serve as the source does.
 	Vet func(*KeyValue) error
 	// Note, unless it is nil, is shown each key and deletion, from many goroutines. After a CatchUp, the last for a key is what the target has.
@@ -177,6 +180,11 @@ func (c *Copier) admit(ctx context.Context, r Route, kvs []KeyValue) error {
 	}
 	err := Each(ctx, ParallelCalls, slices.Collect(maps.Keys(byLease)), func(ctx context.Context, id int64) error {
 		err := c.HoldOnce(ctx, LeaseUse{r.From, r.To, id})
+		for _, kv := range byLease[id] {
+			if c.Outlasted != nil && c.Outlasted(kv) {
+				*kv = KeyValue{Key: kv.Key}
+			}
+		}
 		if !errors.Is(err, ErrNoLease) {
 			return err
 		}
@@ -285,6 +293,9 @@ func (c *Copier) apply(ctx context.Context, from Store, latest map[string]KeyVal
 		if owner, to := c.Owners(kv.Key); owner == from {
 			c.unequal.Delete(string(kv.Key))
 			byTarget[to] = append(byTarget[to], kv)
+			if c.Outlasted != nil {
+				c.Release(LeaseUse{from, to, kv.Lease})
+			}
 		}
 	}
 	return Each(ctx, parallelLists, slices.Collect(maps.Keys(byTarget)), func(ctx context.Context, to Store) error {

@@ -196,12 +196,3 @@ func (s *Shard) Write(ctx context.Context, batch []KeyValue) error {
 	}
 	return s.Step(ctx, shardapi.Step{Op: shardapi.OpLoad, Body: load.Append(nil)})
 }
-
-// Borrow gives s a copy of a lender's TTL lease, as a first write through the unified port would.
-func (s *Shard) Borrow(ctx context.Context, lender *Shard, id int64) error {
-	shared, err := lender.Do(ctx, shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: id, Shard: s.Name}.Append(nil))
-	if err == nil {
-		_, err = s.Do(ctx, shardapi.OpLeaseAdopt, shared.Body)
-	}
-	return err
-}

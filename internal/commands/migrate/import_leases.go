@@ -89,8 +89,8 @@ func (m *importer) settle(ctx context.Context) error {
 	}
 	m.settledAt = time.Now()
 	loads, lasting := map[*shard][]shardapi.LoadedLease{}, map[livecopy.LeaseUse]bool{}
-	split := map[*shard][]shardapi.LoadedLease{} // an earlier release's run gave each shard of an override a lease of its own
-	for i, e := range m.etcds.all {
+	split := map[*shard][]shardapi.LoadedLease{} // each of these times its own part of a lease, if it has one
+	for _, e := range m.etcds.all {
 		renewers := e.mayHaveRenewers(ctx, m.options.Etcds)
 		leases, err := e.timedLeases(ctx, func(id int64) bool {
 			_, unrenewed := m.apiservers.Load(id)
@@ -102,7 +102,7 @@ func (m *importer) settle(ctx context.Context) error {
 		keeper := m.keeper(e)
 		loads[keeper] = append(loads[keeper], leases...)
 		for _, s := range m.targetsOf(e) {
-			if i > 0 && s != keeper {
+			if s != keeper {
 				split[s] = append(split[s], leases...)
 			}
 		}
@@ -118,7 +118,7 @@ func (m *importer) settle(ctx context.Context) error {
 		if move, err := s.MoveState(ctx); err != nil || !move.Loading || move.Opening {
 			return err
 		}
-		others, err := s.ownLeases(ctx)
+		others, err := s.TimedLeases(ctx)
 		if err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -39,6 +40,7 @@ type Mover struct {
 	lenders        []*livecopy.Shard // of the keys' TTL leases; the first is source
 	ranges         []shardapi.KeyRange
 	kept           shardapi.Ownership // by the source, as the cluster file has it
+	leaseDates     sync.Map           // shardapi.LeaseFacts.After in the source, by ID
 	say            func(format string, args ...any)
 }
 
@@ -131,7 +133,7 @@ func (m *Mover) newCopier() *livecopy.Copier {
 	m.source.Followed = m.ranges
 	c := &livecopy.Copier{
 		Owners: func([]byte) (from, to livecopy.Store) { return m.source, m.target },
-		Same:   livecopy.SameInAll, Hold: m.copyLease, Say: m.say,
+		Same:   livecopy.SameInAll, Hold: m.holdLease, Outlasted: m.hasOutlasted, Say: m.say,
 	}
 	for _, keys := range m.ranges {
 		c.Routes = append(c.Routes, livecopy.Route{From: m.source, To: m.target, Keys: keys})

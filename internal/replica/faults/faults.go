@@ -25,7 +25,7 @@ const (
 	FailSync  Switch = "fail-sync"  // syncs fail with EIO
 	DiskFull  Switch = "disk-full"  // making or lengthening a file fails with ENOSPC
 	HangApply Switch = "hang-apply" // committed entries wait until the switch is off
-	KeepSeals Switch = "keep-seals" // a leader lifts no lease's seal, as if it could not reach the lender
+
 )
 
 // How slow the slow faults are.

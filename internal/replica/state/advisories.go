@@ -40,7 +40,7 @@ func (g *guard) alarmAgainst(c *shardapi.Command, request *etcdwire.Request) sha
 	switch c.Op {
 	case shardapi.OpPut, shardapi.OpTxn:
 		grows = request != nil && slices.ContainsFunc(request.Spans(), func(s etcdwire.Span) bool { return s.Put })
-	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseEndCopy, shardapi.OpDeleteRange, shardapi.OpDeleteAcross, shardapi.OpCompact:
+	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpPartEnd, shardapi.OpLeaseEndCopy, shardapi.OpDeleteRange, shardapi.OpDeleteAcross, shardapi.OpCompact:
 	default:
 		return shardapi.OK
 	}

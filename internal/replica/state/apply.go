@@ -155,9 +155,9 @@ func (s *Store) doChores(commands int) {
 	s.announceTerm()
 	expiring := !s.leasesWait() && !s.guard.frozen() && !s.guard.Advisories.Has(shardapi.CorruptAlarm)
 	if expiring {
-		s.expireLeases(budget)
+		s.leases.expire(budget)
 	}
-	s.leases.forgetEndedCopies(s.clock)
+	s.leases.former.forgetEnded(s.clock)
 	s.sessions.forgetIdle(s.clock)
 	s.comparison.forgetCheckpoint(s.clock)
 	s.kept = s.timeline.settle(s.clock, s.kept, &s.sessions)
@@ -258,16 +258,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.load(c.Body)
 	case shardapi.OpEndLoad:
 		o.code = s.endLoad(c.Body)
-	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
-		o.code, o.detail = s.changeLease(c)
-	case shardapi.OpLeaseShare, shardapi.OpLeaseReshare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseForget, shardapi.OpLeaseRecord:
-		o.code, o.detail = s.changeLeaseCopy(c)
-	case shardapi.OpAudited:
-		o.code = s.noteAudit(c.Body)
-	case shardapi.OpLeaseSeal, shardapi.OpLeaseUnseal:
-		o.code, o.detail = s.changeSeal(c)
 	default:
-		o.code = shardapi.Malformed
+		o.code, o.detail = s.leases.run(c)
 	}
 	o.revision = s.revision
 	s.appendPlainBody(c, o)
@@ -293,7 +285,7 @@ func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
 	case shardapi.StripeReports:
 		x.out = codec.AppendInt(x.out, o.detail)
 	case shardapi.OK:
-		if x.out = appendLeaseReply(x.out, c, o.detail); c.Op == shardapi.OpReport && !x.quiet {
+		if x.out = s.leases.appendReply(x.out, c, o.detail); c.Op == shardapi.OpReport && !x.quiet {
 			x.appendDirectives(c.Body)
 		}
 	}
@@ -335,9 +327,9 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
-		s.sessions, s.leases.audited = sessions{}, nil
+		s.sessions, s.leases.former.audited = sessions{}, nil
 		if recovered { // the lost entries may have had keep-alives
-			s.renewLeases(s.leaseClock(), true)
+			s.leases.renewAll(s.leaseClock(), true)
 		}
 	}
 	return shardapi.OK

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"hash/crc32"
 	"time"
 
 	"example.com/keyspace.git/internal/wire/codec"
@@ -66,20 +65,4 @@ func (x *execution) hashCheckpoint(body []byte) (code shardapi.Code) {
 		x.out = hashes.Append(x.out[:0])
 	}
 	return code
-}
-
-// hasher returns a function that hashes the leases as they are now. It copies none, and the function needs no lock.
-func (ls *leases) hasher() func() uint32 {
-	frozen := ls.byID.Copy()
-	return func() (sum uint32) {
-		var b []byte
-		for l := range frozen.Scan {
-			b = b[:0]
-			for _, field := range []int64{l.id, int64(l.serial), l.ttl, int64(l.deadline), l.granter, l.date} {
-				b = codec.AppendInt(b, field)
-			}
-			sum = crc32.Update(sum, crc32.IEEETable, b)
-		}
-		return sum
-	}
 }

@@ -34,8 +34,13 @@ func randomWrite(r *randomreq.Source) (shardapi.Op, []byte) {
 		return shardapi.OpLeaseRevoke, encode(&pb.LeaseRevokeRequest{ID: r.Lease()})
 	case n < 93:
 		return shardapi.OpLeaseKeepAlive, encode(&pb.LeaseKeepAliveRequest{ID: r.Lease()})
+	case n < 97:
+		part := shardapi.LeasePart{ID: r.Lease() + r.Int64N(4), Number: shardapi.FirstPartNumber + r.Uint64N(4), Shard: fmt.Sprint(r.IntN(2))}
+		grant := r.Uint64N(5)
+		c := shardapi.PartChange{LeasePart: part, Replaces: grant, Home: "home", Grant: grant, Since: grant, TTL: 5, Left: time.Duration(r.Int64N(int64(5 * time.Second)))}
+		return shardapi.OpPartMake + shardapi.Op(r.IntN(5)), c.Append(nil)
 	default:
-		c := shardapi.LeaseCopy{ID: r.Lease() + 3, Serial: r.Uint64N(5), Shard: fmt.Sprint(r.IntN(2))}
+		c := shardapi.LeasePart{ID: r.Lease() + 3, Number: r.Uint64N(5), Shard: fmt.Sprint(r.IntN(2))}
 		return shardapi.OpLeaseShare + shardapi.Op(r.IntN(4)), c.Append(nil)
 	}
 }
@@ -51,7 +56,7 @@ func randomRead(r *randomreq.Source) (shardapi.Op, []byte) {
 	case 3:
 		return shardapi.OpLeaseTimeToLive, encode(&pb.LeaseTimeToLiveRequest{ID: r.Lease(), Keys: true})
 	case 4:
-		return []shardapi.Op{shardapi.OpLeaseLeases, shardapi.OpEndedLeases}[r.IntN(2)], nil
+		return []shardapi.Op{shardapi.OpLeaseLeases, shardapi.OpOwnLeases}[r.IntN(2)], nil
 	case 5:
 		return shardapi.OpRevisionAge, codec.AppendInt(nil, r.NearRevision())
 	default:

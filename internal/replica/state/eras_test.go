@@ -157,13 +157,14 @@ func TestKeepAlivesThatTheSurvivorMissedEndNoLease(t *testing.T) {
 	same(t, "afterwards", s.contents(), "[]")
 }
 
-func TestARevokeThatNeverCommittedEndsNoCopyInAnotherShard(t *testing.T) {
+func TestARevokeThatNeverCommittedEndsNoPartInAnotherShard(t *testing.T) {
 	s := newStripedShard(t, 2)
 	s.elect()
 	s.settle()
 	s.grant(1, 60, shardapi.OK)
-	share := shardapi.LeaseCopy{ID: 1, Shard: "pods"}.Append(nil)
-	shared := string(s.do(shardapi.OpLeaseShare, share, shardapi.OK).Body)
+	part := shardapi.LeasePart{ID: 1, Number: shardapi.FirstPartNumber, Shard: "pods"}
+	grant := s.facts(part).Grant
+	s.do(shardapi.OpPartList, shardapi.PartChange{LeasePart: part, Grant: grant}.Append(nil), shardapi.OK)
 	committed := s.disk()
 	s.revoke(1)
 	survivor := s.disk()
@@ -171,11 +172,10 @@ func TestARevokeThatNeverCommittedEndsNoCopyInAnotherShard(t *testing.T) {
 	s.elect()
 	s.settle()
 	s.recoverOrder(survivor)
-	s.expect(s.Read(shardapi.OpEndedLeases, []byte("pods"), nil), shardapi.Resend)
+	s.expect(s.Read(shardapi.OpLeaseFacts, part.Append(nil), nil), shardapi.Resend)
 	same(t, "a Revoke waits", s.MayLackLease(&shardapi.Command{Op: shardapi.OpLeaseRevoke, Body: encode(&pb.LeaseRevokeRequest{ID: 1})}), true)
 	s.settle()
-	ended := s.Read(shardapi.OpEndedLeases, []byte("pods"), nil)
-	s.expect(ended, shardapi.OK)
-	same(t, "the ended copies", string(ended.Body), "")
-	same(t, "the copy", string(s.do(shardapi.OpLeaseShare, share, shardapi.OK).Body), shared)
+	if f := s.facts(part); f.Kind != shardapi.WholeLease || !f.Unlisted || f.Since > grant {
+		t.Errorf("a search would not find the part of grant %d for %+v", grant, f)
+	}
 }

@@ -177,8 +177,8 @@ func (x *execution) prepare(namesLoans bool) (code shardapi.Code) {
 			x.succeeded[i] = x.holds(op)
 		case etcdwire.Put:
 			if loan, ok := loans[op.Lease]; ok {
-				code = x.store.checkLoan(loan)
-			} else if namesLoans && x.store.needsLoan(op.Lease) {
+				code = x.store.leases.checkLoan(loan)
+			} else if namesLoans && x.store.leases.needsLoan(op.Lease) {
 				code = shardapi.LeaseNotFound
 			}
 			if code == shardapi.OK {
@@ -216,7 +216,7 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 		return shardapi.NoDictionary
 	case op.Lease != 0 && !x.store.leaseExists(op.Lease):
 		return shardapi.LeaseNotFound
-	case x.store.leases.seals[op.Lease] != 0:
+	case x.store.leases.former.seals[op.Lease] != 0:
 		return shardapi.LeaseSealed
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
 		return shardapi.KeyNotFound

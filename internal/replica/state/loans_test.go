@@ -22,8 +22,8 @@ func TestAWriteTakesOnlyTheLeaseOfItsLoan(t *testing.T) {
 		s.do(shardapi.OpTxn, etcdwire.WithLoans(encode(&pb.TxnRequest{Success: puts}), loan.Append(nil)), want)
 		s.do(shardapi.OpTxn, etcdwire.WithLoans(encode(&pb.TxnRequest{Failure: puts}), loan.Append(nil)), shardapi.OK)
 	}
-	first, second := shardapi.LeaseCopy{ID: id, Serial: 1}.Append(nil), shardapi.LeaseCopy{ID: id, Serial: 2}.Append(nil)
-	anyCopy, ofFirst, none := shardapi.Loan{ID: id, AnyCopy: true}, shardapi.Loan{ID: id, Serial: 1, Before: 2}, shardapi.Loan{ID: id}
+	first, second := shardapi.LeasePart{ID: id, Number: 1}.Append(nil), shardapi.LeasePart{ID: id, Number: 2}.Append(nil)
+	anyCopy, ofFirst, none := shardapi.Loan{ID: id, AnyPart: true}, shardapi.Loan{ID: id, Number: 1, Before: 2}, shardapi.Loan{ID: id}
 	try(anyCopy, shardapi.LeaseNotFound)
 
 	s.do(shardapi.OpLeaseAdopt, first, shardapi.OK)
@@ -50,8 +50,8 @@ func TestAPutWithNoLoanTakesNoCopyButInOlderLogs(t *testing.T) {
 	} {
 		s := newShard(t)
 		s.grant(own, 600, shardapi.OK)
-		s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: lent, Serial: 1}.Append(nil), shardapi.OK)
-		s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: defaults, Serial: 2}.Append(nil), shardapi.OK)
+		s.do(shardapi.OpLeaseAdopt, shardapi.LeasePart{ID: lent, Number: 1}.Append(nil), shardapi.OK)
+		s.do(shardapi.OpLeaseAdopt, shardapi.LeasePart{ID: defaults, Number: 2}.Append(nil), shardapi.OK)
 		s.apply(shardapi.Command{Session: session, Op: shardapi.OpOpenSession})
 		var seq uint64
 		try := func(lease int64, loans []byte, want shardapi.Code) {
@@ -67,7 +67,7 @@ func TestAPutWithNoLoanTakesNoCopyButInOlderLogs(t *testing.T) {
 		try(own, nil, shardapi.OK)
 		try(defaults, nil, shardapi.OK)
 		try(lent, nil, onCopy)
-		try(lent, shardapi.Loan{ID: lent + 1, AnyCopy: true}.Append(nil), onCopy)
-		try(lent, shardapi.Loan{ID: lent, AnyCopy: true}.Append(nil), shardapi.OK)
+		try(lent, shardapi.Loan{ID: lent + 1, AnyPart: true}.Append(nil), onCopy)
+		try(lent, shardapi.Loan{ID: lent, AnyPart: true}.Append(nil), shardapi.OK)
 	}
 }

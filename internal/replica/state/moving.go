@@ -27,11 +27,6 @@ func (g *guard) frozen() bool {
 	return g.Loading || slices.ContainsFunc(g.Fences, func(f shardapi.Fence) bool { return len(f.Keys.Start)+len(f.Keys.End) == 0 })
 }
 
-// refusesLeaseOp leaves a load the means to share its leases between shards.
-func (g *guard) refusesLeaseOp(op shardapi.Op) bool {
-	return g.frozen() && (!g.Loading || op != shardapi.OpLeaseShare && op != shardapi.OpLeaseReshare && op != shardapi.OpLeaseAdopt && op != shardapi.OpLeaseRecord)
-}
-
 // refusesLeaseRead keeps clients from leases that have moved out, or are still moving in.
 func (g *guard) refusesLeaseRead(op shardapi.Op, body []byte) bool {
 	if op != shardapi.OpLeaseTimeToLive && op != shardapi.OpLeaseLeases {
@@ -118,8 +113,8 @@ func (s *Store) load(body []byte) shardapi.Code {
 		return code
 	}
 	for _, loaded := range batch.Leases {
-		l, _ := s.leases.get(loaded.ID) // a lease keeps its serial, by which its copies know it
-		l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, s.clock+min(loaded.Remaining, math.MaxInt64-s.clock)
+		l, _ := s.leases.find(loaded.ID) // a lease or a part gets only a new time
+		l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, after(s.clock, loaded.Remaining)
 		s.leases.set(l)
 	}
 	for i := range kvs {
@@ -167,6 +162,7 @@ func (s *Store) endLoad(body []byte) shardapi.Code {
 		return shardapi.Malformed
 	}
 	if s.guard.Loading {
+		s.leases.dropEndedParts()
 		if s.guard.Loading = false; s.stripe == nil { // a stripe follows its ordering group there
 			s.restartAt(max(revision, s.guard.loadedRevision, s.revision+1))
 		}
@@ -174,9 +170,9 @@ func (s *Store) endLoad(body []byte) shardapi.Code {
 	return shardapi.OK
 }
 
-func (x *execution) listOwnLeases() {
+func (x *execution) listOwnLeases(withParts bool) {
 	x.eachLease(math.MinInt64, func(l lease) bool {
-		if !l.isCopy() {
+		if !l.isPart() && !l.closed || withParts && l.home != "" {
 			x.out = shardapi.OwnLease{ID: l.id, TTL: l.ttl, Remaining: l.deadline - x.clock, Loaded: l.serial == 0}.Append(x.out)
 		}
 		return true

@@ -184,7 +184,7 @@ func (s *Store) payOwed(l *ledger) {
 		}
 		l.issue(added)
 		for _, owed := range added.Leases {
-			if number := s.leases.seals[owed.ID]; number != 0 {
+			if number := s.leases.former.seals[owed.ID]; number != 0 {
 				l.issueSeal(owed.ID, number)
 			}
 		}
@@ -203,15 +203,15 @@ func (s *Store) dateOfGrant() int64 {
 }
 
 func (s *Store) announceLease(began lease) {
-	added := shardapi.Directive{Kind: shardapi.AddLeases, Leases: []shardapi.LeaseTTL{{ID: began.id, TTL: began.ttl, Granted: began.date}}}
+	added := shardapi.Directive{Kind: shardapi.AddLeases, Leases: []shardapi.LeaseTTL{began.told()}}
 	for i := range s.ledgers {
 		switch l := &s.ledgers[i]; {
 		case !l.away(s.clock):
 			l.issue(added)
 		case l.owedLeases == nil:
-			l.owedLeases = map[int64]int64{began.id: began.ttl}
+			l.owedLeases = map[int64]int64{began.id: began.told().TTL}
 		default:
-			l.owedLeases[began.id] = began.ttl
+			l.owedLeases[began.id] = began.told().TTL
 		}
 	}
 }

@@ -187,24 +187,11 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpLeaseLeases:
 		return x.listLeases()
 	case shardapi.OpOwnLeases:
-		x.listOwnLeases()
+		x.listOwnLeases(len(body) > 0)
 		return shardapi.OK
-	case shardapi.OpUnrecorded:
-		return x.filterCopies(body, x.store.isUnrecorded)
-	case shardapi.OpGranted:
-		return x.filterCopies(body, x.store.hasGranted)
-	case shardapi.OpAuditDue:
-		return x.auditDue(body)
-	case shardapi.OpSealedCopies:
-		x.listSealedCopies()
-		return shardapi.OK
-	case shardapi.OpEndedLeases:
-		if x.store.hasOrphans() {
-			return shardapi.Resend // its stripes may know that a lease has not ended
-		}
-		x.out = x.store.leases.appendOrphans(x.out, string(body))
-		return shardapi.OK
-	case shardapi.OpRevisionAge, shardapi.OpLeaseCopies, shardapi.OpHeldCopies, shardapi.OpLeaseSealOf:
+	case shardapi.OpLeaseFacts:
+		return x.leaseFacts(body)
+	case shardapi.OpRevisionAge, shardapi.OpUntimedParts:
 		return x.readByNumber(op, body)
 	default:
 		return shardapi.Malformed
@@ -217,18 +204,10 @@ func (x *execution) readByNumber(op shardapi.Op, body []byte) shardapi.Code {
 	if r.Err() != nil {
 		return shardapi.Malformed
 	}
-	switch op {
-	case shardapi.OpRevisionAge:
+	if op == shardapi.OpRevisionAge {
 		return x.revisionAge(number)
-	case shardapi.OpHeldCopies:
-		x.listHeldCopies(number)
-	case shardapi.OpLeaseSealOf:
-		x.appendSeal(number)
-	default:
-		for _, c := range x.store.leases.copiesOf(number) {
-			x.out = c.Append(x.out)
-		}
 	}
+	x.listUntimedParts(number)
 	return shardapi.OK
 }
 

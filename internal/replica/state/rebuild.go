@@ -23,30 +23,33 @@ func NewRebuild(empty *Store) *Rebuild {
 }
 
 // AddLeases takes all of a source but its keys: its leases, what keeps clients out, and a lower bound on revisions.
-// merged gives the new name of any shard that held copies of its leases and has become part of another.
+// merged gives the new name of any shard that held parts of its leases and has become part of another.
 // Leases of several sources that have one ID become one, which ends no sooner than any of them.
 func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	s := b.store
 	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
 	s.guard.MoveState, s.leases.lastSerial = source.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
+	s.leases.numbered = append(s.leases.numbered, source.leases.numbered...)
 	for l := range source.leases.byID.Scan {
-		switch l.date = 0; {
+		switch l.date = source.leases.sparedThrough(l); {
+		case s.stripe != nil && l.closed:
+			continue
 		case s.stripe != nil:
-			l.serial, l.deadline = 0, math.MaxInt64
-		case !l.isCopy():
+			l = lease{id: l.id, ttl: l.told().TTL, deadline: math.MaxInt64}
+		case l.deadline != 0:
 			l.deadline = max(l.deadline-source.clock, 1)
 		}
 		if held, ok := s.leases.get(l.id); ok {
-			if held.isCopy() != l.isCopy() {
+			if held.isPart() != l.isPart() {
 				return fmt.Errorf("the TTL lease %x is one partition's own, and in another it is the unified port's: revoke one of the two, and take another backup", l.id)
 			}
 			l.ttl, l.deadline = max(l.ttl, held.ttl), max(l.deadline, held.deadline)
 		}
 		s.leases.set(l)
 	}
-	for c := range source.leases.shared.Scan {
+	for c := range source.leases.parts.Scan {
 		c.Shard = cmp.Or(merged[c.Shard], c.Shard)
-		s.leases.shared.Set(c)
+		s.leases.parts.Set(c)
 	}
 	return nil
 }

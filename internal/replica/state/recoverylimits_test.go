@@ -34,7 +34,7 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 		}},
 		"a held write that a seal refused": {want: "[{1 60}]", play: func(s *stripedShard, survivor *[]byte) {
 			s.deleteAll()
-			s.do(shardapi.OpLeaseSeal, shardapi.LeaseSeal{LeaseCopy: shardapi.LeaseCopy{ID: 1}}.Append(nil), shardapi.OK)
+			s.do(shardapi.OpLeaseSeal, formerSeal(shardapi.LeasePart{ID: 1}), shardapi.OK)
 			s.stripes[0].commit(putCommand("refused", nil, 1))
 			*survivor = s.stripes[0].disk()
 		}},
@@ -57,7 +57,7 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 		}},
 		"a copy whose end the ordering group has lost too": {want: "[{1 0}]", orderToo: true, play: func(s *stripedShard, _ *[]byte) {
 			s.revoke(1)
-			s.do(shardapi.OpLeaseAdopt, shardapi.LeaseCopy{ID: 1, Serial: 9}.Append(nil), shardapi.OK)
+			s.do(shardapi.OpLeaseAdopt, shardapi.LeasePart{ID: 1, Number: 9}.Append(nil), shardapi.OK)
 		}},
 		"a held write on a grant that the ordering group has lost": {want: "second[{1 30}]", orderToo: true, play: func(s *stripedShard, survivor *[]byte) {
 			grantAgain(s)
@@ -282,7 +282,7 @@ func TestAnEarlierBuildsCommandsDateNoLeaseAndCallNoWitness(t *testing.T) {
 	s := newStripedShard(t, 2)
 	s.do(shardapi.OpReport, shardapi.Report{Undated: true}.Append(nil), shardapi.OK)
 	s.grant(1, 60, shardapi.OK)
-	same(t, "the date", s.leaseTTLs()[0].Granted, int64(0))
+	same(t, "the date", s.leases.told()[0].Granted, int64(0))
 	s.pass(2 * awayAfter)
 	issued := s.ledgers[1].issued
 	s.do(shardapi.OpExclude, shardapi.Exclusion{Unwitnessed: true}.Append(nil), shardapi.StripeAway)

@@ -34,21 +34,8 @@ func (s *Store) Claim() shardapi.Report {
 	}
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	r.Claim.Leases = s.leaseTTLs()
+	r.Claim.Leases = s.leases.told()
 	return r
-}
-
-func (s *Store) leaseTTLs() (all []shardapi.LeaseTTL) {
-	all = slices.Grow(all, s.leases.byID.Len())
-	for l := range s.leases.byID.Scan {
-		all = append(all, l.told())
-	}
-	return all
-}
-
-// told returns what stripes are told of a lease.
-func (l lease) told() shardapi.LeaseTTL {
-	return shardapi.LeaseTTL{ID: l.id, TTL: l.ttl, Granted: l.date}
 }
 
 // orphanStripes marks every stripe orphaned, when the ordering group itself begins a new epoch.
@@ -115,9 +102,9 @@ func (s *Store) rejoinClaimants(keepLeaseTime bool) {
 		now = s.leaseClock()
 	}
 	if s.leasesWait() {
-		s.renewLeases(now, keepLeaseTime)
+		s.leases.renewAll(now, keepLeaseTime)
 	}
-	s.learnLeases(claimants, dropDeadEnd(claimants), now)
+	s.leases.learn(claimants, dropDeadEnd(claimants), now)
 	for _, l := range claimants {
 		r := l.claimed
 		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
@@ -154,7 +141,7 @@ func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
 }
 
 func (s *Store) resetLeasesOf(ledgers ...*ledger) {
-	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision, Leases: s.leaseTTLs()}
+	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision, Leases: s.leases.told()}
 	for _, l := range ledgers {
 		l.issueChange(reset)
 	}
@@ -320,7 +307,7 @@ func (s *Store) reissue(l *ledger, waiting *unrun) {
 	}
 	// If only its lost replicas had the next few, those may have added leases that are forgotten.
 	if first := old.leaseChanges.first(); shared+uint64(len(old.queue)) < old.issued && (first == 0 || first > shared+1 || old.lostThrough > shared) {
-		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leaseTTLs()})
+		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leases.told()})
 	}
 	for _, d := range old.followable(*waiting) {
 		l.issueAsBefore(d, waiting)

@@ -123,19 +123,19 @@ func (s *stripedShard) contents() string {
 		for _, kv := range kvs {
 			all = append(all, string(kv.Key))
 		}
-		if !slices.Equal(st.leaseTTLs(), s.leaseTTLs()) {
-			s.Errorf("a stripe has the leases %v, and its ordering group %v", st.leaseTTLs(), s.leaseTTLs())
+		if !slices.Equal(st.leases.told(), s.leases.told()) {
+			s.Errorf("a stripe has the leases %v, and its ordering group %v", st.leases.told(), s.leases.told())
 		}
 	}
 	var leases []struct{ id, ttl int64 }
-	for _, l := range s.leaseTTLs() {
+	for _, l := range s.leases.told() {
 		leases = append(leases, struct{ id, ttl int64 }{l.ID, l.TTL})
 	}
 	return fmt.Sprint(strings.Join(all, " "), leases)
 }
 
 func TestRecoveryKeepsWhatAnyGroupHolds(t *testing.T) {
-	copied := shardapi.LeaseCopy{ID: 2, Serial: 9}.Append(nil)
+	copied := shardapi.LeasePart{ID: 2, Number: 9}.Append(nil)
 	for name, c := range map[string]struct {
 		play func(s *stripedShard)
 		want string

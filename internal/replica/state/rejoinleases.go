@@ -13,7 +13,7 @@ import (
 // A recovered ordering group may have missed grants, ends and keep-alives, and may have some that were never committed.
 // So it ends no lease until it has heard all its stripes, and then gives each lease its whole TTL.
 
-// unknownSerial is that of a copy which only the stripes remembered. It passes for any grant with its ID, until an audit has the true one.
+// unknownSerial is that of a part which only the stripes remembered. It passes for any part with its ID, until its home has been found.
 const unknownSerial = math.MaxUint64
 
 // leasesWait reports whether no lease may expire yet. Those in an earlier build's entries did.
@@ -25,7 +25,7 @@ func (s *Store) leasesWait() bool {
 func (s *Store) MayLackLease(c *shardapi.Command) bool {
 	switch c.Op {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive,
-		shardapi.OpLeaseShare, shardapi.OpLeaseReshare, shardapi.OpLeaseAdopt, shardapi.OpLeaseEndCopy, shardapi.OpLeaseRecord, shardapi.OpLeaseUnseal:
+		shardapi.OpLeaseForget, shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpPartRenew, shardapi.OpPartEnd, shardapi.OpPartsListed:
 	default:
 		return false
 	}
@@ -35,9 +35,9 @@ func (s *Store) MayLackLease(c *shardapi.Command) bool {
 	return s.hasOrphans() && (c.Op != shardapi.OpLeaseKeepAlive || !s.leaseExists(id))
 }
 
-// learnLeases brings the group's leases up to what its stripes know. To end a lease deletes keys, so that
+// learn brings the group's leases up to what its stripes know. To end a lease deletes keys, so that
 // takes proof: the best informed stripe lacks it, and every stripe that has it stopped before that one did.
-func (s *Store) learnLeases(claimants []*ledger, f fork, now time.Duration) {
+func (ls *leases) learn(claimants []*ledger, f fork, now time.Duration) {
 	witnesses := slices.DeleteFunc(slices.Clone(claimants), func(l *ledger) bool { return !l.overtaken() })
 	if len(witnesses) == 0 {
 		return
@@ -62,44 +62,46 @@ func (s *Store) learnLeases(claimants []*ledger, f fork, now time.Duration) {
 			}
 		}
 	}
-	for _, l := range s.leases.byID.Items() {
-		if !lives[l.id] {
-			s.endLease(l)
+	for _, l := range ls.byID.Items() {
+		if !lives[l.id] && !l.closed {
+			ls.end(l)
+			ls.unlist(l.id)
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(granted)) {
 		held := granted[id]
-		switch known, exists := s.leases.get(id); {
+		switch known, exists := ls.get(id); {
 		case exists && held.Granted <= known.date && (known.date < f.revision || held == known.told()):
 			known.date = held.Granted
-			s.leases.set(known)
+			ls.set(known)
 		case held.TTL == 0:
-			s.leases.set(lease{id: id, serial: unknownSerial, date: held.Granted})
+			ls.set(lease{id: id, serial: unknownSerial, date: held.Granted})
 		default:
-			s.leases.lastSerial++
-			serial := s.leases.lastSerial
+			ls.lastSerial++
+			serial := ls.lastSerial
+			ls.unlist(id) // they may be of another grant. Those of this one are found again
 			if f.ends[id] && held.Granted <= f.revision {
-				serial = cmp.Or(s.leases.reclaimCopies(id), serial)
+				serial = cmp.Or(ls.serialOfCopies(id), serial)
 			}
-			s.leases.renew(lease{id: id, serial: serial, ttl: held.TTL, date: held.Granted}, now)
+			ls.renew(lease{id: id, serial: serial, ttl: held.TTL, date: held.Granted}, now)
 		}
 	}
 }
 
-// reclaimCopies takes back the end of a lease's copies, and returns the serial that they have, or 0 if there are none.
-func (cr *copyRecords) reclaimCopies(id int64) (serial uint64) {
-	for _, c := range cr.copiesOf(id) {
-		cr.orphans.Delete(c)
-		serial = min(cmp.Or(serial, c.Serial), c.Serial)
+// told returns what stripes are told of a lease. They know a part by its TTL of 0.
+func (l lease) told() shardapi.LeaseTTL {
+	if l.isPart() {
+		l.ttl = 0
 	}
-	return serial
+	return shardapi.LeaseTTL{ID: l.id, TTL: l.ttl, Granted: l.date}
 }
 
-// renewLeases starts each lease's TTL anew. With keepLonger it leaves one that has more left, as after an import.
-func (s *Store) renewLeases(now time.Duration, keepLonger bool) {
-	for _, l := range s.leases.byDeadline.Items() {
-		if !keepLonger || l.deadline-now < time.Duration(l.ttl)*time.Second {
-			s.leases.renew(l, now)
+func (ls *leases) told() []shardapi.LeaseTTL {
+	all := make([]shardapi.LeaseTTL, 0, ls.byID.Len())
+	for l := range ls.byID.Scan {
+		if !l.closed {
+			all = append(all, l.told())
 		}
 	}
+	return all
 }

@@ -35,7 +35,6 @@ type restoration struct {
 	store   *Store
 	format  byte
 	lean    bool
-	keyless bool
 	kind    byte // of the last record
 	session *session
 	blocks  mvcc.Relay[savedBlock]
@@ -51,9 +50,6 @@ func (rs *restoration) abandon() {
 	}
 	rs.store.Close()
 }
-
-// hasEnough reports whether only the keys are left, and are not wanted.
-func (rs *restoration) hasEnough() bool { return rs.keyless && sectionOf(rs.kind) >= versionRecord }
 
 type savedBlock struct {
 	bytes    []byte
@@ -94,7 +90,7 @@ func (rs *restoration) readAll(r io.Reader) error {
 		rs.lean = start[0] == 1
 	}
 	for {
-		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord || rs.hasEnough() {
+		if err := rs.readBlock(r, rs.blocks.Batch); err != nil || rs.kind == endRecord {
 			return err
 		}
 		rs.blocks.Pass()
@@ -114,7 +110,7 @@ func (rs *restoration) readBlock(r io.Reader, b *savedBlock) error {
 	if _, err := io.ReadFull(r, b.bytes); err != nil {
 		return err
 	}
-	for fields := codec.NewReader(b.bytes); fields.Len() > 0 && !rs.hasEnough(); {
+	for fields := codec.NewReader(b.bytes); fields.Len() > 0; {
 		if !rs.readRecord(&fields) || fields.Err() != nil {
 			return fmt.Errorf("%w: bad record of kind %d", ErrCorrupt, rs.kind)
 		}
@@ -158,28 +154,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 			return false
 		}
 		rs.session.outcomes = append(rs.session.outcomes, o)
-	case leaseRecord:
-		s.leases.set(lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: instant()})
-	case datedLeaseRecord:
-		s.leases.set(lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: instant(), date: r.Int()})
-	case granterRecord:
-		l, ok := s.leases.get(r.Int())
-		l.granter = r.Int()
-		s.leases.set(l)
-		return ok
-	case sharedCopyRecord:
-		c := shardapi.ReadLeaseCopy(r)
-		s.leases.shared.Set(c)
-		if l, ok := s.leases.get(c.ID); !ok || l.isCopy() {
-			s.leases.orphans.Set(c)
-		}
-	case endedCopyRecord:
-		s.leases.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, instant()})
-	case sealRecord:
-		id := r.Int()
-		s.leases.seals[id] = r.Int()
-	case auditRecord:
-		s.leases.audited = append(s.leases.audited, string(r.Bytes()))
+	case leaseRecord, datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord, listedPartRecord, endedCopyRecord, sealRecord, auditRecord:
+		return s.leases.readRecord(rs.kind, r)
 	case moveStateRecord:
 		return rs.readMoveState(r)
 	case runRecord:

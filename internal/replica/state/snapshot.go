@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tidwall/btree"
-
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/packing"
@@ -41,7 +39,7 @@ const (
 	sessionRecord
 	outcomeRecord // of the last session
 	leaseRecord
-	sharedCopyRecord
+	listedPartRecord
 	endedCopyRecord
 	versionRecord // in the order of mvcc's Dump
 	endRecord
@@ -69,7 +67,7 @@ func sectionOf(kind byte) byte {
 	switch kind {
 	case outcomeRecord:
 		return sessionRecord
-	case datedLeaseRecord, granterRecord:
+	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord:
 		return leaseRecord
 	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord:
 		return endedCopyRecord
@@ -88,12 +86,7 @@ type Snapshot struct {
 	sessions           sessions
 	guard              guard
 	verdict            *shardapi.Verdict
-	lastSerial         uint64
-	leases             *btree.BTreeG[lease]
-	shared             *btree.BTreeG[shardapi.LeaseCopy]
-	ended              []endedCopy
-	seals              map[int64]int64
-	audited            []string
+	leases             leaseTables
 	open, dictionaries packing.Set
 	trimmed            packing.Trimmed // nil unless TrimDictionaries was called
 	striping           striping
@@ -112,8 +105,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	at.heldFrom = revision
 	return &Snapshot{
 		store: s, guard: s.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
-		lastSerial: s.leases.lastSerial, leases: s.leases.byID.Copy(), shared: s.leases.shared.Copy(), ended: s.leases.ended,
-		striping: s.copyStriping(), seals: maps.Clone(s.leases.seals), audited: s.leases.audited,
+		leases: s.leases.clone(), striping: s.copyStriping(),
 		open: s.open, dictionaries: s.Dictionaries(), verdict: s.comparison.verdict,
 	}
 }
@@ -135,7 +127,7 @@ func (p *Snapshot) WriteTo(w io.Writer) (int64, error) {
 
 func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 	out.record(headRecord, int64(p.epoch), int64(p.clock), p.revision, p.compacted, p.kept,
-		p.timeline.retired, int64(p.sessions.sweptAt), int64(p.lastSerial))
+		p.timeline.retired, int64(p.sessions.sweptAt), int64(p.leases.lastSerial))
 	if p.incomplete() {
 		out.block = codec.AppendInt(out.block, p.heldFrom)
 	}
@@ -152,30 +144,7 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 			out.record(outcomeRecord, int64(o.seq), int64(o.code), o.revision, o.detail)
 		}
 	}
-	for l := range p.leases.Scan {
-		if l.date == 0 {
-			out.record(leaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline))
-		} else {
-			out.record(datedLeaseRecord, l.id, int64(l.serial), l.ttl, int64(l.deadline), l.date)
-		}
-		if l.granter != 0 {
-			out.record(granterRecord, l.id, l.granter)
-		}
-	}
-	for c := range p.shared.Scan {
-		out.record(sharedCopyRecord)
-		out.block = c.Append(out.block)
-	}
-	for _, e := range p.ended {
-		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
-	}
-	for _, id := range slices.Sorted(maps.Keys(p.seals)) {
-		out.record(sealRecord, id, p.seals[id])
-	}
-	for _, holder := range p.audited {
-		out.record(auditRecord)
-		out.block = codec.AppendBytes(out.block, holder)
-	}
+	p.leases.write(out)
 	if p.guard.Load != "" || len(p.guard.Fences)+len(p.guard.Advisories) > 0 {
 		out.record(moveStateRecord, p.guard.loadedRevision)
 		out.block = p.guard.AppendGates(out.block)

@@ -20,7 +20,7 @@ func (g *guard) spares(key []byte) bool {
 	})
 }
 
-// sparesKeysOf reports whether a lease has ended and left keys, which a new one with its ID would take for its own.
+// sparesKeysOf reports whether a lease has ended and left keys. A new one with its ID is dated, so as not to take them for its own.
 func (s *Store) sparesKeysOf(id int64) bool {
 	return s.guard.sparesAny() && s.db.HasKeys(id) && !s.leaseExists(id)
 }
@@ -45,14 +45,30 @@ func (s *Store) changeFences(change func()) {
 		return
 	}
 	s.thaw()
-	var ended []int64
-	for id := range s.db.Leases {
-		if _, ok := s.leases.get(id); !ok {
-			ended = append(ended, id)
+	for _, id := range slices.Sorted(s.db.Leases) {
+		if l, ok := s.leases.get(id); !ok {
+			s.deleteLeased(id)
+		} else if spared := s.leases.sparedThrough(l); spared != 0 {
+			stays := func(key []byte) bool { return s.guard.spares(key) || s.db.Latest(key).Mod > spared }
+			if s.db.DeleteLeasedBut(id, s.revision+1, stays) > 0 {
+				s.advance()
+			}
 		}
 	}
-	slices.Sort(ended)
-	for _, id := range ended {
-		s.deleteLeased(id)
+}
+
+// sparedThrough returns the revision up to which keys that name a lease are those that an earlier one has left, or 0.
+func (ls *leases) sparedThrough(l lease) int64 {
+	if ls.shard.ledgers != nil || ls.shard.stripe != nil { // no split takes keys from stripes, which date all leases
+		return 0
 	}
+	return l.date
+}
+
+// dateOf returns the date of a lease that begins now.
+func (ls *leases) dateOf(id int64) int64 {
+	if ls.shard.sparesKeysOf(id) {
+		return ls.shard.revision
+	}
+	return ls.shard.dateOfGrant()
 }

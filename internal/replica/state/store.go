@@ -41,6 +41,8 @@ type Stats struct {
 	Incomplete      bool          // it lacks history that its peers have, and answers every read with Resend
 	Leases          int64
 	EmptyLeases     int64 // those with no key here
+	UntimedParts    bool  // of leases: see shardapi.UntimedPart
+	Sealed          bool  // it needs an OpLiftSeals
 	Clock           time.Duration
 	Epoch           uint64
 	Owned           *shardapi.Ownership // nil until a leader has recorded which keys the shard owns
@@ -100,7 +102,8 @@ type position struct {
 
 // New returns an empty store at revision 1.
 func New() *Store {
-	s := &Store{position: position{version: version.First, revision: 1, compacted: -1, kept: -1, heldFrom: -1}, leases: newLeases()}
+	s := &Store{position: position{version: version.First, revision: 1, compacted: -1, kept: -1, heldFrom: -1}}
+	s.leases = newLeases(s)
 	s.tenants.init()
 	s.dictionaries.Store(new(packing.Set))
 	s.db = mvcc.New(func(old, now *mvcc.Version) {
@@ -143,8 +146,8 @@ func (s *Store) statsLocked() *Stats {
 		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
-		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0),
-		Owned:       s.guard.owned, MoveState: s.guard.MoveState, Dictionary: s.newestDictionary(),
+		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),
+		Owned: s.guard.owned, MoveState: s.guard.MoveState, Dictionary: s.newestDictionary(),
 		Version: s.version, Checkpoint: s.comparison.checkpoint.name, Dispute: s.comparison.dispute(s.epoch),
 	}
 }

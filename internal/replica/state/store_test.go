@@ -146,57 +146,6 @@ func TestExpiryIsPacedAndOutrunsWrites(t *testing.T) {
 	}
 }
 
-func TestSharedLeaseFromGrantToForget(t *testing.T) {
-	owner, holder := newShard(t), newShard(t)
-	share := shardapi.LeaseCopy{ID: 5, Shard: "events"}.Append(nil)
-	owner.do(shardapi.OpLeaseShare, share, shardapi.LeaseNotFound)
-	owner.grant(5, 3, shardapi.OK)
-	shared := owner.do(shardapi.OpLeaseShare, share, shardapi.OK).Body
-	holder.do(shardapi.OpLeaseAdopt, shared, shardapi.OK)
-	holder.do(shardapi.OpLeaseAdopt, shared, shardapi.OK)
-	holder.put("k", nil, 5)
-	holder.grant(6, 1e6, shardapi.OK)
-	same(t, "held", holder.Read(shardapi.OpHeldCopies, codec.AppendInt(nil, -9), nil).Body, shardapi.LeaseCopy{ID: 5, Serial: 1}.Append(nil))
-	holder.pass(time.Hour)
-	same(t, "keys of a copy, which has no timer", holder.Stats().Keys, int64(1))
-
-	owner.do(shardapi.OpLeaseForget, shared, shardapi.OK) // too early to count
-	owner.pass(3 * time.Second)
-	owner.restore(owner.save(owner.Snapshot()))
-	same(t, "ended", owner.Read(shardapi.OpEndedLeases, []byte("events"), nil).Body, shared)
-	same(t, "copies", owner.Read(shardapi.OpLeaseCopies, codec.AppendInt(nil, 5), nil).Body, shared)
-	owner.grant(5, 3, shardapi.LeaseExists)
-	holder.do(shardapi.OpLeaseEndCopy, shared, shardapi.OK)
-	holder.do(shardapi.OpLeaseAdopt, shared, shardapi.LeaseNotFound)
-	same(t, "keys", holder.Stats().Keys, int64(0))
-	owner.do(shardapi.OpLeaseForget, shared, shardapi.OK)
-
-	owner.grant(5, 3, shardapi.OK)
-	holder.do(shardapi.OpLeaseAdopt, owner.do(shardapi.OpLeaseShare, share, shardapi.OK).Body, shardapi.OK)
-	holder.do(shardapi.OpLeaseEndCopy, shared, shardapi.OK)
-	same(t, "leases after a late order for the first grant", holder.Stats().Leases, int64(2))
-}
-
-func TestOneShardsEndedLeasesHideNoOthers(t *testing.T) {
-	s := newShard(t)
-	for id := range int64(shardapi.MaxEndedCopies + 10) {
-		s.grant(id+1, 2, shardapi.OK)
-		s.do(shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: id + 1, Shard: "a"}.Append(nil), shardapi.OK)
-	}
-	s.do(shardapi.OpLeaseShare, shardapi.LeaseCopy{ID: 1, Shard: "b"}.Append(nil), shardapi.OK)
-	s.pass(2 * time.Second)
-	listed := map[string]int{}
-	for s.Behind() {
-		s.pass(0)
-	}
-	for _, holder := range []string{"a", "b"} {
-		for r := codec.NewReader(s.Read(shardapi.OpEndedLeases, []byte(holder), nil).Body); r.Len() > 0; {
-			listed[shardapi.ReadLeaseCopy(&r).Shard]++
-		}
-	}
-	same(t, "listed", listed, map[string]int{"a": shardapi.MaxEndedCopies, "b": 1})
-}
-
 func TestHistoryOutlastsCompactionBriefly(t *testing.T) {
 	s := newShard(t)
 	first := s.put("k", make([]byte, 1000), 0)

@@ -248,7 +248,7 @@ func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
 	case d.Kind == shardapi.AddLeases:
 		return s.change(func() { s.addLeases(d.Leases) })
 	case d.Kind == shardapi.SealLease:
-		return s.change(func() { s.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
+		return s.change(func() { s.leases.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
 	case d.Kind == shardapi.SkipEntries:
 		return s.skipHeld(d, answerer)
 	case d.Kind == shardapi.Witness:
@@ -351,15 +351,12 @@ func (s *Store) setLease(l shardapi.LeaseTTL) {
 }
 
 func (s *Store) dropLease(id, revision int64) {
-	if l, ok := s.leases.byID.Delete(lease{id: id}); ok {
-		s.leases.byDeadline.Delete(l)
-	}
-	delete(s.leases.seals, id)
+	s.leases.remove(id)
 	s.db.DeleteLeased(id, revision)
 }
 
 func (s *Store) resetLeases(leases []shardapi.LeaseTTL, revision int64) {
-	clear(s.leases.seals)
+	clear(s.leases.former.seals)
 	exists := make(map[int64]bool, len(leases))
 	for _, l := range leases {
 		exists[l.ID] = true

@@ -24,8 +24,6 @@ type Read struct {
 	Bulk bool
 	// A Cheap read is answered Underpriced if it turns out to scan many keys.
 	Cheap bool
-	// Keys is as in shardapi.ReadRequest.
-	Keys []byte
 	// Partial takes the replies before the last, in order, on the connection's goroutine. A call may
 	// outlast the read. Such a read cannot start again, so it ends with Resend where another would move.
 	// Calling recycle is optional, and gives back the reply's body.

@@ -79,7 +79,7 @@ func (l *readLine) send(c *Client, target *replica, purpose link.Purpose, q Read
 	held := c.dictionariesFor(q)
 	l.waiting[l.lastID] = waiter{answer, q.Partial, q.Op, held.set}
 	request := shardapi.ReadRequest{ID: l.lastID, Op: q.Op, Linearizable: q.Linearizable, Cheap: q.Cheap, MinRevision: q.MinRevision, Reign: q.reign, Body: q.Body}
-	request.Dictionaries, request.Keys = held.ids, q.Keys
+	request.Dictionaries = held.ids
 	if l.takesReadsLocked() {
 		l.conn.Send(shardapi.FrameRead, request.Append)
 	} else {

@@ -225,7 +225,7 @@ func (c *Client) ReadOrder(ctx context.Context, q shardclient.Read) shardapi.Rep
 	return c.order.Read(ctx, q)
 }
 
-// askAll asks every stripe at once. The outcome is the first failure, or else LeaseSealed with the seals of all, or else OK with the highest revision.
+// askAll asks every stripe at once. The outcome is the first failure, or else OK with the highest revision.
 func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, number int) shardapi.Reply) (replies []shardapi.Reply, outcome shardapi.Reply) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -234,7 +234,7 @@ func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, numbe
 	var failed sync.Once
 	for i := range c.stripes {
 		asking.Go(func() {
-			if replies[i] = ask(ctx, i); replies[i].Code != shardapi.OK && replies[i].Code != shardapi.LeaseSealed {
+			if replies[i] = ask(ctx, i); replies[i].Code != shardapi.OK {
 				failed.Do(func() { outcome = replies[i]; cancel() })
 			}
 		})
@@ -243,9 +243,6 @@ func (c *Client) askAll(ctx context.Context, ask func(ctx context.Context, numbe
 	outcome.Work = 0
 	for _, reply := range replies {
 		outcome.Revision, outcome.Work = max(outcome.Revision, reply.Revision), outcome.Work+reply.Work
-		if reply.Code == shardapi.LeaseSealed && (outcome.Code == shardapi.OK || outcome.Code == reply.Code) {
-			outcome.Code, outcome.Body = reply.Code, append(outcome.Body, reply.Body...)
-		}
 	}
 	return replies, outcome
 }
@@ -256,7 +253,7 @@ func (c *Client) readAll(ctx context.Context, q shardclient.Read) (replies []sha
 
 // present returns a revision to read all stripes at. If it is linearizable, it also settles every write that has timed out.
 func (c *Client) present(ctx context.Context, q shardclient.Read) shardapi.Reply {
-	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision, Keys: q.Keys})
+	replies, outcome := c.readAll(ctx, shardclient.Read{Op: shardapi.OpRevision, Linearizable: q.Linearizable, MinRevision: q.MinRevision})
 	if !q.Linearizable && c.order.View().LeaderlessFor > 0 { // the stripes that are behind may have nobody to ask
 		for _, reply := range replies {
 			outcome.Revision = min(outcome.Revision, reply.Revision)

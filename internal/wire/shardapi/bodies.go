@@ -121,27 +121,6 @@ func ParseChanges(b []byte) (Changes, error) {
 	return c, r.Err()
 }
 
-// A LeaseCopy names the copy, in Shard, of a TTL lease that another shard owns.
-// A copy has no timer. Serial tells apart two grants of one ID.
-type LeaseCopy struct {
-	ID     int64
-	Serial uint64
-	Shard  string
-}
-
-// SerialSkip bounds the random number of serials that the grant of a chosen ID skips. So the remainder of a serial by it tells two shards' grants apart.
-const SerialSkip = 1 << 24
-
-// Append appends the copy's encoding to b. A list of copies is their concatenation.
-func (c LeaseCopy) Append(b []byte) []byte {
-	return codec.AppendBytes(codec.AppendUint(codec.AppendInt(b, c.ID), c.Serial), c.Shard)
-}
-
-// ReadLeaseCopy reads what LeaseCopy.Append wrote.
-func ReadLeaseCopy(r *codec.Reader) LeaseCopy {
-	return LeaseCopy{ID: r.Int(), Serial: r.Uint(), Shard: string(r.Bytes())}
-}
-
 // An Age is a span of a shard's clock. Shards exchange spans, never instants.
 type Age time.Duration
 

@@ -107,10 +107,7 @@ type ReadRequest struct {
 	Reign Reign
 	// Dictionaries are those that the router holds, with which values may be sent packed.
 	Dictionaries []packing.ID
-	// Keys is a run of KeyRanges. If a key in them is on a sealed copy of a lease, the answer is LeaseSealed.
-	// A read that has Keys first waits for the seals of all copies, within their SealYouth, and gets that answer for any that are older.
-	Keys []byte
-	Body []byte
+	Body         []byte
 }
 
 // A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters. The zero Reign is nobody's.
@@ -131,7 +128,7 @@ func (q ReadRequest) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
 	b = codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters))
-	return append(codec.AppendBytes(b, q.Keys), q.Body...)
+	return append(b, q.Body...)
 }
 
 // ParseReadRequest decodes what ReadRequest.Append wrote.
@@ -144,7 +141,7 @@ func ParseReadRequest(b []byte) (ReadRequest, error) {
 	q := ReadRequest{
 		Dictionaries: dictionaries,
 		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
-		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Keys: r.Bytes(), Body: r.Rest(),
+		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
 	}
 	return q, r.Err()
 }

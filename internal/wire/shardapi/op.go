@@ -23,14 +23,14 @@ const (
 	OpDeleteRange                  // etcd's
 	OpTxn                          // etcd's, perhaps with Loans
 	OpCompact                      // etcd's
-	OpLeaseGrant                   // etcd's; the router has filled in the ID, and perhaps a number for the client's identity as field 5
-	OpLeaseRevoke                  // etcd's, perhaps with a condition: that the lease has the seal whose number is field 2, or NoCopies
-	OpLeaseKeepAlive               // etcd's, perhaps with a condition: that no other identity than field 2 is known to have granted the lease
+	OpLeaseGrant                   // etcd's; the router has filled in the ID, a FactsField, and perhaps a number for the client's identity as field 5
+	OpLeaseRevoke                  // etcd's, with a FactsField and perhaps a GrantField
+	OpLeaseKeepAlive               // etcd's, with a FactsField. If field 3 is set, field 2 must be the lease's Granter
 	OpCompactByAge                 // Age: compacts to the newest revision at least that old
-	OpLeaseShare                   // LeaseCopy, to the owner; replies with a Serial, which is not the one given
-	OpLeaseAdopt                   // LeaseCopy, and perhaps the one that it replaces, to the shard that is to hold it
-	OpLeaseEndCopy                 // LeaseCopies, to their holder: deletes the first few and their keys, and replies with how many
-	OpLeaseForget                  // LeaseCopies, to the owner, once they have ended
+	OpLeaseShare                   // only in earlier releases' logs
+	OpLeaseAdopt                   // only in earlier releases' logs
+	OpLeaseEndCopy                 // only in earlier releases' logs
+	OpLeaseForget                  // LeaseParts, to their home, once they have ended
 	OpNewEpoch                     // a varint: jumps the revision, compacts all history and forgets all sessions; a true Bool after it renews all leases
 	OpFence                        // Fence
 	OpBeginLoad                    // a name; closes an empty shard to clients
@@ -43,13 +43,19 @@ const (
 	OpStep                         // Step
 	OpLeap                         // Leap; only in a Step
 	OpPassRevision                 // a varint: if the shard is below that revision, it goes to the next epoch's first, with no history
-	OpLeaseSeal                    // LeaseSeal; replies with its number, as a varint
-	OpLeaseUnseal                  // LeaseSeal: lifts the seal if it has that number
+	OpLeaseSeal                    // only in earlier releases' logs
+	OpLeaseUnseal                  // only in earlier releases' logs
 	OpRevisionOfAge                // Age: changes nothing, and replies with the revision that OpCompactByAge would compact to, as a varint
-	OpLeaseRecord                  // LeaseCopies that exist, to an owner; replies with how many it did not record, as a varint
-	OpAudited                      // the reply to OpAuditDue, once that audit has ended
+	OpLeaseRecord                  // only in earlier releases' logs
+	OpAudited                      // only in earlier releases' logs
 	OpFreeze                       // only in a Step; as OpFence, and while all keys are fenced the time of leases stands still
-	OpLeaseReshare                 // as OpLeaseShare, for a copy that its holder has ended; a new Serial is its lease's plus a multiple of SerialSkip
+	OpLeaseReshare                 // only in earlier releases' logs
+	OpPartMake                     // PartChange of Home, Grant, Since, TTL, Left and Replaces, to a holder: makes a closed part; replies with its Number, as a varint
+	OpPartList                     // PartChange of LeasePart, Grant and Replaces, to the home; replies with the time that the lease has left, as a varint
+	OpPartRenew                    // PartChange of Number and Left, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
+	OpPartEnd                      // PartChange of Number, to the holder: deletes the part and its keys
+	OpPartsListed                  // PartChange of Grant and Epoch, to the home: every shard has been searched for parts in that epoch
+	OpLiftSeals                    // no body; a leader's own, if an earlier release has left seals
 )
 
 // Reads are answered from one replica's memory.
@@ -58,26 +64,20 @@ const (
 	OpRange                          // etcd's request; replies with a Page
 	OpRangeMore                      // the same for a later page, whose Count is not computed
 	OpReadTxn                        // etcd's Txn, with no write in any branch
-	OpLeaseTimeToLive                // etcd's, perhaps with a SerialField or a KeysAtField
+	OpLeaseTimeToLive                // etcd's, perhaps with a FactsField, a KeysAtField or a ServingField
 	OpLeaseLeases                    // etcd's
 	OpHashKV                         // etcd's
 	OpRevisionAge                    // a varint revision; replies with an Age, or Compacted if the leader cannot tell
-	OpEndedLeases                    // a shard's name; replies with some LeaseCopies there that the owner wants ended
 	OpChanges                        // ChangesRequest; replies with Changes
-	OpLeaseCopies                    // a varint lease ID, to the owner; replies with its LeaseCopies that are not yet forgotten
-	OpHeldCopies                     // a varint lease ID, to a holder; replies with some of its LeaseCopies from that ID up, without Shard; none at the end
 	OpMoveState                      // no body; replies with the MoveState
 	OpMoveRange                      // as OpRange, but no fence or load stops it, and may read in a compaction's grace
 	OpRangeAhead                     // as OpRangeMore, but like OpRange it fills in Page.Ahead
 	OpVouch                          // no body either way; OK if the replica vouches for ReadRequest.Reign, or else Resend
 	OpDictionaries                   // no body; replies with the ID of each that the replica holds, and its bytes unless the asker holds it
-	OpOwnLeases                      // no body; replies with an OwnLease for each lease that the shard times
-	OpLeaseSealOf                    // a varint lease ID; replies with the number of its seal or 0, and whether it is a copy
+	OpOwnLeases                      // no body, or a true Bool to count open and closed parts too; replies with an OwnLease for each lease
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive, but of each stripe's own present, and also once the shard has moved out
-	OpUnrecorded                     // LeaseCopies, to an owner; replies with those that it does not have on record
-	OpAuditDue                       // a shard's name; replies with nothing, or with the body of an OpAudited if that shard needs an audit in this epoch
-	OpSealedCopies                   // no body; replies with the ID, the Serial and the seal's number of each sealed copy, as varints
-	OpGranted                        // LeaseCopies; replies with those whose lease the shard has, by its serial too, or one that OpLeaseReshare made of it
+	OpLeaseFacts                     // LeasePart, of which a home needs only the ID; replies with LeaseFacts
+	OpUntimedParts                   // a varint lease ID; replies with the LeaseParts of some UntimedParts from that ID up, or none at the end
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
@@ -110,10 +110,10 @@ const (
 	NoDictionary   // the value was packed with a dictionary that is not open
 	AlarmedNoSpace // a client has raised that alarm
 	AlarmedCorrupt
-	Superseded   // a later run has taken the move over, or the run's fence has lapsed
-	LeaseChanged // the condition of a revoke, a keep-alive or a Loan does not hold
-	LeaseSealed  // a put names a lease that has a LeaseSeal. For a read, Reply.Body is a run of varint IDs and seal numbers
-	Unaudited    // see AuditsField
+	Superseded    // a later run has taken the move over, or the run's fence has lapsed
+	LeaseChanged  // the condition of a keep-alive, a PartChange or a Loan does not hold
+	LeaseSealed   // a put names a lease that an earlier release's Revoke has sealed
+	PartsUnlisted // a revoke must wait for an OpPartsListed
 )
 
 // Outcomes that are decided before the log. The attempt that got one was not appended.

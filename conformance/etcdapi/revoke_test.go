@@ -11,16 +11,29 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
-	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/knownbug"
-	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 const leasedEvent = "/registry/events/ns/leased"
 
 var keysByHolder = map[string]string{"pods": podKey, "events": leasedEvent}
+
+func startStripedEvents(t *testing.T) *harness.Cluster {
+	t.Parallel()
+	return harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]\n" +
+		"lanes: [{name: main, unified: true}, {name: own, shards: [events]}]"})
+}
+
+// expectKept is for keys that a read has found after their Revokes were canceled.
+func expectKept(t *testing.T, client *clientv3.Client, keys []string) {
+	for _, key := range keys {
+		if get(t, client, key).Count == 0 {
+			t.Errorf("a read found %s, and the revoke deleted it all the same", key)
+		}
+	}
+}
 
 func leaseWith(t *testing.T, client *clientv3.Client, key string) clientv3.LeaseID {
 	id := grant(t, client, 600)
@@ -35,9 +48,9 @@ func revokeOnce(ctx context.Context, client *clientv3.Client, id clientv3.LeaseI
 }
 
 func TestTheRevisionOfAnyReadSettlesACanceledRevoke(t *testing.T) {
-	client := startSealedEvents(t).Client("")
+	client := startStripedEvents(t).Client("")
 	for _, prefix := range keysByHolder {
-		found := map[string]clientv3.LeaseID{}
+		var found []string
 		for i := range 60 {
 			key := fmt.Sprint(prefix, i)
 			id := leaseWith(t, client, key)
@@ -46,93 +59,32 @@ func TestTheRevisionOfAnyReadSettlesACanceledRevoke(t *testing.T) {
 			_ = revokeOnce(ctx, client, id) // the reads tell
 			revision := get(t, client, prefix+"-other").Header.Revision
 			if get(t, client, key, clientv3.WithRev(revision)).Count > 0 {
-				found[key] = id
+				found = append(found, key)
 			}
 		}
-		for key, id := range found {
-			if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL == -1 {
-				t.Errorf("a read found %s, and the revoke was applied all the same: %v", key, err)
-			}
-		}
+		expectKept(t, client, found)
 	}
 }
 
-// The Revoke's last step comes after the reads, or while they wait, or before them. Its router then dies.
-func TestTheRevisionOfAnyReadSettlesARevokeThatIsHeldUp(t *testing.T) {
-	cluster := startSealedEvents(t)
-	client := cluster.Client("")
-	const keys = 8 // some are in each stripe
-	var holders errgroup.Group
-	for holder, prefix := range keysByHolder {
-		holders.Go(func() error {
-			for _, heldUp := range []time.Duration{0, 2 * shardapi.SealYouth, time.Hour} {
-				id, leased := grant(t, client, 600), fmt.Sprint(prefix, "/", heldUp, "/")
-				for i := range keys {
-					put(t, client, fmt.Sprint(leased, i), "", clientv3.WithLease(id))
-				}
-				revoke, revisions := cluster.seal(id, holder), make(chan int64, keys)
-				var reading sync.WaitGroup
-				for i := range keys {
-					reading.Go(func() { revisions <- get(t, client, fmt.Sprint(prefix, "-other", i)).Header.Revision })
-				}
-				for began := time.Now(); len(revisions) < keys && time.Since(began) < heldUp && !t.Failed(); {
-					time.Sleep(10 * time.Millisecond)
-				}
-				revoked := revoke() == shardapi.OK
-				reading.Wait()
-				close(revisions)
-				for revision := range revisions {
-					if left := get(t, client, leased, clientv3.WithPrefix(), clientv3.WithRev(revision)).Count; revoked && left > 0 || !revoked && left < keys {
-						return fmt.Errorf("%s has %d keys at a read's revision. Revoked: %v", leased, left, revoked)
-					}
-				}
-			}
-			return nil
-		})
-	}
-	must(t, holders.Wait())
-}
-
+// The Revoke waits for the pod shard when the default shard stops.
 func TestEventsAreListedThoughTheDefaultShardStopsInARevoke(t *testing.T) {
-	cluster := startSealedEvents(t)
-	sealCopy, _ := cluster.sealOwner(leaseWith(t, cluster.Client(""), leasedEvent), "events")
-	events := cluster.Client("events")
-	get(t, events, "/registry/events/", clientv3.WithPrefix())
+	cluster := startStripedEvents(t)
+	unified, events := cluster.Client(""), cluster.Client("events")
+	id := leaseWith(t, unified, leasedEvent)
+	put(t, unified, podKey, "", clientv3.WithLease(id))
+	cluster.Pause("pods-1")
+	var revoking sync.WaitGroup
+	defer revoking.Wait()
+	revoking.Go(func() { _ = revokeOnce(within(t), unified, id) }) // whatever its outcome
+	time.Sleep(500 * time.Millisecond)
 	cluster.Pause("default-1")
-	defer cluster.Resume("default-1")
-	sealCopy()
-	get(t, events, "/registry/events/", clientv3.WithPrefix(), clientv3.WithSerializable())
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
-	defer cancel()
-	_, err := events.Get(ctx, "/registry/events/", clientv3.WithPrefix())
-	knownbug.Shows(t, "a Revoke in doubt stops the reads of its keys", err)
-}
-
-func TestADeadRoutersSealsGoByThemselves(t *testing.T) {
-	cluster := startSealedEvents(t)
-	client := cluster.Client("")
-	ids, revokes := map[string]clientv3.LeaseID{}, map[string]func() shardapi.Code{}
-	for holder, key := range keysByHolder {
-		ids[holder] = leaseWith(t, client, key)
-		revokes[holder] = cluster.seal(ids[holder], holder)
-	}
-	for holder, id := range ids {
-		eventually(t, "the seal to go", func() bool { return cluster.sealOf(holder, id) == 0 })
-		if code := revokes[holder](); code != shardapi.LeaseChanged {
-			t.Errorf("the late revoke gave code %d", code)
-		}
-	}
-	cluster.Pause("default-1")
-	defer cluster.Resume("default-1")
-	for _, key := range keysByHolder {
-		if get(t, client, key, clientv3.WithPrefix()).Count != 1 {
-			t.Errorf("%s is gone", key)
-		}
-	}
+	defer cluster.Resume("default-1", "pods-1")
+	_, err := pb.NewKVClient(events.ActiveConnection()).Range(within(t), &pb.RangeRequest{Key: []byte("/registry/events/"), RangeEnd: []byte("/registry/events0")})
+	must(t, err)
 }
 
 func TestADeadStripeStopsNoRevoke(t *testing.T) {
-	cluster := startSealedEvents(t)
+	cluster := startStripedEvents(t)
 	client := cluster.Client("")
 	const keys = 16 // some are in each stripe
 	id := leaseWith(t, client, defaultKey)
@@ -152,7 +104,7 @@ func TestADeadStripeStopsNoRevoke(t *testing.T) {
 	}
 }
 
-func TestARevokeUnderTheCorruptAlarmIsRefusedAndStopsNoRead(t *testing.T) {
+func TestARevokeDeletesNoKeyUnderTheCorruptAlarm(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: events, stripes: 2, replicas: 1}, {name: pods, replicas: 1}, {name: default, replicas: 1}]"})
 	client := cluster.Client("")
@@ -160,7 +112,7 @@ func TestARevokeUnderTheCorruptAlarmIsRefusedAndStopsNoRead(t *testing.T) {
 		id := leaseWith(t, client, key)
 		_, err := changeAlarm(t, cluster.Client(holder), pb.AlarmRequest_ACTIVATE, pb.AlarmType_CORRUPT, 1)
 		must(t, err)
-		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCCorrupt) {
+		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
 			t.Fatalf("revoking a lease with a key in %s: %v", holder, err)
 		}
 		if get(t, client, key, clientv3.WithPrefix()).Count != 1 {
@@ -178,7 +130,7 @@ func TestReadersDoNotStarveAFarClientsRevoke(t *testing.T) {
 func TestReadersDoNotStarveAFarClientsFirstRevokeOverClasses(t *testing.T) {
 	t.Parallel()
 	err := revokeBesideReaders(t, "{name: events, replicas: 1}, {name: pods, replicas: 1}", 1300*time.Millisecond, eventKey, podKey)
-	knownbug.MayShow(t, "a far client's Revoke is refused if it is its connection's first write", err)
+	knownbug.MayShow(t, "a far client's Revoke times out if it is its connection's first write", err)
 }
 
 // revokeBesideReaders returns the outcome of a new connection's Revoke of a lease with some keys, which are read meanwhile.
@@ -214,30 +166,27 @@ func revokeBesideReaders(t *testing.T, shards string, ping time.Duration, keys .
 	return err
 }
 
-func TestThreeHoldersRecoverFromARevokeThatOneOfThemMissed(t *testing.T) {
+func TestARevokeThatMissesAShardTimesOutAndCanBeRepeated(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, {name: events, replicas: 1}, {name: default, replicas: 1}]"})
+	cluster := harness.Start(t, harness.Options{Config: loneShards, Args: []string{"--no-restart"}})
 	client := cluster.Client("")
-	id, keys := grant(t, client, 600), []string{leaseKey, podKey, leasedEvent}
-	for _, key := range keys {
-		put(t, client, key, "", clientv3.WithLease(id))
-	}
-	cluster.Pause("events-1")
-	err := revokeOnce(within(t), client, id)
-	if cluster.Resume("events-1"); err == nil {
-		t.Fatal("a lease was revoked while a shard with its key was down")
-	}
-	for _, key := range keys {
-		eventually(t, key+" to be served", func() bool {
-			got, err := client.Get(within(t), key)
-			return err == nil && got.Count == 1
-		})
-	}
-	_, err = client.Revoke(within(t), id)
-	must(t, err)
-	for _, key := range keys {
-		if get(t, client, key).Count > 0 {
-			t.Errorf("%s outlives the revoke", key)
+	id, unshared := leaseWith(t, client, podKey), grant(t, client, 600)
+	put(t, client, nodeKey, "", clientv3.WithLease(id))
+	put(t, client, defaultKey, "", clientv3.WithLease(id))
+	cluster.Kill("pods-1")
+	for range 2 {
+		if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCTimeout) {
+			t.Fatalf("a revoke whose key cannot be deleted: %v", err)
 		}
+	}
+	if left, err := client.TimeToLive(within(t), id); err != nil || left.TTL != -1 || get(t, client, nodeKey).Count+get(t, client, defaultKey).Count > 0 {
+		t.Fatalf("the lease or its keys are left in shards that are up: %v, %v", left, err)
+	}
+	must(t, revokeOnce(within(t), client, unshared))
+	cluster.Restart("pods-1")
+	cluster.WaitReady()
+	get(t, client, podKey) // the router has found it again
+	if err := revokeOnce(within(t), client, id); !errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) || get(t, client, podKey).Count > 0 {
+		t.Errorf("the last revoke gave %v, or left the key", err)
 	}
 }

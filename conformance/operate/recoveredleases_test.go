@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,8 +17,11 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/commands/backup"
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/testkit/knownbug"
+	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // chosenLeases is a cluster whose client chooses its leases' IDs, and puts their keys in the lease shard.
@@ -62,6 +64,13 @@ func (c chosenLeases) hasKeys(prefix string, want int) error {
 		return fmt.Errorf("%s has %d keys, and should have %d", prefix, got, want)
 	}
 	return nil
+}
+
+func (c chosenLeases) expectListed(id clientv3.LeaseID, want int) {
+	c.t.Helper()
+	if held, err := c.client.TimeToLive(patient(c.t), id, clientv3.WithAttachedKeys()); err != nil || held.TTL == -1 || len(held.Keys) != want {
+		c.t.Errorf("a lease with %d keys is listed as %v: %v", want, held, err)
+	}
 }
 
 // leaveBehind stops a shard's third replica, which has all that came before.
@@ -133,19 +142,19 @@ func TestAListingThatSpansARecoveryOmitsNoKey(t *testing.T) {
 	awaitListings()
 }
 
-func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testing.T) {
-	const unrecorded, lost, revived, tried, triedLost = 1, 2, 3, 4, 5
-	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, default]") // pods has no copy
+func TestARecoveredHomeRevokesOnlyOnceItKnowsItsParts(t *testing.T) {
+	const unrecorded, lost, revived, tried = 1, 2, 3, 4
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, {name: pods, replicas: 1}, default]") // pods has no part
 	for _, id := range []clientv3.LeaseID{unrecorded, revived, tried} {
 		check(t, c.grant(patient(t), id))
 	}
 	check(t, c.put(patient(t), "first", revived))
 	c.leaveBehind("default")
 	check(t, c.revoke(patient(t), revived))
-	for _, id := range []clientv3.LeaseID{lost, revived, triedLost} {
+	for _, id := range []clientv3.LeaseID{lost, revived} {
 		check(t, c.grant(patient(t), id))
 	}
-	for id := range clientv3.LeaseID(5) {
+	for id := range clientv3.LeaseID(4) {
 		check(t, c.put(patient(t), "old", id+1))
 	}
 	c.Pause("leases-1")
@@ -157,20 +166,18 @@ func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testin
 	if c.revoke(briefly(t), tried) == nil {
 		t.Error("a Revoke succeeded while a key of its lease was out of reach")
 	}
-	if c.grant(briefly(t), triedLost) == nil {
-		t.Error("an ID was granted while a key of its lost lease was out of reach")
-	}
-	_, err := c.client.Grant(patient(t), 3600) // a random ID has no past
+	_, err := c.client.Grant(patient(t), 3600)
 	check(t, err)
 	c.Resume("leases-1")
 	list(t, c.client, leaseKey) // the router has found it again
 
 	check(t, c.grant(patient(t), lost))
-	c.expectKeys("old", lost, 0)
+	c.expectListed(lost, 0)
 	if held, err := c.client.TimeToLive(patient(t), unrecorded, clientv3.WithAttachedKeys()); err != nil || len(held.Keys) != 1 {
 		t.Errorf("a lease with one key is listed as %v: %v", held, err)
 	}
 	check(t, c.put(patient(t), "new", lost))
+	c.expectKeys("old", lost, 0)
 	for _, id := range []clientv3.LeaseID{unrecorded, revived} {
 		c.expectKeys("old", id, 1)
 		check(t, c.revoke(patient(t), id))
@@ -178,12 +185,12 @@ func TestARecoveredLenderRevokesAndGrantsAgainOnlyOnceItKnowsItsCopies(t *testin
 	}
 	c.expectKeys("new", lost, 1)
 
-	c.Kill("pods-1") // which has been audited once, and is needed no more
+	c.Kill("pods-1") // which a lease that was granted since does not need
 	check(t, c.revoke(patient(t), lost))
 	c.expectKeys("new", lost, 0)
 }
 
-func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
+func TestAPartThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
 	const id = 1
 	c := startChosenLeases(t, "shards: [leases, {name: default, replicas: 1}]")
 	check(t, c.grant(patient(t), id))
@@ -196,18 +203,16 @@ func TestACopyThatARecoveryBringsBackTakesNoKeyOfALaterGrant(t *testing.T) {
 
 	list(t, c.client, leaseKey) // the router has found the new leader
 	if c.put(briefly(t), "early", id) == nil {
-		t.Error("a key was put on a copy that its lender does not know")
+		t.Error("a key was put on a part that its home does not know")
 	}
 	c.Resume("default-1")
 	list(t, c.client, "/in/default") // the router has found it again
 	check(t, c.put(patient(t), "new", id))
-	knownbug.Shows(t, endedKeysAreBack, c.hasKeys(fmt.Sprint(leaseKey, "old", id), 0))
+	c.expectKeys("old", id, 0)
 	check(t, c.revoke(patient(t), id))
 	c.expectKeys("new", id, 0)
 	c.expectKeys("old", id, 0)
 }
-
-const endedKeysAreBack = "the keys of an ended lease are back, and end only with a later grant of its ID"
 
 // restored starts another cluster from a backup of c.
 func (c chosenLeases) restored(config string) chosenLeases {
@@ -221,7 +226,7 @@ func restoreChosenLeases(t *testing.T, config, dir string) chosenLeases {
 	return chosenLeases{c, t, c.Dial(nil, c.Endpoints("")[0])}
 }
 
-func TestAnAuditTakesNoStripeForAShard(t *testing.T) {
+func TestARestoredLeaseHasItsKeysInStripes(t *testing.T) {
 	const config = "shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]"
 	const id, other, events = 1, 2, 8
 	c := startChosenLeases(t, config)
@@ -268,15 +273,12 @@ func TestARestoreGivesNoKeyOfARevokedLeaseToALaterGrant(t *testing.T) {
 
 	c = restoreChosenLeases(t, config, early)
 	for id, want := range map[clientv3.LeaseID]int{kept: 1, grantedAgain: 0, usedAgain: 0} {
-		check(t, c.put(patient(t), "new", id))
 		events := fmt.Sprint("/registry/events/", id, "-")
-		for _, err := range []error{c.hasKeys(fmt.Sprint(leaseKey, "old", id), want), c.hasKeys(events, 4*want)} {
-			if id == kept {
-				check(t, err)
-			} else {
-				knownbug.Shows(t, endedKeysAreBack, err)
-			}
-		}
+		c.expectListed(id, 5*want)
+		check(t, c.put(patient(t), "new", id))
+		c.putKey(events+"new/a", id)
+		c.expectKeys("old", id, want)
+		check(t, c.hasKeys(events, 4*want+1))
 		check(t, c.revoke(patient(t), id))
 		c.expectKeys("old", id, 0)
 		c.expectKeys("new", id, 0)
@@ -284,7 +286,7 @@ func TestARestoreGivesNoKeyOfARevokedLeaseToALaterGrant(t *testing.T) {
 	}
 }
 
-func TestARestoreKeepsALiveLeasesKeyThatWasSavedBeforeAnAudit(t *testing.T) {
+func TestARestoreKeepsALiveLeasesKeyThatWasSavedBeforeARecovery(t *testing.T) {
 	const config = "shards: [{name: leases, replicas: 1}, default]"
 	const id = 1
 	c := startChosenLeases(t, config)
@@ -297,14 +299,14 @@ func TestARestoreKeepsALiveLeasesKeyThatWasSavedBeforeAnAudit(t *testing.T) {
 	early, late := filepath.Join(t.TempDir(), "early"), filepath.Join(t.TempDir(), "late")
 	run(t, c.Cluster, "backup", early, "--dir", c.Dir)
 	c.recoverFromBehind("default")
-	list(t, c.client, "/in/default")    // the router has found the new leader
-	check(t, c.grant(patient(t), id+1)) // which waits for the audit
+	list(t, c.client, "/in/default") // the router has found the new leader
+	c.expectListed(id, 1)
 	c.expectKeys("old", id, 1)
 	run(t, c.Cluster, "backup", late, "--dir", c.Dir)
 	takeLastShardFrom(t, late, early)
 
 	c = restoreChosenLeases(t, config, early)
-	check(t, c.grant(patient(t), id+2))
+	c.expectListed(id, 1)
 	c.expectKeys("old", id, 1)
 	check(t, c.revoke(patient(t), id))
 	c.expectKeys("old", id, 0)
@@ -336,7 +338,7 @@ func (c chosenLeases) putKey(key string, id clientv3.LeaseID) {
 	check(c.t, err)
 }
 
-func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
+func TestARecoveryGivesAPartToNoOtherHomeWithItsID(t *testing.T) {
 	const id = 7
 	c, crds := splitChosenLeases(t, "default")
 	check(t, c.grant(patient(t), id))
@@ -344,8 +346,7 @@ func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
 	c.leaveBehind("default")
 	c.putKey("/app/s/a", id)
 	c.recoverFromBehind("default")
-	list(t, c.client, "/in/default")    // the router has found the new leader
-	check(t, c.grant(patient(t), id+1)) // which waits for the audits
+	list(t, c.client, "/in/default") // the router has found the new leader
 	check(t, crds.revoke(patient(t), id))
 	expect(t, c.client, "/app/s/a", "v")
 	c.putKey("/app/s/b", id)
@@ -355,22 +356,22 @@ func TestAnAuditGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
 	}
 }
 
-func TestASecondRecoveryGivesACopyToNoOtherLenderWithItsID(t *testing.T) {
+func TestASecondRecoveryGivesAPartToNoOtherHomeWithItsID(t *testing.T) {
 	loseARevivedLeasesRecord(t, "default")
 }
 
-func TestRecoveriesOfBothLendersGiveACopyToNoOtherWithItsID(t *testing.T) {
+func TestRecoveriesOfBothHomesGiveAPartToNoOtherWithItsID(t *testing.T) {
 	loseARevivedLeasesRecord(t, "crds", "default")
 }
 
-// loseARevivedLeasesRecord has a recovery bring back a lease whose copy has ended, so that its next copy does not have its serial.
-// Some shards are then recovered with no audit in between. Only its own lease's Revoke may delete that copy's key.
+// loseARevivedLeasesRecord has a recovery bring back a revoked lease, which gets a key again.
+// Some shards are then recovered while the key's is down. Only its own lease's Revoke may delete that key.
 func loseARevivedLeasesRecord(t *testing.T, shards ...string) {
 	const id = 7
 	c := startChosenLeases(t, "shards: [{name: crds, prefixes: [/app/]}, default]")
 	run(t, c.Cluster, "split", "/app/s/", "sales", "--no-kubernetes", "--replicas", "1", "--dir", c.Dir)
 	crds := chosenLeases{c.Cluster, t, c.Client("crds")}
-	awaitAudits := func(next clientv3.LeaseID) {
+	awaitLeaders := func(next clientv3.LeaseID) {
 		c.WaitReady()
 		for _, prefix := range []string{"/in/default", "/app/a", "/app/s/"} {
 			list(t, c.client, prefix) // the router has found each leader
@@ -384,7 +385,7 @@ func loseARevivedLeasesRecord(t *testing.T, shards ...string) {
 	check(t, c.revoke(patient(t), id))
 	c.recoverFromBehind("default")
 	c.Restart("default-1")
-	awaitAudits(id + 1)
+	awaitLeaders(id + 1)
 	for _, shard := range shards {
 		c.leaveBehind(shard)
 	}
@@ -395,7 +396,7 @@ func loseARevivedLeasesRecord(t *testing.T, shards ...string) {
 		c.Restart(shard + "-1")
 	}
 	c.Restart("sales-1")
-	awaitAudits(id + 2)
+	awaitLeaders(id + 2)
 	check(t, crds.revoke(patient(t), id))
 	if len(list(t, c.client, "/app/s/").Kvs) == 0 {
 		t.Fatal("the key has gone with the other port's lease")
@@ -448,12 +449,59 @@ func TestARecoveredShardRevokesItsOwnLeasesWithoutTheDefaultShard(t *testing.T) 
 	}
 }
 
-func TestAShardThatHasBeenUpSinceARestoreIsNotNeededForARevoke(t *testing.T) {
-	const id, config = 1, "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"
+func TestAShardThatIsDownAfterARestoreEndsNoLeaseWithoutAPartThere(t *testing.T) {
+	const searched, other, config = 1, 2, "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"
 	c := startChosenLeases(t, config)
-	check(t, c.grant(patient(t), id))
+	check(t, c.grant(patient(t), searched))
+	check(t, c.grant(patient(t), other))
 	c = c.restored(config)
-	c.WaitFor("the audit of pods", func(adminapi.Status) bool { return strings.Contains(c.Log("default-1"), "audited a shard's copies") })
+	c.expectListed(searched, 0)
 	c.Kill("pods-1")
-	check(t, c.revoke(patient(t), id))
+	check(t, c.revoke(patient(t), searched))
+	_, err := c.client.KeepAliveOnce(patient(t), other)
+	check(t, err)
+}
+
+func TestTheKeysOfALostLeaseJoinNoOtherShardsLeaseWithItsID(t *testing.T) {
+	const id = 7
+	c, crds := splitChosenLeases(t, "default")
+	check(t, crds.grant(patient(t), id))
+	c.leaveBehind("default")
+	check(t, c.grant(patient(t), id))
+	c.putKey("/app/s/a", id)
+	c.recoverFromBehind("default")
+	list(t, c.client, "/in/default") // the router has found the new leader
+	check(t, c.grant(patient(t), id+1))
+	crds.expectListed(id, 0)
+	check(t, crds.revoke(patient(t), id))
+	expect(t, c.client, "/app/s/a", "v")
+}
+
+func TestKeepAlivesReachAPartWhoseRecordARecoveryHasLost(t *testing.T) {
+	const id = 7
+	c := startChosenLeases(t, "shards: [{name: leases, replicas: 1}, default]")
+	check(t, c.grant(patient(t), id))
+	c.leaveBehind("default")
+	check(t, c.put(patient(t), "old", id))
+	c.recoverFromBehind("default")
+	c.WaitFor("the part to age", func(adminapi.Status) bool { return c.part("leases", id).Left < time.Hour-3*time.Second })
+	aged := c.part("leases", id).Left
+	c.WaitFor("a keep-alive to renew the part", func(adminapi.Status) bool { // one passes over a shard that is slow
+		_, err := c.client.KeepAliveOnce(patient(t), id)
+		check(t, err)
+		return c.part("leases", id).Left > aged
+	})
+}
+
+// part returns what no client can see without waiting for it: the timer that a shard has for a lease's keys.
+func (c chosenLeases) part(shard string, id clientv3.LeaseID) shardapi.LeaseFacts {
+	dir, err := host.OpenDir(c.Dir)
+	check(c.t, err)
+	s := livecopy.Connect(dir.Cluster, dir.Cluster.Shard(shard), nil)
+	defer s.Client.Close()
+	reply, err := s.Read(patient(c.t), shardclient.Read{Op: shardapi.OpLeaseFacts, Body: shardapi.LeasePart{ID: int64(id)}.Append(nil)})
+	check(c.t, err)
+	facts, err := shardapi.ParseLeaseFacts(reply.Body)
+	check(c.t, err)
+	return facts
 }

@@ -1,0 +1,210 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// This is a shard's side of the protocol of package leaseparts. Each step may be repeated.
+
+// listingTime is far longer than a router takes from reading a lease to listing its part.
+// So a closed part outlasts every keep-alive that was acknowledged without it.
+const listingTime = time.Minute
+
+// A numberSpan is the numbers that a shard has given its parts in one epoch.
+type numberSpan struct{ first, last uint64 }
+
+// changePart goes on during a load, whose keys belong to leases that clients still use.
+func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, detail int64) {
+	c, err := shardapi.ParsePartChange(command.Body)
+	if err != nil || c.ID == 0 {
+		return shardapi.Malformed, 0
+	}
+	if g := &ls.shard.guard; g.frozen() && !g.Loading {
+		return shardapi.Fenced, 0
+	}
+	switch command.Op {
+	case shardapi.OpPartMake:
+		return ls.makePart(c)
+	case shardapi.OpPartList:
+		return ls.list(c)
+	case shardapi.OpPartRenew:
+		return ls.renewPart(c), 0
+	case shardapi.OpPartEnd:
+		ls.endPart(c.LeasePart)
+	default:
+		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.shard.epoch {
+			l.listed = c.Epoch + 1
+			ls.set(l)
+		}
+	}
+	return shardapi.OK, 0
+}
+
+// is reports whether a lease is the part with a number.
+func (l lease) is(number uint64) bool {
+	if l.untimed() {
+		return l.serial == number || l.serial == unknownSerial && number != 0
+	}
+	return l.isPart() && l.number == number
+}
+
+// endedInLoad reports whether a part stays only because a load may still bring keys that name it.
+func (l lease) endedInLoad() bool { return l.home != "" && l.deadline == 0 }
+
+func (ls *leases) fate(id int64, number uint64) shardapi.PartFate {
+	switch held, exists := ls.find(id); {
+	case exists && held.is(number) && !held.endedInLoad():
+		return shardapi.PartHeld
+	case slices.ContainsFunc(ls.numbered, func(s numberSpan) bool { return s.first <= number && number <= s.last }):
+		return shardapi.PartEnded
+	}
+	return shardapi.PartLost
+}
+
+// nextNumber jumps in a new epoch, as revisions do, past the numbers of any parts that the shard has lost.
+func (ls *leases) nextNumber() uint64 {
+	first := shardapi.FirstPartNumber + ls.shard.epoch<<epochShift
+	if n := len(ls.numbered); n > 0 && ls.numbered[n-1].last >= first {
+		ls.numbered[n-1].last++
+		return ls.numbered[n-1].last
+	}
+	ls.numbered = append(ls.numbered, numberSpan{first, first})
+	return first
+}
+
+// makePart returns the number of the shard's part of a lease. A new one is closed, unless it takes over an untimed part's keys.
+func (ls *leases) makePart(c shardapi.PartChange) (code shardapi.Code, number int64) {
+	if c.Home == "" || c.TTL < 1 || c.TTL > maxTTL {
+		return shardapi.Malformed, 0
+	}
+	made := lease{id: c.ID, serial: c.Grant, ttl: c.TTL, home: c.Home, closed: true}
+	left := after(listingTime, max(c.Left, time.Duration(c.TTL)*time.Second))
+	switch held, exists := ls.find(c.ID); {
+	case !exists:
+	case held.untimed() && held.is(c.Replaces):
+		made.closed, made.date, left = false, held.date, max(c.Left, 1)
+	case held.home == c.Home && held.serial >= c.Since:
+		return shardapi.OK, int64(held.number)
+	case held.home == c.Home || held.endedInLoad():
+		ls.end(held)
+	default:
+		return shardapi.LeaseExists, 0
+	}
+	made.number, made.deadline = ls.nextNumber(), after(ls.shard.clock, left)
+	ls.set(made)
+	return shardapi.OK, int64(made.number)
+}
+
+func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
+	part, _ := ls.find(c.ID)
+	switch fate := ls.fate(c.ID, c.Number); {
+	case fate == shardapi.PartEnded:
+		return shardapi.LeaseNotFound
+	case fate == shardapi.PartLost || part.untimed():
+		return shardapi.LeaseChanged
+	case part.closed:
+		part.closed, part.deadline, part.date = false, 0, ls.dateOf(c.ID)
+	}
+	part.deadline = max(part.deadline, after(ls.shard.clock, max(c.Left, 1)))
+	ls.set(part)
+	return shardapi.OK
+}
+
+func (ls *leases) endPart(p shardapi.LeasePart) {
+	switch part, exists := ls.find(p.ID); {
+	case !exists || !part.is(p.Number):
+	case ls.shard.guard.Loading && !part.untimed():
+		part.deadline = 0
+		ls.set(part)
+	default:
+		ls.end(part)
+	}
+}
+
+// dropEndedParts comes at the end of a load, so that no client sees their keys.
+func (ls *leases) dropEndedParts() {
+	for _, l := range ls.byID.Items() {
+		if l.endedInLoad() {
+			ls.end(l)
+		}
+	}
+}
+
+// WouldAddLease reports whether the store is open to clients, and has no lease with that ID.
+func (s *Store) WouldAddLease(id int64) bool {
+	s.mu.RLock()
+	defer s.mu.RUnlock()
+	_, exists := s.leases.find(id)
+	return !exists && !s.guard.Loading
+}
+
+// list records a part at its home, and returns the time that the lease has left.
+func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
+	l, ok := ls.own(c.ID)
+	if !ok || l.serial != c.Grant || l.deadline <= ls.shard.clock && !ls.shard.guard.Loading {
+		return shardapi.LeaseNotFound, 0
+	}
+	if old, listed := ls.parts.Get(c.LeasePart); listed && old.Number != c.Number && old.Number != c.Replaces {
+		return shardapi.LeaseChanged, 0
+	}
+	ls.parts.Set(c.LeasePart)
+	return shardapi.OK, int64(l.deadline - ls.shard.clock)
+}
+
+// mayHaveUnlisted reports whether a restore or a recovery may have lost the record of one of a lease's parts.
+func (ls *leases) mayHaveUnlisted(l lease) bool {
+	return ls.shard.epoch != 0 && l.listed != ls.shard.epoch+1
+}
+
+func (ls *leases) partsOf(id int64) (parts []shardapi.LeasePart) {
+	ls.parts.Ascend(shardapi.LeasePart{ID: id}, func(p shardapi.LeasePart) bool {
+		if p.ID == id {
+			parts = append(parts, p)
+		}
+		return p.ID == id
+	})
+	return parts
+}
+
+// isTimed is false for an earlier release's record, which must stay until its part has been ended.
+func isTimed(p shardapi.LeasePart) bool {
+	return p.Number >= shardapi.FirstPartNumber && p.Number != unknownSerial
+}
+
+// unlist leaves a lease's parts to their timers.
+func (ls *leases) unlist(id int64) {
+	for _, p := range ls.partsOf(id) {
+		if isTimed(p) {
+			ls.parts.Delete(p)
+		}
+	}
+}
+
+// forget drops the records of parts that have ended with their lease, and with the last of them what is left of that.
+func (ls *leases) forget(body []byte) shardapi.Code {
+	parts, ok := parseParts(body)
+	switch {
+	case !ok:
+		return shardapi.Malformed
+	case ls.shard.guard.frozen():
+		return shardapi.Fenced
+	}
+	for _, p := range parts {
+		_, lives := ls.own(p.ID)
+		if listed, _ := ls.parts.Get(p); listed == p && !lives {
+			ls.parts.Delete(p)
+		}
+		if l, _ := ls.find(p.ID); l.closed && !l.isPart() && len(ls.partsOf(p.ID)) == 0 {
+			ls.remove(p.ID)
+		}
+	}
+	return shardapi.OK
+}
+
+func parseParts(body []byte) ([]shardapi.LeasePart, bool) {
+	parts, err := shardapi.ParseLeaseParts(body)
+	return parts, err == nil && len(parts) > 0 && !slices.ContainsFunc(parts, func(p shardapi.LeasePart) bool { return p.ID == 0 })
+}

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"hash/crc32"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Since format 5.
+const (
+	fullLeaseRecord byte = iota + 23 // in place of a leaseRecord or datedLeaseRecord, and its granterRecord
+	partNumbersRecord
+)
+
+func (t *leaseTables) clone() leaseTables {
+	c := *t
+	c.byID, c.parts, c.numbered = t.byID.Copy(), t.parts.Copy(), slices.Clone(t.numbered)
+	c.former.seals, c.former.endedSet = maps.Clone(t.former.seals), nil
+	return c
+}
+
+func (l lease) append(b []byte) []byte {
+	for _, n := range [...]int64{l.id, int64(l.serial), l.ttl, int64(l.deadline), l.date, l.granter, int64(l.listed), int64(l.number)} {
+		b = codec.AppendInt(b, n)
+	}
+	return codec.AppendBool(codec.AppendBytes(b, l.home), l.closed)
+}
+
+// hasher returns a function that hashes the leases and their lists as they are now. It copies none, and the function needs no lock.
+func (t *leaseTables) hasher() func() uint32 {
+	byID, parts := t.byID.Copy(), t.parts.Copy()
+	return func() (sum uint32) {
+		var b []byte
+		for l := range byID.Scan {
+			b = l.append(b[:0])
+			sum = crc32.Update(sum, crc32.IEEETable, b)
+		}
+		for p := range parts.Scan {
+			if b = p.Append(b[:0]); isTimed(p) {
+				sum = crc32.Update(sum, crc32.IEEETable, b)
+			}
+		}
+		return sum
+	}
+}
+
+func (t *leaseTables) write(out *blockWriter) {
+	for l := range t.byID.Scan {
+		out.record(fullLeaseRecord)
+		out.block = l.append(out.block)
+	}
+	for _, span := range t.numbered {
+		out.record(partNumbersRecord, int64(span.first), int64(span.last))
+	}
+	for p := range t.parts.Scan {
+		out.record(listedPartRecord)
+		out.block = p.Append(out.block)
+	}
+	for _, e := range t.former.ended {
+		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
+	}
+	for _, id := range slices.Sorted(maps.Keys(t.former.seals)) {
+		out.record(sealRecord, id, t.former.seals[id])
+	}
+	for _, holder := range t.former.audited {
+		out.record(auditRecord)
+		out.block = codec.AppendBytes(out.block, holder)
+	}
+}
+
+func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
+	switch kind {
+	case leaseRecord, datedLeaseRecord, fullLeaseRecord:
+		l := lease{id: r.Int(), serial: r.Uint(), ttl: r.Int(), deadline: time.Duration(r.Int())}
+		if kind != leaseRecord {
+			l.date = r.Int()
+		}
+		if kind == fullLeaseRecord {
+			l.granter, l.listed, l.number, l.home, l.closed = r.Int(), r.Uint(), r.Uint(), string(r.Bytes()), r.Bool()
+		}
+		ls.set(l)
+	case granterRecord:
+		l, ok := ls.get(r.Int())
+		l.granter = r.Int()
+		ls.set(l)
+		return ok
+	case partNumbersRecord:
+		ls.numbered = append(ls.numbered, numberSpan{r.Uint(), r.Uint()})
+	case listedPartRecord:
+		ls.parts.Set(shardapi.ReadLeasePart(r))
+	case endedCopyRecord:
+		ls.former.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, time.Duration(r.Int())})
+	case sealRecord:
+		id := r.Int()
+		ls.former.seals[id] = r.Int()
+	case auditRecord:
+		ls.former.audited = append(ls.former.audited, string(r.Bytes()))
+	}
+	return true
+}

@@ -1,0 +1,99 @@
+package leaseparts
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/shardapi"
+)
+
+// Renew gives every part the time that its lease has just been given. If one has ended, it ends the lease.
+//
+// A search for unlisted parts passes over the shards that do not answer soon. Otherwise one that is down
+// after a restore would end every lease, also those that have never had a key there.
+func (h Home) Renew(ctx context.Context, lease shardapi.LeaseFacts) error {
+	err := each(lease.Parts, func(_ int, part shardapi.LeasePart) error {
+		_, err := h.renew(ctx, lease, part)
+		return err
+	})
+	if err == nil && lease.Unlisted {
+		_, err = h.search(ctx, lease, min(lease.Left/6, 2*time.Second))
+	}
+	return err
+}
+
+func (h Home) renew(ctx context.Context, lease shardapi.LeaseFacts, part shardapi.LeasePart) (shardapi.Loan, error) {
+	switch loan, err := h.Shards.open(ctx, part, lease.Left); CodeOf(err) {
+	case shardapi.LeaseChanged:
+		return h.add(ctx, lease, part)
+	case shardapi.LeaseNotFound:
+		return loan, h.finish(ctx, lease)
+	default:
+		return loan, err
+	}
+}
+
+// claims reports whether what a holder has is a part of a lease.
+func (h Home) claims(lease, held shardapi.LeaseFacts) bool {
+	return held.Home == h.Name && held.Grant >= lease.Since
+}
+
+// search lists the parts that the home has lost track of. unsure tells of a shard that could not say whether it has one.
+func (h Home) search(ctx context.Context, lease shardapi.LeaseFacts, patience time.Duration) (unsure, err error) {
+	if h.Holders == nil {
+		return h.failure(shardapi.NoLeader), nil
+	}
+	holders := h.Holders()
+	doubts := make([]error, len(holders))
+	err = each(holders, func(i int, holder string) error {
+		looking, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		part, listed := lease.PartIn(holder)
+		held, _, doubt := h.Shards.look(looking, part)
+		switch doubts[i] = doubt; {
+		case listed && held.Fate == shardapi.PartHeld:
+		case held.Kind == shardapi.UntimedPart:
+			doubts[i] = ShardError{Shard: holder, Code: shardapi.NoLeader}
+		case h.claims(lease, held):
+			part.Number = held.Number
+			_, err := h.listAndOpen(ctx, lease, part)
+			return err
+		}
+		return nil
+	})
+	if unsure = errors.Join(doubts...); unsure == nil && err == nil {
+		listed := shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: lease.ID}, Grant: lease.Grant, Epoch: lease.Epoch}
+		_, err = h.Shards.write(ctx, h.Name, shardapi.OpPartsListed, listed.Append(nil))
+	}
+	if CodeOf(err) == shardapi.LeaseNotFound { // of a part that was not listed when it ended, perhaps
+		err = h.failure(shardapi.LeaseChanged)
+	}
+	return unsure, err
+}
+
+// Listed is Facts with every part listed.
+func (h Home) Listed(ctx context.Context, id int64) (shardapi.LeaseFacts, error) {
+	const searches = 4 // a part may be made or end during each
+	for range searches {
+		lease, err := h.Facts(ctx, id)
+		if err != nil || !lease.Unlisted {
+			return lease, err
+		}
+		if unsure, err := h.search(ctx, lease, shardapi.ResendWithin); unsure != nil || err != nil && CodeOf(err) != shardapi.LeaseChanged {
+			return lease, errors.Join(unsure, err)
+		}
+	}
+	return shardapi.LeaseFacts{}, h.failure(shardapi.NoLeader)
+}
+
+// Survey returns the facts of each of a lease's listed parts. If one has ended, it ends the lease.
+func (h Home) Survey(ctx context.Context, lease shardapi.LeaseFacts) ([]shardapi.LeaseFacts, error) {
+	parts := make([]shardapi.LeaseFacts, len(lease.Parts))
+	return parts, each(lease.Parts, func(i int, part shardapi.LeasePart) (err error) {
+		if parts[i], _, err = h.Shards.look(ctx, part); parts[i].Fate == shardapi.PartEnded {
+			return h.finish(ctx, lease)
+		}
+		return err
+	})
+}

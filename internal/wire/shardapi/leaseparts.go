@@ -1,0 +1,197 @@
+package shardapi
+
+import (
+	"time"
+
+	"example.com/keyspace.git/internal/wire/codec"
+)
+
+// A TTL lease belongs to the shard that granted it, its home. Any other shard with its keys holds a part of it.
+// Package leaseparts has the protocol, and this file its messages.
+
+// Only the default shard grants the IDs in this range. So no other shard's own lease can be taken for a part of one.
+const (
+	FirstDefaultShardsID = 0x7b5e * DefaultShardsIDs
+	DefaultShardsIDs     = 1 << 48
+)
+
+// IsDefaultShardsID reports whether only the default shard grants a lease ID.
+func IsDefaultShardsID(id int64) bool { return id&^(DefaultShardsIDs-1) == FirstDefaultShardsID }
+
+// Routers add these fields to etcd's requests about leases.
+const (
+	// GrantField of a revoke, unless it is 0, is one more than the LeaseFacts.Grant that the lease must have.
+	GrantField = 10
+	// FactsField, if it is set, asks for the LeaseFacts in that field of the reply to a revoke, keep-alive or TimeToLive.
+	// Entries from before there were parts lack it, and keep their rules.
+	FactsField = 11
+	// KeysAtField of an OpLeaseTimeToLive, if it is set, is the revision at which to list the lease's keys.
+	KeysAtField = 12
+	// ServingField of an OpLeaseTimeToLive, if it is set, asks for Fenced from a shard that is loading, whose leases do not have their time yet.
+	ServingField = 14
+)
+
+// A LeasePart is a home's record of the part that another shard holds of its lease.
+type LeasePart struct {
+	ID     int64
+	Number uint64 // given by the holder, which never gives it again
+	Shard  string // the holder
+}
+
+// FirstPartNumber is above the numbers in earlier releases' records.
+const FirstPartNumber = 1 << 63
+
+// Append appends the record's encoding to b. A list of records is their concatenation.
+func (p LeasePart) Append(b []byte) []byte {
+	return codec.AppendBytes(codec.AppendUint(codec.AppendInt(b, p.ID), p.Number), p.Shard)
+}
+
+// ReadLeasePart reads what LeasePart.Append wrote.
+func ReadLeasePart(r *codec.Reader) LeasePart {
+	return LeasePart{ID: r.Int(), Number: r.Uint(), Shard: string(r.Bytes())}
+}
+
+// ParseLeaseParts decodes a list of records.
+func ParseLeaseParts(b []byte) (parts []LeasePart, err error) {
+	r := codec.NewReader(b)
+	for r.Len() > 0 && r.Err() == nil {
+		parts = append(parts, ReadLeasePart(&r))
+	}
+	if r.Err() != nil {
+		return nil, r.Err()
+	}
+	return parts, nil
+}
+
+// A PartChange is the body of each step in a part's life. The list of operations says which fields each reads.
+type PartChange struct {
+	LeasePart
+	Replaces     uint64 // the Number of the part or record that this one takes the place of
+	Home         string
+	Grant, Since uint64 // as in LeaseFacts
+	Epoch        uint64
+	TTL          int64
+	Left         time.Duration
+}
+
+// Append appends the change's encoding to b.
+func (c PartChange) Append(b []byte) []byte {
+	b = codec.AppendBytes(codec.AppendUint(c.LeasePart.Append(b), c.Replaces), c.Home)
+	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, c.Grant), c.Since), c.Epoch)
+	return codec.AppendInt(codec.AppendInt(b, c.TTL), int64(c.Left))
+}
+
+// ParsePartChange decodes what PartChange.Append wrote.
+func ParsePartChange(b []byte) (PartChange, error) {
+	r := codec.NewReader(b)
+	c := PartChange{
+		LeasePart: ReadLeasePart(&r), Replaces: r.Uint(), Home: string(r.Bytes()),
+		Grant: r.Uint(), Since: r.Uint(), Epoch: r.Uint(), TTL: r.Int(), Left: time.Duration(r.Int()),
+	}
+	return c, r.Err()
+}
+
+// A LeaseKind says what a shard has under a lease's ID.
+type LeaseKind uint8
+
+// The kinds.
+const (
+	NoLease     LeaseKind = iota
+	WholeLease            // its own
+	OpenPart              // which takes keys
+	ClosedPart            // which has yet to hear that its home lists it
+	UntimedPart           // whose home and time it does not know: an earlier release made it, or only its stripes remembered it
+)
+
+// A PartFate says what has become of the part with some number.
+type PartFate uint8
+
+// The fates.
+const (
+	PartLost  PartFate = iota // the shard knows nothing of it, as after a restore or a recovery
+	PartHeld                  // the other facts describe it
+	PartEnded                 // it has expired or been revoked
+)
+
+// LeaseFacts are all that a shard knows of a lease's ID, apart from keys.
+type LeaseFacts struct {
+	ID      int64
+	Kind    LeaseKind
+	Grant   uint64 // the home's serial, which tells two grants of one ID apart
+	TTL     int64
+	Left    time.Duration
+	Granter int64 // stands for the identity of the client that granted it, or is 0
+	After   int64 // a key that is no newer than this revision had an earlier lease with the ID
+
+	// Of a part.
+	Fate   PartFate // of the one that was asked about
+	Number uint64
+	Home   string
+
+	// Of a home. Parts may outlast the lease, until a Revoke has reached them.
+	Parts    []LeasePart
+	Unlisted bool   // the shard has been restored or recovered, so there may be other parts
+	Since    uint64 // a part with a lower Grant is of an earlier lease
+	Epoch    uint64
+}
+
+// Append appends the facts' encoding to b.
+func (f LeaseFacts) Append(b []byte) []byte {
+	b = codec.AppendInt(codec.AppendUint(append(codec.AppendInt(b, f.ID), byte(f.Kind)), f.Grant), f.TTL)
+	b = codec.AppendInt(codec.AppendInt(codec.AppendInt(b, int64(f.Left)), f.Granter), f.After)
+	b = codec.AppendBytes(codec.AppendUint(append(b, byte(f.Fate)), f.Number), f.Home)
+	return codec.AppendUint(codec.AppendUint(codec.AppendBool(appendList(b, f.Parts), f.Unlisted), f.Since), f.Epoch)
+}
+
+// ParseLeaseFacts decodes what LeaseFacts.Append wrote.
+func ParseLeaseFacts(b []byte) (LeaseFacts, error) {
+	r := codec.NewReader(b)
+	f := LeaseFacts{
+		ID: r.Int(), Kind: LeaseKind(r.Byte()), Grant: r.Uint(), TTL: r.Int(), Left: time.Duration(r.Int()), Granter: r.Int(), After: r.Int(),
+		Fate: PartFate(r.Byte()), Number: r.Uint(), Home: string(r.Bytes()),
+		Parts: readList(&r, ReadLeasePart), Unlisted: r.Bool(), Since: r.Uint(), Epoch: r.Uint(),
+	}
+	return f, r.Err()
+}
+
+// PartIn returns the home's record of a shard's part. Its Number is 0 if there is none.
+func (f LeaseFacts) PartIn(shard string) (part LeasePart, listed bool) {
+	for _, p := range f.Parts {
+		if p.Shard == shard {
+			return p, true
+		}
+	}
+	return LeasePart{ID: f.ID, Shard: shard}, false
+}
+
+// A Loan says that a write means another shard's lease by an ID. A put that names the ID gets LeaseExists
+// if the shard has a lease of its own with it, and LeaseChanged if it has another part than the one that the router has checked.
+// A put with no loan means the shard's own lease, and gets LeaseNotFound from a part: see NamesLoans.
+type Loan struct {
+	ID      int64
+	AnyPart bool // only in earlier releases' entries
+	Number  uint64
+	// Before is above the revision at which the router saw the part, or is NoSuchLease. Stripes know no numbers, and go by this.
+	Before int64
+}
+
+// NoSuchLease, in a Loan, says that the home has no lease with its ID.
+const NoSuchLease = -1
+
+// Append appends the loan's encoding to b.
+func (l Loan) Append(b []byte) []byte {
+	return codec.AppendInt(codec.AppendUint(codec.AppendBool(codec.AppendInt(b, l.ID), l.AnyPart), l.Number), l.Before)
+}
+
+// ReadLoan reads what Loan.Append wrote.
+func ReadLoan(r *codec.Reader) Loan {
+	return Loan{ID: r.Int(), AnyPart: r.Bool(), Number: r.Uint(), Before: r.Int()}
+}
+
+// NumberedAfter reports whether an earlier release would have given an untimed part that number, had it been of that grant.
+func NumberedAfter(grant, number uint64) bool {
+	return grant <= number && (number-grant)%FormerSerialSkip == 0
+}
+
+// FormerSerialSkip bounds the serials that earlier releases skipped at random, so that a serial's remainder by it tells two grants apart.
+const FormerSerialSkip = 1 << 24
