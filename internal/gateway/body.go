@@ -48,10 +48,14 @@ func claimOf(r *Request) room.Claim {
 	if r.ContentLength >= 0 {
 		ahead = min(ahead, r.ContentLength)
 	}
-	return room.Claim{
+	claim := room.Claim{
 		Account: r.Caller.Account(), Urgent: r.Kind == apicall.Lease && r.Caller.Known,
 		Bytes: heldBytes(r) + ahead + int64(requestBytes+2*head+upstream.Window(r.Kind)),
 	}
+	if upstream.TravelsAlone(r.Request, r.Caller) {
+		claim.Files = 1
+	}
+	return claim
 }
 
 // holdBody reads a request's body into memory, and does not decode it. So a slow caller holds

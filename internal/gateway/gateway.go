@@ -16,6 +16,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -65,8 +66,8 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	var files syscall.Rlimit
-	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files); err != nil {
+	var limit syscall.Rlimit
+	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return nil, fmt.Errorf("read the limit on open files: %w", err)
 	}
 	if len(o.APIServers) == 0 {
@@ -80,11 +81,12 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop = stop
 	g.apiservers.Probe(ctx, o.Log)
-	// Connections may fill a quarter of the memory, and requests the rest. A tenth of the files is left for the apiservers.
-	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3), o.Answerer, o.Log)
+	// Connections may fill a quarter of the memory, and requests the rest. Of the files, a twentieth is left for the connections that requests share.
+	files := int64(min(limit.Cur, math.MaxInt32))
+	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), o.Answerer, o.Log)
 	g.front = front.Serve(listener, front.Options{
 		Handler: g.handler, Screen: g.handler.screen, Credentials: g.credentials.Load, Log: o.Log,
-		MostConnections: int(min(uint64(o.Memory/4/front.ConnectionBytes), files.Cur/10*9)),
+		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),
 	})
 	go g.reload(ctx)
 	return g, nil

@@ -29,7 +29,7 @@ const shedEvery = 10 * time.Millisecond
 // A Gate is safe for concurrent use.
 type Gate struct {
 	level admission.Level
-	began time.Time
+	began time.Time // at a rest
 	paces paces
 
 	mu       sync.Mutex
@@ -41,7 +41,8 @@ type Gate struct {
 
 // New returns an empty gate.
 func New(p Policy) *Gate {
-	g := &Gate{level: p.Level, began: time.Now(), queue: admission.NewQueue[*Turn](), limit: newLimit(p)}
+	now := time.Now()
+	g := &Gate{level: p.Level, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p)}
 	g.queue.Grace = p.Patience
 	return g
 }
@@ -104,10 +105,10 @@ func (t *Turn) Leave(served bool) {
 	}
 	now := g.now()
 	t.seated = false
-	g.seated--
 	if served {
-		g.limit.own.add(now - t.since)
+		g.limit.own.add(now-t.since, g.seated <= g.limit.least)
 	}
+	g.seated--
 	g.seat(now)
 }
 
@@ -115,14 +116,14 @@ func (t *Turn) Leave(served bool) {
 func (g *Gate) LeaseTook(d time.Duration) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.limit.leases.add(d)
+	g.limit.leases.add(d, g.seated <= g.limit.least)
 	g.seat(g.now())
 }
 
 // seat fills the free seats.
 func (g *Gate) seat(now time.Duration) {
 	g.limit.adjust(now)
-	for g.seated < int(g.limit.seats) {
+	for g.seated < g.limit.open(now) {
 		t, ok := g.queue.Pop(now)
 		if !ok {
 			break

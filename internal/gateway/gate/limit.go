@@ -7,31 +7,33 @@ import (
 
 const (
 	// leaseAllowance is how much a gate's requests may add to the time in which nine in ten Leases are written.
-	leaseAllowance = 10 * time.Millisecond
+	leaseAllowance = 8 * time.Millisecond
 
-	round = 100 * time.Millisecond
+	round     = 100 * time.Millisecond
+	restEvery = 4 * time.Second
+
+	mostSeats = 4096
+	// In a round, the seats fall or grow by about this part at most.
+	mostFall, mostGrowth = 0.25, 0.25
+
 	// A gauge is read once it has this many times. Those that take longer than slowestReading to come are too few to steer by.
 	leastTimes     = 10
 	slowestReading = 5 * time.Second
-
-	mostSeats = 4096
-	// In a round, the seats fall or grow by at most this part.
-	mostFall, mostGrowth = 0.25, 0.25
-
-	// A gauge forgets its shortest time after one or two of these.
-	shortestMemory = 30 * time.Second
-	// With each reading, a base moves by these parts: toward a calm reading, or else toward the shortest time.
-	baseGain, baseDecay = 0.25, 0.01
 )
 
-// A limit finds how many seats the apiservers can bear. It takes the time as an input.
+// A limit finds how many seats the apiservers can bear. It takes the time as an input. journal/gateway-seats.md has what else was tried.
 //
 // It watches two delays: that of Leases, which is the promise, and that of the gate's own requests, which
-// also works with no Leases. Seats fall while either exceeds its allowance, and otherwise grow while all are in use and requests finish.
-// Growth has a fixed part, so gateways that share an apiserver tend toward equal shares.
+// also works with no Leases. Seats fall by a part while either exceeds its allowance, and otherwise grow by a part while all are in use and requests finish.
+// Near the allowance they also gain one in each round, so gateways that share an apiserver tend toward equal shares.
+//
+// A delay counts from the time that requests take while the gate is calm, with no more than its least seats in use. So a
+// store that is slow by itself costs no seats. To keep that time current in a flood, the gate rests for a moment in every restEvery. All
+// gateways rest at the same time of day, so that none takes another's queue for normal. Each that does not can add one allowance.
 type limit struct {
-	seats, least float64
-	leases, own  gauge
+	seats       float64
+	least       int
+	leases, own gauge
 
 	began time.Duration // the current round
 	used  int           // the most seats that it has had in use
@@ -39,10 +41,18 @@ type limit struct {
 
 func newLimit(p Policy) limit {
 	return limit{
-		seats: 2 * float64(p.LeastSeats), least: float64(p.LeastSeats),
+		seats: 2 * float64(p.LeastSeats), least: p.LeastSeats,
 		leases: gauge{quantile: 0.9, allowance: leaseAllowance},
 		own:    gauge{quantile: 0.5, allowance: p.Allowance},
 	}
+}
+
+// open returns how many seats may be in use. A rest lasts a round beyond the time in which those that are seated finish.
+func (l *limit) open(now time.Duration) int {
+	if now%restEvery < min(round+l.own.base, restEvery/4) {
+		return l.least
+	}
+	return int(l.seats)
 }
 
 // adjust ends the round, if that is due.
@@ -50,63 +60,63 @@ func (l *limit) adjust(now time.Duration) {
 	if now-l.began < round || !l.leases.ready() && !l.own.ready() {
 		return
 	}
-	calm, moving := l.used <= int(l.least), l.own.ready()
-	switch strain := max(l.leases.read(now, calm), l.own.read(now, calm)); {
-	case strain > 1 && 2*l.used >= int(l.seats):
-		l.seats *= 1 - min((strain-1)/4, mostFall)
-	case strain > 1 && !calm:
-		l.seats = 2 * float64(l.used)
-	case strain < 1 && moving && l.used >= int(l.seats):
-		l.seats += (1 - strain) * (2 + (1-strain)*mostGrowth*l.seats)
+	wanted := l.own.ready() && l.used >= int(l.seats)
+	strain := max(l.leases.read(now), l.own.read(now))
+	if strain > 1 && l.used > l.least {
+		l.seats = min(l.seats*(1-min((strain-1)/4, mostFall)), 2*float64(l.used))
 	}
-	l.seats = min(max(l.seats, l.least), mostSeats)
+	if ease := max(1-strain, 0); wanted && max(l.leases.strain, l.own.strain) < 1.5 {
+		l.seats += 1 + ease*ease*mostGrowth*l.seats
+	}
+	l.seats = min(max(l.seats, float64(l.least)), mostSeats)
 	l.began, l.used = now, 0
 }
 
-// A gauge tells how much longer requests take than they would if the gate were shut, which is its base.
-//
-// The base is learned while the gate is calm: a store that is slow by itself drives the seats down to the least, shows that this
-// was no help, and so gets them back. At other times the base only falls, so that a standing queue never comes to look normal.
+// A gauge tells how much longer requests take than they do while the gate is calm, which is its base.
 type gauge struct {
 	quantile  float64
 	allowance time.Duration
 
-	times  []time.Duration // since the last reading
-	readAt time.Duration
-	strain float64 // at the last reading
-
-	base       time.Duration
-	shortest   [2]time.Duration // since shortestAt, and before
-	shortestAt time.Duration
+	times, calmTimes []time.Duration // that have not been read
+	base             time.Duration
+	readAt           time.Duration
+	strain           float64 // at the last reading
 }
 
-func (g *gauge) add(d time.Duration) { g.times = append(g.times, d) }
-func (g *gauge) ready() bool         { return len(g.times) >= leastTimes }
+func (g *gauge) add(d time.Duration, calm bool) {
+	if g.times = append(g.times, d); calm {
+		g.calmTimes = append(g.calmTimes, d)
+	}
+}
+
+func (g *gauge) ready() bool { return len(g.times) >= leastTimes }
+
+// typical empties a list of times.
+func (g *gauge) typical(times *[]time.Duration) time.Duration {
+	all := *times
+	*times = all[:0]
+	slices.Sort(all)
+	return all[int(g.quantile*float64(len(all)-1))]
+}
 
 // read returns the delay as a part of the allowance. Between readings the last one can hold growth back, but makes nothing fall again.
-func (g *gauge) read(now time.Duration, calm bool) (strain float64) {
+func (g *gauge) read(now time.Duration) (strain float64) {
+	if len(g.calmTimes) >= leastTimes {
+		calm := g.typical(&g.calmTimes)
+		if g.base == 0 {
+			g.base = calm
+		}
+		g.base += min(calm-g.base, g.base) / 4 // so that one stall does not move it far
+	}
 	if !g.ready() {
 		if now-g.readAt > slowestReading {
 			g.times, g.readAt, g.strain = g.times[:0], now, 0
 		}
 		return min(g.strain, 1)
 	}
-	slices.Sort(g.times)
-	shortest, typical := g.times[0], g.times[int(g.quantile*float64(len(g.times)-1))]
-	g.times, g.readAt = g.times[:0], now
-
-	if g.base == 0 {
-		g.base, g.shortest = shortest, [2]time.Duration{shortest, shortest}
-	}
-	if now-g.shortestAt > shortestMemory {
-		g.shortest, g.shortestAt = [2]time.Duration{shortest, g.shortest[0]}, now
-	}
-	g.shortest[0] = min(g.shortest[0], shortest)
-	if calm {
-		g.base += time.Duration(baseGain * float64(typical-g.base))
-	} else {
-		g.base = min(typical, g.base+time.Duration(baseDecay*float64(min(g.shortest[0], g.shortest[1])-g.base)))
-	}
-	g.strain = max(float64(typical-g.base)/float64(max(g.allowance, g.base/2)), 0)
+	typical := g.typical(&g.times)
+	g.base = min(g.base, 3*typical)                             // after a long stall
+	allowance := min(max(g.allowance, g.base/4), 3*g.allowance) // longer times also vary more
+	g.readAt, g.strain = now, max(float64(typical-g.base)/float64(allowance), 0)
 	return g.strain
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net/http"
 	"os"
 	"slices"
 
@@ -74,6 +75,7 @@ func (c *Credentials) readKubeconfig(name string) error {
 	if err := rest.LoadTLSFiles(c.Own); err != nil {
 		return err
 	}
+	c.Own.Proxy = http.ProxyURL(nil) // callers' requests go straight to the apiservers too
 	c.contents = append(c.contents, c.Own.CAData, c.Own.CertData, c.Own.KeyData)
 	if c.Anonymous, err = rest.TLSConfigFor(rest.AnonymousClientConfig(c.Own)); c.Anonymous == nil {
 		c.Anonymous = &tls.Config{} // the kubeconfig leaves it to the system's authorities

@@ -1,4 +1,4 @@
-// Package room bounds the memory that callers can make the gateway hold. Whatever would hold some first takes
+// Package room bounds the memory and the files that callers can make the gateway hold. Whatever would hold some first takes
 // the most that it could come to hold, and is refused if that is not free.
 package room
 
@@ -8,29 +8,30 @@ const accountSlots = 1 << 16
 
 // A Room is safe for concurrent use.
 type Room struct {
-	size     int64
-	taken    atomic.Int64
-	accounts [1 + accountSlots]atomic.Int64 // the first is account 0's alone
+	size, mostFiles int64
+	files           atomic.Int64
+	taken           atomic.Int64
+	accounts        [1 + accountSlots]atomic.Int64 // the first is account 0's alone
 }
 
-// New returns a room of the given bytes.
-func New(size int64) *Room { return &Room{size: size} }
+// New returns a room of the given bytes and open files.
+func New(size, files int64) *Room { return &Room{size: size, mostFiles: files} }
 
 // A Claim is an amount of room, and whom it is for.
 type Claim struct {
-	Account uint64
-	Bytes   int64
+	Account      uint64
+	Bytes, Files int64
 	// Urgent claims may use the last eighth.
 	Urgent bool
 }
 
-// Take reports whether there was room. No account gets more than a quarter.
+// Take reports whether there was room. No account gets more than a quarter of the bytes.
 func (r *Room) Take(c Claim) bool {
 	most := r.size
 	if !c.Urgent {
 		most -= r.size / 8
 	}
-	if all, own := r.taken.Add(c.Bytes), r.account(c).Add(c.Bytes); all > most || own > r.size/4 {
+	if all, own, files := r.taken.Add(c.Bytes), r.account(c).Add(c.Bytes), r.files.Add(c.Files); all > most || own > r.size/4 || c.Files > 0 && files > r.mostFiles {
 		r.Give(c)
 		return false
 	}
@@ -40,6 +41,7 @@ func (r *Room) Take(c Claim) bool {
 // Give returns what Take granted.
 func (r *Room) Give(c Claim) {
 	r.taken.Add(-c.Bytes)
+	r.files.Add(-c.Files)
 	r.account(c).Add(-c.Bytes)
 }
 

@@ -83,11 +83,16 @@ func (t *transports) of(r *http.Request, kind apicall.Kind, caller identity.Call
 	if caller.User != nil {
 		p = &t.proxy
 	}
-	// An apiserver ends an HTTP/2 connection on which a request is anonymous or has a bad token, so strangers cannot share one.
-	if !caller.Known || r.Header.Get("Upgrade") != "" {
+	if TravelsAlone(r, caller) {
 		return p.single
 	}
 	return p.shared[kind]
+}
+
+// TravelsAlone reports whether a request needs a connection to itself. Strangers do, since an
+// apiserver ends an HTTP/2 connection on which a request is anonymous or has a bad token.
+func TravelsAlone(r *http.Request, caller identity.Caller) bool {
+	return !caller.Known || r.Header.Get("Upgrade") != ""
 }
 
 // retire closes the idle connections. The others end once they are idle too.
