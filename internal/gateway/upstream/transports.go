@@ -69,8 +69,9 @@ func newPools(config *tls.Config, dial dialer) (p pools) {
 		return conn, err
 	}
 	for kind, way := range ways {
+		// Idle connections are left for the apiserver to close. With an IdleConnTimeout, net/http can miscount them, and would never dial again.
 		p.shared[kind] = &http.Transport{
-			DialTLSContext: dialTwo, ForceAttemptHTTP2: true, DisableCompression: true, IdleConnTimeout: time.Minute,
+			DialTLSContext: dialTwo, ForceAttemptHTTP2: true, DisableCompression: true,
 			MaxConnsPerHost: 1, // of those with a stream to spare. Otherwise each request that finds none would dial
 			HTTP2:           &http.HTTP2Config{MaxReceiveBufferPerStream: way.window, SendPingTimeout: way.silence / 3, PingTimeout: way.silence},
 		}
@@ -95,7 +96,7 @@ func TravelsAlone(r *http.Request, caller identity.Caller) bool {
 	return !caller.Known || r.Header.Get("Upgrade") != ""
 }
 
-// retire closes the idle connections. The others end once they are idle too.
+// retire closes the idle connections. The apiserver closes the others once they are idle too.
 func (t *transports) retire() {
 	if t == nil {
 		return
