@@ -232,6 +232,28 @@ func TestAnOutvotedReplicaServesNothingWhileItCannotBeRebuilt(t *testing.T) {
 	}
 }
 
+func TestAReplicaThatNobodyBacksSendsNoSnapshot(t *testing.T) {
+	t.Parallel()
+	const odd, sound, emptied = "default-1", "default-2", "default-3"
+	c := harness.Start(t, harness.Options{Config: small})
+	foundWithValues(t, c, map[string][]string{odd: wrongBefore, emptied: {"worse", "right"}})
+	dir := harness.Shard(c.WaitReady(), "default").Replicas[2].DataDir
+	refused(t, c, "serves nothing", "check", "default", "--dir", c.Dir)
+	c.Pause(emptied)
+	check(t, os.RemoveAll(dir))
+	c.Kill(emptied)
+	logs := func() string { return c.Log(odd) + c.Log(sound) }
+	c.WaitFor("a snapshot to be withheld", func(adminapi.Status) bool { return strings.Contains(logs(), "no majority backs") })
+	if strings.Contains(logs(), "sent a snapshot") {
+		t.Fatal("a snapshot was sent")
+	}
+	run(t, c, "check", "--trust", sound, "--dir", c.Dir)
+	awaitAgreement(c)
+	if got := valueAt(t, c.Client(""), 2); got != "right" {
+		t.Errorf("the key was %q", got)
+	}
+}
+
 func TestCheckComparesMoreThanKeys(t *testing.T) {
 	t.Parallel()
 	const striped = "shards: [{name: default, stripes: 2}]\n"

@@ -172,7 +172,7 @@ func TestAnUpgradedMachineLearnsFromTheLastReleasesSupervisorsAfterARestore(t *t
 	t.Parallel()
 	f := newFleet(t)
 	this := f.Executable
-	f.Executable = harness.Release(t, harness.SecondRelease)
+	f.Executable = harness.Release(t, harness.LastRelease)
 	f.foundOneShard()
 	saved, all := filepath.Join(t.TempDir(), "backup"), []string{"a", "b", "c"}
 	run(t, f.Cluster, "backup", saved, "--config", f.ConfigFile)

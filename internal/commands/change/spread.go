@@ -41,11 +41,6 @@ func (s *session) survey(ctx context.Context, machines []*topology.Machine) erro
 		if c.ID != s.client.Cluster.ID || c.Machine(m.Name) == nil {
 			return fmt.Errorf("%s answers for another cluster or machine than %s", m.AdminAddress, m.Name)
 		}
-		if files[i].FromEarlierRelease() {
-			asking, cancel := context.WithTimeout(ctx, askTimeout)
-			files[i].Heritage.Epoch = s.client.EpochOn(asking, c, m.Name)
-			cancel()
-		}
 		s.running[m.Name], s.supervisors[m.Name] = c, files[i]
 		s.heritage.Reserved = max(s.heritage.Reserved, files[i].Heritage.Reserved)
 		if files[i].Unconfirmed {
@@ -126,10 +121,9 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp Stam
 }
 
 // notes returns what the operator's file must record. A restore has no other word of a machine that came and went after the backup.
-// An earlier release would refuse a file with that list.
 func (s *session) notes(generation int) []topology.Edit {
 	notes := []topology.Edit{topology.SetGeneration(generation)}
-	if s.client.Trust != nil && !slices.ContainsFunc(slices.Collect(maps.Values(s.supervisors)), adminapi.ClusterFile.FromEarlierRelease) {
+	if s.client.Trust != nil {
 		notes = append(notes, topology.SetRemoved(s.heritage.Removals.Names()))
 	}
 	return notes
@@ -155,9 +149,7 @@ func (s *session) allRun(file *topology.Cluster) bool {
 func (s *session) reserve(ctx context.Context) (int, error) {
 	generation := max(s.cluster.Generation, s.client.Cluster.Generation, s.heritage.Reserved) + 1
 	s.heritage.Reserved = generation
-	stores := slices.DeleteFunc(slices.Collect(maps.Keys(s.running)), func(name string) bool {
-		return !s.isStore(name) || s.supervisors[name].FromEarlierRelease()
-	})
+	stores := slices.DeleteFunc(slices.Collect(maps.Keys(s.running)), func(name string) bool { return !s.isStore(name) })
 	return generation, s.onEach(stores, func(address string) error {
 		return s.tell(ctx, address, fmt.Sprint("/reserve?generation=", generation), nil)
 	})

@@ -12,7 +12,6 @@ import (
 	"sync"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/replica"
 )
 
 // A Heritage is what a cluster knows of its past, which its file does not say. It goes with the file from machine to machine.
@@ -64,20 +63,6 @@ func (c *Client) LastRestore(ctx context.Context, file *topology.Cluster, known 
 	}
 	asking.Wait()
 	return max(known.Restored, slices.Min(epochs))
-}
-
-// FromEarlierRelease reports whether the supervisor that gave an answer keeps no heritage.
-func (f ClusterFile) FromEarlierRelease() bool { return f.ID == "" }
-
-// EpochOn returns the latest epoch of the replicas that a file puts on a machine, for a supervisor that tells none.
-func (c *Client) EpochOn(ctx context.Context, file *topology.Cluster, machine string) (epoch uint64) {
-	for _, p := range file.Processes() {
-		var status replica.Status
-		if p.Kind == topology.ReplicaKind && p.Machine.Name == machine && c.Get(ctx, p.AdminAddress, "/status", &status) == nil {
-			epoch = max(epoch, status.Epoch)
-		}
-	}
-	return epoch
 }
 
 // RulesName tells a file from one with other admission rules.

@@ -61,11 +61,6 @@ func (c *Client) FilesOn(ctx context.Context, machines []*topology.Machine, afte
 	for i, m := range machines {
 		asking.Go(func() {
 			errs[i] = c.Get(ctx, m.AdminAddress, fmt.Sprint("/cluster?after=", after), &answers[i].ClusterFile)
-			if a := &answers[i]; errs[i] == nil && a.FromEarlierRelease() {
-				if file, err := c.Cluster.ParseLater([]byte(a.Text)); err == nil {
-					a.Heritage.Epoch = c.EpochOn(ctx, file, m.Name)
-				}
-			}
 		})
 	}
 	asking.Wait()
