@@ -26,4 +26,10 @@ Earlier releases upgrade by a stop of every machine, which ends the known issue 
 For the same reason nothing forces a snapshot after finalizing: no replay rule may be deleted yet.
 
 **Testing.** This build has no version before its own, so `harness.Next` builds the next release with an overlay. It changes two rules: one that clients see, and one that only makes replicas differ if they change versions at different writes.
-The simulation runs under the same overlay, so its faults meet the stamp. It has one build, so only the tests with real processes mix two.
+The simulation runs under the same overlay, so its faults meet the stamp. With the version left out of snapshots, it fails at seed 3. It has one build, so only the tests with real processes mix two.
+
+**Measured.** Three supervisors on loopback without TLS, with the drill, on four cores of a very busy machine, so the times are only indicative. One run of `keyspace drill --scale 0.1 --event-rate 5000 --duration 75s`, in which
+`restart` took 26 s for 21 processes, each supervisor was restarted, and `finalize` took 0.3 s. All 49,800 renewals were stored and delivered, with a p99 of 11 ms, and no answer was wrong.
+That keeps the promise and misses the gate of 10 ms, as did two of the six intervals before the upgrade began. The full flood was not run.
+
+The rolling test first seemed to show a gap of 2.1 s between writes, and we blamed clients' redialing. Pauses between the machines changed nothing. No write took over 1.3 s, so it is most likely the load's own ending, which the measure included.

@@ -99,7 +99,7 @@ func TestAnUpgradeRollsUnderLoadAndGoesBackUntilItIsFinalized(t *testing.T) {
 	for name, load := range loads {
 		h, err := load.Finish()
 		check(t, err)
-		t.Logf("%s: %v; %+v", name, h, h.Service(0, load.Now()))
+		t.Logf("%s: %v; of patient writes, these failed: %v", name, h, h.Service(0, load.Now()).Failed)
 		for _, broken := range h.Check() {
 			t.Error(name, broken)
 		}

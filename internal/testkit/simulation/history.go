@@ -46,6 +46,7 @@ type outcome struct {
 	term     uint64
 	revision int64
 	digest   uint32
+	rules    uint64 // the cluster version
 }
 
 // A version is a key's value from a revision on; empty if the key was deleted.
@@ -104,7 +105,7 @@ func (h *history) checkApplied(p *process) {
 		return
 	}
 	all, index := p.store.Read(shardapi.OpRange, everything, nil), p.applied.Index
-	got := outcome{p.applied.Term, all.Revision, crc32.ChecksumIEEE(all.Body)}
+	got := outcome{p.applied.Term, all.Revision, crc32.ChecksumIEEE(all.Body), uint64(p.store.Stats().Version)}
 	want, known := h.outcomes[index]
 	switch {
 	case known && got != want:
