@@ -27,7 +27,7 @@ The checkpoint also fixes each replica's own revision, so a follower that is ahe
 - The outvoted replica used to compare for itself before it gave up its data. By then a flooded shard has compacted past the checkpoint. It now requires the verdict in its own state.
 
 **Cost.** One against one now stops a shard that used to give answers, of which some were wrong. That includes three replicas of which one is a copy, for up to 45 minutes after a move.
-A wrong hash would stop it too, so `TestComparisonsBesideFaultsAccuseNobody` matters more than it did. `check` needs a group that runs entries, so a stripe needs its ordering group.
+A wrong hash would stop it too, so `TestComparisonsBesideFaultsAccuseNobody` matters more than it did, and `TestReplicasOfAnEarlierReleaseAreAlikeWhereverTheirSnapshotsEnd` looks for one after an upgrade. `check` needs a group that runs entries, so a stripe needs its ordering group.
 At first a suspended leader answered the writes that it had already logged as timed out, and `TestAReplicaThatDiffersIsRebuiltUnderLoad` saw two fail. It now leaves them to the next leader, as a deposed one does.
 The simulation has no replica that differs, so the verdict is tested only with real processes.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -349,5 +350,50 @@ func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
 	}
 	if strings.Contains(c.Log(sound), "not like those of a majority") {
 		t.Errorf("%s has set its files aside", sound)
+	}
+}
+
+// An earlier release's snapshot may lack what this one works out from that release's log. Replicas that then differed would stop serving.
+func TestReplicasOfAnEarlierReleaseAreAlikeWhereverTheirSnapshotsEnd(t *testing.T) {
+	t.Parallel()
+	for _, release := range []string{harness.FirstRelease, harness.SecondRelease, harness.ThirdRelease, harness.LastRelease} {
+		t.Run(release, func(t *testing.T) {
+			layout := "shards: [{name: events, stripes: 2}]"
+			if release == harness.FirstRelease {
+				layout = "shards: [events]"
+			}
+			c := harness.New(t, harness.Options{Config: layout, Args: []string{"--no-restart"}})
+			this := c.Executable
+			c.Executable = harness.Release(t, release)
+			c.Up()
+			client, noise, value := c.Client(""), rand.NewChaCha8([32]byte{}), make([]byte, 256<<10)
+			var saving []string
+			for _, p := range harness.Processes(c.Status()) {
+				if strings.HasSuffix(p.ID, "-3") {
+					c.Kill(p.ID) // it will have only the log
+				} else if p.ID == "default-1" || p.ID == "events-1" || p.ID == "events-s0-1" {
+					saving = append(saving, p.ID)
+				}
+			}
+			unsaved := func(id string) bool { return !strings.Contains(c.Log(id), "saved a snapshot") }
+			for ctx, n := patient(t), 0; slices.ContainsFunc(saving, unsaved); n++ {
+				_, err := client.Delete(ctx, "/registry/events/none/"+string(value[:100<<10]), clientv3.WithPrefix()) // for an ordering group's log
+				check(t, err)
+				for _, prefix := range []string{"/other/", "/registry/events/ns/"} {
+					lease, err := client.Grant(ctx, 3600)
+					check(t, err)
+					_, _ = noise.Read(value) // it never fails
+					key := fmt.Sprint(prefix, n)
+					// The branch that is not taken lengthens only the log, so a snapshot falls due.
+					_, err = client.Txn(ctx).Then(clientv3.OpPut(key, "", clientv3.WithLease(lease.ID))).Else(clientv3.OpPut(key, string(value))).Commit()
+					check(t, err)
+				}
+				time.Sleep(20 * time.Millisecond)
+			}
+			c.KillAll()
+			c.Executable = this
+			c.Up()
+			run(t, c, "check", "--dir", c.Dir)
+		})
 	}
 }
