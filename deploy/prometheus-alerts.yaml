@@ -43,11 +43,11 @@ groups:
           runbook: docs/monitoring.md#keyspaceshardnotcommitting
 
       - alert: KeyspaceProcessDown
-        expr: up{job="keyspace"} == 0 or keyspace_replica_healthy == 0
+        expr: up{job="keyspace"} == 0 or keyspace_replica_healthy == 0 or keyspace_router_sends_clients_away == 1
         for: 2m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }} is down, or is not applying its shard's log"
+          summary: "{{ $labels.instance }} is down, cut off, or not applying its shard's log"
           runbook: docs/monitoring.md#keyspaceprocessdown
 
       - alert: KeyspaceMachineSick

@@ -51,7 +51,7 @@ func hostCommand() *cobra.Command {
 	flags.BoolVar(&o.Init, "init", false, "found this machine's replicas: only at the cluster's first start")
 	flags.BoolVar(&o.Insecure, "insecure", false, "listen beyond loopback without TLS, open to anyone who can connect")
 	flags.StringVar(&probes, "probes", "", "a loopback `ADDRESS` at which to answer /livez and /readyz with no certificate")
-	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
+	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead or frozen process alone")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
 	addRestoreFlag(cmd, func(found host.Founder, dir string) {
 		o.Found, o.Layout, o.Removals = found, backup.Layout(dir), backup.Removals(dir)

@@ -58,7 +58,8 @@ var mayImport = map[string]string{
 	"fanout":      "shardclient",
 	"leaseparts":  "shardclient",
 	"locks":       "etcdwire pause rpc",
-	"router":      "leaseparts locks readroom fanout stripes rpc traffic",
+	"doorman":     "pause rpc topology",
+	"router":      "doorman leaseparts locks readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",

@@ -43,7 +43,7 @@ func upCommand() *cobra.Command {
 	flags.StringVar(&o.Dir, "dir", defaultDir, "where the cluster keeps its data and logs")
 	flags.IntVar(&o.Port, "port", topology.DefaultPort, "the unified port, and the first of up to 200 that the cluster uses; 0 finds free ones")
 	flags.StringVar(&o.Config, "config", "", "a cluster file (default: the layout that the directory last ran with, or five standard shards)")
-	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead process dead")
+	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead or frozen process alone")
 	flags.DurationVar(&o.WatchProgressInterval, "watch-progress-interval", 0, "how often watches that ask for progress get it (default 5s)")
 	addRestoreFlag(cmd, func(found host.Founder, _ string) { o.Found = found })
 	return cmd

@@ -66,7 +66,7 @@ func handOver(t *testing.T, c *clientv3.Client, name string) {
 
 func TestALateCleanUpFreesNoLock(t *testing.T) {
 	t.Parallel()
-	cluster := harness.Start(t, harness.Options{Config: "shards: [default]"})
+	cluster := harness.Start(t, harness.Options{Config: "shards: [default]", Args: []string{"--no-restart"}})
 	near, far := cluster.Dial(nil, cluster.Endpoints("")[0]), cluster.Dial(nil, cluster.Endpoints("")[1])
 	for name, acquire := range map[string]func(context.Context, *clientv3.Client, string, clientv3.LeaseID) ([]byte, error){
 		"lock": lock,

@@ -31,7 +31,7 @@ func newQuiet(t *testing.T, l layout) *quiet {
 		t.Skip("runs with -long")
 	}
 	t.Parallel()
-	l.proxied = true
+	l.proxied, l.aloof = true, true
 	s := newStage(t, l)
 	if s.load.Abandon(); s.shard == "events" {
 		s.stopFlood()

@@ -44,12 +44,16 @@ func newNetwork(s *stage) *network {
 	if directions := (len(s.everyone()) - 1) * len(s.members); directions >= 100 {
 		s.t.Fatalf("%d proxies do not fit a range of ports", directions)
 	}
+	unused := next + 199
 	for _, from := range s.everyone() {
 		view := file
 		for _, to := range without(s.members, from) {
 			ports[direction{from, to}] = next
 			view = placement(to).ReplaceAll(view, fmt.Appendf(nil, "${1}%d", next))
 			next += 2 // a replica's admin port follows its own
+		}
+		if s.aloof && slices.Contains(s.routers, from) {
+			view = placement(without(s.routers, from)[0]).ReplaceAll(view, fmt.Appendf(nil, "${1}%d", unused))
 		}
 		s.must(os.MkdirAll(n.view(from), 0o700))
 		s.must(os.WriteFile(filepath.Join(n.view(from), "cluster.yaml"), view, 0o600))

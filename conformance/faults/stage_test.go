@@ -57,6 +57,7 @@ type layout struct {
 	rate     int
 	mix      workload.Mix
 	proxied  bool // the shard's replicas and routers talk through a network that can be cut
+	aloof    bool // and there its routers cannot ask each other, so one that is cut off keeps its clients
 	long     bool // only the long form plays it
 	plain    bool // the build has no fault switches
 }

@@ -50,7 +50,7 @@ func TestAReadOfOneStripeSettlesTheWritesOfAll(t *testing.T) {
 }
 
 func TestARouterThatIsCutFromOneStripeReadsTheOthers(t *testing.T) {
-	play(t, layout{stripes: 2, rate: 20, proxied: true}, func(s *stage) {
+	play(t, layout{stripes: 2, rate: 20, proxied: true, aloof: true}, func(s *stage) {
 		endpoints, key := s.Endpoints(s.shard), s.keyIn(1, "reached")
 		cutOff, other := s.Dial(nil, endpoints[0]), s.Dial(nil, endpoints[1])
 		s.separate(s.routers[:1], s.groups()[0])

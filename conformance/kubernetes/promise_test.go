@@ -60,10 +60,7 @@ func keyspaceBackend(t *testing.T, args ...string) backend {
 // their shard, and then while that shard has no quorum.
 func TestPromise(t *testing.T) {
 	needKubernetes(t)
-	size := load{nodes: 20, renewEvery: time.Second, eventWriters: 2, directRate: 2000, phase: 15 * time.Second}
-	if *full {
-		size = load{nodes: 1000, renewEvery: 2 * time.Second, eventWriters: 64, directRate: 600_000, phase: 20 * time.Second}
-	}
+	size := chosenLoad()
 	var store backend
 	switch *against {
 	case "keyspace":
@@ -75,6 +72,33 @@ func TestPromise(t *testing.T) {
 	default:
 		t.Fatalf("-against=%s is not known", *against)
 	}
+	plane, leases := startNodes(t, store, size)
+	phase := func(t *testing.T) {
+		renewals := playPhase(t, plane, store, size, leases)
+		if renewals.success() < 0.999 {
+			t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)
+		}
+		if *full && renewals.p99() >= 100*time.Millisecond {
+			t.Error("lease updates were too slow")
+		}
+	}
+	t.Run("EventFlood", phase)
+	store.loseQuorum()
+	size.eventWriters *= 32 // callers pile up behind a store that is slow to answer
+	t.Run("NoQuorum", phase)
+	expectNoNodeLost(t, plane)
+}
+
+func chosenLoad() load {
+	size := load{nodes: 20, renewEvery: time.Second, eventWriters: 2, directRate: 2000, phase: 15 * time.Second}
+	if *full {
+		size = load{nodes: 1000, renewEvery: 2 * time.Second, eventWriters: 64, directRate: 600_000, phase: 20 * time.Second}
+	}
+	return size
+}
+
+// startNodes starts a control plane that watches over nodes, and returns their Leases. One more node stays silent.
+func startNodes(t *testing.T, store backend, size load) (*controlPlane, []*coordination.Lease) {
 	plane := startControlPlane(t, store.flags...)
 	admin := plane.client(0, adminToken)
 	if !*stock {
@@ -87,13 +111,11 @@ func TestPromise(t *testing.T) {
 		leases = append(leases, createNode(t, admin, fmt.Sprint("node-", i)))
 	}
 	plane.start("kube-controller-manager", "--node-monitor-period=1s", "--node-monitor-grace-period="+nodeGrace.String())
+	return plane, leases
+}
 
-	t.Run("EventFlood", func(t *testing.T) { playPhase(t, plane, store, size, leases) })
-	store.loseQuorum()
-	size.eventWriters *= 32 // callers pile up behind a store that is slow to answer
-	t.Run("NoQuorum", func(t *testing.T) { playPhase(t, plane, store, size, leases) })
-
-	nodes, err := admin.CoreV1().Nodes().List(t.Context(), metav1.ListOptions{})
+func expectNoNodeLost(t *testing.T, plane *controlPlane) {
+	nodes, err := plane.client(0, adminToken).CoreV1().Nodes().List(t.Context(), metav1.ListOptions{})
 	must(t, err)
 	var lost []string
 	for _, node := range nodes.Items {
@@ -133,7 +155,8 @@ func slowUpdates(plane *controlPlane) (inApiserver, inStore float64) {
 	return over("apiserver_request_duration_seconds_bucket", `"PUT"`, "0.1"), over("etcd_request_duration_seconds_bucket", `"update"`, "0.025")
 }
 
-func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) {
+// playPhase renews Leases beside a flood, and returns how that went.
+func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) *tally {
 	apiserverBefore, storeBefore := slowUpdates(plane)
 	floodReport := startFlood(t, floodPlan{plane.apiservers, store.eventEndpoints, size.eventWriters, size.directRate, size.phase})
 	ctx, cancel := context.WithTimeout(t.Context(), size.phase)
@@ -172,15 +195,10 @@ func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leas
 	for _, line := range floodReport() {
 		t.Log(line)
 	}
-	if renewals.success() < 0.999 {
-		t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)
-	}
 	if probes.success() < 1 {
 		t.Errorf("a probe failed: %v", probes.lastError)
 	}
-	if *full && renewals.p99() >= 100*time.Millisecond {
-		t.Error("lease updates were too slow")
-	}
+	return &renewals
 }
 
 // A tally records calls. Read it only once they have all ended.

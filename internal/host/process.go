@@ -1,6 +1,7 @@
 package host
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,9 @@ type Process struct {
 	Log     *slog.Logger
 	Admin   *http.ServeMux // already being served
 	Metrics prometheus.Registerer
+
+	Latest func() *topology.Cluster // the machine's file as it is now
+	Pulse  func()                   // tells the supervisor that a router makes progress
 
 	Caller      string                                                       // a router's name for itself
 	AdmitCaller func(name string, hangUp func()) (release func(), err error) // see replica.Options
@@ -85,6 +89,10 @@ func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Log
 	}
 	p.Share = func() replica.Share { return *follower.share.Load() }
 	p.Caller, p.AdmitCaller = callerName(s.cluster, m), follower.callers.admit
+	p.Pulse, p.Latest = inheritedPulse(), func() *topology.Cluster {
+		latest, _ := follower.refresh() // run reports a failure
+		return cmp.Or(latest, s.cluster)
+	}
 	_, _ = follower.refresh() // run reports a failure
 	debug.FreeOSMemory()      // reading a large cluster file leaves more garbage than an idle process makes in an hour
 	go follower.run(ctx)

@@ -64,6 +64,8 @@ type worker struct {
 	cancel context.CancelFunc // no more starts
 	done   chan struct{}      // its last child has ended
 	child  atomic.Pointer[os.Process]
+
+	watchdog watchdog // of a router
 }
 
 // Stop ends every process of the directory, paused ones and those that were
@@ -124,7 +126,7 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) 
 	defer runtime.UnlockOSThread()
 	for delay := shortestRestart; ; {
 		started := time.Now()
-		err := l.runOnce(w, m)
+		err := l.runOnce(ctx, w, m)
 		if ctx.Err() != nil {
 			return
 		}
@@ -143,7 +145,8 @@ func (l *Local) keepRunning(ctx context.Context, w *worker, m topology.Process) 
 	}
 }
 
-func (l *Local) runOnce(w *worker, m topology.Process) error {
+// runOnce runs a process to its end. It watches a router until ctx ends.
+func (l *Local) runOnce(ctx context.Context, w *worker, m topology.Process) error {
 	stderr, err := l.dir.openStderr(m.ID)
 	if err != nil {
 		return err
@@ -155,10 +158,24 @@ func (l *Local) runOnce(w *worker, m topology.Process) error {
 	if !l.outlive {
 		cmd.SysProcAttr = dieWithParent()
 	}
+	var beats *pulse
+	if l.restart && m.Kind == topology.RouterKind {
+		if beats, err = attachPulse(cmd); err != nil {
+			return err
+		}
+		defer beats.Close()
+	}
 	if err := cmd.Start(); err != nil {
 		return err
 	}
 	w.child.Store(cmd.Process)
+	if beats != nil {
+		var watching sync.WaitGroup
+		defer watching.Wait()
+		running, ended := context.WithCancel(ctx)
+		defer ended()
+		watching.Go(func() { w.watchdog.watch(running, cmd.Process, beats, l.log.With("id", m.ID)) })
+	}
 	return cmd.Wait()
 }
 

@@ -6,12 +6,15 @@ import (
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/doorman"
 )
 
 // Status is what a router's /status says.
 type Status struct {
 	ID     string        `json:"id"`
 	Shards []ShardStatus `json:"shards"`
+	// SendsAway says why the router sends clients to other routers, if it does.
+	SendsAway string `json:"sends_away,omitempty"`
 }
 
 // ShardStatus is a router's view of a shard that it serves.
@@ -24,13 +27,14 @@ type ShardStatus struct {
 
 func (r *router) handleAdmin(mux *http.ServeMux) {
 	mux.HandleFunc("GET /status", func(w http.ResponseWriter, _ *http.Request) {
-		status := Status{ID: r.self.ID}
+		status := Status{ID: r.self.ID, SendsAway: r.doorman.Why()}
 		for _, s := range r.servedShards() {
 			view := r.shards[s].client.View()
 			status.Shards = append(status.Shards, ShardStatus{s.Name, r.shards[s].commitsEveryKey(), view.Term, view.Revision})
 		}
 		writeJSON(w, http.StatusOK, status)
 	})
+	mux.HandleFunc("GET "+doorman.Path, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, r.unreached()) })
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	// One shard or stripe that is down must not take the router away from the others.
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

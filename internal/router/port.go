@@ -40,13 +40,14 @@ func (r *router) newPort(of *topology.Shard) *port {
 }
 
 // newServer returns a server whose Watch and LeaseKeepAlive streams end with ctx.
-func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted) (*rpc.Server, error) {
+func (p *port) newServer(ctx context.Context, config *tls.Config, files *semaphore.Weighted, door func(*rpc.Peer) *rpc.Door) (*rpc.Server, error) {
 	priority := netpace.Spare
 	if p.self.Class.Policy().Protected {
 		priority = netpace.Urgent
 	}
 	server := rpc.NewServer(rpc.ServerOptions{
-		Priority: priority, TLS: config, Hold: p.trust.Hold, Files: files, HTTP: p.httpHandler(), Log: p.log, MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
+		Priority: priority, TLS: config, Hold: p.trust.Hold, Door: door, Files: files, HTTP: p.httpHandler(), Log: p.log,
+		MaxRequestBytes: p.cluster.MaxRequestBytes + messageSlackBytes,
 	})
 	unary := map[string]func(*rpc.Call){
 		pb.KV_Range_FullMethodName:               func(c *rpc.Call) { p.keyValue(c, shardapi.OpRange, time.Time{}) },

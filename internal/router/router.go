@@ -9,7 +9,7 @@
 // answered from that client's goroutine (write.go). Whatever has to wait gets
 // a goroutine of its own (call.go).
 //
-// The packages in this folder are a router's parts: session, shardclient and stripes reach the shards,
+// The packages in this folder are a router's parts: session, shardclient and stripes reach the shards, doorman sends clients away when they do not,
 // leaseparts spreads TTL leases over them, fanout serves watches, readroom bounds the memory of reads, and traffic counts requests.
 package router
 
@@ -32,6 +32,7 @@ import (
 	"example.com/keyspace.git/internal/cluster/access"
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/router/doorman"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/trust"
@@ -56,6 +57,10 @@ type Options struct {
 	Metrics prometheus.Registerer
 	// MemoryBytes is the machine's, unless the cluster file gives that.
 	MemoryBytes int64
+	// Latest returns the cluster file as it is now.
+	Latest func() *topology.Cluster
+	// Pulse is called ten times a second while the router makes progress.
+	Pulse func()
 }
 
 // router is what the ports of one process share.
@@ -71,6 +76,7 @@ type router struct {
 
 	shards   map[*topology.Shard]*shard // only those that some port serves
 	unserved unserved
+	doorman  *doorman.Doorman
 	trust    *trust.Store
 	rules    *access.Rules
 	caps     *quota.Caps
@@ -111,9 +117,12 @@ func Run(ctx context.Context, o Options) error {
 	streams, endStreams := context.WithCancel(context.WithoutCancel(ctx))
 	defer endStreams()
 	context.AfterFunc(ctx, func() { time.AfterFunc(streamDrainTime, endStreams) })
+	running, stopped := context.WithCancel(context.WithoutCancel(ctx)) // to drain is progress too
+	defer stopped()
+	go r.beat(running, o.Pulse)
 	var servers []*rpc.Server
 	for i, p := range r.self.Ports {
-		server, err := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files)
+		server, err := r.newPort(p.Shard).newServer(streams, o.Trust.ServerTLS(trust.Client), files, r.doorman.Keep(p, r.groupsOf(p)))
 		if err != nil {
 			return err
 		}
@@ -128,6 +137,8 @@ func Run(ctx context.Context, o Options) error {
 		})
 	}
 	registerOverflow(o.Metrics, servers)
+	r.doorman.Register(o.Metrics)
+	go r.doorman.Run(ctx)
 	return group.Wait()
 }
 
@@ -147,6 +158,7 @@ func newRouter(o Options) (*router, error) {
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),
 	}
+	r.doorman = doorman.New(doorman.Options{Self: self, Latest: o.Latest, Unreached: r.unreached, Trust: o.Trust, Log: o.Log})
 	if o.Trust != nil {
 		r.scheme = "https://"
 	}

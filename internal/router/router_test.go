@@ -42,7 +42,7 @@ func newIdleRouter(t *testing.T, id, moreShards string) (*router, Options) {
 	must(t, err)
 	o := Options{
 		Cluster: cluster, ID: id, RunDir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
-		Admin: http.NewServeMux(), Metrics: prometheus.NewRegistry(),
+		Admin: http.NewServeMux(), Metrics: prometheus.NewRegistry(), Latest: func() *topology.Cluster { return cluster }, Pulse: func() {},
 	}
 	r, err := newRouter(o)
 	must(t, err)

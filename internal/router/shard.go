@@ -55,6 +55,7 @@ type shard struct {
 	router    *router
 	stop      context.CancelFunc
 	client    stripes.Shard
+	groups    map[string]*shardclient.Client // the Raft groups behind client, by name
 	hub       *fanout.Hub
 	meter     *traffic.Meter
 	pageReads chan struct{}      // a token for each in flight
@@ -94,10 +95,12 @@ func (r *router) connect(of *topology.Shard, store *trust.Store) *shard {
 	for i := range s.flowPages {
 		s.flowPages[i] = make(chan struct{}, cap(s.pageReads)/2)
 	}
+	s.groups = map[string]*shardclient.Client{}
 	s.client = stripes.Connect(of, func(group *topology.Shard) *shardclient.Client {
-		return shardclient.New(shardclient.Options{
+		s.groups[group.Name] = shardclient.New(shardclient.Options{
 			Cluster: r.cluster, Shard: group, Caller: r.caller, Trust: store, Log: r.log.With("shard", group.Name),
 		})
+		return s.groups[group.Name]
 	})
 	s.meter = traffic.NewMeter(of.Name, s.client.QueueStats)
 	s.hub = fanout.NewHub(fanout.Options{

@@ -50,7 +50,7 @@ func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
 
 // callerOf serves a port, and returns a function that begins a call on one connection to it.
 func callerOf(t *testing.T, p *port) func(method string, request proto.Message) <-chan error {
-	server, err := p.newServer(t.Context(), nil, nil)
+	server, err := p.newServer(t.Context(), nil, nil, nil)
 	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)

@@ -72,7 +72,8 @@ func unfinishedSplit(to *topology.Shard) string {
 
 // routerView is the part of a router's own status that says which shards it knows.
 type routerView struct {
-	Shards []struct{ Name string }
+	Shards    []struct{ Name string }
+	SendsAway string `json:"sends_away"`
 }
 
 // lacks returns a problem if the router does not know of a shard that has taken keys from one of its ports.

@@ -246,6 +246,9 @@ func (c *Client) describeRouter(ctx context.Context, r *topology.Router) RouterS
 	if status.Up = status.Problem == ""; status.Up {
 		status.Problem = view.lacks(c.Cluster, r)
 	}
+	if status.Problem == "" && view.SendsAway != "" {
+		status.Problem = "sends its clients away: " + view.SendsAway
+	}
 	for _, port := range r.Ports {
 		status.Endpoints = append(status.Endpoints, port.Address)
 	}

@@ -142,3 +142,12 @@ func (c *Client) complainLocked(now time.Duration) {
 		}
 	}
 }
+
+// ReachesLeader reports whether the shard has a leader that the Client hears, and that hears the Client.
+// It takes the lock that every write needs, so it returns only while writes can move.
+func (c *Client) ReachesLeader() bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	leader := c.routes.Load().leader
+	return leader != nil && c.now() <= c.lookout.dueAt(leader)+silentAfter-overdueAfter
+}

@@ -42,8 +42,10 @@ type limits struct {
 	stall time.Duration
 	// notice is how long a server that is shutting down still takes new calls.
 	notice time.Duration
-	// grace, which includes the notice, is how long streams go on after Hold has hung up their connection.
+	// grace, which includes the notice, is how long streams go on after Hold or a Door has hung up their connection.
 	grace time.Duration
+	// atDoor is how long a connection waits at a shut Door. gRPC gives up on one after 20 s.
+	atDoor time.Duration
 }
 
 var defaultLimits = limits{
@@ -56,6 +58,7 @@ var defaultLimits = limits{
 	stall:          15 * time.Second,
 	notice:         100 * time.Millisecond,
 	grace:          500 * time.Millisecond,
+	atDoor:         5 * time.Second,
 }
 
 // ServerOptions configures a Server.
@@ -64,6 +67,8 @@ type ServerOptions struct {
 	TLS *tls.Config
 	// Hold, if not nil, is given each connection for as long as that lasts, and may hang it up, which drains it.
 	Hold func(state *tls.ConnectionState, hangUp func()) (release func())
+	// Door, if not nil, returns the door by which a gRPC client comes in.
+	Door func(*Peer) *Door
 	// MaxRequestBytes limits one received message. Zero means DefaultMaxRequestBytes.
 	MaxRequestBytes int
 	// HTTP, if not nil, serves the plain HTTP requests, of either version, that arrive

@@ -28,6 +28,7 @@ type serverConn struct {
 	// greetTimer closes the socket unless the client greets first.
 	greetTimer *time.Timer
 	isPipe     bool
+	turnedAway bool            // its door is shut, so it is drained with the greeting
 	running    *sync.WaitGroup // counts its stream handlers
 
 	// The rest is guarded by t.mu.
@@ -54,6 +55,9 @@ func (c *serverConn) serve() {
 	s := c.server
 	c.t.mu.Lock()
 	c.t.greetLocked(http2.Setting{ID: http2.SettingMaxConcurrentStreams, Val: uint32(s.limits.streamsPerConn)})
+	if c.turnedAway {
+		c.drainLocked()
+	}
 	c.t.unlock()
 
 	if !c.isPipe {
@@ -81,6 +85,10 @@ func (c *serverConn) giveNotice() {
 func (c *serverConn) drain() {
 	c.t.mu.Lock()
 	defer c.t.unlock()
+	c.drainLocked()
+}
+
+func (c *serverConn) drainLocked() {
 	if c.t.err == nil {
 		c.t.draining = true
 		c.t.wordsFrameLocked(http2.FrameGoAway, 0, c.t.lastAcceptedID, uint32(http2.ErrCodeNo))
@@ -89,14 +97,14 @@ func (c *serverConn) drain() {
 
 // dismiss drains a connection whose client may ask for no more. Calls that have arrived whole are answered,
 // so that no write is left in doubt. All else ends after a grace, in which the client can connect again.
-func (c *serverConn) dismiss() {
+func (c *serverConn) dismiss(why *status.Status) {
 	c.giveNotice()
 	time.AfterFunc(c.server.limits.grace, func() {
 		c.t.mu.Lock()
 		defer c.t.unlock()
 		for _, s := range c.t.streams {
 			if _, unary := s.exchange.(*Call); !unary || !s.peerEnded {
-				s.exchange.abortLocked(statusDismissed)
+				s.exchange.abortLocked(why)
 			}
 		}
 	})

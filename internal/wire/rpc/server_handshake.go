@@ -40,7 +40,10 @@ func (s *Server) serveSocket(socket net.Conn) {
 	case string(opening) == http2.ClientPreface:
 		c := s.newConn(conn, socket, peer, greetTimer)
 		c.t.pacer = pacer
-		defer s.hold(peer, c.dismiss)()
+		passed, release := s.passDoor(c)
+		defer release()
+		c.turnedAway = !passed
+		defer s.hold(peer, func() { c.dismiss(statusDismissed) })()
 		c.serve()
 	case s.options.HTTP != nil:
 		defer s.hold(peer, closeSocket)()

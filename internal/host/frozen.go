@@ -1,0 +1,101 @@
+package host
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+// A frozen router's kernel keeps its connections open, and etcd's client goes on using them. So its supervisor ends it.
+// A replica needs no such help: its peers and the routers pass it over by themselves.
+//
+// Invariant: a router is ended only for time in which it could have beaten and did not. Time counts look by look,
+// so none passes while the supervisor is paused, and a look does not count if the router is waiting for a core.
+// Whatever else may fool that, patience doubles with each ending in a row after the first few, so there is no loop.
+const (
+	frozenLook  = 100 * time.Millisecond
+	frozenAfter = time.Second
+	// A router that works on a core without beating gets this many times as long, since it may only have much to do.
+	busyAllowance = 5
+	// hastyEndings in a row leave the patience as it is. A run of soundRun ends the row.
+	hastyEndings = 3
+	soundRun     = 10 * time.Minute
+)
+
+// A sighting is what one look at a process finds.
+type sighting struct {
+	beaten   bool
+	runnable bool          // a thread is on a core, or waits for one
+	worked   time.Duration // on cores, since the last look
+}
+
+// A watchdog judges the runs of one router. It reads no clock.
+type watchdog struct {
+	endings int // in a row
+
+	// Of the present run:
+	sound  time.Duration // in which it has beaten. It is not judged before its first beat
+	silent time.Duration // that counts against it, since its last
+}
+
+func (w *watchdog) newRun() { w.sound, w.silent = 0, 0 }
+
+// frozen takes one look, and reports whether the run must be ended.
+func (w *watchdog) frozen(s sighting) bool {
+	switch {
+	case s.beaten:
+		if w.sound, w.silent = w.sound+frozenLook, 0; w.sound >= soundRun {
+			w.endings = 0
+		}
+	case w.sound == 0:
+	case s.runnable:
+		w.silent += min(s.worked, frozenLook) / busyAllowance
+	default:
+		w.silent += frozenLook
+	}
+	if w.silent < frozenAfter<<max(w.endings+1-hastyEndings, 0) {
+		return false
+	}
+	w.endings++
+	return true
+}
+
+// watch ends a run that freezes before ctx ends.
+func (w *watchdog) watch(ctx context.Context, process *os.Process, pulse *pulse, log *slog.Logger) {
+	w.newRun()
+	var before time.Duration // its time on cores at the last look, if that found no beat
+	for pause.For(ctx, frozenLook) {
+		var s sighting
+		var used time.Duration
+		if s.beaten = pulse.felt(); !s.beaten {
+			if s.runnable, used = schedulingOf(process.Pid); before > 0 {
+				s.worked = used - before
+			}
+		}
+		if before = used; w.frozen(s) {
+			_ = process.Signal(syscall.SIGQUIT) // one that can still run prints its stacks. A signal fails only if it has gone
+			pause.For(ctx, frozenLook)
+			_ = process.Kill()
+			log.Warn("a router made no progress, and was ended so that its clients leave", "for", w.silent, "times_in_a_row", w.endings)
+			return
+		}
+	}
+}
+
+// schedulingOf reports whether a process wants a core, and how long it has had one. Where there is no /proc it finds neither.
+func schedulingOf(pid int) (runnable bool, used time.Duration) {
+	threads, _ := procfs.AllThreads(pid)
+	for _, thread := range threads {
+		if stat, err := thread.Stat(); err == nil { // or it has just ended
+			runnable = runnable || stat.State == "R"
+			used += time.Duration(stat.CPUTime() * float64(time.Second))
+		}
+	}
+	return runnable, used
+}

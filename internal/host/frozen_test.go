@@ -1,0 +1,55 @@
+package host
+
+import (
+	"testing"
+	"time"
+)
+
+// lasts returns for how long a run goes on while every look finds the same, or a day.
+func (w *watchdog) lasts(s sighting) (passed time.Duration) {
+	for passed = frozenLook; passed < 24*time.Hour && !w.frozen(s); {
+		passed += frozenLook
+	}
+	return passed
+}
+
+func TestARouterIsEndedOnlyForTimeInWhichItCouldHaveBeaten(t *testing.T) {
+	for name, c := range map[string]struct {
+		sighting
+		lasts time.Duration
+	}{
+		"stopped or deadlocked": {sighting{}, time.Second},
+		"spinning on 8 cores":   {sighting{runnable: true, worked: 8 * frozenLook}, 5 * time.Second},
+		"given 1% of a core":    {sighting{runnable: true, worked: frozenLook / 100}, 500 * time.Second},
+		"given no core":         {sighting{runnable: true}, 24 * time.Hour},
+	} {
+		var w watchdog
+		if w.lasts(c.sighting) < 24*time.Hour {
+			t.Errorf("%s: it is ended while it starts", name)
+		}
+		w.frozen(sighting{beaten: true})
+		if got := w.lasts(c.sighting); got != c.lasts {
+			t.Errorf("%s: it lasts for %v", name, got)
+		}
+	}
+}
+
+func TestARouterThatAlwaysSeemsFrozenIsNotEndedInALoop(t *testing.T) {
+	var w watchdog
+	freeze := func(after time.Duration) time.Duration {
+		w.newRun()
+		for range after / frozenLook {
+			w.frozen(sighting{beaten: true})
+		}
+		return w.lasts(sighting{})
+	}
+	for passed := time.Duration(0); passed < time.Hour; {
+		passed += freeze(frozenLook)
+	}
+	if w.endings > 15 {
+		t.Errorf("it is ended %d times in an hour", w.endings)
+	}
+	if got := freeze(soundRun); got != frozenAfter {
+		t.Errorf("after a sound run a freeze lasts for %v", got)
+	}
+}

@@ -1,0 +1,84 @@
+package doorman
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+// Three routers of a port with three groups, in every state of their links.
+func TestOfRoutersThatTalkOneKeepsItsClientsAndOnlyTheBestDo(t *testing.T) {
+	for links := range 1 << 9 {
+		routers := make([]report, 3)
+		for i := range routers {
+			routers[i].answered = true
+			for j, group := range []string{"a", "b", "c"} {
+				if links>>(3*i+j)&1 == 0 {
+					routers[i].unreached = append(routers[i].unreached, group)
+				}
+			}
+		}
+		staying, anyWhole := 0, slices.ContainsFunc(routers, func(r report) bool { return r.unreached == nil })
+		for i, r := range routers {
+			others := slices.Delete(slices.Clone(routers), i, i+1)
+			stays := view{groups: 3, unreached: r.unreached, others: others, stranded: true}.whyLeave(false) == ""
+			if stays {
+				staying++
+			}
+			if anyWhole && stays != (r.unreached == nil) {
+				t.Errorf("of %v, router %d stays: %v", routers, i, stays)
+			}
+		}
+		if staying == 0 {
+			t.Errorf("all of %v leave", routers)
+		}
+	}
+}
+
+func TestWhoLeaves(t *testing.T) {
+	down := []string{"leases"}
+	for name, c := range map[string]struct {
+		view
+		near, far bool
+	}{
+		"the shard is down":           {view{others: []report{{answered: true, unreached: down}}}, false, false},
+		"the other router is dead":    {view{others: []report{{}}, stranded: true}, false, false},
+		"the other machine is gone":   {view{others: []report{{silent: true}}}, false, false},
+		"this machine is cut off":     {view{others: []report{{silent: true}}, stranded: true}, true, true},
+		"it is cut off with a leader": {view{groups: 2, others: []report{{silent: true}}, stranded: true}, false, false},
+		"an apiserver's machine is cut off": {
+			view{others: []report{{near: true, answered: true, unreached: down}, {answered: true}}}, false, true,
+		},
+		"its neighbour is sound": {view{others: []report{{near: true, answered: true}}}, true, true},
+	} {
+		c.unreached, c.groups = down, max(c.groups, 1)
+		if near, far := c.whyLeave(true), c.whyLeave(false); (near != "") != c.near || (far != "") != c.far {
+			t.Errorf("%s: near clients leave for %q, and far ones for %q", name, near, far)
+		}
+	}
+}
+
+func TestADoorMovesOnlyForAVerdictThatStands(t *testing.T) {
+	var l latch
+	now := time.Unix(1, 0)
+	for i, step := range []struct {
+		why  string
+		took time.Duration
+		shut bool
+	}{
+		{"cut", time.Hour, false}, // the router was paused in one survey
+		{"", surveyTime, false},
+		{"cut", time.Millisecond, false},
+		{"cut", time.Millisecond, false},
+		{"cut", standsFor, true},
+		{"", surveyTime, true},
+		{"cut", surveyTime, true},
+		{"", surveyTime, true},
+		{"", surveyTime, false},
+	} {
+		l.hear(step.why, now, now.Add(step.took))
+		if now = now.Add(step.took); (l.why != "") != step.shut {
+			t.Fatalf("after step %d the latch says %q", i, l.why)
+		}
+	}
+}
