@@ -29,6 +29,9 @@ func planCommand() *cobra.Command {
 			if err := cluster.WritePlan(cmd.OutOrStdout()); err != nil {
 				return err
 			}
+			if advice := cluster.LayoutAdvice(); advice != "" {
+				cmd.PrintErrf("\nWarning: %s\n", advice)
+			}
 			if err := planBudgets(cmd, cluster, check); err != nil || check {
 				return err
 			}

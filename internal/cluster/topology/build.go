@@ -132,7 +132,7 @@ func (b *builder) addMachines() error {
 		at := path{"machines", i}
 		m := &Machine{
 			Name: e.Name, Host: cmp.Or(e.Address, e.Name), Zone: e.Zone, MemoryBytes: int64(e.Memory), DiskRate: int64(e.DiskRate),
-			TLS: b.TLS.ForMachine(e.Name), firstPort: cmp.Or(e.Port, b.Port, DefaultPort), runs: e.Runs,
+			TLS: b.TLS.ForMachine(e.Name), firstPort: cmp.Or(e.Port, b.Port, DefaultPort), runs: e.Runs, apiserver: e.Apiserver,
 		}
 		if err := cmp.Or(b.checkMachine(at, m), b.checkCount(at.to("port"), cmp.Or(e.Port, m.firstPort), maxPort)); err != nil {
 			return err
@@ -160,6 +160,8 @@ func (b *builder) checkMachine(at path, m *Machine) error {
 		return b.errorf(at.to("address"), "other machines cannot connect to %s: give this machine's own address", m.Host)
 	case !slices.Contains([]string{"", runsReplicas, runsRouters, runsNothing}, m.runs):
 		return b.errorf(at.to("runs"), "runs is %q, and must be replicas, routers or nothing, or left out for both", m.runs)
+	case m.apiserver && m.runs == runsReplicas:
+		return b.errorf(at.to("runs"), "%s needs routers for its apiserver: leave out `runs: replicas`", m.Name)
 	case (m.Zone == "") != (first.Zone == ""):
 		return b.errorf(at.to("zone"), "only one of %s and %s has a zone: give one to every machine or to none", first.Name, m.Name)
 	case m.Loopback() != first.Loopback():

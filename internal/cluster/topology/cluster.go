@@ -81,6 +81,7 @@ type Machine struct {
 
 	firstPort int
 	runs      string
+	apiserver bool
 }
 
 // A Shard is one replicated, totally ordered part of the keyspace.

@@ -161,6 +161,9 @@ func ReplaceMachine(old, replacement string) Edit {
 		if old == replacement {
 			return fmt.Errorf("%s cannot replace itself: a machine with a new disk only needs `keyspace host` started", old)
 		}
+		if slices.Contains(c.Apiservers(), c.Machine(old)) && !c.Machine(replacement).apiserver {
+			return fmt.Errorf("%s has routers for an apiserver: give %s `apiserver: true` too, or drain %[1]s first", old, replacement)
+		}
 		_, machines := child(top, "machines")
 		detach(top, machines.Content[i])
 		machines.Content = slices.Delete(machines.Content, i, i+1)
@@ -179,6 +182,7 @@ func ReplaceMachine(old, replacement string) Edit {
 			places[name] = place
 		}
 		delete(places, hostListener(old))
+		c.dropOwnRouters(places, c.Machine(old))
 		return set(top, "placement", places, "")
 	}
 }
@@ -199,13 +203,14 @@ func (c *Cluster) Toward(target *Cluster, moving []*Replica) (*Cluster, error) {
 	s.Machines = slices.Clone(s.Machines)
 	for _, m := range c.file.Machines {
 		if target.machines[m.Name] == nil {
+			m.Apiserver = false // target has no routers there
 			s.Machines = append(s.Machines, m)
 			s.Placement[hostListener(m.Name)] = c.file.Placement[hostListener(m.Name)]
 		}
 	}
 	for i, m := range s.Machines {
 		if stillUsed[m.Name] && m.Runs == runsNothing {
-			s.Machines[i].Runs = "" // or its replicas would be placed elsewhere
+			s.Machines[i].Runs, s.Machines[i].Apiserver = "", false // it keeps its replicas, and gets no routers
 		}
 	}
 	return build(s, "", nil)

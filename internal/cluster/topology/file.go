@@ -38,13 +38,14 @@ type file struct {
 }
 
 type machineEntry struct {
-	Name     string `yaml:"name"`
-	Address  string `yaml:"address,omitempty"`
-	Zone     string `yaml:"zone,omitempty"`
-	Port     int    `yaml:"port,omitempty"`
-	Runs     string `yaml:"runs,omitempty"`
-	Memory   size   `yaml:"memory,omitempty"`
-	DiskRate size   `yaml:"disk_rate,omitempty"`
+	Name      string `yaml:"name"`
+	Address   string `yaml:"address,omitempty"`
+	Zone      string `yaml:"zone,omitempty"`
+	Port      int    `yaml:"port,omitempty"`
+	Runs      string `yaml:"runs,omitempty"`
+	Apiserver bool   `yaml:"apiserver,omitempty"`
+	Memory    size   `yaml:"memory,omitempty"`
+	DiskRate  size   `yaml:"disk_rate,omitempty"`
 }
 
 type shardEntry struct {

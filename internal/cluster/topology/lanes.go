@@ -56,17 +56,19 @@ func (b *builder) addLane(at path, e laneEntry) error {
 	if err != nil {
 		return err
 	}
-	g := &group{class: class, candidates: machines}
-	for i := range cmp.Or(e.Routers, defaultRouters) {
-		r := &Router{ID: e.Name + "-" + letters(i), Lane: e.Name, Class: class, Ports: slices.Clone(ports), Names: e.Names, firstPort: e.Port}
-		if b.cluster.routers[r.ID] != nil {
-			return b.errorf(at.to("name"), "there are two lanes named %s", e.Name)
+	for _, set := range b.routerSets(e, machines) {
+		g := &group{class: class, candidates: set.candidates}
+		for i := range set.count {
+			r := &Router{ID: set.name + "-" + letters(i), Lane: e.Name, Class: class, Ports: slices.Clone(ports), Names: e.Names, firstPort: e.Port}
+			if b.cluster.routers[r.ID] != nil {
+				return b.errorf(at.to("name"), "there are two lanes named %s", set.name)
+			}
+			b.cluster.Routers = append(b.cluster.Routers, r)
+			b.cluster.routers[r.ID] = r
+			g.members = append(g.members, member{r.ID, &r.Machine})
 		}
-		b.cluster.Routers = append(b.cluster.Routers, r)
-		b.cluster.routers[r.ID] = r
-		g.members = append(g.members, member{r.ID, &r.Machine})
+		b.groups = append(b.groups, g)
 	}
-	b.groups = append(b.groups, g)
 	return nil
 }
 

@@ -33,6 +33,12 @@ var overridable = map[string]string{
 // fails if the cluster lays keys out in a way that kube-apiserver cannot use.
 // Unless machine is nil, the flags are for an apiserver there, and name that machine's routers.
 func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flags, notes []string, err error) {
+	if apiservers := c.Apiservers(); machine == nil && len(apiservers) > 0 {
+		return nil, nil, fmt.Errorf("each apiserver has routers of its own, so say whose flags to print, as with --machine %s", apiservers[0].Name)
+	}
+	if advice := c.LayoutAdvice(); advice != "" && machine == nil {
+		notes = append(notes, advice)
+	}
 	scheme := "http://"
 	if c.Machines[0].TLS != nil {
 		scheme = "https://"
@@ -73,7 +79,7 @@ func For(c *topology.Cluster, unifiedOnly bool, machine *topology.Machine) (flag
 	}
 	if len(crossing) > 0 {
 		notes = append(notes, fmt.Sprintf("%s has fewer than two routers for %s, so some of that traffic goes through another machine. "+
-			"To keep it here, give each lane two `routers` for each of its machines.", machine.Name, strings.Join(slices.Compact(crossing), ", ")))
+			"It stalls when that one loses power. Give %[1]s `apiserver: true`, and leave `routers`, `machines` and `port` out of the lanes.", machine.Name, strings.Join(slices.Compact(crossing), ", ")))
 	}
 	// The ports are right under this prefix alone, so it is given even if it is the default.
 	return append(flags, "--etcd-prefix="+path.Clean(c.EtcdPrefix)), notes, nil
