@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -8,13 +9,18 @@ import (
 	"example.com/keyspace.git/internal/replica"
 )
 
+// fewEntries is how far a sound follower may be behind a leader that it has only just heard of.
+const fewEntries = 16
+
 // judgePeers corrects what replicas say of themselves by what the others say.
 func (s *ShardStatus) judgePeers() {
 	holders, running, sick := map[uint64]int{}, map[string]bool{}, map[string]string{}
+	var newest uint64
 	for _, r := range s.Replicas {
 		if running[r.ID] = r.Role != RoleDown; running[r.ID] {
 			holders[r.history]++
 			maps.Copy(sick, r.findsSick)
+			newest = max(newest, r.Applied)
 		}
 	}
 	progress := slices.ContainsFunc(s.Replicas, func(r ReplicaStatus) bool { return r.progressing })
@@ -35,6 +41,8 @@ func (s *ShardStatus) judgePeers() {
 			r.Problem = "its disk is nearly full"
 		case sick[r.ID] != "" && r.Problem == "":
 			r.Problem = "sick: " + sick[r.ID]
+		case r.Sick && r.Applied+fewEntries < newest && r.Problem == "":
+			r.Problem = fmt.Sprintf("stores nothing new, and is %d entries behind: check its disk, and that its link passes large packets", newest-r.Applied)
 		}
 	}
 }
