@@ -45,7 +45,27 @@ func checkFree(address string) error {
 	return listener.Close()
 }
 
+// checkOwnName refuses a machine that would listen on loopback while the others are elsewhere. Debian and Ubuntu
+// give a machine's own name such an address. resolve must choose among a name's addresses as net.Listen does.
+func checkOwnName(c *topology.Cluster, self *topology.Machine, resolve func(network, host string) (*net.IPAddr, error)) error {
+	const mostAsked = 3
+	own, err := resolve("ip", self.Host)
+	if err != nil || !own.IP.IsLoopback() {
+		return nil //nolint:nilerr // listening reports it
+	}
+	for _, m := range c.Machines[:min(len(c.Machines), mostAsked)] {
+		if other, err := resolve("ip", m.Host); err == nil && !other.IP.IsLoopback() {
+			return fmt.Errorf("on this machine %s resolves to %s, a loopback address at which %s could not reach it: "+
+				"correct that line of /etc/hosts, or give the machine's IP address as its `address` in the cluster file", self.Host, own, m.Name)
+		}
+	}
+	return nil
+}
+
 func (s *site) checkPortsFree() error {
+	if err := checkOwnName(s.cluster, s.cluster.Machine(s.Machines[0]), net.ResolveIPAddr); err != nil {
+		return err
+	}
 	for _, m := range s.processes() {
 		addresses := []string{m.AdminAddress}
 		if m.Kind == topology.ReplicaKind {
