@@ -10,6 +10,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+	"google.golang.org/grpc"
 
 	"example.com/keyspace.git/internal/cluster/quota"
 	"example.com/keyspace.git/internal/commands/purge"
@@ -35,7 +36,10 @@ func PurgeEvents(ctx context.Context, c *adminapi.Client, namespace string, prog
 		if len(endpoints) == 0 {
 			endpoints = c.Cluster.Endpoints(nil)
 		}
-		client, err := clientv3.New(clientv3.Config{Endpoints: endpoints, TLS: c.Trust.ClientTLS(), Logger: zap.NewNop()})
+		client, err := clientv3.New(clientv3.Config{
+			Endpoints: endpoints, TLS: c.Trust.ClientTLS(), Logger: zap.NewNop(),
+			DialOptions: []grpc.DialOption{grpc.WithNoProxy()}, // like every other connection to the cluster
+		})
 		if err != nil {
 			return p.deleted, err
 		}
