@@ -40,6 +40,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "The shard {{ $labels.shard }} has no leader that commits"
+          description: Run `keyspace status`. After a power cut that left a machine dead, `keyspace vouch` restarts every shard, if no disk was put back from a copy.
           runbook: docs/monitoring.md#keyspaceshardnotcommitting
 
       - alert: KeyspaceProcessDown

@@ -25,20 +25,16 @@ func moveLeaderCommand() *cobra.Command {
 
 func vouchCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "vouch MACHINE",
-		Short: "Let a rebooted machine's replicas vote, on your word that its disk is not an older copy",
-		Args:  exactArgs(1),
+		Use:   "vouch [MACHINE]",
+		Short: "Let replicas vote after a power cut, on your word that their disks are not older copies",
+		Args:  cobra.MaximumNArgs(1),
 	}
 	return onCluster(cmd, func(client *adminapi.Client, args []string) error {
-		machine := client.Cluster.Machine(args[0])
-		if machine == nil {
-			return fmt.Errorf("the cluster has no machine named %q", args[0])
-		}
-		err := client.CheckPlaces(cmd.Context(), func(p topology.Process) bool {
-			return p.Shard != nil && slices.ContainsFunc(p.Shard.Replicas, func(r *topology.Replica) bool { return r.Machine.Name == machine.Name })
-		})
-		if err != nil {
-			return err
+		var machine *topology.Machine
+		if len(args) > 0 {
+			if machine = client.Cluster.Machine(args[0]); machine == nil {
+				return fmt.Errorf("the cluster has no machine named %q", args[0])
+			}
 		}
 		return repair.Vouch(cmd.Context(), client, machine, cmd.OutOrStdout())
 	})

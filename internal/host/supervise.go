@@ -95,6 +95,7 @@ func (l *Local) supervise() error {
 	l.startMissing()
 	if !l.whole {
 		l.tasks.Go(func() { l.keepLearning(ctx) })
+		l.tasks.Go(func() { l.keepVouching(ctx) })
 	}
 	if l.unbriefed {
 		l.tasks.Go(func() { l.awaitBriefing(ctx) })

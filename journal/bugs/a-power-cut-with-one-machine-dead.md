@@ -15,5 +15,6 @@ One old disk and one dead machine are within what the store promises to survive 
 | A counter that no copy of the disk includes, as in a TPM | Would tell the runs apart, but takes a write to it for each sync, and hardware that we cannot count on |
 
 **What helps.** A clean stop [seals](../sealing-a-disk.md) the disk, so one reboot at a time needs nobody. Five replicas outlast one dead machine and one power cut.
+One command now covers a whole site, and an operator can [give the word in advance](../vouching-for-a-whole-site.md).
 
 **Tests.** `TestAPowerCutWithOneMachineDead` shows it as a known bug. `TestAnUnplannedRebootWaitsUntilTheOperatorVouches` and `TestRebootsWithOneMachineDead` show the wait, and the way on.

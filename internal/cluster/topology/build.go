@@ -60,6 +60,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		Admission:             s.Admission,
 		EtcdPrefix:            strings.TrimSuffix(cmp.Or(s.EtcdPrefix, DefaultEtcdPrefix), "/") + "/",
 		MaxRequestBytes:       cmp.Or(int(s.MaxRequest), etcdwire.DefaultRequestBytes),
+		DisksNeverRolledBack:  s.DisksNeverRolledBack,
 		shards:                map[string]*Shard{},
 		replicas:              map[string]*Replica{},
 		routers:               map[string]*Router{},

@@ -53,6 +53,11 @@ type Cluster struct {
 	EtcdPrefix string
 	// MaxRequestBytes is the size of the largest write that a router takes.
 	MaxRequestBytes int
+	// DisksNeverRolledBack is the operator's standing word that no machine ever starts from an older copy of its disk.
+	// Shards then come back from a power cut within seconds though a machine stays dead, where they would wait for
+	// `keyspace vouch`. It is off because one such start could then lose acknowledged writes without a sign. Turn it on
+	// for local disks that nobody snapshots or clones. See journal/vouching-for-a-whole-site.md.
+	DisksNeverRolledBack bool
 
 	file     file           // what Encode writes
 	pins     map[string]pin // the places that the file spelt out

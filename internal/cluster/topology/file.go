@@ -29,6 +29,7 @@ type file struct {
 	WatchProgressInterval time.Duration     `yaml:"watch_progress_interval,omitempty"`
 	EtcdPrefix            string            `yaml:"etcd_prefix,omitempty"`
 	MaxRequest            size              `yaml:"max_request,omitempty"`
+	DisksNeverRolledBack  bool              `yaml:"disks_never_rolled_back,omitempty"`
 	TLS                   *trust.Config     `yaml:"tls,omitempty"`
 	Admission             access.Config     `yaml:"admission,omitempty"`
 	ID                    string            `yaml:"id,omitempty"`

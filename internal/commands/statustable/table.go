@@ -126,7 +126,7 @@ func writeAdvice(w io.Writer, s adminapi.Status, all bool) {
 	}
 	for _, shard := range s.Shards {
 		if !shard.Committing && shard.Problem != adminapi.OldPlaces && shard.Problem != adminapi.NewPlaces && shard.AwaitsProof() {
-			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If a recovering replica's machine only lost power, `keyspace vouch MACHINE` lets it vote.\n"+
+			fmt.Fprintf(w, "\nStart the replicas that %s waits for. If the others only lost power, and no disk was put back from a copy, `keyspace vouch` lets them all vote.\n"+
 				"If data is gone for good, `keyspace recover --shard %[1]s` goes on without it, and may lose acknowledged writes.\n", shard.Name)
 			return
 		}

@@ -1,0 +1,60 @@
+package host
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"example.com/keyspace.git/internal/replica"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+// A replica first gets vouchAfter looks to be proven by its peers, which needs nobody's word.
+const (
+	vouchLook  = time.Second
+	vouchAfter = 5
+)
+
+// keepVouching does what `keyspace vouch` would, for the machine's own replicas, while the cluster file says that
+// disks are never rolled back. A replica still refuses if it has lost data, or its shard has a leader to prove it.
+func (l *Local) keepVouching(ctx context.Context) {
+	waited := map[string]int{} // looks in a row that found a replica recovering
+	for pause.For(ctx, vouchLook) {
+		l.mu.Lock()
+		now := l.site
+		l.mu.Unlock()
+		if now.cluster.DisksNeverRolledBack {
+			waited = l.vouchForWaiting(ctx, &now, waited)
+		}
+	}
+}
+
+// vouchForWaiting takes one look, and returns the counts for the next.
+func (l *Local) vouchForWaiting(ctx context.Context, now *site, waited map[string]int) map[string]int {
+	client, err := now.client()
+	if err != nil {
+		return nil // the replicas have the same certificates, and report that
+	}
+	defer client.Close()
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	waiting := map[string]int{}
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	for _, r := range now.ownReplicas() {
+		asking.Go(func() {
+			var status replica.Status
+			if client.Get(ctx, r.AdminAddress, "/status", &status) != nil || status.ID != r.ID || status.Current() || status.LogClosed {
+				return
+			}
+			if waited[r.ID] >= vouchAfter {
+				_ = client.Post(ctx, r.AdminAddress, "/vouch", nil, nil) // it logs a success, and its status says what else it waits for
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			waiting[r.ID] = waited[r.ID] + 1
+		})
+	}
+	asking.Wait()
+	return waiting
+}
