@@ -6,10 +6,10 @@ All times here are from four cores of a machine that was busy with other work, s
 
 etcd's client spreads calls over every endpoint whose connection is open, however many fail there. We had tested routers that die, and routers that come back. We had not tested one that stays bad.
 
-| Three machines, each in a network namespace | Before, one run | After |
+| Three machines, each in a network namespace | Before, one run | After, three runs |
 |---|---|---|
-| A lease router is stopped with SIGSTOP, under kube-apiserver 1.34.3 with 300 nodes | 893 of 2,490 calls failed. All nodes went unheard for 40 s, and 68 were marked not ready | @60@ |
-| A lease router's machine loses the other two. 100 puts a second, from 15 to 35 s later | 1,000 of 2,001 failed | @62@ |
+| A lease router is stopped with SIGSTOP, under kube-apiserver 1.34.3 with 300 nodes | 893 of 2,490 calls failed. All nodes went unheard for 40 s, and 68 were marked not ready | 16, 17 and 16 of about 2,414 failed, and the slowest took 1.1 s. No node was marked |
+| A lease router's machine loses the other two. 100 puts a second, from 15 to 35 s later | 1,000 of 2,001 failed | None failed |
 
 Only a closed connection moves that client. So somebody must judge the router, and close it.
 
@@ -60,6 +60,8 @@ A client on the router's own machine has usually been given only that machine's 
 | Its machine is cut off from the other four, with TLS | 1.54 s |
 
 One second of that is the usual wait before a replica counts as silent, and half a second is for the verdict to stand.
+
+Under two real apiservers, with 20 nodes that renew every second beside 2,000 Events/s, 11 of 300 renewals failed in a freeze and 7 of 300 in a cut. No node was lost, with a grace of 10 s.
 
 **What it costs.** A client that knows only the cut-off router now waits, even for a stripe that this router still reaches. Two fault tests aimed such a client at a misled router on purpose.
 They now hide the routers from each other, which keeps their traps as sharp as they were.
