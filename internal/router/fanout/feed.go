@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/router/shardclient"
-	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -138,11 +137,9 @@ func (h *Hub) poll(ctx context.Context) bool {
 		read.Partial = func(reply shardapi.Reply, recycle func()) { h.takePartial(p, reply, recycle) }
 	}
 	c, ok := h.readChanges(ctx, read, request)
-	if c.lost != 0 && !c.tooLarge { // the skip rouses every watcher, and by then goneAt must be known
-		if _, err := h.movedOut(ctx, c.lost); err != nil {
-			ok = false
-			pause.For(ctx, retryPause)
-		}
+	if c.lost != 0 && !c.tooLarge {
+		h.skippedTo.Store(c.lost)
+		h.moveWork.send()
 	}
 
 	h.update(p, c, func() (woken []*watcher) {

@@ -79,11 +79,12 @@ type Hub struct {
 	stop    context.CancelFunc
 	running sync.WaitGroup
 
-	feedWork, catchUpWork, overtakeWork, barrierWork signal
+	feedWork, catchUpWork, overtakeWork, barrierWork, moveWork signal
 
 	notices calendar
 
 	presentAt atomic.Int64 // a compaction revision at which the shard had not moved out
+	skippedTo atomic.Int64 // the last one that the feed has skipped to
 
 	nextMu      sync.Mutex
 	nextBarrier *barrier // not yet begun
@@ -126,6 +127,7 @@ func NewHub(o Options) *Hub {
 		catchUpWork:  newSignal(),
 		overtakeWork: newSignal(),
 		barrierWork:  newSignal(),
+		moveWork:     newSignal(),
 		recent:       history{limit: o.HistoryBytes},
 		lent:         history{limit: o.HistoryBytes},
 		needLeader:   make(map[*stream]struct{}),
@@ -139,6 +141,7 @@ func NewHub(o Options) *Hub {
 		h.running.Go(func() { h.catchUpWork.serve(ctx, h.catchUp) })
 	}
 	h.running.Go(func() { h.overtakeWork.serve(ctx, h.overtake) })
+	h.running.Go(func() { h.moveWork.serve(ctx, h.learnOfMove) })
 	h.running.Go(func() { h.tick(ctx) })
 	h.running.Go(func() { h.notices.run(ctx, o.ProgressInterval) })
 	if source, striped := o.Source.(stripedSource); striped {
