@@ -27,4 +27,4 @@ The setting is off by default because restoring a virtual machine from a snapsho
 
 ## Measured
 
-@M@
+On three machines on loopback, all lost power and two returned. With the setting, both shards committed 6.1 s after the second had started (one run, on a busy machine).
