@@ -83,14 +83,25 @@ func TestAWipedMachineThatCannotLearnServesNothingWrong(t *testing.T) {
 			f.Spawn(r.Argv...)
 		}
 	}
-	client := f.Dial(nil, endpoint)
-	put(t, client, "/registry/leases/a", "a shard that kept its keys is served")
 	f.waitUntil("status to call the file old", func() bool {
 		return strings.Contains(harness.Shard(f.statusOn(victim), "default").Problem, "out of date")
 	})
 	if status := f.statusOn(victim); status.Ready() || f.statusOn(others[0]).Ready() {
 		t.Error("status says ready beside a router with an old map")
 	}
+	// The router keeps its clients only while it hears of no better one.
+	signalOtherRouters := func(sig syscall.Signal) {
+		for _, name := range others {
+			for _, r := range f.statusOn(name).Routers {
+				if r.PID != 0 {
+					check(t, syscall.Kill(r.PID, sig))
+				}
+			}
+		}
+	}
+	signalOtherRouters(syscall.SIGSTOP)
+	client := f.Dial(nil, endpoint)
+	put(t, client, "/registry/leases/a", "a shard that kept its keys is served")
 	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 	defer cancel()
 	if changes := <-client.Watch(ctx, sales, clientv3.WithPrefix(), clientv3.WithCreatedNotify()); changes.Created && changes.Err() == nil {
@@ -106,6 +117,7 @@ func TestAWipedMachineThatCannotLearnServesNothingWrong(t *testing.T) {
 		}
 		cancel()
 	}
+	signalOtherRouters(syscall.SIGCONT)
 	resume()
 	f.waitReadyOn(victim, 3)
 	expect(t, client, sales+"a", "before")
