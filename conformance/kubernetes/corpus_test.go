@@ -91,11 +91,11 @@ func TestRecordCorpus(t *testing.T) {
 	}
 	running.Wait()
 	for _, shard := range []string{"events", "pods", "leases"} {
-		record(t, store.Client(shard), "/registry/"+shard+"/", filepath.Join(*corpusDir, shard))
+		recordValues(t, store.Client(shard), "/registry/"+shard+"/", filepath.Join(*corpusDir, shard))
 	}
 }
 
-func record(t *testing.T, client *clientv3.Client, prefix, path string) {
+func recordValues(t *testing.T, client *clientv3.Client, prefix, path string) {
 	last, err := client.Put(t.Context(), prefix+"end", "")
 	must(t, err)
 	must(t, os.MkdirAll(filepath.Dir(path), 0o700))

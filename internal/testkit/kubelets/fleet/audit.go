@@ -17,22 +17,34 @@ import (
 // stalledAfter is how long the audit waits for watches that owe writes and bring none.
 const stalledAfter = 15 * time.Second
 
-func (f *Fleet) adminWatches() []*watcher {
-	leases, began := f.Recorder.Flow(record.Leases), time.Now()
-	watches := []*watcher{
-		{start: f.Admin.CoreV1().Nodes().Watch, see: f.seeReadiness},
-		{start: f.Admin.CoordinationV1().Leases(corev1.NamespaceNodeLease).Watch, see: func(lease metav1.Object) {
-			n, at := f.named(lease.GetName()), renewed(lease.(*coordinationv1.Lease))
-			if n != nil && n.heartbeat.seen.Swap(revision(lease)) < revision(lease) && at.After(began) {
-				leases.Deliver(time.Since(at))
+// watchAsAdmin lists the Leases and the Nodes first, as an informer does. An apiserver ends a watch that
+// is still sending thousands of objects when their changes pile up behind them.
+func (f *Fleet) watchAsAdmin(ctx context.Context) error {
+	nodes, leases := f.Admin.CoreV1().Nodes(), f.Admin.CoordinationV1().Leases(corev1.NamespaceNodeLease)
+	nodeList, err := nodes.List(ctx, metav1.ListOptions{Limit: 1})
+	if err != nil {
+		return err
+	}
+	leaseList, err := leases.List(ctx, metav1.ListOptions{})
+	if err != nil {
+		return err
+	}
+	for i := range leaseList.Items {
+		f.noteRenewal(&leaseList.Items[i])
+	}
+	renewals := f.Recorder.Flow(record.Leases)
+	if err := f.watch(ctx,
+		&watcher{start: nodes.Watch, version: nodeList.ResourceVersion, see: f.seeReadiness},
+		&watcher{start: leases.Watch, version: leaseList.ResourceVersion, see: func(lease metav1.Object) {
+			if f.noteRenewal(lease) {
+				renewals.Deliver(time.Since(renewed(lease.(*coordinationv1.Lease))))
 			}
 		}},
-	}
-	if !f.WatchEvents {
-		return watches
+	); err != nil || !f.WatchEvents {
+		return err
 	}
 	flood, quiet := f.Recorder.Flow(record.Events), f.Recorder.Flow(record.Quiet)
-	return append(watches, &watcher{start: f.Admin.CoreV1().Events("").Watch, once: true, see: func(object metav1.Object) {
+	return f.watch(ctx, &watcher{start: f.Admin.CoreV1().Events("").Watch, once: true, see: func(object metav1.Object) {
 		event, flow := object.(*corev1.Event), flood
 		if event.Namespace == quietNamespace {
 			flow = quiet
@@ -41,6 +53,12 @@ func (f *Fleet) adminWatches() []*watcher {
 			flow.Deliver(time.Since(n.ledger.deliver(versionOf(event))))
 		}
 	}})
+}
+
+// noteRenewal reports whether the administrator had not seen this version of a Lease.
+func (f *Fleet) noteRenewal(lease metav1.Object) bool {
+	n := f.named(lease.GetName())
+	return n != nil && n.heartbeat.seen.Swap(revision(lease)) < revision(lease)
 }
 
 func (f *Fleet) seeReadiness(object metav1.Object) {

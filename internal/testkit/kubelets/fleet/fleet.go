@@ -98,7 +98,7 @@ func (f *Fleet) Join(ctx context.Context) error {
 	if err := errors.Join(group.Wait(), ctx.Err()); err != nil {
 		return err
 	}
-	if err := f.watch(watches, f.adminWatches()...); err != nil {
+	if err := f.watchAsAdmin(watches); err != nil {
 		return err
 	}
 	f.writing.Go(func() { f.sendQuietEvents(writes) })

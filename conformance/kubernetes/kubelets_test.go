@@ -1,0 +1,43 @@
+package kubernetes
+
+import (
+	"encoding/json"
+	"os/exec"
+	"strings"
+	"testing"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/testkit/kubelets"
+	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
+)
+
+// The machine may be busy, so this judges the answers and not their times.
+func TestKubeletsGetRightAnswers(t *testing.T) {
+	needKubernetes(t)
+	store := harness.New(t, harness.Options{})
+	for name, flags := range map[string][]string{
+		"through a gateway, as the event leader dies": {"--keyspace", store.Executable, "--kill", "events-leader"},
+		"from split etcd": {"--etcd", store.EtcdProgram(), "--gateways", "0"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var progress strings.Builder
+			cmd := exec.Command(harness.GatewayBinary(t), append([]string{"drill", "--json", "--nodes", "30", "--flood", "5s", "--renew-every", "1s", "--quiet-events", "5"}, flags...)...)
+			cmd.Stderr = &progress
+			out, failure := cmd.Output()
+			var report kubelets.Report
+			if err := json.Unmarshal(out, &report); err != nil || report.Passed != (failure == nil) {
+				t.Fatalf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
+			}
+			counts, leases := report.Seconds.Counts(), report.Seconds.Flow(record.Leases)
+			for _, bad := range []string{record.WrongAnswers, record.Undelivered, record.Unchecked, record.DeadNodes} {
+				if counts[bad] != 0 {
+					t.Errorf("%s: %d, %q", bad, counts[bad], report.Seconds.Wrong())
+				}
+			}
+			if counts[fleet.Patches] == 0 || report.DeliveredRate == 0 || leases.Delivered == 0 || leases.Refused+leases.Unknown != 0 {
+				t.Errorf("%s, with %v and %v", report.Summary(), counts, report.Seconds.Errors())
+			}
+		})
+	}
+}
