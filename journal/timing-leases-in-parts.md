@@ -31,6 +31,7 @@ We missed one more until we read the keep-alive stream: an error or a slow answe
 | Chosen IDs | Each put reads the home and the part, and names the part's number | Refusing them outside their own shard breaks programs. Barring an ID until its parts have ended needs the sweeps again |
 | Denied keys in a Revoke, which seals guarded | A restricted client revokes no other identity's lease | A condition in each shard's step comes too late, since the home has ended the lease by then |
 | Earlier releases' copies | The holder's leader finds each one's home, and takes the three steps. A keep-alive or put that comes first does the same | Waiting for a client misses kube-apiserver's leases, which are never named again |
+| An export, since etcd knows a lease by its ID alone | Before its copy it ends each part whose ID has been granted again, and each lease that has outlasted a part. That takes up to two reads for each | Doing so in the freeze would lengthen it. So an expiry that is under way just then can still be missed |
 | What stripes are told of a part | A TTL of 0, as of a copy. A recovered ordering group gets it back untimed, and the same search serves | A home's name in every directive and claim |
 
 ## What it costs

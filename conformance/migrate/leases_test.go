@@ -18,6 +18,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // leased puts keys with a new lease of a chosen ID.
@@ -458,4 +460,28 @@ func TestALeaseOutlastsAFirstKeepAliveThatFollowsTheImport(t *testing.T) {
 			t.Errorf("the fenced etcd has promised lease %d %d s, and it has %d", id, promised, left)
 		}
 	}
+}
+
+func TestAnExportRevivesNoLeaseThatHasEndedInOnlyOneShard(t *testing.T) {
+	t.Parallel()
+	const outlasted, grantedAgain, prefix = 1, 2, "/registry/leases/ns/"
+	cluster := start(t, small)
+	endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+	leased(t, ours, outlasted, 600, "/lock", prefix+"lock")
+	leased(t, ours, grantedAgain, 600, prefix+"old")
+
+	// These steps leave what expiry does while the other shard is down, and its clock stands still.
+	layout := must(host.OpenDir(cluster.Dir))(t).Cluster
+	home, holder := livecopy.Connect(layout, layout.Default(), nil), livecopy.Connect(layout, layout.Shard("leases"), nil)
+	defer home.Client.Close()
+	defer holder.Client.Close()
+	must(holder.Do(t.Context(), shardapi.OpPartEnd, shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: outlasted, Number: shardapi.FirstPartNumber}}.Append(nil)))(t)
+	must(home.Do(t.Context(), shardapi.OpLeaseRevoke, must(proto.Marshal(&pb.LeaseRevokeRequest{ID: grantedAgain}))(t)))(t)
+	must(home.Do(t.Context(), shardapi.OpLeaseForget, shardapi.LeasePart{ID: grantedAgain, Number: shardapi.FirstPartNumber + 1, Shard: "leases"}.Append(nil)))(t)
+	leased(t, ours, grantedAgain, 300, "/new")
+
+	succeed(t, cluster, "export", restartAll, "--to", endpoint, "--cut-over")
+	fresh := cluster.Dial(nil, endpoint)
+	expectEnded(t, fresh, outlasted)
+	expectLease(t, fresh, grantedAgain, 300)
 }

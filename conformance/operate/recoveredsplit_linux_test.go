@@ -66,17 +66,24 @@ func TestASplitShardThatIsRecoveredFromItsCopyOpens(t *testing.T) {
 			alarm(pb.AlarmRequest_DEACTIVATE)
 			_, err = client.Put(patient(t), sales+"late", "v", clientv3.WithLease(lease.ID))
 			check(t, err)
+			const reused = 7
+			chosen := chosenLeases{f.Cluster, t, client}
+			check(t, chosen.grant(patient(t), reused))
+			chosen.putKey(sales+"revoked", reused)
 			f.stop("c")
 			if oldCopy == "kept" {
 				holdCommand(t, f.Cluster, "has the keys", split...).kill()
 			} else {
 				run(t, f.Cluster, split...)
 			}
+			check(t, chosen.revoke(patient(t), reused))
+			check(t, chosen.grant(patient(t), reused))
 
 			f.loseSales("a", "b")
 			f.start("c")
 			f.recoverSales()
 			expect(t, client, sales+"early", "v")
+			check(t, chosen.hasKeys(sales+"revoked", 0))
 			if put(t, client, sales+"new", "v"); oldCopy == "kept" {
 				expect(t, client, sales+"late", "v")
 			}

@@ -14,6 +14,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -249,4 +250,25 @@ func TestKeepAlivesFollowKeysThroughASplit(t *testing.T) {
 		stop()
 	}
 	awaitCount(t, c.client, "/app/s/", 0)
+}
+
+func TestASplitKeepsTheKeyOfAnIDThatIsGrantedAgainDuringItsCopy(t *testing.T) {
+	const id = 7
+	c := startChosenLeases(t, "shards: [{name: default, replicas: 1}]")
+	check(t, c.grant(patient(t), id))
+	c.putKey(sales+"first", id)
+	held := holdCommand(t, c.Cluster, "copied", "split", sales, "sales", "--no-kubernetes", "--dir", c.Dir)
+	check(t, c.revoke(patient(t), id))
+	check(t, c.grant(patient(t), id))
+	var putting errgroup.Group
+	putting.Go(func() error {
+		_, err := c.client.Put(patient(t), sales+"second", "v", clientv3.WithLease(id))
+		return err
+	})
+	time.Sleep(300 * time.Millisecond) // no longer, since the command may have been stopped with its fence up
+	_, err := held.finish()
+	check(t, errors.Join(err, putting.Wait()))
+	check(t, c.hasKeys(sales+"first", 0))
+	check(t, c.hasKeys(sales+"second", 1))
+	c.expectListed(id, 1)
 }

@@ -105,6 +105,9 @@ func Export(ctx context.Context, o Options) error {
 		if err := m.awaitImportedLeases(ctx); err != nil {
 			return err
 		}
+		if err := livecopy.PruneLeases(ctx, m.cluster, m.shards.stores()...); err != nil {
+			return err
+		}
 	}
 	return run(ctx, o, m.transfer, m)
 }

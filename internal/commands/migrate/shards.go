@@ -43,11 +43,14 @@ func (s *shardSide) close() {
 
 // takeOver begins a run, after which no earlier one can write to a shard, fence it or open it.
 func (s *shardSide) takeOver(ctx context.Context) (run uint64, err error) {
-	var shards []*livecopy.Shard
+	return livecopy.TakeOver(ctx, s.stores()...)
+}
+
+func (s *shardSide) stores() (shards []*livecopy.Shard) {
 	for _, each := range s.all {
 		shards = append(shards, each.Shard)
 	}
-	return livecopy.TakeOver(ctx, shards...)
+	return shards
 }
 
 // stepAll takes a step in every shard, whatever becomes of it in the others.
