@@ -38,6 +38,16 @@ We missed one more until we read the keep-alive stream: an error or a slow answe
 
 A Revoke is not atomic across shards. Keys in other shards expire while the home is down. A part stays listed when its last key has gone, so its shard is needed until the lease ends.
 If a recovery loses a part's record and the part expires before the next keep-alive, the lease goes on without those keys: no surviving state knows of them.
+
+| Calls a second | 5fccd61 | With parts |
+|---|---|---|
+| Keep-alives, with no key elsewhere | 51,400, 61,200, 83,600 | 62,100, 85,400, 86,600 |
+| Keep-alives, with a key in another shard | 71,100, 83,800, 95,100 | 20,800, 28,500, 29,200 |
+| First puts in another shard | 5,500, 7,100, 9,400 | 4,500, 6,000, 6,000 |
+| Revokes of those leases | 2,800, 2,900, 3,600 | 8,200, 10,900, 11,100 |
+
+These are three runs of each in turn, of 10,000 leases on one stream or 128 callers, with two shards of three replicas. All ran on four cores of a very busy machine, so they are only indicative.
+
 We guessed that [a far client's first Revoke](bugs/a-far-clients-first-revoke.md) would now fit in 7 s. It does not.
 
 ## How it was checked

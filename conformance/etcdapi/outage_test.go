@@ -65,14 +65,13 @@ func TestEventShardDown(t *testing.T) {
 	if _, err := unified.Revoke(ctx, id); err == nil {
 		t.Error("a revoke succeeded while one of its keys could not be deleted")
 	}
-	if get(t, unified, podKey).Count == 0 {
-		t.Error("a revoke that could not reach one of its keys has deleted another")
-	}
+	eventually(t, "a revoke to reach the shard that is up", func() bool {
+		return get(t, unified, podKey).Count == 0 || revokeOnce(within(t), unified, id) == nil
+	})
 
 	cluster.Resume(replicas...)
-	_, err = unified.Revoke(within(t), id)
-	if must(t, err); get(t, unified, podKey).Count > 0 {
-		t.Error("the lease's pod outlives the revoke")
+	if _, err = unified.Revoke(within(t), id); !errors.Is(err, rpctypes.ErrLeaseNotFound) || get(t, unified, eventKey).Count > 0 {
+		t.Errorf("the repeated revoke gave %v, or left the lease's event", err)
 	}
 	if got := <-deletion; len(got.Events) != 1 || got.Events[0].Type != clientv3.EventTypeDelete {
 		t.Errorf("after the outage the watch gave %v, %v", got.Events, got.Err())

@@ -28,7 +28,7 @@ func (s *shard) makePart(id int64, grant, replaces uint64) shardapi.PartChange {
 func TestAPartThatEndsDuringALoadTakesItsKeysAsTheShardOpens(t *testing.T) {
 	s := newShard(t)
 	s.do(shardapi.OpBeginLoad, []byte("split"), shardapi.OK)
-	part := s.makePart(1, 1, 0).Append(nil)
+	part := s.makePart(1, 9, 0).Append(nil)
 	s.do(shardapi.OpPartRenew, part, shardapi.OK)
 	s.do(shardapi.OpPartEnd, part, shardapi.OK)
 	s.do(shardapi.OpPartRenew, part, shardapi.LeaseNotFound)
