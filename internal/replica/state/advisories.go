@@ -9,9 +9,9 @@ import (
 
 const maxAdvisories = 64
 
-func (s *Store) advise(body []byte) shardapi.Code {
+func (m *moves) advise(body []byte) shardapi.Code {
 	change, err := shardapi.ParseAdvisoryChange(body)
-	if err != nil || !s.guard.changeAdvisories(change) {
+	if err != nil || !m.guard.changeAdvisories(change) {
 		return shardapi.Malformed
 	}
 	return shardapi.OK

@@ -86,7 +86,7 @@ func (s *Store) ApplyDecoded(entry *DecodedEntry, answer func(i int, r shardapi.
 func (s *Store) write(change func()) bool {
 	return s.change(func() {
 		s.clock, s.version = max(s.clock, s.writer.entry.clock), max(s.version, s.writer.entry.version)
-		s.changeFences(func() { s.guard.lapse(s.clock) })
+		s.moves.changeFences(func() { s.moves.guard.lapse(s.clock) })
 		change()
 	}) == nil
 }
@@ -152,8 +152,8 @@ const memorySettleTime = 30 * time.Second
 
 func (s *Store) doChores(commands int) {
 	budget := choresPerEntry + choresPerCommand*commands
-	s.announceTerm()
-	expiring := !s.leasesWait() && !s.guard.frozen() && !s.guard.Advisories.Has(shardapi.CorruptAlarm)
+	s.ordering.announceTerm()
+	expiring := !s.ordering.leasesWait() && !s.moves.guard.frozen() && !s.moves.guard.Advisories.Has(shardapi.CorruptAlarm)
 	if expiring {
 		s.leases.expire(budget)
 	}
@@ -164,7 +164,7 @@ func (s *Store) doChores(commands int) {
 	if s.clock-s.memorySettled >= memorySettleTime {
 		s.memorySettled = s.clock
 		s.db.Settle()
-		s.dropUnusedDictionaries()
+		s.dictionaries.dropUnused()
 	}
 	unfinished := s.reclaim(budget, commands > 0)
 	s.behind.Store(unfinished || expiring && s.leases.anyDue(s.clock))
@@ -208,26 +208,26 @@ func isKeyValueWrite(op shardapi.Op) bool {
 }
 
 func (s *Store) run(c *shardapi.Command) (o outcome) {
-	if s.ledgers != nil && usesKeys(c.Op) {
+	if s.ordering.ledgers != nil && usesKeys(c.Op) {
 		return outcome{code: shardapi.AcrossStripes, revision: s.revision}
 	}
-	if code := s.guard.alarmAgainst(c, s.writer.run.request); code != shardapi.OK {
+	if code := s.moves.guard.alarmAgainst(c, s.writer.run.request); code != shardapi.OK {
 		return outcome{code: code, revision: s.revision}
 	}
-	if s.ledgers != nil && c.Op != shardapi.OpNewEpoch {
-		s.announceTerm()
+	if s.ordering.ledgers != nil && c.Op != shardapi.OpNewEpoch {
+		s.ordering.announceTerm()
 	}
 	switch c.Op {
 	case shardapi.OpAdvise:
-		o.code = s.advise(c.Body)
+		o.code = s.moves.advise(c.Body)
 	case shardapi.OpCheckpoint, shardapi.OpVerdict:
 		o.code = s.comparison.run(c, s.position, &s.leases)
 	case shardapi.OpReport:
-		o.code = s.takeReport(c.Body)
+		o.code = s.ordering.takeReport(c.Body)
 	case shardapi.OpExclude:
-		o.code, o.detail = s.exclude(c.Body)
+		o.code, o.detail = s.ordering.exclude(c.Body)
 	case shardapi.OpDeleteAcross:
-		o.code = s.deleteAcross(c.Body)
+		o.code = s.ordering.deleteAcross(c.Body)
 	case shardapi.OpPut, shardapi.OpDeleteRange, shardapi.OpTxn:
 		if o.code, o.detail = s.writer.run.write(c.Session); o.code == shardapi.OK && shardapi.HoldsHistory(c.Session) {
 			o.detail |= s.writer.run.needs()
@@ -243,21 +243,21 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 	case shardapi.OpPassRevision:
 		o.code = s.passRevision(c.Body)
 	case shardapi.OpFence:
-		o.code = s.fence(c.Body)
+		o.code = s.moves.fence(c.Body)
 	case shardapi.OpAddDictionary:
-		o.code = s.addDictionary(c.Body)
+		o.code = s.dictionaries.add(c.Body)
 	case shardapi.OpOwn:
-		o.code = s.own(c.Body)
+		o.code = s.moves.own(c.Body)
 	case shardapi.OpDiscard:
-		o.code = s.discard(c.Body)
+		o.code = s.moves.discard(c.Body)
 	case shardapi.OpStep:
-		o.code = s.step(c.Body)
+		o.code = s.moves.step(c.Body)
 	case shardapi.OpBeginLoad:
-		o.code = s.beginLoad(string(c.Body))
+		o.code = s.moves.beginLoad(string(c.Body))
 	case shardapi.OpLoad:
-		o.code = s.load(c.Body)
+		o.code = s.moves.load(c.Body)
 	case shardapi.OpEndLoad:
-		o.code = s.endLoad(c.Body)
+		o.code = s.moves.endLoad(c.Body)
 	default:
 		o.code, o.detail = s.leases.run(c)
 	}
@@ -291,19 +291,6 @@ func (s *Store) appendPlainBody(c *shardapi.Command, o outcome) {
 	}
 }
 
-// advance takes the next revision, whose changes have been written.
-func (s *Store) advance() {
-	s.revision++
-	s.digests.record(s.revision)
-	s.timeline.record(s.clock, s.revision, s.db.RetiredBytes)
-}
-
-// restartAt jumps to a revision, and lets go of all history.
-func (s *Store) restartAt(revision int64) {
-	s.revision, s.compacted, s.kept = revision, revision, revision
-	s.timeline = timeline{retired: s.db.RetiredBytes}
-}
-
 // An epoch begins at revision epoch<<epochShift, whatever state it begins from,
 // so it is past every revision of any earlier epoch that has issued fewer than
 // 1<<epochShift for each unit by which the two differ. With Unix seconds for
@@ -323,13 +310,13 @@ func (s *Store) newEpoch(body []byte) shardapi.Code {
 		return shardapi.Malformed
 	}
 	if epoch > s.epoch && s.stripe == nil { // a stripe's begins in Hold
-		s.orphanStripes()
+		s.ordering.orphanStripes()
 		s.epoch = epoch
 		s.restartAt(max(s.revision+1<<epochShift, int64(epoch)<<epochShift))
 		s.leases.lastSerial = max(s.leases.lastSerial+1<<epochShift, epoch<<epochShift)
 		s.sessions, s.leases.former.audited = sessions{}, nil
 		if recovered { // the lost entries may have had keep-alives
-			s.leases.renewAll(s.leaseClock(), true)
+			s.leases.renewAll(s.leases.now(), true)
 		}
 	}
 	return shardapi.OK

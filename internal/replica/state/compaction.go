@@ -88,41 +88,41 @@ func (t *timeline) clone() timeline {
 	return timeline{slices.Clone(t.periods), slices.Clone(t.compactions), t.retired}
 }
 
-func (s *Store) compact(body []byte) shardapi.Code {
+func (k *keys) compact(body []byte) shardapi.Code {
 	revision, ok := etcdwire.Int(body, 1)
 	switch {
 	case !ok:
 		return shardapi.Malformed
-	case revision <= s.compacted:
+	case revision <= k.compacted:
 		return shardapi.Compacted
-	case revision > s.revision:
+	case revision > k.revision:
 		return shardapi.FutureRevision
 	}
-	s.compactTo(revision)
+	k.compactTo(revision)
 	return shardapi.OK
 }
 
-func (s *Store) compactByAge(body []byte) shardapi.Code {
-	code, revision := s.revisionOfAge(body)
-	if revision > max(s.compacted, 0) {
-		s.compactTo(revision)
+func (k *keys) compactByAge(body []byte) shardapi.Code {
+	code, revision := k.revisionOfAge(body)
+	if revision > max(k.compacted, 0) {
+		k.compactTo(revision)
 	}
 	return code
 }
 
-func (s *Store) revisionOfAge(body []byte) (code shardapi.Code, revision int64) {
+func (k *keys) revisionOfAge(body []byte) (code shardapi.Code, revision int64) {
 	age, err := shardapi.ParseAge(body)
 	if err != nil || age < 0 {
 		return shardapi.Malformed, 0
 	}
-	return shardapi.OK, s.timeline.writtenBy(s.clock - time.Duration(age))
+	return shardapi.OK, k.timeline.writtenBy(k.clock - time.Duration(age))
 }
 
-func (s *Store) compactTo(revision int64) {
-	t := &s.timeline
-	s.compacted = revision
+func (k *keys) compactTo(revision int64) {
+	t := &k.timeline
+	k.compacted = revision
 	t.periods = t.periods[t.periodOf(revision):]
-	t.compactions = append(t.compactions, compaction{s.clock, revision})
+	t.compactions = append(t.compactions, compaction{k.clock, revision})
 }
 
 // revisionAge says how long ago a revision was written. It errs toward old, by a period at most.

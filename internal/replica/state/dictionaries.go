@@ -3,6 +3,7 @@ package state
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -18,14 +19,23 @@ import (
 // newest few dictionaries, the open ones, which every replica holds.
 const openDictionaries = 4
 
-// Dictionaries returns all that the store holds, oldest first. It never blocks.
-func (s *Store) Dictionaries() packing.Set { return *s.dictionaries.Load() }
+// dictionaries is the part of a store that holds them.
+type dictionaries struct {
+	db   *mvcc.DB
+	open packing.Set                 // replaced and never changed
+	held atomic.Pointer[packing.Set] // only the writer replaces it, and reading it takes no lock
+}
 
-// holdDictionary returns nil if the bytes are not a dictionary.
-func (s *Store) holdDictionary(stored []byte) *packing.Dictionary {
+func (ds *dictionaries) all() packing.Set { return *ds.held.Load() }
+
+// Dictionaries returns all that the store holds, oldest first. It never blocks.
+func (s *Store) Dictionaries() packing.Set { return s.dictionaries.all() }
+
+// hold returns nil if the bytes are not a dictionary.
+func (ds *dictionaries) hold(stored []byte) *packing.Dictionary {
 	d, err := packing.Parse(stored)
 	if err == nil {
-		s.dictionaries.Store(new(append(without(s.Dictionaries(), d), d)))
+		ds.held.Store(new(append(without(ds.all(), d), d)))
 	}
 	return d
 }
@@ -34,36 +44,36 @@ func without(set packing.Set, d *packing.Dictionary) packing.Set {
 	return slices.DeleteFunc(slices.Clone(set), func(other *packing.Dictionary) bool { return other.ID() == d.ID() })
 }
 
-func (s *Store) addDictionary(body []byte) shardapi.Code {
-	d := s.holdDictionary(body)
+func (ds *dictionaries) add(body []byte) shardapi.Code {
+	d := ds.hold(body)
 	if d == nil {
 		return shardapi.Malformed
 	}
-	open := append(without(s.open, d), d)
-	s.open = open[max(0, len(open)-openDictionaries):]
+	open := append(without(ds.open, d), d)
+	ds.open = open[max(0, len(open)-openDictionaries):]
 	return shardapi.OK
 }
 
-func (s *Store) newestDictionary() packing.ID {
-	if len(s.open) == 0 {
+func (ds *dictionaries) newest() packing.ID {
+	if len(ds.open) == 0 {
 		return 0
 	}
-	return s.open[len(s.open)-1].ID()
+	return ds.open[len(ds.open)-1].ID()
 }
 
-func (s *Store) dropUnusedDictionaries() {
-	s.dictionaries.Store(new(slices.DeleteFunc(slices.Clone(s.Dictionaries()), func(d *packing.Dictionary) bool {
-		return s.open.Find(d.ID()) == nil && !s.db.Uses(d.ID())
+func (ds *dictionaries) dropUnused() {
+	ds.held.Store(new(slices.DeleteFunc(slices.Clone(ds.all()), func(d *packing.Dictionary) bool {
+		return ds.open.Find(d.ID()) == nil && !ds.db.Uses(d.ID())
 	})))
 }
 
 // mayStore reports whether a value is plain, or has an open dictionary.
-func (s *Store) mayStore(value []byte, packed bool) bool {
+func (ds *dictionaries) mayStore(value []byte, packed bool) bool {
 	if !packed {
 		return true
 	}
 	id, _ := packing.Header(value)
-	return s.open.Find(id) != nil
+	return ds.open.Find(id) != nil
 }
 
 // listDictionaries answers OpDictionaries.

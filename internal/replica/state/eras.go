@@ -15,20 +15,20 @@ import (
 const mostEras = 1024
 
 // SetTerm gives the Raft term of the entries that are applied next.
-func (s *Store) SetTerm(term uint64) { s.term = term }
+func (s *Store) SetTerm(term uint64) { s.ordering.term = term }
 
 // announceTerm comes before all else that an ordering group does in a term. An orphan's era begins when it rejoins.
-func (s *Store) announceTerm() {
-	for i := range s.ledgers {
-		l := &s.ledgers[i]
-		if g := lastEra(l.eras); l.dated && !l.orphaned && l.ordered.Index > 0 && (g.Epoch != s.epoch || g.Term != s.term) {
-			s.beginEra(l)
+func (o *ordering) announceTerm() {
+	for i := range o.ledgers {
+		l := &o.ledgers[i]
+		if g := lastEra(l.eras); l.dated && !l.orphaned && l.ordered.Index > 0 && (g.Epoch != o.epoch || g.Term != o.term) {
+			o.beginEra(l)
 		}
 	}
 }
 
-func (s *Store) beginEra(l *ledger) {
-	g := shardapi.Era{Epoch: s.epoch, Term: s.term, StripeEpoch: l.epoch, After: l.issued, Revision: s.revision}
+func (o *ordering) beginEra(l *ledger) {
+	g := shardapi.Era{Epoch: o.epoch, Term: o.term, StripeEpoch: l.epoch, After: l.issued, Revision: o.revision}
 	l.eras = appendEra(l.eras, g)
 	l.issue(shardapi.Directive{Kind: shardapi.BeginEra, Era: &g})
 }
@@ -45,10 +45,10 @@ func lastEra(eras []shardapi.Era) shardapi.Era {
 	return eras[len(eras)-1]
 }
 
-func (s *Store) enterEra(g shardapi.Era) {
-	own := &s.stripe.lineage
+func (st *stripe) enterEra(g shardapi.Era) {
+	own := &st.lineage
 	if len(own.Eras) == 0 {
-		own.Deleted, own.Ended = s.revision, s.revision
+		own.Deleted, own.Ended = st.revision, st.revision
 	}
 	own.Eras = appendEra(own.Eras, g)
 }

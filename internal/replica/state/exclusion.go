@@ -53,43 +53,43 @@ type skip struct {
 // A ledger keeps so many skips, and a stripe so many absences. Each takes an exclusion, and so at least awayAfter.
 const mostSkips = 1024
 
-func (s *Store) exclude(body []byte) (code shardapi.Code, ticket int64) {
+func (o *ordering) exclude(body []byte) (code shardapi.Code, ticket int64) {
 	e, err := shardapi.ParseExclusion(body)
-	if err != nil || e.Stripe < 0 || e.Stripe >= len(s.ledgers) {
+	if err != nil || e.Stripe < 0 || e.Stripe >= len(o.ledgers) {
 		return shardapi.Malformed, 0
 	}
-	switch l := &s.ledgers[e.Stripe]; {
-	case s.hasOrphans() && !e.Unwitnessed: // entries that have no revision here may have had one, and no stripe serves yet
+	switch l := &o.ledgers[e.Stripe]; {
+	case o.hasOrphans() && !e.Unwitnessed: // entries that have no revision here may have had one, and no stripe serves yet
 		return shardapi.StripeReports, e.Ticket
 	case e.Ticket != 0 && e.Ticket <= l.answered:
 		return shardapi.OK, 0
-	case s.clock-l.heardAt <= awayAfter:
+	case o.clock-l.heardAt <= awayAfter:
 		if e.Ticket == 0 || e.Ticket > l.asked {
-			l.asked = max(l.asked+1, s.revision)
+			l.asked = max(l.asked+1, o.revision)
 			return shardapi.StripeReports, l.asked
 		}
 		return shardapi.StripeReports, e.Ticket
 	case l.relied || l.excluded && e.Begun:
 		l.excluded, l.relied = true, true
-		s.callWitnesses(e)
+		o.callWitnesses(e)
 		return shardapi.OK, 0
 	default:
 		l.excluded = true
-		s.callWitnesses(e)
+		o.callWitnesses(e)
 		return shardapi.StripeAway, 0
 	}
 }
 
-func (s *Store) callWitnesses(e shardapi.Exclusion) {
-	l := &s.ledgers[e.Stripe]
+func (o *ordering) callWitnesses(e shardapi.Exclusion) {
+	l := &o.ledgers[e.Stripe]
 	if l.witnessed || e.Unwitnessed {
 		return
 	}
 	l.witnessed = true
 	d := shardapi.Directive{Kind: shardapi.Witness, Absence: &shardapi.Absence{Stripe: e.Stripe, Epoch: l.epoch, Ordered: l.ordered}}
-	for i := range s.ledgers {
+	for i := range o.ledgers {
 		if i != e.Stripe {
-			s.ledgers[i].issue(d)
+			o.ledgers[i].issue(d)
 		}
 	}
 }
@@ -114,10 +114,10 @@ func missedSkip(r *shardapi.Report, absences []shardapi.Absence) (missed skip, f
 }
 
 // orderOrSkip decides what becomes of the entries that a stripe reports.
-func (s *Store) orderOrSkip(l *ledger, r shardapi.Report) {
+func (o *ordering) orderOrSkip(l *ledger, r shardapi.Report) {
 	switch {
 	case l.excluded:
-		l.exclusion = exclusion{relied: l.relied, returnedAt: s.clock}
+		l.exclusion = exclusion{relied: l.relied, returnedAt: o.clock}
 	case l.returnedAt != 0:
 		if l.returnedAt == r.Settled && r.Held.Index > l.ordered.Index {
 			l.skip(r.Held)
@@ -128,7 +128,7 @@ func (s *Store) orderOrSkip(l *ledger, r shardapi.Report) {
 			l.ending = 0
 			l.skip(cmp.Or(r.BeforeSkip, r.Held))
 		}
-		s.order(l, r.Held)
+		o.order(l, r.Held)
 		l.answered = max(l.answered, min(r.Answered, l.asked))
 	}
 }
@@ -151,14 +151,14 @@ func (l *ledger) skip(through shardapi.Mark) {
 }
 
 // skipHeld drops entries unrun. Their routers send the writes again if their clients still wait.
-func (s *Store) skipHeld(d *shardapi.Directive, answerer Answerer) error {
-	return s.stripe.takeHeld(d, func(e heldEntry) error {
+func (st *stripe) skipHeld(d *shardapi.Directive, answerer Answerer) error {
+	return st.takeHeld(d, func(e heldEntry) error {
 		answer, finish := answerer(e.mark.Index)
 		defer finish()
 		if answer == nil {
 			return nil
 		}
-		entry := &s.writer.decoded
+		entry := new(DecodedEntry)
 		if err := entry.Decode(e.entry); err != nil {
 			return fmt.Errorf("skipping entry %d: %w", e.mark.Index, err)
 		}

@@ -165,7 +165,7 @@ func (x *execution) eachOnPath(i int, visit func(i int) bool) bool {
 // prepare chooses every branch and finds any error before the first change, all
 // against the state that the request began from, as etcd does.
 func (x *execution) prepare(namesLoans bool) (code shardapi.Code) {
-	if x.store.guard.refuses(x.request) {
+	if x.store.moves.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
 	ops, loans := x.request.Ops, x.request.Loans()
@@ -212,9 +212,9 @@ func (x *execution) checkRevision(revision, oldest int64) shardapi.Code {
 
 func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 	switch {
-	case !x.store.mayStore(op.Value, op.Packed):
+	case !x.store.dictionaries.mayStore(op.Value, op.Packed):
 		return shardapi.NoDictionary
-	case op.Lease != 0 && !x.store.leaseExists(op.Lease):
+	case op.Lease != 0 && !x.store.leases.exists(op.Lease):
 		return shardapi.LeaseNotFound
 	case x.store.leases.former.seals[op.Lease] != 0:
 		return shardapi.LeaseSealed

@@ -49,7 +49,7 @@ func (ls *leases) runClients(c *shardapi.Command) (code shardapi.Code, ttl int64
 	switch id, ok := leaseIDOf(c); {
 	case !ok:
 		return shardapi.Malformed, 0
-	case ls.shard.guard.frozen():
+	case ls.guard.frozen():
 		return shardapi.Fenced, 0
 	case ls.lacksAudits(c.Body):
 		return shardapi.PartsUnlisted, 0
@@ -72,13 +72,13 @@ func (ls *leases) grant(id int64, request []byte) (shardapi.Code, int64) {
 	case taken || len(ls.partsOf(id)) > 0:
 		return shardapi.LeaseExists, 0
 	case knowsParts(request):
-		l.listed = ls.shard.epoch + 1
-	case ls.shard.sparesKeysOf(id):
+		l.listed = ls.epoch + 1
+	case ls.sparesKeysOf(id):
 		return shardapi.Fenced, 0
 	}
 	ls.lastSerial += 1 + uint64(field(request, skippedSerialsField))
 	l.serial = ls.lastSerial
-	ls.renew(l, ls.shard.clock)
+	ls.renew(l, ls.clock)
 	return shardapi.OK, l.ttl
 }
 
@@ -103,7 +103,7 @@ func (ls *leases) revoke(id int64, request []byte) shardapi.Code {
 // keepAlive succeeds with a TTL of 0 if the lease is gone, as in etcd.
 func (ls *leases) keepAlive(id int64, request []byte) (code shardapi.Code, ttl int64) {
 	l, ok := ls.own(id)
-	if !ok || l.deadline <= ls.shard.clock && !ls.shard.leasesWait() {
+	if !ok || l.deadline <= ls.clock && !ls.ordering.leasesWait() {
 		return shardapi.OK, 0
 	}
 	renewer, mustOwn := field(request, 2), field(request, 3) != 0
@@ -113,7 +113,7 @@ func (ls *leases) keepAlive(id int64, request []byte) (code shardapi.Code, ttl i
 	if mustOwn && renewer != l.granter {
 		return shardapi.LeaseChanged, 0
 	}
-	ls.renew(l, ls.shard.clock)
+	ls.renew(l, ls.clock)
 	return shardapi.OK, l.ttl
 }
 
@@ -155,7 +155,7 @@ func (ls *leases) checkLoan(loan shardapi.Loan) shardapi.Code {
 	case !held.isPart():
 		return shardapi.LeaseExists
 	case loan.AnyPart:
-	case held.date >= loan.Before || ls.shard.stripe == nil && cmp.Or(held.number, held.serial) != loan.Number:
+	case held.date >= loan.Before || !ls.ofStripe && cmp.Or(held.number, held.serial) != loan.Number:
 		return shardapi.LeaseChanged
 	}
 	return shardapi.OK

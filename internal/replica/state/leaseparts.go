@@ -22,7 +22,7 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 	if err != nil || c.ID == 0 {
 		return shardapi.Malformed, 0
 	}
-	if g := &ls.shard.guard; g.frozen() && !g.Loading {
+	if g := ls.guard; g.frozen() && !g.Loading {
 		return shardapi.Fenced, 0
 	}
 	switch command.Op {
@@ -35,7 +35,7 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 	case shardapi.OpPartEnd:
 		ls.endPart(c.LeasePart)
 	default:
-		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.shard.epoch {
+		if l, ok := ls.own(c.ID); ok && l.serial == c.Grant && c.Epoch == ls.epoch {
 			l.listed = c.Epoch + 1
 			ls.set(l)
 		}
@@ -66,7 +66,7 @@ func (ls *leases) fate(id int64, number uint64) shardapi.PartFate {
 
 // nextNumber jumps in a new epoch, as revisions do, past the numbers of any parts that the shard has lost.
 func (ls *leases) nextNumber() uint64 {
-	first := shardapi.FirstPartNumber + ls.shard.epoch<<epochShift
+	first := shardapi.FirstPartNumber + ls.epoch<<epochShift
 	if n := len(ls.numbered); n > 0 && ls.numbered[n-1].last >= first {
 		ls.numbered[n-1].last++
 		return ls.numbered[n-1].last
@@ -93,7 +93,7 @@ func (ls *leases) makePart(c shardapi.PartChange) (code shardapi.Code, number in
 	default:
 		return shardapi.LeaseExists, 0
 	}
-	made.number, made.deadline = ls.nextNumber(), after(ls.shard.clock, left)
+	made.number, made.deadline = ls.nextNumber(), after(ls.clock, left)
 	ls.set(made)
 	return shardapi.OK, int64(made.number)
 }
@@ -108,7 +108,7 @@ func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
 	case part.closed:
 		part.closed, part.deadline, part.date = false, 0, ls.dateOf(c.ID)
 	}
-	part.deadline = max(part.deadline, after(ls.shard.clock, max(c.Left, 1)))
+	part.deadline = max(part.deadline, after(ls.clock, max(c.Left, 1)))
 	ls.set(part)
 	return shardapi.OK
 }
@@ -116,7 +116,7 @@ func (ls *leases) renewPart(c shardapi.PartChange) shardapi.Code {
 func (ls *leases) endPart(p shardapi.LeasePart) {
 	switch part, exists := ls.find(p.ID); {
 	case !exists || !part.is(p.Number):
-	case ls.shard.guard.Loading && !part.untimed():
+	case ls.guard.Loading && !part.untimed():
 		part.deadline = 0
 		ls.set(part)
 	default:
@@ -138,25 +138,25 @@ func (s *Store) WouldAddLease(id int64) bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	_, exists := s.leases.find(id)
-	return !exists && !s.guard.Loading
+	return !exists && !s.moves.guard.Loading
 }
 
 // list records a part at its home, and returns the time that the lease has left.
 func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 	l, ok := ls.own(c.ID)
-	if !ok || l.serial != c.Grant || l.deadline <= ls.shard.clock && !ls.shard.guard.Loading {
+	if !ok || l.serial != c.Grant || l.deadline <= ls.clock && !ls.guard.Loading {
 		return shardapi.LeaseNotFound, 0
 	}
 	if old, listed := ls.parts.Get(c.LeasePart); listed && old.Number != c.Number && old.Number != c.Replaces {
 		return shardapi.LeaseChanged, 0
 	}
 	ls.parts.Set(c.LeasePart)
-	return shardapi.OK, int64(l.deadline - ls.shard.clock)
+	return shardapi.OK, int64(l.deadline - ls.clock)
 }
 
 // mayHaveUnlisted reports whether a restore or a recovery may have lost the record of one of a lease's parts.
 func (ls *leases) mayHaveUnlisted(l lease) bool {
-	return ls.shard.epoch != 0 && l.listed != ls.shard.epoch+1
+	return ls.epoch != 0 && l.listed != ls.epoch+1
 }
 
 func (ls *leases) partsOf(id int64) (parts []shardapi.LeasePart) {
@@ -189,7 +189,7 @@ func (ls *leases) forget(body []byte) shardapi.Code {
 	switch {
 	case !ok:
 		return shardapi.Malformed
-	case ls.shard.guard.frozen():
+	case ls.guard.frozen():
 		return shardapi.Fenced
 	}
 	for _, p := range parts {

@@ -17,8 +17,8 @@ import (
 func (ls *leases) facts(id int64, number uint64) shardapi.LeaseFacts {
 	l, exists := ls.find(id)
 	f := shardapi.LeaseFacts{
-		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.shard.clock, Granter: l.granter, After: l.date,
-		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.shard.epoch,
+		ID: id, Grant: l.serial, TTL: l.ttl, Left: l.deadline - ls.clock, Granter: l.granter, After: l.date,
+		Fate: ls.fate(id, number), Number: l.number, Home: l.home, Parts: ls.partsOf(id), Epoch: ls.epoch,
 	}
 	switch {
 	case !exists || l.closed && !l.isPart():
@@ -51,7 +51,7 @@ func (x *execution) leaseFacts(body []byte) shardapi.Code {
 	switch {
 	case r.Err() != nil:
 		return shardapi.Malformed
-	case x.store.hasOrphans():
+	case x.store.ordering.hasOrphans():
 		return shardapi.Resend // its stripes may know better
 	}
 	x.out = x.store.leases.facts(part.ID, part.Number).Append(x.out)
@@ -78,7 +78,7 @@ func (x *execution) timeToLive(body []byte) shardapi.Code {
 	}
 	x.out = etcdwire.AppendInt(x.out, 2, id)
 	l, ok := x.store.leases.get(id)
-	if x.store.hasOrphans() {
+	if x.store.ordering.hasOrphans() {
 		return shardapi.Resend // its stripes may know better
 	}
 	if x.out = x.store.leases.appendFacts(x.out, body, id); !ok {

@@ -33,8 +33,11 @@ func (l lease) isPart() bool  { return l.untimed() || l.home != "" }
 //
 // leaseops.go runs clients' commands, leaseparts.go the steps between shards, and leasesformer.go earlier releases' entries.
 type leases struct {
+	*keys
+	guard    *guard
+	ordering *ordering
+
 	leaseTables
-	shard      *Store                // for its clock, epoch and fences, and the keys
 	byDeadline *btree.BTreeG[expiry] // without the untimed parts
 	partCount  int
 	began      func(lease) // unless nil, is told of each ID that opens
@@ -53,8 +56,8 @@ func newTree[T any](compare func(a, b T) int) *btree.BTreeG[T] {
 	return btree.NewBTreeGOptions(func(a, b T) bool { return compare(a, b) < 0 }, btree.Options{NoLocks: true})
 }
 
-func newLeases(of *Store) leases {
-	ls := leases{shard: of}
+func newLeases(k *keys, g *guard, o *ordering) leases {
+	ls := leases{keys: k, guard: g, ordering: o}
 	ls.byID = newTree(func(a, b lease) int { return cmp.Compare(a.id, b.id) })
 	ls.byDeadline = newTree(func(a, b expiry) int { return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id)) })
 	ls.parts = newTree(func(a, b shardapi.LeasePart) int {
@@ -123,11 +126,11 @@ func (ls *leases) end(l lease) int64 {
 	switch ls.remove(l.id); {
 	case l.closed:
 		return 0
-	case ls.shard.ledgers != nil:
-		ls.shard.announceLeaseEnd(l.id)
+	case ls.ordering.ledgers != nil:
+		ls.ordering.announceLeaseEnd(l.id)
 		return 0
 	}
-	return ls.shard.deleteLeased(l.id)
+	return ls.deleteKeysOf(l.id)
 }
 
 func after(now, span time.Duration) time.Duration { return now + min(span, math.MaxInt64-now) }
@@ -153,7 +156,7 @@ func (ls *leases) anyDue(now time.Duration) bool {
 
 // expire ends the leases that are due, oldest first, until about budget keys have gone. Their parts expire by themselves.
 func (ls *leases) expire(budget int) {
-	for budget > 0 && ls.anyDue(ls.shard.clock) {
+	for budget > 0 && ls.anyDue(ls.clock) {
 		e, _ := ls.byDeadline.Min()
 		l, _ := ls.find(e.id)
 		budget -= 1 + int(ls.end(l))
@@ -161,10 +164,10 @@ func (ls *leases) expire(budget int) {
 	}
 }
 
-func (s *Store) leaseExists(id int64) bool {
-	if s.db.HasKeys(id) && !s.guard.sparesAny() { // the usual case, and the quicker test
+func (ls *leases) exists(id int64) bool {
+	if ls.db.HasKeys(id) && !ls.guard.sparesAny() { // the usual case, and the quicker test
 		return true
 	}
-	_, ok := s.leases.get(id)
+	_, ok := ls.get(id)
 	return ok
 }

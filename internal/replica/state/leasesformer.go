@@ -79,7 +79,7 @@ func (ls *leases) changeCopies(c *shardapi.Command) (code shardapi.Code, detail 
 	switch copies, ok := parseParts(c.Body); {
 	case !ok:
 		return shardapi.Malformed, 0
-	case ls.shard.guard.frozen() && (!ls.shard.guard.Loading || c.Op == shardapi.OpLeaseEndCopy):
+	case ls.guard.frozen() && (!ls.guard.Loading || c.Op == shardapi.OpLeaseEndCopy):
 		return shardapi.Fenced, 0
 	case c.Op == shardapi.OpLeaseAdopt:
 		return ls.adopt(copies[0], copies[len(copies)-1]), 0
@@ -94,7 +94,7 @@ func (ls *leases) changeCopies(c *shardapi.Command) (code shardapi.Code, detail 
 
 func (ls *leases) share(c shardapi.LeasePart, again bool) (code shardapi.Code, serial int64) {
 	l, ok := ls.own(c.ID)
-	if !ok || l.deadline <= ls.shard.clock && !ls.shard.guard.Loading {
+	if !ok || l.deadline <= ls.clock && !ls.guard.Loading {
 		return shardapi.LeaseNotFound, 0
 	}
 	recorded, _ := ls.parts.Get(c)
@@ -117,10 +117,10 @@ func (ls *leases) adopt(c, replaced shardapi.LeasePart) shardapi.Code {
 		return shardapi.LeaseNotFound
 	case exists && !held.is(c.Number) && !held.is(replaced.Number) && held.serial != unknownSerial:
 		return shardapi.LeaseExists
-	case ls.shard.sparesKeysOf(c.ID):
+	case ls.sparesKeysOf(c.ID):
 		return shardapi.Fenced
 	case !exists:
-		held.date = ls.shard.dateOfGrant()
+		held.date = ls.ordering.dateOfGrant()
 	}
 	ls.set(lease{id: c.ID, serial: c.Number, date: held.date})
 	return shardapi.OK
@@ -129,7 +129,7 @@ func (ls *leases) adopt(c, replaced shardapi.LeasePart) shardapi.Code {
 func (ls *leases) endCopies(copies []shardapi.LeasePart) (ended int64) {
 	for budget := int64(2048); budget > 0 && int(ended) < len(copies); ended++ {
 		c := copies[ended]
-		ls.former.rememberEnded(endedCopy{grantID{c.ID, c.Number}, ls.shard.clock})
+		ls.former.rememberEnded(endedCopy{grantID{c.ID, c.Number}, ls.clock})
 		if held, exists := ls.get(c.ID); exists && (held.is(c.Number) || held.serial == unknownSerial) {
 			budget -= 1 + ls.end(held)
 		}
@@ -161,22 +161,22 @@ func (ls *leases) serialOfCopies(id int64) (serial uint64) {
 }
 
 func (ls *leases) changeSeal(command *shardapi.Command) (code shardapi.Code, number int64) {
-	s, r := ls.shard, codec.NewReader(command.Body)
+	r := codec.NewReader(command.Body)
 	c, number := shardapi.ReadLeasePart(&r), r.Int()
 	earliest := r.Len() == 0 // the first seals had other conditions
 	switch _, owned := ls.own(c.ID); {
 	case r.Err() != nil || c.ID == 0:
 		return shardapi.Malformed, 0
-	case s.guard.frozen() && !s.guard.Loading:
+	case ls.guard.frozen() && !ls.guard.Loading:
 		return shardapi.Fenced, 0
 	case command.Op == shardapi.OpLeaseUnseal:
 		if ls.former.seals[c.ID] == number {
 			ls.unseal(c.ID)
 		}
 		return shardapi.OK, 0
-	case !earliest && s.guard.Advisories.Has(shardapi.CorruptAlarm):
+	case !earliest && ls.guard.Advisories.Has(shardapi.CorruptAlarm):
 		return shardapi.AlarmedCorrupt, 0
-	case slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.rejoins() || earliest && l.away(s.clock) }):
+	case slices.ContainsFunc(ls.ordering.ledgers, func(l ledger) bool { return l.rejoins() || earliest && l.away(ls.clock) }):
 		return shardapi.StripeAway, 0
 	case c.Shard != "":
 		if code := ls.adopt(c, c); code != shardapi.OK {
@@ -195,7 +195,7 @@ func (ls *leases) changeSeal(command *shardapi.Command) (code shardapi.Code, num
 
 // canLiftSeals is false in a stripe, whose seals are its ordering group's.
 func (ls *leases) canLiftSeals() bool {
-	return len(ls.former.seals) > 0 && ls.shard.stripe == nil && !slices.ContainsFunc(ls.shard.ledgers, func(l ledger) bool { return l.rejoins() })
+	return len(ls.former.seals) > 0 && !ls.ofStripe && !slices.ContainsFunc(ls.ordering.ledgers, func(l ledger) bool { return l.rejoins() })
 }
 
 func (ls *leases) unseal(id int64) {
@@ -209,9 +209,9 @@ func (ls *leases) setSeal(id, number int64) {
 	if ls.former.seals[id] = number; number == 0 {
 		delete(ls.former.seals, id)
 	}
-	for i := range ls.shard.ledgers {
-		l := &ls.shard.ledgers[i]
-		if _, neverTold := l.owedLeases[id]; !neverTold || !l.away(ls.shard.clock) { // or else payOwed does
+	for i := range ls.ordering.ledgers {
+		l := &ls.ordering.ledgers[i]
+		if _, neverTold := l.owedLeases[id]; !neverTold || !l.away(ls.clock) { // or else payOwed does
 			l.issueSeal(id, number)
 		}
 	}
@@ -230,7 +230,7 @@ func (ls *leases) meets(id, condition int64) bool {
 }
 
 func (ls *leases) awaitsAudit(holder []byte) bool {
-	return ls.shard.epoch != 0 && !slices.Contains(ls.former.audited, string(holder))
+	return ls.epoch != 0 && !slices.Contains(ls.former.audited, string(holder))
 }
 
 func (ls *leases) lacksAudits(request []byte) bool {
@@ -248,7 +248,7 @@ func (ls *leases) noteAudit(body []byte) shardapi.Code {
 	switch {
 	case r.Err() != nil:
 		return shardapi.Malformed
-	case epoch != ls.shard.epoch:
+	case epoch != ls.epoch:
 		return shardapi.PartsUnlisted
 	case ls.awaitsAudit(holder):
 		ls.former.audited = append(slices.Clip(ls.former.audited), string(holder))

@@ -46,5 +46,5 @@ type frozenStore struct {
 }
 
 func (s *Store) freezeLocked() {
-	s.frozen.Store(&frozenStore{s.position, s.guard.Loading, s.db.Frozen()})
+	s.frozen.Store(&frozenStore{s.position, s.moves.guard.Loading, s.db.Frozen()})
 }

@@ -114,6 +114,6 @@ func TestAnEarlierBuildsRangeDeletesAreNotKept(t *testing.T) {
 	s.do(shardapi.OpReport, shardapi.Report{Unclaimed: true}.Append(nil), shardapi.OK)
 	s.deleteAll()
 	s.settle()
-	same(t, "deletes", len(s.ledgers[0].deletes), 0)
+	same(t, "deletes", len(s.ordering.ledgers[0].deletes), 0)
 	same(t, "the stripe's deletes", len(s.stripes[0].Progress().deletes), 0)
 }

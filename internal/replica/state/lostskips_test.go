@@ -50,7 +50,7 @@ func TestAStripeThatWasBehindSkipsWhatWasSkippedAndNoMore(t *testing.T) {
 			s.excludeFirst()
 			s.orderUnheard()
 			r := st.Progress().Report
-			r.Settled = s.ledgers[0].returnedAt
+			r.Settled = s.ordering.ledgers[0].returnedAt
 			s.do(shardapi.OpReport, r.Append(nil), shardapi.OK)
 			st.commit(putCommand("skipped next", nil, 0))
 			old := st.disk()

@@ -13,6 +13,15 @@ import (
 
 const maxFences = 64
 
+// moves is the part of a store that takes keys in and gives them up, in an import, an export or a split. It alone changes the guard.
+type moves struct {
+	*keys
+	leases       *leases
+	dictionaries *dictionaries
+
+	guard guard
+}
+
 // A guard keeps clients from keys that are moving in or out.
 // Its Fences are replaced and never changed, so a snapshot may share them.
 type guard struct {
@@ -72,33 +81,33 @@ func (g *guard) setFence(f shardapi.Fence) bool {
 	return true
 }
 
-func (s *Store) fence(body []byte) shardapi.Code {
+func (m *moves) fence(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	f, ok := shardapi.ReadFence(&r), false
-	if s.changeFences(func() { ok = r.Err() == nil && s.guard.setFence(f) }); !ok {
+	if m.changeFences(func() { ok = r.Err() == nil && m.guard.setFence(f) }); !ok {
 		return shardapi.Malformed
 	}
 	return shardapi.OK
 }
 
 // beginLoad may be repeated with the same name, also after the load has ended.
-func (s *Store) beginLoad(name string) shardapi.Code {
+func (m *moves) beginLoad(name string) shardapi.Code {
 	switch {
 	case name == "":
 		return shardapi.Malformed
-	case name == s.guard.Load:
-	case s.guard.Loading || s.db.Keys > 0 || s.leases.byID.Len() > 0:
+	case name == m.guard.Load:
+	case m.guard.Loading || m.db.Keys > 0 || m.leases.byID.Len() > 0:
 		return shardapi.NotEmpty
 	default:
-		s.guard.Load, s.guard.Loading = name, true
+		m.guard.Load, m.guard.Loading = name, true
 	}
 	return shardapi.OK
 }
 
 // load writes a batch as one revision of the shard's own, which no client will
 // ever see. So snapshots, replicas' hashes and compaction work as at any time.
-func (s *Store) load(body []byte) shardapi.Code {
-	if !s.guard.Loading {
+func (m *moves) load(body []byte) shardapi.Code {
+	if !m.guard.Loading {
 		return shardapi.Fenced
 	}
 	batch, err := shardapi.ParseLoad(body)
@@ -109,27 +118,27 @@ func (s *Store) load(body []byte) shardapi.Code {
 	if err != nil {
 		return shardapi.Malformed
 	}
-	if code := s.checkLoad(batch.Leases, kvs); code != shardapi.OK {
+	if code := m.checkLoad(batch.Leases, kvs); code != shardapi.OK {
 		return code
 	}
 	for _, loaded := range batch.Leases {
-		l, _ := s.leases.find(loaded.ID) // a lease or a part gets only a new time
-		l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, after(s.clock, loaded.Remaining)
-		s.leases.set(l)
+		l, _ := m.leases.find(loaded.ID) // a lease or a part gets only a new time
+		l.id, l.ttl, l.deadline = loaded.ID, loaded.TTL, after(m.clock, loaded.Remaining)
+		m.leases.set(l)
 	}
 	for i := range kvs {
 		if kv := &kvs[i]; kv.Version > 0 {
-			s.guard.loadedRevision = max(s.guard.loadedRevision, kv.Mod)
-			s.db.Load(kv, s.revision+1)
-		} else if s.db.Latest(kv.Key) != nil {
-			s.db.Write(&etcdwire.KeyValue{Key: kv.Key, Mod: s.revision + 1})
+			m.guard.loadedRevision = max(m.guard.loadedRevision, kv.Mod)
+			m.db.Load(kv, m.revision+1)
+		} else if m.db.Latest(kv.Key) != nil {
+			m.db.Write(&etcdwire.KeyValue{Key: kv.Key, Mod: m.revision + 1})
 		}
 	}
-	s.advance()
+	m.advance()
 	return shardapi.OK
 }
 
-func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue) shardapi.Code {
+func (m *moves) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue) shardapi.Code {
 	exists := map[int64]bool{0: true}
 	for _, l := range leases {
 		if l.ID == 0 || l.TTL < 1 || l.TTL > maxTTL || l.Remaining < 0 {
@@ -142,10 +151,10 @@ func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue
 			kv.Version > 0 && (kv.Create < 1 || kv.Create > kv.Mod || kv.Mod > maxStartRevision) {
 			return shardapi.Malformed
 		}
-		if !s.mayStore(kv.Value, kv.Packed) {
+		if !m.dictionaries.mayStore(kv.Value, kv.Packed) {
 			return shardapi.NoDictionary
 		}
-		if !exists[kv.Lease] && !s.leaseExists(kv.Lease) {
+		if !exists[kv.Lease] && !m.leases.exists(kv.Lease) {
 			return shardapi.LeaseNotFound
 		}
 	}
@@ -155,16 +164,16 @@ func (s *Store) checkLoad(leases []shardapi.LoadedLease, kvs []etcdwire.KeyValue
 // MaxLoadedBytes bounds a loaded key and its value. It is what etcd's manual allows a request to be raised to.
 const MaxLoadedBytes = 10 << 20
 
-func (s *Store) endLoad(body []byte) shardapi.Code {
+func (m *moves) endLoad(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	revision := r.Int()
 	if r.Err() != nil || revision > maxStartRevision {
 		return shardapi.Malformed
 	}
-	if s.guard.Loading {
-		s.leases.dropEndedParts()
-		if s.guard.Loading = false; s.stripe == nil { // a stripe follows its ordering group there
-			s.restartAt(max(revision, s.guard.loadedRevision, s.revision+1))
+	if m.guard.Loading {
+		m.leases.dropEndedParts()
+		if m.guard.Loading = false; !m.ofStripe { // a stripe follows its ordering group there
+			m.restartAt(max(revision, m.guard.loadedRevision, m.revision+1))
 		}
 	}
 	return shardapi.OK

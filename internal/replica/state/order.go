@@ -18,6 +18,17 @@ const awayAfter = 1500 * time.Millisecond
 
 const mostQueuedBytes = 4 * shardapi.PageBytes
 
+// An ordering is the part of a store that gives out a striped shard's revisions. Each revision goes to one stripe's entries
+// or to one change of all stripes, and each stripe's directives are numbered without a gap, so all stripes agree on one order.
+type ordering struct {
+	*keys
+	leases *leases
+	guard  *guard
+
+	ledgers []ledger // by stripe
+	term    uint64   // of the entry that is being applied
+}
+
 // A ledger is what the ordering group knows of one stripe.
 type ledger struct {
 	epoch   uint64
@@ -57,11 +68,11 @@ func NewOrder(stripes int) *Store {
 }
 
 func (s *Store) becomeOrder(ledgers []ledger) {
-	s.ledgers, s.leases.began = ledgers, s.announceLease
+	s.ordering.ledgers, s.leases.began = ledgers, s.ordering.announceLease
 }
 
 // Orders returns the number of stripes that the store orders, which is 0 unless it is an ordering group's.
-func (s *Store) Orders() int { return len(s.ledgers) }
+func (s *Store) Orders() int { return len(s.ordering.ledgers) }
 
 func cloneLedgers(ledgers []ledger) []ledger {
 	ledgers = slices.Clone(ledgers)
@@ -103,7 +114,7 @@ func sizeOfDirectives(list ...shardapi.Directive) (size int) {
 func (s *Store) Backlogged() bool {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return slices.ContainsFunc(s.ledgers, func(l ledger) bool { return sizeOfDirectives(l.queue...) > mostQueuedBytes })
+	return slices.ContainsFunc(s.ordering.ledgers, func(l ledger) bool { return sizeOfDirectives(l.queue...) > mostQueuedBytes })
 }
 
 func (l *ledger) away(now time.Duration) bool {
@@ -123,68 +134,68 @@ func usesKeys(op shardapi.Op) bool {
 	}
 }
 
-func (s *Store) parseReport(body []byte) (shardapi.Report, *ledger) {
+func (o *ordering) parseReport(body []byte) (shardapi.Report, *ledger) {
 	r, err := shardapi.ParseReport(body)
-	if err != nil || r.Stripe < 0 || r.Stripe >= len(s.ledgers) {
+	if err != nil || r.Stripe < 0 || r.Stripe >= len(o.ledgers) {
 		return r, nil
 	}
-	return r, &s.ledgers[r.Stripe]
+	return r, &o.ledgers[r.Stripe]
 }
 
 // takeReport gives the next revisions to the entries that a stripe has committed since its last report.
-func (s *Store) takeReport(body []byte) shardapi.Code {
-	r, l := s.parseReport(body)
+func (o *ordering) takeReport(body []byte) shardapi.Code {
+	r, l := o.parseReport(body)
 	switch {
 	case l == nil:
 		return shardapi.Malformed
 	case r.Epoch > l.epoch:
-		if code := s.takeClaim(l, r); code != shardapi.OK {
+		if code := o.takeClaim(l, r); code != shardapi.OK {
 			return code
 		}
 	case r.Epoch < l.epoch || l.orphaned || r.Done > l.issued:
 		return shardapi.StripeAway
 	}
-	l.heardAt, l.keepsPast, l.dated = s.clock, !r.Unclaimed, !r.Undated
+	l.heardAt, l.keepsPast, l.dated = o.clock, !r.Unclaimed, !r.Undated
 	l.forget(r.Everywhere)
 	for len(l.queue) > 0 && l.queue[0].Number <= r.Logged {
 		l.queue = l.queue[1:]
 	}
-	s.payOwed(l)
-	if r.Compact > max(s.compacted, 0) && r.Compact <= s.revision {
-		s.compactTo(r.Compact)
+	o.payOwed(l)
+	if r.Compact > max(o.compacted, 0) && r.Compact <= o.revision {
+		o.compactTo(r.Compact)
 	}
-	s.orderOrSkip(l, r)
+	o.orderOrSkip(l, r)
 	return shardapi.OK
 }
 
 // order gives revisions to those of a stripe's entries, up to a mark, that have none.
-func (s *Store) order(l *ledger, through shardapi.Mark) {
+func (o *ordering) order(l *ledger, through shardapi.Mark) {
 	if through.Index <= l.ordered.Index {
 		return
 	}
-	l.issue(shardapi.Directive{Kind: shardapi.RunEntries, Revision: s.revision, Compacted: s.compacted, Through: through})
+	l.issue(shardapi.Directive{Kind: shardapi.RunEntries, Revision: o.revision, Compacted: o.compacted, Through: through})
 	if slots := through.Slots - l.ordered.Slots; slots > 0 {
-		s.revision += slots - 1
-		s.advance()
-		l.last = s.revision
+		o.revision += slots - 1
+		o.advance()
+		l.last = o.revision
 	}
 	l.ordered = through
 }
 
-func (s *Store) payOwed(l *ledger) {
+func (o *ordering) payOwed(l *ledger) {
 	for _, id := range l.owedEnds {
-		s.advance()
-		l.issueChange(shardapi.Directive{Kind: shardapi.EndLease, Revision: s.revision, Leases: []shardapi.LeaseTTL{{ID: id}}})
+		o.advance()
+		l.issueChange(shardapi.Directive{Kind: shardapi.EndLease, Revision: o.revision, Leases: []shardapi.LeaseTTL{{ID: id}}})
 	}
 	if len(l.owedLeases) > 0 {
 		added := shardapi.Directive{Kind: shardapi.AddLeases}
 		for _, id := range slices.Sorted(maps.Keys(l.owedLeases)) {
-			owed, _ := s.leases.get(id)
+			owed, _ := o.leases.get(id)
 			added.Leases = append(added.Leases, shardapi.LeaseTTL{ID: id, TTL: l.owedLeases[id], Granted: owed.date})
 		}
 		l.issue(added)
 		for _, owed := range added.Leases {
-			if number := s.leases.former.seals[owed.ID]; number != 0 {
+			if number := o.leases.former.seals[owed.ID]; number != 0 {
 				l.issueSeal(owed.ID, number)
 			}
 		}
@@ -193,20 +204,20 @@ func (s *Store) payOwed(l *ledger) {
 }
 
 // dateOfGrant returns shardapi.LeaseTTL.Granted for a lease that begins now.
-func (s *Store) dateOfGrant() int64 {
-	for i := range s.ledgers {
-		if s.ledgers[i].dated {
-			return s.revision
+func (o *ordering) dateOfGrant() int64 {
+	for i := range o.ledgers {
+		if o.ledgers[i].dated {
+			return o.revision
 		}
 	}
 	return 0
 }
 
-func (s *Store) announceLease(began lease) {
+func (o *ordering) announceLease(began lease) {
 	added := shardapi.Directive{Kind: shardapi.AddLeases, Leases: []shardapi.LeaseTTL{began.told()}}
-	for i := range s.ledgers {
-		switch l := &s.ledgers[i]; {
-		case !l.away(s.clock):
+	for i := range o.ledgers {
+		switch l := &o.ledgers[i]; {
+		case !l.away(o.clock):
 			l.issue(added)
 		case l.owedLeases == nil:
 			l.owedLeases = map[int64]int64{began.id: began.told().TTL}
@@ -217,15 +228,15 @@ func (s *Store) announceLease(began lease) {
 }
 
 // announceLeaseEnd deletes a lease's keys in one revision, except those of a stripe that is away.
-func (s *Store) announceLeaseEnd(id int64) {
-	s.advance()
-	ended := shardapi.Directive{Kind: shardapi.EndLease, Revision: s.revision, Leases: []shardapi.LeaseTTL{{ID: id}}}
-	for i := range s.ledgers {
-		l := &s.ledgers[i]
+func (o *ordering) announceLeaseEnd(id int64) {
+	o.advance()
+	ended := shardapi.Directive{Kind: shardapi.EndLease, Revision: o.revision, Leases: []shardapi.LeaseTTL{{ID: id}}}
+	for i := range o.ledgers {
+		l := &o.ledgers[i]
 		switch _, neverTold := l.owedLeases[id]; {
 		case neverTold:
 			delete(l.owedLeases, id)
-		case l.away(s.clock):
+		case l.away(o.clock):
 			l.owedEnds = append(l.owedEnds, id)
 		default:
 			l.issueChange(ended)
@@ -234,26 +245,26 @@ func (s *Store) announceLeaseEnd(id int64) {
 }
 
 // deleteAcross gives a range delete a revision of its own, in every stripe.
-func (s *Store) deleteAcross(body []byte) shardapi.Code {
+func (o *ordering) deleteAcross(body []byte) shardapi.Code {
 	var request etcdwire.Request
 	switch {
-	case s.ledgers == nil || request.Parse(shardapi.OpDeleteRange, body) != nil:
+	case o.ledgers == nil || request.Parse(shardapi.OpDeleteRange, body) != nil:
 		return shardapi.Malformed
-	case s.guard.refuses(&request):
+	case o.guard.refuses(&request):
 		return shardapi.Fenced
-	case slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.away(s.clock) }):
+	case slices.ContainsFunc(o.ledgers, func(l ledger) bool { return l.away(o.clock) }):
 		return shardapi.StripeAway
 	}
 	keys := etcdwire.KeyRange(bytes.Clone(request.Ops[0].Key), bytes.Clone(request.Ops[0].End))
-	s.advance()
-	deletion := shardapi.Directive{Kind: shardapi.DeleteKeys, Revision: s.revision, Keys: keys}
-	if slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.keepsPast }) {
-		for i := range s.ledgers {
-			deletion.Places = append(deletion.Places, s.ledgers[i].ordered)
+	o.advance()
+	deletion := shardapi.Directive{Kind: shardapi.DeleteKeys, Revision: o.revision, Keys: keys}
+	if slices.ContainsFunc(o.ledgers, func(l ledger) bool { return l.keepsPast }) {
+		for i := range o.ledgers {
+			deletion.Places = append(deletion.Places, o.ledgers[i].ordered)
 		}
 	}
-	for i := range s.ledgers {
-		s.ledgers[i].issueChange(deletion)
+	for i := range o.ledgers {
+		o.ledgers[i].issueChange(deletion)
 	}
 	return shardapi.OK
 }
@@ -261,7 +272,7 @@ func (s *Store) deleteAcross(body []byte) shardapi.Code {
 // appendDirectives answers a Report.
 func (x *execution) appendDirectives(report []byte) shardapi.Code {
 	s := x.store
-	r, l := s.parseReport(report)
+	r, l := s.ordering.parseReport(report)
 	if l == nil {
 		return shardapi.Malformed
 	}
@@ -280,12 +291,12 @@ func (x *execution) appendDirectives(report []byte) shardapi.Code {
 }
 
 func (x *execution) appendFrontier() shardapi.Code {
-	if x.store.ledgers == nil {
+	if x.store.ordering.ledgers == nil {
 		return shardapi.Malformed
 	}
-	f := shardapi.Frontier{Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(x.store.ledgers))}
+	f := shardapi.Frontier{Revision: x.revision, Compacted: max(x.compacted, 0), Kept: x.kept, Last: make([]int64, len(x.store.ordering.ledgers))}
 	for i := range f.Last {
-		f.Last[i] = x.store.ledgers[i].last
+		f.Last[i] = x.store.ordering.ledgers[i].last
 	}
 	x.out = f.Append(x.out)
 	return shardapi.OK

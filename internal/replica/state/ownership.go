@@ -7,24 +7,24 @@ import (
 
 // own records the keys that the shard owns. Once it has some it can only give keys up,
 // so no process with an old cluster file can take a split back.
-func (s *Store) own(body []byte) shardapi.Code {
+func (m *moves) own(body []byte) shardapi.Code {
 	owned, err := shardapi.ParseOwnership(body)
-	if err != nil || s.guard.owned != nil && !s.guard.owned.Includes(owned) {
+	if err != nil || m.guard.owned != nil && !m.guard.owned.Includes(owned) {
 		return shardapi.Malformed
 	}
-	s.guard.owned = &owned
+	m.guard.owned = &owned
 	return shardapi.OK
 }
 
 // discard deletes keys that the shard has given up.
-func (s *Store) discard(body []byte) shardapi.Code {
+func (m *moves) discard(body []byte) shardapi.Code {
 	r := codec.NewReader(body)
 	keys := shardapi.ReadKeyRange(&r)
-	if r.Err() != nil || s.guard.owned == nil || s.guard.owned.Overlaps(keys) {
+	if r.Err() != nil || m.guard.owned == nil || m.guard.owned.Overlaps(keys) {
 		return shardapi.Malformed
 	}
-	if s.db.DeleteRange(keys, s.revision+1) > 0 {
-		s.advance()
+	if m.db.DeleteRange(keys, m.revision+1) > 0 {
+		m.advance()
 	}
 	return shardapi.OK
 }

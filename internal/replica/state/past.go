@@ -94,8 +94,8 @@ type ForgottenDelete struct {
 func (s *Store) ForgottenDeletes() (all []ForgottenDelete) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	for i := range s.ledgers {
-		all = append(all, ForgottenDelete{Revision: s.ledgers[i].forgottenDelete, Epoch: s.ledgers[i].epoch})
+	for i := range s.ordering.ledgers {
+		all = append(all, ForgottenDelete{Revision: s.ordering.ledgers[i].forgottenDelete, Epoch: s.ordering.ledgers[i].epoch})
 	}
 	return all
 }

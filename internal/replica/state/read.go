@@ -149,10 +149,10 @@ func (x *execution) reserve(bytes int64) {
 }
 
 func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
-	if x.store.ledgers != nil && usesKeys(op) {
+	if x.store.ordering.ledgers != nil && usesKeys(op) {
 		return shardapi.AcrossStripes
 	}
-	if x.store.guard.refusesLeaseRead(op, body) {
+	if x.store.moves.guard.refusesLeaseRead(op, body) {
 		return shardapi.Fenced
 	}
 	switch op {
@@ -167,7 +167,7 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpRevision:
 		return shardapi.OK
 	case shardapi.OpMoveState:
-		x.out = x.store.guard.Append(x.out)
+		x.out = x.store.moves.guard.Append(x.out)
 		return shardapi.OK
 	case shardapi.OpRange, shardapi.OpRangeMore, shardapi.OpRangeAhead, shardapi.OpMoveRange:
 		return x.readPage(op, body)
@@ -215,7 +215,7 @@ func (x *execution) readPage(op shardapi.Op, body []byte) shardapi.Code {
 	if x.request.Parse(shardapi.OpRange, body) != nil {
 		return shardapi.Malformed
 	}
-	if op != shardapi.OpMoveRange && x.store.guard.refuses(x.request) {
+	if op != shardapi.OpMoveRange && x.store.moves.guard.refuses(x.request) {
 		return shardapi.Fenced
 	}
 	request := &x.request.Ops[0]

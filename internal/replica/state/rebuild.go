@@ -28,7 +28,7 @@ func NewRebuild(empty *Store) *Rebuild {
 func (b *Rebuild) AddLeases(source *Store, merged map[string]string) error {
 	s := b.store
 	b.revision, s.epoch = max(b.revision, source.revision), max(s.epoch, source.epoch)
-	s.guard.MoveState, s.leases.lastSerial = source.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
+	s.moves.guard.MoveState, s.leases.lastSerial = source.moves.guard.MoveState, max(s.leases.lastSerial, source.leases.lastSerial)
 	s.leases.numbered = append(s.leases.numbered, source.leases.numbered...)
 	for l := range source.leases.byID.Scan {
 		switch l.date = source.leases.sparedThrough(l); {
@@ -61,12 +61,12 @@ func (b *Rebuild) AddKeys(source *Store, revision int64, wanted func(key []byte)
 	}
 	s := b.store
 	for _, d := range source.Dictionaries() {
-		s.holdDictionary(d.Bytes())
+		s.dictionaries.hold(d.Bytes())
 	}
 	x := source.beginRead(nil)
 	defer x.endRead()
 	x.reader.Scan(shardapi.KeyRange{}, mvcc.At(revision), func(v *mvcc.Version) bool {
-		if kv := v.KeyValue(); wanted(kv.Key) && (kv.Lease == 0 || s.leaseExists(kv.Lease)) && s.db.Latest(kv.Key) == nil {
+		if kv := v.KeyValue(); wanted(kv.Key) && (kv.Lease == 0 || s.leases.exists(kv.Lease)) && s.db.Latest(kv.Key) == nil {
 			b.revision = max(b.revision, kv.Mod)
 			s.db.Write(&kv) // out of order, which only history would show
 		}

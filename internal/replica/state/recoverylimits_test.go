@@ -73,7 +73,7 @@ func TestDeletedKeysStayAwayAfterARecovery(t *testing.T) {
 			s.grant(2, 60, shardapi.OK)
 			s.revoke(2)
 			s.settle()
-			s.ledgers[0].leaseChanges.forget(s.ledgers[0].issued, 0)
+			s.ordering.ledgers[0].leaseChanges.forget(s.ordering.ledgers[0].issued, 0)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -270,8 +270,8 @@ func TestARejoiningStripeIsNotToldOfEveryLeaseThatCameAndWent(t *testing.T) {
 	s.settle()
 	s.recoverStripe(st, old)
 	st.commit()
-	if s.report(st); len(s.ledgers[0].queue) > 10 {
-		t.Errorf("it is given %d directives", len(s.ledgers[0].queue))
+	if s.report(st); len(s.ordering.ledgers[0].queue) > 10 {
+		t.Errorf("it is given %d directives", len(s.ordering.ledgers[0].queue))
 	}
 	s.settle()
 	same(t, "the shard", s.contents(), "held[{1 60}]")
@@ -284,7 +284,7 @@ func TestAnEarlierBuildsCommandsDateNoLeaseAndCallNoWitness(t *testing.T) {
 	s.grant(1, 60, shardapi.OK)
 	same(t, "the date", s.leases.told()[0].Granted, int64(0))
 	s.pass(2 * awayAfter)
-	issued := s.ledgers[1].issued
+	issued := s.ordering.ledgers[1].issued
 	s.do(shardapi.OpExclude, shardapi.Exclusion{Unwitnessed: true}.Append(nil), shardapi.StripeAway)
-	same(t, "directives", s.ledgers[1].issued, issued)
+	same(t, "directives", s.ordering.ledgers[1].issued, issued)
 }

@@ -39,57 +39,57 @@ func (s *Store) Claim() shardapi.Report {
 }
 
 // orphanStripes marks every stripe orphaned, when the ordering group itself begins a new epoch.
-func (s *Store) orphanStripes() {
-	for i := range s.ledgers {
-		l := &s.ledgers[i]
+func (o *ordering) orphanStripes() {
+	for i := range o.ledgers {
+		l := &o.ledgers[i]
 		l.orphaned, l.claimed = l.orphaned || l.ordered.Index > 0, nil
 	}
 }
 
-func (s *Store) hasOrphans() bool {
-	return slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned })
+func (o *ordering) hasOrphans() bool {
+	return slices.ContainsFunc(o.ledgers, func(l ledger) bool { return l.orphaned })
 }
 
 // takeClaim deals with a report from a later epoch than the ledger's. If the result is OK, the ledger is in that epoch.
-func (s *Store) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
+func (o *ordering) takeClaim(l *ledger, r shardapi.Report) shardapi.Code {
 	switch {
 	case l.ordered.Index == 0 && !l.orphaned && r.Ran.Index == 0: // it is only being founded
 		l.epoch = r.Epoch
 		return shardapi.OK
 	case r.Unclaimed:
 		*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done}
-		s.restartAt(s.revision + 1<<epochShift)
-		s.resetLeasesOf(l)
+		o.restartAt(o.revision + 1<<epochShift)
+		o.resetLeasesOf(l)
 		return shardapi.OK
 	case l.claimed != nil && l.claimed.Epoch >= r.Epoch:
 		return shardapi.StripeAway
 	case r.Claim == nil:
 		return shardapi.ClaimWanted
 	case l.ordered.Index == 0 && !l.orphaned: // the group's log ends before any stripe's first report
-		for i := range s.ledgers {
-			s.ledgers[i].orphaned = s.ledgers[i].orphaned || s.ledgers[i].ordered.Index == 0
+		for i := range o.ledgers {
+			o.ledgers[i].orphaned = o.ledgers[i].orphaned || o.ledgers[i].ordered.Index == 0
 		}
 	}
 	l.claimed = &r
-	if slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned && l.claimed == nil }) {
+	if slices.ContainsFunc(o.ledgers, func(l ledger) bool { return l.orphaned && l.claimed == nil }) {
 		return shardapi.StripeAway
 	}
-	s.rejoinClaimants(r.Claim.KeepsLeaseTime)
+	o.rejoinClaimants(r.Claim.KeepsLeaseTime)
 	return shardapi.OK
 }
 
 // rejoinClaimants takes stripes back. They may have lost changes that clients have seen, so the whole shard drops its history, which makes clients list again.
-func (s *Store) rejoinClaimants(keepLeaseTime bool) {
+func (o *ordering) rejoinClaimants(keepLeaseTime bool) {
 	var claimants []*ledger
 	var epoch uint64
 	var absences []shardapi.Absence
 	deletes := map[int64]shardapi.Directive{}
-	for i := range s.ledgers {
-		l := &s.ledgers[i]
+	for i := range o.ledgers {
+		l := &o.ledgers[i]
 		if l.witnessed = false; l.claimed != nil { // a witness may have lost what it was told
 			absences = append(absences, l.claimed.Claim.Absences...)
 			claimants, epoch = append(claimants, l), max(epoch, l.claimed.Epoch)
-			s.revision = max(s.revision, l.claimed.Claim.Revision)
+			o.revision = max(o.revision, l.claimed.Claim.Revision)
 			for _, d := range l.claimed.Claim.Deletes {
 				if d.Places != nil { // a repeat is for one stripe
 					deletes[d.Revision] = d
@@ -97,51 +97,51 @@ func (s *Store) rejoinClaimants(keepLeaseTime bool) {
 			}
 		}
 	}
-	now := s.clock
+	now := o.clock
 	if keepLeaseTime {
-		now = s.leaseClock()
+		now = o.leases.now()
 	}
-	if s.leasesWait() {
-		s.leases.renewAll(now, keepLeaseTime)
+	if o.leasesWait() {
+		o.leases.renewAll(now, keepLeaseTime)
 	}
-	s.leases.learn(claimants, dropDeadEnd(claimants), now)
+	o.leases.learn(claimants, dropDeadEnd(claimants), now)
 	for _, l := range claimants {
 		r := l.claimed
 		known, waiting := max(l.last, r.Claim.Revision), unrun(r.Claim.Waiting)
-		s.reissue(l, &waiting)
+		o.reissue(l, &waiting)
 		missed, skips := missedSkip(r, absences)
 		var ruledOut unrun
 		if skips = skips && l.exclusion == (exclusion{}); skips {
 			ruledOut = waiting.cutAfter(missed.after)
 		}
 		for _, revision := range slices.Sorted(maps.Keys(deletes)) {
-			if d := deletes[revision]; revision > known && len(d.Places) == len(s.ledgers) { // only other stripes remember it
+			if d := deletes[revision]; revision > known && len(d.Places) == len(o.ledgers) { // only other stripes remember it
 				if d.Through = d.Places[r.Stripe]; l.exclusion == (exclusion{}) {
-					s.order(l, waiting.takeBefore(&d, r))
+					o.order(l, waiting.takeBefore(&d, r))
 				}
-				s.issueAnew(l, d)
+				o.issueAnew(l, d)
 			}
 		}
 		if skips {
-			s.order(l, waiting.take(missed.after))
+			o.order(l, waiting.take(missed.after))
 			l.skip(ruledOut.take(missed.through))
 		}
 	}
 	// A watch that is current waits for the next revision. To jump further than the epoch would take a later restore's revisions.
-	s.restartAt(max(s.revision+2, int64(min(epoch, maxEpoch))<<epochShift))
-	s.resetLeasesOf(claimants...)
+	o.restartAt(max(o.revision+2, int64(min(epoch, maxEpoch))<<epochShift))
+	o.resetLeasesOf(claimants...)
 }
 
-func (s *Store) issueAnew(l *ledger, change shardapi.Directive) {
-	if s.advance(); l.dated {
+func (o *ordering) issueAnew(l *ledger, change shardapi.Directive) {
+	if o.advance(); l.dated {
 		change.Repeats = new(change.Origin())
 	}
-	change.Revision, change.Places = s.revision, nil
+	change.Revision, change.Places = o.revision, nil
 	l.issueChange(change)
 }
 
-func (s *Store) resetLeasesOf(ledgers ...*ledger) {
-	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: s.revision, Leases: s.leases.told()}
+func (o *ordering) resetLeasesOf(ledgers ...*ledger) {
+	reset := shardapi.Directive{Kind: shardapi.ResetLeases, Revision: o.revision, Leases: o.leases.told()}
 	for _, l := range ledgers {
 		l.issueChange(reset)
 	}
@@ -203,7 +203,7 @@ func (u *unrun) cutAfter(m shardapi.Mark) (later unrun) {
 
 // neededBy returns a test of whether a claimant needs a directive again. Those that follow all its held entries need not
 // tell it of leases, since ResetLeases will. Only the first end of an ID that lives again must still delete what those entries put.
-func (s *Store) neededBy(r *shardapi.Report, shared uint64) func(*shardapi.Directive) bool {
+func (o *ordering) neededBy(r *shardapi.Report, shared uint64) func(*shardapi.Directive) bool {
 	var last shardapi.Mark
 	if n := len(r.Claim.Waiting); n > 0 {
 		last = r.Claim.Waiting[n-1]
@@ -217,7 +217,7 @@ func (s *Store) neededBy(r *shardapi.Report, shared uint64) func(*shardapi.Direc
 			return true
 		case d.Kind == shardapi.EndLease:
 			id := d.Leases[0].ID
-			if ended[id] || hasFollowed(r.Claim, d) || !s.leaseExists(id) {
+			if ended[id] || hasFollowed(r.Claim, d) || !o.leases.exists(id) {
 				return false
 			}
 			ended[id] = true
@@ -296,24 +296,24 @@ func (l *ledger) issueAsBefore(d shardapi.Directive, waiting *unrun) {
 }
 
 // reissue begins a claimant's epoch with the directives that it has yet to follow, in their old order. Those that are not followable get new revisions.
-func (s *Store) reissue(l *ledger, waiting *unrun) {
+func (o *ordering) reissue(l *ledger, waiting *unrun) {
 	old, r, shared := *l, l.claimed, l.shared()
-	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: s.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
+	*l = ledger{epoch: r.Epoch, ordered: r.Ran, issued: r.Done, heardAt: o.clock, keepsPast: true, exclusion: old.outlasting(), tickets: old.tickets}
 	if l.inherit(&old); l.dated {
-		s.beginEra(l)
+		o.beginEra(l)
 	}
 	if old.overtaken() {
 		return
 	}
 	// If only its lost replicas had the next few, those may have added leases that are forgotten.
 	if first := old.leaseChanges.first(); shared+uint64(len(old.queue)) < old.issued && (first == 0 || first > shared+1 || old.lostThrough > shared) {
-		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: s.leases.told()})
+		l.issue(shardapi.Directive{Kind: shardapi.AddLeases, Leases: o.leases.told()})
 	}
 	for _, d := range old.followable(*waiting) {
 		l.issueAsBefore(d, waiting)
 		shared = d.Number
 	}
-	for _, d := range old.remembered(s.neededBy(r, shared)) {
+	for _, d := range old.remembered(o.neededBy(r, shared)) {
 		if d.Number <= shared {
 			continue
 		}
@@ -322,13 +322,13 @@ func (s *Store) reissue(l *ledger, waiting *unrun) {
 			continue
 		}
 		if d.Kind != shardapi.RunEntries && !changesOnlyLeases(d) && !hasFollowed(r.Claim, &d) {
-			s.order(l, waiting.takeBefore(&d, r))
-			s.issueAnew(l, d)
-		} else if s.order(l, waiting.take(d.Through)); changesOnlyLeases(d) {
+			o.order(l, waiting.takeBefore(&d, r))
+			o.issueAnew(l, d)
+		} else if o.order(l, waiting.take(d.Through)); changesOnlyLeases(d) {
 			l.issue(d)
 		}
 	}
-	s.order(l, waiting.take(old.ordered))
+	o.order(l, waiting.take(old.ordered))
 	l.owedEnds, l.owedLeases = old.owedEnds, old.owedLeases
-	s.payOwed(l)
+	o.payOwed(l)
 }

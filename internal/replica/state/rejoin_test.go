@@ -275,7 +275,7 @@ func TestNoLeaseIsCalledUnknownUntilEveryStripeIsHeard(t *testing.T) {
 	if !s.MayLackLease(keepAlive) {
 		t.Error("a keep-alive would be told that its lease has ended")
 	}
-	if s.settle(); s.MayLackLease(keepAlive) || !s.leaseExists(1) {
+	if s.settle(); s.MayLackLease(keepAlive) || !s.leases.exists(1) {
 		t.Error("the lease is not back")
 	}
 }

@@ -17,8 +17,8 @@ import (
 const unknownSerial = math.MaxUint64
 
 // leasesWait reports whether no lease may expire yet. Those in an earlier build's entries did.
-func (s *Store) leasesWait() bool {
-	return slices.ContainsFunc(s.ledgers, func(l ledger) bool { return l.orphaned && l.dated })
+func (o *ordering) leasesWait() bool {
+	return slices.ContainsFunc(o.ledgers, func(l ledger) bool { return l.orphaned && l.dated })
 }
 
 // MayLackLease reports whether a command on leases must wait until an ordering group has heard its stripes. Only a keep-alive of a known lease need not.
@@ -32,7 +32,7 @@ func (s *Store) MayLackLease(c *shardapi.Command) bool {
 	id, _ := leaseIDOf(c)
 	s.mu.RLock()
 	defer s.mu.RUnlock()
-	return s.hasOrphans() && (c.Op != shardapi.OpLeaseKeepAlive || !s.leaseExists(id))
+	return s.ordering.hasOrphans() && (c.Op != shardapi.OpLeaseKeepAlive || !s.leases.exists(id))
 }
 
 // learn brings the group's leases up to what its stripes know. To end a lease deletes keys, so that

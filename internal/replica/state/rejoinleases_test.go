@@ -38,7 +38,7 @@ func eachRecovery(t *testing.T, test func(s *shard, recoverFrom func(disk []byte
 				s.apply(shardapi.Command{Op: shardapi.OpReport, Body: r.Append(nil)})
 				s.restore(s.disk())
 			}
-			same(t, "stripes that have not rejoined", s.hasOrphans(), false)
+			same(t, "stripes that have not rejoined", s.ordering.hasOrphans(), false)
 		}, kind)
 	}
 }

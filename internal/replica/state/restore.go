@@ -159,17 +159,17 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 	case moveStateRecord:
 		return rs.readMoveState(r)
 	case runRecord:
-		s.guard.Run = shardapi.ReadRun(r)
+		s.moves.guard.Run = shardapi.ReadRun(r)
 	case freezeRecord:
-		s.guard.frozenAt = instant()
+		s.moves.guard.frozenAt = instant()
 	case verdictRecord:
 		s.comparison.verdict = shardapi.ReadVerdict(r)
 	case ownershipRecord:
-		return s.own(r.Bytes()) == shardapi.OK
+		return s.moves.own(r.Bytes()) == shardapi.OK
 	case openDictionaryRecord:
-		return s.addDictionary(r.Bytes()) == shardapi.OK
+		return s.dictionaries.add(r.Bytes()) == shardapi.OK
 	case dictionaryRecord:
-		return s.holdDictionary(r.Bytes()) != nil
+		return s.dictionaries.hold(r.Bytes()) != nil
 	case versionRecord, loadedVersionRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return rs.readVersion(r)
 	case endRecord:
@@ -181,7 +181,7 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 }
 
 func (rs *restoration) readMoveState(r *codec.Reader) bool {
-	g := &rs.store.guard
+	g := &rs.store.moves.guard
 	g.loadedRevision = r.Int()
 	saved := shardapi.ReadGates(r)
 	g.Load, g.Loading = saved.Load, saved.Loading
@@ -223,7 +223,7 @@ func (rs *restoration) finish() bool {
 	}
 	s.db.RetiredBytes = s.timeline.retired
 	for id := range s.db.Leases {
-		if _, ok := s.leases.get(id); !ok && !s.guard.sparesAny() {
+		if _, ok := s.leases.get(id); !ok && !s.moves.guard.sparesAny() {
 			return false
 		}
 	}

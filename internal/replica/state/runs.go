@@ -9,9 +9,9 @@ import (
 )
 
 // step makes a write of a move, unless a later run has made one. So the shard's log decides which run is the current one.
-func (s *Store) step(body []byte) (code shardapi.Code) {
+func (m *moves) step(body []byte) (code shardapi.Code) {
 	step, err := shardapi.ParseStep(body)
-	run := &s.guard.Run
+	run := &m.guard.Run
 	switch {
 	case err != nil || step.Lapse < 0:
 		return shardapi.Malformed
@@ -21,17 +21,17 @@ func (s *Store) step(body []byte) (code shardapi.Code) {
 	switch step.Op {
 	case 0:
 	case shardapi.OpFence:
-		code = s.fence(step.Body)
+		code = m.fence(step.Body)
 	case shardapi.OpFreeze:
-		code, step.Op = s.freeze(step.Body), shardapi.OpFence
+		code, step.Op = m.freeze(step.Body), shardapi.OpFence
 	case shardapi.OpBeginLoad:
-		code = s.beginLoad(string(step.Body))
+		code = m.beginLoad(string(step.Body))
 	case shardapi.OpLoad:
-		code = s.load(step.Body)
+		code = m.load(step.Body)
 	case shardapi.OpEndLoad:
-		code = s.endLoad(step.Body)
+		code = m.endLoad(step.Body)
 	case shardapi.OpLeap:
-		code = s.leap(step.Body)
+		code = m.leap(step.Body)
 	default:
 		code = shardapi.Malformed
 	}
@@ -41,7 +41,7 @@ func (s *Store) step(body []byte) (code shardapi.Code) {
 	if run.Number = step.Run; step.Outcome != "" {
 		run.Outcome = step.Outcome
 	}
-	switch lapsesAt := s.clock + min(step.Lapse, math.MaxInt64-s.clock); {
+	switch lapsesAt := m.clock + min(step.Lapse, math.MaxInt64-m.clock); {
 	case step.Op == shardapi.OpFence && step.Lapse == 0:
 		run.LapsesAt = 0
 	case step.Op == shardapi.OpFence:
@@ -61,41 +61,41 @@ func (g *guard) lapse(now time.Duration) {
 }
 
 // freeze sets a fence. One around all keys refuses keep-alives, so the time for which it stands is not counted against leases.
-func (s *Store) freeze(body []byte) shardapi.Code {
-	code := s.fence(body)
-	if s.guard.frozen() && s.guard.frozenAt == 0 {
-		s.guard.frozenAt = max(s.clock, 1)
+func (m *moves) freeze(body []byte) shardapi.Code {
+	code := m.fence(body)
+	if m.guard.frozen() && m.guard.frozenAt == 0 {
+		m.guard.frozenAt = max(m.clock, 1)
 	}
 	return code
 }
 
-// leaseClock returns the time from which a TTL counts. It stands still in a freeze, since thaw adds all of that.
-func (s *Store) leaseClock() time.Duration { return cmp.Or(s.guard.frozenAt, s.clock) }
+// now returns the time from which a TTL counts. It stands still in a freeze, since thaw adds all of that.
+func (ls *leases) now() time.Duration { return cmp.Or(ls.guard.frozenAt, ls.clock) }
 
 // thaw gives each lease the time that it had left when a freeze began, if that has now ended.
-func (s *Store) thaw() {
-	began := s.guard.frozenAt
-	if began == 0 || s.guard.frozen() {
+func (m *moves) thaw() {
+	began := m.guard.frozenAt
+	if began == 0 || m.guard.frozen() {
 		return
 	}
-	s.guard.frozenAt = 0
-	for l := range s.leases.byID.Copy().Scan {
+	m.guard.frozenAt = 0
+	for l := range m.leases.byID.Copy().Scan {
 		if l.deadline > began {
-			l.deadline += min(max(s.clock-began, 0), math.MaxInt64-l.deadline)
-			s.leases.set(l)
+			l.deadline += min(max(m.clock-began, 0), math.MaxInt64-l.deadline)
+			m.leases.set(l)
 		}
 	}
 }
 
 const maxLeapGap = 1 << 40
 
-func (s *Store) leap(body []byte) shardapi.Code {
+func (m *moves) leap(body []byte) shardapi.Code {
 	l, err := shardapi.ParseLeap(body)
 	if err != nil || l.Epoch > maxEpoch || l.Past > maxStartRevision || l.Gap < 1 || l.Gap > maxLeapGap {
 		return shardapi.Malformed
 	}
-	if s.stripe == nil { // a stripe follows its ordering group there
-		s.restartAt(max(int64(l.Epoch)<<epochShift, max(l.Past, s.revision)+l.Gap))
+	if !m.ofStripe { // a stripe follows its ordering group there
+		m.restartAt(max(int64(l.Epoch)<<epochShift, max(l.Past, m.revision)+l.Gap))
 	}
 	return shardapi.OK
 }

@@ -104,9 +104,9 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	at := s.position
 	at.heldFrom = revision
 	return &Snapshot{
-		store: s, guard: s.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
+		store: s, guard: s.moves.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		leases: s.leases.clone(), striping: s.copyStriping(),
-		open: s.open, dictionaries: s.Dictionaries(), verdict: s.comparison.verdict,
+		open: s.dictionaries.open, dictionaries: s.Dictionaries(), verdict: s.comparison.verdict,
 	}
 }
 

@@ -21,37 +21,37 @@ func (g *guard) spares(key []byte) bool {
 }
 
 // sparesKeysOf reports whether a lease has ended and left keys. A new one with its ID is dated, so as not to take them for its own.
-func (s *Store) sparesKeysOf(id int64) bool {
-	return s.guard.sparesAny() && s.db.HasKeys(id) && !s.leaseExists(id)
+func (ls *leases) sparesKeysOf(id int64) bool {
+	return ls.guard.sparesAny() && ls.db.HasKeys(id) && !ls.exists(id)
 }
 
-// deleteLeased deletes in one revision the keys of a lease that has ended, and returns their number.
-func (s *Store) deleteLeased(id int64) (deleted int64) {
-	if s.guard.sparesAny() {
-		deleted = s.db.DeleteLeasedBut(id, s.revision+1, s.guard.spares)
+// deleteKeysOf deletes in one revision the keys of a lease that has ended, and returns their number.
+func (ls *leases) deleteKeysOf(id int64) (deleted int64) {
+	if ls.guard.sparesAny() {
+		deleted = ls.db.DeleteLeasedBut(id, ls.revision+1, ls.guard.spares)
 	} else {
-		deleted = s.db.DeleteLeased(id, s.revision+1)
+		deleted = ls.db.DeleteLeased(id, ls.revision+1)
 	}
 	if deleted > 0 {
-		s.advance()
+		ls.advance()
 	}
 	return deleted
 }
 
 // changeFences runs change. If that lifts a fence, it ends any freeze, and deletes the keys that no fence spares any longer.
-func (s *Store) changeFences(change func()) {
-	before := s.guard.Fences
-	if change(); len(s.guard.Fences) >= len(before) {
+func (m *moves) changeFences(change func()) {
+	before := m.guard.Fences
+	if change(); len(m.guard.Fences) >= len(before) {
 		return
 	}
-	s.thaw()
-	for _, id := range slices.Sorted(s.db.Leases) {
-		if l, ok := s.leases.get(id); !ok {
-			s.deleteLeased(id)
-		} else if spared := s.leases.sparedThrough(l); spared != 0 {
-			stays := func(key []byte) bool { return s.guard.spares(key) || s.db.Latest(key).Mod > spared }
-			if s.db.DeleteLeasedBut(id, s.revision+1, stays) > 0 {
-				s.advance()
+	m.thaw()
+	for _, id := range slices.Sorted(m.db.Leases) {
+		if l, ok := m.leases.get(id); !ok {
+			m.leases.deleteKeysOf(id)
+		} else if spared := m.leases.sparedThrough(l); spared != 0 {
+			stays := func(key []byte) bool { return m.guard.spares(key) || m.db.Latest(key).Mod > spared }
+			if m.db.DeleteLeasedBut(id, m.revision+1, stays) > 0 {
+				m.advance()
 			}
 		}
 	}
@@ -59,7 +59,7 @@ func (s *Store) changeFences(change func()) {
 
 // sparedThrough returns the revision up to which keys that name a lease are those that an earlier one has left, or 0.
 func (ls *leases) sparedThrough(l lease) int64 {
-	if ls.shard.ledgers != nil || ls.shard.stripe != nil { // no split takes keys from stripes, which date all leases
+	if ls.ordering.ledgers != nil || ls.ofStripe { // no split takes keys from stripes, which date all leases
 		return 0
 	}
 	return l.date
@@ -67,8 +67,8 @@ func (ls *leases) sparedThrough(l lease) int64 {
 
 // dateOf returns the date of a lease that begins now.
 func (ls *leases) dateOf(id int64) int64 {
-	if ls.shard.sparesKeysOf(id) {
-		return ls.shard.revision
+	if ls.sparesKeysOf(id) {
+		return ls.revision
 	}
-	return ls.shard.dateOfGrant()
+	return ls.ordering.dateOfGrant()
 }

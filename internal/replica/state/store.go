@@ -53,29 +53,24 @@ type Stats struct {
 	Dictionary      packing.ID        // the one that values should be packed with, or 0
 }
 
-// A Store is the state of one shard. It holds memory that only Close frees.
+// A Store is the state of one shard. It has the locks, and hands each command to the part that runs it.
+// A part takes no lock, and reaches only the parts that New gives it. A Store holds memory that only Close frees.
 type Store struct {
 	mu     sync.RWMutex // guards the fields down to the next blank line
 	closed bool
-	position
-	db         *mvcc.DB
-	timeline   timeline
-	leases     leases
-	sessions   sessions
-	guard      guard
-	digests    digests
-	comparison comparison
-	open       packing.Set // the dictionaries that writes may use; replaced and never changed
-	stripe     *stripe     // nil unless the store is a stripe's
-	term       uint64      // of the entry that is being applied
-	ledgers    []ledger    // nil unless it is an ordering group's
+	keys
+	leases       leases
+	sessions     sessions
+	moves        moves
+	comparison   comparison
+	dictionaries dictionaries
+	ordering     ordering // has no ledgers unless the store is an ordering group's
+	stripe       *stripe  // nil unless it is a stripe's
 	// memorySettled is the clock at the last db.Settle. It differs between replicas.
 	memorySettled time.Duration
 
 	history sync.RWMutex // is held, with mu, to free or move what db holds, and to set closed
 	frozen  atomic.Pointer[frozenStore]
-
-	dictionaries atomic.Pointer[packing.Set] // all that are held; only the writer replaces it
 
 	writer  writer
 	pins    pins
@@ -85,31 +80,19 @@ type Store struct {
 	behind  atomic.Bool
 }
 
-// A position is how far a store has come.
-type position struct {
-	version  version.Number // by which entries run
-	epoch    uint64
-	clock    time.Duration
-	revision int64
-	// Reads below compacted fail. History is kept from an earlier revision for a
-	// few seconds more, for lists, watches and duplicates that were under way. Both are -1 at first.
-	compacted, kept int64
-
-	// These differ between replicas: see lean.go.
-	heldFrom  int64 // the store was restored without the history before this revision
-	pastReads uint64
-}
-
 // New returns an empty store at revision 1.
 func New() *Store {
-	s := &Store{position: position{version: version.First, revision: 1, compacted: -1, kept: -1, heldFrom: -1}}
-	s.leases = newLeases(s)
+	s := &Store{keys: keys{position: position{version: version.First, revision: 1, compacted: -1, kept: -1, heldFrom: -1}}}
+	s.leases = newLeases(&s.keys, &s.moves.guard, &s.ordering)
+	s.moves = moves{keys: &s.keys, leases: &s.leases, dictionaries: &s.dictionaries}
+	s.ordering = ordering{keys: &s.keys, leases: &s.leases, guard: &s.moves.guard}
 	s.tenants.init()
-	s.dictionaries.Store(new(packing.Set))
 	s.db = mvcc.New(func(old, now *mvcc.Version) {
 		s.tenants.note(old, now)
 		s.digests.note(old, now)
 	})
+	s.dictionaries.db = s.db
+	s.dictionaries.held.Store(new(packing.Set))
 	s.freezeLocked()
 	s.publish(s.statsLocked())
 	return s
@@ -147,7 +130,7 @@ func (s *Store) statsLocked() *Stats {
 		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),
-		Owned: s.guard.owned, MoveState: s.guard.MoveState, Dictionary: s.newestDictionary(),
+		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),
 		Version: s.version, Checkpoint: s.comparison.checkpoint.name, Dispute: s.comparison.dispute(s.epoch),
 	}
 }

@@ -231,10 +231,10 @@ func TestOnlyARecoverysEpochRenewsLeases(t *testing.T) {
 		s.pass(50 * time.Second)
 		s.do(shardapi.OpNewEpoch, c.body, shardapi.OK)
 		s.pass(59 * time.Second)
-		same(t, name, s.leaseExists(1), c.lives)
+		same(t, name, s.leases.exists(1), c.lives)
 		s.do(shardapi.OpNewEpoch, c.body, shardapi.OK) // which has begun already
 		s.pass(time.Second)
-		same(t, "after its whole TTL", s.leaseExists(1), false)
+		same(t, "after its whole TTL", s.leases.exists(1), false)
 	}
 }
 

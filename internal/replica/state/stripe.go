@@ -2,7 +2,6 @@ package state
 
 import (
 	"fmt"
-	"math"
 	"slices"
 	"sync/atomic"
 
@@ -28,10 +27,24 @@ const claimedDeleteBytes = shardapi.PageBytes * 7 / 8
 
 // A stripe is the part of a Store that only a stripe has. It is the writer's, apart from progress.
 type stripe struct {
+	*keys
+	leases *leases
+	store  runner
+
 	stripeRecords
 	hindsight
 	backlog
 	progress atomic.Pointer[Progress]
+}
+
+// A runner is the store as a stripe needs it. A stripe's methods run without the lock, and change keys and leases only through these.
+type runner interface {
+	Apply(entry []byte, answer func(i int, r shardapi.Reply)) error
+	change(do func()) error
+}
+
+func (s *Store) becomeStripe(records stripeRecords) {
+	s.ofStripe, s.stripe = true, &stripe{keys: &s.keys, leases: &s.leases, store: s, stripeRecords: records}
 }
 
 // stripeRecords is what a snapshot holds of a stripe. Its lists are only appended to and cut at the front, so they may be shared.
@@ -88,8 +101,8 @@ type Answerer func(index uint64) (answer func(i int, r shardapi.Reply), finish f
 // NewStripe returns the empty store of a stripe.
 func NewStripe(number int) *Store {
 	s := New()
-	s.stripe = &stripe{stripeRecords: stripeRecords{number: number}}
-	s.publishProgress()
+	s.becomeStripe(stripeRecords{number: number})
+	s.stripe.publishProgress()
 	return s
 }
 
@@ -101,12 +114,11 @@ func (s *Store) Progress() *Progress {
 	return s.stripe.progress.Load()
 }
 
-func (s *Store) publishProgress() {
-	st := s.stripe
+func (st *stripe) publishProgress() {
 	old := st.progress.Swap(&Progress{
-		Report:      shardapi.Report{Stripe: st.number, Epoch: s.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, BeforeSkip: st.beforeSkip},
-		AwaitsOrder: s.epoch > 0 && st.done == st.epochBegan,
-		Outdated:    make(chan struct{}), revision: s.revision, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
+		Report:      shardapi.Report{Stripe: st.number, Epoch: st.epoch, Held: st.held, Ran: st.ran, Done: st.done, Logged: st.logged, BeforeSkip: st.beforeSkip},
+		AwaitsOrder: st.epoch > 0 && st.done == st.epochBegan,
+		Outdated:    make(chan struct{}), revision: st.revision, hindsight: st.hindsight, backlog: st.backlog, stripeRecords: st.stripeRecords,
 	})
 	if old != nil {
 		close(old.Outdated)
@@ -140,8 +152,8 @@ func (s *Store) Hold(index, term uint64, entry []byte, answerer Answerer) error 
 	if index <= st.held.Index {
 		return nil
 	}
-	defer s.publishProgress()
-	if err := s.follow(directives, answerer); err != nil {
+	defer s.stripe.publishProgress()
+	if err := s.stripe.follow(directives, answerer); err != nil {
 		return err
 	}
 	if n := len(directives); n > 0 && directives[n-1].Number > st.logged {
@@ -218,15 +230,14 @@ func (s *Store) Learn(d shardapi.Directives, answerer Answerer) error {
 	if d.Epoch != s.epoch {
 		return nil
 	}
-	defer s.publishProgress()
-	if err := s.follow(d.List, answerer); err != nil || s.stripe.done < d.Issued {
+	defer s.stripe.publishProgress()
+	if err := s.stripe.follow(d.List, answerer); err != nil || s.stripe.done < d.Issued {
 		return err
 	}
-	return s.reach(d.Revision, d.Compacted)
+	return s.stripe.reach(d.Revision, d.Compacted)
 }
 
-func (s *Store) follow(directives []shardapi.Directive, answerer Answerer) error {
-	st := s.stripe
+func (st *stripe) follow(directives []shardapi.Directive, answerer Answerer) error {
 	for _, d := range directives {
 		if d.Number <= st.done {
 			continue
@@ -234,7 +245,7 @@ func (s *Store) follow(directives []shardapi.Directive, answerer Answerer) error
 		if d.Number > st.done+1 || d.Through.Index > st.held.Index {
 			return nil // the log will bring what is missing
 		}
-		if err := s.obey(&d, answerer); err != nil {
+		if err := st.obey(&d, answerer); err != nil {
 			return err
 		}
 		st.done, st.unlogged = d.Number, append(st.unlogged, d)
@@ -243,63 +254,62 @@ func (s *Store) follow(directives []shardapi.Directive, answerer Answerer) error
 	return nil
 }
 
-func (s *Store) obey(d *shardapi.Directive, answerer Answerer) error {
+func (st *stripe) obey(d *shardapi.Directive, answerer Answerer) error {
 	switch {
 	case d.Kind == shardapi.AddLeases:
-		return s.change(func() { s.addLeases(d.Leases) })
+		return st.store.change(func() { st.leases.addTold(d.Leases) })
 	case d.Kind == shardapi.SealLease:
-		return s.change(func() { s.leases.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
+		return st.store.change(func() { st.leases.setSeal(d.Leases[0].ID, d.Leases[0].TTL) })
 	case d.Kind == shardapi.SkipEntries:
-		return s.skipHeld(d, answerer)
+		return st.skipHeld(d, answerer)
 	case d.Kind == shardapi.Witness:
-		s.stripe.witness(d)
+		st.witness(d)
 		return nil
 	case d.Kind == shardapi.BeginEra:
-		s.enterEra(*d.Era)
+		st.enterEra(*d.Era)
 		return nil
-	case d.Revision < s.revision || d.Revision == s.revision && d.Kind != shardapi.RunEntries:
-		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, s.revision)
+	case d.Revision < st.revision || d.Revision == st.revision && d.Kind != shardapi.RunEntries:
+		return fmt.Errorf("%w: directive %d is for revision %d, and the stripe is at %d", ErrCorrupt, d.Number, d.Revision, st.revision)
 	case d.Kind == shardapi.RunEntries:
-		return s.runHeld(d, answerer)
+		return st.runHeld(d, answerer)
 	}
-	s.stripe.noteChange(d)
-	return s.change(func() {
+	st.noteChange(d)
+	return st.store.change(func() {
 		switch d.Kind {
 		case shardapi.DeleteKeys:
-			s.db.DeleteRange(d.Keys, d.Revision)
+			st.db.DeleteRange(d.Keys, d.Revision)
 			if d.Places != nil || d.Repeats != nil {
-				s.stripe.ForgottenDelete = max(s.stripe.ForgottenDelete, s.stripe.deletes.add(d, claimedDeleteBytes))
-				s.stripe.noteDelete(*d)
+				st.ForgottenDelete = max(st.ForgottenDelete, st.deletes.add(d, claimedDeleteBytes))
+				st.noteDelete(*d)
 			}
 		case shardapi.EndLease:
-			s.dropLease(d.Leases[0].ID, d.Revision)
+			st.leases.dropAt(d.Leases[0].ID, d.Revision)
 		default:
-			s.resetLeases(d.Leases, d.Revision)
+			st.leases.resetTo(d.Leases, d.Revision)
 		}
-		s.revision = d.Revision - 1
-		s.advance()
+		st.revision = d.Revision - 1
+		st.advance()
 	})
 }
 
 // runHeld gives each entry as many revisions as it has slots. Those that it does not use are skipped.
-func (s *Store) runHeld(d *shardapi.Directive, answerer Answerer) error {
-	st := s.stripe
-	if err := s.reach(d.Revision, d.Compacted); err != nil {
+func (st *stripe) runHeld(d *shardapi.Directive, answerer Answerer) error {
+	if err := st.reach(d.Revision, d.Compacted); err != nil {
 		return err
 	}
 	err := st.takeHeld(d, func(next heldEntry) error {
-		end := s.revision + next.mark.Slots - st.ran.Slots
+		end := st.revision + next.mark.Slots - st.ran.Slots
 		answer, finish := answerer(next.mark.Index)
-		err := s.Apply(next.entry, answer)
+		err := st.store.Apply(next.entry, answer)
 		if finish(); err != nil {
 			return err
 		}
-		if s.revision > end {
+		if st.revision > end {
 			return fmt.Errorf("%w: entry %d took more revisions than it was given", ErrCorrupt, next.mark.Index)
 		}
-		return s.reach(end, d.Compacted)
+		return st.reach(end, d.Compacted)
 	})
-	st.informed = s.revision
+	st.informed = st.revision
 	return err
 }
 
@@ -323,53 +333,14 @@ func (st *stripe) takeHeld(d *shardapi.Directive, use func(heldEntry) error) err
 }
 
 // reach passes over revisions in which this stripe has no change, and follows the shard's compaction.
-func (s *Store) reach(revision, compacted int64) error {
-	if revision <= s.revision && compacted <= s.compacted {
+func (st *stripe) reach(revision, compacted int64) error {
+	if revision <= st.revision && compacted <= st.compacted {
 		return nil
 	}
-	return s.change(func() {
-		s.revision = max(s.revision, revision)
-		if compacted > s.compacted {
-			s.compactTo(compacted)
+	return st.store.change(func() {
+		st.revision = max(st.revision, revision)
+		if compacted > st.compacted {
+			st.compactTo(compacted)
 		}
 	})
-}
-
-// addLeases adds TTL leases without deadlines, since the ordering group decides when they end.
-// One that is here already keeps its date, by which resetLeases finds the keys of an earlier grant.
-func (s *Store) addLeases(leases []shardapi.LeaseTTL) {
-	for _, l := range leases {
-		if held, ok := s.leases.get(l.ID); ok {
-			l.Granted = held.date
-		}
-		s.setLease(l)
-	}
-}
-
-func (s *Store) setLease(l shardapi.LeaseTTL) {
-	s.leases.set(lease{id: l.ID, ttl: l.TTL, deadline: math.MaxInt64, date: l.Granted})
-}
-
-func (s *Store) dropLease(id, revision int64) {
-	s.leases.remove(id)
-	s.db.DeleteLeased(id, revision)
-}
-
-func (s *Store) resetLeases(leases []shardapi.LeaseTTL, revision int64) {
-	clear(s.leases.former.seals)
-	exists := make(map[int64]bool, len(leases))
-	for _, l := range leases {
-		exists[l.ID] = true
-	}
-	for _, l := range s.leases.byID.Items() {
-		if !exists[l.id] {
-			s.dropLease(l.id, revision)
-		}
-	}
-	for _, l := range leases {
-		if held, ok := s.leases.get(l.ID); ok && held.date < l.Granted {
-			s.db.DeleteLeasedBut(l.ID, revision, func(key []byte) bool { return s.db.Latest(key).Mod > l.Granted })
-		}
-		s.setLease(l)
-	}
 }

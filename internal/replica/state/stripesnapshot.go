@@ -46,7 +46,7 @@ type striping struct {
 }
 
 func (s *Store) copyStriping() striping {
-	p := striping{ledgers: cloneLedgers(s.ledgers)}
+	p := striping{ledgers: cloneLedgers(s.ordering.ledgers)}
 	if s.stripe != nil {
 		p.stripe = new(s.stripe.stripeRecords)
 	}
@@ -137,10 +137,10 @@ func (l *ledger) write(out *blockWriter) {
 
 func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 	switch st := s.stripe; {
-	case kind == stripeRecord && st == nil && s.ledgers == nil:
-		s.stripe = &stripe{stripeRecords: stripeRecords{
+	case kind == stripeRecord && st == nil && s.ordering.ledgers == nil:
+		s.becomeStripe(stripeRecords{
 			number: int(r.Int()), done: r.Uint(), logged: r.Uint(), epochBegan: r.Uint(), held: shardapi.ReadMark(r), ran: shardapi.ReadMark(r),
-		}}
+		})
 	case kind == heldEntryRecord && st != nil:
 		st.keep(heldEntry{shardapi.ReadMark(r), bytes.Clone(r.Bytes())})
 	case kind == directiveRecord && st != nil:
@@ -158,11 +158,11 @@ func (s *Store) readStripingRecord(kind byte, r *codec.Reader) bool {
 	case kind == epochEndRecord && st != nil:
 		st.epochs = append(st.epochs, shardapi.ReadEpochEnd(r))
 	case kind == ledgerRecord && st == nil:
-		s.ledgers = append(s.ledgers, ledger{
+		s.ordering.ledgers = append(s.ordering.ledgers, ledger{
 			epoch: r.Uint(), last: r.Int(), heardAt: time.Duration(r.Int()), orphaned: r.Int() != 0, issued: r.Uint(), ordered: shardapi.ReadMark(r),
 		})
 	default:
-		return s.ledgers != nil && s.ledgers[len(s.ledgers)-1].readRecord(kind, r)
+		return s.ordering.ledgers != nil && s.ordering.ledgers[len(s.ordering.ledgers)-1].readRecord(kind, r)
 	}
 	return true
 }
@@ -213,8 +213,8 @@ func (p *past) read(r *codec.Reader) bool {
 
 // finishStriping reports whether the records agree with each other.
 func (s *Store) finishStriping() bool {
-	if s.ledgers != nil {
-		s.becomeOrder(s.ledgers)
+	if s.ordering.ledgers != nil {
+		s.becomeOrder(s.ordering.ledgers)
 	}
 	st := s.stripe
 	if st == nil {
@@ -227,6 +227,6 @@ func (s *Store) finishStriping() bool {
 			st.Witnessed = d.Number
 		}
 	}
-	s.publishProgress()
+	s.stripe.publishProgress()
 	return st.logged <= st.done && st.done-st.logged == uint64(len(st.unlogged))
 }
