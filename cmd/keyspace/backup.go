@@ -1,10 +1,12 @@
 package main
 
 import (
+	"errors"
+	"strings"
+
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/commands/backup"
-	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
@@ -36,10 +38,26 @@ func verifyCommand() *cobra.Command {
 	}
 }
 
-// addRestoreFlag adds --restore, which calls use with what founds a replica, and the backup's directory.
-func addRestoreFlag(cmd *cobra.Command, use func(found host.Founder, dir string)) {
-	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(dir string) error {
-		use(backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr()), dir)
+// addRestoreFlags adds --restore and --restore-empty. Once the first is given, each calls use with the backup's directory and the shards to start empty.
+func addRestoreFlags(cmd *cobra.Command, use func(dir string, empty []string)) {
+	var dir string
+	var empty []string
+	cmd.Flags().Func("restore", "found the cluster from the backup in this `directory`: only at its first start", func(value string) error {
+		dir = value
+		use(dir, empty)
 		return checkLocalPath(dir)
 	})
+	cmd.Flags().Func("restore-empty", "with --restore, start these `shards`, which the backup lacks, with no keys", func(names string) error {
+		if empty = append(empty, strings.Split(names, ",")...); dir != "" {
+			use(dir, empty)
+		}
+		return nil
+	})
+	run := cmd.RunE
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if len(empty) > 0 && dir == "" {
+			return errors.New("--restore-empty needs --restore")
+		}
+		return run(cmd, args)
+	}
 }

@@ -53,9 +53,9 @@ func hostCommand() *cobra.Command {
 	flags.StringVar(&probes, "probes", "", "a loopback `ADDRESS` at which to answer /livez and /readyz with no certificate")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead or frozen process alone")
 	cobra.CheckErr(cmd.MarkFlagRequired("config"))
-	addRestoreFlag(cmd, func(found host.Founder, dir string) {
-		o.Found, o.Layout, o.Removals = found, backup.Layout(dir), backup.Removals(dir)
-		o.Rejoin = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr())
+	addRestoreFlags(cmd, func(dir string, empty []string) {
+		o.Found, o.Layout, o.Removals = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...), backup.Layout(dir), backup.Removals(dir)
+		o.Rejoin = backup.Rejoiner(cmd.Context(), dir, cmd.ErrOrStderr(), empty...)
 	})
 	return cmd
 }

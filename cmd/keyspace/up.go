@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/backup"
 	"example.com/keyspace.git/internal/commands/statustable"
 	"example.com/keyspace.git/internal/host"
 )
@@ -45,6 +46,8 @@ func upCommand() *cobra.Command {
 	flags.StringVar(&o.Config, "config", "", "a cluster file (default: the layout that the directory last ran with, or five standard shards)")
 	flags.BoolVar(&o.NoRestart, "no-restart", false, "leave a dead or frozen process alone")
 	flags.DurationVar(&o.WatchProgressInterval, "watch-progress-interval", 0, "how often watches that ask for progress get it (default 5s)")
-	addRestoreFlag(cmd, func(found host.Founder, _ string) { o.Found = found })
+	addRestoreFlags(cmd, func(dir string, empty []string) {
+		o.Found = backup.Founder(cmd.Context(), dir, cmd.ErrOrStderr(), empty...)
+	})
 	return cmd
 }

@@ -41,6 +41,7 @@ type Manifest struct {
 	Format int       `json:"format"`
 	Taken  time.Time `json:"taken"`
 	Shards []Shard   `json:"shards"`
+	Gaps   []Gap     `json:"gaps,omitempty"`
 	// Removals has the machines whose certificates the cluster shut out.
 	Removals adminapi.Removals `json:"removals,omitempty"`
 	// EndedLeases is only in earlier releases' backups.

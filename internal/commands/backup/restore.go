@@ -40,7 +40,7 @@ func Verify(ctx context.Context, dir string, progress io.Writer) error {
 		}
 		shard.report(progress, "verified", began)
 	}
-	return nil
+	return manifest.checkWhole(dir)
 }
 
 func (s Shard) load(r io.Reader) error {
@@ -82,16 +82,17 @@ const clockSlack = time.Minute
 // Founder returns a function that founds a replica from the backup in dir. Before
 // the shard serves, its revision jumps past any that the old cluster can have
 // issued and its history is compacted, so that every client lists afresh.
-func Founder(ctx context.Context, dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
-	return founder(ctx, dir, progress, false)
+// empty must name the shards that the backup lacks.
+func Founder(ctx context.Context, dir string, progress io.Writer, empty ...string) func(cluster *topology.Cluster, id, dataDir string) error {
+	return founder(ctx, dir, progress, empty, false)
 }
 
 // Rejoiner is Founder for a machine whose cluster runs on. That may have split other shards since the backup.
-func Rejoiner(ctx context.Context, dir string, progress io.Writer) func(cluster *topology.Cluster, id, dataDir string) error {
-	return founder(ctx, dir, progress, true)
+func Rejoiner(ctx context.Context, dir string, progress io.Writer, empty ...string) func(cluster *topology.Cluster, id, dataDir string) error {
+	return founder(ctx, dir, progress, empty, true)
 }
 
-func founder(ctx context.Context, dir string, progress io.Writer, rejoins bool) func(cluster *topology.Cluster, id, dataDir string) error {
+func founder(ctx context.Context, dir string, progress io.Writer, empty []string, rejoins bool) func(cluster *topology.Cluster, id, dataDir string) error {
 	var first uint64 // the same for all of the machine's replicas
 	return func(cluster *topology.Cluster, id, dataDir string) error {
 		if err := ctx.Err(); err != nil {
@@ -101,7 +102,7 @@ func founder(ctx context.Context, dir string, progress io.Writer, rejoins bool) 
 		if err != nil {
 			return err
 		}
-		if err := checkProtection(dir, cluster); err != nil {
+		if err := cmp.Or(manifest.acceptGaps(dir, empty), checkProtection(dir, cluster)); err != nil {
 			return err
 		}
 		if now := time.Now(); manifest.Taken.Sub(now) > clockSlack {
@@ -135,13 +136,21 @@ func founder(ctx context.Context, dir string, progress io.Writer, rejoins bool) 
 			parts = manifest.Shards[manifest.find(group.Name):][:1]
 			write = func(w io.Writer) error { return parts[0].copyTimed(dir, ended, w) }
 		}
+		lacked := slices.Contains(empty, group.Served().Name)
+		if lacked {
+			write = func(w io.Writer) error { return rebuild(dir, nil, nil, nil, group, w) }
+		}
 		shard := slices.MaxFunc(parts, func(a, b Shard) int { return cmp.Compare(a.Epoch, b.Epoch) })
 		// The clock only puts the new revisions past those of any earlier restore. The replicas agree on one epoch when they meet.
 		epoch := max(shard.Epoch+1, first, uint64(max(began.Unix(), 0)))
 		err = replica.FoundFrom(cluster, id, dataDir, epoch, write)
-		if err == nil && len(parts) > 1 {
+		switch {
+		case err != nil:
+		case lacked:
+			_, _ = fmt.Fprintf(progress, "founded %s with no keys, since the backup lacks its shard\n", id)
+		case len(parts) > 1:
 			_, _ = fmt.Fprintf(progress, "restored %s from the %d files of %s, in %s\n", id, len(parts), group.Served().Name, time.Since(began).Round(time.Millisecond))
-		} else if err == nil {
+		default:
 			shard.report(progress, "restored "+id+" from", began)
 		}
 		return cmp.Or(err, ctx.Err()) // an interrupted restore must not look finished, or it could not be repeated

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -29,6 +30,7 @@ const stepBytes = 256 << 10
 // Take writes a backup of the cluster into dir, through files, and reports each
 // step to progress. It holds every write that was acknowledged before it began.
 // An unfinished backup in dir is replaced; a finished one is an error.
+// If some shards cannot be saved, it finishes a backup of the others, and then fails.
 func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir string, progress io.Writer) error {
 	if err := files.MakeDir(dir); err != nil {
 		return err
@@ -46,28 +48,36 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if err := checkOnlyOurs(files, dir); err != nil {
 		return err
 	}
-	client = client.AsRunning(ctx)
-	if err := client.CheckShards(ctx); err != nil {
+	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
+	if client, err = manifest.checkShards(ctx, client.AsRunning(ctx)); err != nil {
 		return err
 	}
-	manifest := Manifest{Format: Format, Taken: time.Now().UTC().Truncate(time.Second)}
 	for _, shard := range lendersLast(client.Cluster) {
+		if slices.Contains(manifest.missing(), shard.Name) {
+			continue
+		}
 		began := time.Now()
 		var groups []Shard
 		client, err = followingMoves(ctx, client, func(client *adminapi.Client) (err error) {
 			groups, err = takeGroups(ctx, client, client.Cluster.Shard(shard.Name), files, dir)
 			return err
 		})
-		if err != nil {
+		if err != nil && ctx.Err() != nil {
 			return fmt.Errorf("back up %s: %w", shard.Name, err)
+		} else if err != nil {
+			manifest.leaveOut(shard, err)
+			continue
 		}
 		for _, group := range groups {
 			manifest.Shards = append(manifest.Shards, group)
 			group.report(progress, "saved", began)
 		}
 	}
-	if client, err = followingMoves(ctx, client, func(client *adminapi.Client) error { return client.CheckShards(ctx) }); err != nil {
+	if client, err = manifest.checkShards(ctx, client); err != nil {
 		return err
+	}
+	if len(manifest.Shards) == 0 {
+		return manifest.checkWhole(dir)
 	}
 	layout, err := client.Cluster.WithAdmission(runningRules(ctx, client)).Encode()
 	if err != nil {
@@ -81,7 +91,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if err := save(files, filepath.Join(dir, clusterFile), writing(layout)); err != nil {
 		return err
 	}
-	return save(files, filepath.Join(dir, manifestFile), writing(listing))
+	return cmp.Or(save(files, filepath.Join(dir, manifestFile), writing(listing)), manifest.checkWhole(dir))
 }
 
 // followingMoves repeats a step that failed, by the machines' file, if replicas have moved and all else is as it was. It returns the client that it used last.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -17,13 +18,17 @@ const (
 )
 
 // CheckShards fails if a command on all of the client's shards could miss keys which have left one of them, or find them twice.
-func (c *Client) CheckShards(ctx context.Context) error {
+// It does not ask the shards named in except.
+func (c *Client) CheckShards(ctx context.Context, except ...string) error {
 	if err := c.checkRunningFiles(ctx); err != nil {
 		return err
 	}
 	for _, shard := range c.Cluster.Served() {
 		if shard.Split == topology.Copying {
 			return fmt.Errorf("this cluster file is from the middle of the split of %s: finish that, and use cluster.yaml from a machine's directory", shard.Name)
+		}
+		if slices.Contains(except, shard.Name) {
+			continue
 		}
 		access, err := c.leadersAccess(ctx, shard)
 		if err != nil {
@@ -91,6 +96,11 @@ func (c *Client) IsLoading(ctx context.Context, shard *topology.Shard) (bool, er
 	return false, nil
 }
 
+// A NoLeaderError says that a shard has stayed without a leader.
+type NoLeaderError struct{ Shard string }
+
+func (e NoLeaderError) Error() string { return e.Shard + " has no leader: see `keyspace status`" }
+
 // leadersAccess waits for a shard to have a leader.
 func (c *Client) leadersAccess(ctx context.Context, shard *topology.Shard) (replica.Access, error) {
 	for began := time.Now(); ctx.Err() == nil; time.Sleep(50 * time.Millisecond) {
@@ -100,7 +110,7 @@ func (c *Client) leadersAccess(ctx context.Context, shard *topology.Shard) (repl
 			}
 		}
 		if time.Since(began) > leaderTimeout {
-			return replica.Access{}, fmt.Errorf("%s has no leader: see `keyspace status`", shard.Name)
+			return replica.Access{}, NoLeaderError{shard.Name}
 		}
 	}
 	return replica.Access{}, context.Cause(ctx)
