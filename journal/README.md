@@ -7,6 +7,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 
 - [the-job-and-its-number](the-job-and-its-number.md): The headline is events stored and delivered a second, and counts only inside the lease gate.
 - [drill](drill.md): The drill has a cheap generator of its own, and checks every answer.
+- [the-calls-that-kubernetes-makes](the-calls-that-kubernetes-makes.md): The drill sends gets as kube-apiserver does, and the headline falls.
 - [the-rig](the-rig.md): Six machines are made of one, from network namespaces.
 - [one-of-each-load](one-of-each-load.md): Each piece of a load is written once.
 - [timing-every-call](timing-every-call.md): Every call is timed beside etcd, and the worst ratio is fixed first.

@@ -24,6 +24,7 @@ flags_of() { # LOAD
 	creates) echo --calls writes-only ;;
 	no-pods) echo --scenario events-and-leases ;;
 	flat-out) echo --scenario events-and-leases --flood 2 ;;
+	tenth) echo --scenario events-and-leases --flood 0.1 --apiservers 2 ;;
 	leases) echo --scenario events-and-leases --flood 0 --apiservers 0 ;;
 	killed | paused) echo --scenario "event-leader-$1" ;;
 	pod-job) echo --scenario pod-job --pod-rate 6667 ;;
