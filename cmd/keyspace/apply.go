@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
 
@@ -13,27 +14,33 @@ import (
 
 func applyCommand() *cobra.Command {
 	return changeCommand("apply", "Change the running cluster to match the cluster file", 0,
-		func(c *topology.Cluster, _ []string) ([]topology.Edit, error) { return c.SpreadStripes(), nil })
+		func(_ context.Context, client *adminapi.Client, _ []string) ([]topology.Edit, error) {
+			c, err := client.Cluster.Arrived()
+			if err != nil {
+				return nil, err
+			}
+			return c.SpreadStripes(), nil
+		})
 }
 
 func moveReplicaCommand() *cobra.Command {
 	return changeCommand("move-replica REPLICA MACHINE", "Move a replica to another machine", 2,
-		func(_ *topology.Cluster, args []string) ([]topology.Edit, error) {
+		func(_ context.Context, _ *adminapi.Client, args []string) ([]topology.Edit, error) {
 			return []topology.Edit{topology.MoveReplica(args[0], args[1])}, nil
 		})
 }
 
 func drainCommand() *cobra.Command {
 	return changeCommand("drain MACHINE", "Move everything off a machine, to the others", 1,
-		func(_ *topology.Cluster, args []string) ([]topology.Edit, error) {
-			return []topology.Edit{topology.Drain(args[0])}, nil
+		func(ctx context.Context, client *adminapi.Client, args []string) ([]topology.Edit, error) {
+			return []topology.Edit{topology.Drain(args[0], client.SilentMachines(ctx)...)}, nil
 		})
 }
 
 func replaceMachineCommand() *cobra.Command {
 	return changeCommand("replace-machine OLD NEW", "Give all that a machine runs, dead or alive, to a new one", 2,
-		func(c *topology.Cluster, args []string) ([]topology.Edit, error) {
-			if c.Machine(args[0]) == nil && c.Generation == 0 { // so no earlier run has dropped it
+		func(_ context.Context, client *adminapi.Client, args []string) ([]topology.Edit, error) {
+			if c := client.Cluster; c.Machine(args[0]) == nil && c.Generation == 0 { // so no earlier run has dropped it
 				return nil, fmt.Errorf("%q is not in the file's machines", args[0])
 			} else if c.Machine(args[0]) == nil {
 				fmt.Fprintf(os.Stderr, "the file has no machine %q, so nothing is replaced: this only finishes an earlier change\n", args[0])
@@ -43,7 +50,7 @@ func replaceMachineCommand() *cobra.Command {
 }
 
 // changeCommand returns a command that edits the cluster file and applies it.
-func changeCommand(use, short string, arguments int, edits func(c *topology.Cluster, args []string) ([]topology.Edit, error)) *cobra.Command {
+func changeCommand(use, short string, arguments int, edits func(ctx context.Context, client *adminapi.Client, args []string) ([]topology.Edit, error)) *cobra.Command {
 	var config, cert, key string
 	var o change.ApplyOptions
 	cmd := &cobra.Command{
@@ -60,7 +67,7 @@ func changeCommand(use, short string, arguments int, edits func(c *topology.Clus
 			if client.Cluster.ID == "" {
 				return fmt.Errorf("%s has no id: use the file that the machines were started with", config)
 			}
-			edits, err := edits(client.Cluster, args)
+			edits, err := edits(cmd.Context(), client, args)
 			if err != nil {
 				return err
 			}

@@ -35,7 +35,8 @@ var mayImport = map[string]string{
 	"disk":     "faults",
 
 	// What routers and replicas agree on.
-	"shardapi":  "packing version",
+	"shardapi":  "packing roster version",
+	"roster":    "codec",
 	"etcdwire":  "shardapi",
 	"admission": "etcdwire",
 	"access":    "admission",

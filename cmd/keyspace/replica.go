@@ -10,7 +10,7 @@ import (
 
 func runReplica(ctx context.Context, p host.Process) error {
 	return replica.Run(ctx, replica.Options{
-		Cluster: p.Cluster, ID: p.ID, DataDir: p.DataDir, RunDir: p.RunDir,
+		Cluster: p.Cluster, ID: p.ID, Member: p.Member, DataDir: p.DataDir, RunDir: p.RunDir,
 		Share: p.Share, AdmitCaller: p.AdmitCaller,
 		Trust: p.Trust, Log: p.Log, Admin: p.Admin, Metrics: p.Metrics,
 		Beside: func(ctx context.Context, leadsUntimed func() bool) {

@@ -260,6 +260,24 @@ func TestGrowToFiveReplicasUnderLoad(t *testing.T) {
 	finish()
 }
 
+func TestShrinkToOneReplicaAndMoveItUnderLoad(t *testing.T) {
+	f, client := startFleet(t)
+	finish := counters(t, client)
+	router := f.pidOnEdge("main-a")
+	f.edit("shards: [leases]", "shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]")
+	f.change("apply")
+	f.change("drain", "a")
+	f.change("drain", "b")
+	f.expectEmpty("a")
+	f.expectEmpty("b")
+	if f.pidOnEdge("main-a") != router {
+		t.Error("the router was restarted")
+	}
+	f.stop("a")
+	f.stop("b")
+	finish()
+}
+
 func TestARevokeReachesTheNewReplicasOfAShardThatItsRouterDoesNotServe(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t)

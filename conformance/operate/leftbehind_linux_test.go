@@ -64,6 +64,9 @@ func TestMachinesLeftBehindByARestoreDoNotTakeItOver(t *testing.T) {
 				if reboot { // a was without its peers until now
 					f.startEach(stores[1:])
 				}
+				if reboot && len(stores) == 1 {
+					f.vouchBeside(abandoned)
+				}
 				expect(t, client, "key", "restored")
 			}
 			if strings.Contains(how, "named") {
@@ -110,6 +113,14 @@ func (f *fleet) expectFirstGeneration(name string) {
 	if own := read(f.t, filepath.Join(f.Dir, name, "cluster.yaml")); strings.Contains(own, "generation: 1") {
 		f.t.Fatal(name, "has taken the abandoned file:\n", own)
 	}
+}
+
+// vouchBeside vouches for a, for which the machines that were left behind must stop. It then starts them again.
+func (f *fleet) vouchBeside(abandoned string) {
+	f.stopEach([]string{"b", "c"})
+	f.vouch("a")
+	f.startFrom(abandoned, "b")
+	f.startFrom(abandoned, "c")
 }
 
 // shrinkToA leaves b and c no process, and takes them out of the file unless they stay named.

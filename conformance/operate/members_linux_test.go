@@ -209,28 +209,9 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 				}
 				resume()
 			case "copy cut off":
-				resume := f.pauseMachines("b", "c")
-				defer resume()
-				f.startFrom(first, "a")
-				for range 2 { // longer than a founding sits out
-					f.expectNeverStarts(f.file().Replica("default-1").Address)
-				}
-				if problem := harness.Find(f.statusOn("a"), "default-1").Problem; !strings.Contains(problem, "keyspace vouch a") {
-					t.Errorf("status says %q", problem)
-				}
-				resume()
-			case "copy vouched for": // wrongly, so it forks. It then hears the other supervisors before their replicas.
-				resume := f.pauseMachines("b", "c")
-				defer resume()
-				f.startFrom(first, "a")
-				f.vouch("a")
-				put(t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
-				f.hosts["b"].Signal(syscall.SIGCONT)
-				f.hosts["c"].Signal(syscall.SIGCONT)
-				f.waitUntil("the copy to stop", func() bool { return !listening(f.file().Replica("default-1").Address) })
-				resume()
-				f.waitUntil("the copy to be set aside", func() bool { return len(f.statusOn("a").Shards[0].Replicas) == 3 })
-				f.waitReady()
+				f.startCopyCutOff(first)
+			case "copy vouched for":
+				f.forkCopy(first)
 			default:
 				f.startFrom(first, "a")
 			}
@@ -243,6 +224,47 @@ func TestALoneReplicaDoesNotServeBesideItsGrownShard(t *testing.T) {
 			}
 		})
 	}
+}
+
+// startCopyCutOff starts an old copy of a's directory while it can hear no other machine, and then lets it hear them.
+func (f *fleet) startCopyCutOff(file string) {
+	resume := f.pauseMachines("b", "c")
+	defer resume()
+	f.startFrom(file, "a")
+	for range 2 { // longer than a founding sits out
+		f.expectNeverStarts(f.file().Replica("default-1").Address)
+	}
+	if problem := harness.Find(f.statusOn("a"), "default-1").Problem; !strings.Contains(problem, "keyspace vouch a") {
+		f.t.Errorf("status says %q", problem)
+	}
+	resume()
+	f.expectFirstAnswerIsNew()
+}
+
+// forkCopy wrongly vouches for such a copy, and writes to it. It then hears the other supervisors before their replicas.
+func (f *fleet) forkCopy(file string) {
+	resume := f.pauseMachines("b", "c")
+	defer resume()
+	f.startFrom(file, "a")
+	f.vouch("a")
+	put(f.t, f.Dial(nil, f.file().Endpoints(nil)...), "alone", "confirmed")
+	f.hosts["b"].Signal(syscall.SIGCONT)
+	f.hosts["c"].Signal(syscall.SIGCONT)
+	f.waitUntil("the copy to stop", func() bool { return !listening(f.file().Replica("default-1").Address) })
+	resume()
+	f.expectFirstAnswerIsNew()
+}
+
+// expectFirstAnswerIsNew asks a's router, which has no leader until its machine has learnt of the growth.
+func (f *fleet) expectFirstAnswerIsNew() {
+	client := f.Dial(nil, f.file().Endpoints(nil)...)
+	f.waitUntil("an answer", func() bool {
+		got, err := client.Get(patient(f.t), "key")
+		if err == nil && (len(got.Kvs) != 1 || string(got.Kvs[0].Value) != "new") {
+			f.t.Fatalf("the key is %v", got.Kvs)
+		}
+		return err == nil
+	})
 }
 
 // pauseMachines stops every process of some machines, until resume is first called.

@@ -1,6 +1,7 @@
 package operate
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
 )
@@ -44,6 +46,43 @@ func (f *fleet) post(address, path string, request any) error {
 	return client.Post(patient(f.t), address, path, request, nil)
 }
 
+// begin gives some machines the first file of a change, in which no member has moved.
+func (f *fleet) begin(target *topology.Cluster, names ...string) {
+	f.t.Helper()
+	running, err := topology.LoadSaved(filepath.Join(f.Dir, names[0], "cluster.yaml"))
+	check(f.t, err)
+	first, err := running.Toward(target)
+	check(f.t, err)
+	f.push(first, names...)
+}
+
+// order has the default shard's leader take a step, and returns the members that this leaves.
+func (f *fleet) order(action roster.Action, member uint64) (members []roster.Member) {
+	f.t.Helper()
+	client, err := adminapi.OpenFile(f.ConfigFile, "", "")
+	check(f.t, err)
+	defer client.Close()
+	shard := client.Cluster.Default()
+	step := roster.Step{Action: action, Member: roster.Member{ID: member, Place: shard.Wanted[roster.Seat(member)-1]}}
+	f.waitUntil("the step "+string(action), func() bool {
+		leader, report, err := client.Members(f.t.Context(), shard)
+		if step.Expect = cmp.Or(step.Expect, report.Version); err == nil {
+			_ = client.Post(f.t.Context(), leader.AdminAddress, "/members", step, nil) // the next report tells
+		}
+		members = report.Members
+		return report.Version > step.Expect
+	})
+	return members
+}
+
+// addLearner adds a member to the default shard, and tells some machines.
+func (f *fleet) addLearner(member uint64, names ...string) {
+	f.t.Helper()
+	next, err := f.file().WithGroup("default", f.order(roster.Add, member))
+	check(f.t, err)
+	f.push(next, names...)
+}
+
 // push gives some machines the next file, as a command does that is killed at that point.
 func (f *fleet) push(next *topology.Cluster, names ...string) {
 	f.t.Helper()
@@ -72,16 +111,10 @@ func (f *fleet) defaultShard() adminapi.ShardStatus {
 func foundWithLearners(t *testing.T) (f *fleet, expectKey func()) {
 	f, expectKey = foundWithSpares(t, 1, "a", "b", "c", "d")
 	f.edit("replicas: 1", "replicas: 3")
-	grown := f.file()
-	f.push(grown, "a", "b", "c", "d", "edge")
-	check(t, f.post(grown.Machine("a").AdminAddress, "/restart?id=default-1", nil))
-	check(t, f.post(grown.Machine("edge").AdminAddress, "/restart?id=main-a", nil))
-	for range 2 { // each call adds one learner
-		f.waitUntil("a learner to be added", func() bool {
-			err := f.post(grown.Replica("default-1").AdminAddress, "/members", nil)
-			return err != nil && strings.Contains(err.Error(), "as a learner")
-		})
-	}
+	all := []string{"a", "b", "c", "d", "edge"}
+	f.begin(f.file(), all...)
+	f.addLearner(2, all...)
+	f.addLearner(3, all...)
 	f.waitUntil("the learners to have the key", func() bool {
 		return !slices.ContainsFunc(f.defaultShard().Replicas, func(r adminapi.ReplicaStatus) bool { return r.Keys == 0 || r.Role == "recovering" })
 	})
@@ -107,7 +140,10 @@ func TestAGrowthAndADeadMachine(t *testing.T) {
 	refused(t, f.Cluster, "cannot gain replicas while", "apply", "--config", f.ConfigFile)
 
 	// As if it had died just after the check.
-	f.push(f.file(), "a", "b", "d", "e", "f", "edge")
+	living := []string{"a", "b", "d", "e", "f", "edge"}
+	f.begin(f.file(), living...)
+	f.addLearner(4, living...)
+	f.addLearner(5, living...)
 	f.waitUntil("status to count only the voters", func() bool { return f.defaultShard().Committing })
 	f.change("replace-machine", "c", "f")
 	f.waitReady()
@@ -120,7 +156,8 @@ func TestAMachineThatDiesDuringAMoveIsReplaced(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 5, "a", "b", "c", "d", "e", "f", "g")
 	f.stop("b")
-	f.push(f.edited(topology.MoveReplica("default-1", "f")), "a", "c", "d", "e", "g", "edge")
+	f.begin(f.edited(topology.MoveReplica("default-1", "f")), "a", "c", "d", "e", "g", "edge")
+	f.addLearner(9, "a", "c", "d", "e", "g", "edge")
 	f.change("replace-machine", "b", "g")
 	f.waitReady()
 	f.stop("c")
@@ -128,18 +165,62 @@ func TestAMachineThatDiesDuringAMoveIsReplaced(t *testing.T) {
 	expectKey()
 }
 
-func TestAMovedReplicasFilesStayUntilItVotesAgain(t *testing.T) {
+// A wrong file takes a member from its machine, though the shard's log still has it.
+func TestAReplicasFilesStayUntilItsShardHasRemovedIt(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
-	f.stop("d")
-	f.push(f.edited(topology.MoveReplica("default-1", "d")), "a", "b", "c", "edge")
-	f.change("apply")
-	if _, err := os.Stat(filepath.Join(f.Dir, "a", "moved", "default-1")); err != nil {
+	f.begin(f.edited(topology.MoveReplica("default-1", "d")), "a", "b", "c", "d", "edge")
+	wrong, err := f.file().WithGroup("default", f.file().Default().Listed()[1:])
+	check(t, err)
+	f.push(wrong, "a", "b", "c", "d", "edge")
+	expectKey()
+	check(t, f.post(wrong.Machine("a").AdminAddress, "/tidy", nil))
+	if kept, err := filepath.Glob(filepath.Join(f.Dir, "a", "moved", "default-1.*")); len(kept) != 1 {
 		t.Fatal("the old files have gone, and no new ones were made:", err)
 	}
-	f.start("d")
 	f.change("apply")
 	f.expectEmpty("a")
+	expectKey()
+}
+
+func TestAShardOfThreeSurvivesADeathInEachStepOfAMove(t *testing.T) {
+	t.Parallel()
+	for _, step := range []roster.Action{roster.Add, roster.Promote} {
+		t.Run(string(step), func(t *testing.T) {
+			t.Parallel()
+			f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d", "e")
+			all := []string{"a", "b", "c", "d", "e", "edge"}
+			f.change("drain", "e") // which makes it a spare
+			f.begin(f.edited(topology.MoveReplica("default-1", "d")), all...)
+			if f.addLearner(9, all...); step == roster.Promote {
+				f.order(step, 9)
+			}
+			f.wipe("b")
+			expectKey()
+			f.change("replace-machine", "b", "e")
+			f.waitReady()
+			f.expectEmpty("a")
+			f.stop("c")
+			expectKey()
+		})
+	}
+}
+
+func TestAMoveToAMachineThatDiesIsCalledOff(t *testing.T) {
+	t.Parallel()
+	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d", "e")
+	f.stop("d")
+	living := []string{"a", "b", "c", "e", "edge"}
+	f.begin(f.edited(topology.MoveReplica("default-1", "d")), living...)
+	f.addLearner(9, living...)
+	f.change("move-replica", "default-1", "a")
+	if shard := harness.Shard(f.waitReady(), "default"); len(shard.Replicas) != 3 || shard.Replicas[0].Member != 1 {
+		t.Fatalf("the replicas are %+v", shard.Replicas)
+	}
+	f.change("drain", "a")
+	if r := harness.Shard(f.waitReady(), "default").Replicas[0]; r.Machine != "e" || r.Member != 17 {
+		t.Errorf("default-1 is member %d, on %s", r.Member, r.Machine)
+	}
 	expectKey()
 }
 
@@ -266,20 +347,22 @@ func TestAReplicaThatHasJustMovedIsRebuiltBesideADeadPeer(t *testing.T) {
 	expectKey()
 }
 
-func TestAShardOfThreeThatLosesAMachineInAMoveIsRecovered(t *testing.T) {
+func TestAShardOfThreeThatLosesTwoDisksInAMoveIsRecovered(t *testing.T) {
 	t.Parallel()
 	f, expectKey := foundWithSpares(t, 3, "a", "b", "c", "d")
 	f.waitUntil("c to have the key", func() bool { return f.defaultShard().Replicas[2].Keys == 1 })
-	f.wipe("b")
-	f.push(f.edited(topology.MoveReplica("default-1", "d")), "a", "c", "edge")
+	f.begin(f.edited(topology.MoveReplica("default-1", "d")), "a", "b", "c", "d", "edge")
+	f.order(roster.Add, 9)
+	f.wipe("a", "b")
+	f.start("a")
 	write(t, f.ConfigFile, regexp.MustCompile(`(name: b,?\s+address: 127.0.0.)1`).ReplaceAllString(read(t, f.ConfigFile), "${1}2"))
 	f.start("b")
-	apply := f.Spawn(f.Executable, "apply", "--config", f.ConfigFile)
+	refused(t, f.Cluster, "no healthy majority", "apply", "--config", f.ConfigFile)
 	f.waitUntil("the recovery", func() bool {
-		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--config", f.ConfigFile)
+		_, err := f.Run("recover", "--shard", "default", "--accept-data-loss", "--dir", filepath.Join(f.Dir, "c"))
 		return err == nil
 	})
-	check(t, apply.Wait())
+	f.change("apply")
 	if at := harness.Find(f.waitReady(), "default-2").Admin; !strings.HasPrefix(at, "127.0.0.2:") {
 		t.Errorf("default-2 is at %s", at)
 	}

@@ -12,7 +12,8 @@ import (
 	"example.com/keyspace.git/internal/host/adminapi"
 )
 
-// A replica may start with an empty disk only where no peer would talk to an old self of it elsewhere.
+// A machine can be given another address, and its replicas then keep their IDs. So a replica
+// may start with an empty disk only where no peer would talk to an old self of it elsewhere.
 // A peer that is silent may have missed a change of address. So each machine remembers which of its
 // replicas' peers it has seen change their address, until it has seen that all the others know.
 
@@ -20,7 +21,7 @@ import (
 func replicasOn(file *topology.Cluster, machine *topology.Machine) (here []*topology.Replica) {
 	for _, m := range file.Processes() {
 		if isReplica(m) && m.Machine == machine {
-			here = append(here, file.Replica(m.ID))
+			here = append(here, m.Shard.Member(m.Member))
 		}
 	}
 	return here
@@ -44,13 +45,12 @@ func (c asker) checkAdoption(ctx context.Context, given, file *topology.Cluster,
 	}
 	var checks errgroup.Group
 	for _, r := range replicasOn(file, self) {
-		switch old := known.Replica(r.ID); {
+		switch old := known.Same(r); {
 		case old == nil && r.Shard.Split == topology.Copying && c.checkNeverRan(ctx, r.Shard) == nil:
 			err = fmt.Errorf("its shard %s has yet to be founded: run `keyspace split` again", r.Shard.Name)
 		case given == nil:
 			checks.Go(func() error { return c.checkRebuild(ctx, r, answers) })
-		case old != nil && old.Machine.Name == self.Name:
-		case old != nil || r.Shard.Split != topology.Copying:
+		case old != nil && old.Machine.Name != self.Name:
 			checks.Go(func() error { return c.CheckArrival(ctx, r, onUnconfirmed(r.Shard, answers)) })
 		}
 	}
@@ -71,10 +71,10 @@ func (c asker) checkRebuild(ctx context.Context, r *topology.Replica, answers ma
 	vouched, moved := false, false
 	for _, peer := range r.Shard.Replicas {
 		a := answers[peer.Machine.Name]
-		if a.Cluster == nil || a.Unconfirmed || a.Cluster.Replica(r.ID) == nil {
+		if a.Cluster == nil || a.Unconfirmed || a.Cluster.Same(r) == nil {
 			continue
 		}
-		if at := a.Cluster.Replica(r.ID).Address; at != r.Address {
+		if at := a.Cluster.Same(r).Address; at != r.Address {
 			return fmt.Errorf("%s has %s at %s: run `keyspace apply`", peer.Machine.Name, r.ID, at)
 		}
 		vouched, moved = true, moved || slices.Contains(a.Relocated, r.ID)

@@ -170,10 +170,10 @@ func (l *Local) changeTo(to lesson, due func(topology.Process) bool, unfounded *
 		given = nil
 	}
 	next.take(to, given)
+	staying := next.processes()
 	defer l.startMissing() // after an error too, which leaves the old file in force
 	l.stopInOrder(slices.DeleteFunc(l.processes(), func(m topology.Process) bool {
-		at := to.file.MachineOf(m.ID)
-		return at != nil && l.runs(at) && !due(m) && !slices.Contains(to.oldCopies, m.ID)
+		return slices.ContainsFunc(staying, func(p topology.Process) bool { return p.ID == m.ID && p.Member == m.Member }) && !due(m) && !slices.Contains(to.oldCopies, m.ID)
 	}))
 	if err := next.setAsideLeavers(to.oldCopies); err != nil {
 		return err
@@ -213,7 +213,7 @@ func (l *Local) tidy(r *http.Request) (any, error) {
 		return nil, err
 	}
 	defer client.Close()
-	return nil, errors.Join(l.forgetRelocations(&now, client.settled(r.Context())), l.dir.deleteLeavers())
+	return nil, errors.Join(l.forgetRelocations(&now, client.settled(r.Context())), client.deleteLeavers(r.Context()))
 }
 
 func (l *Local) restartProcess(r *http.Request) (any, error) {

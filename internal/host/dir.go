@@ -7,7 +7,7 @@
 //	host.json      which machines run here, from which program, and whose admission rules
 //	unconfirmed    there while the directory is new, and no machine has confirmed its file
 //	data/ID/       one replica's files
-//	moved/ID/      the files of a replica that has left, until its shard is whole again
+//	moved/ID.*/    the files of a replica that has left, until its shard proves the removal
 //	logs/ID.log    one process's log; ID.stderr has what it printed as it died
 //	run/           locks, and files that the processes share
 //

@@ -72,9 +72,7 @@ func (f *follower) refresh() (*topology.Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, id := range f.site.cluster.Follow(latest) {
-		f.log.Info("a replica moved", "replica", id, "to", latest.Replica(id).Address)
-	}
+	f.site.cluster.Follow(latest)
 	f.takeShare(latest)
 	f.giveWay(latest)
 	f.callers.follow(latest)
@@ -93,7 +91,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 		ID:          f.self.ID,
 		Dropped:     f.callers.dropped(),
 		OldProgram:  !sameFile(program, f.program),
-		OldSettings: NeedsRestart(started, latest, f.self.ID),
+		OldSettings: NeedsRestart(started, latest, f.self),
 	}
 	if report.Installed = build.This(); report.OldProgram {
 		if report.Installed, err = build.Of(f.site.Executable); err != nil {
@@ -103,7 +101,7 @@ func (f *follower) report() (adminapi.ProcessReport, error) {
 	if f.self.Kind == topology.ReplicaKind {
 		report.Peers = map[string]string{}
 		for _, r := range cmp.Or(latest.Shard(f.self.Shard.Name), f.self.Shard).Replicas {
-			report.Peers[r.ID] = r.Address
+			report.Peers[adminapi.PeerKey(r)] = r.Address
 		}
 	}
 	return report, nil
@@ -126,20 +124,16 @@ func (f *follower) takeShare(c *topology.Cluster) {
 }
 
 // NeedsRestart reports whether a process that started from one file must restart to run as another says.
-func NeedsRestart(started, latest *topology.Cluster, id string) bool {
-	return settings(latest, id) != settings(started, id)
+func NeedsRestart(started, latest *topology.Cluster, p topology.Process) bool {
+	return settings(latest, p) != settings(started, p)
 }
 
 // settings spells out what a process reads only when it starts.
-func settings(c *topology.Cluster, id string) string {
-	if r := c.Replica(id); r != nil {
-		parts := []any{r.Address, r.Shard.Class, r.Shard.HistoryAge, len(r.Shard.Replicas)}
-		for _, lender := range c.Lenders(r.Shard) { // it dials their replicas
-			parts = append(parts, len(lender.Replicas))
-		}
-		return fmt.Sprintln(parts...)
+func settings(c *topology.Cluster, p topology.Process) string {
+	if r := c.ReplicaOn(p.ID, p.Machine.Name); r != nil {
+		return fmt.Sprintln(r.Address, r.Shard.Class, r.Shard.HistoryAge)
 	}
-	r := c.Router(id)
+	r := c.Router(p.ID)
 	if r == nil {
 		return ""
 	}
@@ -148,7 +142,7 @@ func settings(c *topology.Cluster, id string) string {
 		parts = append(parts, port.Address)
 		for _, shard := range c.Shards {
 			if port.Serves(shard) {
-				parts = append(parts, shard.Name, shard.Class, len(shard.Replicas), shard.Split)
+				parts = append(parts, shard.Name, shard.Class, shard.Split)
 			}
 		}
 	}

@@ -170,7 +170,7 @@ func (c asker) checkSamePlaces(answers map[string]adminapi.MachineFile) error {
 			continue
 		}
 		for _, m := range c.Cluster.Processes() {
-			if r := theirs.Replica(m.ID); m.Kind == topology.ReplicaKind && (r == nil || r.Machine.Name != m.Machine.Name) {
+			if r := theirs.Replica(m.ID); m.Kind == topology.ReplicaKind && (r == nil || r.Machine.Name != m.Machine.Name || r.RaftID != m.Member) {
 				return fmt.Errorf("this file has %s on %s, and the one that %s runs does not: found every machine from the same file", m.ID, m.Machine.Name, name)
 			}
 		}

@@ -29,6 +29,16 @@ func (s *site) ownReplicas() []*topology.Replica {
 	return replicasOn(s.cluster, s.cluster.Machine(s.Machines[0]))
 }
 
+// replica returns the replica with an ID that runs from the site, or nil.
+func (s *site) replica(id string) *topology.Replica {
+	for _, machine := range s.Machines {
+		if r := s.cluster.ReplicaOn(id, machine); r != nil {
+			return r
+		}
+	}
+	return nil
+}
+
 // inheritFromLogs is for a directory that has just been founded, or that an earlier release has left.
 func (s *site) inheritFromLogs() {
 	s.Inherited = true
@@ -132,7 +142,7 @@ func (c asker) takesOffer(ctx context.Context, offered *topology.Cluster) bool {
 		own, ok := c.site.historyOf(r)
 		shard := offered.Shard(r.Shard.Name)
 		return ok && shard != nil && slices.ContainsFunc(c.Patient().DescribeShard(ctx, shard).Replicas, func(peer adminapi.ReplicaStatus) bool {
-			return peer.ID != r.ID && peer.Holds(own.Name())
+			return peer.Member != r.RaftID && peer.Holds(own.Name())
 		})
 	})
 }

@@ -103,7 +103,9 @@ func (c asker) learn(ctx context.Context, given *topology.Cluster, heard []*topo
 		}
 		l.missed, l.heritage = true, heritageOf(file, answers)
 		if l.file, l.oldCopies = file, old; own {
-			l.file = c.Cluster.WithGeneration(file.Generation).WithAdmission(file.Admission)
+			if l.file, err = c.Cluster.WithGeneration(file.Generation).WithAdmission(file.Admission).WithMembersOf(file); err != nil {
+				return l, err
+			}
 		}
 		for _, a := range answers {
 			if given == nil {
@@ -154,7 +156,7 @@ func (c asker) selfIn(file *topology.Cluster) *topology.Machine {
 // agreesWith reports whether the machine's own file is the cluster's, but for edits that a machine may take at its start.
 func (c asker) agreesWith(file *topology.Cluster) bool {
 	own := c.Cluster.WithGeneration(file.Generation)
-	return c.site.written >= file.Generation && own.CheckChange(file) == nil && len(own.Readdressed(file)) == 0
+	return c.site.written >= file.Generation && own.CheckChange(file) == nil && !file.Unsettled() && adminapi.LayoutName(own) == adminapi.LayoutName(file)
 }
 
 // checkBacked keeps one machine that comes back from before a restore, or with an abandoned file, from being followed.
@@ -261,7 +263,7 @@ func (l *Local) follow(lesson lesson) error {
 	}
 	return l.changeTo(lesson, func(m topology.Process) bool {
 		// Other machines may be learning too, so a replica that serves is restarted only by a command.
-		return m.Kind == topology.RouterKind && NeedsRestart(l.cluster, lesson.file, m.ID)
+		return m.Kind == topology.RouterKind && NeedsRestart(l.cluster, lesson.file, m)
 	}, nil)
 }
 

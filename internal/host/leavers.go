@@ -1,6 +1,7 @@
 package host
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,13 +16,13 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
+	"example.com/keyspace.git/internal/wire/pause"
 )
 
 // movedSuffix marks the files of a leaver that stay in data/, since that is a disk of its own.
 const movedSuffix = ".moved"
 
-// setAsideLeavers takes away the files of replicas that the site no longer runs, and
-// old copies. If one ever came back, they would pass for current.
+// setAsideLeavers takes away the files of members that the site no longer runs, to make room for their successors, and of old copies.
 // An old copy may have served alone, and so hold writes that no other replica has. Nothing deletes it.
 func (s *site) setAsideLeavers(oldCopies []string) error {
 	entries, err := os.ReadDir(s.dir.path("data"))
@@ -29,34 +30,37 @@ func (s *site) setAsideLeavers(oldCopies []string) error {
 		return err
 	}
 	for _, entry := range entries {
-		r := s.cluster.Replica(entry.Name())
-		setAside := s.dir.setAsideMoved
+		id, here := entry.Name(), s.replica(entry.Name())
+		owner, shard := s.ownerOf(s.dir.dataDir(id))
 		switch {
-		case r == nil:
+		case shard == nil || shard.ReplicaID(owner.Replica) != id:
 			continue
-		case slices.Contains(oldCopies, r.ID):
-			setAside = s.dir.setAsideForGood
-		case s.runs(r.Machine):
-			continue
+		case slices.Contains(oldCopies, id):
+			err = errors.Join(wal.RemoveMachineWitness(owner, s.dir.dataDir(id)), s.dir.setAsideForGood(id))
+		case here == nil || here.RaftID != owner.Replica:
+			err = errors.Join(wal.RemoveMachineWitness(owner, s.dir.dataDir(id)), s.dir.setAsideMoved(id, owner.Replica))
 		}
-		if err := s.forgetWitness(r.Process()); err != nil {
-			return err
-		}
-		if err := setAside(r.ID); err != nil {
+		if err != nil {
 			return err
 		}
 	}
 	return errors.Join(disk.OS().SyncDir(s.dir.path("data")), s.forgetLeaversCaps())
 }
 
-func (d dir) setAsideMoved(id string) error {
-	aside, beside := d.path("moved", id), d.dataDir(id+movedSuffix)
-	if err := errors.Join(os.RemoveAll(aside), os.RemoveAll(beside)); err != nil {
-		return err
+// ownerOf returns the member whose log is in a folder. The shard is nil if that holds no log of this cluster.
+func (s *site) ownerOf(folder string) (wal.Identity, *topology.Shard) {
+	_, err := wal.PeekHistory(disk.OS(), folder, wal.Identity{})
+	if foreign, ok := errors.AsType[*wal.ForeignError](err); ok && foreign.Owner.Cluster == s.cluster.ID {
+		return foreign.Owner, s.cluster.Shard(foreign.Owner.Shard)
 	}
-	err := os.Rename(d.dataDir(id), aside)
+	return wal.Identity{}, nil
+}
+
+func (d dir) setAsideMoved(id string, member uint64) error {
+	name := fmt.Sprintf("%s.%d.%d", id, member, time.Now().UnixNano())
+	err := os.Rename(d.dataDir(id), d.path("moved", name))
 	if errors.Is(err, syscall.EXDEV) {
-		return os.Rename(d.dataDir(id), beside)
+		return os.Rename(d.dataDir(id), d.dataDir(name+movedSuffix))
 	}
 	return err
 }
@@ -77,14 +81,35 @@ func (s *site) forgetLeaversCaps() error {
 	return err
 }
 
-func (d dir) deleteLeavers() error {
-	return errors.Join(d.deleteIn(d.path("moved"), ""), d.deleteIn(d.path("data"), movedSuffix))
+// deleteLeavers deletes the files that have been set aside, if their group proves that their member was removed.
+func (c asker) deleteLeavers(ctx context.Context) error {
+	d := c.site.dir
+	removed := func(folder string) bool { return c.wasRemoved(ctx, folder) }
+	return errors.Join(d.deleteIn(d.path("moved"), "", removed), d.deleteIn(d.path("data"), movedSuffix, removed))
 }
 
-// deleteIn deletes the folders with a suffix at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
-func (d dir) deleteIn(root, suffix string) error {
+// wasRemoved asks the leader, since a cluster file may be wrong. The leader of another lineage cannot say, as it may lack what the folder has.
+func (c asker) wasRemoved(ctx context.Context, folder string) bool {
+	owner, shard := c.site.ownerOf(folder)
+	if shard == nil {
+		return false
+	}
+	history, unread := wal.PeekHistory(disk.OS(), folder, owner)
+	ctx, cancel := context.WithTimeout(ctx, askAgain)
+	defer cancel()
+	_, report, err := c.Members(ctx, shard)
+	for !report.Settled && pause.For(ctx, askAgain/40) { // leadership may just have moved
+		_, report, err = c.Members(ctx, shard)
+	}
+	return unread == nil && err == nil && report.ProvesRemoval(owner.Replica) && (history.Name() == report.History || history == wal.History{})
+}
+
+// deleteIn deletes the folders with a suffix that may go, at the pace of a bulk shard, since freeing a large file at once stalls other syncs.
+func (d dir) deleteIn(root, suffix string, mayGo func(folder string) bool) error {
 	leavers, err := os.ReadDir(root)
-	leavers = slices.DeleteFunc(leavers, func(entry fs.DirEntry) bool { return !strings.HasSuffix(entry.Name(), suffix) })
+	leavers = slices.DeleteFunc(leavers, func(entry fs.DirEntry) bool {
+		return !strings.HasSuffix(entry.Name(), suffix) || !mayGo(filepath.Join(root, entry.Name()))
+	})
 	if err != nil || len(leavers) == 0 {
 		return err
 	}
@@ -112,7 +137,7 @@ func (s *site) forgetWitness(m topology.Process) error {
 }
 
 func (s *site) identity(m topology.Process) wal.Identity {
-	return wal.Identity{Cluster: s.cluster.ID, Shard: m.Shard.Name, Replica: s.cluster.Replica(m.ID).RaftID}
+	return wal.Identity{Cluster: s.cluster.ID, Shard: m.Shard.Name, Replica: m.Member}
 }
 
 // Release frees the shared memory that a stopped cluster's directory has on

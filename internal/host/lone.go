@@ -68,8 +68,8 @@ func (l *Local) vouchForLoner(r *http.Request) (any, error) {
 // stillUnproven returns the unproven replicas that the site's file leaves here and alone. The others have peers to prove them.
 func (s *site) stillUnproven() []string {
 	return slices.DeleteFunc(slices.Clone(s.unproven), func(id string) bool {
-		r := s.cluster.Replica(id)
-		return r == nil || !s.runs(r.Machine) || len(r.Shard.Replicas) > 1
+		r := s.replica(id)
+		return r == nil || len(r.Shard.Replicas) > 1
 	})
 }
 
@@ -92,10 +92,10 @@ func (c asker) outgrown(ctx context.Context, given, later *topology.Cluster) (ol
 	}
 	for _, r := range replicasOn(given, given.Machine(c.site.Machines[0])) {
 		grown := later.Shard(r.Shard.Name)
-		if len(r.Shard.Replicas) > 1 || grown == nil || len(grown.Replicas) == 1 && grown.Replicas[0].ID == r.ID {
+		if len(r.Shard.Replicas) > 1 || grown == nil || len(grown.Replicas) == 1 && grown.Replicas[0].RaftID == r.RaftID {
 			continue
 		}
-		peers := slices.DeleteFunc(c.Patient().DescribeShard(ctx, grown).Replicas, func(peer adminapi.ReplicaStatus) bool { return peer.ID == r.ID })
+		peers := slices.DeleteFunc(c.Patient().DescribeShard(ctx, grown).Replicas, func(peer adminapi.ReplicaStatus) bool { return peer.Member == r.RaftID })
 		switch {
 		case slices.ContainsFunc(peers, func(peer adminapi.ReplicaStatus) bool { return peer.Applied > 1 }):
 			old = append(old, r.ID)
@@ -112,7 +112,7 @@ func (l *Local) barOldCopies(ids []string) {
 		if !slices.Contains(l.oldCopies, id) {
 			l.log.Error("the shard has grown and may have gone on without this directory, so its replica here waits for its peers", "id", id)
 			l.oldCopies, l.sittingOut = append(l.oldCopies, id), append(l.sittingOut, id)
-			l.stopInOrder([]topology.Process{l.cluster.Replica(id).Process()})
+			l.stopInOrder([]topology.Process{l.replica(id).Process()})
 		}
 	}
 }

@@ -69,7 +69,7 @@ func (s *site) checkPortsFree() error {
 	for _, m := range s.processes() {
 		addresses := []string{m.AdminAddress}
 		if m.Kind == topology.ReplicaKind {
-			addresses = append(addresses, s.cluster.Replica(m.ID).Address)
+			addresses = append(addresses, m.Shard.Member(m.Member).Address)
 		} else {
 			for _, port := range s.cluster.Router(m.ID).Ports {
 				addresses = append(addresses, port.Address)

@@ -25,6 +25,7 @@ import (
 type Process struct {
 	Cluster *topology.Cluster
 	ID      string
+	Member  uint64               // a replica's RaftID
 	DataDir string               // a replica's own
 	RunDir  string               // shared by the machine's processes
 	Share   func() replica.Share // a replica's present part of the machine's memory
@@ -80,7 +81,7 @@ func findProcess(path string, kind topology.Kind, id string) (*site, topology.Pr
 }
 
 func (s *site) runProcess(ctx context.Context, m topology.Process, log *slog.Logger, run func(context.Context, Process) error) (err error) {
-	p := Process{Cluster: s.cluster, ID: m.ID, DataDir: s.dir.dataDir(m.ID), RunDir: s.dir.path("run"), Log: log}
+	p := Process{Cluster: s.cluster, ID: m.ID, Member: m.Member, DataDir: s.dir.dataDir(m.ID), RunDir: s.dir.path("run"), Log: log}
 	share.TakeCores(m.Class)
 	gctune.Start(m.Kind == topology.ReplicaKind && !m.Class.Policy().Protected)
 	follower, err := newFollower(s, m, log)

@@ -19,8 +19,7 @@ func (s *site) noteRenumbered(given *topology.Cluster) {
 		return
 	}
 	for _, id := range s.cluster.Readdressed(given) {
-		r := s.cluster.Replica(id)
-		if s.runs(r.Machine) && given.Replica(id).Machine.Name == r.Machine.Name && len(r.Shard.Replicas) > 1 && !s.ranSinceBoot(r.Process()) {
+		if r := s.replica(id); r != nil && given.ReplicaOn(id, r.Machine.Name) != nil && len(r.Shard.Replicas) > 1 && !s.ranSinceBoot(r.Process()) {
 			s.Renumbered = append(s.Renumbered, id)
 		}
 	}
@@ -38,8 +37,8 @@ func (l *Local) admitRenumbered(ctx context.Context, now *site) error {
 	defer client.Close()
 	answers := client.filesOn(ctx, peersOf(now.cluster, now.cluster.Machine(now.Machines[0])), -1)
 	waiting := slices.DeleteFunc(slices.Clone(now.Renumbered), func(id string) bool {
-		r := now.cluster.Replica(id)
-		if r == nil || !now.runs(r.Machine) {
+		r := now.replica(id)
+		if r == nil {
 			return true
 		}
 		unknown := client.checkKnownToAll(ctx, r, answers)
@@ -65,7 +64,7 @@ func (c asker) checkKnownToAll(ctx context.Context, r *topology.Replica, answers
 		case peer == r || a.Unconfirmed:
 		case a.Cluster == nil:
 			return fmt.Errorf("%s does not answer: bring it back, or start a machine with an empty directory under its name", peer.Machine.Name)
-		case a.Cluster.Replica(r.ID) != nil && a.Cluster.Replica(r.ID).Address != r.Address:
+		case a.Cluster.Same(r) != nil && a.Cluster.Same(r).Address != r.Address:
 			return fmt.Errorf("%s does not know it: run `keyspace apply`", peer.Machine.Name)
 		}
 	}

@@ -20,7 +20,7 @@ const standInAgain = time.Second
 
 // standIn runs in a replica's process until ctx ends.
 func (s *site) standIn(ctx context.Context, self topology.Process) {
-	if !isReplica(self) || len(self.Shard.Replicas) == 1 || len(s.Machines) > 1 || len(s.cluster.Machines) == 1 { // a shard's growth restarts its replicas
+	if !isReplica(self) || len(s.Machines) > 1 {
 		return
 	}
 	client, err := s.asker()
@@ -30,6 +30,9 @@ func (s *site) standIn(ctx context.Context, self topology.Process) {
 	defer client.Close()
 	var now *site // as the silent supervisor left it
 	for wait := askAgain; pause.For(ctx, wait); {
+		if len(s.cluster.Latest().Machines) == 1 {
+			continue
+		}
 		asking, cancel := context.WithTimeout(ctx, askTimeout)
 		silence := client.Get(asking, self.Machine.AdminAddress, fmt.Sprint("/cluster?after=", math.MaxInt32), nil)
 		if cancel(); silence == nil {

@@ -116,6 +116,9 @@ func StartMachine(ctx context.Context, o MachineOptions) (*Local, error) {
 	if err != nil {
 		return nil, err
 	}
+	if cluster, err = cluster.Arrived(); err != nil { // only its peers can say how far a change has got
+		return nil, err
+	}
 	switch machine := cluster.Machine(o.Machine); {
 	case machine == nil:
 		return nil, fmt.Errorf("%s has no machine named %q: choose one with --machine", o.Config, o.Machine)
@@ -271,13 +274,19 @@ func (l *Local) editOf(given *topology.Cluster, name string) (*topology.Cluster,
 	if err := cmp.Or(l.cluster.CheckMoves(given), l.checkFits(given)); err != nil {
 		return nil, err
 	}
+	if given.Unsettled() && given.Machine(l.Machines[0]) != nil {
+		return given.WithTLSOf(l.cluster)
+	}
 	if id := l.cluster.FirstRelocated(given); id != "" && given.Machine(l.Machines[0]) != nil {
 		l.log.Error("the file moves or adds a replica, which only `keyspace apply` can do safely, so this machine runs as it last did", "file", name, "replica", id)
 		return given.WithTLSOf(l.cluster)
 	} else if id != "" {
 		return nil, fmt.Errorf("%s renames this machine and also moves or adds %s: make one change at a time", name, id)
 	}
-	edit := l.cluster.WithGeneration(given.Generation)
+	edit, err := l.cluster.WithGeneration(given.Generation).WithMembersOf(given)
+	if err != nil {
+		return nil, err
+	}
 	if edit.CheckAdmission(given.Admission) == nil { // or it turns TLS off, and so gives up the rules that name clients
 		edit = edit.WithAdmission(given.Admission)
 	}

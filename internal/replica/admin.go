@@ -54,8 +54,9 @@ type Status struct {
 	Sick map[string]string `json:"sick,omitempty"`
 	// CutOff names the replicas that this one cannot both reach and hear.
 	CutOff []string `json:"cut_off,omitempty"`
-	// Voters has the Raft IDs of the replicas that vote. The cluster file lists more while the shard grows.
+	// Voters has the Raft IDs of the replicas that vote. The cluster file lists more while they change. Member is this one's.
 	Voters []uint64 `json:"voters,omitempty"`
+	Member uint64   `json:"member,omitempty"`
 
 	// ClusterVersion is the one in force, or a later one that its log already requires.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
@@ -99,7 +100,8 @@ func (p *process) addAdminRoutes() {
 		}
 	})
 	p.Admin.HandleFunc("POST /handover", p.verb((*core).handOverTo))
-	p.Admin.HandleFunc("POST /members", p.verb((*core).changeMembers))
+	p.Admin.HandleFunc("POST /members", p.verb(changeMembers))
+	p.Admin.HandleFunc("GET /members", p.withCore(serveMembers))
 	p.Admin.HandleFunc("POST /version", p.verb(raiseVersion))
 	p.Admin.HandleFunc("GET /holdings", p.withCore((*core).serveHoldings))
 	p.Admin.HandleFunc("GET /index", p.withCore((*core).serveIndex))
@@ -136,7 +138,7 @@ func (p *process) verb(do func(*core, *http.Request) error) http.HandlerFunc {
 }
 
 func (p *process) status() Status {
-	s := Status{ID: p.ID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.Share().BudgetBytes}
+	s := Status{ID: p.ID, Member: p.self.RaftID, Role: RoleRecovering, Waiting: *p.trouble.Load(), BudgetBytes: p.Share().BudgetBytes}
 	c := p.core.Load()
 	if c == nil {
 		s.LogClosed = true
@@ -144,7 +146,7 @@ func (p *process) status() Status {
 	}
 	c.mu.Lock()
 	node, role := c.node.Status(), c.role
-	s.Voters = c.node.Voters()
+	s.Voters = node.Voters
 	cutOff, isolated := c.cutOffLocked(node)
 	c.mu.Unlock()
 	stats := c.store.Load().Stats()
@@ -170,10 +172,8 @@ func (p *process) status() Status {
 	case s.Waiting == "":
 		s.Waiting = "loading its data"
 	}
-	for _, r := range p.self.Shard.Replicas {
-		if r.RaftID == node.Leader {
-			s.Leader = r.ID
-		}
+	if node.Leader != 0 {
+		s.Leader = p.self.Shard.ReplicaID(node.Leader)
 	}
 	c.comparer.describe(&s)
 	return s
@@ -208,24 +208,14 @@ func (c *core) live(*http.Request) error {
 func (c *core) handOverTo(r *http.Request) error {
 	var to uint64
 	if name := r.FormValue("to"); name != "" {
-		target := c.Cluster.Replica(name)
-		if target == nil || target.Shard != c.self.Shard {
+		target := c.Cluster.Latest().Replica(name)
+		if target == nil || target.Shard.Name != c.self.Shard.Name {
 			return fmt.Errorf("shard %s has no replica %q", c.self.Shard.Name, name)
 		}
 		to = target.RaftID
 	}
 	if to != c.self.RaftID && !c.handOver(to, "an operator asked") {
 		return errors.New("no replica that was asked for is ready to lead")
-	}
-	return nil
-}
-
-// changeMembers takes one step towards the replicas that the cluster file lists, and succeeds once there.
-func (c *core) changeMembers(*http.Request) error {
-	var waiting string
-	c.drive(func(n *consensus.Node) { waiting = n.ChangeMembers() })
-	if waiting != "" {
-		return errors.New(waiting)
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/faults"
 	"example.com/keyspace.git/internal/replica/proposer"
@@ -37,7 +38,7 @@ type applyJob struct {
 type applier struct {
 	*core
 	at        consensus.Position
-	conf      *raftpb.ConfState // at at, or nil if unknown
+	conf      *roster.Roster // at at, or nil if unknown
 	ahead     decoder
 	checkedAt time.Duration // for history to compact
 }
@@ -101,7 +102,7 @@ func (a *applier) run(job applyJob) error {
 			a.proposer.Applied(b)
 		}
 		n.Applied(job.ApplyJob, a.at)
-		a.conf = n.Conf()
+		a.conf = n.Roster()
 	})
 	return nil
 }
@@ -176,7 +177,7 @@ func (a *applier) metadata() *raftpb.SnapshotMetadata {
 	if a.conf == nil {
 		return nil
 	}
-	return &raftpb.SnapshotMetadata{Index: new(a.at.Index), Term: new(a.at.Term), ConfState: a.conf}
+	return consensus.Metadata(a.at, *a.conf)
 }
 
 func (a *applier) offerSnapshot() {

@@ -77,15 +77,15 @@ func (c *core) shrinkLoop() {
 // othersHoldAll reports whether a majority without this replica, whose log is closed, holds all the data.
 // That is so if the shard has a leader that commits, or if the logs of a majority are intact, since each write reached one of them.
 func (p *process) othersHoldAll(ctx context.Context) bool {
-	replicas, intact := p.self.Shard.Replicas, map[uint64]int{} // by history
+	replicas, intact := p.group().Replicas, map[uint64]int{} // by history
 	return slices.ContainsFunc(replicas, func(r *topology.Replica) bool {
 		ctx, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
 		var s Status
-		if r == p.self || p.ask(ctx, r, http.MethodGet, "/status", &s) != nil || s.ID != r.ID {
+		if r.RaftID == p.self.RaftID || p.ask(ctx, r, http.MethodGet, "/status", &s) != nil || s.ID != r.ID {
 			return false
 		}
-		if s.Intact && len(s.Voters) == len(replicas) { // while the shard grows, a write may have reached fewer
+		if s.Intact && slices.Equal(s.Voters, members(r.Shard)) { // while the members change, a write may have reached fewer
 			intact[s.History]++
 		}
 		return s.Role == RoleLeader && s.Healthy || intact[s.History] > len(replicas)/2

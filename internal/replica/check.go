@@ -183,9 +183,10 @@ func awaitStep(ctx context.Context, done func() bool) error {
 }
 
 func (c *comparer) hashAll(ctx context.Context, checkpoint uint64) *Check {
-	check := &Check{Replicas: make([]Hash, len(c.self.Shard.Replicas))}
+	asked := c.self.Shard.Members()
+	check := &Check{Replicas: make([]Hash, len(asked)), asked: asked}
 	var hashing sync.WaitGroup
-	for i, r := range c.self.Shard.Replicas {
+	for i, r := range asked {
 		hashing.Go(func() {
 			h, err := c.askHashes(ctx, r, checkpoint)
 			check.Replicas[i] = Hash{ID: r.ID, raftID: r.RaftID, Sums: Sums{h.Revision, h.Keys, h.Leases}, compacted: h.Compacted}
@@ -224,13 +225,14 @@ func (c *comparer) pronounce(ctx context.Context, check *Check, trusted string) 
 // rebuildOutvoted returns the replica that has given up its data, if any.
 func (c *comparer) rebuildOutvoted(ctx context.Context, check *Check, checkpoint uint64) string {
 	var err error
-	odd := c.Cluster.Replica(check.outvoted(c.self.ID))
-	switch odd {
-	case nil:
+	named := slices.DeleteFunc(slices.Clone(check.asked), func(r *topology.Replica) bool { return r.ID != check.outvoted(c.self.ID) })
+	if len(named) != 1 { // one that is moving is left to a later comparison
 		return ""
-	case c.self:
+	}
+	odd := named[0]
+	if odd == c.self {
 		err = c.rebuild(ctx, checkpoint)
-	default:
+	} else {
 		err = c.ask(ctx, odd, http.MethodPost, fmt.Sprint("/rebuild?checkpoint=", checkpoint), nil)
 	}
 	if err != nil {
@@ -271,7 +273,7 @@ func (c *comparer) describe(s *Status) {
 	}
 	if dispute := c.store.Load().Stats().Dispute; dispute != nil {
 		s.Differing = nil
-		for _, r := range c.self.Shard.Replicas {
+		for _, r := range c.self.Shard.Members() {
 			if dispute.Suspends(r.RaftID) {
 				s.Differing = append(s.Differing, r.ID)
 			}
@@ -296,7 +298,7 @@ func (c *comparer) mayBeCopy(ctx context.Context, r *topology.Replica) bool {
 func (c *comparer) tellCopies(ctx context.Context, check *Check, applied uint64) {
 	ctx, cancel := context.WithTimeout(ctx, stepWithin)
 	defer cancel()
-	for i, r := range c.self.Shard.Replicas {
+	for i, r := range check.asked {
 		if !check.Replicas[i].Copied {
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
 	"example.com/keyspace.git/internal/replica/relay"
@@ -35,7 +36,6 @@ type core struct {
 	log   *wal.Log
 	ahead *readAheadLog
 	store atomic.Pointer[state.Store]
-	peers map[uint64]*peer
 	// electorsKeys is the least that the file of any peer which has voted for this replica gives the shard, or nil. The lock guards it.
 	electorsKeys *shardapi.Ownership
 	stripe       *stripe // nil unless the replica is a stripe's
@@ -66,6 +66,8 @@ type core struct {
 
 	mu          sync.Mutex // guards all below
 	node        *consensus.Node
+	peers       map[uint64]*peer
+	peerKeeper  peerKeeper
 	ticks       *metronome
 	role        role
 	proposer    proposals
@@ -103,17 +105,12 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 	c.ticks = newMetronome(p.now())
 	c.learner.wake = make(chan struct{}, 1)
 	c.proposer = newProposals(proposer.New(p.self.Shard.Class.Policy()))
-	for _, r := range p.self.Shard.Replicas {
-		if r != p.self {
-			c.peers[r.RaftID] = &peer{Replica: r}
-		}
-	}
 	var err error
 	if c.account, err = newAccount(p); err != nil {
 		return nil, err
 	}
 	c.node, err = consensus.New(consensus.Config{
-		ID: p.self.RaftID, Members: members(p.self.Shard), Name: p.self.Shard.ReplicaID, Log: c.ahead,
+		ID: p.self.RaftID, Members: p.group().Listed(), Name: p.self.Shard.ReplicaID, Log: c.ahead,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: p.Log, Outputs: outputs{c}, Clock: time.Now,
 		InflightBytes: p.self.Shard.Class.Policy().InflightBytes, Hasty: p.self.Shard.Class.Policy().HastyElections, Placement: p.placement(),
 	})
@@ -136,9 +133,7 @@ func (c *core) runLoops(ctx context.Context, loops ...func()) error {
 	if c.stripe != nil {
 		c.workers.Go(c.stripe.run)
 	}
-	for _, p := range c.peers {
-		c.spawn(func() { c.keepConnected(p) })
-	}
+	c.drive(func(*consensus.Node) {}) // which connects to the peers
 	select {
 	case <-ctx.Done():
 		c.stop()
@@ -173,6 +168,7 @@ func (c *core) drive(step func(*consensus.Node)) {
 	defer c.mu.Unlock()
 	c.ticks.catchUp(c.node, c.now)
 	step(c.node)
+	c.peerKeeper.keepUp(c)
 	c.ticks.wakeSooner(c.node, c.now)
 
 	status := c.node.Status()
@@ -237,6 +233,7 @@ func (c *core) serveConnection(socket net.Conn) {
 	hangUp, release := func() { _ = socket.Close() }, func() {}
 	defer context.AfterFunc(c.ctx, hangUp)()
 	var claimed *claim
+	var from *peer
 	config, refusal := c.Trust.PeerTLS()
 	conn, hello, err := link.Accept(socket, config, func(h link.Hello) error {
 		err := c.checkHello(h)
@@ -244,7 +241,7 @@ func (c *core) serveConnection(socket net.Conn) {
 		case err != nil:
 		case h.Purpose == link.Raft || h.Purpose == link.Snapshots:
 			if err = refusal(); err == nil {
-				release, err = c.admitPeer(h, hangUp)
+				from, release, err = c.admitPeer(h, hangUp)
 			}
 		default:
 			claimed, release, err = c.admitCaller(h, refusal(), hangUp)
@@ -265,7 +262,7 @@ func (c *core) serveConnection(socket net.Conn) {
 	case link.Reads, link.Bulk, link.Feed:
 		c.serveReads(conn, hello.Purpose, claimed)
 	case link.Raft:
-		c.servePeer(conn, hello.From, hello.Claim)
+		c.servePeer(conn, from, hello.Claim)
 	case link.Snapshots:
 		c.receiveSnapshot(conn)
 	}
@@ -293,7 +290,7 @@ func (c *core) checkHello(h link.Hello) error {
 	switch {
 	case h.Cluster != c.Cluster.ID:
 		return fmt.Errorf("this replica belongs to cluster %s", c.Cluster.ID)
-	case h.Shard != c.self.Shard.Name || h.To != c.self.RaftID:
+	case h.Shard != c.self.Shard.Name || roster.Seat(h.To) != roster.Seat(c.self.RaftID): // a command's file need not know the member
 		return fmt.Errorf("this is replica %s", c.self.ID)
 	default:
 		return c.versions.check(h.Version)

@@ -143,7 +143,7 @@ func (c *core) shareDiskRoom() (short bool) {
 		}
 	}
 	c.mu.Unlock()
-	return c.account.disks.judge(c.now(), len(c.self.Shard.Replicas)) || !room.ample()
+	return c.account.disks.judge(c.now(), len(c.group().Wanted)) || !room.ample()
 }
 
 func (c *core) hearDiskRoom(from uint64, payload []byte) {

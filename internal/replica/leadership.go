@@ -14,7 +14,7 @@ import (
 // placement tells the leadership policy what the cluster file implies.
 func (p *process) placement() (placement consensus.Placement) {
 	var better []*topology.Replica
-	better, placement.InTheWay = p.Cluster.BetterLeaders(p.self)
+	better, placement.InTheWay = p.Cluster.Latest().BetterLeaders(cmp.Or(p.group().Member(p.self.RaftID), p.self))
 	for _, r := range better {
 		placement.Better = append(placement.Better, r.RaftID)
 	}
@@ -45,7 +45,7 @@ func (p *process) sick() map[string]string {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, r := range p.self.Shard.Replicas {
+	for _, r := range p.group().Replicas {
 		if illness := c.node.IllnessOf(r.RaftID); illness != "" {
 			found[r.ID] = string(illness)
 		}
@@ -67,12 +67,12 @@ func (p *process) sicknessCollector() prometheus.Collector {
 func (c sicknessCollector) Describe(to chan<- *prometheus.Desc) { to <- c.gauge }
 
 func (c sicknessCollector) Collect(to chan<- prometheus.Metric) {
-	sick, latest := c.sick(), c.Cluster.Latest()
-	for _, r := range c.self.Shard.Replicas {
+	sick := c.sick()
+	for _, r := range c.group().Replicas {
 		value := 0.0
 		if sick[r.ID] != "" {
 			value = 1
 		}
-		to <- prometheus.MustNewConstMetric(c.gauge, prometheus.GaugeValue, value, r.ID, cmp.Or(latest.Replica(r.ID), r).Machine.Name)
+		to <- prometheus.MustNewConstMetric(c.gauge, prometheus.GaugeValue, value, r.ID, r.Machine.Name)
 	}
 }

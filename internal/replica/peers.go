@@ -32,6 +32,8 @@ const chunkBytes = 256 << 10
 // A peer is another replica of the shard. Each of a pair dials the other, and sends on what it dialed.
 type peer struct {
 	*topology.Replica
+	ctx  context.Context // ends when it leaves the group, or gets another address
+	part context.CancelFunc
 
 	// The core's lock guards these.
 	conn      *link.Conn // nil while there is none
@@ -68,24 +70,24 @@ func (c *core) pace(conn *link.Conn, purpose link.Purpose) {
 	}
 }
 
-// admitPeer refuses the old self of a replica that has moved, which would be a
-// second voter with one ID. It calls hangUp if the peer moves before release.
-func (c *core) admitPeer(h link.Hello, hangUp func()) (release func(), err error) {
-	p := c.peers[h.From]
-	if p == nil {
-		return nil, fmt.Errorf("%s knows no replica %d of its shard", c.self.ID, h.From)
+// admitPeer refuses a member that has been removed. It also refuses one at an address that its machine no longer has,
+// which could be a second voter with one ID. It calls hangUp if either comes about before release.
+func (c *core) admitPeer(h link.Hello, hangUp func()) (p *peer, release func(), err error) {
+	c.drive(func(*consensus.Node) { c.peerKeeper.keepUp(c); p = c.peers[h.From] })
+	switch {
+	case h.To != c.self.RaftID:
+		return nil, nil, fmt.Errorf("this %s is member %d of its shard, not %d", c.self.ID, c.self.RaftID, h.To)
+	case p == nil:
+		return nil, nil, fmt.Errorf("there is no member %d in the log or in the cluster file of %s", h.From, c.self.ID)
+	case p.Address != h.FromAddress:
+		return nil, nil, fmt.Errorf("%s is at %s in the cluster file of %s", p.ID, p.Address, c.self.ID)
 	}
-	address, there, release := p.Locate(c.ctx)
-	if address != h.FromAddress {
-		release()
-		return nil, fmt.Errorf("%s is at %s in the cluster file of %s", p.ID, address, c.self.ID)
-	}
-	context.AfterFunc(there, hangUp)
-	return release, nil
+	stop := context.AfterFunc(p.ctx, hangUp)
+	return p, func() { stop() }, nil
 }
 
 func (c *core) keepConnected(p *peer) {
-	link.Maintain(c.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
+	link.Maintain(p.ctx, p.Replica, c.Trust.ClientTLS(), c.hello(p.Replica, link.Raft), c.Log, func(conn *link.Conn) {
 		defer c.Trust.HoldDialed(conn.TLS, conn.Close)()
 		defer c.versions.hold(conn.Version, conn.Close)()
 		if c.versions.check(conn.Version) != nil {
@@ -102,10 +104,11 @@ func (c *core) keepConnected(p *peer) {
 	})
 }
 
-func (c *core) servePeer(conn *link.Conn, from uint64, claim string) {
-	c.drive(func(*consensus.Node) { c.peers[from].listening++ })
+func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
+	from := p.RaftID
+	c.drive(func(*consensus.Node) { p.listening++ })
 	defer c.drive(func(n *consensus.Node) {
-		if c.peers[from].listening--; c.ctx.Err() == nil {
+		if p.listening--; c.ctx.Err() == nil {
 			n.PeerLost(from)
 		}
 	})
@@ -151,7 +154,7 @@ func (c *core) servePeer(conn *link.Conn, from uint64, claim string) {
 
 // cutOffLocked names the peers with which a connection is missing, and reports whether that keeps this replica from following a leader.
 func (c *core) cutOffLocked(node consensus.Status) (names []string, isolated bool) {
-	for _, r := range c.self.Shard.Replicas {
+	for _, r := range c.group().Replicas {
 		if p := c.peers[r.RaftID]; p != nil && (p.conn == nil || p.listening == 0) {
 			names, isolated = append(names, r.ID), isolated || node.Leaderless || node.Leader == r.RaftID
 		}
@@ -172,7 +175,7 @@ func (c *core) sendSnapshot(p *peer, m consensus.Message) error {
 	if err := c.comparer.checkMaySend(); err != nil {
 		return err
 	}
-	conn, hangUp, err := c.dial(c.ctx, p.Replica, link.Snapshots)
+	conn, hangUp, err := c.dial(p.ctx, p.Replica, link.Snapshots)
 	if err != nil {
 		return err
 	}

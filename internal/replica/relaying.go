@@ -16,7 +16,7 @@ import (
 func (c *core) sendLocked(to *peer, m consensus.Message) {
 	var via uint64
 	if c.self.Shard.Class.Policy().Floods && c.stripe == nil {
-		via = c.relays.Route(m.Raft, c.now(), func(id uint64) bool { return c.peers[id].conn != nil })
+		via = c.relays.Route(m.Raft, c.now(), func(id uint64) bool { return c.peers[id] != nil && c.peers[id].conn != nil })
 	}
 	if via == 0 {
 		to.conn.Send(frameMessage, m.Append)

@@ -25,6 +25,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
@@ -49,6 +50,7 @@ type Share struct {
 type Options struct {
 	Cluster         *topology.Cluster
 	ID              string
+	Member          uint64 // tells apart two replicas that have the ID, while it moves; 0 means the one that stays
 	DataDir, RunDir string
 	Share           func() Share // may change at any time, and must not block
 	Trust           *trust.Store
@@ -128,6 +130,7 @@ func newProcess(o Options) (*process, error) {
 	if err != nil {
 		return nil, err
 	}
+	self = cmp.Or(self.Shard.Member(o.Member), self)
 	p := &process{Options: o, self: self, started: time.Now()}
 	p.trouble.Store(new("reading the log"))
 	class := self.Shard.Class
@@ -157,13 +160,7 @@ func identity(cluster *topology.Cluster, self *topology.Replica) wal.Identity {
 	return wal.Identity{Cluster: cluster.ID, Shard: self.Shard.Name, Replica: self.RaftID}
 }
 
-func members(shard *topology.Shard) []uint64 {
-	ids := make([]uint64, len(shard.Replicas))
-	for i, r := range shard.Replicas {
-		ids[i] = r.RaftID
-	}
-	return ids
-}
+func members(shard *topology.Shard) []uint64 { return roster.IDs(shard.Listed()) }
 
 func (p *process) leadsUntimed() bool {
 	c := p.core.Load()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"net/http/httptest"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -150,13 +152,21 @@ func TestShardGrowsToFiveReplicasAndSurvivesLosingTwo(t *testing.T) {
 	founders := s.replicas()[:3]
 	s.await("five voters", func() bool {
 		return slices.ContainsFunc(s.replicas(), func(r *topology.Replica) bool {
-			return s.admin(r, http.MethodPost, "/members").Code == http.StatusOK
+			var report roster.Report
+			if json.Unmarshal(s.admin(r, http.MethodGet, "/members?shard=default").Body.Bytes(), &report) != nil {
+				return false
+			}
+			step := roster.Next(r.Shard.Wanted, report)
+			order, err := json.Marshal(step)
+			s.must(err)
+			s.running[r].admin.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(t.Context(), http.MethodPost, "/members", strings.NewReader(string(order))))
+			return step.Action == roster.Done
 		})
 	})
 	s.awaitReady(s.replicas()...)
 
 	var check replica.Check
-	s.must(json.Unmarshal(s.admin(founders[0], http.MethodPost, "/check").Body.Bytes(), &check))
+	s.must(json.Unmarshal(s.admin(s.leader(), http.MethodPost, "/check").Body.Bytes(), &check))
 	if len(check.Replicas) != 5 || len(check.Differing) != 0 || check.Replicas[4].Hash != check.Replicas[0].Hash {
 		t.Errorf("the check found %+v", check)
 	}

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -161,7 +162,7 @@ func (c *core) sendBeaconsLocked(all bool) {
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Relays: now < c.relaysUntil,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
-		Dictionary: stats.Dictionary,
+		Dictionary: stats.Dictionary, Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),
 	}
 	if c.role.suspended {
 		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false

@@ -6,8 +6,7 @@ import (
 	"io"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"
 	"example.com/keyspace.git/internal/replica/wal"
@@ -39,7 +38,7 @@ const (
 type takenSnapshot struct {
 	*state.Snapshot
 	at    consensus.Position
-	conf  *raftpb.ConfState
+	conf  *roster.Roster
 	stats state.Stats
 }
 
@@ -158,7 +157,7 @@ func (c *core) save(take func(*state.Store) *state.Snapshot) error {
 	}
 	defer snapshot.Close()
 	began, took := c.now(), time.Duration(0)
-	meta := &raftpb.SnapshotMetadata{Index: &snapshot.at.Index, Term: &snapshot.at.Term, ConfState: snapshot.conf}
+	meta := consensus.Metadata(snapshot.at, *snapshot.conf)
 	err = c.log.SaveSnapshot(meta, func(w io.Writer) error {
 		if _, err := snapshot.WriteTo(cancelableWriter{c.ctx, w}); err != nil {
 			return err

@@ -9,7 +9,7 @@ func (c *core) stop() {
 	c.drive(func(n *consensus.Node) {
 		var keepers []uint64
 		for id, p := range c.peers {
-			if p.Machine != c.self.Machine && p.conn != nil && p.listening > 0 { // one on this machine would reboot too
+			if p.Machine.Name != c.self.Machine.Name && p.conn != nil && p.listening > 0 { // one on this machine would reboot too
 				keepers = append(keepers, id)
 			}
 		}

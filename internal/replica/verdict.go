@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -15,6 +16,8 @@ type Check struct {
 	Rebuilding string `json:"rebuilding,omitempty"`
 	// Undecided says that no replica may serve.
 	Undecided bool `json:"undecided,omitempty"`
+
+	asked []*topology.Replica // one for each of Replicas
 }
 
 // A Hash is one replica's part of a Check.

@@ -17,6 +17,7 @@ func stopSealed(t *testing.T) (s *testShard, sealed, keeper, other *topology.Rep
 	for _, r := range s.replicas() { // replicas on one machine do not seal
 		s.stop(r)
 		r.Machine = new(*r.Machine)
+		r.Machine.Name = r.ID
 	}
 	s.start(sealed)
 	s.start(keeper)

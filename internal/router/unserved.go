@@ -23,9 +23,8 @@ func (r *router) reach(name string) *shard {
 	if s := r.shards[planned]; s != nil {
 		return s
 	}
-	// The first file follows its replicas' moves. But no restart tells it of new ones in a shard that is not served.
-	if latest := r.cluster.Latest().Shard(name); planned == nil || latest != nil && len(latest.Replicas) != len(planned.Replicas) {
-		planned = latest
+	if planned == nil { // a split has added it
+		planned = r.cluster.Latest().Shard(name)
 	}
 	if planned == nil {
 		return nil

@@ -66,7 +66,7 @@ func build(s *source, dir string, local *Local) (*Cluster, error) {
 		routers:               map[string]*Router{},
 		machines:              map[string]*Machine{},
 	}}
-	for _, step := range []func() error{b.checkSettings, b.addMachines, b.addShards, b.addLanes, b.place} {
+	for _, step := range []func() error{b.checkSettings, b.addMachines, b.addShards, b.addLanes, b.place, b.enrol} {
 		if err := step(); err != nil {
 			return nil, err
 		}

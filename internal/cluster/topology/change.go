@@ -27,9 +27,9 @@ func (c *Cluster) CheckChange(before *Cluster) error {
 		if err := shard.checkKeys(old, prefixes); err != nil {
 			return err
 		}
-		// Only `keyspace apply` can add members, and it raises the generation.
-		if n, was := len(shard.Replicas), len(old.Replicas); n < was || n > was && c.Generation <= before.Generation {
-			return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d` (`keyspace apply` can add replicas, and nothing removes them)", old.Served().Name, was, n)
+		// Only `keyspace apply` can change the members, and it raises the generation.
+		if n, was := len(shard.Wanted), len(old.Wanted); n != was && c.Generation <= before.Generation {
+			return fmt.Errorf("the shard %s has %d replicas and the file gives it %d: set `replicas: %[2]d` (only `keyspace apply` can add or remove replicas)", old.Served().Name, was, n)
 		}
 	}
 	for _, shard := range c.Shards {
@@ -67,7 +67,6 @@ func (c *Cluster) CheckMoves(before *Cluster) error {
 }
 
 // FirstRelocated names a replica that c has on another machine and at another address than before did, or adds to a shard, or returns "".
-// Peers know a replica by its address, so while their files differ in that, its old self and its new one can both vote.
 func (c *Cluster) FirstRelocated(before *Cluster) string {
 	for _, shard := range c.Shards {
 		for _, r := range shard.Replicas {
@@ -80,11 +79,11 @@ func (c *Cluster) FirstRelocated(before *Cluster) string {
 	return ""
 }
 
-// Readdressed returns the replicas that c has at another address than before did.
+// Readdressed returns the replicas whose member c has at another address than before did.
 func (c *Cluster) Readdressed(before *Cluster) (ids []string) {
 	for _, shard := range c.Shards {
 		for _, r := range shard.Replicas {
-			if old := before.Replica(r.ID); old != nil && old.Address != r.Address {
+			if old := before.Same(r); old != nil && old.Address != r.Address {
 				ids = append(ids, r.ID)
 			}
 		}

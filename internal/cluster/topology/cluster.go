@@ -4,7 +4,7 @@
 // A Cluster is built from a YAML cluster file (docs/cluster-file.md) in three
 // steps: decode, check and expand the defaults, then place. The result depends
 // on the file alone, so every machine that reads it agrees. A Cluster is safe
-// for concurrent use. Once built it changes only in what Replica.Locate answers, and at a split's cutover.
+// for concurrent use. Once built it changes only in what Shard.Members and Replica.Locate answer, and at a split's cutover.
 package topology
 
 import (
@@ -19,6 +19,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"example.com/keyspace.git/internal/cluster/access"
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
@@ -94,8 +95,10 @@ type Shard struct {
 	Name     string
 	Class    Class
 	Prefixes []string // each ends in a slash; none for the default shard
-	// Replicas[0] is spread evenly over the machines, so it is the best leader.
+	// Replicas are its members, by name. The first is spread evenly over the machines, so it is the best leader.
 	Replicas []*Replica
+	// Wanted is where the placement has its replicas. They are there unless the cluster is Unsettled.
+	Wanted []roster.Place
 	// HistoryAge is how long superseded versions are kept, space allowing.
 	HistoryAge time.Duration
 	// BudgetBytes caps keys and values; 0 means a share of the machine.
@@ -114,13 +117,15 @@ type Shard struct {
 
 	etcdPrefix string
 
-	candidates []*Machine // that its replicas may use
+	candidates []*Machine                  // that its replicas may use
+	members    *atomic.Pointer[[]*Replica] // see Members
 }
 
 // A Replica is one process that holds a copy of a shard.
 type Replica struct {
 	ID           string // "leases-1"
-	RaftID       uint64 // 1 to the number of replicas
+	RaftID       uint64 // its number as a member, which no other ever has
+	Leaving      bool   // the placement does not want it here. Its successor has the same ID
 	Shard        *Shard
 	Machine      *Machine
 	Address      string // for peers and routers
@@ -155,7 +160,7 @@ func (c *Cluster) Default() *Shard { return c.shards[defaultShard] }
 // Shard returns the shard with that name, or nil.
 func (c *Cluster) Shard(name string) *Shard { return c.shards[name] }
 
-// Replica returns the replica with that ID, or nil.
+// Replica returns the replica with that ID, or nil. Of two, it is the one that stays.
 func (c *Cluster) Replica(id string) *Replica { return c.replicas[id] }
 
 // Router returns the router with that ID, or nil.
@@ -223,4 +228,4 @@ func (m *Machine) address(port int) string {
 func (c *Cluster) EtcdID() uint64 { return xxhash.Sum64String(c.ID) }
 
 // ReplicaID returns the ID of the replica with that RaftID, whether or not the file lists it.
-func (s *Shard) ReplicaID(raftID uint64) string { return replicaID(s, int(raftID)) }
+func (s *Shard) ReplicaID(raftID uint64) string { return replicaID(s, roster.Seat(raftID)) }

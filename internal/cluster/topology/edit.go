@@ -41,13 +41,17 @@ func plan(text []byte, reserved []string) (*yaml.Node, *Cluster, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	s.reserved = reserved
+	s.reserved, s.Moving = reserved, moving{}
 	c, err := build(s, "", nil)
 	if err != nil {
 		return nil, nil, err
 	}
 	top := s.root.Content[0]
 	top.Kind, top.Tag, top.Style = yaml.MappingNode, "", 0
+	if label, _ := child(top, "moving"); label != nil { // the text is a machine's copy, from the middle of a change
+		i := slices.Index(top.Content, label)
+		top.Content = slices.Delete(top.Content, i, i+2)
+	}
 	return &s.root, c, cmp.Or(
 		set(top, "id", cmp.Or(c.ID, NewID()), "Written by `keyspace plan`. The ID belongs to this cluster's data: never reuse it."),
 		set(top, "placement", c.file.Placement, "The machine and port of every process. A replica also uses the next port."),
@@ -114,8 +118,8 @@ func (c *Cluster) checkDestination(name string) error {
 	return nil
 }
 
-// Drain leaves a machine in the cluster with nothing to run.
-func Drain(machine string) Edit {
+// Drain leaves a machine in the cluster with nothing to run. Its processes go to the machines that are not dead, if they can.
+func Drain(machine string, dead ...string) Edit {
 	return func(top *yaml.Node, c *Cluster) error {
 		i, listed := slices.Index(c.Machines, c.Machine(machine)), entries(top, "machines")
 		if i < 0 || i >= len(listed) {
@@ -127,7 +131,14 @@ func Drain(machine string) Edit {
 				return err
 			}
 		}
-		return set(listed[i], "runs", runsNothing, "")
+		s := &source{file: c.file, reserved: c.Addresses(), dead: dead}
+		s.Machines = slices.Clone(s.Machines)
+		s.Machines[i].Runs = runsNothing
+		drained, err := build(s, "", nil)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(set(listed[i], "runs", runsNothing, ""), set(top, "placement", drained.file.Placement, ""))
 	}
 }
 
@@ -150,13 +161,16 @@ func clone(node *yaml.Node) *yaml.Node {
 	return &copied
 }
 
-// ReplaceMachine gives all that one machine runs to another, and drops the
+// ReplaceMachine gives all that one machine runs to another, which may be a spare, and drops the
 // first from the file. If it is gone already, nothing changes.
 func ReplaceMachine(old, replacement string) Edit {
 	return func(top *yaml.Node, c *Cluster) error {
 		i := slices.Index(c.Machines, c.Machine(old))
-		if err := c.checkDestination(replacement); err != nil || i < 0 {
+		spare := slices.IndexFunc(c.Machines, func(m *Machine) bool { return m.Name == replacement && m.runs == runsNothing })
+		if err := c.checkDestination(replacement); err != nil && spare < 0 {
 			return err
+		} else if i < 0 {
+			return nil
 		}
 		if old == replacement {
 			return fmt.Errorf("%s cannot replace itself: a machine with a new disk only needs `keyspace host` started", old)
@@ -165,6 +179,15 @@ func ReplaceMachine(old, replacement string) Edit {
 			return fmt.Errorf("%s has routers for an apiserver: give %s `apiserver: true` too, or drain %[1]s first", old, replacement)
 		}
 		_, machines := child(top, "machines")
+		if spare >= 0 { // it takes over the old one's part, whatever it may inherit from an anchor
+			entry := c.file.Machines[spare]
+			entry.Runs = c.Machines[i].runs
+			detach(top, machines.Content[spare])
+			if err := machines.Content[spare].Encode(entry); err != nil {
+				return err
+			}
+			machines.Content[spare].Style = yaml.FlowStyle
+		}
 		detach(top, machines.Content[i])
 		machines.Content = slices.Delete(machines.Content, i, i+1)
 		for _, entry := range slices.Concat(entries(top, "shards"), entries(top, "lanes")) {
@@ -185,33 +208,4 @@ func ReplaceMachine(old, replacement string) Edit {
 		c.dropOwnRouters(places, c.Machine(old))
 		return set(top, "placement", places, "")
 	}
-}
-
-// Toward returns a step from c to target: target in every way, except that
-// replicas stay where c has them unless they are in moving. It has the machines
-// of both, so that one which is leaving can still be told what to stop.
-func (c *Cluster) Toward(target *Cluster, moving []*Replica) (*Cluster, error) {
-	s := &source{file: target.file}
-	s.Placement = map[string]string{}
-	stillUsed := map[string]bool{}
-	for name, place := range target.file.Placement {
-		if r := target.replicas[name]; r != nil && c.replicas[name] != nil && !slices.Contains(moving, r) && c.replicas[name].Machine.Name != r.Machine.Name {
-			place, stillUsed[c.replicas[name].Machine.Name] = c.file.Placement[name], true
-		}
-		s.Placement[name] = place
-	}
-	s.Machines = slices.Clone(s.Machines)
-	for _, m := range c.file.Machines {
-		if target.machines[m.Name] == nil {
-			m.Apiserver = false // target has no routers there
-			s.Machines = append(s.Machines, m)
-			s.Placement[hostListener(m.Name)] = c.file.Placement[hostListener(m.Name)]
-		}
-	}
-	for i, m := range s.Machines {
-		if stillUsed[m.Name] && m.Runs == runsNothing {
-			s.Machines[i].Runs, s.Machines[i].Apiserver = "", false // it keeps its replicas, and gets no routers
-		}
-	}
-	return build(s, "", nil)
 }

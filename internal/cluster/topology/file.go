@@ -36,6 +36,8 @@ type file struct {
 	Generation            int               `yaml:"generation,omitempty"`
 	Removed               []string          `yaml:"removed,omitempty"`
 	Placement             map[string]string `yaml:"placement,omitempty"`
+	Members               map[string]uint64 `yaml:"members,omitempty"` // see members.go
+	Moving                moving            `yaml:"moving,omitempty"`
 }
 
 type machineEntry struct {
@@ -114,6 +116,8 @@ type source struct {
 	root yaml.Node
 	// reserved addresses are given only to a process that is pinned to them.
 	reserved []string
+	// dead machines are given only a process that is pinned to them, or that has no other place.
+	dead []string
 }
 
 // A path leads to a value: mapping keys as strings, list indexes as ints.

@@ -14,7 +14,7 @@ func (c *Cluster) BetterLeaders(r *Replica) (better []*Replica, inTheWay bool) {
 		avoid = c.machinesToSpare()
 	}
 	for _, other := range r.Shard.Replicas {
-		if !avoid[other.Machine] {
+		if !avoid[other.Machine] && !other.Leaving {
 			better = append(better, other)
 		}
 	}

@@ -89,6 +89,7 @@ func (l *Local) override(f *file) {
 	if !l.KeepPlacement || f.Port != l.Port {
 		f.Placement = nil
 	}
+	f.Members, f.Moving = nil, moving{}
 	f.Port, f.ID, f.Generation = l.Port, l.ID, 0
 	f.WatchProgressInterval = cmp.Or(l.WatchProgressInterval, f.WatchProgressInterval)
 	for i := range f.Machines {

@@ -3,22 +3,23 @@ package topology
 import (
 	"cmp"
 	"context"
+	"slices"
 	"sync"
 )
 
 // A location is where a replica is now, which a running process learns from a newer cluster file.
 type location struct {
 	mu      sync.Mutex
-	address string          // empty until the replica moves
-	stay    context.Context // ends at the next move; nil until somebody asks
+	address string          // empty until its machine gets another address
+	stay    context.Context // ends at the next change of address; nil until somebody asks
 	leave   context.CancelFunc
 }
 
 // Locate returns the replica's present address, and a context derived from ctx
-// that ends when the replica moves. Call release when done with it.
+// that ends when its machine gets another. Call release when done with it.
 //
-// No connection to or from a replica may outlast that context: the machine that
-// it left may still be running its old self, and two must never vote as one.
+// No connection to or from a replica may outlast that context: the box at
+// the old address may still be running, and two must never vote as one.
 func (r *Replica) Locate(ctx context.Context) (address string, there context.Context, release func()) {
 	l := &r.location
 	l.mu.Lock()
@@ -31,32 +32,43 @@ func (r *Replica) Locate(ctx context.Context) (address string, there context.Con
 	return cmp.Or(l.address, r.Address), there, func() { forget(); cancel() }
 }
 
-// Follow makes Locate answer with the addresses in a newer file of the same
-// cluster, and returns the IDs of the replicas that this moved. It also makes a pending cutover.
-func (c *Cluster) Follow(newer *Cluster) (moved []string) {
-	c.followed.Store(newer)
-	c.followCutover(newer)
-	for id, r := range c.replicas {
-		if now := newer.replicas[id]; now != nil && r.moveTo(now.Address) {
-			moved = append(moved, id)
+// Follow makes Members and Locate answer by a newer file of the same cluster. It also makes a pending cutover.
+func (c *Cluster) Follow(newer *Cluster) {
+	for _, shard := range c.Shards {
+		if now := newer.shards[shard.Name]; now != nil {
+			shard.follow(now)
 		}
 	}
-	return moved
+	c.followed.Store(newer)
+	c.followCutover(newer)
 }
 
 // Latest returns the newest file that the cluster has followed, for telling others where things are now.
 func (c *Cluster) Latest() *Cluster { return cmp.Or(c.followed.Load(), c) }
 
-func (r *Replica) moveTo(address string) bool {
+// Members returns the shard's replicas by the newest file that its cluster has followed. A member is always the same *Replica.
+func (s *Shard) Members() []*Replica { return *cmp.Or(s.members.Load(), &s.Replicas) }
+
+func (s *Shard) follow(newer *Shard) {
+	members := slices.Clone(newer.Replicas)
+	for i, now := range members {
+		if known := findReplica(s.Members(), func(r *Replica) bool { return r.RaftID == now.RaftID }); known != nil {
+			known.readdress(now.Address)
+			members[i] = known
+		}
+	}
+	s.members.Store(&members)
+}
+
+func (r *Replica) readdress(address string) {
 	l := &r.location
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if address == cmp.Or(l.address, r.Address) {
-		return false
+		return
 	}
 	if l.stay != nil {
 		l.leave()
 	}
 	l.address, l.stay = address, nil
-	return true
 }

@@ -27,6 +27,7 @@ type tenancy struct {
 	firsts            int            // replicas that are their shard's first
 	leads             map[*Shard]int // those of them that are stripes', by shard
 	classes           map[Class]int
+	dead              bool
 }
 
 // A placer puts each process on the best machine at that moment. Pinned
@@ -54,7 +55,7 @@ func (b *builder) place() error {
 	p := placer{on: map[*Machine]*tenancy{}}
 	stores := 0
 	for _, m := range b.cluster.Machines {
-		p.on[m] = &tenancy{classes: map[Class]int{}, leads: map[*Shard]int{}}
+		p.on[m] = &tenancy{classes: map[Class]int{}, leads: map[*Shard]int{}, dead: slices.Contains(b.dead, m.Name)}
 		if m.runs == "" || m.runs == runsReplicas {
 			stores++
 		}
@@ -161,6 +162,11 @@ type cost [7]int
 
 func (p *placer) cost(g *group, m *Machine, siblingsOnMachine, siblingsInZone int) cost {
 	t := p.on[m]
+	if siblingsOnMachine *= 2; t.dead && g.replicas {
+		siblingsOnMachine++ // only to share a machine is worse
+	} else if t.dead {
+		siblingsOnMachine += 2 * len(g.members)
+	}
 	rivals := 0
 	switch g.class {
 	case Critical:

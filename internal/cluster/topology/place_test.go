@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 func machines(count, zones int) string {
@@ -168,17 +170,23 @@ func TestEditsMoveOnlyWhatTheyName(t *testing.T) {
 				t.Errorf("%s: %s went from %s to %s", name, id, old.Address, target.Replica(id).Address)
 			}
 		}
-		step, err := before.Toward(target, []*Replica{target.Replica("pods-1")})
+		step, err := before.Toward(target)
 		if err != nil {
 			t.Fatalf("%s: %v", name, err)
 		}
-		follower := mustParse(t, string(planned))
-		_, there, release := follower.Replica("pods-1").Locate(t.Context())
-		if moved := follower.Follow(step); !slices.Equal(moved, []string{"pods-1"}) {
-			t.Fatalf("%s: a step for pods-1 moved %v", name, moved)
+		if id := step.FirstRelocated(before); id != "" {
+			t.Fatalf("%s: the first step moved %s", name, id)
 		}
-		<-there.Done()
-		release()
+		members := append(before.Shard("pods").Listed(), roster.Member{ID: 9, Place: target.Replica("pods-1").Place()})
+		if step, err = step.WithGroup("pods", members); err != nil {
+			t.Fatalf("%s: %v", name, err)
+		}
+		saved, _ := step.Encode()
+		follower := mustParse(t, string(planned))
+		follower.Follow(mustParse(t, string(saved)))
+		if now := follower.Shard("pods").Members(); now[0].RaftID != 9 || now[0].ID != "pods-1" || !slices.Equal(now[1:], follower.Shard("pods").Replicas) {
+			t.Errorf("%s: with a learner for pods-1, the members are %v", name, now)
+		}
 	}
 }
 

@@ -24,24 +24,33 @@ type listener struct {
 func (b *builder) readPins() (map[string]pin, error) {
 	pins := map[string]pin{}
 	for _, name := range slices.Sorted(maps.Keys(b.Placement)) {
-		at := path{"placement", name}
-		machine, port, hasPort := strings.Cut(b.Placement[name], ":")
-		p := pin{machine: b.cluster.machines[machine]}
-		if p.machine == nil {
-			return nil, b.errorf(at, "%q is placed on %q, which is not in machines", name, machine)
+		p, err := b.readPin(path{"placement", name}, name, b.Placement[name])
+		if b.isSurplus(name) {
+			continue
+		} else if err != nil {
+			return nil, err
 		}
-		if hasPort {
-			n, err := strconv.ParseUint(port, 10, 16)
-			if err != nil || n == 0 {
-				return nil, b.errorf(at, "%q is not a port", port)
-			}
-			p.port = int(n)
-		}
-		if p.machine.runs != runsNothing || name == hostListener(machine) {
+		if p.machine.runs != runsNothing || name == hostListener(p.machine.Name) {
 			pins[name] = p
 		}
 	}
 	return pins, nil
+}
+
+func (b *builder) readPin(at path, name, place string) (pin, error) {
+	machine, port, hasPort := strings.Cut(place, ":")
+	p := pin{machine: b.cluster.machines[machine]}
+	if p.machine == nil {
+		return p, b.errorf(at, "%q is placed on %q, which is not in machines", name, machine)
+	}
+	if hasPort {
+		n, err := strconv.ParseUint(port, 10, 16)
+		if err != nil || n == 0 {
+			return p, b.errorf(at, "%q is not a port", port)
+		}
+		p.port = int(n)
+	}
+	return p, nil
 }
 
 // listeners lists every port in the order in which free ones are handed out:

@@ -17,16 +17,17 @@ type Process struct {
 	Machine      *Machine
 	AdminAddress string
 	Shard        *Shard // nil for a router
+	Member       uint64 // a replica's RaftID
 }
 
 // Process returns what the router has in common with a replica.
 func (r *Router) Process() Process {
-	return Process{RouterKind, r.ID, r.Class, r.Machine, r.AdminAddress, nil}
+	return Process{RouterKind, r.ID, r.Class, r.Machine, r.AdminAddress, nil, 0}
 }
 
 // Process returns what the replica has in common with a router.
 func (r *Replica) Process() Process {
-	return Process{ReplicaKind, r.ID, r.Shard.Class, r.Machine, r.AdminAddress, r.Shard}
+	return Process{ReplicaKind, r.ID, r.Shard.Class, r.Machine, r.AdminAddress, r.Shard, r.RaftID}
 }
 
 // Processes lists every process of the cluster, routers first.

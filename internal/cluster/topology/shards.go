@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	"unicode"
 )
@@ -170,7 +171,7 @@ func (b *builder) defaultReplicas(shard *Shard, machines int) int {
 func replicaID(shard *Shard, n int) string { return fmt.Sprintf("%s-%d", shard.Name, n) }
 
 func (b *builder) addShard(shard *Shard, replicas int, machines []*Machine) {
-	shard.candidates = machines
+	shard.candidates, shard.members = machines, new(atomic.Pointer[[]*Replica])
 	g := &group{class: shard.Class, replicas: true, whole: shard.Whole, candidates: machines}
 	for n := 1; n <= replicas; n++ {
 		r := &Replica{ID: replicaID(shard, n), RaftID: uint64(n), Shard: shard}

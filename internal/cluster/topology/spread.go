@@ -73,7 +73,7 @@ func (s *stripeSpread) moveOneTo(added []*Machine) bool {
 	s.moves[best] = to
 	s.replicas[best.Machine]--
 	s.replicas[to]++
-	if best.RaftID == 1 {
+	if best == best.Shard.Replicas[0] {
 		s.firsts[best.Machine]--
 		s.firsts[to]++
 	}
@@ -84,7 +84,7 @@ func (s *stripeSpread) moveOneTo(added []*Machine) bool {
 func (s *stripeSpread) gain(r *Replica, to *Machine) (gain [3]int, ok bool) {
 	replicas, firsts := s.replicas[r.Machine]-s.replicas[to], s.firsts[r.Machine]-s.firsts[to]
 	switch {
-	case r.RaftID != 1:
+	case r != r.Shard.Replicas[0]:
 		return [3]int{0, replicas, 1}, replicas > 1
 	case firsts > 1:
 		return [3]int{firsts, replicas, 0}, true
@@ -92,7 +92,7 @@ func (s *stripeSpread) gain(r *Replica, to *Machine) (gain [3]int, ok bool) {
 	return [3]int{0, replicas, 0}, replicas > 1 && firsts == 1
 }
 
-// mayMove keeps a stripe's replicas on different machines, and in no fewer zones. An only copy cannot move.
+// mayMove keeps a stripe's replicas on different machines, and in no fewer zones.
 func (s *stripeSpread) mayMove(r *Replica, to *Machine) bool {
 	inZone := map[string]int{}
 	for _, other := range r.Shard.Replicas {
@@ -104,5 +104,5 @@ func (s *stripeSpread) mayMove(r *Replica, to *Machine) bool {
 			inZone[machine.Zone]++
 		}
 	}
-	return s.moves[r] == nil && len(r.Shard.Replicas) > 1 && inZone[to.Zone] <= inZone[r.Machine.Zone]
+	return s.moves[r] == nil && inZone[to.Zone] <= inZone[r.Machine.Zone]
 }

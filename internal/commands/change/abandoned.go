@@ -64,14 +64,14 @@ func (s *session) checkNewestEpoch(ctx context.Context) error {
 // hasHandedOver reports whether the newest file has taken the last replica from one of some machines, so that no log tells its epoch,
 // and the replica's shard commits by an old file. A restored shard starts only once every replica runs, so that machine has run the old file since.
 func (s *session) hasHandedOver(ctx context.Context, old *topology.Cluster, machines []string) bool {
-	return slices.ContainsFunc(moves(s.cluster, old), func(r *topology.Replica) bool {
-		return slices.Contains(machines, r.Machine.Name) && !slices.Contains(adminapi.Stores(s.cluster), s.cluster.Machine(r.Machine.Name)) &&
+	return slices.ContainsFunc(old.Processes(), func(r topology.Process) bool {
+		return r.Shard != nil && s.cluster.Replica(r.ID) != nil && slices.Contains(machines, r.Machine.Name) && !slices.Contains(adminapi.Stores(s.cluster), s.cluster.Machine(r.Machine.Name)) &&
 			s.client.DescribeShard(ctx, r.Shard).Committing
 	})
 }
 
 // overturns reports whether the cluster works by an old file, and the newest goes further from that than an
-// interrupted step does. Such a step stops a replica before anybody hears of its move, and adds a shard before it gets keys.
+// interrupted step does. Such a step drops a replica only once it has lost its vote, and adds a shard before it gets keys.
 func (s *session) overturns(ctx context.Context, old *topology.Cluster) bool {
 	overturned := slices.ContainsFunc(s.cluster.Shards, func(shard *topology.Shard) bool {
 		return shard.Split == topology.SplitOff && old.Shard(shard.Name) == nil
@@ -82,8 +82,7 @@ func (s *session) overturns(ctx context.Context, old *topology.Cluster) bool {
 			return false // these machines have been wiped, and their file is only old
 		}
 		overturned = overturned || slices.ContainsFunc(status.Replicas, func(r adminapi.ReplicaStatus) bool {
-			now := s.cluster.MachineOf(r.ID)
-			return r.Voting() && (now == nil || now.Name != r.Machine)
+			return r.Voting() && s.cluster.ReplicaOn(r.ID, r.Machine) == nil
 		})
 	}
 	return overturned

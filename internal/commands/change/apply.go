@@ -12,7 +12,6 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/replica"
 )
 
 // ApplyOptions change how far Apply goes.
@@ -35,8 +34,15 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	}
 	defer s.lock.Close()
 	before := s.cluster
+	if target, err = target.Beside(before); err != nil {
+		return err
+	}
 	if err := cmp.Or(s.checkTarget(ctx, target, o), s.checkOneProtocol(ctx)); err != nil {
 		return err
+	}
+	first, err := before.Toward(target)
+	if err != nil {
+		return fmt.Errorf("a step on the way is not possible: %w", err)
 	}
 	if err := s.review(ctx, target, o.Force); err != nil {
 		return err
@@ -49,7 +55,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	edited, denying := s.editsToDrop(target), s.isDenying(target, o)
 	s.renew = denying && slices.ContainsFunc(target.Machines, func(m *topology.Machine) bool { return s.running[m.Name] == nil }) // for it to learn
 	// The first step moves no replica, and finishes a step that was interrupted.
-	if err := s.step(ctx, target, nil, stamp); err != nil {
+	if err := s.spread(ctx, first, stamp); err != nil {
 		return err
 	}
 	_ = s.passCaps(ctx, caps) // it is tried again at the end
@@ -59,10 +65,7 @@ func Apply(ctx context.Context, client *adminapi.Client, target *topology.Cluste
 	if err := s.moveAll(ctx, target, stamp); err != nil {
 		return err
 	}
-	if err := s.spread(ctx, target, stamp); err != nil {
-		return err
-	}
-	if err := s.settle(ctx, s.cluster.Shards); err != nil {
+	if err := s.settle(ctx); err != nil {
 		return err
 	}
 	if err := s.passCaps(ctx, caps); err != nil {
@@ -84,13 +87,13 @@ func (s *session) review(ctx context.Context, target *topology.Cluster, force bo
 			s.say("%s will start on %s", p.ID, p.Machine.Name)
 		case old.Name != p.Machine.Name:
 			s.say("%s will go from %s to %s", p.ID, old.Name, p.Machine.Name)
-		case host.NeedsRestart(s.cluster, target, p.ID):
+		case host.NeedsRestart(s.cluster, target, p):
 			s.say("%s will restart", p.ID)
 		}
 	}
-	for _, r := range s.cluster.Routers {
-		if target.Router(r.ID) == nil {
-			s.say("%s will stop", r.ID)
+	for _, p := range s.cluster.Processes() {
+		if target.MachineOf(p.ID) == nil {
+			s.say("%s will stop", p.ID)
 		}
 	}
 	objections := errors.Join(s.reviewBudgets(ctx, target), s.reviewEndpoints(ctx, target))
@@ -117,23 +120,18 @@ func (s *session) checkTarget(ctx context.Context, target *topology.Cluster, o A
 		return err
 	}
 	for _, shard := range target.Shards {
-		grows := len(shard.Replicas) > len(s.cluster.Shard(shard.Name).Replicas)
 		for _, r := range shard.Replicas {
-			switch old := s.cluster.Replica(r.ID); {
-			case old != nil && old.Machine.Name == r.Machine.Name && old.Address == r.Address:
-			case old != nil && old.Machine.Name == r.Machine.Name:
+			switch old := s.cluster.ReplicaOn(r.ID, r.Machine.Name); {
+			case old != nil && old.Address == r.Address:
+			case old != nil:
 				if err := s.checkNewAddress(ctx, old, r.Address); err != nil {
 					return err
 				}
 			case s.running[r.Machine.Name] == nil:
 				return fmt.Errorf("%s is to run on %s, which does not answer: start `keyspace host` there, without --init", r.ID, r.Machine.Name)
-			case old != nil && grows:
-				return fmt.Errorf("the shard %s cannot gain replicas and move one in the same change", shard.Name)
-			case old != nil && len(shard.Replicas) == 1:
-				return fmt.Errorf("%s is its shard's only copy, so it cannot move: give the shard three replicas first", r.ID)
 			}
 		}
-		if grows {
+		if len(shard.Wanted) > len(s.cluster.Shard(shard.Name).Wanted) {
 			if err := s.checkVoting(ctx, s.cluster.Shard(shard.Name)); err != nil {
 				return fmt.Errorf("the shard %s cannot gain replicas while %w: first bring it back, or replace its machine with the file as it was", shard.Name, err)
 			}
@@ -152,7 +150,7 @@ func (s *session) checkNewAddress(ctx context.Context, r *topology.Replica, addr
 	case len(r.Shard.Replicas) == 1:
 		return fmt.Errorf("%s is its shard's only copy, so it cannot start empty at a new address: bring its directory there", r.ID)
 	}
-	status, except := s.describe(ctx, r.Shard), []string{r.ID}
+	status, except := s.client.DescribeShard(ctx, r.Shard), []string{r.ID}
 	if !status.Committing {
 		return nil // a recovery needs it running, and its old directory is left as it is
 	}
@@ -189,22 +187,8 @@ func (s *session) checkVoting(ctx context.Context, shard *topology.Shard, except
 	})
 }
 
-func (s *session) step(ctx context.Context, target *topology.Cluster, moving []*topology.Replica, stamp Stamp) error {
-	next, err := s.cluster.Toward(target, moving)
-	if err != nil {
-		return fmt.Errorf("a step on the way is not possible: %w", err)
-	}
-	var doomed []string
-	for _, r := range moves(next, target) {
-		if s.running[next.Replica(r.ID).Machine.Name] == nil {
-			doomed = append(doomed, r.ID)
-		}
-	}
-	return s.spread(ctx, next, stamp, doomed...)
-}
-
-// settle restarts the processes whose settings have changed, and gives all replicas of some shards their votes.
-func (s *session) settle(ctx context.Context, shards []*topology.Shard) error {
+// settle restarts the processes whose settings have changed, and waits for every replica that runs to vote.
+func (s *session) settle(ctx context.Context) error {
 	down := func(r *topology.Replica) {
 		if s.running[r.Machine.Name] == nil { // or it may only just have been started, and complete waits for it
 			s.sayLeftOut(r)
@@ -213,15 +197,15 @@ func (s *session) settle(ctx context.Context, shards []*topology.Shard) error {
 	if err := s.restartWhere(ctx, func(r adminapi.ProcessReport) bool { return r.OldSettings }, down); err != nil {
 		return err
 	}
-	for _, shard := range shards {
-		if err := s.complete(ctx, s.cluster.Shard(shard.Name)); err != nil {
+	for _, shard := range s.cluster.Shards {
+		if err := s.complete(ctx, shard); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// complete makes every replica that the file lists a voting member.
+// complete waits until each of a shard's replicas votes, unless its machine is down.
 func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 	// A replica that was placed a moment ago may not be listening yet.
 	err := s.await(ctx, safeTimeout, func() error {
@@ -231,17 +215,6 @@ func (s *session) complete(ctx context.Context, shard *topology.Shard) error {
 			}
 		}
 		return nil
-	})
-	if err != nil {
-		return err
-	}
-	err = s.await(ctx, recoveryTimeout, func() error {
-		for _, r := range s.client.DescribeShard(ctx, shard).Replicas {
-			if r.Role == replica.RoleLeader {
-				return s.tell(ctx, r.Admin, "/members", nil)
-			}
-		}
-		return fmt.Errorf("%s has no leader: see `keyspace status`", shard.Name)
 	})
 	if err != nil {
 		return err

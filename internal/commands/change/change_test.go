@@ -24,8 +24,6 @@ func shardOf(roles string) adminapi.ShardStatus {
 			r.Role, r.Joining = "recovering", true
 		case "learner":
 			r.Joining = true
-		case "underway":
-			r.Role = "down"
 		}
 		if !r.Joining {
 			voters++
@@ -37,42 +35,6 @@ func shardOf(roles string) adminapi.ShardStatus {
 	}
 	shard.Committing = voting > voters/2
 	return shard
-}
-
-func TestChooseMoves(t *testing.T) {
-	for _, test := range []struct{ roles, pending, want string }{
-		{"leader follower follower", "1:x 2:y", "1"},
-		{"leader follower follower", "1:m2 2:y", "2"},
-		{"leader follower follower", "1:m2 2:m1", ""},
-		{"leader follower down", "1:x 3:y", "3"},
-		{"leader follower down", "1:x", ""},
-		{"leader follower recovering", "1:x", ""},
-		{"follower down down", "2:x 3:y", ""},
-		{"leader follower follower down down", "4:x 5:y", "45"},
-		{"leader follower follower down down", "4:x", ""}, // 5 could not be told to refuse the old 4
-		{"leader follower sick", "1:x", ""},
-		{"leader follower sick", "1:x 3:y", "3"},
-		{"leader follower follower sick sick", "4:x 5:y", "4"},
-		{"leader learner learner", "1:x", ""},
-		{"leader follower follower learner learner", "1:x", ""},
-		{"leader follower down joining joining", "3:x", "3"},
-		{"underway down leader follower follower", "2:x", "2"},
-		{"underway follower leader follower follower", "2:x", ""},
-	} {
-		var pending []*topology.Replica
-		for move := range strings.FieldsSeq(test.pending) {
-			id, to, _ := strings.Cut(move, ":")
-			pending = append(pending, &topology.Replica{ID: id, Machine: &topology.Machine{Name: to}})
-		}
-		moving, err := chooseMoves(shardOf(test.roles), pending, func(id string) bool { return id == "1" && strings.HasPrefix(test.roles, "underway") })
-		var got strings.Builder
-		for _, r := range moving {
-			got.WriteString(r.ID)
-		}
-		if got.String() != test.want || (err == nil) != (test.want != "") {
-			t.Errorf("%+v: chose %q, error %v", test, &got, err)
-		}
-	}
 }
 
 func TestCheckSpare(t *testing.T) {

@@ -2,159 +2,189 @@ package change
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
-	"example.com/keyspace.git/internal/replica"
 )
 
-// moveAll makes every move that target asks for. Replicas that do not vote go first, since they may be
-// what an interrupted move or growth waits for. A voter goes only after those have been finished.
+// stepPoll is how soon a group is asked again. Most steps take one commit.
+const stepPoll = 20 * time.Millisecond
+
+// moveAll brings each group's members to where target wants them, the most important first, and then drops the machines that it lacks.
 func (s *session) moveAll(ctx context.Context, target *topology.Cluster, stamp Stamp) error {
-	for _, shard := range s.shardsToMove(target) {
-		pending := s.pendingIn(shard)
-		if slices.ContainsFunc(s.describe(ctx, shard).Replicas, func(r adminapi.ReplicaStatus) bool { return !r.Voting() && find(pending, r.ID) != nil }) {
-			if err := s.move(ctx, target, shard, stamp); err != nil {
-				return err
+	for _, shard := range slices.SortedStableFunc(slices.Values(s.cluster.Shards), func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) }) {
+		if err := (&mover{s, shard.Name, stamp}).run(ctx); err != nil {
+			return err
+		}
+	}
+	last, err := target.WithMembersOf(s.cluster)
+	if err != nil {
+		return err
+	}
+	return s.spread(ctx, last, stamp)
+}
+
+// A mover takes one group through the steps that roster.Next chooses, and keeps the machines' file in step with the group's log.
+type mover struct {
+	*session
+	name  string
+	stamp Stamp
+}
+
+func (m *mover) group() *topology.Shard { return m.cluster.Shard(m.name) }
+
+// A holdup is why a group has taken no step, and how long that may last.
+type holdup struct {
+	why      error
+	patience time.Duration
+}
+
+func (m *mover) run(ctx context.Context) error {
+	if err := m.replaceFounders(ctx); err != nil {
+		return err
+	}
+	for done := false; !done; {
+		var failure error
+		var last holdup
+		since := time.Now()
+		err := m.await(ctx, recoveryTimeout, func() error {
+			var h holdup
+			if done, h, failure = m.step(ctx); h.patience != last.patience {
+				last, since = h, time.Now()
 			}
-		}
-	}
-	growing := slices.DeleteFunc(s.shardsToMove(target), func(shard *topology.Shard) bool {
-		return !slices.ContainsFunc(s.describe(ctx, shard).Replicas, func(r adminapi.ReplicaStatus) bool { return r.Joining })
-	})
-	if len(growing) > 0 {
-		if err := s.settle(ctx, growing); err != nil {
+			if h.why != nil && time.Since(since) > h.patience {
+				failure, h.why = h.why, nil
+			}
+			return h.why
+		})
+		switch {
+		case err != nil:
 			return err
-		}
-	}
-	for shards := s.shardsToMove(target); len(shards) > 0; shards = s.shardsToMove(target) {
-		if err := s.move(ctx, target, shards[0], stamp); err != nil {
-			return err
+		case failure != nil:
+			return failure
+		case !done:
+			time.Sleep(stepPoll)
 		}
 	}
 	return nil
 }
 
-// shardsToMove returns the shards of target with a replica that has yet to move, the most important first.
-func (s *session) shardsToMove(target *topology.Cluster) []*topology.Shard {
-	shards := slices.DeleteFunc(slices.Clone(target.Shards), func(shard *topology.Shard) bool { return len(s.pendingIn(shard)) == 0 })
-	slices.SortStableFunc(shards, func(a, b *topology.Shard) int { return byImportance(a.Class, b.Class) })
-	return shards
-}
-
-// pendingIn returns the replicas of a shard of the target that have yet to move.
-func (s *session) pendingIn(shard *topology.Shard) []*topology.Replica {
-	return slices.DeleteFunc(slices.Clone(shard.Replicas), func(r *topology.Replica) bool {
-		now := s.cluster.Replica(r.ID)
-		return now == nil || now.Machine.Name == r.Machine.Name
-	})
-}
-
-func find(replicas []*topology.Replica, id string) *topology.Replica {
-	if i := slices.IndexFunc(replicas, func(r *topology.Replica) bool { return r.ID == id }); i >= 0 {
-		return replicas[i]
+// step gives the group's next order, if it can take one.
+func (m *mover) step(ctx context.Context) (done bool, h holdup, err error) {
+	leader, report, err := m.client.Members(ctx, m.group())
+	if err != nil {
+		return false, m.leaderless(ctx, err), nil
 	}
-	return nil
-}
-
-// describe says how a shard is where the present file has it.
-func (s *session) describe(ctx context.Context, shard *topology.Shard) adminapi.ShardStatus {
-	return s.client.DescribeShard(ctx, s.cluster.Shard(shard.Name))
-}
-
-// isUnderway reports whether a replica's machine answers, and has yet to be told to run it.
-func (s *session) isUnderway(id string) bool {
-	machine := s.cluster.Replica(id).Machine.Name
-	_, joins := s.movesAt(machine, s.cluster)
-	return find(joins, id) != nil
-}
-
-// move moves some replicas of a shard of the target, and waits for them to recover.
-func (s *session) move(ctx context.Context, target *topology.Cluster, shard *topology.Shard, stamp Stamp) error {
-	pending := s.pendingIn(shard)
-	// An interrupted move may still be recovering.
-	err := s.await(ctx, recoveryTimeout, func() error {
-		status := s.describe(ctx, shard)
-		for _, r := range status.Replicas {
-			if status.Committing && r.Role == replica.RoleRecovering && !r.Joining && find(pending, r.ID) == nil {
-				return fmt.Errorf("%s is recovering: %s", r.ID, r.Problem)
-			}
+	report.Roster = report.Placed(m.group().Listed()) // the leader may have yet to read a file that renames a machine
+	next := roster.Next(m.group().Wanted, report)
+	if report.Settled && next.Action != roster.Remove { // whose member need not be started first
+		if err := m.list(ctx, report.Members); err != nil {
+			return false, h, err
 		}
+	}
+	who := fmt.Sprintf("%s on %s", m.group().ReplicaID(next.Member.ID), next.Member.Machine)
+	switch next.Action {
+	case roster.Done:
+		return true, h, nil
+	case roster.Crowded:
+		return false, h, fmt.Errorf("the replicas of %s would only trade machines: put %s back in `placement`, or move it to a free machine", m.name, who)
+	case roster.Wait, roster.Blocked:
+		return false, m.waitingFor(ctx, next.Member.ID, who), nil
+	default:
+		if err := m.tell(ctx, leader.AdminAddress, "/members", next); err != nil {
+			return false, holdup{fmt.Errorf("%s: %w", who, err), logTimeout}, nil
+		}
+		m.say(doing[next.Action], who)
+		return false, h, nil
+	}
+}
+
+var doing = map[roster.Action]string{
+	roster.Add:      "adding %s, which copies the data",
+	roster.Promote:  "  %s has caught up, and gets a vote",
+	roster.HandOver: "  handing leadership to %s",
+	roster.Demote:   "  %s gives up its vote",
+	roster.Remove:   "  removing %s",
+}
+
+// leaderless waits long for a group that has nothing to move, since an operator may be recovering it.
+func (m *mover) leaderless(ctx context.Context, err error) holdup {
+	group := m.group()
+	arrived := len(group.Replicas) == len(group.Wanted) && !slices.ContainsFunc(group.Replicas, func(r *topology.Replica) bool { return r.Leaving })
+	if arrived || m.client.DescribeShard(ctx, group).HasMajority() {
+		return holdup{fmt.Errorf("%w: see `keyspace status`", err), recoveryTimeout}
+	}
+	return holdup{fmt.Errorf("%s has no healthy majority to copy from: bring its machines back. "+
+		"If one is gone for good, start `keyspace host` under its name with a new directory, and run `keyspace apply`, `keyspace recover` and this command again", m.name), safeTimeout}
+}
+
+// waitingFor gives a member all the time that it needs to copy or load its data, but little if it is down or sick.
+func (m *mover) waitingFor(ctx context.Context, id uint64, who string) holdup {
+	group := m.group()
+	if group.Member(id) == nil {
+		return holdup{fmt.Errorf("%s is committing a change of its members", m.name), logTimeout}
+	}
+	switch status := m.client.DescribeShard(ctx, group).Replicas[slices.Index(group.Replicas, group.Member(id))]; {
+	case status.Role == adminapi.RoleDown:
+		return holdup{fmt.Errorf("%s is down: bring it back, or move it in the same change", who), safeTimeout}
+	case status.Voting():
+		return holdup{fmt.Errorf("%s does not keep up, so no other replica can be spared", who), safeTimeout}
+	default:
+		return holdup{fmt.Errorf("%s is catching up, and has applied entry %d", who, status.Applied), recoveryTimeout}
+	}
+}
+
+// list gives the machines a file with the group's members, unless they have one. It returns once the routers that answer know them.
+func (m *mover) list(ctx context.Context, members []roster.Member) error {
+	members = slices.DeleteFunc(members, func(m roster.Member) bool { return m.Address == "" }) // a log has no places before its first change
+	if slices.Equal(roster.IDs(members), roster.IDs(m.group().Listed())) {
 		return nil
-	})
-	if err != nil {
-		return err
 	}
-	var moving []*topology.Replica
-	err = s.await(ctx, safeTimeout, func() (err error) {
-		moving, err = chooseMoves(s.describe(ctx, shard), pending, s.isUnderway)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("no replica of %s can move safely: %w", shard.Name, err)
-	}
-	for _, r := range moving {
-		s.say("moving %s from %s to %s", r.ID, s.cluster.Replica(r.ID).Machine.Name, r.Machine.Name)
-	}
-	start := time.Now()
-	if err := s.step(ctx, target, moving, stamp); err != nil {
-		return err
-	}
-	for _, r := range moving {
-		if s.isUnderway(r.ID) {
-			continue // its machine waits for another shard's dead replica to move
-		}
-		if err := s.awaitReplica(ctx, s.cluster.Replica(r.ID)); err != nil {
-			return err
-		}
-		state := "is back, and will get its vote later"
-		if slices.ContainsFunc(s.client.DescribeShard(ctx, s.cluster.Replica(r.ID).Shard).Replicas, func(now adminapi.ReplicaStatus) bool { return now.ID == r.ID && now.Voting() }) {
-			state = "votes again"
-		}
-		s.say("  %s %s, after %v", r.ID, state, time.Since(start).Round(10*time.Millisecond))
-	}
-	return nil
+	return m.relist(ctx, members)
 }
 
-// chooseMoves picks every pending replica that does not vote, since nothing is lost with those. The rest must then
-// vote and be a majority, but for those that have yet to join or are underway. Or else it picks one voter.
-func chooseMoves(shard adminapi.ShardStatus, pending []*topology.Replica, underway func(id string) bool) (moving []*topology.Replica, err error) {
-	unstarted := shard.Unstarted()
-	var short error // why no voter can be spared
-	for _, status := range shard.Replicas {
-		up := status.Role != adminapi.RoleDown
-		switch r := find(pending, status.ID); {
-		case status.Voting():
-		case r != nil && (!up || !unstarted):
-			moving = append(moving, r)
-		default:
-			short = fmt.Errorf("%s on %s is %s: bring it back, or move it in the same change", status.ID, status.Machine, status.Role)
-			if !underway(status.ID) && (!up || !status.Joining && !unstarted) {
-				return nil, short
-			}
+func (m *mover) relist(ctx context.Context, members []roster.Member) error {
+	next, err := m.cluster.WithGroup(m.name, members)
+	if err != nil {
+		return fmt.Errorf("a step on the way is not possible: %w", err)
+	}
+	if err := m.spread(ctx, next, m.stamp); err != nil {
+		return err
+	}
+	var asking errgroup.Group
+	asking.SetLimit(atOnce)
+	for _, p := range m.cluster.Processes() {
+		if m.running[p.Machine.Name] != nil && (p.Shard == nil || p.Shard.Name == m.name || p.Shard.Served().Name == m.name) {
+			asking.Go(func() error {
+				_, _ = m.client.Report(ctx, p.ID, p.AdminAddress) // this has it read the file, as it otherwise does within a second
+				return nil
+			})
 		}
 	}
-	switch {
-	case len(moving) > 0 && (shard.Committing || unstarted):
-		return moving, nil
-	case !shard.Committing:
-		return nil, errors.New("the shard has no healthy majority to copy from: bring its machines back. " +
-			"If one is gone for good, start `keyspace host` under its name with a new directory, and run `keyspace apply` and `keyspace recover`")
-	case short != nil:
-		return nil, short
+	return asking.Wait()
+}
+
+// replaceFounders is for a group that has never had a leader, since one of its machines died before it was founded.
+// No log can change its members. But none has voted either, so the missing founder can start elsewhere, empty.
+func (m *mover) replaceFounders(ctx context.Context) error {
+	group := m.group()
+	if len(group.Replicas) != len(group.Wanted) || !slices.ContainsFunc(group.Replicas, func(r *topology.Replica) bool { return r.Leaving }) {
+		return nil
 	}
-	err = errors.New("its replicas would only trade machines")
-	for _, r := range pending {
-		// A replica can take only a machine that no other of its shard is still on.
-		if !slices.ContainsFunc(shard.Replicas, func(status adminapi.ReplicaStatus) bool { return status.Machine == r.Machine.Name }) {
-			if err = shard.CheckSpare(r.ID); err == nil {
-				return []*topology.Replica{r}, nil
-			}
+	status, members := m.client.DescribeShard(ctx, group), group.Listed()
+	if !status.Unstarted() {
+		return nil
+	}
+	for i, r := range status.Replicas {
+		if r.Role == adminapi.RoleDown {
+			members[i].Place = group.Wanted[i]
 		}
 	}
-	return nil, err
+	return m.relist(ctx, members)
 }

@@ -1,13 +1,12 @@
 // Package change changes a running cluster in steps that each leave every
-// shard a majority: it moves and adds replicas, and restarts processes in turn.
+// shard a majority: it moves, adds and removes replicas, and restarts processes in turn.
 //
 // It keeps no record of its own. It asks the supervisors which cluster file they
 // run and the processes what they run with, and does what is still missing, so
 // a change can be interrupted anywhere and repeated.
 //
-// A replica moves by keeping its ID and starting with an empty disk, as if
-// that had been replaced. One rule keeps this safe: the new machine is told only
-// after every replica that stays has durably stopped accepting the old address.
+// A replica moves by a change of its group's members: see package roster. The group's
+// log takes each step first, and the machines then get a file that lists what the log has.
 package change
 
 import (

@@ -69,28 +69,20 @@ func (s *session) isStore(name string) bool {
 	return slices.ContainsFunc(slices.Concat(adminapi.Stores(s.cluster), adminapi.Stores(s.client.Cluster)), func(m *topology.Machine) bool { return m.Name == name })
 }
 
-// spread gives a file to every machine that answers. Machines that a replica
-// leaves go first, so that it can hand over, and those that it joins go last.
-// doomed are replicas on dead machines that a later step moves. A machine that needs the word of one is left for that step.
-func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp Stamp, doomed ...string) error {
+// spread gives a file to every machine that answers. Those go last on which a member starts empty under an ID that may have run elsewhere.
+func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp Stamp) error {
 	if s.allRun(next) && !s.renew {
 		return nil
 	}
-	var losers, others, gainers []string
-	arriving := map[*topology.Replica]bool{}
+	var first, last []string
+	arriving := s.arrivals(next)
+	for r := range arriving {
+		last = append(last, r.Machine.Name)
+	}
+	last = slices.Compact(slices.Sorted(slices.Values(last)))
 	for name := range s.running {
-		leaves, joins := s.movesAt(name, next)
-		switch {
-		case next.Machine(name) == nil:
-		case len(joins) > 0:
-			gainers = append(gainers, name)
-		case leaves:
-			losers = append(losers, name)
-		default:
-			others = append(others, name)
-		}
-		for _, r := range joins {
-			arriving[r] = true
+		if next.Machine(name) != nil && !slices.Contains(last, name) {
+			first = append(first, name)
 		}
 	}
 	generation, err := s.reserve(ctx)
@@ -99,30 +91,24 @@ func (s *session) spread(ctx context.Context, next *topology.Cluster, stamp Stam
 	}
 	next = next.WithGeneration(generation)
 	s.heritage = s.heritage.With(adminapi.Heritage{FirstMachines: firstMachines(s.cluster, next), Removals: s.removals(next)})
-	if err := stamp(s.notes(generation)...); err != nil {
+	if err := stamp(s.notes(next)...); err != nil {
 		return err
 	}
 	s.cluster, s.renew = next, false
-	if err := s.push(ctx, losers); err != nil {
-		return err
-	}
-	if err := s.push(ctx, others); err != nil {
+	if err := s.push(ctx, first); err != nil {
 		return err
 	}
 	for r := range arriving {
-		check := func() error { return s.client.CheckArrival(ctx, r, arriving) }
-		if slices.ContainsFunc(r.Shard.Replicas, func(peer *topology.Replica) bool { return slices.Contains(doomed, peer.ID) }) && check() != nil {
-			gainers = slices.DeleteFunc(gainers, func(name string) bool { return name == r.Machine.Name })
-		} else if err := s.await(ctx, safeTimeout, check); err != nil {
+		if err := s.await(ctx, safeTimeout, func() error { return s.client.CheckArrival(ctx, r, arriving) }); err != nil {
 			return err
 		}
 	}
-	return s.push(ctx, gainers)
+	return s.push(ctx, last)
 }
 
 // notes returns what the operator's file must record. A restore has no other word of a machine that came and went after the backup.
-func (s *session) notes(generation int) []topology.Edit {
-	notes := []topology.Edit{topology.SetGeneration(generation)}
+func (s *session) notes(next *topology.Cluster) []topology.Edit {
+	notes := []topology.Edit{topology.SetGeneration(next.Generation), topology.SetMembers(next)}
 	if s.client.Trust != nil {
 		notes = append(notes, topology.SetRemoved(s.heritage.Removals.Names()))
 	}
@@ -181,41 +167,18 @@ func (s *session) removals(next *topology.Cluster) adminapi.Removals {
 // isNew reports whether a machine's directory is new, so that it runs no replica whatever its file says.
 func (s *session) isNew(machine string) bool { return s.supervisors[machine].Unconfirmed }
 
-// movesAt says whether next takes a replica from a machine, and which it brings there that may have run on another.
-func (s *session) movesAt(machine string, next *topology.Cluster) (leaves bool, joins []*topology.Replica) {
-	if s.isNew(machine) {
-		for _, shard := range next.Shards {
-			for _, r := range shard.Replicas {
-				if r.Machine.Name == machine && s.cluster.Replica(r.ID) != nil {
-					joins = append(joins, r)
-				}
-			}
-		}
-		return false, joins
-	}
-	running := s.running[machine]
-	if running == nil {
-		return false, nil
-	}
-	for _, r := range moves(running, next) {
-		if r.Machine.Name == machine {
-			joins = append(joins, r)
-		}
-		leaves = leaves || running.Replica(r.ID).Machine.Name == machine
-	}
-	return leaves, joins
-}
-
-// moves returns the replicas of to that from has on another machine.
-func moves(from, to *topology.Cluster) (moved []*topology.Replica) {
-	for _, shard := range to.Shards {
+// arrivals returns the members that next starts on a new directory, or on another machine than they were listed on.
+func (s *session) arrivals(next *topology.Cluster) map[*topology.Replica]bool {
+	arriving := map[*topology.Replica]bool{}
+	for _, shard := range next.Shards {
 		for _, r := range shard.Replicas {
-			if old := from.Replica(r.ID); old != nil && old.Machine.Name != r.Machine.Name {
-				moved = append(moved, r)
+			machine, running := r.Machine.Name, s.running[r.Machine.Name]
+			if s.isNew(machine) && s.cluster.Same(r) != nil || !s.isNew(machine) && running != nil && running.Same(r) != nil && running.Same(r).Machine.Name != machine {
+				arriving[r] = true
 			}
 		}
 	}
-	return moved
+	return arriving
 }
 
 func (s *session) push(ctx context.Context, machines []string) error {

@@ -128,7 +128,7 @@ func awaitRecovery(ctx context.Context, client *adminapi.Client, shard *topology
 		leader, status, err := AwaitLeader(ctx, client, shard)
 		if err == nil {
 			say("%s leads %s at revision %d; every client will list afresh", leader.ID, shard.Name, status.Revision)
-			return regrow(ctx, client, shard, say)
+			return nil
 		}
 		if ctx.Err() != nil {
 			return err
@@ -175,23 +175,6 @@ func mostVote(shard *topology.Shard, statuses []*replica.Status) bool {
 		}
 	}
 	return voting > len(statuses)/2
-}
-
-// regrow makes voters of the replicas that joined after the chosen log ends.
-func regrow(ctx context.Context, client *adminapi.Client, shard *topology.Shard, say func(string, ...any)) error {
-	for deadline := time.Now().Add(leaderWithin); ; time.Sleep(pollEvery) {
-		leader, _, err := AwaitLeader(ctx, client, shard)
-		if err != nil {
-			return err
-		}
-		if err = client.Post(ctx, leader.AdminAddress, "/members", nil, nil); err == nil {
-			return nil
-		}
-		if time.Now().After(deadline) {
-			say("not every replica votes yet (%v): run `keyspace apply` to finish", err)
-			return nil
-		}
-	}
 }
 
 // rivals reports whether a replica has served in another history than the chosen one. No rule can compare their logs.

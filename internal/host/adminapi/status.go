@@ -1,6 +1,7 @@
 package adminapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -90,11 +91,13 @@ type ReplicaStatus struct {
 	// ClusterVersion is the one in force in its group.
 	ClusterVersion version.Number `json:"cluster_version,omitempty"`
 
-	// Joining says that the file lists the replica, and the shard does not count it yet. Sick, that it votes but does not keep up.
+	// Member is its number in its Raft group. While a replica moves there are two with its ID, and the old one is Leaving.
+	Member  uint64 `json:"member"`
+	Leaving bool   `json:"leaving,omitempty"`
+	// Joining says that the file lists the replica, and the shard does not count it. Sick, that it votes but does not keep up.
 	Joining bool `json:"joining,omitempty"`
 	Sick    bool `json:"sick,omitempty"`
 
-	raftID      uint64
 	voters      []uint64
 	lastIndex   uint64
 	access      replica.Access
@@ -220,7 +223,7 @@ func (s *ShardStatus) judge() {
 
 func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) ReplicaStatus {
 	var own replica.Status
-	status := ReplicaStatus{Role: RoleDown, raftID: r.RaftID}
+	status := ReplicaStatus{Role: RoleDown, Member: r.RaftID, Leaving: r.Leaving}
 	status.ProcessStatus = c.ask(ctx, r.Process(), "/status", &own)
 	if len(status.Argv) > 0 {
 		status.DataDir = c.local.DataDir(r.ID)
@@ -234,6 +237,7 @@ func (c *Client) describeReplica(ctx context.Context, r *topology.Replica) Repli
 		status.cutOff, status.findsSick, status.UsedBytes = own.CutOff, own.Sick, own.Access.UsedBytes
 		status.ClusterVersion = own.ClusterVersion
 		status.voters, status.lastIndex, status.unordered, status.epoch = own.Voters, own.LastIndex, own.Unordered, own.Epoch
+		status.Member = cmp.Or(own.Member, r.RaftID)
 		status.Keys, status.Bytes, status.BudgetBytes = own.Keys, own.Bytes, own.BudgetBytes
 		status.CompactRevision, status.SnapshotBytes, status.access = own.CompactRevision, own.SnapshotBytes, own.Access
 	}

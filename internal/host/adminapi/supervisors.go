@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync"
 
@@ -85,6 +86,20 @@ func (c *Client) FilesOn(ctx context.Context, machines []*topology.Machine, afte
 	return files
 }
 
+// SilentMachines names the machines whose supervisors do not answer.
+func (c *Client) SilentMachines(ctx context.Context) (names []string) {
+	answers := c.Patient().filesInTime(ctx, c.Cluster.Machines, math.MaxInt32)
+	for _, m := range c.Cluster.Machines {
+		if _, answered := answers[m.Name]; !answered {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// PeerKey names a member in ProcessReport.Peers.
+func PeerKey(r *topology.Replica) string { return fmt.Sprintf("%s-%d", r.Shard.Name, r.RaftID) }
+
 // ErrSilentPeer marks a failure of CheckArrival in which every peer that answers has the right address.
 var ErrSilentPeer = errors.New("bring it back, or replace its machine")
 
@@ -98,7 +113,7 @@ func (c *Client) CheckArrival(ctx context.Context, r *topology.Replica, arriving
 		}
 		asking.Go(func() {
 			report, err := c.Report(ctx, peer.ID, peer.AdminAddress)
-			if at, known := report.Peers[r.ID]; err != nil {
+			if at, known := report.Peers[PeerKey(r)]; err != nil {
 				silent[i] = fmt.Errorf("%w: %w", err, ErrSilentPeer)
 			} else if known && at != r.Address {
 				behind[i] = fmt.Errorf("%s still has it at %s", peer.ID, at)

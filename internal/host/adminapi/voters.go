@@ -9,22 +9,27 @@ import (
 	"example.com/keyspace.git/internal/replica"
 )
 
-// RoleLearner is the role of a replica that has the shard's data, and has yet to be given a vote.
+// RoleLearner is the role of a replica that has the shard's data, and no vote.
 const RoleLearner = "learner"
+
+const unfinished = ": unless `keyspace apply` is still running, run it again"
 
 // judgeVoters marks the replicas that the file lists and the shard's log does not count. With no leader, each speaks for itself.
 func (s *ShardStatus) judgeVoters(leader *ReplicaStatus) {
 	for i := range s.Replicas {
 		r := &s.Replicas[i]
+		if r.Leaving && r.Problem == "" {
+			r.Problem = "is leaving" + unfinished
+		}
 		voters := cmp.Or(leader, r).voters
-		if r.Joining = len(voters) > 0 && !slices.Contains(voters, r.raftID); !r.Joining || r.Role == RoleDown {
+		if r.Joining = len(voters) > 0 && !slices.Contains(voters, r.Member); !r.Joining || r.Role == RoleDown {
 			continue
 		}
 		if r.Voting() {
 			r.Role = RoleLearner
 		}
-		if leader != nil || r.Problem == "" {
-			r.Problem = "has no vote yet: unless `keyspace apply` is still running, run it again"
+		if !r.Leaving && (leader != nil || r.Problem == "") {
+			r.Problem = "has no vote yet" + unfinished
 		}
 	}
 }

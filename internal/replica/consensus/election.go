@@ -42,8 +42,8 @@ func (n *Node) heardLeader() {
 
 // ticksToTurn returns how long this replica leaves to those before it in the order of succession.
 func (n *Node) ticksToTurn() int {
-	size := len(n.voters)
-	place := (slices.Index(n.voters, n.id) - slices.Index(n.voters, n.leader) - 1 + size) % size
+	size := len(n.members.voters)
+	place := (slices.Index(n.members.voters, n.id) - slices.Index(n.members.voters, n.leader) - 1 + size) % size
 	return place * turnTicks * n.timeout / n.minTimeout
 }
 
@@ -160,7 +160,7 @@ func (n *Node) tickLeader() {
 
 // quorumSilence returns the fewest ticks within which a quorum has been heard.
 func (n *Node) quorumSilence() int {
-	return n.now - reachedBy(n.quorum(), n.voters, func(id uint64) int {
+	return n.now - reachedBy(n.members.quorum(), n.members.voters, func(id uint64) int {
 		if id == n.id {
 			return n.now
 		}
@@ -181,7 +181,7 @@ func reachedBy[T cmp.Ordered](count int, ids []uint64, value func(id uint64) T) 
 // resign steps down and says so, since the followers may still be hearing us.
 func (n *Node) resign(why string) {
 	n.log.Warn("giving up leadership", "term", n.term, "why", why)
-	for _, id := range n.others {
+	for _, id := range n.members.others {
 		n.send(id, Message{Resigned: n.term})
 	}
 	n.stepDown()
@@ -203,7 +203,7 @@ func (n *Node) leadershipChanged(newTerm bool) {
 	e := &n.election
 	n.failReads()
 	n.idle, n.changedAt, n.health.headway = false, n.now, headway{at: n.now}
-	n.proposedAt = 0
+	n.changes = changes{}
 	n.startPolicy()
 	n.noteLeader()
 	if newTerm {

@@ -23,7 +23,7 @@ func (n *Node) awaitsRestoredPeers() bool { return n.founding() && n.Epoch != 0 
 func (n *Node) meetFounders(reports map[uint64]heardReport) bool {
 	var absent, unlike []uint64
 	named, founders, agreed := wal.History{Epoch: n.Epoch, ID: n.Token}, 1, n.ID != 0
-	for _, id := range n.others {
+	for _, id := range n.members.others {
 		switch r, answered := reports[id]; {
 		case !answered || (r.Last.Index == FoundingIndex && r.Token == 0):
 			absent = append(absent, id)
@@ -44,12 +44,12 @@ func (n *Node) meetFounders(reports map[uint64]heardReport) bool {
 		return false
 	case len(unlike) > 0 && n.Epoch == 0:
 		n.waitFor(fmt.Sprintf("founded empty, unlike %s: `keyspace recover` keeps their data, and moving their directories aside drops it", n.names(unlike)))
-	case len(unlike) > 0 && founders < n.quorum():
+	case len(unlike) > 0 && founders < n.members.quorum():
 		n.waitFor(fmt.Sprintf("restored from a backup, unlike %s: restore a majority of the replicas from one backup, or move this one's directory aside to keep their data", n.names(unlike)))
 	case len(absent) > 0:
 		n.waitForAbsent(absent)
-	case founders < n.quorum():
-		n.waitFor(fmt.Sprintf("only %d of %d replicas were founded, and the others are empty", founders, len(n.voters)))
+	case founders < n.members.quorum():
+		n.waitFor(fmt.Sprintf("only %d of %d replicas were founded, and the others are empty", founders, len(n.members.voters)))
 	case named != n.History:
 		n.enter(named, nil)
 	}

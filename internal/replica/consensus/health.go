@@ -50,6 +50,9 @@ type Status struct {
 	TimeoutTicks  int    // the silence after which it takes its leader or quorum to be gone
 	SlackTicks    int    // how far slow machines or links have raised that
 	Waiting       string // what keeps it from being proven
+
+	Roster uint64   // the version of the roster that it counts by
+	Voters []uint64 // of that roster; the caller must not change them
 }
 
 // Status returns the Node's state.
@@ -58,6 +61,7 @@ func (n *Node) Status() Status {
 		History: n.History, Term: n.term, Leader: n.leader, Last: n.last, Applied: n.applied,
 		Serving: n.Serving(), Proven: n.recovery.stage == proven && !n.retired,
 		ApplyTicks: n.health.apply.age(n.now), TimeoutTicks: n.timeout, SlackTicks: n.extraTimeout(), Waiting: n.recovery.waiting,
+		Roster: n.members.active.Version, Voters: n.members.voters,
 	}
 	s.Leaderless = n.leader == 0 && n.now-n.election.heardLeaderAt > 3*n.timeout
 	s.Readable = s.Proven && n.applied.Index >= n.health.readableAt
@@ -114,9 +118,9 @@ func (n *Node) AppliedBy(id uint64) uint64 {
 // AppliedWithoutLeader returns the index that a quorum has applied, not counting
 // this replica. If there is no quorum without it, that is its own.
 func (n *Node) AppliedWithoutLeader() uint64 {
-	followers := slices.DeleteFunc(slices.Clone(n.voters), func(id uint64) bool { return id == n.id })
-	if len(followers) < n.quorum() {
+	followers := slices.DeleteFunc(slices.Clone(n.members.voters), func(id uint64) bool { return id == n.id })
+	if len(followers) < n.members.quorum() {
 		return n.applied.Index
 	}
-	return reachedBy(n.quorum(), followers, n.AppliedBy)
+	return reachedBy(n.members.quorum(), followers, n.AppliedBy)
 }

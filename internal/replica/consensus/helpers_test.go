@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/disk"
 	"example.com/keyspace.git/internal/replica/wal"
 )
@@ -33,7 +34,7 @@ func newProvenLog(t *testing.T) *wal.Log {
 func newNode(t *testing.T, log Log, out Outputs) *Node {
 	t.Helper()
 	n, err := New(Config{
-		ID: 1, Members: []uint64{1, 2, 3}, Name: func(id uint64) string { return fmt.Sprint(id) }, Log: log, Outputs: out,
+		ID: 1, Members: roster.Of([]uint64{1, 2, 3}, nil).Members, Name: func(id uint64) string { return fmt.Sprint(id) }, Log: log, Outputs: out,
 		Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), InflightBytes: 1 << 20,
 	})
 	must(t, err)

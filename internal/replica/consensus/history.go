@@ -58,7 +58,7 @@ func (n *Node) successorHistory(reports map[uint64]heardReport) (wal.History, bo
 	backers := map[wal.History]int{}
 	for _, r := range reports {
 		if r.history != n.History && r.AskedAt > n.changedAt && (r.Led || forced[r.history]) {
-			if backers[r.history]++; backers[r.history] > len(n.configured)/2 {
+			if backers[r.history]++; backers[r.history] > len(n.members.listed)/2 {
 				return r.history, true
 			}
 		}
@@ -110,7 +110,7 @@ func (n *Node) enter(h wal.History, then func()) {
 
 // later returns the strangers whose data may have replaced this replica's.
 func (n *Node) later(reports map[uint64]heardReport) (ids []uint64) {
-	for _, id := range n.others {
+	for _, id := range n.members.others {
 		if r := reports[id]; r.Last.Index != 0 && r.history.Epoch > n.Epoch {
 			ids = append(ids, id)
 		}
@@ -135,9 +135,7 @@ func (n *Node) Force(epoch uint64) error {
 	n.log.Warn("an operator chose this replica's log; writes that it lacks are lost", "epoch", epoch, "index", n.last.Index)
 	n.enter(wal.History{Epoch: epoch, ID: n.rand.Uint64() | 1}, func() {
 		n.recovery.forced, n.deafUntil, n.election.abstainUntil = true, 0, 0
-		if !slices.Contains(n.voters, n.id) {
-			n.enfranchiseAll()
-		}
+		n.forceMembers()
 		n.joinElection(n.last, n.term+forcedTermJump)
 	})
 	return nil
@@ -149,7 +147,7 @@ func (n *Node) BeginEmpty(epoch uint64, refound func(wal.History) error) error {
 	switch {
 	case n.changing || n.retired:
 		return errors.New("this replica is changing its standing: try again")
-	case n.last.Index != 0 || len(n.configured) > 1:
+	case n.last.Index != 0 || len(n.members.listed) > 1:
 		return errors.New("this replica holds data, or has peers that may")
 	case epoch <= n.Epoch:
 		return fmt.Errorf("this replica is in epoch %d already", n.Epoch)
@@ -164,7 +162,7 @@ func (n *Node) BeginEmpty(epoch uint64, refound func(wal.History) error) error {
 func (n *Node) StandDown(ticks int) {
 	n.log.Warn("an operator told this replica to stand down")
 	n.deafUntil = n.now + ticks
-	if len(n.configured) == 1 && n.role == raft.StateLeader { // it has no quorum to lose
+	if len(n.members.listed) == 1 && n.role == raft.StateLeader { // it has no quorum to lose
 		n.resign("an operator told it to")
 		n.election.abstainUntil = n.deafUntil
 	}

@@ -130,7 +130,7 @@ func (n *Node) apply(job ApplyJob) {
 func (n *Node) Applied(job ApplyJob, at Position) {
 	if n.retired {
 		if len(job.changes) > 0 {
-			n.confAt = math.MaxUint64 // so that Conf names no members that the state has left behind
+			n.members.active.index = math.MaxUint64 // so that Roster names no members that the state has left behind
 		}
 		return
 	}

@@ -1,186 +1,122 @@
 package consensus
 
 import (
-	"fmt"
+	"math"
 	"slices"
-	"strings"
 
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
-// A learner is made a voter once it is within this many entries of the leader.
-const caughtUpEntries = 256
-
-// membership is who belongs to the shard. The log decides that; the
-// configuration only says whom ChangeMembers should bring in.
+// membership is what one replica knows of who belongs to its group. It has the roster at every point of
+// the log from the applied entry on, so a replica can tell that without waiting for its state to replay.
+// The log alone decides who votes. The cluster file only names more replicas to talk to, which an old or empty log cannot know.
 type membership struct {
-	configured []uint64
-	conf       *raftpb.ConfState
-	confAt     uint64 // conf holds from this index on
-	changeAt   uint64 // the log has no change after this index
-	proposedAt uint64 // the index of the last change that this replica proposed in this term
+	self   uint64
+	listed []roster.Member // by the cluster file
+	active loggedRoster    // the one that Raft counts by
+	ahead  []loggedRoster  // those that the log has after it, committed or not
 
-	voters []uint64 // ascending; those configured, while the log is empty
-	others []uint64 // ascending; every other replica that is a member or configured as one
+	voters []uint64 // of the active roster, ascending; those listed, while the log is empty
+	others []uint64 // ascending; every other replica that is listed, or in one of these rosters
+	edits  int      // counts the changes to all the above
 }
 
-func (n *Node) setConf(conf *raftpb.ConfState, index uint64) {
-	n.conf, n.confAt = conf, index
-	if n.voters = slices.Sorted(slices.Values(conf.GetVoters())); len(n.voters) == 0 {
-		n.voters = n.configured
-	}
-	all := slices.Concat(n.configured, n.voters, conf.GetLearners())
-	slices.Sort(all)
-	n.others = slices.DeleteFunc(slices.Compact(all), func(id uint64) bool { return id == n.id })
-	for _, id := range n.others {
-		if n.peers[id] == nil {
-			n.peers[id] = &peer{heardAt: -maxTimeoutTicks}
+// A loggedRoster holds from an index of the log on.
+type loggedRoster struct {
+	roster.Roster
+	index uint64
+}
+
+// list takes the members that the cluster file has.
+func (m *membership) list(listed []roster.Member) {
+	m.listed = listed
+	m.recount()
+}
+
+// restore starts again from a snapshot, which replaces the whole log.
+func (m *membership) restore(meta *raftpb.SnapshotMetadata) {
+	m.active, m.ahead = loggedRoster{rosterIn(meta), meta.GetIndex()}, nil
+	m.recount()
+}
+
+// appended takes entries that replace any from the first one's index on, and reports whether one of them is a change.
+func (m *membership) appended(entries []*raftpb.Entry) (changes bool) {
+	before := len(m.ahead)
+	m.ahead = slices.DeleteFunc(m.ahead, func(r loggedRoster) bool { return r.index >= entries[0].GetIndex() })
+	for _, e := range entries {
+		if isChange(e) {
+			m.ahead, changes = append(m.ahead, loggedRoster{rosterAfter(m.latest(), e), e.GetIndex()}), true
 		}
 	}
-}
-
-func (n *Node) names(ids []uint64) string {
-	names := make([]string, len(ids))
-	for i, id := range ids {
-		names[i] = n.name(id)
+	if changes || len(m.ahead) != before {
+		m.recount()
 	}
-	return strings.Join(names, ", ")
+	return changes
 }
 
-// Voters returns the replicas that have a vote, as far as this one has applied the log. The caller must not change them.
-func (n *Node) Voters() []uint64 { return n.voters }
-
-func (n *Node) quorum() int { return len(n.voters)/2 + 1 }
-
-// changingMembers reports whether this leader waits for a change that it proposed.
-// It proposes nothing else meanwhile, so every later entry travels with a commit index
-// past the change. A replica therefore learns that it is a voter no later than it
-// stores an entry whose commit rests on it.
-func (n *Node) changingMembers() bool { return n.applied.Index < n.proposedAt }
-
-func isChange(e *raftpb.Entry) bool { return e.GetType() == raftpb.EntryConfChange }
-
-// membersMayChange notes that the log up to an index may name other members.
-func (n *Node) membersMayChange(index uint64) {
-	n.changeAt = max(n.changeAt, index)
-	clear(n.sealing.kept)
-}
-
-// membersSettled reports whether nothing in this log has begun a change of members.
-func (n *Node) membersSettled() bool {
-	return n.applied.Index >= n.changeAt && len(n.conf.GetLearners()) == 0
-}
-
-// knowsItIsNoVoter reports whether no commit can have rested on this replica's log.
-func (n *Node) knowsItIsNoVoter() bool {
-	return n.applied.Index >= n.commit && !slices.Contains(n.voters, n.id)
-}
-
-// Conf returns the membership to store with a snapshot of the state as last
-// Applied. It returns nil while a newer snapshot is being installed.
-func (n *Node) Conf() *raftpb.ConfState {
-	if n.applied.Index < n.confAt {
-		return nil
+// activate makes the roster of an applied entry the one that counts, and returns what Raft must be told.
+func (m *membership) activate(index uint64) []*raftpb.ConfChange {
+	if index <= m.active.index {
+		return nil // a snapshot has overtaken it
 	}
-	return n.conf
+	before := m.active.Roster
+	m.active, m.ahead = m.ahead[0], m.ahead[1:]
+	m.recount()
+	return raftChanges(before, m.active.Roster)
 }
 
-// splitChanges returns entries with each membership change blanked, and the changes.
-func splitChanges(entries []*raftpb.Entry) (forState, changes []*raftpb.Entry) {
-	forState = entries
-	for i, e := range entries {
-		if !isChange(e) {
-			continue
-		}
-		if changes == nil {
-			forState = slices.Clone(entries)
-		}
-		forState[i], changes = &raftpb.Entry{Term: e.Term, Index: e.Index}, append(changes, e)
+func (m *membership) recount() {
+	if m.voters = m.active.In(roster.Voter); len(m.voters) == 0 {
+		m.voters = roster.IDs(m.listed)
 	}
-	return forState, changes
+	m.others = roster.IDs(m.peers())
+	m.edits++
 }
 
-func (n *Node) applyChange(e *raftpb.Entry) {
-	if e.GetIndex() <= n.confAt {
-		return // a snapshot has overtaken it
-	}
-	change := &raftpb.ConfChange{}
-	if err := proto.Unmarshal(e.GetData(), change); err != nil {
-		panic(fmt.Sprintf("consensus: committed entry %d is no membership change: %v", e.GetIndex(), err))
-	}
-	n.setConf(n.raft.ApplyConfChange(change), e.GetIndex())
-	n.log.Info("the members changed", "voters", n.names(n.voters), "learners", n.names(n.conf.GetLearners()))
-}
-
-// admitSelf lets Raft take a snapshot that is older than this replica's own joining.
-// The entries that follow it make the same change.
-func (n *Node) admitSelf(m *raftpb.Message) {
-	conf := m.GetSnapshot().GetMetadata().GetConfState()
-	if conf != nil && !slices.Contains(conf.GetVoters(), n.id) && !slices.Contains(conf.GetLearners(), n.id) {
-		conf.Learners = append(conf.Learners, n.id)
-	}
-}
-
-// ChangeMembers takes one step towards making every configured replica a
-// voter. It returns "" once they all are, and otherwise what it waits
-// for. A newcomer is a learner, with no vote, until it is proven and has caught up.
-func (n *Node) ChangeMembers() (waiting string) {
-	if n.changingMembers() {
-		return "committing a change"
-	}
-	if !n.Accepting() {
-		return "this replica does not lead"
-	}
-	learners := n.conf.GetLearners()
-	for _, id := range n.configured {
-		if !slices.Contains(n.voters, id) && !slices.Contains(learners, id) {
-			return n.proposeChange(raftpb.ConfChangeAddLearnerNode, id, "adding %s as a learner")
+// peers returns every other replica that is listed or in a roster, at its latest known place.
+func (m *membership) peers() []roster.Member {
+	all := m.active.Roster
+	for _, r := range m.ahead {
+		for _, member := range r.Members {
+			all = all.With(member)
 		}
 	}
-	if len(learners) == 0 {
-		return ""
+	for _, member := range m.listed {
+		all = all.With(member)
 	}
-	id := learners[0]
-	// At an election every peer is taken to have been heard, even a dead one.
-	if p := n.peers[id]; !n.isFit(id) || p.heardAt <= n.election.electedAt || p.applied+caughtUpEntries < n.applied.Index {
-		return fmt.Sprintf("waiting for %s to catch up", n.name(id))
-	}
-	return n.proposeChange(raftpb.ConfChangeAddNode, id, "making %s a voter")
+	return all.Without(m.self).Members
 }
 
-// enfranchiseAll lets a learner's log lead, once an operator has chosen it. No leader is left to
-// finish the growth, so it appends and commits the entries that one would have, as if one had sent them.
-func (n *Node) enfranchiseAll() {
-	term, last := n.term+1, n.last
-	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: new(n.voters[0]), To: new(n.id), Term: &term, LogTerm: &last.Term, Index: &last.Index}
-	for _, id := range n.configured {
-		if !slices.Contains(n.voters, id) {
-			data, _ := proto.Marshal(&raftpb.ConfChange{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: &id}) // any two numbers marshal
-			m.Commit = new(last.Index + uint64(len(m.Entries)) + 1)
-			m.Entries = append(m.Entries, &raftpb.Entry{Type: raftpb.EntryConfChange.Enum(), Term: &term, Index: m.Commit, Data: data})
+// at returns the roster at an index of the log, or the active one if that is later.
+func (m *membership) at(index uint64) roster.Roster {
+	for _, r := range slices.Backward(m.ahead) {
+		if r.index <= index {
+			return r.Roster
 		}
 	}
-	n.stepLibrary(m)
-	n.flush()
+	return m.active.Roster
 }
 
-// isFit reports whether a peer is proven and is answering.
-func (n *Node) isFit(id uint64) bool {
-	p := n.peers[id]
-	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
+// latest returns the roster with which the log ends.
+func (m *membership) latest() roster.Roster { return m.at(math.MaxUint64) }
+
+func (m *membership) quorum() int { return len(m.voters)/2 + 1 }
+
+func (m *membership) votes(id uint64) bool { return slices.Contains(m.voters, id) }
+
+// steady reports whether a state that has applied so much has the roster with which the log ends.
+func (m *membership) steady(applied uint64) bool {
+	return len(m.ahead) == 0 && applied >= m.active.index
 }
 
-func (n *Node) proposeChange(kind raftpb.ConfChangeType, id uint64, doing string) string {
-	if err := n.raft.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &id}); err != nil {
-		return err.Error()
+// forced returns the roster in which the listed replicas, and no others, are voters. needed is false if the log has no other.
+func (m *membership) forced() (r roster.Roster, needed bool) {
+	r = roster.Roster{Version: m.latest().Version, Highest: m.latest().Highest}
+	for _, member := range m.listed {
+		member.Role = roster.Voter
+		r = r.With(member)
 	}
-	n.flush()
-	n.proposedAt = n.last.Index
-	return fmt.Sprintf(doing, n.name(id))
-}
-
-// replayingGrowth reports whether entries that are being replayed may yet name more voters.
-func (n *Node) replayingGrowth() bool {
-	return n.applied.Index < n.health.readableAt && len(n.voters) <= len(n.others)
+	return r, len(m.ahead) > 0 || !slices.Equal(m.voters, r.In(roster.Voter))
 }

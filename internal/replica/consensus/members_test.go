@@ -1,26 +1,52 @@
 package consensus
 
 import (
+	"fmt"
+	"reflect"
 	"strings"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 // An election gives every peer the benefit of the doubt, and what a dead one last said still stands.
 func TestANewLeaderPromotesOnlyALearnerThatHasAnswered(t *testing.T) {
 	s := leaderScript(t)
-	s.setConf(s.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(4))}), s.confAt)
+	s.raft.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(4))})
+	s.members.restore(Metadata(Position{}, roster.Of([]uint64{1, 2, 3}, []uint64{4})))
+	s.meetPeers()
+	promote := roster.Step{Action: roster.Promote, Member: roster.Member{ID: 4}, Expect: s.Status().Roster}
 	s.applied = s.last
 	s.hear(4, raftpb.MsgHeartbeatResp, s.Term(), 0)
 	s.now += 10 * electionTicks
 	s.leadershipChanged(true)
-	if step := s.ChangeMembers(); !strings.Contains(step, "waiting for 4") {
-		t.Fatalf("with the learner silent: %q", step)
+	if err := s.ChangeMembers(promote); !strings.Contains(fmt.Sprint(err), "4 has not caught up") {
+		t.Fatalf("with the learner silent: %v", err)
 	}
 	s.now++
 	s.hear(4, raftpb.MsgHeartbeatResp, s.Term(), 0)
-	if step := s.ChangeMembers(); step != "making 4 a voter" {
-		t.Errorf("once it has answered: %q", step)
+	must(t, s.ChangeMembers(promote))
+}
+
+// Replicas that replay an earlier release's growth must agree with those that start from its snapshot.
+func TestAnEarlierLogGivesTheRosterOfItsSnapshot(t *testing.T) {
+	m := membership{self: 1}
+	m.restore(&raftpb.SnapshotMetadata{Index: new(uint64(1)), ConfState: &raftpb.ConfState{Voters: []uint64{1}}})
+	for i, change := range []*raftpb.ConfChange{
+		{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(2))},
+		{Type: raftpb.ConfChangeAddLearnerNode.Enum(), NodeId: new(uint64(3))},
+		{Type: raftpb.ConfChangeAddNode.Enum(), NodeId: new(uint64(2))},
+	} {
+		data, err := proto.Marshal(change)
+		must(t, err)
+		m.appended([]*raftpb.Entry{{Type: raftpb.EntryConfChange.Enum(), Index: new(uint64(2 + i)), Data: data}})
+	}
+	saved := &raftpb.SnapshotMetadata{ConfState: &raftpb.ConfState{Voters: []uint64{1, 2}, Learners: []uint64{3}}}
+	admit(12, saved) // which must not make it a member, or pass for the removal of 4 to 11
+	if got, want := m.latest(), rosterIn(saved); !reflect.DeepEqual(got, want) {
+		t.Errorf("the log gives %+v, and the snapshot %+v", got, want)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/wal"
 	"example.com/keyspace.git/internal/wire/codec"
 )
@@ -22,11 +23,12 @@ func (p Position) Before(q Position) bool {
 
 // A Message goes from one replica to another. At most one of its last five fields is set.
 type Message struct {
-	From    uint64
-	History wal.History
-	Applied uint64
-	Proven  bool
-	Idle    bool // the sender leads, and beats slowly
+	From        uint64
+	History     wal.History
+	Applied     uint64
+	AppliedTerm uint64 // of that entry
+	Proven      bool
+	Idle        bool // the sender leads, and beats slowly
 
 	DiskTicks, ApplyTicks int // the ages of the sender's oldest jobs
 	Lateness              int // see Node.Late
@@ -46,7 +48,9 @@ type Report struct {
 	AskedAt int    // the asker's tick
 	Term    uint64
 	Last    Position
-	Members []uint64
+
+	Roster     roster.Roster // the last that its log knows to be committed
+	NextVoters []uint64      // those with which its log ends
 
 	Origin, Token uint64 // see wal.Lineage
 	Kept          uint64 // the token of the asker's seal, or 0
@@ -68,7 +72,7 @@ const (
 
 // Append appends the message's encoding to b.
 func (m Message) Append(b []byte) []byte {
-	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Unreached)), m.Proven, m.Idle)
+	b = appendFlags(appendUints(b, m.From, m.History.Epoch, m.History.ID, m.Applied, m.AppliedTerm, uint64(m.DiskTicks), uint64(m.ApplyTicks), uint64(m.Lateness), uint64(m.Unreached)), m.Proven, m.Idle)
 	switch {
 	case m.Raft != nil:
 		b, _ = proto.MarshalOptions{}.MarshalAppend(append(b, raftMessage), m.Raft) // it has no required or string field to fail on
@@ -77,11 +81,11 @@ func (m Message) Append(b []byte) []byte {
 		r := m.Report
 		b = appendUints(append(b, reportMessage), r.Nonce, r.Answers, uint64(r.AskedAt), r.Term, r.Last.Term, r.Last.Index, r.Origin, r.Token, r.Kept)
 		b = appendFlags(b, r.Silent, r.Proven, r.Lost, r.Forced, r.Leads, r.Led)
-		return appendUints(codec.AppendUint(b, uint64(len(r.Members))), r.Members...)
+		return r.Roster.Append(appendUints(codec.AppendUint(b, uint64(len(r.NextVoters))), r.NextVoters...))
 	case m.Welcome != nil:
 		return appendUints(append(b, welcomeMessage), m.Welcome.Nonce, m.Welcome.Term)
 	case m.Seal != nil:
-		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Voters, m.Seal.Token)
+		return appendUints(append(b, sealMessage), m.Seal.Nonce, m.Seal.LedTerm, m.Seal.Roster, m.Seal.Token)
 	default:
 		return codec.AppendUint(append(b, plainMessage), m.Resigned)
 	}
@@ -105,7 +109,7 @@ func appendFlags(b []byte, flags ...bool) []byte {
 func ParseMessage(b []byte) (Message, error) {
 	r := codec.NewReader(b)
 	m := Message{
-		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(),
+		From: r.Uint(), History: wal.History{Epoch: r.Uint(), ID: r.Uint()}, Applied: r.Uint(), AppliedTerm: r.Uint(),
 		DiskTicks: int(r.Uint()), ApplyTicks: int(r.Uint()), Lateness: int(r.Uint()), Unreached: Set(r.Uint()),
 		Proven: r.Bool(), Idle: r.Bool(),
 	}
@@ -124,12 +128,16 @@ func ParseMessage(b []byte) (Message, error) {
 			Silent: r.Bool(), Proven: r.Bool(), Lost: r.Bool(), Forced: r.Bool(), Leads: r.Bool(), Led: r.Bool(),
 		}
 		for range r.Count() {
-			m.Report.Members = append(m.Report.Members, r.Uint())
+			m.Report.NextVoters = append(m.Report.NextVoters, r.Uint())
+		}
+		var err error
+		if m.Report.Roster, err = roster.Parse(r.Rest()); err != nil {
+			return Message{}, err
 		}
 	case welcomeMessage:
 		m.Welcome = &Welcome{Nonce: r.Uint(), Term: r.Uint()}
 	case sealMessage:
-		m.Seal = &SealRequest{Nonce: r.Uint(), LedTerm: r.Uint(), Voters: r.Uint(), Token: r.Uint()}
+		m.Seal = &SealRequest{Nonce: r.Uint(), LedTerm: r.Uint(), Roster: r.Uint(), Token: r.Uint()}
 	default:
 		return Message{}, fmt.Errorf("%w: kind %d", codec.ErrMalformed, kind)
 	}

@@ -15,11 +15,13 @@ import (
 	"errors"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 // Timers, in ticks.
@@ -53,7 +55,7 @@ type Outputs interface {
 // Config describes a Node.
 type Config struct {
 	ID        uint64
-	Members   []uint64               // the replicas that the shard is meant to have, this one too
+	Members   []roster.Member        // as the cluster file lists them, this one too; their roles do not count
 	Name      func(id uint64) string // what operators call a replica
 	Log       Log
 	Rand      *rand.Rand
@@ -89,7 +91,8 @@ type Node struct {
 	peers        map[uint64]*peer
 
 	lineage
-	membership
+	members             membership
+	changes             changes
 	timeout, minTimeout int // see timeout.go
 	election            election
 	recovery            recovery
@@ -115,7 +118,7 @@ type peer struct {
 
 // New returns a Node for the log's content. If the log has a snapshot, the Node's first output is a job to restore it.
 func New(c Config) (*Node, error) {
-	hard, conf, err := c.Log.InitialState()
+	hard, _, err := c.Log.InitialState()
 	if err != nil {
 		return nil, err
 	}
@@ -134,19 +137,26 @@ func New(c Config) (*Node, error) {
 	n.unsynced.handedOut = snapshot.GetMetadata().GetIndex()
 	n.unsynced.released = n.unsynced.handedOut
 	n.storage = &storage{Log: c.Log, applied: &n.applied}
-	n.configured = slices.Sorted(slices.Values(c.Members))
-	n.setConf(conf, snapshot.GetMetadata().GetIndex())
+	n.members = membership{self: c.ID, listed: c.Members}
+	n.members.restore(snapshot.GetMetadata())
 	if n.last.Index, err = c.Log.LastIndex(); err != nil {
 		return nil, err
 	}
 	if n.last.Term, err = c.Log.Term(n.last.Index); err != nil {
 		return nil, err
 	}
-	n.changeAt, n.sealing = n.last.Index, sealing{kept: map[uint64]keptToken{}, clock: c.Clock}
+	logged, err := changesIn(c.Log, snapshot.GetMetadata().GetIndex()+1, n.last.Index+1)
+	if err != nil {
+		return nil, err
+	} else if len(logged) > 0 {
+		n.members.appended(logged)
+	}
+	n.meetPeers()
+	n.sealing = sealing{kept: map[uint64]keptToken{}, clock: c.Clock}
 	n.raft, err = raft.NewRawNode(&raft.Config{
 		ID: c.ID, Storage: n.storage, Applied: snapshot.GetMetadata().GetIndex(),
 		ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
-		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true,
+		AsyncStorageWrites: true, CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: min(maxMessageBytes, c.InflightBytes/4), MaxCommittedSizePerReady: maxApplyingBytes,
 		MaxInflightMsgs: 4096, MaxInflightBytes: c.InflightBytes,
 		Logger: raftLogger{c.Logger},
@@ -196,6 +206,7 @@ func (n *Node) Step(m Message) {
 	}
 	from.applied, from.proven, from.unreached = m.Applied, m.Proven, m.Unreached
 	from.diskTicks, from.applyTicks, from.lateness = m.DiskTicks, m.ApplyTicks, m.Lateness
+	n.learnCommit(Position{Term: m.AppliedTerm, Index: m.Applied})
 	switch {
 	case m.Raft != nil:
 		n.stepRaft(from, m.Raft, m.Idle)
@@ -225,7 +236,7 @@ func (n *Node) stepRaft(from *peer, m *raftpb.Message, idle bool) {
 	case n.repeatsAProbe(from, m):
 		return
 	}
-	n.admitSelf(m)
+	admit(n.id, m.GetSnapshot().GetMetadata())
 	n.stepLibrary(m)
 	n.flush()
 	if m.GetFrom() == n.leader && m.GetTerm() == n.term && isFromLeader(m) {
@@ -327,17 +338,19 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	case raftpb.MsgStorageAppend:
 		if meta := m.GetSnapshot().GetMetadata(); meta.GetIndex() != 0 {
 			n.last = Position{Term: meta.GetTerm(), Index: meta.GetIndex()}
-			n.setConf(meta.GetConfState(), meta.GetIndex())
+			n.members.restore(meta)
 			n.logReplaced(0)
-			n.membersMayChange(meta.GetIndex())
+			n.meetPeers()
+			clear(n.sealing.kept)
 			n.unsynced = unsynced{handedOut: meta.GetIndex(), released: n.unsynced.released}
 		}
 		if entries := m.GetEntries(); len(entries) > 0 {
 			n.last = positionOf(entries[len(entries)-1])
 			n.logReplaced(entries[0].GetIndex())
 			n.unsynced.add(entries)
-			if slices.ContainsFunc(entries, isChange) {
-				n.membersMayChange(n.last.Index)
+			if n.members.appended(entries) {
+				n.meetPeers()
+				clear(n.sealing.kept)
 			}
 		}
 		n.persist(DiskJob{append: m})
@@ -351,11 +364,19 @@ func (n *Node) dispatch(m *raftpb.Message) {
 	}
 }
 
+func (n *Node) names(ids []uint64) string {
+	names := make([]string, len(ids))
+	for i, id := range ids {
+		names[i] = n.name(id)
+	}
+	return strings.Join(names, ", ")
+}
+
 func (n *Node) send(to uint64, m Message) { n.out.Send(to, n.sign(m)) }
 
 func (n *Node) sign(m Message) Message {
 	m.From, m.History, m.Applied, m.Proven = n.id, n.History, n.applied.Index, n.recovery.stage == proven
-	m.Lateness = n.health.lateness
+	m.AppliedTerm, m.Lateness = n.applied.Term, n.health.lateness
 	m.DiskTicks, m.ApplyTicks, m.Unreached = n.health.disk.age(n.now), n.health.apply.age(n.now), n.unreached()
 	m.Idle = n.idle && n.role == raft.StateLeader
 	return m

@@ -1,9 +1,12 @@
 package consensus
 
 import (
+	"math/bits"
 	"slices"
 
 	"go.etcd.io/raft/v3"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 // One policy decides when a leader that has a quorum should pass leadership on, and to whom.
@@ -39,7 +42,7 @@ type policy struct {
 	handoverAt           int
 	retryAt              int // a handover holds writes, so one that failed is not repeated for routers before this
 
-	unreachedUntil [64]int // by ID: what this replica's own routers have said
+	unreachedUntil [64]int // by bit: what this replica's own routers have said
 }
 
 // A Placement says where leadership would be better than on this replica, were all replicas well.
@@ -77,11 +80,11 @@ func (n *Node) tickPolicy() {
 	case illness != "" && n.stalled():
 		n.Handover(0, string(illness))
 	case n.isUnreached(n.id) && n.now >= p.retryAt && n.now-n.election.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
-		if to := n.bestOf(n.voters, func(id uint64) bool { return !n.isUnreached(id) && n.peers[id].chart.illness == "" }); to != 0 {
+		if to := n.bestOf(n.members.voters, func(id uint64) bool { return !n.isUnreached(id) && n.peers[id].chart.illness == "" }); to != 0 {
 			n.Handover(to, "routers cannot reach it, or it cannot reach its ordering group")
 		}
 	case illness != "":
-		n.handOverAfter(n.cooldown(), slices.Concat(p.Better, n.voters), string(illness))
+		n.handOverAfter(n.cooldown(), slices.Concat(p.Better, n.members.voters), string(illness))
 	case p.InTheWay:
 		n.handOverAfter(n.cooldown(), p.Better, "to leave this machine to a critical shard")
 	case !p.followed:
@@ -110,10 +113,10 @@ func (n *Node) handOverAfter(ticks int, candidates []uint64, why string) {
 
 // successor returns the follower that could best lead, or 0. It is a sick one only if all are.
 func (n *Node) successor() uint64 {
-	if id := n.bestOf(n.voters, func(id uint64) bool { return n.peers[id].chart.wellAt < n.now }); id != 0 {
+	if id := n.bestOf(n.members.voters, func(id uint64) bool { return n.peers[id].chart.wellAt < n.now }); id != 0 {
 		return id
 	}
-	return n.bestOf(n.voters, func(uint64) bool { return true })
+	return n.bestOf(n.members.voters, func(uint64) bool { return true })
 }
 
 // bestOf returns the replica that has applied most, of those that could succeed and are wanted, or 0.
@@ -126,7 +129,13 @@ func (n *Node) bestOf(ids []uint64, wanted func(id uint64) bool) (best uint64) {
 	return best
 }
 
-func (n *Node) couldSucceed(id uint64) bool { return n.isFit(id) && slices.Contains(n.voters, id) }
+// isFit reports whether a peer is proven and is answering.
+func (n *Node) isFit(id uint64) bool {
+	p := n.peers[id]
+	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
+}
+
+func (n *Node) couldSucceed(id uint64) bool { return n.isFit(id) && n.members.votes(id) }
 
 // Handover starts passing leadership to a replica, or to the best one if to is 0.
 // It reports whether a handover is under way. One that does not complete is called off.
@@ -147,17 +156,17 @@ func (n *Node) Handover(to uint64, why string) bool {
 	return true
 }
 
-// A Set holds replicas, each as the bit of its ID.
+// A Set holds replicas, each as its roster.Bit.
 type Set uint64
 
 // Has reports whether a replica is in the set.
-func (s Set) Has(id uint64) bool { return s>>id&1 == 1 }
+func (s Set) Has(id uint64) bool { return uint64(s)&roster.Bit(id) != 0 }
 
 // Unreached tells the Node that a router which reaches it cannot reach some other replicas.
 func (n *Node) Unreached(replicas Set) {
-	for _, id := range n.others {
+	for _, id := range n.members.others {
 		if replicas.Has(id) {
-			n.policy.unreachedUntil[id] = n.now + unreachedTicks
+			n.policy.unreachedUntil[bits.TrailingZeros64(roster.Bit(id))] = n.now + unreachedTicks
 		}
 	}
 	if n.leader != 0 && n.leader != n.id && replicas.Has(n.leader) && !n.retired {
@@ -166,7 +175,9 @@ func (n *Node) Unreached(replicas Set) {
 }
 
 // Stranded tells the Node that it could serve no write if it led. For a moment it then counts as one that routers cannot reach.
-func (n *Node) Stranded() { n.policy.unreachedUntil[n.id] = n.now + unreachedTicks }
+func (n *Node) Stranded() {
+	n.policy.unreachedUntil[bits.TrailingZeros64(roster.Bit(n.id))] = n.now + unreachedTicks
+}
 
 // unreached returns what this replica's own routers have lately said, and itself if it is stranded.
 func (n *Node) unreached() (replicas Set) {
@@ -180,7 +191,7 @@ func (n *Node) unreached() (replicas Set) {
 
 // isUnreached reports whether this leader has heard of a router that cannot reach a replica.
 func (n *Node) isUnreached(id uint64) bool {
-	return n.unreached().Has(id) || slices.ContainsFunc(n.others, func(teller uint64) bool {
+	return n.unreached().Has(id) || slices.ContainsFunc(n.members.others, func(teller uint64) bool {
 		return n.isFit(teller) && n.peers[teller].unreached.Has(id)
 	})
 }

@@ -13,7 +13,7 @@ func TestFailingHandoversLeaveTimeForWrites(t *testing.T) {
 	var held, heldLately int
 	for tick := range ticks {
 		s.now++
-		for _, from := range s.others {
+		for _, from := range s.members.others {
 			answer := &raftpb.Message{Type: raftpb.MsgHeartbeatResp.Enum(), From: &from, To: &s.id, Term: new(s.Term())}
 			s.Step(Message{From: from, Proven: true, Applied: s.applied.Index, Unreached: 1 << s.id, Raft: answer})
 		}
@@ -34,8 +34,8 @@ func TestFailingHandoversLeaveTimeForWrites(t *testing.T) {
 func TestPeersThatOnlyWaitDoNotMakeAReplicaLookSlow(t *testing.T) {
 	for headway, want := range map[uint64]Illness{0: "", 1: SlowDisk} {
 		s := leaderScript(t)
-		quick, slow := s.others[0], s.others[1]
-		for _, id := range s.voters {
+		quick, slow := s.members.others[0], s.members.others[1]
+		for _, id := range s.members.voters {
 			s.chartOf(id).peak = 6
 		}
 		for wait := 1; wait <= 16; wait++ {

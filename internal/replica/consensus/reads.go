@@ -35,11 +35,11 @@ func (n *Node) Vouches(r shardapi.Reign) bool {
 	if r.Leader == 0 || r.Leader != n.leader || r.Term != n.term || r.History != n.Name() || n.recovery.stage != proven || n.retired {
 		return false
 	}
-	if r.Leader != n.id {
-		return n.id <= uint64(r.Voters)
+	if r.Roster != n.members.active.Version || r.Voters != len(n.members.voters) || !n.members.votes(n.id) {
+		return false
 	}
 	// With the whole log applied, no change of members is under way.
-	return n.Serving() && n.applied.Index == n.last.Index && len(n.voters) == r.Voters && n.voters[r.Voters-1] == uint64(r.Voters)
+	return r.Leader != n.id || n.Serving() && n.applied.Index == n.last.Index
 }
 
 // startReadRound asks a quorum on behalf of the reads that are waiting. Raft

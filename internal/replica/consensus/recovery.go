@@ -4,11 +4,11 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"slices"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
@@ -19,7 +19,7 @@ import (
 // term without it, and sends a Welcome. That commit dooms every candidacy and
 // leadership that the replica's former self took part in.
 //
-// Without one: every member answers, and fewer than a quorum are known to have
+// Without one: every member answers (see tally.go), and fewer than a quorum are known to have
 // lost data. Each committed entry is then in the best log reported. The replica
 // takes a term above all of theirs and helps to elect only a log as good as that.
 //
@@ -118,22 +118,23 @@ func (n *Node) Joined() bool { return n.recovery.stage != silent && !n.retired }
 
 func (n *Node) report(answers uint64, askedAt int) *Report {
 	r, last := &n.recovery, n.last
-	if n.knowsItIsNoVoter() {
-		last = Position{} // it could not be elected, so its log must not set the floor
+	if n.applied.Index >= n.commit && !n.members.votes(n.id) {
+		last = n.applied // it could not be elected, so only the committed part of its log may set the floor
 	}
 	hopeful := r.marking || (r.seal.Keepers != 0 && n.now < n.timeout) // it may yet be proven without a new term
 	return &Report{
-		Nonce: r.nonce, Answers: answers, AskedAt: askedAt, Term: n.term, Last: last, Members: n.voters, Origin: n.Origin, Token: n.Token,
+		Nonce: r.nonce, Answers: answers, AskedAt: askedAt, Term: n.term, Last: last, Origin: n.Origin, Token: n.Token,
+		Roster: n.members.at(n.commit), NextVoters: n.members.latest().In(roster.Voter),
 		Silent: r.stage == silent && !hopeful, Proven: r.stage == proven, Lost: r.lost, Forced: r.forced, Leads: n.role == raft.StateLeader, Led: n.leader != 0,
 	}
 }
 
 func (n *Node) tickRecovery() {
 	settled := n.recovery.stage == proven && n.now-n.strangerAt >= reportLifeTicks
-	if settled || n.changing || n.replayingGrowth() || n.now%heartbeatTicks != 1 {
+	if settled || n.changing || n.now%heartbeatTicks != 1 {
 		return
 	}
-	for _, id := range n.others {
+	for _, id := range n.members.others {
 		n.send(id, Message{Report: n.report(0, n.now)})
 	}
 	n.weighReports()
@@ -148,11 +149,9 @@ func (n *Node) hearReport(from uint64, history wal.History, report Report) {
 		}
 		return
 	}
-	if kept := n.tokenFor(from, report.Nonce); !n.replayingGrowth() {
-		answer := n.report(report.Nonce, report.AskedAt)
-		answer.Kept = kept
-		n.send(from, Message{Report: answer})
-	}
+	answer := n.report(report.Nonce, report.AskedAt)
+	answer.Kept = n.tokenFor(from, report.Nonce)
+	n.send(from, Message{Report: answer})
 	if !report.Silent || history != n.History {
 		delete(r.pleas, from)
 		return
@@ -175,7 +174,7 @@ func (n *Node) renewTermForRecovery() {
 	if !n.Accepting() || n.quorumSilence() >= 2*heartbeatTicks {
 		return
 	}
-	for _, id := range n.others {
+	for _, id := range n.members.others {
 		if p, ok := n.recovery.pleas[id]; ok && p.term == n.term && n.now-p.heardAt <= heartbeatTicks {
 			n.log.Info("standing for a new term", "term", n.term, "why", "a replica must rejoin", "replica", n.name(id))
 			n.stepDown()
@@ -205,16 +204,11 @@ func (n *Node) weighReports() {
 	}
 	reports := map[uint64]Report{n.id: *n.report(0, n.now)}
 	for id, heard := range r.reports {
-		switch {
-		case heard.history == n.History:
-			reports[id] = heard.Report
-		case heard.Last.Index == 0:
-			reports[id] = Report{Nonce: heard.Nonce, Members: heard.Members, Lost: true}
-		default: // what a stranger holds is of no use here
+		if reports[id] = heard.Report; heard.history != n.History { // what a stranger holds is of no use here
 			reports[id] = Report{Nonce: heard.Nonce, Lost: true}
 		}
 	}
-	t := n.tally(reports)
+	t := tallyOf(reports, roster.IDs(n.members.listed))
 	switch {
 	case r.forced:
 	case r.stage == catchingUp && n.leader != 0: // the leader's report may be queued behind its entries
@@ -235,75 +229,6 @@ func (n *Node) weighReports() {
 		n.waitForAbsent(t.absent)
 	default:
 		n.joinElection(t.best, t.term)
-	}
-}
-
-// provenCanElect reports whether the proven replicas are a quorum of the voters that the best
-// of them knows. While a shard grows, those may be fewer than an unproven replica's log names.
-func provenCanElect(reports map[uint64]Report) bool {
-	var best Report
-	for _, id := range slices.Sorted(maps.Keys(reports)) {
-		if r := reports[id]; r.Proven && best.Last.Before(r.Last) {
-			best = r
-		}
-	}
-	t := tally{voters: best.Members}
-	t.count(reports)
-	return t.proven >= t.quorum
-}
-
-// A tally sums up the reports. Every replica that any of them names must answer,
-// since a log's idea of the members may be behind its entries.
-type tally struct {
-	voters, absent       []uint64 // voters are those that the best log names
-	quorum, proven, lost int      // among voters
-	term, leader         uint64
-	best                 Position
-	forced               *Report
-}
-
-func (n *Node) tally(reports map[uint64]Report) tally {
-	t := tally{voters: n.voters}
-	named := append(slices.Clone(n.others), n.id)
-	for _, id := range slices.Sorted(maps.Keys(reports)) {
-		report := reports[id]
-		named = append(named, report.Members...)
-		t.term = max(t.term, report.Term)
-		if t.best.Before(report.Last) {
-			t.best, t.voters = report.Last, report.Members
-		}
-		if report.Forced {
-			t.forced = &report
-		}
-		if report.Leads {
-			t.leader = id
-		}
-	}
-	slices.Sort(named)
-	named = slices.Compact(named)
-	t.absent = slices.DeleteFunc(slices.Clone(named), func(id uint64) bool { return reports[id].Nonce != 0 })
-	t.count(reports)
-
-	// The best log may end in a promotion that took effect elsewhere. If a majority of those
-	// voters has lost data, so may be the only record of all that they went on to commit.
-	if i := slices.IndexFunc(named, func(id uint64) bool { return !slices.Contains(t.voters, id) }); i >= 0 && t.proven < t.quorum {
-		grown := t
-		grown.voters = append(slices.Clone(t.voters), named[i])
-		if grown.count(reports); grown.lost >= grown.quorum {
-			return grown
-		}
-	}
-	return t
-}
-
-func (t *tally) count(reports map[uint64]Report) {
-	t.quorum, t.proven, t.lost = len(t.voters)/2+1, 0, 0
-	for _, id := range t.voters {
-		if reports[id].Proven {
-			t.proven++
-		} else if reports[id].Lost {
-			t.lost++
-		}
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/wal"
 )
 
@@ -66,7 +67,7 @@ func (k keptToken) expired(now time.Time) bool {
 
 // A SealRequest asks for a token, and comes back with one.
 type SealRequest struct {
-	Nonce, LedTerm, Voters uint64 // the asker's
+	Nonce, LedTerm, Roster uint64 // the asker's; Roster is a version
 	Token                  uint64 // 0 in the question
 }
 
@@ -74,7 +75,7 @@ type SealRequest struct {
 // machines. Either way the Node then takes no further part, and Write returns ErrStopped.
 func (n *Node) Stop(keepers []uint64) {
 	if s := &n.sealing; s.tokens == nil && !n.retired {
-		s.keepers = slices.DeleteFunc(slices.Clone(keepers), func(id uint64) bool { return id == n.id || id >= 64 || !slices.Contains(n.voters, id) })
+		s.keepers = slices.DeleteFunc(slices.Clone(keepers), func(id uint64) bool { return id == n.id || !n.members.votes(id) })
 		s.tokens, s.stoppedAt = map[uint64]uint64{}, n.now
 		n.tickStop()
 	}
@@ -83,12 +84,12 @@ func (n *Node) Stop(keepers []uint64) {
 func (n *Node) tickStop() {
 	s := &n.sealing
 	switch waited := n.now - s.stoppedAt; {
-	case n.recovery.stage != proven || len(s.keepers) < n.quorum()-1 || len(s.tokens) == len(s.keepers) || waited >= n.timeout:
+	case n.recovery.stage != proven || len(s.keepers) < n.members.quorum()-1 || len(s.tokens) == len(s.keepers) || waited >= n.timeout:
 		n.finishStop()
 	case n.leader != 0 || waited >= n.timeout/2: // the election that a handover began would void the tokens
 		for _, id := range s.keepers {
 			if s.tokens[id] == 0 {
-				n.send(id, Message{Seal: &SealRequest{Nonce: n.recovery.nonce, LedTerm: s.ledTerm, Voters: uint64(len(n.voters))}})
+				n.send(id, Message{Seal: &SealRequest{Nonce: n.recovery.nonce, LedTerm: s.ledTerm, Roster: n.members.active.Version}})
 			}
 		}
 	}
@@ -98,12 +99,12 @@ func (n *Node) hearSealRequest(from uint64, q SealRequest) {
 	s := &n.sealing
 	switch {
 	case q.Token != 0:
-		if s.tokens != nil && q.Nonce == n.recovery.nonce && q.Voters == uint64(len(n.voters)) && slices.Contains(s.keepers, from) {
+		if s.tokens != nil && q.Nonce == n.recovery.nonce && q.Roster == n.members.active.Version && slices.Contains(s.keepers, from) {
 			if s.tokens[from] = q.Token; len(s.tokens) == len(s.keepers) {
 				n.finishStop()
 			}
 		}
-	case s.tokens == nil && n.recovery.stage == proven && s.ledTerm >= q.LedTerm && n.membersSettled() && q.Voters == uint64(len(n.voters)):
+	case s.tokens == nil && n.recovery.stage == proven && s.ledTerm >= q.LedTerm && n.members.steady(n.applied.Index) && q.Roster == n.members.active.Version:
 		if s.kept[from].askedBy != q.Nonce {
 			s.kept[from] = keptToken{token: n.rand.Uint64() | 1, askedBy: q.Nonce, drawnAt: s.clock()}
 		}
@@ -115,9 +116,9 @@ func (n *Node) hearSealRequest(from uint64, q SealRequest) {
 func (n *Node) finishStop() {
 	var seal wal.Seal
 	tokens := n.sealing.tokens
-	if len(tokens) > 0 && len(tokens) >= n.quorum()-1 && n.recovery.stage == proven && n.membersSettled() {
+	if len(tokens) > 0 && len(tokens) >= n.members.quorum()-1 && n.recovery.stage == proven && n.members.steady(n.applied.Index) && n.members.votes(n.id) {
 		for id, token := range tokens {
-			seal.Keepers, seal.Sum = seal.Keepers|1<<id, seal.Sum+token
+			seal.Keepers, seal.Sum = seal.Keepers|roster.Bit(id), seal.Sum+token
 		}
 		n.log.Info("sealing the log", "keepers", n.names(n.keepersOf(seal)))
 	}
@@ -137,7 +138,7 @@ func (n *Node) leave(last func(Log) error) {
 }
 
 func (n *Node) keepersOf(seal wal.Seal) []uint64 {
-	return slices.DeleteFunc(slices.Clone(n.others), func(id uint64) bool { return !Set(seal.Keepers).Has(id) })
+	return slices.DeleteFunc(n.members.latest().In(roster.Voter), func(id uint64) bool { return !Set(seal.Keepers).Has(id) })
 }
 
 // noteLeader drops the kept tokens when a new leader is known.
@@ -170,7 +171,7 @@ func (n *Node) weighSeal(reports map[uint64]heardReport) {
 	for _, id := range n.keepersOf(r.seal) {
 		heard, ok := reports[id]
 		if s.voided = s.voided || ok; heard.history == n.History && heard.Kept != 0 {
-			confirmed.Keepers, confirmed.Sum = confirmed.Keepers|1<<id, confirmed.Sum+heard.Kept
+			confirmed.Keepers, confirmed.Sum = confirmed.Keepers|roster.Bit(id), confirmed.Sum+heard.Kept
 		}
 	}
 	if confirmed == r.seal {
@@ -188,7 +189,7 @@ func (n *Node) Vouch() error {
 		return errors.New("its log is known to have lost data")
 	case n.founding() || n.changing || n.retired:
 		return errors.New("it has not joined its shard")
-	case r.forced || n.leader != 0 || slices.ContainsFunc(n.others, func(id uint64) bool { return r.reports[id].Leads }):
+	case r.forced || n.leader != 0 || slices.ContainsFunc(n.members.others, func(id uint64) bool { return r.reports[id].Leads }):
 		return errors.New("it is rejoining by itself")
 	default:
 		if err := n.checkSealIsVoid(); err != nil {

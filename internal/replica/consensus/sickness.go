@@ -49,13 +49,13 @@ type chart struct {
 // examine updates every voter's chart.
 func (n *Node) examine() {
 	var causes [8]Illness
-	for i, id := range n.voters {
+	for i, id := range n.members.voters {
 		c := n.chartOf(id)
 		c.wait, causes[i%len(causes)] = n.longestWait(id, c)
 		n.fadePeak(id, c)
 		c.peak = min(max(c.peak, c.wait), maxTimeoutTicks)
 	}
-	for i, id := range n.voters {
+	for i, id := range n.members.voters {
 		c := n.chartOf(id)
 		if id != n.id && !n.isFit(id) {
 			*c = chart{wellAt: n.now, markedAt: n.now, illness: c.illness, score: c.score}
@@ -122,7 +122,7 @@ func (n *Node) longestWait(id uint64, c *chart) (int, Illness) {
 // excessWait returns by how much a replica's wait exceeds what is allowed beside the quickest peers that would make a quorum with it.
 func (n *Node) excessWait(id uint64) int {
 	peaks := make([]int, 0, 8)
-	for _, other := range n.voters {
+	for _, other := range n.members.voters {
 		if other != id && (other == n.id || n.isFit(other)) {
 			peaks = append(peaks, n.chartOf(other).peak)
 		}
@@ -131,7 +131,7 @@ func (n *Node) excessWait(id uint64) int {
 		return 0
 	}
 	slices.Sort(peaks)
-	wait, usual := n.chartOf(id).wait, peaks[min(n.quorum()-1, len(peaks))-1]
+	wait, usual := n.chartOf(id).wait, peaks[min(n.members.quorum()-1, len(peaks))-1]
 	if id == n.id {
 		// Followers' reports may be out of date, so the leader blames itself only if one of them is also ahead of it.
 		if to := n.successor(); to == 0 || n.peers[to].applied <= min(n.applied.Index, n.syncedIndex()) {

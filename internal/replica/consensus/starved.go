@@ -19,10 +19,10 @@ func (n *Node) Late(lateness int) {
 // starved reports whether this leader has much less CPU than the peers that would go on without it.
 func (n *Node) starved() bool {
 	better := 0
-	for _, id := range n.voters {
+	for _, id := range n.members.voters {
 		if id != n.id && n.isFit(id) && starvedFactor*n.peers[id].lateness < n.health.lateness {
 			better++
 		}
 	}
-	return n.health.lateness >= StarvedLateness && better >= n.quorum()
+	return n.health.lateness >= StarvedLateness && better >= n.members.quorum()
 }

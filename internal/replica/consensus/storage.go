@@ -7,6 +7,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
+// outlineEntries are asked of Log.Outline at a time.
+const outlineEntries = 4096
+
 // storage is the log as the Raft library sees it.
 //
 // Before each campaign the library looks through all that is committed and not yet
@@ -20,9 +23,8 @@ type storage struct {
 }
 
 func (s *storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
-	const pageEntries = 4096
 	if s.campaigning {
-		return s.Outline(lo, min(hi, lo+pageEntries))
+		return s.Outline(lo, min(hi, lo+outlineEntries))
 	}
 	entries, err := s.Log.Entries(lo, hi, maxSize)
 	switch {

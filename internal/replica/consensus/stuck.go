@@ -22,9 +22,9 @@ func (n *Node) resignIfStuck() {
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, p tracker.Progress) {
 		match[id], rebuilding[id] = p.Match, p.State == tracker.StateSnapshot
 	})
-	held := reachedBy(n.quorum(), n.voters, func(id uint64) uint64 { return match[id] })
+	held := reachedBy(n.members.quorum(), n.members.voters, func(id uint64) uint64 { return match[id] })
 	writable := 0
-	for _, id := range n.voters {
+	for _, id := range n.members.voters {
 		if p := n.peers[id]; id == n.id && n.health.disk.age(n.now) < stallTicks ||
 			id != n.id && n.now-p.heardAt < n.timeout && p.diskTicks < stallTicks && !rebuilding[id] {
 			writable++
@@ -32,7 +32,7 @@ func (n *Node) resignIfStuck() {
 	}
 	applying := n.commit == n.last.Index && len(n.health.apply) > 0 // slow applying is left to the handover policy
 	switch h := &n.health.headway; {
-	case held != h.held || writable < n.quorum() || applying || len(n.voters) == 1:
+	case held != h.held || writable < n.members.quorum() || applying || len(n.members.voters) == 1:
 		*h = headway{held, n.now}
 	case n.now-h.at >= stuckTicks+2*n.extraTimeout():
 		n.resign("it has committed nothing")

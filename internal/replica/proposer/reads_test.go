@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/disk"
@@ -45,7 +46,7 @@ func newLoneLeader(t *testing.T) *loneLeader {
 	l.must(err)
 	l.must(l.log.MarkProven())
 	l.node, err = consensus.New(consensus.Config{
-		ID: 1, Members: []uint64{1}, Name: func(id uint64) string { return fmt.Sprint(id) }, Log: l.log, Outputs: l,
+		ID: 1, Members: roster.Of([]uint64{1}, nil).Members, Name: func(id uint64) string { return fmt.Sprint(id) }, Log: l.log, Outputs: l,
 		Rand: rand.New(rand.NewPCG(1, 1)), Logger: slog.New(slog.DiscardHandler), InflightBytes: 1 << 20,
 	})
 	l.must(err)
@@ -90,7 +91,7 @@ func TestAReadWaitsForAWriteThatIsNotYetInTheLog(t *testing.T) {
 				if at == stage {
 					p.ReadAfterWrites(n, 0, func(ok bool) { answers = append(answers, ok) })
 				}
-				if l.work(); len(answers) > 0 || p.Vouches(n, shardapi.Reign{Leader: 1, Term: n.Term(), History: n.Name(), Voters: 1}, 0) {
+				if l.work(); len(answers) > 0 || p.Vouches(n, shardapi.Reign{Leader: 1, Term: n.Term(), History: n.Name(), Roster: n.Status().Roster, Voters: 1}, 0) {
 					t.Fatalf("a read passed a write that was %s", at)
 				}
 			}

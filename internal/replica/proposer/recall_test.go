@@ -142,7 +142,7 @@ func TestReadsComeToWaitForAFarRouter(t *testing.T) {
 
 func TestAVouchedReadBarsOlderWritesToo(t *testing.T) {
 	s := newRecallScene(t)
-	reign := shardapi.Reign{Leader: 1, Term: s.node.Term(), History: s.node.Name(), Voters: 1}
+	reign := shardapi.Reign{Leader: 1, Term: s.node.Term(), History: s.node.Name(), Roster: s.node.Status().Roster, Voters: 1}
 	if s.p.Vouches(s.node, reign, s.now) {
 		t.Fatal("a read went ahead of a router that is writing")
 	}

@@ -56,26 +56,27 @@ type View struct {
 
 // A Client talks to the replicas of one shard.
 type Client struct {
-	options  Options
-	started  time.Time
-	replicas []*replica
-	routes   atomic.Pointer[routes]
-	busy     chan struct{} // tells the housekeeper that writes are waiting
-	turn     atomic.Uint64 // spreads bulk reads over followers
-	ctx      context.Context
-	stop     context.CancelFunc
-	running  sync.WaitGroup
-	rest     rest
-	feeder   feeder
+	options Options
+	started time.Time
+	links   sync.WaitGroup // keep the write connections
+	routes  atomic.Pointer[routes]
+	busy    chan struct{} // tells the housekeeper that writes are waiting
+	turn    atomic.Uint64 // spreads bulk reads over followers
+	ctx     context.Context
+	stop    context.CancelFunc
+	running sync.WaitGroup
+	rest    rest
+	feeder  feeder
 
 	dictionaries dictionaries
 	inbox        inbox
 	linearizable atomic.Int64 // reads under way
 
-	mu      sync.Mutex // guards these, and each replica's contact
-	writer  *session.Writer
-	ticking bool // the housekeeper is on its busy tick
-	lookout lookout
+	mu       sync.Mutex // guards these, and each replica's contact
+	replicas []*replica // only the housekeeper changes them
+	writer   *session.Writer
+	ticking  bool // the housekeeper is on its busy tick
+	lookout  lookout
 }
 
 // New returns a Client and starts connecting to the shard's replicas.
@@ -85,7 +86,7 @@ func New(o Options) *Client {
 	c.writer = session.NewWriter(session.Options{NewID: rand.Uint64, Epoch: c.started, ToStripe: o.Shard.Whole != nil, Heard: c.heard}, 0)
 	c.routes.Store(&routes{grace: o.Shard.Class.Policy().QuorumWait, replaced: make(chan struct{})})
 	for _, r := range o.Shard.Replicas {
-		c.replicas = append(c.replicas, &replica{id: r.RaftID, place: r})
+		c.replicas = append(c.replicas, &replica{id: r.RaftID, member: r})
 	}
 	c.rest.over = make(chan struct{}, 1)
 	c.rest.resting.Store(o.RestAfter > 0)
@@ -182,6 +183,7 @@ func (c *Client) keepHouse() {
 				c.forgiveSilenceLocked(now) // this process was paused; the replicas' news is still unread
 			}
 			last = now
+			c.followMembersLocked(now)
 			c.chooseRoutesLocked(now)
 			c.writer.Tick(now)
 			c.complainLocked(now)

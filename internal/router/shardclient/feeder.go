@@ -73,7 +73,10 @@ func (c *Client) pickFeeder(r *routes, q Read) *replica {
 		return c.feeder.idlest(offers, c.now())
 	}
 	var received int64
-	for _, o := range c.replicas {
+	c.mu.Lock()
+	replicas := c.replicas
+	c.mu.Unlock()
+	for _, o := range replicas {
 		received += o.feed.receivedBytes()
 	}
 	return c.feeder.pick(offers, received, c.now(), rand.N(moveChances) == 0)
@@ -82,12 +85,12 @@ func (c *Client) pickFeeder(r *routes, q Read) *replica {
 func (c *Client) offers(r *routes) (offers []offer) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for i, o := range c.replicas {
+	for _, o := range c.replicas {
 		if o.contact.conn == nil || o != r.leader && !slices.Contains(r.followers, o) {
 			continue
 		}
 		sent := o.contact.beacon.SentPerSecond
-		if meantToLeadFlood(c.options.Cluster, c.options.Shard.Replicas[i].Machine) {
+		if meantToLeadFlood(c.options.Cluster.Latest(), o.member.Machine) {
 			sent += floodHandicap
 		}
 		offers = append(offers, offer{
@@ -99,7 +102,7 @@ func (c *Client) offers(r *routes) (offers []offer) {
 }
 
 func meantToLeadFlood(c *topology.Cluster, m *topology.Machine) bool {
-	return slices.ContainsFunc(c.Shards, func(s *topology.Shard) bool { return s.Class.Policy().Floods && s.Replicas[0].Machine == m })
+	return slices.ContainsFunc(c.Shards, func(s *topology.Shard) bool { return s.Class.Policy().Floods && s.Replicas[0].Machine.Name == m.Name })
 }
 
 // pick chooses the feed's replica. receivedBytes is all that feeds have brought. The feed moves for load's sake only if chance is set.

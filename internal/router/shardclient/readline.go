@@ -160,7 +160,7 @@ func (l *readLine) passPartial(conn *link.Conn, a shardapi.ReadAnswer) error {
 
 func (l *readLine) run(c *Client, target *replica, purpose link.Purpose) {
 	defer l.hangUp()
-	address, there, release := target.place.Locate(*c.rest.awake.Load())
+	address, there, release := target.member.Locate(*c.rest.awake.Load())
 	defer release()
 	conn, err := link.Dial(there, address, c.options.Trust.ClientTLS(), c.hello(target, purpose))
 	if err != nil {

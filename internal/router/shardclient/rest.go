@@ -2,11 +2,8 @@ package shardclient
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
 	"time"
-
-	"example.com/keyspace.git/internal/wire/link"
 )
 
 // rest is the state of a Client that connects only while it is used. To a request
@@ -31,18 +28,13 @@ func (c *Client) run() {
 		}
 		awake, hangUp := context.WithCancel(c.ctx)
 		c.rest.awake.Store(&awake)
-		var links sync.WaitGroup
 		for _, r := range c.replicas {
-			links.Go(func() {
-				link.Maintain(awake, r.place, c.options.Trust.ClientTLS(), c.hello(r, link.Writes), c.options.Log, func(conn *link.Conn) {
-					defer c.options.Trust.HoldDialed(conn.TLS, conn.Close)()
-					c.listen(r, conn)
-				})
-			})
+			c.connect(r)
 		}
+		c.update(c.followMembersLocked)
 		c.keepHouse()
 		hangUp()
-		links.Wait()
+		c.links.Wait()
 	}
 }
 

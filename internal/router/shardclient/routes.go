@@ -1,9 +1,11 @@
 package shardclient
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
@@ -12,7 +14,8 @@ import (
 // A replica is one replica of the shard, as the Client knows it.
 type replica struct {
 	id       uint64
-	place    link.Target
+	member   *topology.Replica
+	hangUp   func() // ends its write connection for good
 	contact  contact
 	dialedAt time.Duration // since when it has been dialed, while it has no connection
 
@@ -96,7 +99,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	usable := 0
 	for _, r := range c.replicas {
 		b := r.contact.beacon
-		if !b.Readable || !next.history.known || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
+		if !b.Readable || b.Voteless || !next.history.known || b.History != next.history.name || now-r.contact.heardAt > silentAfter {
 			continue
 		}
 		usable++
@@ -112,7 +115,7 @@ func (c *Client) chooseRoutesLocked(now time.Duration) {
 	}
 
 	policy := c.options.Shard.Class.Policy()
-	if next.grace = policy.QuorumWait; usable > len(c.replicas)/2 {
+	if next.grace = policy.QuorumWait; usable > cmp.Or(old.news.Voters, len(c.replicas))/2 {
 		next.grace = policy.ElectionWait
 	}
 

@@ -97,28 +97,28 @@ func (l *lookout) look(replicas []*replica, writing bool, now time.Duration) (ca
 	l.lossy = losesToFollowers(replicas, now)
 	for _, missing := range replicas {
 		if missing.contact.attendance.trips[0] == 0 {
-			call |= 1 << missing.id // to learn its round trip
+			call |= shardapi.Only(missing.id) // to learn its round trip
 		}
 		due := l.dueAt(missing)
 		if now <= due {
 			continue
 		}
-		call |= 1 << missing.id
+		call |= shardapi.Only(missing.id)
 		witnessed, doubted := false, false
 		for _, r := range replicas {
 			if a := &r.contact.attendance; r.contact.conn != nil && now <= l.dueAt(r) {
 				if witnessed = true; a.answered[0] <= due || a.answered[rollCalls-1] <= due+a.slack {
-					doubted, call = true, call|1<<r.id
+					doubted, call = true, call|shardapi.Only(r.id)
 				}
 			}
 		}
 		if witnessed && !doubted {
-			unreached |= 1 << missing.id
+			unreached |= shardapi.Only(missing.id)
 		}
 	}
 	for _, r := range replicas {
 		if a := &r.contact.attendance; r.contact.conn == nil || a.awaited || now-a.calledAt < callEvery {
-			call &^= 1 << r.id
+			call &^= shardapi.Only(r.id)
 		} else if call.Has(r.id) {
 			a.calledAt, a.awaited = now, true
 		}

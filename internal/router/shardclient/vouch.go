@@ -17,7 +17,7 @@ const (
 
 // askVouched is ask for a linearizable read. It returns Resend unless enough followers vouch for the leader.
 func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result {
-	reign := shardapi.Reign{History: routes.news.History, Term: routes.news.Term, Leader: routes.leader.id, Voters: len(c.replicas)}
+	reign := shardapi.Reign{History: routes.news.History, Term: routes.news.Term, Leader: routes.leader.id, Roster: routes.news.Roster, Voters: routes.news.Voters}
 	q.reign = reign
 	asked := c.send(routes.leader, q, make(chan result, 1))
 	defer asked.forget()
@@ -46,5 +46,5 @@ func (c *Client) askVouched(ctx context.Context, routes *routes, q Read) result 
 
 // worthVouching reports whether to ask the followers directly. reads counts the linearizable reads under way, this one too.
 func (c *Client) worthVouching(routes *routes, reads int64) bool {
-	return reads <= maxVouchedReads && routes.leader != nil && len(routes.followers) >= len(c.replicas)/2
+	return reads <= maxVouchedReads && routes.leader != nil && len(routes.followers) >= routes.news.Voters/2
 }

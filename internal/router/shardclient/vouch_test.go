@@ -22,7 +22,7 @@ func serveScripted(t *testing.T, socket net.Conn, leads bool, verdict shardapi.C
 	}
 	defer conn.CloseWith(t.Context())()
 	for ; hello.Purpose == link.Writes && t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
-		conn.Send(shardapi.FrameBeacon, shardapi.Beacon{Term: 7, Serving: leads, Readable: true, Healthy: true}.Append)
+		conn.Send(shardapi.FrameBeacon, shardapi.Beacon{Term: 7, Serving: leads, Readable: true, Healthy: true, Voters: 5}.Append)
 	}
 	for kind, payload, err := conn.Receive(); err == nil; kind, payload, err = conn.Receive() {
 		if kind == shardapi.FrameCancel {

@@ -83,7 +83,7 @@ func (c *client) readVouched(r request) {
 		return
 	}
 	status := source.node.Status()
-	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: status.Leader, Voters: len(source.members)}
+	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: status.Leader, Roster: status.Roster, Voters: len(status.Voters)}
 	var answer *shardapi.Reply
 	vouches := 0
 	for _, m := range c.machines {
@@ -92,7 +92,7 @@ func (c *client) readVouched(r request) {
 				switch {
 				case !p.inEpoch() || !p.proposer.Vouches(p.node, reign, p.monotonic()):
 					return
-				case p.id == reign.Leader:
+				case p.member == reign.Leader:
 					answer = new(p.store.Read(r.Op, r.Body, nil))
 				default:
 					vouches++

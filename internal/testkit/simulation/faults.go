@@ -48,7 +48,7 @@ var faultKinds = []faultKind{
 	{"bad network", (*plan).spoilNetwork},
 	{"connection reset", func(p *plan, m *machine) {
 		peer := pick(p.world, p.machines...)
-		m.receive(func(r *process) { r.node.PeerLost(peer.id) })
+		m.receive(func(r *process) { r.node.PeerLost(peer.member) })
 	}},
 	{"unreached by a router", func(p *plan, m *machine) {
 		unreached := consensus.Set(p.rand.Uint64())
@@ -121,11 +121,11 @@ func (p *plan) restart(m *machine, stop func()) {
 // stopAndCopy also copies the sealed disk, as a machine's snapshot would, and often puts that copy back soon.
 func (p *plan) stopAndCopy(m *machine) {
 	m.stopCleanly(func() {
-		sealed := m.disk.Clone()
+		sealed, member := m.disk.Clone(), m.member
 		m.copies = append(m.copies, sealed)
 		p.restart(m, pick(p.world, m.cutPower, func() {}))
 		p.after(p.length()+p.length(), func() {
-			if !p.calm && !p.disaster && p.chance(0.5) {
+			if !p.calm && !p.disaster && m.member == member && p.chance(0.5) {
 				p.counts["old sealed copy"]++
 				p.loseData(m, func() { m.mount(sealed.Clone()) })
 			}
@@ -149,13 +149,14 @@ func (p *plan) crashMidway(m *machine) {
 
 // loseData stops a replica and tampers with its disk, if the plan allows one more such loss.
 func (p *plan) loseData(m *machine, tamper func()) {
-	if !p.disaster && !m.amnesiac && p.countAmnesiacs() >= p.minority() {
+	if m.member == 0 || !p.disaster && !m.amnesiac && p.countAmnesiacs() >= p.minority() {
 		p.trace.Info("that fault is skipped")
 		return
 	}
 	p.restart(m, pick(p.world, m.kill, m.cutPower))
 	m.amnesiac = true
 	tamper()
+	m.forgetFiles()
 }
 
 func (p *plan) wipe(m *machine) { p.loseData(m, m.wipeDisk) }

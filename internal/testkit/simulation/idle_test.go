@@ -61,7 +61,7 @@ func TestAnIdleLeaderThatPausesIsReplaced(t *testing.T) {
 func TestNoMajorityVouchesForALeaderThatWasReplaced(t *testing.T) {
 	w, leader := idleShard(t, 2)
 	status := leader.process.node.Status()
-	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: leader.id, Voters: 3}
+	reign := shardapi.Reign{History: status.Name(), Term: status.Term, Leader: leader.id, Roster: status.Roster, Voters: 3}
 	vouching := func(r shardapi.Reign) (count int) {
 		for _, m := range w.machines {
 			if m.process.node.Vouches(r) {
@@ -73,7 +73,7 @@ func TestNoMajorityVouchesForALeaderThatWasReplaced(t *testing.T) {
 	if !w.runUntil(time.Second, func() bool { return vouching(reign) == 3 }) {
 		t.Fatal("the replicas do not vouch for their leader")
 	}
-	if smaller := (shardapi.Reign{History: reign.History, Term: reign.Term, Leader: reign.Leader, Voters: 1}); leader.process.node.Vouches(smaller) {
+	if smaller := (shardapi.Reign{History: reign.History, Term: reign.Term, Leader: reign.Leader, Roster: status.Roster, Voters: 1}); leader.process.node.Vouches(smaller) {
 		t.Error("the leader vouches to a reader that would ask too few voters")
 	}
 	leader.paused++

@@ -22,6 +22,8 @@ const (
 type machine struct {
 	*world
 	id      uint64
+	member  uint64 // the one that it runs, or 0
+	file    int    // its cluster file, among the operator's
 	disk    *disk.Mem
 	witness *wal.MemWitness
 	copies  []*disk.Mem // of the disk, taken earlier
@@ -97,7 +99,7 @@ func (d crowdableDisk) Free(string) (int64, error) {
 func (w *world) sealClock() time.Time { return time.Time{}.Add(w.now + w.clockSkip) }
 
 func (m *machine) identity() wal.Identity {
-	return wal.Identity{Cluster: "simulation", Shard: "default", Replica: m.id}
+	return wal.Identity{Cluster: "simulation", Shard: "default", Replica: m.member}
 }
 
 func (m *machine) found() {
@@ -108,7 +110,7 @@ func (m *machine) found() {
 	defer store.Close()
 	snapshot := store.Snapshot()
 	defer snapshot.Close()
-	must(wal.Found(m.disk, dataDir, m.identity(), firstIDs(m.listed), writerOf(snapshot)))
+	must(wal.Found(m.disk, dataDir, m.identity(), firstIDs(len(m.listed())), writerOf(snapshot)))
 	m.newcomer = false
 }
 
@@ -124,7 +126,7 @@ func (m *machine) startAfter(delay time.Duration) {
 	m.starts++
 	planned := m.starts
 	m.after(delay, func() {
-		if planned == m.starts && m.process == nil && int(m.id) <= m.started {
+		if planned == m.starts && m.process == nil && m.member != 0 {
 			m.attempt(m.start)
 		}
 	})
@@ -185,9 +187,10 @@ func (m *machine) kill() {
 		return
 	}
 	m.process.end()
+	member := m.member
 	for _, peer := range m.machines {
 		if peer != m {
-			m.sendTo(peer, func(p *process) { p.node.PeerLost(m.id) })
+			m.sendTo(peer, func(p *process) { p.node.PeerLost(member) })
 		}
 	}
 }
@@ -200,10 +203,10 @@ func (m *machine) stopCleanly(stopped func()) {
 		var stop func()
 		deadline := m.now + time.Second
 		stop = func() {
-			if p.node.Status().Leader == m.id && m.now < deadline {
+			if p.node.Status().Leader == m.member && m.now < deadline {
 				p.later(5*time.Millisecond, stop)
 			} else {
-				p.node.Stop(p.members)
+				p.node.Stop(p.node.Status().Voters)
 			}
 		}
 		stop()

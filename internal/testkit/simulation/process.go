@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/proposer"
@@ -20,14 +20,15 @@ import (
 // A process is one run of a replica. It implements consensus.Outputs.
 type process struct {
 	*machine
-	members []uint64 // it has no address for any other
-	log     *wal.Log
-	opened  logEnd
-	node    *consensus.Node
-	store   *state.Store
-	applied consensus.Position
-	conf    *raftpb.ConfState // at applied, or nil if that is not known
-	saving  *state.Snapshot   // on its way to disk, or nil
+	peers     []roster.Member // it has no address for any other
+	peerEdits int
+	log       *wal.Log
+	opened    logEnd
+	node      *consensus.Node
+	store     *state.Store
+	applied   consensus.Position
+	conf      *roster.Roster  // at applied, or nil if that is not known
+	saving    *state.Snapshot // on its way to disk, or nil
 
 	stopped   func()   // runs when a clean stop is over
 	deferred  []func() // steps that came due during a pause
@@ -43,19 +44,15 @@ type applyJob struct {
 }
 
 func startProcess(m *machine, log *wal.Log) {
-	p := &process{machine: m, members: firstIDs(m.listed), log: log, opened: endOf(log), store: state.New()}
+	p := &process{machine: m, log: log, opened: endOf(log), store: state.New()}
 	p.server = server{proposer: proposer.New(m.class().Policy()), unanswered: map[uint64]*proposer.Batch{}, uptime: m.between(0, time.Hour) - m.now}
 	m.process = p
-	var placement consensus.Placement
-	if m.bestPlaced != 0 && m.bestPlaced != m.id {
-		placement = consensus.Placement{Better: []uint64{m.bestPlaced}, InTheWay: m.id == m.inTheWay}
-	}
 	var err error
 	p.node, err = consensus.New(consensus.Config{
-		ID: m.id, Members: p.members, Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("replica ", id) },
-		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id), InflightBytes: 1 << 20,
+		ID: m.member, Members: m.listed(), Log: log, Outputs: p, Name: func(id uint64) string { return fmt.Sprint("member ", id) },
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: m.trace.With("replica", m.id, "as", m.member), InflightBytes: 1 << 20,
 		Hasty:     m.class().Policy().HastyElections,
-		Placement: placement, Clock: m.sealClock,
+		Placement: m.placement(), Clock: m.sealClock,
 	})
 	must(err)
 	p.later(m.between(0, m.tickEvery), p.tick)
@@ -64,7 +61,7 @@ func startProcess(m *machine, log *wal.Log) {
 
 // class is critical for the larger shards, as in a cluster.
 func (w *world) class() topology.Class {
-	if len(w.machines) > 3 {
+	if w.largest > 3 {
 		return topology.Critical
 	}
 	return topology.Bulk
@@ -85,7 +82,10 @@ func (p *process) run(step func()) {
 	default:
 		p.attempt(step)
 		if p.process == p {
-			p.history.checkStatus(p.id, p.node.Status())
+			if edits := p.node.PeerEdits(); edits != p.peerEdits {
+				p.peers, p.peerEdits = p.node.Peers(), edits
+			}
+			p.history.checkStatus(p.member, p.node.Status())
 			p.announce()
 			p.planProposal()
 		}
@@ -136,11 +136,11 @@ func overWire(m consensus.Message) func() consensus.Message {
 }
 
 func (p *process) Send(to uint64, m consensus.Message) {
-	if !slices.Contains(p.members, to) || p.proposer.Supersedes(to, m.Raft) || (p.loses != nil && p.loses(m)) {
+	if p.proposer.Supersedes(to, m.Raft) || (p.loses != nil && p.loses(m)) {
 		return
 	}
 	decode := overWire(m)
-	p.sendTo(p.machines[to-1], func(peer *process) { peer.node.Step(decode()) })
+	p.sendToPeer(to, func(peer *process) { peer.node.Step(decode()) })
 }
 
 func (p *process) Persist(job consensus.DiskJob) {
@@ -239,7 +239,7 @@ func (p *process) planApply() {
 				}
 			}
 			p.node.Applied(job.ApplyJob, p.applied)
-			p.conf = p.node.Conf()
+			p.conf = p.node.Roster()
 		})
 	})
 }

@@ -8,7 +8,7 @@
 //
 // A run has three acts:
 //
-//  1. Clients work while faults come and go (faults.go), and the shard may grow.
+//  1. Clients work while faults come and go (faults.go), and replicas may move, join and leave (members.go).
 //  2. The faults end, and every replica must come back, agree, and let the
 //     leases expire.
 //  3. A minority with the leader in it fails for good, and the rest must carry on.
@@ -28,6 +28,8 @@ import (
 	"runtime/debug"
 	"slices"
 	"time"
+
+	"example.com/keyspace.git/internal/cluster/roster"
 )
 
 // How long the shard may take, in simulated time.
@@ -46,7 +48,9 @@ type Result struct {
 type world struct {
 	*scheduler
 	shard *stripedShard // nil unless this is one group of a striped shard
-	sizes
+	operator
+	largest              int // the most replicas that may be wanted
+	byAddress            map[string]*machine
 	rand                 *rand.Rand
 	trace                *slog.Logger
 	counts               map[string]int
@@ -101,6 +105,10 @@ func play(seed uint64, groups []*world, acts func()) (result Result, err error) 
 func (w *world) playActs() {
 	total := pick(w, 1, 3, 3, 3, 3, 5, 5, 5, 5)
 	w.bestPlaced, w.inTheWay = pick(w, uint64(0), 1), 2
+	if w.chance(0.6) {
+		w.addMachines(total + pick(w, 1, 2))
+		w.keepChanging(total)
+	}
 	w.start(min(total, pick(w, 1, 3, 3, 5, 5, 5, 5, 5)), total)
 	w.planFaults()
 	w.runFor(w.between(2*time.Second, 8*time.Second))
@@ -114,7 +122,7 @@ func (w *world) playActs() {
 }
 
 func newWorld(seed uint64, trace io.Writer) *world {
-	w := &world{scheduler: new(scheduler), rand: rand.New(rand.NewPCG(seed, 0)), counts: map[string]int{}, trace: slog.New(slog.DiscardHandler)}
+	w := &world{scheduler: new(scheduler), rand: rand.New(rand.NewPCG(seed, 0)), counts: map[string]int{}, byAddress: map[string]*machine{}, trace: slog.New(slog.DiscardHandler)}
 	if trace != nil {
 		w.trace = slog.New(slog.NewTextHandler(trace, &slog.HandlerOptions{ReplaceAttr: func(_ []string, a slog.Attr) slog.Attr {
 			if a.Key == slog.TimeKey {
@@ -129,7 +137,7 @@ func newWorld(seed uint64, trace io.Writer) *world {
 
 // newGroup returns another world on the same clock and dice.
 func (w *world) newGroup(name string) *world {
-	other := &world{scheduler: w.scheduler, rand: w.rand, counts: w.counts, trace: w.trace.With("group", name)}
+	other := &world{scheduler: w.scheduler, rand: w.rand, counts: w.counts, byAddress: map[string]*machine{}, trace: w.trace.With("group", name)}
 	other.network, other.history = newNetwork(other), newHistory(other)
 	return other
 }
@@ -151,17 +159,26 @@ func (w *world) start(founders, total int) {
 	}
 }
 
+func (w *world) addMachines(total int) {
+	for len(w.machines) < total {
+		m := newMachine(w, uint64(len(w.machines)+1))
+		w.machines, w.byAddress[m.place().Address] = append(w.machines, m), m
+	}
+}
+
 func (w *world) startMachines(founders, total int) {
-	w.sizes = sizes{founders, founders, founders}
-	for _, id := range firstIDs(total) {
-		w.machines = append(w.machines, newMachine(w, id))
+	w.addMachines(total)
+	w.largest, w.operator = total, operator{listings: [][]roster.Member{nil}, done: true, voting: founders}
+	for _, m := range w.machines[:founders] {
+		m.member, w.wanted = m.id, append(w.wanted, m.place())
+		w.listings[0] = append(w.listings[0], roster.Member{ID: m.member, Place: m.place()})
 	}
 	for _, m := range w.machines[:founders] {
 		m.found()
 		m.startAfter(w.between(0, 100*time.Millisecond))
 	}
-	if !w.grown() {
-		w.after(w.between(0, 2*time.Second), w.grow)
+	if founders < total {
+		w.after(w.between(0, 2*time.Second), func() { w.resize(total) })
 	}
 }
 
@@ -171,25 +188,32 @@ func (w *world) awaitRecovery() {
 	for _, c := range w.clients {
 		c.leasing = false
 	}
-	w.require(recoveryLimit, "the shard does not grow", w.grown)
+	w.require(recoveryLimit, "the members do not become as wanted", func() bool { return w.done })
 	w.require(recoveryLimit, "a replica does not come back", func() bool {
-		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return w.done && !slices.ContainsFunc(w.inUse(), func(m *machine) bool {
 			return m.process == nil || m.process.stopped != nil || m.amnesiac || m.newcomer || !m.process.node.Status().Healthy
 		})
 	})
 	w.require(recoveryLimit, "a lease does not expire", w.history.leasesEnded)
 	target := w.history.lastIndex
 	w.require(recoveryLimit, "a replica does not catch up", func() bool {
-		return !slices.ContainsFunc(w.machines, func(m *machine) bool {
+		return w.done && !slices.ContainsFunc(w.inUse(), func(m *machine) bool {
 			return m.process == nil || m.process.applied.Index < target || m.process.store.Stats().Incomplete
 		})
 	})
 }
 
 // forceRecovery plays the operator, who chooses the most current log that can
-// be forced, and then makes every replica a voter, as the command does. It reports false if there is none.
+// be forced. It reports false if there is none.
 func (w *world) forceRecovery() bool {
-	byLog := slices.SortedStableFunc(slices.Values(w.machines), func(a, b *machine) int {
+	for _, m := range w.machines {
+		m.learn()
+		m.startAfter(0)
+	}
+	w.require(recoveryLimit, "a replica does not start", func() bool {
+		return !slices.ContainsFunc(w.inUse(), func(m *machine) bool { return m.process == nil })
+	})
+	byLog := slices.SortedStableFunc(slices.Values(w.inUse()), func(a, b *machine) int {
 		x, y := a.process.node.Status().Last, b.process.node.Status().Last
 		return cmp.Or(cmp.Compare(y.Term, x.Term), cmp.Compare(y.Index, x.Index))
 	})
@@ -197,18 +221,15 @@ func (w *world) forceRecovery() bool {
 		if m.process.node.Force(w.history.epoch+1) == nil {
 			w.note("forced recovery", "replica", m.id)
 			w.history.beginEpoch()
-			for _, other := range w.machines {
-				if other != m && (w.chance(0.8) || int(other.id) <= len(w.machines)/2+1) {
+			for i, other := range w.inUse() {
+				if other != m && (w.chance(0.8) || i <= len(byLog)/2) {
 					_ = other.process.node.Yield(w.history.epoch) // one that refuses gives way to the majority
 				}
 			}
 			for _, c := range w.clients {
 				c.restart()
 			}
-			if w.grown() { // but that log may be from before
-				w.voting = 1
-				w.changeMembers()
-			}
+			w.steer()
 			return true
 		}
 	}
@@ -227,7 +248,7 @@ func (w *world) awaitFailover() {
 	})
 	w.failForGood(leader)
 	if w.minority() > 1 {
-		w.failForGood(pick(w, w.machines...))
+		w.failForGood(pick(w, w.inUse()...))
 	}
 	w.require(failoverLimit, "no write succeeds with a minority down", w.writesSince(w.now))
 }

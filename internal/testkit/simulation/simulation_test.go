@@ -20,7 +20,7 @@ var (
 )
 
 func TestSeeds(t *testing.T) {
-	runSeeds(t, Run, "write acknowledged", "write in doubt", "write canceled", "write settled as absent", "connection lost", "read answered", "lease expired", "snapshot received", "disk error", "growth", "sealed", "old sealed copy")
+	runSeeds(t, Run, "write acknowledged", "write in doubt", "write canceled", "write settled as absent", "connection lost", "read answered", "lease expired", "snapshot received", "disk error", "growth", "shrinking", "move", "step: hand-over", "step: remove", "old cluster file", "sealed", "old sealed copy")
 }
 
 func TestStriped(t *testing.T) {

@@ -26,7 +26,7 @@ func (p *process) planSnapshot() {
 			take = p.store.CompactedSnapshot // as on a full disk
 		}
 		p.saving = take()
-		p.planSave(p.saving, &raftpb.SnapshotMetadata{Index: &at.Index, Term: &at.Term, ConfState: p.conf}, p.upTo(500*time.Millisecond), 12)
+		p.planSave(p.saving, consensus.Metadata(at, *p.conf), p.upTo(500*time.Millisecond), 12)
 	})
 }
 
@@ -72,7 +72,7 @@ func (p *process) SendSnapshot(to uint64, m consensus.Message) {
 		must(err)
 		file, err := io.ReadAll(r)
 		must(errors.Join(err, r.Close()))
-		p.sendTo(p.machines[to-1], func(peer *process) {
+		p.sendToPeer(to, func(peer *process) {
 			peer.receiveSnapshot(file, decode(), func() {
 				peer.sendTo(p.machine, func(*process) { p.run(func() { end(true) }) })
 			})

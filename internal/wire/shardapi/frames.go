@@ -110,10 +110,10 @@ type ReadRequest struct {
 	Body         []byte
 }
 
-// A Reign is one leader's term, in a shard whose voters are replicas 1 to Voters. The zero Reign is nobody's.
+// A Reign is one leader's term, under one version of the roster, which has so many voters. The zero Reign is nobody's.
 type Reign struct {
-	History, Term, Leader uint64
-	Voters                int
+	History, Term, Leader, Roster uint64
+	Voters                        int
 }
 
 // VouchesNeeded returns how many other voters make a majority with the leader.
@@ -127,7 +127,7 @@ func (q ReadRequest) Append(b []byte) []byte {
 	}
 	b = codec.AppendBool(codec.AppendBool(append(codec.AppendUint(b, q.ID), byte(q.Op)), q.Linearizable), q.Cheap)
 	b = codec.AppendUint(codec.AppendUint(codec.AppendInt(b, q.MinRevision), q.Reign.History), q.Reign.Term)
-	b = codec.AppendInt(codec.AppendUint(b, q.Reign.Leader), int64(q.Reign.Voters))
+	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, q.Reign.Leader), q.Reign.Roster), int64(q.Reign.Voters))
 	return append(b, q.Body...)
 }
 
@@ -141,7 +141,7 @@ func ParseReadRequest(b []byte) (ReadRequest, error) {
 	q := ReadRequest{
 		Dictionaries: dictionaries,
 		ID:           r.Uint(), Op: Op(r.Byte()), Linearizable: r.Bool(), Cheap: r.Bool(), MinRevision: r.Int(),
-		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
+		Reign: Reign{History: r.Uint(), Term: r.Uint(), Leader: r.Uint(), Roster: r.Uint(), Voters: int(r.Int())}, Body: r.Rest(),
 	}
 	return q, r.Err()
 }
@@ -177,10 +177,14 @@ type Beacon struct {
 	SentPerSecond      int64         // the bytes that its whole machine sends
 	Dictionary         packing.ID    // to pack values with, or 0
 	SilentFor          time.Duration // how long it has been waiting for this router's next bytes
+	Roster             uint64        // the version of its roster
+	Voters             int           // in that roster
+	Voteless           bool          // it is joining or leaving the group
 }
 
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
+	b = codec.AppendBool(codec.AppendInt(codec.AppendUint(b, n.Roster), int64(n.Voters)), n.Voteless)
 	b = codec.AppendInt(codec.AppendUint(b, uint64(n.Dictionary)), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.Relays)
@@ -192,6 +196,7 @@ func (n Beacon) Append(b []byte) []byte {
 func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
+		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(),
 		Dictionary: packing.ID(r.Uint()), SilentFor: time.Duration(r.Int()),
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), Relays: r.Bool(),

@@ -3,6 +3,7 @@ package shardapi
 import (
 	"time"
 
+	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/wire/codec"
 )
 
@@ -19,7 +20,10 @@ type Unreached uint64
 const RollCall Unreached = 0
 
 // Has reports whether a replica is among them.
-func (u Unreached) Has(id uint64) bool { return u>>id&1 == 1 }
+func (u Unreached) Has(id uint64) bool { return u&Only(id) != 0 }
+
+// Only returns the Unreached that names one replica.
+func Only(id uint64) Unreached { return Unreached(roster.Bit(id)) }
 
 // Append appends the encoding to b.
 func (u Unreached) Append(b []byte) []byte { return codec.AppendUint(b, uint64(u)) }

@@ -1,0 +1,34 @@
+package adminapi
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/keyspace.git/internal/cluster/roster"
+	"example.com/keyspace.git/internal/cluster/topology"
+)
+
+// Members returns a group's leader, and its current account of the group. A replica that is silent holds nothing up.
+func (c *Client) Members(ctx context.Context, group *topology.Shard) (*topology.Replica, roster.Report, error) {
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	defer cancel()
+	type answer struct {
+		from   *topology.Replica
+		report roster.Report
+		err    error
+	}
+	answers := make(chan answer, len(group.Replicas))
+	for _, r := range group.Replicas {
+		go func() {
+			a := answer{from: r}
+			a.err = c.Get(ctx, r.AdminAddress, "/members?shard="+group.Name, &a.report)
+			answers <- a
+		}()
+	}
+	for range group.Replicas {
+		if a := <-answers; a.err == nil {
+			return a.from, a.report, nil
+		}
+	}
+	return nil, roster.Report{}, fmt.Errorf("%s has no leader", group.Name)
+}
