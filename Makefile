@@ -1,4 +1,4 @@
-# Needs only Go and make. `make test` also needs the C compiler that Go's race detector uses.
+# Needs only Go and make. `make test-all` also needs the C compiler that Go's race detector uses.
 
 MODULES := . $(patsubst %/go.mod,%,$(wildcard conformance/go.mod conformance/*/go.mod))
 VERSION ?= $(shell git describe --tags --always --dirty)
@@ -9,7 +9,7 @@ LINT = $(CURDIR)/bin/lint-$(LINT_VERSION)/golangci-lint
 # $(call each,COMMAND) runs COMMAND in every module, and fails if any run does.
 each = status=0; for module in $(MODULES); do (cd $$module && $(1)) || status=1; done; exit $$status
 
-.PHONY: build compare peak test test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
+.PHONY: build compare peak test test-all test-conformance test-packages test-kubernetes test-faults test-long test-machines test-promise vet lint cross dist clean
 
 build:
 	go build -o bin/ ./cmd/...
@@ -28,10 +28,20 @@ peak: build
 # There the race detector sees only the clients. Those of the fault tests keep to a fixed rate, which
 # it makes too much for two cores, so it checks them in one test.
 TEST := go test -count=1 -timeout 30m
+# With fewer than four cores, packages that run clusters take turns, since the loads of two would starve each other.
+IN_TURN := $(if $(filter 1 2 3,$(shell nproc 2>/dev/null)),-p 1)
+
+# The packages' own tests, and then real clusters: beside etcd, and killed under load. Two cores take a few minutes.
+test:
+	$(TEST) ./...
+	cd conformance && $(TEST) ./differential && $(TEST) ./faults -run EverythingIsKilled
+
 # With -j2 the first three parts overlap. The last fills the machine, and runs alone.
-# With fewer than four cores it takes one package at a time, since the loads of two would starve each other.
-test: test-packages test-kubernetes test-faults
-	cd conformance && $(TEST) $(if $(filter 1 2 3,$(shell nproc 2>/dev/null)),-p 1) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults)
+test-all: test-packages test-kubernetes test-faults
+	$(MAKE) test-conformance
+
+test-conformance:
+	cd conformance && $(TEST) $(IN_TURN) -race $$(go list ./... | grep -vx example.com/keyspace.git/conformance/faults)
 
 test-packages:
 	$(TEST) -race ./...
