@@ -27,6 +27,7 @@ func Fail(w http.ResponseWriter, failure *apierrors.StatusError) {
 	status := failure.Status()
 	status.Kind, status.APIVersion = "Status", "v1"
 	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-cache, private")
 	w.Header().Set("X-Content-Type-Options", "nosniff")
 	w.WriteHeader(int(status.Code))
 	_ = json.NewEncoder(w).Encode(status) // it fails only if the caller has left
