@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.com/keyspace.git/internal/host/share"
 	"example.com/keyspace.git/internal/testkit/kubelets"
 	"example.com/keyspace.git/internal/testkit/kubelets/plane"
 )
@@ -20,8 +21,8 @@ const (
 	nodesPerCore = 100
 	// eventsPerNode is the bad rollout's: 150,000 Events a second from 60,000 nodes.
 	eventsPerNode = 2.5
-	// nodesGCPercent makes collections rare in the one process that plays all nodes. Real ones do not pause together.
-	nodesGCPercent = 400
+	// The nodes may fill this much memory before their garbage is collected.
+	leastNodesBytes, bytesPerNode = 512 << 20, 2 << 20
 )
 
 type drillOptions struct {
@@ -94,7 +95,13 @@ func (o *drillOptions) run(cmd *cobra.Command) (err error) {
 	if o.keep == "" {
 		defer func() { err = errors.Join(err, os.RemoveAll(dir)) }()
 	}
-	debug.SetGCPercent(nodesGCPercent)
+	memory, err := share.MachineMemory()
+	if err != nil {
+		return err
+	}
+	// Real nodes share no collector. This one would make them all late together, so it runs only when it must.
+	debug.SetMemoryLimit(min(memory/4, leastNodesBytes+int64(o.Load.Nodes)*bytesPerNode))
+	debug.SetGCPercent(-1)
 	report, err := kubelets.Run(cmd.Context(), o.Options, dir)
 	if err != nil {
 		return err
