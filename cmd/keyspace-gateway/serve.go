@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"os"
 	"runtime/debug"
 	"time"
 
@@ -12,9 +13,11 @@ import (
 
 	"example.com/keyspace.git/internal/gateway"
 	"example.com/keyspace.git/internal/host/adminserver"
-	"example.com/keyspace.git/internal/host/gctune"
 	"example.com/keyspace.git/internal/host/share"
 )
+
+// A collection visits every connection and watch, and delays Leases while it lasts. This makes them rare, where memory allows.
+const gcPercent = 400
 
 type serveOptions struct {
 	gateway.Options
@@ -58,7 +61,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	}
 	o.Memory = min(memory/10*9, debug.SetMemoryLimit(-1)) // which is GOMEMLIMIT
 	debug.SetMemoryLimit(o.Memory)
-	gctune.Start(false)
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(gcPercent)
+	}
 	o.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil))
 
 	listener, err := net.Listen("tcp", o.listen)

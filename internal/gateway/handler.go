@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	eventPolicy   = gate.Policy{Level: admission.Bulk, LeastSeats: 8, Allowance: 25 * time.Millisecond}
+	eventPolicy   = gate.Policy{Level: admission.Bulk, LeastSeats: 8, Allowance: 5 * time.Millisecond}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, Patience: 20 * time.Second}
 )
 

@@ -8,13 +8,17 @@ import (
 const (
 	// leaseAllowance is how much a gate's requests may add to the time in which nine in ten Leases are written.
 	leaseAllowance = 8 * time.Millisecond
+	// Before a slow or uneven store, an allowance grows up to this.
+	mostAllowance = 25 * time.Millisecond
 
-	round     = 100 * time.Millisecond
-	restEvery = 4 * time.Second
+	// An apiserver's collection halves its speed from one moment to the next, so rounds are as short as their times allow.
+	shortestRound = 20 * time.Millisecond
+	shortestRest  = 100 * time.Millisecond
+	restEvery     = 4 * time.Second
 
 	mostSeats = 4096
 	// In a round, the seats fall or grow by about this part at most.
-	mostFall, mostGrowth = 0.25, 0.25
+	mostFall, mostGrowth = 0.5, 0.25
 
 	// A gauge is read once it has this many times. Those that take longer than slowestReading to come are too few to steer by.
 	leastTimes     = 10
@@ -47,9 +51,9 @@ func newLimit(p Policy) limit {
 	}
 }
 
-// open returns how many seats may be in use. A rest lasts a round beyond the time in which those that are seated finish.
+// open returns how many seats may be in use.
 func (l *limit) open(now time.Duration) int {
-	if now%restEvery < min(round+l.own.base, restEvery/4) {
+	if now%restEvery < min(shortestRest+l.own.base, restEvery/4) {
 		return l.least
 	}
 	return int(l.seats)
@@ -57,7 +61,7 @@ func (l *limit) open(now time.Duration) int {
 
 // adjust ends the round, if that is due.
 func (l *limit) adjust(now time.Duration) {
-	if now-l.began < round || !l.leases.ready() && !l.own.ready() {
+	if now-l.began < max(shortestRound, l.own.base) || !l.leases.ready() && !l.own.ready() {
 		return
 	}
 	wanted := l.own.ready() && l.used >= int(l.seats)
@@ -78,7 +82,7 @@ type gauge struct {
 	allowance time.Duration
 
 	times, calmTimes []time.Duration // that have not been read
-	base             time.Duration
+	base, unevenness time.Duration   // the mean of the calm readings, and of their distances from it
 	readAt           time.Duration
 	strain           float64 // at the last reading
 }
@@ -106,7 +110,8 @@ func (g *gauge) read(now time.Duration) (strain float64) {
 		if g.base == 0 {
 			g.base = calm
 		}
-		g.base += min(calm-g.base, g.base) / 4 // so that one stall does not move it far
+		step := min(calm-g.base, g.base) // so that one stall does not move them far
+		g.base, g.unevenness = g.base+step/8, g.unevenness+(step.Abs()-g.unevenness)/8
 	}
 	if !g.ready() {
 		if now-g.readAt > slowestReading {
@@ -115,8 +120,8 @@ func (g *gauge) read(now time.Duration) (strain float64) {
 		return min(g.strain, 1)
 	}
 	typical := g.typical(&g.times)
-	g.base = min(g.base, 3*typical)                             // after a long stall
-	allowance := min(max(g.allowance, g.base/4), 3*g.allowance) // longer times also vary more
+	g.base, g.unevenness = min(g.base, 3*typical), min(g.unevenness, typical) // after a long stall
+	allowance := max(g.allowance, min(max(g.base/4, 2*g.unevenness), mostAllowance))
 	g.readAt, g.strain = now, max(float64(typical-g.base)/float64(allowance), 0)
 	return g.strain
 }

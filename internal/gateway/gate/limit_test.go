@@ -9,7 +9,9 @@ import (
 	"example.com/keyspace.git/internal/cluster/admission"
 )
 
-var policy = Policy{Level: admission.Bulk, LeastSeats: 8, Allowance: 25 * time.Millisecond}
+var policy = Policy{Level: admission.Bulk, LeastSeats: 8, Allowance: 5 * time.Millisecond}
+
+const round = 100 * time.Millisecond
 
 // A plane models flooded apiservers. Requests beyond those that keep them busy wait, and so does every Lease.
 type plane struct {
