@@ -23,6 +23,7 @@ The checkpoint also fixes each replica's own revision, so a follower that is ahe
 
 - A replica that is rebuilt from the trusted one is a copy, so the next comparison would be one against one, and stop the shard again. Those that were backed now stay so while they agree.
 - If the dissenter goes down, a replica and its copy would be a majority with nobody against them. So independent replicas must outnumber all the rest, hashed or not.
+- A learner that has yet to copy would turn two of three into two of four, and could then get no snapshot. Only voters count.
 - Rebuilding by hand needs a snapshot, which nobody may send. `check --trust` replaces it.
 - The outvoted replica used to compare for itself before it gave up its data. By then a flooded shard has compacted past the checkpoint. It now requires the verdict in its own state.
 

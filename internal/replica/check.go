@@ -183,13 +183,16 @@ func awaitStep(ctx context.Context, done func() bool) error {
 }
 
 func (c *comparer) hashAll(ctx context.Context, checkpoint uint64) *Check {
-	asked := c.self.Shard.Members()
+	asked, voters := c.self.Shard.Members(), c.status().Voters
 	check := &Check{Replicas: make([]Hash, len(asked)), asked: asked}
 	var hashing sync.WaitGroup
 	for i, r := range asked {
 		hashing.Go(func() {
 			h, err := c.askHashes(ctx, r, checkpoint)
-			check.Replicas[i] = Hash{ID: r.ID, raftID: r.RaftID, Sums: Sums{h.Revision, h.Keys, h.Leases}, compacted: h.Compacted}
+			check.Replicas[i] = Hash{
+				ID: r.ID, raftID: r.RaftID, learner: !slices.Contains(voters, r.RaftID),
+				Sums: Sums{h.Revision, h.Keys, h.Leases}, compacted: h.Compacted,
+			}
 			if err != nil {
 				check.Replicas[i].Problem, check.Replicas[i].overtaken = err.Error(), errors.Is(err, errOvertaken)
 			} else {

@@ -7,12 +7,12 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// checkOf makes replicas a, b, c... of words: a digit is a hash, * marks a copy, and - one that is down.
+// checkOf makes replicas a, b, c... of words: a digit is a hash, * marks a copy, + a learner, and - one that is down.
 func checkOf(words string) *Check {
 	check := &Check{}
 	for i, word := range strings.Fields(words) {
 		h := Hash{ID: string(rune('a' + i)), raftID: uint64('a' + i), Sums: Sums{Hash: uint32(word[0])}, Copied: strings.HasSuffix(word, "*")}
-		if word == "-" {
+		if h.learner = strings.HasSuffix(word, "+"); word[0] == '-' {
 			h.Problem = "down"
 		}
 		check.Replicas = append(check.Replicas, h)
@@ -30,6 +30,9 @@ func TestOnlyReplicasThatAnIndependentMajorityBacksMayServe(t *testing.T) {
 		{"1 2* 1", all, "", "ac", "b"},
 		{"1 2 1 1* 1*", all, "", "acde", "b"},
 		{"1 1 1 2 -", all, "", "abc", ""},
+		{"1 2 1 -+", all, "", "ac", ""},
+		{"1 2 1 1+", all, "", "acd", "b"},
+		{"1 2 - 1+", all, "", none, ""},
 		{"1 2 -", all, "", none, ""},
 		{"1 2 3", all, "", none, ""},
 		{"1 2 1*", all, "", none, ""},

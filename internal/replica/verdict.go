@@ -28,6 +28,7 @@ type Hash struct {
 	// Copied is Status.Copied, or that the replica did not say. It then has whatever was wrong with its source, and so has no vote.
 	Copied    bool `json:"copied,omitempty"`
 	raftID    uint64
+	learner   bool // it has no vote in Raft, and so none here
 	compacted int64
 	overtaken bool
 }
@@ -83,11 +84,11 @@ func (k *Check) judge(open *shardapi.Verdict, trusted string) shardapi.Verdict {
 // rightSums returns those of an independent majority. Without one, the replicas that were backed keep
 // that while they agree, since their majority may now be down or be copies. Only then does the operator's word count.
 func (k *Check) rightSums(wasBacked func(Hash) bool, trusted string) (right Sums, known bool) {
-	hashed := k.hashed()
-	for _, candidate := range hashed {
-		side := k.where(func(r Hash) bool { return r.Sums == candidate.Sums })
-		independent := k.where(func(r Hash) bool { return r.Sums == candidate.Sums && !r.Copied })
-		if 2*len(side) > len(k.Replicas) && len(independent) > len(k.Replicas)-len(side) {
+	voters := &Check{Replicas: slices.DeleteFunc(slices.Clone(k.Replicas), func(r Hash) bool { return r.learner })}
+	for _, candidate := range voters.hashed() {
+		side := voters.where(func(r Hash) bool { return r.Sums == candidate.Sums })
+		independent := voters.where(func(r Hash) bool { return r.Sums == candidate.Sums && !r.Copied })
+		if len(independent) > len(voters.Replicas)-len(side) {
 			return candidate.Sums, true
 		}
 	}
