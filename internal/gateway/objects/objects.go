@@ -1,0 +1,70 @@
+// Package objects turns a kubelet's write of an Event or a Lease into the value that kube-apiserver would store, and its reply.
+//
+// Each function takes only the plain shapes that kubelets send, for which the apiserver's defaults, validation and tracking of
+// fields come to a few known steps. It declines all else, including whatever the apiserver would refuse, warn of or leave
+// unwritten, and the caller then forwards the request. Nothing here authorizes or admits a write.
+package objects
+
+import (
+	"strconv"
+	"time"
+
+	coordinationv1 "k8s.io/api/coordination/v1"
+	corev1 "k8s.io/api/core/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/runtime"
+	"k8s.io/apimachinery/pkg/runtime/schema"
+)
+
+// MaxBytes is the largest body or stored value that is taken. It is far below the apiserver's limits and the store's.
+const MaxBytes = 32 << 10
+
+var (
+	eventKind = corev1.SchemeGroupVersion.WithKind("Event")
+	leaseKind = coordinationv1.SchemeGroupVersion.WithKind("Lease")
+)
+
+// A Request is a write with no options in its query.
+type Request struct {
+	Namespace, Name        string // from the path; a create has no name there
+	ContentType, UserAgent string
+	Body                   []byte // is not kept
+	Now                    time.Time
+}
+
+// A Write is an object that is ready to be stored.
+type Write struct {
+	Name  string
+	Value []byte // before any encryption
+
+	kind   schema.GroupVersionKind
+	object object
+}
+
+type object interface {
+	runtime.Object
+	metav1.Object
+	runtime.ProtobufMarshaller
+	Size() int
+	Unmarshal([]byte) error
+}
+
+func newWrite(kind schema.GroupVersionKind, o object) (Write, bool) {
+	o.SetResourceVersion("")
+	return Write{Name: o.GetName(), Value: appendProtobuf(nil, kind, o), kind: kind, object: o}, true
+}
+
+// AppendReply appends the body of the answer to a write that was stored at a revision. It is not safe for concurrent use.
+func (w Write) AppendReply(b []byte, revision int64, json bool) []byte {
+	w.object.SetResourceVersion(strconv.FormatInt(revision, 10))
+	if json {
+		return appendJSON(b, w.kind, w.object)
+	}
+	return appendProtobuf(b, w.kind, w.object)
+}
+
+// wholeSeconds returns a time as it is stored.
+func wholeSeconds(t time.Time) metav1.Time { return metav1.Unix(t.Unix(), 0) }
+
+// ordinary reports whether a time reads the same in every encoding.
+func ordinary(t time.Time) bool { return t.Unix() > 0 && t.UTC().Year() < 9999 }
