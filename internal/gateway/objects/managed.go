@@ -9,7 +9,7 @@ import (
 )
 
 // The apiserver records which manager set each field of an object, by comparing the old and the new object field by field.
-// That takes a hundred times as long as all else here. But while an object has a single manager, the result is one entry, which
+// That takes several times as long as all else here. But while an object has a single manager, the result is one entry, which
 // has every field that the manager has set and the time of its last change. The tests compare this with Kubernetes' own code.
 
 // manager returns the name under which the apiserver records the caller, or "" if it would first clean that up.
