@@ -30,6 +30,7 @@ type stripedShard struct {
 	through   []int64          // for each stripe, the revision through which the history has its changes
 	putAt     map[int64]string // the key that was put at each revision
 	unchecked map[int][]func() // for each stripe, the checks that wait for through
+	acked     int64            // the newest revision of an acknowledged put
 	frontiers []shardapi.Frontier
 	deletes   []int64 // the revisions of acknowledged range deletes
 	leasing   bool
@@ -175,6 +176,7 @@ func (s *stripedShard) put(key string, lease int64) {
 
 // onceRecorded waits for the history to have a stripe's revision. An incomplete leader acknowledges writes that cannot be read from it yet.
 func (s *stripedShard) onceRecorded(stripe *world, revision int64, check func()) {
+	s.acked = max(s.acked, revision)
 	if number := s.number(stripe); s.through[number] < revision {
 		s.unchecked[number] = append(s.unchecked[number], func() { s.onceRecorded(stripe, revision, check) })
 		return
@@ -316,7 +318,7 @@ func (s *stripedShard) addChanges(p *process, number int) {
 // awaitQuiet waits until the history has all that the ordering group has promised, and checks that.
 func (s *stripedShard) awaitQuiet() {
 	h := &s.order.history
-	frontiers, deletes, revision := s.frontiers, s.deletes, h.revision
+	frontiers, deletes, revision := s.frontiers, s.deletes, max(h.revision, s.acked)
 	s.order.require(recoveryLimit, "a stripe does not reach the shard's revision", func() bool { return slices.Min(s.through) >= revision })
 	for key, versions := range h.versions {
 		number := s.number(s.clientFor(key).world)
