@@ -25,6 +25,7 @@ const (
 	frameRelay   // an append to pass on, without its entries' data
 	frameRelayed // an append that is passed on
 	frameDigest
+	frameCommonIndex
 )
 
 const chunkBytes = 256 << 10
@@ -36,8 +37,9 @@ type peer struct {
 	part context.CancelFunc
 
 	// The core's lock guards these.
-	conn      *link.Conn // nil while there is none
-	listening int        // connections that it has dialed
+	conn      *link.Conn  // nil while there is none
+	listening int         // connections that it has dialed
+	common    commonIndex // as it last said, when it led
 }
 
 func (c *core) hello(to *topology.Replica, purpose link.Purpose) link.Hello {
@@ -125,6 +127,10 @@ func (c *core) servePeer(conn *link.Conn, p *peer, claim string) {
 		}
 		if kind == frameDigest {
 			c.comparer.hearDigest(from, payload)
+			continue
+		}
+		if kind == frameCommonIndex {
+			c.drive(func(*consensus.Node) { c.peers[from].common.parse(payload) })
 			continue
 		}
 		m, err := consensus.ParseMessage(payload)

@@ -23,8 +23,10 @@ func (c *core) truncateLoop() {
 	defer ticker.Stop()
 	var recent, mark uint64 // the applied index keepLogFor before markedAt, and at it
 	var markedAt time.Duration
+	var common commonIndex
 	for c.await(ticker.C) {
 		c.comparer.tellDigest()
+		c.drive(func(n *consensus.Node) { common.exchange(n, c.peers) })
 		if c.shareDiskRoom() {
 			ticker.Reset(shortCheckEvery)
 		} else {
@@ -36,7 +38,11 @@ func (c *core) truncateLoop() {
 			markedAt = c.now()
 		}
 		if due || c.spareLogCrowdsDisk() {
-			c.truncateLog(c.neededFrom(recent))
+			keepFrom := c.neededFrom(recent)
+			if room, _ := c.measureDisk(); !room.tight() {
+				keepFrom = min(keepFrom, common.keepFrom(c.log))
+			}
+			c.truncateLog(keepFrom)
 		}
 	}
 }
