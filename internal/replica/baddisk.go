@@ -66,7 +66,7 @@ func (c *core) shrinkLoop() {
 	for wait := reopenEvery; c.await(time.After(wait)); {
 		if c.replayed() && c.snapshotDue() {
 			// With no new entries, no compaction's grace would end.
-			if err := c.replaceFiles((*state.Store).CompactedSnapshot); err != nil && c.ctx.Err() == nil {
+			if err := c.replaceFiles((*state.Store).CompactedSnapshot, c.log.SaveSnapshotToFree); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
 			}
 			wait = snapshotRetryAfter

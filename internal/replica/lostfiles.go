@@ -36,7 +36,7 @@ func (c *core) mendFiles(damage error) {
 		case empty || c.store.Load().Stats().Incomplete:
 			err = errors.New("the state is not ready to be saved")
 		default:
-			err = c.replaceFiles((*state.Store).Snapshot)
+			err = c.replaceFiles((*state.Store).Snapshot, c.log.SaveSnapshot)
 		}
 		if err != nil {
 			if failures++; failures == mendTries {
@@ -50,11 +50,11 @@ func (c *core) mendFiles(damage error) {
 	}
 }
 
-func (c *core) replaceFiles(take func(*state.Store) *state.Snapshot) error {
+func (c *core) replaceFiles(take func(*state.Store) *state.Snapshot, saver snapshotSaver) error {
 	if err := c.log.Reclaim(); err != nil {
 		return err
 	}
-	if err := c.save(take); err != nil {
+	if err := c.save(take, saver); err != nil {
 		return err
 	}
 	if err := c.log.Truncate(math.MaxUint64); err != nil || c.log.CheckFiles() == nil {

@@ -137,20 +137,23 @@ func (c *core) snapshotDue() bool {
 // saveSnapshot saves a lean snapshot if that promises to be much smaller, and otherwise, or if it proves of no use, a whole one.
 func (c *core) saveSnapshot() error {
 	if leanPromises(c.store.Load().Stats()) {
-		err := c.save((*state.Store).LeanSnapshot)
+		err := c.save((*state.Store).LeanSnapshot, c.log.SaveSnapshot)
 		if !errors.Is(err, errNotCompacted) && !errors.Is(err, state.ErrHistoryNeeded) {
 			return err
 		}
 		c.Log.Info("a snapshot will need its history", "why", err)
 	}
-	return c.save((*state.Store).Snapshot)
+	return c.save((*state.Store).Snapshot, c.log.SaveSnapshot)
 }
 
 func leanPromises(s state.Stats) bool {
 	return s.CompactRevision > 0 && s.HistoryAge <= leanHistoryAge && s.HistoryBytes >= s.LiveBytes/2
 }
 
-func (c *core) save(take func(*state.Store) *state.Snapshot) error {
+// A snapshotSaver is one of the log's ways to save a snapshot.
+type snapshotSaver func(*raftpb.SnapshotMetadata, func(io.Writer) error) error
+
+func (c *core) save(take func(*state.Store) *state.Snapshot, saver snapshotSaver) error {
 	snapshot, err := c.takeSnapshot(c.ctx, take, time.Tick(nudgeEvery))
 	if err != nil {
 		return err
@@ -158,11 +161,13 @@ func (c *core) save(take func(*state.Store) *state.Snapshot) error {
 	defer snapshot.Close()
 	began, took := c.now(), time.Duration(0)
 	meta := consensus.Metadata(snapshot.at, *snapshot.conf)
-	err = c.log.SaveSnapshot(meta, func(w io.Writer) error {
+	err = saver(meta, func(w io.Writer) error {
 		if _, err := snapshot.WriteTo(cancelableWriter{c.ctx, w}); err != nil {
 			return err
 		}
-		snapshot.Close()
+		if usable, _ := snapshot.Usable(); !usable {
+			snapshot.Close() // a lean one waits for the very history that it holds to go
+		}
 		took = c.now() - began
 		return c.awaitUsable(snapshot, began)
 	})

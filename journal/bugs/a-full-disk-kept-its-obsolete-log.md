@@ -15,7 +15,9 @@ That failed too. The disk had filled within the 3 s for which compacted history 
 
 **Tests.** `TestAReplicaOnAFullDiskFreesItsOwnLog`, `TestAReplicaOnAFullDiskReplacesItsLogWithASmallSnapshot`, `TestLeavingLetsASnapshotTakeAQuarterOfWhatIsLeft`, `TestASnapshotWithoutCompactedHistoryGrowsIntoTheSameState`.
 
-**Open.** A snapshot that fits is still refused if it needs over a quarter of what is free, and the log then stays. `TestALogOnAFullDiskGivesWayToASnapshotThatFits` marks that, with a log over the real reserve.
+**How it ended.** A snapshot that fitted was still refused if it needed over a quarter of what was free. Merely raising that share would let a snapshot that is too large squeeze
+the critical shards' last room every 10 s, for nothing. So a replica on a full disk first encodes its snapshot into a counter. One that frees space and leaves an eighth of what is free is written,
+and any other takes no disk at all. `TestALogOnAFullDiskGivesWayToASnapshotThatFits` has both cases, with a log over the real reserve.
 A test of a whole replica did not show it: those tests' faults wrap the reserve, which so sees the real disk's free space.
 
-**Cost.** 512 more bytes in each large write, which the next one overwrites. A snapshot that proves too large holds a quarter of the last free space for a moment, every 10 s.
+**Cost.** 512 more bytes in each large write, which the next one overwrites. A snapshot on a full disk is encoded twice.

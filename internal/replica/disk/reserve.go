@@ -18,6 +18,7 @@ func Capacity(dir string) (int64, error) {
 // bytes free where dir is. Snapshots should leave more than logs, since giving one up frees its space.
 // A write that adds at most a sector to its file passes: with those a log opens, votes and frees its segments.
 // So does a snapshot that is small beside what is left, since it may free far more than it takes.
+// A file that is given its whole size by Truncate, before it is written, need leave only an eighth of what is free.
 func Leaving(files FS, dir string, foreground, background int64) FS {
 	return &reservedFS{FS: files, dir: dir, leave: [2]int64{Foreground: foreground, Background: background}}
 }
@@ -78,5 +79,19 @@ func (f reservedFile) checkGrowth(end, free int64) error {
 	if size, err := f.Size(); err != nil || end <= size+SectorBytes {
 		return err
 	}
+	return f.refusal()
+}
+
+func (f reservedFile) Truncate(size int64) error {
+	const leftParts = 8
+	if had, err := f.Size(); err == nil && size > had {
+		if free, err := f.fs.Free(f.fs.dir); err == nil && size-had > free-free/leftParts {
+			return f.refusal()
+		}
+	}
+	return f.File.Truncate(size)
+}
+
+func (f reservedFile) refusal() error {
 	return &fs.PathError{Op: "write into the space kept for critical shards", Path: f.path, Err: syscall.ENOSPC}
 }

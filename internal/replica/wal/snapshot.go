@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
@@ -21,10 +22,15 @@ type snapshotFile struct {
 
 func idOf(meta *raftpb.SnapshotMetadata) entryID { return entryID{meta.GetIndex(), meta.GetTerm()} }
 
-// publishSnapshot makes the file of a snapshot from what fill writes.
-func (d directory) publishSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, fill func(io.Writer) error) (snapshotFile, error) {
+// publishSnapshot makes the file of a snapshot from what fill writes. Its size is 0 if that is not known.
+func (d directory) publishSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, size int64, fill func(io.Writer) error) (snapshotFile, error) {
 	file := snapshotFile{meta: proto.CloneOf(meta)}
 	err := d.publish(temp, d.file(meta.GetIndex(), snapshotSuffix), disk.Background, func(f disk.File) (err error) {
+		if size > 0 {
+			if err := f.Truncate(size); err != nil {
+				return err
+			}
+		}
 		if err = fill(io.NewOffsetWriter(f, 0)); err == nil {
 			file.size, err = f.Size()
 		}
@@ -34,7 +40,7 @@ func (d directory) publishSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, f
 }
 
 func (d directory) writeSnapshot(temp uint64, meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) (snapshotFile, error) {
-	return d.publishSnapshot(temp, meta, func(w io.Writer) error { return encodeSnapshot(w, d.id, meta, writeState) })
+	return d.publishSnapshot(temp, meta, 0, func(w io.Writer) error { return encodeSnapshot(w, d.id, meta, writeState) })
 }
 
 // openSnapshot opens the snapshot that a manifest names.
@@ -75,6 +81,35 @@ func (d directory) verifySnapshot(id entryID, whole bool) (snapshotFile, error) 
 // meantime, a snapshot as new, unless saving that again replaces a lost file.
 // If the file cannot be written the log stays usable.
 func (l *Log) SaveSnapshot(meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) error {
+	return l.saveSnapshot(meta, 0, writeState)
+}
+
+// SaveSnapshotToFree is SaveSnapshot for a full disk. It first calls writeState to measure the snapshot, and saves it only if it is
+// smaller than the files that it replaces. Since it is then sure to free space, it may borrow more of the disk's reserve: see disk.Leaving.
+func (l *Log) SaveSnapshotToFree(meta *raftpb.SnapshotMetadata, writeState func(io.Writer) error) error {
+	sizes := l.Sizes()
+	free, err := l.dir.fs.Free(l.dir.path)
+	m := measure{most: min(sizes.Snapshot+sizes.SinceSnapshot, free)}
+	if err == nil {
+		err = encodeSnapshot(&m, l.dir.id, meta, writeState)
+	}
+	if err != nil {
+		return fmt.Errorf("measure snapshot %d: %w", meta.GetIndex(), err)
+	}
+	return l.saveSnapshot(meta, m.bytes, writeState)
+}
+
+// A measure counts what is written to it, up to a limit.
+type measure struct{ bytes, most int64 }
+
+func (m *measure) Write(p []byte) (int, error) {
+	if m.bytes += int64(len(p)); m.bytes > m.most {
+		return 0, syscall.ENOSPC
+	}
+	return len(p), nil
+}
+
+func (l *Log) saveSnapshot(meta *raftpb.SnapshotMetadata, size int64, writeState func(io.Writer) error) error {
 	id := idOf(meta)
 	l.view.Lock()
 	newest, err := l.view.manifest.snapshot.index, l.view.failure
@@ -83,7 +118,7 @@ func (l *Log) SaveSnapshot(meta *raftpb.SnapshotMetadata, writeState func(io.Wri
 	if err != nil || id.index <= newest && !again {
 		return err
 	}
-	file, err := l.dir.writeSnapshot(l.temps.Add(1), meta, writeState)
+	file, err := l.dir.publishSnapshot(l.temps.Add(1), meta, size, func(w io.Writer) error { return encodeSnapshot(w, l.dir.id, meta, writeState) })
 	if err != nil {
 		return fmt.Errorf("save snapshot %d: %w", id.index, err)
 	}
@@ -116,7 +151,7 @@ func (l *Log) ReceiveSnapshot(r io.Reader) (*raftpb.SnapshotMetadata, error) {
 	if outdated { // Raft will ignore it
 		return blocks.meta, blocks.file().drain(io.Discard)
 	}
-	file, err := l.dir.publishSnapshot(l.temps.Add(1), blocks.meta, blocks.file().drain)
+	file, err := l.dir.publishSnapshot(l.temps.Add(1), blocks.meta, 0, blocks.file().drain)
 	if err != nil {
 		return nil, fmt.Errorf("receive snapshot %d: %w", blocks.meta.GetIndex(), err)
 	}

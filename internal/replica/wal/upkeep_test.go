@@ -11,7 +11,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/keyspace.git/internal/replica/disk"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 func TestWritesGoOnWhenTheDirectoryIsRemoved(t *testing.T) {
@@ -70,7 +69,7 @@ func TestALogOnAFullDiskGivesWayToASnapshotThatFits(t *testing.T) {
 		must(t, err)
 		state := make([]byte, snapshotBytes)
 		_, _ = rand.Read(state) // never fails
-		if err = l.SaveSnapshot(metaAt(2, 2), writing(state)); errors.Is(err, syscall.ENOSPC) {
+		if err = l.SaveSnapshotToFree(metaAt(2, 2), writing(state)); errors.Is(err, syscall.ENOSPC) {
 			return err
 		}
 		must(t, errors.Join(err, l.Truncate(3)))
@@ -80,5 +79,9 @@ func TestALogOnAFullDiskGivesWayToASnapshotThatFits(t *testing.T) {
 		return nil
 	}
 	must(t, replace(100<<10))
-	knownbug.Shows(t, "a full disk keeps a log that it no longer needs", replace(400<<10))
+	must(t, replace(400<<10))
+	must(t, replace(690<<10))
+	if replace(750<<10) == nil {
+		t.Error("a snapshot took the last eighth of the free space")
+	}
 }
