@@ -131,7 +131,7 @@ func NeedsRestart(started, latest *topology.Cluster, p topology.Process) bool {
 // settings spells out what a process reads only when it starts.
 func settings(c *topology.Cluster, p topology.Process) string {
 	if r := c.ReplicaOn(p.ID, p.Machine.Name); r != nil {
-		return fmt.Sprintln(r.Address, r.Shard.Class, r.Shard.HistoryAge)
+		return fmt.Sprintln(r.Address, r.Shard.Class, r.Shard.HistoryAge, r.Machine.DiskRate, r.Machine.DiskIOPS)
 	}
 	r := c.Router(p.ID)
 	if r == nil {

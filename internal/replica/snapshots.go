@@ -6,6 +6,8 @@ import (
 	"io"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"example.com/keyspace.git/internal/cluster/roster"
 	"example.com/keyspace.git/internal/replica/consensus"
 	"example.com/keyspace.git/internal/replica/state"

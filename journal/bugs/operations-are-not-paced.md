@@ -1,6 +1,6 @@
 # A flood delays renewals on a disk that limits operations
 
-**Found by** reading [the pacer's limits](../pacing-bulk-writes.md), and shown in a model of a disk. **Open: a fix was built, and undone.** An independent test of floods did not show it on real limits of 2,200 and 3,000 operations a second, which its flood barely reached.
+**Found by** reading [the pacer's limits](../pacing-bulk-writes.md), and shown in a model of a disk. **It is fixed for a declared limit. An automatic fix was built, and undone.** An independent test of floods did not show it on real limits of 2,200 and 3,000 operations a second, which its flood barely reached.
 
 **How it shows.** The model's disk allows a burst, and stops for a time once it is over its operations a second. Three bulk logs sync every millisecond, and a critical log every 5 ms. The critical p99 is then about one whole stop.
 
@@ -44,6 +44,17 @@ At 200 the p99 was 91 ms before the flood began, so the lease log alone was over
 Eight writers then stored 247 events a second instead of 2,983, 64 stored 1,291 instead of 9,283, and 1,000 stored 19,567 instead of 25,147. That was real, and the bug has shown only in the model.
 A next try must tell a stalled disk from a process that did not run.
 
-**Way out.** Give critical shards a disk of their own.
+## A declared limit
 
-**Test.** `TestACriticalLogIsProtectedOnADiskThatLimitsOperations`, marked as a known bug.
+The operator who bought the disk knows its limit, so `disk_iops` states it, and the bucket has a second kind of token. Critical syncs take theirs without waiting, and all other syncs wait for theirs.
+A log that waits gathers more into its next sync, so it stores as many bytes. A disk with no declared limit is paced as before.
+
+| The model's operations a second | Bulk logs | Critical p99, ms | Bulk p99, ms |
+|---|---|--:|--:|
+| 1,500, not declared | 3 of 2 MB/s | 246 | 246 |
+| 1,500 | 3 of 2 MB/s | 4.2 | 28 |
+| 400 | 3 of 2 MB/s | 4.2 | 400 |
+| 3,000 | 3 of 20 MB/s | 4.2 | 9.4 |
+| 1,500 | 20 of 0.5 MB/s | 4.2 | 177 |
+
+These are the cases of `TestACriticalLogIsProtectedOnADiskThatLimitsOperations`. The model counts a sync as one operation, and the bucket as three, for a journal and a flush. It was not run on a real limit.

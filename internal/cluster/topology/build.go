@@ -125,6 +125,7 @@ func (b *builder) checkClass(at path, class Class) error {
 }
 
 func (b *builder) addMachines() error {
+	const maxDiskIOPS = 10_000_000
 	entries := b.Machines
 	if len(entries) == 0 {
 		entries = []machineEntry{{Name: "local", Address: loopback}}
@@ -132,10 +133,10 @@ func (b *builder) addMachines() error {
 	for i, e := range entries {
 		at := path{"machines", i}
 		m := &Machine{
-			Name: e.Name, Host: cmp.Or(e.Address, e.Name), Zone: e.Zone, MemoryBytes: int64(e.Memory), DiskRate: int64(e.DiskRate),
+			Name: e.Name, Host: cmp.Or(e.Address, e.Name), Zone: e.Zone, MemoryBytes: int64(e.Memory), DiskRate: int64(e.DiskRate), DiskIOPS: int64(e.DiskIOPS),
 			TLS: b.TLS.ForMachine(e.Name), firstPort: cmp.Or(e.Port, b.Port, DefaultPort), runs: e.Runs, apiserver: e.Apiserver,
 		}
-		if err := cmp.Or(b.checkMachine(at, m), b.checkCount(at.to("port"), cmp.Or(e.Port, m.firstPort), maxPort)); err != nil {
+		if err := cmp.Or(b.checkMachine(at, m), b.checkCount(at.to("port"), cmp.Or(e.Port, m.firstPort), maxPort), b.checkCount(at.to("disk_iops"), e.DiskIOPS, maxDiskIOPS)); err != nil {
 			return err
 		}
 		b.cluster.Machines = append(b.cluster.Machines, m)

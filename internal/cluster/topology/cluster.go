@@ -82,6 +82,7 @@ type Machine struct {
 	MemoryBytes int64
 	// DiskRate is the bytes a second that its disk is provisioned for; 0 if that is not known.
 	DiskRate int64
+	DiskIOPS int64 // likewise, its operations a second
 	// TLS names the machine's certificate files. It is nil in a plaintext cluster.
 	TLS *trust.Config
 

@@ -49,6 +49,7 @@ type machineEntry struct {
 	Apiserver bool   `yaml:"apiserver,omitempty"`
 	Memory    size   `yaml:"memory,omitempty"`
 	DiskRate  size   `yaml:"disk_rate,omitempty"`
+	DiskIOPS  int    `yaml:"disk_iops,omitempty"`
 }
 
 type shardEntry struct {

@@ -12,6 +12,7 @@ type bucket struct {
 	estimator
 	provisioned atomic.Int64 // bytes a second that the operator says the disk has, or 0
 	paidAt      atomic.Int64 // when the bytes granted so far are paid for. Times are Unix nanoseconds
+	operations  operations
 
 	reportedAt atomic.Int64 // when a critical sync last ended
 	usual      atomic.Int64 // nanoseconds that one takes on a quiet disk
@@ -23,7 +24,7 @@ type bucket struct {
 
 const (
 	// bucketLayout is in the name of the shared file, which outlives a build. Raise it when a field changes.
-	bucketLayout = 4
+	bucketLayout = 5
 
 	windowLength = 100 * time.Millisecond
 	// Unused tokens accumulate for at most this long.
@@ -47,6 +48,7 @@ func (b *bucket) report(now time.Time, bytes int, took time.Duration) {
 	} else {
 		b.bytes.Add(int64(bytes))
 	}
+	b.operations.report(now, operationsOf(bytes)+syncOperations)
 	// The usual time follows quick syncs at once, so it stays near the quiet disk's.
 	at, usual := now.UnixNano(), time.Duration(b.usual.Load())
 	if usual == 0 {
@@ -99,18 +101,30 @@ func (b *bucket) stepBytes(now time.Time) int {
 // in the order they were made, so no writer starves.
 func (b *bucket) take(now time.Time, bytes int) time.Duration {
 	b.bytes.Add(int64(bytes))
-	at, rate := now.UnixNano(), b.allowed(now)
+	return grant(&b.paidAt, now, bytes, b.allowed(now))
+}
+
+// grant takes tokens that come at a rate, which is 0 if they are free, and returns how long until they are due.
+func grant(paidUntil *atomic.Int64, now time.Time, tokens int, rate int64) time.Duration {
 	if rate == 0 {
 		return 0
 	}
-	for {
-		paidAt := b.paidAt.Load()
+	for at := now.UnixNano(); ; {
+		paidAt := paidUntil.Load()
 		due := max(paidAt, at-int64(bucketDepth))
 		if due-at > int64(longestWait) {
 			due = at
 		}
-		if b.paidAt.CompareAndSwap(paidAt, due+int64(bytes)*int64(time.Second)/rate) {
+		if paidUntil.CompareAndSwap(paidAt, due+int64(tokens)*int64(time.Second)/rate) {
 			return time.Duration(due - at)
 		}
 	}
+}
+
+// operate is take for operations.
+func (b *bucket) operate(now time.Time, count int) time.Duration {
+	if b.allowed(now) == 0 {
+		return 0
+	}
+	return b.operations.take(now, count)
 }

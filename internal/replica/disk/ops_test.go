@@ -2,13 +2,11 @@ package disk
 
 import (
 	"errors"
-	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // commit writes what arrives each millisecond as a log does: all that has come, in one sync, and at most once in gather.
@@ -31,30 +29,30 @@ func commit(t *testing.T, files FS, bytesPerMs int, gather, length time.Duration
 	return p99Of(latencies)
 }
 
-// Three bulk logs of 2 MB/s each share a disk that stops for 250 ms when it is over 1,500 operations a second.
+// Bulk logs share a disk that stops for 250 ms when it is over its declared operations a second.
 func TestACriticalLogIsProtectedOnADiskThatLimitsOperations(t *testing.T) {
-	const ms, length, promised = time.Millisecond, time.Minute, 100 * time.Millisecond
-	beside := func(floods int) (p99 time.Duration) {
+	const ms, length = time.Millisecond, time.Minute
+	for _, c := range []struct {
+		operations, declared int64
+		floods, bytesPerMs   int
+	}{{1500, 0, 3, 2000}, {1500, 1500, 3, 2000}, {400, 400, 3, 2000}, {3000, 3000, 3, 20_000}, {1500, 1500, 20, 500}} {
 		synctest.Test(t, func(t *testing.T) {
-			shared, d := &bucket{}, &device{mibs: 500, ops: 1500, burst: 250 * ms, stop: 250 * ms, latency: ms / 5}
+			shared, d := &bucket{}, &device{mibs: 500, ops: c.operations, burst: 250 * ms, stop: 250 * ms, latency: ms / 5}
+			shared.operations.provisioned.Store(c.declared)
 			var writers sync.WaitGroup
-			for i := range floods {
+			bulk := make([]time.Duration, c.floods)
+			for i := range bulk {
 				writers.Go(func() {
 					time.Sleep(time.Second + time.Duration(1+i)) // so that a run repeats
-					commit(t, newPacedFS(d, shared, Options{Bulk: true}), 2000, ms, length)
+					bulk[i] = commit(t, newPacedFS(d, shared, Options{Bulk: true}), c.bytesPerMs, ms, length)
 				})
 			}
-			p99 = commit(t, newPacedFS(d, shared, Options{Critical: true}), 1000, 5*ms, length)
+			p99 := commit(t, newPacedFS(d, shared, Options{Critical: true}), 1000, 5*ms, length)
 			writers.Wait()
+			t.Logf("%+v: the critical p99 is %v, and the bulk one %v", c, p99, slices.Max(bulk))
+			if protected := p99 < 10*ms && slices.Max(bulk) < time.Second; protected != (c.declared > 0) {
+				t.Errorf("%+v: protected is %v", c, protected)
+			}
 		})
-		return p99
 	}
-	if p99 := beside(0); p99 > promised {
-		t.Fatalf("the critical p99 is %v with no flood", p99)
-	}
-	var slow error
-	if p99 := beside(3); p99 > promised {
-		slow = fmt.Errorf("the critical p99 is %v", p99)
-	}
-	knownbug.Shows(t, "a flood's operations are not paced", slow)
 }

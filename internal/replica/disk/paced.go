@@ -20,6 +20,7 @@ type pacedFS struct {
 type meter interface {
 	stepBytes(now time.Time) int
 	take(now time.Time, bytes int) time.Duration
+	operate(now time.Time, count int) time.Duration
 }
 
 // InSteps returns files that are written in steps as ForReplica's are, but of the given sizes and with no waits.
@@ -27,8 +28,9 @@ func InSteps(files FS, stepBytes func() int) FS { return &pacedFS{FS: files, met
 
 type steps func() int
 
-func (s steps) stepBytes(time.Time) int         { return s() }
-func (steps) take(time.Time, int) time.Duration { return 0 }
+func (s steps) stepBytes(time.Time) int            { return s() }
+func (steps) take(time.Time, int) time.Duration    { return 0 }
+func (steps) operate(time.Time, int) time.Duration { return 0 }
 
 func newPacedFS(files FS, p *bucket, o Options) *pacedFS {
 	// A lead puts a log ahead of snapshots, and a normal shard ahead of a bulk one.
@@ -78,6 +80,7 @@ func (p *pacedFS) Remove(path string) error {
 	size, err := f.Size()
 	for err == nil && size > freedPerStep {
 		time.Sleep(p.meter.take(time.Now(), p.meter.stepBytes(time.Now())))
+		time.Sleep(p.meter.operate(time.Now(), 1+syncOperations))
 		began := time.Now()
 		size -= freedPerStep
 		if err = f.Truncate(size); err == nil {
@@ -163,14 +166,19 @@ func (f *pacedFile) endStep() error {
 	if f.unsynced.Load() >= mostUnsyncedBytes {
 		return f.Sync()
 	}
-	f.unpushed.Store(0)
+	f.awaitOperations(0)
 	return f.Push()
+}
+
+// awaitOperations waits until the disk can take the bytes that have not been pushed, and some more operations.
+func (f *pacedFile) awaitOperations(more int) {
+	time.Sleep(f.meter.operate(time.Now(), operationsOf(int(f.unpushed.Swap(0)))+more) - f.lead)
 }
 
 func (f *pacedFile) Sync() error {
 	f.unsynced.Store(0)
 	synced := f.end.Load() / uncacheBytes * uncacheBytes
-	f.unpushed.Store(0)
+	f.awaitOperations(syncOperations)
 	err := f.File.Sync()
 	if err == nil && f.uncaches && f.uncached.Swap(synced) < synced {
 		f.Uncache(synced)

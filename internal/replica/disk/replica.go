@@ -18,8 +18,8 @@ type Options struct {
 	RunDir   string // shared by the processes of this machine
 	Critical bool   // the shard's class; neither means normal
 	Bulk     bool
-	// Provisioned is the bytes a second that the disk is known to have, or 0. A critical replica passes it on.
-	Provisioned int64
+	// Provisioned and Operations are the bytes and operations a second that the disk is known to have, or 0. A critical replica passes them on.
+	Provisioned, Operations int64
 }
 
 // ForReplica returns the operating system's files for one replica, and makes its
@@ -37,6 +37,7 @@ func ForReplica(o Options) (FS, error) {
 	}
 	if o.Critical {
 		shared.provisioned.Store(o.Provisioned)
+		shared.operations.provisioned.Store(o.Operations)
 	}
 	files = newPacedFS(files, shared, o)
 	if faults.Enabled {
