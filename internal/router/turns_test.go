@@ -48,15 +48,19 @@ func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {
 	})
 }
 
-// callerOf serves a port, and returns a function that begins a call on one connection to it.
-func callerOf(t *testing.T, p *port) func(method string, request proto.Message) <-chan error {
+func servePort(t *testing.T, p *port) (address string) {
 	server, err := p.newServer(t.Context(), nil, nil, nil)
 	must(t, err)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go func() { _ = server.Serve(listener) }()
 	t.Cleanup(func() { server.Shutdown(t.Context()) })
-	conn, err := rpc.Dial(t.Context(), listener.Addr().String(), nil)
+	return listener.Addr().String()
+}
+
+// callerOf serves a port, and returns a function that begins a call on one connection to it.
+func callerOf(t *testing.T, p *port) func(method string, request proto.Message) <-chan error {
+	conn, err := rpc.Dial(t.Context(), servePort(t, p), nil)
 	must(t, err)
 	t.Cleanup(conn.Close)
 	return func(method string, request proto.Message) <-chan error {

@@ -23,6 +23,8 @@ func (w *write) readThenSend() {
 func (w *write) failAgain(firstReply []byte) {
 	if len(firstReply) > freeReplyBytes {
 		w.readThenSend() // only a write waits for room for its reply
+	} else if c, ok := conflictOf(w.Body, firstReply); ok {
+		w.confirm(c)
 	} else {
 		w.read(shardapi.OpReadTxn, etcdwire.WithoutSuccess(w.Body))
 	}
@@ -30,6 +32,18 @@ func (w *write) failAgain(firstReply []byte) {
 
 // read sends the write after a linearizable read, unless that fails or has the Txn's answer. The write has changed nothing so far.
 func (w *write) read(op shardapi.Op, body []byte) {
+	w.readThen(op, body, func(reply shardapi.Reply) {
+		w.claim.reading = etcdwire.NeverReads
+		if op == shardapi.OpReadTxn && !succeeded(reply.Body) && len(reply.Body) <= freeReplyBytes {
+			w.Done(reply)
+		} else {
+			w.send(w.Op, w.Body)
+		}
+	})
+}
+
+// readThen lends then the reply to a linearizable read. If the read fails, so does the write.
+func (w *write) readThen(op shardapi.Op, body []byte, then func(shardapi.Reply)) {
 	c := &w.claim
 	c.shard.txnReads.of(c.key).Ask(c.ticket, 1, func(turn *readroom.Pass, err error) {
 		if err != nil {
@@ -41,12 +55,9 @@ func (w *write) read(op shardapi.Op, body []byte) {
 		reply, buffer := c.shard.read(ctx, c.ticket, shardclient.Read{Op: op, Body: body, Linearizable: true})
 		defer buffer.Recycle()
 		if turn.Leave(); reply.Code == shardapi.OK {
-			c.reading = etcdwire.NeverReads
-		}
-		if reply.Code != shardapi.OK || op == shardapi.OpReadTxn && !succeeded(reply.Body) && len(reply.Body) <= freeReplyBytes {
-			w.Done(reply)
+			then(reply)
 		} else {
-			w.send(w.Op, w.Body)
+			w.Done(reply)
 		}
 	})
 }
