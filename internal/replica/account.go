@@ -151,11 +151,25 @@ func (in *intake) affordLease(asker admission.Flow) shardapi.Reply {
 
 // withinBudget says whether the shard has room for a put. A flood is of creates,
 // and would be held to the speed of the store's lock if each were looked up.
+//
+// New keys count from when they are admitted. Routers' credit can be more than a small budget, and they would otherwise use up the room that deletes need.
 func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates, renews bool) (retryAfter time.Duration, ok bool) {
-	if !in.budget().Tight(stats.Used()) || put.IgnoreValue {
-		return 0, true
+	used := stats.Used() + in.proposer.Growth() + in.received.Growth
+	g := quota.Growth{Key: put.Key, Renews: renews, Bytes: int64(len(put.Key)+len(put.Value)) + state.KeyOverheadBytes}
+	if ok = !in.budget().Tight(used) || put.IgnoreValue; !ok {
+		in.measureGrowth(&g, put, creates)
+		retryAfter, ok = in.budget().Allow(in.now(), used, g)
+		creates = g.Replaces == 0
 	}
-	store, g := in.store.Load(), quota.Growth{Key: put.Key, Renews: renews}
+	if ok && creates {
+		in.received.Growth += g.Bytes
+	}
+	return retryAfter, ok
+}
+
+// measureGrowth completes g, whose Bytes are those of the whole put, from the state.
+func (in *intake) measureGrowth(g *quota.Growth, put *etcdwire.Op, creates bool) {
+	store := in.store.Load()
 	g.Tenant, g.Held = store.Tenant(put.Key)
 	var known bool
 	if g.TTL, known = in.ttls[put.Lease]; !creates || !known {
@@ -167,9 +181,8 @@ func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates, ren
 			in.ttls[put.Lease] = g.TTL
 		}
 	}
-	g.Bytes = int64(len(put.Key)+len(put.Value)) + state.KeyOverheadBytes - g.Replaces
+	g.Bytes -= g.Replaces
 	g.PlainBytes = int64(len(put.Key)+etcdwire.PlainSize(put.Value, put.Packed)) + state.KeyOverheadBytes - g.ReplacesPlain
-	return in.budget().Allow(in.now(), stats.Used(), g)
 }
 
 // historyLimits returns the age and size past which history should be compacted.

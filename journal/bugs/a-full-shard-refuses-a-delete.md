@@ -11,3 +11,7 @@
 **Not chosen.** Giving every key 128 bytes. A shard of tiny keys could then double.
 
 **Test.** The row `a deletion timestamp` of `TestAnUpdateThatPacksWorsePassesAFullShard`.
+
+**It came back once,** in the drill's `costly-pods` on busy cores, with a budget near 1 MiB. The budget saw only what had run, and routers' credit is larger than that, so creates in flight could take the shard
+past the quarter beyond which no key may grow. A leader now counts new keys from when it admits them. `TestABurstOfCreatesLeavesRoomToBeginADelete` makes that happen at will.
+A plain put is known to be of a new key only once the budget is tight, since it is not looked up before. Kubernetes' creates say so themselves.

@@ -14,6 +14,8 @@ type Batch struct {
 	writes   []pendingWrite // one for each command
 	term     uint64
 	cost     int
+	// Growth is about what its writes will add to the budget's bytes. Whoever admits them sets it.
+	Growth int64
 
 	demand    shardapi.Demand // that came with them, while they are one router's
 	hasDemand bool
@@ -84,6 +86,7 @@ func (b *Batch) absorb(other *Batch) {
 	b.commands = append(b.commands, other.commands...)
 	b.writes = append(b.writes, other.writes...)
 	b.cost += other.cost
+	b.Growth += other.Growth
 }
 
 // Commands returns what the entry is to hold: the writes that may still be appended, and then own unless its Op is 0.

@@ -7,6 +7,7 @@ package proposer
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,10 +43,11 @@ type Proposer struct {
 	term    uint64
 	serving bool
 
-	queue     []*Batch // received, oldest first
-	encoding  *Batch   // taken from queue, and not yet proposed
-	proposed  []*Batch // in the log, and not yet committed
-	unapplied int      // entries proposed in this term
+	queue     []*Batch     // received, oldest first
+	encoding  *Batch       // taken from queue, and not yet proposed
+	proposed  []*Batch     // in the log, and not yet committed
+	unapplied int          // entries proposed in this term
+	growth    atomic.Int64 // of the batches of this reign that have yet to be delivered
 	gatherer  gatherer
 	creditor  creditor
 	recalls   recalls
@@ -74,6 +76,7 @@ func (p *Proposer) SetRole(term uint64, serving bool, now time.Duration) {
 	p.term, p.serving, p.busyAt = term, serving, now
 	p.queue, p.proposed, p.unapplied = nil, nil, 0
 	p.creditor = newCreditor(p.policy)
+	p.growth.Store(0)
 }
 
 // Enqueue takes the writes that a router has just sent, or turns them away. It leaves received empty.
@@ -92,6 +95,7 @@ func (p *Proposer) Enqueue(from *Router, received *Batch, now time.Duration) {
 		return
 	}
 	p.creditor.received(from, received)
+	p.growth.Add(received.Growth)
 	if len(p.queue) == 0 || p.queue[len(p.queue)-1].Full() {
 		p.queue = append(p.queue, newBatch(p.term, now))
 	}
@@ -113,6 +117,9 @@ func (p *Proposer) readAfterQueue(n *consensus.Node, done func(ok bool)) {
 }
 
 func (p *Proposer) holds() bool { return len(p.queue) > 0 || p.encoding != nil }
+
+// Growth sums that of the writes which have been taken and have not run. It needs no lock.
+func (p *Proposer) Growth() int64 { return p.growth.Load() }
 
 // Idle reports whether no write has come for a while.
 func (p *Proposer) Idle(now time.Duration) bool { return now-p.busyAt > idleAfter }
@@ -218,6 +225,7 @@ func (p *Proposer) Applied(b *Batch) {
 func (p *Proposer) Delivered(b *Batch, now time.Duration) time.Duration {
 	if b.term == p.term && p.serving {
 		p.creditor.delivered(b, now)
+		p.growth.Store(max(p.growth.Load()-b.Growth, 0))
 	}
 	return now - b.receivedAt
 }
