@@ -21,7 +21,7 @@ type ClassPolicy struct {
 	// HistoryTakesSpare lets history use what the keys leave of the budget. A long list, and the watch that follows it, need that.
 	HistoryTakesSpare bool
 	// History is how long superseded versions are kept by default. The usual time is twice kube-apiserver's compaction interval.
-	// Renewals would fill that with sixty versions of each Lease, and a restart must load them all before it takes one more.
+	// A critical shard keeps only the five minutes that clients count on, since a restart must load it all before it takes one more renewal.
 	History time.Duration
 	// ReplayBytes of log are replayed quickly enough that a snapshot is not worth saving for a restart's sake.
 	ReplayBytes int64
@@ -61,7 +61,7 @@ var classPolicies = map[Class]*ClassPolicy{
 	Critical: {
 		Rank: 0, Protected: true,
 		Nice: 0, MaxProcs: 4, KeysWeight: 3, HistoryWeight: 1.5, DiskLeft: 0.5,
-		History: time.Minute, ReplayBytes: 48 << 20,
+		History: 5 * time.Minute, ReplayBytes: 48 << 20,
 		WriteDelay: 3 * time.Millisecond, GatherFor: 1250 * time.Microsecond, GatherWrites: 16, BatchEvery: 2 * time.Millisecond,
 		RationsWork: true, InflightBytes: 1 << 20,
 		HastyElections: true, ElectionWait: 6 * time.Second, QuorumWait: 3 * time.Second,
