@@ -7,13 +7,17 @@ import (
 
 // Access is what can keep clients from a shard that commits.
 type Access struct {
-	MoveState shardapi.MoveState  `json:"gate"`
-	Owned     *shardapi.Ownership `json:"owned,omitempty"`
-	UsedBytes int64               `json:"used_bytes"`          // of its budget
-	Full      bool                `json:"full,omitempty"`      // it refuses every write that adds anything
-	DiskFull  bool                `json:"disk_full,omitempty"` // this replica's disk has next to no room, and can free none
+	MoveState     shardapi.MoveState  `json:"gate"`
+	Owned         *shardapi.Ownership `json:"owned,omitempty"`
+	UsedBytes     int64               `json:"used_bytes"`          // of its budget
+	UnpackedBytes int64               `json:"unpacked_bytes"`      // UsedBytes, if no value were packed
+	Full          bool                `json:"full,omitempty"`      // it refuses every write that adds anything
+	DiskFull      bool                `json:"disk_full,omitempty"` // this replica's disk has next to no room, and can free none
 }
 
 func (c *core) access(stats state.Stats) Access {
-	return Access{MoveState: stats.MoveState, Owned: stats.Owned, UsedBytes: stats.Used(), DiskFull: c.freeing.full.Load(), Full: stats.Used() >= c.Share().BudgetBytes || c.account.disks.shard().full()}
+	return Access{
+		MoveState: stats.MoveState, Owned: stats.Owned, UsedBytes: stats.Used(), UnpackedBytes: stats.Unpacked(),
+		DiskFull: c.freeing.full.Load(), Full: stats.Used() >= c.Share().BudgetBytes || c.account.disks.shard().full(),
+	}
 }

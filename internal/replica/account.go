@@ -156,12 +156,17 @@ func (in *intake) affordLease(asker admission.Flow) shardapi.Reply {
 func (in *intake) withinBudget(stats state.Stats, put *etcdwire.Op, creates, renews bool) (retryAfter time.Duration, ok bool) {
 	used := stats.Used() + in.proposer.Growth() + in.received.Growth
 	g := quota.Growth{Key: put.Key, Renews: renews, Bytes: int64(len(put.Key)+len(put.Value)) + state.KeyOverheadBytes}
-	if ok = !in.budget().Tight(used) || put.IgnoreValue; !ok {
-		in.measureGrowth(&g, put, creates)
-		retryAfter, ok = in.budget().Allow(in.now(), used, g)
-		creates = g.Replaces == 0
+	if !in.budget().Tight(used) || put.IgnoreValue {
+		if creates {
+			in.received.Growth += g.Bytes
+		}
+		return 0, true
 	}
-	if ok && creates {
+	in.measureGrowth(&g, put, creates)
+	if share := in.Share(); g.LosesPacking() && used+g.Bytes <= share.BudgetBytes+share.UnpackingBytes {
+		return 0, true
+	}
+	if retryAfter, ok = in.budget().Allow(in.now(), used, g); ok && g.Replaces == 0 {
 		in.received.Growth += g.Bytes
 	}
 	return retryAfter, ok

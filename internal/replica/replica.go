@@ -42,6 +42,8 @@ const (
 type Share struct {
 	BudgetBytes  int64 // current keys and values
 	HistoryBytes int64 // superseded versions
+	// UnpackingBytes is how far past its budget the shard may go for values that stop packing.
+	UnpackingBytes int64
 	// LeaseBudgetBytes is, for an ordering group, the budget of which TTL leases may take their part. Each stripe holds them all.
 	LeaseBudgetBytes int64
 }

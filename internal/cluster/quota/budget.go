@@ -53,6 +53,12 @@ type Growth struct {
 	Renews                    bool // the put is a regular key's renewal, or a small swap on a critical shard
 }
 
+// LosesPacking reports whether the put replaces a packed value with one of about its size that does not pack, as encrypting it does.
+func (g Growth) LosesPacking() bool {
+	const envelopeBytes = 1 << 10 // that encryption may add, with a wrapped key
+	return g.Replaces < g.ReplacesPlain && g.Replaces+g.Bytes == g.ReplacesPlain+g.PlainBytes && g.PlainBytes <= envelopeBytes
+}
+
 // A Budget decides whose writes may grow a shard that is nearly full.
 //
 // Stored bytes cannot be taken back, so a flood must be refused before it holds much. A tenant is

@@ -61,6 +61,7 @@ func Write(out io.Writer, s adminapi.Status, all bool) error {
 	}
 	writeClusterVersion(w, s)
 	fmt.Fprintln(w, "USED is one replica's keys, packed values and history, and 100 B for each key and TTL lease.")
+	writeUnpacked(w, s, all)
 	writeProblems(w, problems, all)
 	writeAdvice(w, s, all)
 	return w.Flush()
@@ -94,6 +95,19 @@ func writeRow(w io.Writer, s adminapi.ShardStatus) {
 			humanize.IBytes(uint64(newest.Bytes)), humanize.IBytes(uint64(newest.BudgetBytes)))
 	}
 	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d/%d\t%s\t%s\n", s.Name, s.Class, health(s), leader, voting, len(s.AllReplicas()), figures, adminapi.Abridge(s.Endpoints, false))
+}
+
+// writeUnpacked names the shards that fit their budgets only because their values are packed.
+func writeUnpacked(w io.Writer, s adminapi.Status, all bool) {
+	var over []string
+	for _, shard := range s.Shards {
+		if sum, ok := sizes(shard); ok && sum.UsedBytes < sum.BudgetBytes && sum.BudgetBytes < shard.UnpackedBytes() {
+			over = append(over, shard.Name+" would take "+humanize.IBytes(uint64(shard.UnpackedBytes())))
+		}
+	}
+	if len(over) > 0 {
+		fmt.Fprintf(w, "Encrypted values do not pack, and would pass the budget: %s.\n", adminapi.Abridge(over, all))
+	}
 }
 
 func writeProblems(w io.Writer, problems []adminapi.ProcessStatus, all bool) {

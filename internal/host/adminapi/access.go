@@ -86,3 +86,16 @@ func (v routerView) lacks(c *topology.Cluster, r *topology.Router) string {
 	}
 	return ""
 }
+
+// UnpackedBytes returns what the shard would use of its budget if no value were packed.
+func (s ShardStatus) UnpackedBytes() (sum int64) {
+	most := make([]int64, max(s.Stripes, 1))
+	for _, r := range s.Replicas {
+		stripe := *cmp.Or(r.Stripe, new(0))
+		most[stripe] = max(most[stripe], r.access.UnpackedBytes)
+	}
+	for _, bytes := range most {
+		sum += bytes
+	}
+	return sum
+}

@@ -23,6 +23,9 @@ const (
 	diskPerByte   = 2.5
 	bulkDisk      = 0.75 // bulk shards leave the rest of a disk to the others
 
+	// Values that stop packing may take this part of a machine's memory beyond the budgets. With memoryPerByte, it is what usableMemory leaves.
+	unpackingMemory = 1.0 / 16
+
 	leastBudget         = 32 << 20
 	leastCriticalBudget = 128 << 20 // three times the leases of 60,000 nodes
 	leastNodesBudget    = 448 << 20 // 60,000 nodes
@@ -95,7 +98,20 @@ func Of(c *topology.Cluster, shard *topology.Shard, here Size) replica.Share {
 			budget = min(budget, max(replicaBudget(beside, w, shard.Class, size), floor(shard, size)))
 		}
 	}
-	return replica.Share{BudgetBytes: int64(budget), HistoryBytes: int64(max(budget*w.history/w.live, leastHistory))}
+	return replica.Share{BudgetBytes: int64(budget), HistoryBytes: int64(max(budget*w.history/w.live, leastHistory)), UnpackingBytes: unpackingRoom(c, shard, here)}
+}
+
+// unpackingRoom is a shard's part of unpackingMemory, by weight, on the machine where that is least.
+func unpackingRoom(c *topology.Cluster, shard *topology.Shard, here Size) int64 {
+	room := math.Inf(1)
+	for _, r := range shard.Replicas {
+		var total float64
+		for _, m := range neighbours(c, r.Machine) {
+			total += weightOf(m).live
+		}
+		room = min(room, unpackingMemory*float64(cmp.Or(r.Machine.MemoryBytes, here.MemoryBytes))*weightOf(r.Process()).live/total)
+	}
+	return int64(room)
 }
 
 // floor is the budget that a shard gets however crowded its machine. The small

@@ -35,6 +35,7 @@ type Stats struct {
 	Sum             uint64 // of the Digest at Revision
 	Keys            int64
 	LiveBytes       int64         // of keys, and of values as they are stored
+	PackedAway      int64         // the bytes by which packing has lowered LiveBytes
 	HistoryBytes    int64         // of keys and values that were replaced or deleted and are still held
 	MemoryBytes     int64         // what holds both, with headers, index and free space
 	HistoryAge      time.Duration // since the compaction revision was written
@@ -127,7 +128,7 @@ func (s *Store) Behind() bool {
 func (s *Store) statsLocked() *Stats {
 	return &Stats{
 		Revision: s.revision, Sum: s.digests.sum, CompactRevision: max(s.compacted, 0), Clock: s.clock, Epoch: s.epoch,
-		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
+		Keys: s.db.Keys, LiveBytes: s.db.LiveBytes, PackedAway: s.tenants.packedAway, HistoryBytes: s.db.HistoryBytes, MemoryBytes: s.db.MemoryBytes(),
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),
 		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),

@@ -23,6 +23,9 @@ const (
 // Used returns the bytes that count against the shard's budget.
 func (s Stats) Used() int64 { return s.LiveBytes + KeyOverheadBytes*s.Keys + LeaseBytes*s.Leases }
 
+// Unpacked is what Used would be if no value were packed.
+func (s Stats) Unpacked() int64 { return s.Used() + s.PackedAway }
+
 const (
 	// A tenant's name is noted about once for each such part of the shard that it adds.
 	nameParts = 1024
@@ -36,12 +39,13 @@ type tenants struct {
 	large largeKeys
 
 	// These are the writer's.
-	pending   []resize
-	total     int64
-	untilName int64 // the growth after which a name is next noted
-	dice      rand.PCG
-	last      []byte // the tenant of the last key
-	lastHash  uint64
+	pending    []resize
+	total      int64
+	packedAway int64 // see Stats
+	untilName  int64 // the growth after which a name is next noted
+	dice       rand.PCG
+	last       []byte // the tenant of the last key
+	lastHash   uint64
 
 	mu    sync.Mutex
 	bytes map[uint64]int64 // never 0
@@ -76,11 +80,19 @@ func heldBytes(v *mvcc.Version) int64 {
 	return v.Size() + KeyOverheadBytes
 }
 
+func packedAway(v *mvcc.Version) int64 {
+	if v == nil {
+		return 0
+	}
+	return v.PlainSize() - v.Size()
+}
+
 // note follows the change of a key from one live version to another.
 func (t *tenants) note(old, now *mvcc.Version) {
 	const maxPending = 1024
 	t.large.count(old, -1)
 	t.large.count(now, 1)
+	t.packedAway += packedAway(now) - packedAway(old)
 	delta := heldBytes(now) - heldBytes(old)
 	if delta == 0 {
 		return
