@@ -26,7 +26,7 @@ func conflictOf(request, reply []byte) (c conflict, ok bool) {
 		return c, false
 	}
 	var r etcdwire.Request
-	if r.Parse(shardapi.OpTxn, request) != nil || !r.Swaps() || r.Ops[len(r.Ops)-1].Revision != 0 {
+	if r.Parse(shardapi.OpTxn, request) != nil || !r.SwapsOrCreates() || r.Ops[len(r.Ops)-1].Revision != 0 {
 		return c, false
 	}
 	const responses, responseRange, kvs, modRevision, count = 3, 1, 2, 3, 4
