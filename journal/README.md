@@ -76,6 +76,8 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [two-failovers-a-minute](two-failovers-a-minute.md): Two failovers must fit in one minute's p99.
 - [sick-machines](sick-machines.md): A slow machine gives up leadership.
 - [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for the follower that a failover needs.
+- [a-follower-that-was-away](a-follower-that-was-away.md): Every replica keeps the log that an absent follower has missed, while it is smaller than a snapshot.
+- [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
 - [log-kept-for-a-slow-follower](log-kept-for-a-slow-follower.md): A leader keeps log for a follower that is behind.
 - [coming-back-from-a-power-cut](coming-back-from-a-power-cut.md): A full cluster restarts in seconds.
 
@@ -84,6 +86,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [carrying-the-whole-flood](carrying-the-whole-flood.md): The store went from 7,000 to 150,000 events a second.
 - [state-layout](state-layout.md): Keys are kept out of the collector's sight.
 - [encode-once](encode-once.md): A value is packed once, in the router.
+- [when-values-stop-packing](when-values-stop-packing.md): Encrypting a shard's values may take it past its budget, within a bound.
 - [relaying-the-log](relaying-the-log.md): One follower passes the log on to the other.
 - [fewer-commits](fewer-commits.md): Writes are gathered into fewer commits, with fewer wake-ups.
 - [lean-snapshots](lean-snapshots.md): Snapshots leave history out.
@@ -95,6 +98,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 
 - [scale-out](scale-out.md): Nothing may grow with the square of the cluster.
 - [stripes](stripes.md): Stripes spread one shard over many Raft groups, in one order.
+- [ending-a-watch-that-waits-for-a-stripe](ending-a-watch-that-waits-for-a-stripe.md): After 30 s such a watch ends with "no leader".
 - [removing-partitions](removing-partitions.md): Stripes ended partitions.
 - [full-size](full-size.md): Four million objects and storms of lists found these faults.
 
