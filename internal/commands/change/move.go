@@ -100,17 +100,31 @@ func (m *mover) step(ctx context.Context) (done bool, h holdup, err error) {
 		if err := m.tell(ctx, leader.AdminAddress, "/members", next); err != nil {
 			return false, holdup{fmt.Errorf("%s: %w", who, err), logTimeout}, nil
 		}
-		m.say(doing[next.Action], who)
+		m.announce(next, report.Members)
 		return false, h, nil
 	}
 }
 
+func (m *mover) announce(step roster.Step, members []roster.Member) {
+	id, machine := m.group().ReplicaID(step.Member.ID), step.Member.Machine
+	old := slices.IndexFunc(members, func(other roster.Member) bool {
+		return other.ID != step.Member.ID && m.group().ReplicaID(other.ID) == id
+	})
+	switch {
+	case step.Action == roster.Add && old >= 0:
+		m.say("moving %s from %s to %s", id, members[old].Machine, machine)
+	case step.Action == roster.Add:
+		m.say("adding %s on %s", id, machine)
+	default:
+		m.say("  %s on %s %s", id, machine, doing[step.Action])
+	}
+}
+
 var doing = map[roster.Action]string{
-	roster.Add:      "adding %s, which copies the data",
-	roster.Promote:  "  %s has caught up, and gets a vote",
-	roster.HandOver: "  handing leadership to %s",
-	roster.Demote:   "  %s gives up its vote",
-	roster.Remove:   "  removing %s",
+	roster.Promote:  "has caught up, and gets a vote",
+	roster.HandOver: "takes over as leader",
+	roster.Demote:   "gives up its vote",
+	roster.Remove:   "is removed",
 }
 
 // leaderless waits long for a group that has nothing to move, since an operator may be recovering it.

@@ -106,6 +106,23 @@ func (m *membership) quorum() int { return len(m.voters)/2 + 1 }
 
 func (m *membership) votes(id uint64) bool { return slices.Contains(m.voters, id) }
 
+// withSuccessors adds to a set the members that have taken the seats of removed ones in it.
+// A router that still calls a removed member has an old file, and cannot reach its successor either.
+func (m *membership) withSuccessors(set Set) Set {
+	gone := set &^ Set(roster.Bit(m.self))
+	for _, id := range m.others {
+		gone &^= Set(roster.Bit(id))
+	}
+	for bit := range uint64(64) {
+		for _, id := range m.others {
+			if gone.Has(bit) && roster.Seat(bit) == roster.Seat(id) {
+				set |= Set(roster.Bit(id))
+			}
+		}
+	}
+	return set
+}
+
 // steady reports whether a state that has applied so much has the roster with which the log ends.
 func (m *membership) steady(applied uint64) bool {
 	return len(m.ahead) == 0 && applied >= m.active.index

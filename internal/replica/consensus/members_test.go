@@ -50,3 +50,13 @@ func TestAnEarlierLogGivesTheRosterOfItsSnapshot(t *testing.T) {
 		t.Errorf("the log gives %+v, and the snapshot %+v", got, want)
 	}
 }
+
+func TestARouterThatCallsARemovedMemberCannotReachItsSuccessor(t *testing.T) {
+	m, old := membership{self: 2}, Set(roster.Bit(1))
+	if m.list(roster.Of([]uint64{1, 2, 3, 73}, nil).Members); m.withSuccessors(old) != old {
+		t.Error("a dead member stands for its successor, though routers know both")
+	}
+	if m.list(roster.Of([]uint64{2, 3, 73}, nil).Members); m.withSuccessors(old) != old|Set(roster.Bit(73)) {
+		t.Errorf("the set is %b", m.withSuccessors(old))
+	}
+}

@@ -164,6 +164,7 @@ func (s Set) Has(id uint64) bool { return uint64(s)&roster.Bit(id) != 0 }
 
 // Unreached tells the Node that a router which reaches it cannot reach some other replicas.
 func (n *Node) Unreached(replicas Set) {
+	replicas = n.members.withSuccessors(replicas)
 	for _, id := range n.members.others {
 		if replicas.Has(id) {
 			n.policy.unreachedUntil[bits.TrailingZeros64(roster.Bit(id))] = n.now + unreachedTicks
