@@ -36,6 +36,12 @@ A replica reads the changes in its log when it opens it, so it no longer waits f
 The simulated operator moves, grows and shrinks a group under all the other faults, and changes its mind in mid-move. Its orders arrive late or twice, removed members run on for up to 5 s,
 and an old disk comes with an old cluster file. With that fix, seeds 0 to 7,999 pass.
 
+| Safeguard removed | The simulation, in 2,000 seeds |
+|---|---|
+| Learning a commit from a peer | Objects at seed 73 |
+| Waiting for a roster to settle | Objects at seed 70 |
+| Waiting for a leaver, waiting for the next voters, or excusing a removed member that an old file lists | **Does not object.** Only the argument and `TestTallyWaitsForTheMembersThatAMoveMayNeed` hold these three |
+
 ## What is left
 
 - A machine that gets a new address, and a founder that dies before its group has ever run, still keep their IDs. So peers still check addresses, and the file's address goes before the log's. Machines need identities of their own to end that.

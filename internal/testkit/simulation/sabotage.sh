@@ -36,7 +36,7 @@ without "the new term in a proof" internal/replica/consensus/recovery.go 's/n\.l
 without "the wait for absent replicas" internal/replica/consensus/recovery.go 's/case len(t\.absent) > 0:/case len(t.absent) >= t.quorum:/'
 without "the refusal when most are lost" internal/replica/consensus/recovery.go 's/case t\.lost >= t\.quorum:/case false:/'
 without "the floor of an election" internal/replica/consensus/recovery.go 's/r\.floor = floor//'
-without "the wait for the next voters" internal/replica/consensus/tally.go 's/needed = append(needed, next\.voters\.\.\.)//'
+without "the wait for a roster to settle" internal/replica/consensus/changes.go 's/Settled: n\.commit >= n\.changes\.settlesAt/Settled: true/'
 without "the commit that a leaver knows of" internal/replica/consensus/node.go 's/n\.learnCommit(.*//'
 without "the stalled leader's handover" internal/replica/consensus/election.go 's/n\.tickPolicy()//'
 without "all of a seal's keepers" internal/replica/consensus/seal.go 's/if confirmed == r\.seal {/if confirmed.Keepers != 0 {/'
