@@ -19,6 +19,10 @@ import (
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/commands/livecopy"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
 // A gate is one machine that has a cluster file of its own. The operator's is its ConfigFile.
@@ -335,5 +339,26 @@ func TestADeniedClientsRenewalIsRefusedWhileTheKeysShardIsDown(t *testing.T) {
 	defer func() { check(t, syscall.Kill(pid, syscall.SIGCONT)) }()
 	if _, err := alice.KeepAliveOnce(patient(t), lease.ID); !errors.Is(err, rpctypes.ErrPermissionDenied) {
 		t.Errorf("the renewal gave %v", err)
+	}
+}
+
+// These leases are granted past the routers, so that they have no known granter, like imported ones.
+func TestARestrictedClientRenewsNobodysLeaseOnlyIfItMayPutItsKeys(t *testing.T) {
+	const shards, open, denied = "{name: leases, replicas: 1}, {name: default, replicas: 1}", 1, 2
+	t.Parallel()
+	g := foundGateOf(t, shards, "tls: {dir: certs}\nadmission: {rules: [{identity: alice, prefix: /registry/leases/2/, deny: true}]}\n")
+	alice, owner := g.client(credentials(t, g.certs, "client-alice")), g.client(credentials(t, g.certs, "admin-operator"))
+	dir, err := host.OpenDir(filepath.Join(g.Dir, "a"))
+	check(t, err)
+	home := livecopy.Connect(dir.Cluster, dir.Cluster.Default(), dir.Trust)
+	defer home.Client.Close()
+	for id, want := range map[int64]error{open: nil, denied: rpctypes.ErrPermissionDenied} {
+		_, err := home.Do(patient(t), shardapi.OpLeaseGrant, etcdwire.AppendInt(etcdwire.AppendInt(nil, 1, 600), 2, id))
+		check(t, err)
+		_, err = owner.Put(patient(t), fmt.Sprint("/registry/leases/", id, "/a"), "1", clientv3.WithLease(clientv3.LeaseID(id)))
+		check(t, err)
+		if _, err := alice.KeepAliveOnce(patient(t), clientv3.LeaseID(id)); !errors.Is(err, want) {
+			t.Errorf("renewing lease %d gave %v, want %v", id, err, want)
+		}
 	}
 }
