@@ -29,6 +29,9 @@ The danger is a starved machine, where a plain timeout would end healthy routers
 2. A look does not count if a thread of the router is runnable. Only a fifth of its time on a core counts then, so one that spins goes after 5 s, and one that gets no core never does.
 3. Patience doubles from the fourth ending in a row. A router that always seems frozen, as in a swap storm, is ended 14 times in the first hour.
 
+The second guard matters. A router at the lowest priority, on one core with 64 busy loops, was ended in three runs of three without it, and in none of five with it.
+That test first passed without the guard too: a killed process needs a core even to die, so it still had its pid. The test now ends the loops before it looks.
+
 We considered sparing a router whose siblings are frozen too. But one bug can deadlock them all, and ending them is then the cure.
 
 The last put that failed was sent 1.05 s after the freeze. The calls that the router held fail, since no client repeats a write.
@@ -62,6 +65,8 @@ A client on the router's own machine has usually been given only that machine's 
 One second of that is the usual wait before a replica counts as silent, and half a second is for the verdict to stand.
 
 Under two real apiservers, with 20 nodes that renew every second beside 2,000 Events/s, 11 of 300 renewals failed in a freeze and 7 of 300 in a cut. No node was lost, with a grace of 10 s.
+The drill of kubelets, whose nodes retry, ran three times with 300 nodes, no gateway, the FlowSchema and `--pause leases-router`. It stored every renewal and lost no node.
+The lease p99 was 33, 29 and 117 ms, so the last run broke the promise of 100 ms. A second of frozen calls is close to 1% of a minute's renewals.
 
 **What it costs.** A client that knows only the cut-off router now waits, even for a stripe that this router still reaches. Two fault tests aimed such a client at a misled router on purpose.
 They now hide the routers from each other, which keeps their traps as sharp as they were.

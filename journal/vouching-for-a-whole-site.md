@@ -28,3 +28,5 @@ The setting is off by default because restoring a virtual machine from a snapsho
 ## Measured
 
 On three machines on loopback, all lost power and two returned. With the setting, both shards committed 6.1 s after the second had started (one run, on a busy machine).
+
+On nine machines in network namespaces, five Raft groups waited for the dead one. One `keyspace vouch` brought all five back in 5.1 s, in each of three runs.

@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"context"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -52,18 +53,20 @@ func TestARouterThatWaitsForACoreIsNotEnded(t *testing.T) {
 		must(unix.SchedSetaffinity(id, &one))
 		must(unix.Setpriority(unix.PRIO_PROCESS, id, 19))
 	}
+	starving, relieve := context.WithCancel(t.Context())
+	defer relieve()
 	for range 64 {
-		loop := exec.CommandContext(t.Context(), "sh", "-c", "while :; do :; done")
+		loop := exec.CommandContext(starving, "sh", "-c", "while :; do :; done")
 		must(loop.Start())
-		t.Cleanup(func() { _ = loop.Wait() }) // the test's end kills it
+		t.Cleanup(func() { _ = loop.Wait() }) // it has been killed
 		must(unix.SchedSetaffinity(loop.Process.Pid, &one))
 	}
 	for range 200 {
 		go func() { _, _ = client.Put(t.Context(), "/registry/leases/test/starved", string(make([]byte, 256<<10))) }() // only work for it
 		time.Sleep(50 * time.Millisecond)
 	}
-	router := harness.Find(c.Status(), "leases-a")
-	if t.Logf("status says that it %q", router.Problem); router.PID != pid {
+	relieve() // even to die takes a core
+	if harness.Find(c.WaitReady(), "leases-a").PID != pid {
 		t.Error("the router was ended")
 	}
 }

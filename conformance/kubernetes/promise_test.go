@@ -74,7 +74,10 @@ func TestPromise(t *testing.T) {
 	}
 	plane, leases := startNodes(t, store, size)
 	phase := func(t *testing.T) {
-		renewals := playPhase(t, plane, store, size, leases)
+		renewals, probes := playPhase(t, plane, store, size, leases)
+		if probes.success() < 1 {
+			t.Errorf("a probe failed: %v", probes.lastError)
+		}
 		if renewals.success() < 0.999 {
 			t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)
 		}
@@ -156,12 +159,12 @@ func slowUpdates(plane *controlPlane) (inApiserver, inStore float64) {
 }
 
 // playPhase renews Leases beside a flood, and returns how that went.
-func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) *tally {
+func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leases []*coordination.Lease) (renewals, probes *tally) {
 	apiserverBefore, storeBefore := slowUpdates(plane)
 	floodReport := startFlood(t, floodPlan{plane.apiservers, store.eventEndpoints, size.eventWriters, size.directRate, size.phase})
 	ctx, cancel := context.WithTimeout(t.Context(), size.phase)
 	defer cancel()
-	var renewals, probes tally
+	renewals, probes = new(tally), new(tally)
 	var running sync.WaitGroup
 	for server := range plane.apiservers {
 		kubelet := plane.client(server, kubeletToken)
@@ -190,15 +193,12 @@ func playPhase(t *testing.T, plane *controlPlane, store backend, size load, leas
 
 	inApiserver, inStore := slowUpdates(plane)
 	t.Logf("lease updates: %v; %.0f took an apiserver over 100 ms, %.0f the store over 25 ms",
-		&renewals, max(inApiserver-apiserverBefore, 0), max(inStore-storeBefore, 0))
-	t.Logf("probes: %v", &probes)
+		renewals, max(inApiserver-apiserverBefore, 0), max(inStore-storeBefore, 0))
+	t.Logf("probes: %v", probes)
 	for _, line := range floodReport() {
 		t.Log(line)
 	}
-	if probes.success() < 1 {
-		t.Errorf("a probe failed: %v", probes.lastError)
-	}
-	return &renewals
+	return renewals, probes
 }
 
 // A tally records calls. Read it only once they have all ended.

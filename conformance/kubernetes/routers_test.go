@@ -28,8 +28,11 @@ func TestNodesOutliveBadRouters(t *testing.T) {
 	for _, fault := range []func() error{func() error { return syscall.Kill(frozen, syscall.SIGSTOP) }, cutOff} {
 		begun := make(chan error, 1)
 		time.AfterFunc(time.Second, func() { begun <- fault() })
-		renewals := playPhase(t, plane, store, size, leases)
+		renewals, probes := playPhase(t, plane, store, size, leases)
 		must(t, <-begun)
+		if probes.failed > 2*len(plane.apiservers) { // one round of them may meet the bad router
+			t.Errorf("probes went on failing: %v", probes.lastError)
+		}
 		// Half of the calls go to the bad router until clients leave it. This allows them twice the usual 2 s.
 		if most := size.nodes * int(4*time.Second/size.renewEvery); renewals.failed > most/2 {
 			t.Errorf("too many lease updates failed, the last with: %v", renewals.lastError)

@@ -7,6 +7,10 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 // A paused machine closes no connection, like one that has lost power.
@@ -19,18 +23,28 @@ func TestAnApiserverWithItsOwnRoutersOutlivesAnyOtherMachine(t *testing.T) {
 	endpoints := func(machine string) []string {
 		return strings.Split(regexp.MustCompile(`--etcd-servers=(\S+)`).FindStringSubmatch(f.change("kube-flags", "--machine", machine))[1], ",")
 	}
-	client := f.Dial(nil, endpoints("a")...)
-	put(t, client, "key", "before")
+	client, careless := f.Dial(nil, endpoints("a")...), f.Dial(nil, f.file().Endpoints(nil)...)
+	used := map[uint64]bool{}
+	f.waitUntil("a client to use every router", func() bool {
+		reply, err := careless.Put(patient(t), "key", "before")
+		check(t, err)
+		used[reply.Header.MemberId] = true
+		return len(used) == len(careless.Endpoints())
+	})
+	putOften := func(client *clientv3.Client, patience time.Duration) (err error) {
+		for i := 0; i < 10 && err == nil; i++ {
+			ctx, cancel := context.WithTimeout(t.Context(), patience)
+			_, err = client.Put(ctx, "key", "after")
+			cancel()
+		}
+		return err
+	}
 	onB := f.statusOn("b")
 	f.signalMachine(onB, "b", syscall.SIGSTOP)
-	for range 10 {
-		ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
-		_, err := client.Put(ctx, "key", "after")
-		if cancel(); err != nil {
-			t.Error(err)
-			break
-		}
+	if err := putOften(client, 8*time.Second); err != nil {
+		t.Error(err)
 	}
+	knownbug.Shows(t, "calls stall at a router whose machine has vanished", putOften(careless, 3*time.Second))
 	f.signalMachine(onB, "b", syscall.SIGCONT)
 	f.waitReady()
 
