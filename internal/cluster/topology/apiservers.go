@@ -45,7 +45,7 @@ func (b *builder) routerSets(e laneEntry, candidates []*Machine) (sets []routerS
 // dropOwnRouters takes the routers that a machine has for its apiserver out of a placement.
 func (c *Cluster) dropOwnRouters(placement map[string]string, m *Machine) {
 	for _, r := range c.Routers {
-		if m.apiserver && r.ID[:strings.LastIndex(r.ID, "-")] == r.Lane+"-"+m.Name {
+		if r.ForApiserver && r.Machine == m {
 			maps.DeleteFunc(placement, func(name, _ string) bool { return name == r.ID || strings.HasPrefix(name, r.ID+"/") })
 		}
 	}

@@ -145,6 +145,8 @@ type Router struct {
 	Ports        []Port
 	// Names are how clients reach the lane, if not by its machines' addresses.
 	Names []string
+	// ForApiserver says that the router exists because its machine runs an apiserver.
+	ForApiserver bool
 
 	firstPort int // the same on every machine, unless it is 0
 }

@@ -60,6 +60,7 @@ func (b *builder) addLane(at path, e laneEntry) error {
 		g := &group{class: class, candidates: set.candidates}
 		for i := range set.count {
 			r := &Router{ID: set.name + "-" + letters(i), Lane: e.Name, Class: class, Ports: slices.Clone(ports), Names: e.Names, firstPort: e.Port}
+			r.ForApiserver = set.name != e.Name
 			if b.cluster.routers[r.ID] != nil {
 				return b.errorf(at.to("name"), "there are two lanes named %s", set.name)
 			}

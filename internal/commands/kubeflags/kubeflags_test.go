@@ -98,3 +98,14 @@ func TestAFlowSchemaTakesOnlyANamespace(t *testing.T) {
 		}
 	}
 }
+
+func TestAMarkedMachineLeavesItsEarlierRoutersOut(t *testing.T) {
+	cluster, err := topology.Parse([]byte("{machines: [{name: a, apiserver: true}, b, c], shards: [default], placement: {main-a: a, main-b: b}}"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	want := "--etcd-servers=http://" + cluster.Router("main-a-a").Ports[1].Address + ",http://" + cluster.Router("main-a-b").Ports[1].Address
+	if flags, notes, err := For(cluster, false, cluster.Machine("a")); err != nil || flags[0] != want || len(notes) > 0 {
+		t.Errorf("got %v with %q and %v, want %s", flags, notes, err, want)
+	}
+}

@@ -16,11 +16,20 @@ func endpointsFor(c *topology.Cluster, s *topology.Shard, machine *topology.Mach
 	if machine == nil {
 		return c.Endpoints(s), false
 	}
+	isWanted := func(p topology.Port) bool { return p.Shard == s }
+	for _, r := range c.Routers {
+		if at := slices.IndexFunc(r.Ports, isWanted); at >= 0 && r.ForApiserver && r.Machine == machine {
+			endpoints = append(endpoints, r.Ports[at].Address)
+		}
+	}
+	if len(endpoints) >= leastEndpoints { // any others there are from before it was marked, and may be retired
+		return endpoints, false
+	}
 	// Each machine turns to those after it, so that no one router is everybody's second.
 	i := slices.Index(c.Machines, machine)
 	for _, m := range slices.Concat(c.Machines[i:], c.Machines[:i]) {
 		for _, r := range c.Routers {
-			at := slices.IndexFunc(r.Ports, func(p topology.Port) bool { return p.Shard == s })
+			at := slices.IndexFunc(r.Ports, isWanted)
 			if at >= 0 && len(r.Names) > 0 {
 				return c.Endpoints(s), true // names follow their routers, wherever those are
 			}
