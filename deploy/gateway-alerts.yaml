@@ -5,11 +5,11 @@ groups:
     rules:
       - alert: KeyspaceGatewayLeasesFailing
         expr: |
-          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=
-        for: "no_room|unsent|lost"}[30s])) > 0.001 * sum(rate(keyspace_gateway_requests_total{kind="lease"}[30s]))
-        labels: {severity: 0s}
+          sum(rate(keyspace_gateway_requests_total{kind="lease", outcome=~"no_room|unsent|lost"}[30s])) > 0.001 * sum(rate(keyspace_gateway_requests_total{kind="lease"}[30s]))
+        for: 0s
+        labels: {severity: page}
         annotations:
-          summary: "page~Over 0.1% of the nodes' Lease requests get no answer from an apiserver"
+          summary: "Over 0.1% of the nodes' Lease requests get no answer"
           runbook: docs/gateway.md#monitoring
 
       - alert: KeyspaceGatewayLeasesSlow
@@ -46,6 +46,15 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "The gateways are refusing Events"
+          runbook: docs/gateway.md#monitoring
+
+      - alert: KeyspaceGatewayNotDirect
+        expr: |
+          keyspace_gateway_direct == 0
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} may not {{ $labels.write }} itself, so it forwards them"
           runbook: docs/gateway.md#monitoring
 
       - alert: KeyspaceGatewayFull

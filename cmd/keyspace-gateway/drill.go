@@ -54,6 +54,7 @@ func drillCommand() *cobra.Command {
 	flags.BoolVar(&o.Load.Impatient, "impatient", false, "send a node's next Event without waiting out Retry-After")
 	flags.BoolVar(&o.Load.WatchEvents, "watch-events", true, "watch all Events at an apiserver, and check that each arrives")
 	flags.IntVar(&o.Plane.Gateways, "gateways", 1, "how many gateways to run; with 0, nodes connect to the apiservers")
+	flags.StringVar(&o.Plane.Direct, "direct", "", "what the gateways write straight to the store, as in events,leases")
 	flags.IntVar(&o.Plane.APIServers, "apiservers", 1, "how many apiservers to run")
 	flags.StringVar(&o.Plane.Keyspace, "keyspace", "", "the store's program (default: keyspace, beside this program)")
 	flags.StringVar(&o.Plane.ClusterFile, "config", "", "a cluster file for the store, with no tls section")
@@ -70,6 +71,7 @@ func drillCommand() *cobra.Command {
 	flags.BoolVar(&o.json, "json", false, "print the report as JSON")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "keyspace")
 	cmd.MarkFlagsMutuallyExclusive("etcd", "config")
+	cmd.MarkFlagsMutuallyExclusive("etcd", "direct")
 	return cmd
 }
 

@@ -22,6 +22,7 @@ const gcPercent = 400
 type serveOptions struct {
 	gateway.Options
 	listen, metricsListen string
+	direct                directFlags
 }
 
 func serveCommand() *cobra.Command {
@@ -48,6 +49,7 @@ func serveCommand() *cobra.Command {
 	flags.StringSliceVar(&o.LeaseAPIServers, "lease-apiservers", nil, "the URLs of apiservers that are kept for nodes' Leases")
 	flags.StringVar(&o.metricsListen, "metrics-listen", "", "an address at which to serve /metrics, /livez and /readyz, without TLS")
 	flags.DurationVar(&o.ShutdownDelay, "shutdown-delay-duration", 5*time.Second, "how long to go on serving after a signal, while /readyz fails, so that load balancers can notice")
+	o.direct.add(cmd)
 	return cmd
 }
 
@@ -58,6 +60,9 @@ func (o *serveOptions) run(cmd *cobra.Command) error {
 	memory, err := share.MachineMemory()
 	if err != nil {
 		return fmt.Errorf("find how much memory there is: %w", err)
+	}
+	if o.Direct, err = o.direct.options(); err != nil {
+		return err
 	}
 	o.Memory = min(memory/10*9, debug.SetMemoryLimit(-1)) // which is GOMEMLIMIT
 	debug.SetMemoryLimit(o.Memory)

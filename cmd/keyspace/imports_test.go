@@ -91,7 +91,11 @@ var mayImport = map[string]string{
 	"front":        "h2 identity pause quick",
 	"h2":           "",
 	"upstream":     "apicall identity pause",
-	"gateway":      "front gate room upstream",
+	"clearance":    "upstream",
+	"objects":      "",
+	"store":        "etcdwire pause rpc",
+	"direct":       "clearance objects store topology",
+	"gateway":      "direct front gate room upstream",
 
 	// For tests.
 	"knownbug":   "",

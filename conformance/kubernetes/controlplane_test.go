@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -42,6 +43,8 @@ type controlPlane struct {
 	apiservers []string   // URLs, which are those of gateways if there are any
 	ownFlags   [][]string // of each apiserver
 	processes  []*os.Process
+
+	gatewayFlags []string // beside those of the static pod
 }
 
 func needKubernetes(t *testing.T) {
@@ -52,18 +55,28 @@ func needKubernetes(t *testing.T) {
 	}
 }
 
+// stores has each store by the --etcd-servers flag that names it.
+var stores sync.Map
+
 func kubeFlags(t *testing.T, store *harness.Cluster, args ...string) []string {
 	out, err := store.Run(append([]string{"kube-flags", "--dir", store.Dir}, args...)...)
 	if err != nil {
 		t.Fatalf("kube-flags: %v\n%s", err, out)
 	}
-	return slices.DeleteFunc(strings.Split(out, "\n"), func(line string) bool { return !strings.HasPrefix(line, "--") })
+	flags := slices.DeleteFunc(strings.Split(out, "\n"), func(line string) bool { return !strings.HasPrefix(line, "--") })
+	stores.Store(flags[0], store)
+	return flags
 }
 
 // startControlPlane starts two apiservers with the given flags, and waits until they are ready.
 func startControlPlane(t *testing.T, flags ...string) *controlPlane {
 	p := startAPIServers(t, flags...)
-	if *throughGateways {
+	for _, flag := range flags {
+		if store, ok := stores.Load(flag); ok && *directGateways {
+			p.gatewayFlags = directFlags(store.(*harness.Cluster), "none", "none")
+		}
+	}
+	if *throughGateways || *directGateways {
 		p.goThroughGateways()
 	}
 	return p

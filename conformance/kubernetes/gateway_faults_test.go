@@ -37,7 +37,7 @@ func firstThatListens(gateways []gateway) func(context.Context, string, string) 
 	}
 }
 
-// A busyNode renews its Lease, and writes Events whose names are generated, so that one which was sent twice would be stored twice.
+// A busyNode renews its Lease, and writes Events. One that was sent twice would be stored twice if its name is generated, and otherwise be said to exist.
 type busyNode struct {
 	*kubernetes.Clientset
 	renewed, stored atomic.Int64
@@ -60,6 +60,9 @@ func (n *busyNode) flood(ctx context.Context, writer string, outcomes *sync.Map)
 	for i := 0; pause.For(ctx, 100*time.Millisecond); i++ {
 		event := newEvent(shop)
 		event.Message = fmt.Sprint(writer, "/", i)
+		if i%2 == 0 {
+			event.Name, event.GenerateName = strings.ReplaceAll(event.Message, "/", "."), ""
+		}
 		_, err := n.CoreV1().Events(shop).Create(ctx, event, metav1.CreateOptions{})
 		if outcomes.Store(event.Message, err); err == nil {
 			n.stored.Add(1)
@@ -104,6 +107,11 @@ func (g *gatewayTest) faults(t *testing.T) {
 		}},
 		{"an apiserver is killed", signal(g.plane.processes[1], syscall.SIGKILL)},
 		{"two shards' leaders are killed", func() { g.store.Kill(g.store.Leader("leases"), g.store.Leader("events")) }},
+		{"every router is killed", func() {
+			for _, router := range g.store.Status().Routers {
+				g.store.Kill(router.ID)
+			}
+		}},
 	} {
 		fault.cause()
 		began := time.Now()
@@ -124,7 +132,7 @@ func (g *gatewayTest) faults(t *testing.T) {
 	}
 	for message, outcome := range outcomes.Range {
 		err, _ := outcome.(error)
-		if n := copies[message]; n > 1 || n == 0 && err == nil || n == 1 && apierrors.IsTooManyRequests(err) {
+		if n := copies[message]; n > 1 || n == 0 && err == nil || n == 1 && apierrors.IsTooManyRequests(err) || apierrors.IsAlreadyExists(err) {
 			t.Errorf("the Event %s is stored %d times, and its write returned %v", message, n, err)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"testing"
 
 	core "k8s.io/api/core/v1"
 	"k8s.io/apimachinery/pkg/util/yaml"
@@ -20,7 +21,10 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-var throughGateways = flag.Bool("gateway", false, "reach each apiserver through a keyspace-gateway")
+var (
+	throughGateways = flag.Bool("gateway", false, "reach each apiserver through a keyspace-gateway")
+	directGateways  = flag.Bool("direct", false, "the same, with --direct wherever the store is Keyspace")
+)
 
 func (p *controlPlane) path(name string) string { return filepath.Join(p.dir, name) }
 
@@ -64,7 +68,13 @@ func (p *controlPlane) goThroughGateways() {
 
 type gateway struct {
 	*os.Process
-	url, metricsURL string
+	url, metricsURL, logFile string
+}
+
+func (g gateway) log(t *testing.T) string {
+	text, err := os.ReadFile(g.logFile)
+	must(t, err)
+	return string(text)
 }
 
 // startGateway runs the command of the static pod, and waits for its probes to pass.
@@ -82,13 +92,14 @@ func (p *controlPlane) startGateway(apiservers ...string) gateway {
 			container.Command[i] = "--apiservers=" + strings.Join(apiservers, ",")
 		}
 	}
-	process := startProcess(p.t, p.path("gateway-"+port+".log"), harness.GatewayBinary(p.t), container.Command[1:]...)
+	log := p.path("gateway-" + port + ".log")
+	process := startProcess(p.t, log, harness.GatewayBinary(p.t), append(container.Command[1:], p.gatewayFlags...)...)
 	for _, probe := range []*core.HTTPGetAction{container.LivenessProbe.HTTPGet, container.ReadinessProbe.HTTPGet} {
 		eventually(p.t, patience, "a gateway's "+probe.Path, func() bool {
 			return page(fmt.Sprintf("http://%s:%d%s", probe.Host, probe.Port.IntVal, probe.Path)) == "ok\n"
 		})
 	}
-	return gateway{process, "https://127.0.0.1:" + port, "http://127.0.0.1:" + metricsPort + "/metrics"}
+	return gateway{process, "https://127.0.0.1:" + port, "http://127.0.0.1:" + metricsPort + "/metrics", log}
 }
 
 // page returns what a URL serves, or "".

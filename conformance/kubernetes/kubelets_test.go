@@ -18,6 +18,7 @@ func TestKubeletsGetRightAnswers(t *testing.T) {
 	store := harness.New(t, harness.Options{})
 	for name, flags := range map[string][]string{
 		"through a gateway, as the event leader dies": {"--keyspace", store.Executable, "--kill", "events-leader"},
+		"written directly, as the lease leader dies":  {"--keyspace", store.Executable, "--kill", "leases-leader", "--direct", "events,leases"},
 		"from split etcd": {"--etcd", store.EtcdProgram(), "--gateways", "0"},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -82,7 +82,7 @@ func holdBody(w http.ResponseWriter, r *Request) *apierrors.StatusError {
 		return apierrors.NewBadRequest("the request's body did not arrive: " + err.Error())
 	}
 	_ = control.SetReadDeadline(time.Time{}) // it fails only if the caller has left
-	r.ContentLength, r.TransferEncoding = int64(len(body)), nil
+	r.body, r.ContentLength, r.TransferEncoding = body, int64(len(body)), nil
 	r.GetBody = func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(body)), nil }
 	r.Body, _ = r.GetBody()
 	return nil

@@ -99,23 +99,3 @@ func TestAHugeEventIsRefusedAndAHugeUploadPasses(t *testing.T) {
 		t.Fatal(got)
 	}
 }
-
-type answererOf string
-
-func (a answererOf) Answer(w http.ResponseWriter, r *Request) bool {
-	sure := string(must(io.ReadAll(must(r.GetBody())))) == string(a)
-	if sure {
-		fmt.Fprint(w, r.Caller.User.GetName(), " in ", r.Namespace)
-	}
-	return sure
-}
-
-func TestWhatAnAnswererDeclinesIsForwarded(t *testing.T) {
-	r := newRig(t)
-	r.options.Answerer = answererOf("plain")
-	a := r.apiserver(func(w http.ResponseWriter, r *http.Request) { _, _ = io.Copy(w, r.Body) })
-	node := r.start(a).node()
-	if plain, odd := node.call("POST", eventPath, "plain"), node.call("POST", eventPath, "odd"); plain.body != "system:node:a in shop" || odd.body != "odd" || a.served.Load() != 1 {
-		t.Fatal(plain, odd, a.served.Load())
-	}
-}

@@ -93,7 +93,7 @@ func (x *exchange) RoundTrip(out *http.Request) (*http.Response, error) {
 		response.Body = watchBody{response.Body}
 	}
 	x.callers.Answered(r.Caller, response.StatusCode)
-	x.metrics.forwarded(r.Kind, time.Since(x.began))
+	x.metrics.served(r.Kind, forwarded, time.Since(x.began))
 	return response, nil
 }
 

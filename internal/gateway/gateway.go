@@ -7,9 +7,10 @@
 //	apicall    sorts it
 //	room       bounds the memory that it holds
 //	gate       holds it back, if it is an Event, or a node's list or watch on a new connection
-//	upstream   carries it to an apiserver
+//	direct     writes it to the store, if it is sure of it, with clearance, objects and store
+//	upstream   carries any other to an apiserver
 //
-// The gateway gives a 429 only before a request is sent or an Answerer has seen it, so its 429 means that nothing was applied.
+// The gateway gives a 429 only before a request is sent, or when the store has refused it, so its 429 means that nothing was applied.
 package gateway
 
 import (
@@ -23,6 +24,7 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/identity"
 	"example.com/keyspace.git/internal/gateway/room"
@@ -34,6 +36,8 @@ const (
 	reloadEvery = time.Second
 	// At a shutdown, requests that are under way get this long, beside the time in which watches are ended.
 	finishTimeout = 10 * time.Second
+	// mostCopyBytes holds the latest half million Events.
+	mostCopyBytes = 1 << 30
 )
 
 // Options configures a Gateway.
@@ -45,9 +49,9 @@ type Options struct {
 	Memory int64
 	// ShutdownDelay is how long the gateway goes on serving after it has begun to fail its readiness checks.
 	ShutdownDelay time.Duration
-	// Answerer may be nil.
-	Answerer Answerer
-	Log      *slog.Logger
+	// Direct is nil to forward everything.
+	Direct *direct.Options
+	Log    *slog.Logger
 }
 
 // A Gateway holds no data, and knows nothing of other gateways.
@@ -81,9 +85,16 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 	ctx, stop := context.WithCancel(context.Background())
 	g.stop = stop
 	g.apiservers.Probe(ctx, o.Log)
+	var writer *direct.Writer
+	if o.Direct != nil {
+		if writer, err = direct.Start(ctx, *o.Direct, g.apiservers.Servers(), min(o.Memory/16, mostCopyBytes), o.Log); err != nil {
+			stop()
+			return nil, err
+		}
+	}
 	// Connections may fill a quarter of the memory, and requests the rest. Of the files, a twentieth is left for the connections that requests share.
 	files := int64(min(limit.Cur, math.MaxInt32))
-	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), o.Answerer, o.Log)
+	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
 	g.front = front.Serve(listener, front.Options{
 		Handler: g.handler, Screen: g.handler.screen, Credentials: g.credentials.Load, Log: o.Log,
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),

@@ -11,6 +11,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/gateway/apicall"
+	"example.com/keyspace.git/internal/gateway/direct"
 	"example.com/keyspace.git/internal/gateway/front"
 	"example.com/keyspace.git/internal/gateway/gate"
 	"example.com/keyspace.git/internal/gateway/identity"
@@ -35,20 +36,15 @@ type Request struct {
 	*http.Request
 	apicall.Call
 	Caller identity.Caller
-}
-
-// An Answerer may answer requests for Events and nodes' Leases in place of an apiserver.
-type Answerer interface {
-	// Answer reads the body with GetBody. It may decline, by returning false, only if it has written nothing and can have applied nothing.
-	// The request is then forwarded. It sees Events before the gateway's queue does, so it must bound its own work.
-	Answer(http.ResponseWriter, *Request) (answered bool)
+	body   []byte // once it is held
 }
 
 // A handler decides whether and when each request is served.
 type handler struct {
 	callers          *identity.Callers
 	room             *room.Room
-	answerer         Answerer
+	direct           *direct.Writer // nil without --direct
+	directEvents     *gate.Gate
 	events, arrivals *gate.Gate
 	watches          *watches
 	forwarder        *forwarder
@@ -56,9 +52,9 @@ type handler struct {
 	leaving          atomic.Bool
 }
 
-func newHandler(apiservers *upstream.Set, room *room.Room, answerer Answerer, log *slog.Logger) *handler {
+func newHandler(apiservers *upstream.Set, room *room.Room, writer *direct.Writer, log *slog.Logger) *handler {
 	h := &handler{
-		callers: new(identity.Callers), room: room, answerer: answerer,
+		callers: new(identity.Callers), room: room, direct: writer, directEvents: gate.New(directPolicy),
 		events: gate.New(eventPolicy), arrivals: gate.New(arrivalPolicy), watches: newWatches(), metrics: newMetrics(),
 	}
 	h.forwarder = &forwarder{
@@ -72,7 +68,14 @@ func newHandler(apiservers *upstream.Set, room *room.Room, answerer Answerer, lo
 func (h *handler) screen(peer *front.Peer, method, uri, authorization string) (retryAfter string) {
 	path, query, _ := strings.Cut(uri, "?")
 	r := Request{Call: apicall.Of(method, path, query), Caller: h.callers.Of(peer.User, authorization)}
-	if r.Kind != apicall.Event || h.answerer != nil || !h.events.Bars(r.tenant(), r.Caller.Account()) {
+	if r.Kind != apicall.Event {
+		return ""
+	}
+	g := h.events
+	if _, taken := h.direct.Takes(peer.User, method, path, query); taken {
+		g = h.directEvents
+	}
+	if !g.Bars(r.tenant(), r.Caller.Account()) {
 		return ""
 	}
 	h.metrics.count(r.Kind, shed)
@@ -81,7 +84,7 @@ func (h *handler) screen(peer *front.Peer, method, uri, authorization string) (r
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 	peer := front.PeerOf(in.Context())
-	r := &Request{in, apicall.Of(in.Method, in.URL.Path, in.URL.RawQuery), h.callers.Of(peer.User, in.Header.Get("Authorization"))}
+	r := &Request{Request: in, Call: apicall.Of(in.Method, in.URL.Path, in.URL.RawQuery), Caller: h.callers.Of(peer.User, in.Header.Get("Authorization"))}
 	began := time.Now()
 	if peer.Fault != nil && r.Caller.ID == 0 || peer.User != nil && began.After(peer.User.Until) {
 		h.metrics.count(r.Kind, rejected)
@@ -102,7 +105,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, in *http.Request) {
 		apicall.Fail(w, failure)
 		return
 	}
-	if h.answerer != nil && (r.Kind == apicall.Event || r.Kind == apicall.Lease) && h.answerer.Answer(w, r) {
+	if (r.Kind == apicall.Event || r.Kind == apicall.Lease) && h.answer(w, r, began) {
 		return
 	}
 	if r.Kind == apicall.Watch {

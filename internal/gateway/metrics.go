@@ -14,7 +14,8 @@ type outcome int
 
 const (
 	forwarded outcome = iota // an apiserver answered it
-	shed                     // a gate refused it
+	answered                 // the gateway did, having stored it
+	shed                     // a gate refused it, or the store
 	noRoom
 	rejected // for its certificate or its body
 	unsent
@@ -22,7 +23,7 @@ const (
 	outcomes
 )
 
-var outcomeNames = [outcomes]string{"forwarded", "shed", "no_room", "rejected", "unsent", "lost"}
+var outcomeNames = [outcomes]string{"forwarded", "direct", "shed", "no_room", "rejected", "unsent", "lost"}
 
 // No label holds a caller's text.
 type metrics struct {
@@ -39,7 +40,7 @@ func newMetrics() *metrics {
 			Name: "keyspace_gateway_requests_total", Help: "Requests, by what became of them.",
 		}, []string{"kind", "outcome"}),
 		times: prometheus.NewHistogramVec(prometheus.HistogramOpts{
-			Name: "keyspace_gateway_request_seconds", Help: "From the arrival of a forwarded request to the beginning of its answer.",
+			Name: "keyspace_gateway_request_seconds", Help: "From the arrival of a forwarded or direct request to the beginning of its answer.",
 			Buckets: []float64{0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.25, 1, 2.5, 10},
 		}, []string{"kind"}),
 	}
@@ -54,8 +55,8 @@ func newMetrics() *metrics {
 
 func (m *metrics) count(kind apicall.Kind, o outcome) { m.counters[kind][o].Inc() }
 
-func (m *metrics) forwarded(kind apicall.Kind, took time.Duration) {
-	m.count(kind, forwarded)
+func (m *metrics) served(kind apicall.Kind, o outcome, took time.Duration) {
+	m.count(kind, o)
 	m.observers[kind].Observe(took.Seconds())
 }
 
@@ -74,17 +75,30 @@ func (g *Gateway) Register(registry prometheus.Registerer) {
 		c := g.credentials.Load()
 		return float64(min(c.Serving.Leaf.NotAfter.Unix(), c.Proxy.Leaf.NotAfter.Unix()))
 	})
-	for name, of := range map[string]*gate.Gate{"events": h.events, "arrivals": h.arrivals} {
+	gates := map[string]*gate.Gate{"events": h.events, "arrivals": h.arrivals}
+	if h.direct != nil {
+		gates["direct"] = h.directEvents
+		for _, op := range h.direct.Clearance.Ops {
+			gauge("keyspace_gateway_direct", "1 while the gateway may make such writes itself. Otherwise its log says why.", prometheus.Labels{"write": op.String()}, func() float64 {
+				return oneIf(h.direct.Clearance.InForce(op))
+			})
+		}
+	}
+	for name, of := range gates {
 		labels := prometheus.Labels{"gate": name}
-		gauge("keyspace_gateway_seats", "How many of a gate's requests may be at the apiservers at once.", labels, func() float64 { return float64(of.Stats().Seats) })
+		gauge("keyspace_gateway_seats", "How many of a gate's requests may be under way at once.", labels, func() float64 { return float64(of.Stats().Seats) })
 		gauge("keyspace_gateway_waiting", "Requests that wait for a seat.", labels, func() float64 { return float64(of.Stats().Waiting) })
 	}
 	for _, server := range g.apiservers.Servers() {
 		gauge("keyspace_gateway_apiserver_ready", "1 while an apiserver is ready and takes the gateway for a front proxy.", prometheus.Labels{"apiserver": server.Host}, func() float64 {
-			if server.Ready() {
-				return 1
-			}
-			return 0
+			return oneIf(server.Ready())
 		})
 	}
+}
+
+func oneIf(holds bool) float64 {
+	if holds {
+		return 1
+	}
+	return 0
 }

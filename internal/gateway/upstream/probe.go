@@ -2,14 +2,11 @@ package upstream
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	authentication "k8s.io/api/authentication/v1"
@@ -89,7 +86,7 @@ func (p *prober) probe(ctx context.Context) error {
 func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	switch status, err := ask(t.own, p.request(ctx, http.MethodGet, "/readyz", ""), nil); {
+	switch status, err := ask(t.own, p.server.request(ctx, http.MethodGet, "/readyz", ""), nil); {
 	case err == nil:
 		return ready, nil
 	case status == 0:
@@ -104,7 +101,7 @@ func (p *prober) health(ctx context.Context, t *transports) (int32, error) {
 func (p *prober) belief(ctx context.Context, t *transports) (identity.ProxyHeaders, error) {
 	ctx, cancel := context.WithTimeout(ctx, beliefTimeout)
 	defer cancel()
-	whoAmI := p.request(ctx, http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews", "{}")
+	whoAmI := p.server.request(ctx, http.MethodPost, "/apis/authentication.k8s.io/v1/selfsubjectreviews", "{}")
 	identity.Standard.Name(whoAmI, probeUser)
 	var review authentication.SelfSubjectReview
 	switch status, err := ask(t.proxy.single, whoAmI, &review); {
@@ -117,30 +114,8 @@ func (p *prober) belief(ctx context.Context, t *transports) (identity.ProxyHeade
 		return nil, errDisbelief
 	}
 	var flags core.ConfigMap
-	if _, err := ask(t.own, p.request(ctx, http.MethodGet, publishedFlags, ""), &flags); err != nil {
+	if _, err := ask(t.own, p.server.request(ctx, http.MethodGet, publishedFlags, ""), &flags); err != nil {
 		return nil, fmt.Errorf("as the kubeconfig's user: %w", err)
 	}
 	return identity.Published(flags.Data)
-}
-
-func (p *prober) request(ctx context.Context, method, path, body string) *http.Request {
-	r, _ := http.NewRequestWithContext(ctx, method, "https://"+p.server.Host+path, strings.NewReader(body)) // New has parsed the host
-	r.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {"keyspace-gateway"}}
-	return r
-}
-
-// ask returns the answer's status, or 0 if there is none. It decodes a success, unless answer is nil.
-func ask(via http.RoundTripper, r *http.Request, answer any) (status int, err error) {
-	response, err := via.RoundTrip(r)
-	if err != nil {
-		return 0, err
-	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(response.Body)
-	if response.StatusCode >= 300 {
-		err = fmt.Errorf("%s %s: %s", r.Method, r.URL.Path, response.Status)
-	} else if err == nil && answer != nil {
-		err = json.Unmarshal(body, answer)
-	}
-	return response.StatusCode, err
 }

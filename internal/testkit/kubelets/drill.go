@@ -53,6 +53,8 @@ func (o *Options) Validate() error {
 		return errors.New("the flood must last whole seconds, from 1s to 50m, since Events expire after an hour")
 	case o.Plane.APIServers < 1 || o.Plane.Gateways < 0 || max(o.Plane.APIServers, o.Plane.Gateways) > plane.MostServers:
 		return fmt.Errorf("the drill runs 1 to %d apiservers, and 0 to %[1]d gateways", plane.MostServers)
+	case o.Plane.Direct != "" && o.Plane.Gateways == 0:
+		return errors.New("direct writes need a gateway")
 	case o.Kill != "" && o.Pause != "":
 		return errors.New("a drill has one fault: a kill or a pause")
 	case o.Kill != "" || o.Pause != "":

@@ -31,7 +31,10 @@ var (
 	statusNoTrailer = status.New(codes.Internal, "grpc: the server ended the stream without a status")
 )
 
-// Conn is a client's connection to one server, for generating load. It never
+// Unprocessed reports whether a call has failed because a server that was going away did not begin it.
+func Unprocessed(failure *status.Status) bool { return failure == statusGoingAway }
+
+// Conn is a client's connection to one server. It never
 // reconnects or retries. Its methods are safe for concurrent use.
 type Conn struct {
 	t                 transport

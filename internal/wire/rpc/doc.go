@@ -1,5 +1,5 @@
 // Package rpc speaks gRPC over raw message bytes, directly on HTTP/2 frames. It
-// has the routers' Server, and the Conn with which the drill generates load.
+// has the routers' Server, and the Conn that the gateway and the drill call them with.
 //
 // A general gRPC library spends a goroutine, several wake-ups and dozens of
 // allocations on a call, which is more than the rest of a write costs. Here a

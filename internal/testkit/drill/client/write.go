@@ -1,8 +1,6 @@
 package client
 
 import (
-	"encoding/binary"
-	"slices"
 	"sync"
 	"time"
 
@@ -63,34 +61,11 @@ func (p *Pool) Write(w *Write, timeout time.Duration, done func(Answer)) {
 
 // AppendTxn encodes a TxnRequest by hand: the generated code would cost more than the rest of the generator.
 func (w *Write) AppendTxn(b []byte) []byte {
-	const (
-		compare, success, failure        = 1, 2, 3 // TxnRequest
-		target, comparedKey, modRevision = 2, 3, 6 // Compare
-		rangeOp, putOp, deleteOp         = 1, 2, 3 // RequestOp
-		key, value, lease, limit         = 1, 2, 3, 3
-	)
-	start := len(b)
-	b = etcdwire.AppendBytes(etcdwire.AppendInt(b, target, int64(pb.Compare_MOD)), comparedKey, w.Key)
-	b = protowire.AppendVarint(protowire.AppendTag(b, modRevision, protowire.VarintType), uint64(w.Expected))
-	b = enclose(b, start, compare)
-
-	start = len(b)
-	b = etcdwire.AppendBytes(b, key, w.Key)
+	swap := etcdwire.Swap{Key: w.Key, Expected: w.Expected, Lease: w.Lease, Read: w.Read}
 	if w.Values == nil {
-		b = enclose(b, start, deleteOp)
-	} else {
-		valueStart := len(b)
-		b = enclose(w.Values.Append(b, w.Key, w.Stamp), valueStart, value)
-		b = enclose(etcdwire.AppendInt(b, lease, w.Lease), start, putOp)
+		return swap.Append(b, nil)
 	}
-	b = enclose(b, start, success)
-
-	if w.Read {
-		start = len(b)
-		b = etcdwire.AppendInt(etcdwire.AppendBytes(b, key, w.Key), limit, 1)
-		b = enclose(enclose(b, start, rangeOp), start, failure)
-	}
-	return b
+	return swap.Append(b, func(b []byte) []byte { return w.Values.Append(b, w.Key, w.Stamp) })
 }
 
 // ReadAnswer reads the reply to a Write. Unless read is set and the comparison has failed, it leaves no garbage.
@@ -142,10 +117,4 @@ func headerRevision(response []byte) int64 {
 	header, _ := protowire.ConsumeBytes(response[n:])
 	revision, _ := etcdwire.Int(header, revisionField)
 	return revision
-}
-
-// enclose makes b[start:] the content of a field.
-func enclose(b []byte, start int, field byte) []byte {
-	var prefix [1 + binary.MaxVarintLen64]byte
-	return slices.Insert(b, start, etcdwire.AppendLength(prefix[:0], field, len(b)-start)...)
 }

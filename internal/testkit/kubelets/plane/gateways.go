@@ -25,6 +25,9 @@ func (p *Plane) startGateways(ctx context.Context) error {
 			"--tls-cert-file", server.cert, "--tls-private-key-file", server.key, "--client-ca-file", p.authority.file,
 			"--proxy-client-cert-file", p.proxy.cert, "--proxy-client-key-file", p.proxy.key,
 		}
+		if p.options.Direct != "" {
+			argv = append(argv, "--direct", p.options.Direct, "--dir", p.keyspaceDir(), "--audit-policy-file", "none", "--encryption-provider-config", "none")
+		}
 		if err := p.processes.start(Gateway, append(argv, p.options.GatewayFlags...)...); err != nil {
 			return err
 		}

@@ -30,6 +30,7 @@ type Options struct {
 	ClusterFile string // for it, without a tls section; by default the standard layout
 	Etcd        string // if set, the program of three etcd clusters that run in Keyspace's place
 	Gateway     string // the gateway's program
+	Direct      string // its --direct, if any
 
 	APIServers, Gateways         int
 	APIServerFlags, GatewayFlags []string

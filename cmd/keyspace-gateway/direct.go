@@ -1,0 +1,84 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.com/keyspace.git/internal/cluster/topology"
+	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/gateway/direct"
+	"example.com/keyspace.git/internal/host"
+	"example.com/keyspace.git/internal/wire/trust"
+)
+
+// directFlags are --direct and the flags that only it uses.
+type directFlags struct {
+	resources, authorizers []string
+	files                  clearance.Files
+	dir, config, cert, key string
+}
+
+// --direct stores about ten times as many Events on the same cores. It is off by default, since it needs a certificate of the store's, and two files
+// that only the operator has. Turn it on where the store is Keyspace, and a flood's Events are worth keeping. See journal/gateway-direct.md.
+func (f *directFlags) add(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringSliceVar(&f.resources, "direct", nil, "write nodes' events, their leases or both straight to the store, as in events,leases")
+	flags.StringVar(&f.files.AuditPolicy, "audit-policy-file", "", "with --direct: a copy of the apiservers' file, or none")
+	flags.StringVar(&f.files.Encryption, "encryption-provider-config", "", "with --direct: a copy of the apiservers' file, or none")
+	flags.StringSliceVar(&f.authorizers, "authorization-mode", nil, "with --direct: the apiservers' authorizers in their order, if one is a webhook")
+	flags.StringVar(&f.dir, "dir", "", "with --direct: the directory that the store runs from on this machine")
+	flags.StringVar(&f.config, "config", "", "with --direct: the store's cluster file, on a machine that runs none of it")
+	flags.StringVar(&f.cert, "cert", "", "a client's certificate for the store, with --config")
+	flags.StringVar(&f.key, "key", "", "the key of --cert")
+	cmd.MarkFlagsMutuallyExclusive("dir", "config")
+	cmd.MarkFlagsMutuallyExclusive("dir", "cert")
+	cmd.MarkFlagsRequiredTogether("cert", "key")
+}
+
+// options returns nil without --direct.
+func (f *directFlags) options() (_ *direct.Options, err error) {
+	if len(f.resources) == 0 {
+		return nil, nil
+	}
+	o := &direct.Options{Settings: clearance.Settings{Files: f.files, NodeAuthorizerFirst: slices.Index(f.authorizers, "Node") == 0}}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(f.resources))) {
+		resource := clearance.Resource(name)
+		if resource != clearance.Events && resource != clearance.Leases {
+			return nil, fmt.Errorf("--direct takes events and leases, and not %q", name)
+		}
+		o.Resources = append(o.Resources, resource)
+	}
+	if f.files.AuditPolicy == "" || f.files.Encryption == "" {
+		return nil, errors.New("--direct needs --audit-policy-file and --encryption-provider-config: give each a copy of the apiservers' file, or none if they have none")
+	}
+	o.Cluster, o.Trust, err = f.findStore()
+	return o, err
+}
+
+func (f *directFlags) findStore() (*topology.Cluster, *trust.Store, error) {
+	if f.dir != "" {
+		client, err := host.OpenDir(f.dir)
+		if err != nil {
+			return nil, nil, err
+		}
+		defer client.Close()
+		return client.Cluster, client.Trust, nil
+	}
+	if f.config == "" {
+		return nil, nil, errors.New("--direct needs --dir or --config, to find the store")
+	}
+	cluster, err := topology.Load(f.config)
+	if err != nil || cluster.Machines[0].TLS == nil {
+		return cluster, nil, err
+	}
+	if f.cert == "" {
+		return nil, nil, fmt.Errorf("the cluster in %s uses TLS: give a client's --cert and --key", f.config)
+	}
+	files := *cluster.Machines[0].TLS
+	files.Cert, files.Key = f.cert, f.key
+	certificates, err := trust.Open(&files)
+	return cluster, certificates, err
+}

@@ -1,0 +1,159 @@
+package kubernetes
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"log"
+	"net/http"
+	"net/http/httptest"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	authorization "k8s.io/api/authorization/v1"
+
+	"example.com/keyspace.git/conformance/harness"
+	"example.com/keyspace.git/internal/gateway/clearance"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+// admissionDuringAFlood gives each obstacle a namespace. They all appear while those flood.
+func (d *directTest) admissionDuringAFlood(t *testing.T) {
+	const api = "apiVersion: admissionregistration.k8s.io/v1, metadata: {name: NAME}, "
+	const selector = "namespaceSelector: {matchLabels: {kubernetes.io/metadata.name: NAME}}"
+	nobody := httptest.NewUnstartedServer(nil) // whom the apiservers do not trust, so that they refuse the write
+	nobody.Config.ErrorLog = log.New(io.Discard, "", 0)
+	nobody.StartTLS()
+	defer nobody.Close()
+	webhook := func(kind, rule string) string {
+		return "{" + api + "kind: " + kind + "WebhookConfiguration, webhooks: [{name: a.example.com, sideEffects: None, admissionReviewVersions: [v1], " +
+			"clientConfig: {url: '" + nobody.URL + "'}, " + selector + ", rules: [{scope: Namespaced, apiVersions: [v1], " + rule + "}]}]}"
+	}
+	obstacles := []struct{ namespace, manifest, way string }{
+		{"validated", webhook("Validating", "apiGroups: [''], resources: [events], operations: [CREATE]"), "failed calling webhook"},
+		{"mutated", webhook("Mutating", "apiGroups: ['*'], resources: ['*/*'], operations: ['*']"), "failed calling webhook"},
+		{"equivalent", webhook("Validating", "apiGroups: [events.k8s.io], resources: [events], operations: [CREATE]"), "failed calling webhook"},
+		{"policed", "{" + api + "kind: ValidatingAdmissionPolicy, spec: {validations: [{expression: 'false'}], matchConstraints: {" + selector +
+			", resourceRules: [{apiGroups: [''], apiVersions: [v1], resources: [events], operations: [CREATE]}]}}}\n---\n" +
+			"{" + api + "kind: ValidatingAdmissionPolicyBinding, spec: {policyName: NAME, validationActions: [Deny]}}", "denied request"},
+		{"counted", "{apiVersion: v1, kind: ResourceQuota, metadata: {name: NAME}, spec: {hard: {count/events: 1M}}}", "forwarded|status unknown for quota"},
+		{"leaving", "", "being terminated"},
+		{"free", webhook("Validating", "apiGroups: [''], resources: [pods, events/status], operations: ['*']"), "^direct$"},
+	}
+	flooding, stop := context.WithCancel(t.Context())
+	defer stop()
+	var flood sync.WaitGroup
+	var manifests []string
+	way := func(namespace string) string {
+		return d.way(t, "event", func() error { return d.createEvent(t.Context(), namespace) })
+	}
+	for _, o := range obstacles {
+		createNamespace(t, d.plane.client(0, adminToken), o.namespace)
+		eventually(t, patience, "a direct write in "+o.namespace, func() bool { return way(o.namespace) == "direct" })
+		manifests = append(manifests, strings.ReplaceAll(o.manifest, "NAME", o.namespace))
+	}
+	for _, o := range obstacles {
+		flood.Go(func() {
+			for pause.For(flooding, 20*time.Millisecond) {
+				_ = d.createEvent(t.Context(), o.namespace)
+			}
+		})
+	}
+	file := d.file("obstacles.yaml", strings.Join(manifests, "\n---\n"))
+	d.run(t, "-n counted create --validate=false -f "+file)
+	d.run(t, "delete namespace leaving --wait=false")
+	time.Sleep(clearance.Freshness)
+	stop()
+	flood.Wait()
+	for _, o := range obstacles {
+		if got := way(o.namespace); o.namespace != "free" && got == "direct" {
+			t.Errorf("a write in the namespace %s is still direct", o.namespace)
+		}
+		eventually(t, patience, o.way+" in "+o.namespace, func() bool { return regexp.MustCompile(o.way).MatchString(way(o.namespace)) })
+	}
+	d.run(t, "-n counted delete -f "+file)
+	for _, o := range obstacles {
+		eventually(t, patience, "a direct write in "+o.namespace, func() bool { return o.manifest == "" || way(o.namespace) == "direct" })
+	}
+}
+
+// TestDirectFollowsTheAPIServers starts the apiservers again and again with flags that the gateway is not told of.
+func TestDirectFollowsTheAPIServers(t *testing.T) {
+	d := startDirectTest(t)
+	const usual, refused = "--authorization-mode=Node,RBAC", ".* is forbidden: .*"
+	// An apiserver that has just started gets every write. So each case waits until the gateway has logged its objection.
+	restart := func(t *testing.T, objection string, flags ...string) {
+		d.plane.restart(slices.Concat(d.flags, flags)...)
+		eventually(t, patience, "the gateway to log "+objection, func() bool { return strings.Contains(d.gateway.log(t), objection) })
+	}
+
+	t.Run("AllFreeze", func(t *testing.T) {
+		for _, apiserver := range d.plane.processes {
+			must(t, apiserver.Signal(syscall.SIGSTOP))
+			defer func() { must(t, apiserver.Signal(syscall.SIGCONT)) }()
+		}
+		time.Sleep(clearance.Freshness + time.Second)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		if d.createEvent(ctx, shop) == nil {
+			t.Error("an Event was stored on stale evidence")
+		}
+	})
+	t.Run("RevokedRole", func(t *testing.T) {
+		restart(t, "does not let every node", "--authorization-mode=RBAC")
+		d.awaitWays(t, refused, refused)
+		d.run(t, "create clusterrolebinding one --clusterrole system:node --user system:node:"+directNode)
+		d.awaitWays(t, "forwarded", "forwarded")
+		d.run(t, "create clusterrolebinding all --clusterrole system:node --group system:nodes")
+		d.awaitWays(t, "direct", "direct")
+		d.run(t, "delete clusterrolebinding one all")
+		time.Sleep(clearance.Freshness)
+		if d.createEvent(t.Context(), shop) == nil || d.renew(t.Context()) == nil {
+			t.Error("the node still writes")
+		}
+	})
+	t.Run("AuthorizationWebhook", func(t *testing.T) {
+		webhook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			var review authorization.SubjectAccessReview
+			_ = json.NewDecoder(r.Body).Decode(&review)
+			review.Status.Denied = review.Spec.User == "system:node:"+directNode
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(review)
+		}))
+		defer webhook.Close()
+		config := d.file("webhook.yaml", fmt.Sprintf("{apiVersion: v1, kind: Config, current-context: a, contexts: [{name: a, context: {cluster: a}}], clusters: [{name: a, cluster: {server: %q}}]}", webhook.URL))
+		restart(t, "may refuse single nodes", "--authorization-mode=Webhook,Node,RBAC", "--authorization-webhook-version=v1", "--authorization-webhook-config-file="+config)
+		d.awaitWays(t, refused, refused)
+	})
+	t.Run("AdmissionPlugin", func(t *testing.T) {
+		config := d.file("admission.yaml", "{apiVersion: apiserver.config.k8s.io/v1, kind: AdmissionConfiguration, plugins: [{name: EventRateLimit, configuration: "+
+			"{apiVersion: eventratelimit.admission.k8s.io/v1alpha1, kind: Configuration, limits: [{type: Server, qps: 1000, burst: 1000}]}}]}")
+		restart(t, "EventRateLimit", usual, "--enable-admission-plugins=EventRateLimit", "--admission-control-config-file="+config)
+		d.awaitWays(t, "forwarded", "direct")
+	})
+	t.Run("Encryption", func(t *testing.T) {
+		restart(t, "stores other bytes", usual, "--encryption-provider-config="+d.file("true.yaml", strings.Replace(encryptsSecrets, "secrets", "events", 1)))
+		d.awaitWays(t, "forwarded", "direct")
+	})
+	t.Run("UnifiedPortAndDefaultTTL", func(t *testing.T) {
+		d.plane.restart(append(kubeFlags(t, d.store, "--unified"), usual)...)
+		d.awaitWays(t, "direct", "direct")
+		events := d.store.Client("events")
+		last, err := events.Get(t.Context(), fmt.Sprint("/registry/events/", shop, "/event-", d.names.Load()))
+		must(t, err)
+		if lease, err := events.TimeToLive(t.Context(), clientv3.LeaseID(last.Kvs[0].Lease)); err != nil || lease.GrantedTTL != 61*60 {
+			t.Error(lease, err)
+		}
+	})
+	t.Run("AnotherStore", func(t *testing.T) {
+		restart(t, "does not keep them in this store", usual, "--etcd-servers-overrides=/events#http://"+harness.Start(t, harness.Options{}).Endpoints("events")[0])
+		d.awaitWays(t, "forwarded", "direct")
+	})
+}

@@ -1,0 +1,30 @@
+# What keyspace-gateway's own user needs for --direct. docs/gateway.md has the steps.
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRole
+metadata: {name: keyspace-gateway-direct}
+rules:
+  - {apiGroups: [authorization.k8s.io], resources: [subjectaccessreviews], verbs: [create]}
+  - {apiGroups: [""], resources: [namespaces, resourcequotas], verbs: [list, watch]}
+  - apiGroups: [admissionregistration.k8s.io]
+    resources: [mutatingwebhookconfigurations, validatingwebhookconfigurations, mutatingadmissionpolicies, validatingadmissionpolicies]
+    verbs: [list, watch]
+  - {nonResourceURLs: [/metrics], verbs: [get]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: ClusterRoleBinding
+metadata: {name: keyspace-gateway-direct}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: ClusterRole, name: keyspace-gateway-direct}
+subjects: [{apiGroup: rbac.authorization.k8s.io, kind: User, name: keyspace-gateway}]
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: Role
+metadata: {name: keyspace-gateway-probes, namespace: kube-public}
+rules:
+  - {apiGroups: [""], resources: [events], verbs: [create, patch, delete]}
+  - {apiGroups: [coordination.k8s.io], resources: [leases], verbs: [create, update, delete]}
+---
+apiVersion: rbac.authorization.k8s.io/v1
+kind: RoleBinding
+metadata: {name: keyspace-gateway-probes, namespace: kube-public}
+roleRef: {apiGroup: rbac.authorization.k8s.io, kind: Role, name: keyspace-gateway-probes}
+subjects: [{apiGroup: rbac.authorization.k8s.io, kind: User, name: keyspace-gateway}]

@@ -1,0 +1,137 @@
+package clearance
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	admissionregistration "k8s.io/api/admissionregistration/v1"
+	core "k8s.io/api/core/v1"
+	events "k8s.io/api/events/v1"
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/labels"
+
+	"example.com/keyspace.git/internal/gateway/upstream"
+)
+
+// An object has the fields that matter of a namespace, a quota, a policy or a configuration of webhooks.
+type object struct {
+	Metadata struct {
+		Namespace, Name, ResourceVersion string
+		Labels                           labels.Set
+		DeletionTimestamp                *metav1.Time
+	}
+	Webhooks []struct {
+		Rules             []admissionregistration.RuleWithOperations
+		NamespaceSelector *metav1.LabelSelector
+	}
+	Spec struct {
+		Hard             core.ResourceList
+		MatchConstraints struct {
+			ResourceRules     []admissionregistration.RuleWithOperations
+			NamespaceSelector *metav1.LabelSelector
+		}
+	}
+}
+
+// admission knows the objects by which an apiserver's admission could refuse or change a write.
+type admission struct {
+	namespaces mirror[labels.Set] // that are not being deleted
+	quotas     mirror[[]Resource] // that they count
+	hooks      []*mirror[[]hook]
+}
+
+// A hook is a webhook or a policy that may match an op in some namespaces. Whatever else narrows
+// it down, such as its conditions or a policy's bindings, is left for an apiserver to judge.
+type hook struct {
+	op         Op
+	namespaces labels.Selector
+}
+
+func followAdmission(ctx context.Context, servers []*upstream.Server) *admission {
+	a := &admission{
+		namespaces: mirror[labels.Set]{path: "/api/v1/namespaces", digest: func(o *object) (labels.Set, bool) {
+			return o.Metadata.Labels, o.Metadata.DeletionTimestamp == nil
+		}},
+		quotas: mirror[[]Resource]{path: "/api/v1/resourcequotas", digest: countedBy},
+	}
+	go a.namespaces.run(ctx, servers)
+	go a.quotas.run(ctx, servers)
+	for _, resource := range []string{
+		"v1/mutatingwebhookconfigurations", "v1/validatingwebhookconfigurations", "v1/validatingadmissionpolicies",
+		"v1alpha1/mutatingadmissionpolicies", "v1beta1/mutatingadmissionpolicies",
+	} {
+		m := &mirror[[]hook]{path: "/apis/admissionregistration.k8s.io/" + resource, optional: !strings.HasPrefix(resource, "v1/"), digest: hooksOf}
+		a.hooks = append(a.hooks, m)
+		go m.run(ctx, servers)
+	}
+	return a
+}
+
+func (a *admission) evidence() evidence {
+	e := weakest(a.namespaces.evidence(), a.quotas.evidence())
+	for _, m := range a.hooks {
+		e = weakest(e, m.evidence())
+	}
+	return e
+}
+
+// ignores reports whether admission would pass a write without a look.
+func (a *admission) ignores(op Op, namespace string) bool {
+	labelled, active := a.namespaces.named(namespace)
+	if !active || a.quotas.has(namespace, func(counted []Resource) bool { return slices.Contains(counted, op.Resource()) }) {
+		return false
+	}
+	matches := func(h hook) bool { return h.op == op && h.namespaces.Matches(labelled) }
+	for _, m := range a.hooks {
+		if m.has("", func(hooks []hook) bool { return slices.ContainsFunc(hooks, matches) }) {
+			return false
+		}
+	}
+	return true
+}
+
+func countedBy(quota *object) (counted []Resource, matters bool) {
+	for name := range quota.Spec.Hard {
+		for _, resource := range []Resource{Events, Leases} {
+			if withoutGroup, _, _ := strings.Cut(string(name), "."); withoutGroup == "count/"+string(resource) {
+				counted = append(counted, resource)
+			}
+		}
+	}
+	return counted, len(counted) > 0
+}
+
+func hooksOf(o *object) (hooks []hook, matters bool) {
+	add := func(rules []admissionregistration.RuleWithOperations, namespaces *metav1.LabelSelector) {
+		selector, err := metav1.LabelSelectorAsSelector(namespaces)
+		if err != nil || namespaces == nil {
+			selector = labels.Everything()
+		}
+		for op := range opCount {
+			if slices.ContainsFunc(rules, op.fallsUnder) {
+				hooks = append(hooks, hook{op, selector})
+			}
+		}
+	}
+	for _, webhook := range o.Webhooks {
+		add(webhook.Rules, webhook.NamespaceSelector)
+	}
+	add(o.Spec.MatchConstraints.ResourceRules, o.Spec.MatchConstraints.NamespaceSelector)
+	return hooks, len(hooks) > 0
+}
+
+// fallsUnder takes a rule for any version, or for Events' other group, to match, as it does under the default matchPolicy.
+func (o Op) fallsUnder(rule admissionregistration.RuleWithOperations) bool {
+	resource := o.Resource().withGroup()
+	return covers(rule.Operations, ops[o].operation) &&
+		(covers(rule.APIGroups, resource.Group) || o.Resource() == Events && covers(rule.APIGroups, events.GroupName)) &&
+		slices.ContainsFunc(rule.Resources, func(named string) bool {
+			name, subresource, _ := strings.Cut(named, "/")
+			return (name == "*" || name == resource.Resource) && (subresource == "*" || subresource == "")
+		})
+}
+
+func covers[S ~string](list []S, wanted S) bool {
+	return slices.Contains(list, wanted) || slices.Contains(list, "*")
+}

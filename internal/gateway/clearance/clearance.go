@@ -1,0 +1,200 @@
+// Package clearance decides which writes the gateway may make in an apiserver's place.
+//
+// Its invariant is that a write is cleared only if, as things stood at most Freshness ago, an apiserver would have authorized it, passed it
+// through admission unchanged, logged nothing, and stored it as the gateway does. That holds because each of those needs positive
+// evidence that expires, so whatever is unknown, unreadable or late clears nothing:
+//
+//	inspector.go   asks each apiserver for its version and for what nodes may do, and has its storage probed
+//	plugins.go     finds which authorizers and admission plugins it runs
+//	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
+//	files.go       reads the audit policy and the encryption configuration
+//
+// The probe and the plugins are the exception. They follow from an apiserver's flags, so they count for as long as it keeps answering, and are repeated each minute.
+package clearance
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"k8s.io/apiserver/pkg/authentication/user"
+
+	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	// Freshness is how long evidence counts.
+	Freshness = 5 * time.Second
+
+	askEvery = time.Second
+	sumEvery = 50 * time.Millisecond
+	// Start waits this long for the first evidence.
+	startPatience = 3 * time.Second
+)
+
+// An ObjectionError is evidence against a write. Any other error is only a lack of evidence.
+type ObjectionError string
+
+func (e ObjectionError) Error() string { return string(e) }
+
+func objects(err error) bool { return errors.As(err, new(ObjectionError)) }
+
+var errUnasked = errors.New("no answer has come yet")
+
+// Settings are what the operator says.
+type Settings struct {
+	Resources []Resource
+	Files     Files
+	// NodeAuthorizerFirst is the operator's word that no authorizer comes before the one named Node.
+	NodeAuthorizerFirst bool
+}
+
+// Options configures a Clearance.
+type Options struct {
+	Settings
+	APIServers []*upstream.Server
+	// Probe has an apiserver create and update an object. It returns an ObjectionError if the gateway would have stored something else.
+	Probe func(context.Context, *upstream.Server, Resource) error
+	Log   *slog.Logger
+}
+
+// A Clearance is safe for concurrent use.
+type Clearance struct {
+	// Ops are those of the Resources.
+	Ops []Op
+
+	inspectors []*inspector
+	admission  *admission
+	files      atomic.Pointer[rules]
+	until      [opCount]atomic.Pointer[time.Time]
+}
+
+// Start gathers evidence until ctx ends. It fails only if the files are unusable.
+func Start(ctx context.Context, o Options) (*Clearance, error) {
+	c, first := new(Clearance), o.Files.read()
+	if c.files.Store(first); first.err != nil {
+		return nil, first.err
+	}
+	for op := range opCount {
+		if slices.Contains(o.Resources, op.Resource()) {
+			c.Ops = append(c.Ops, op)
+		}
+	}
+	c.admission = followAdmission(ctx, o.APIServers)
+	for _, server := range o.APIServers {
+		i := &inspector{options: o, ops: c.Ops, server: server}
+		c.inspectors = append(c.inspectors, i)
+		go i.run(ctx)
+	}
+	go func() {
+		for pause.For(ctx, askEvery) {
+			c.files.Store(o.Files.read())
+		}
+	}()
+	starting, started := context.WithTimeout(ctx, startPatience)
+	defer started()
+	for slices.ContainsFunc(c.Ops, c.undecided) && pause.For(starting, sumEvery) {
+	}
+	var reported [opCount]string
+	c.publish(&reported, o.Log)
+	go func() {
+		for pause.For(ctx, sumEvery) {
+			c.publish(&reported, o.Log)
+		}
+	}()
+	return c, nil
+}
+
+// Clears reports whether the gateway may make a node's write. name is "" for a create.
+func (c *Clearance) Clears(op Op, node user.Info, namespace, name string) bool {
+	return c.InForce(op) && c.admission.ignores(op, namespace) && !c.files.Load().audits(op, node, namespace, name)
+}
+
+// InForce reports whether the evidence that all writes of a kind need is there.
+func (c *Clearance) InForce(op Op) bool {
+	until := c.until[op].Load()
+	return until != nil && time.Until(*until) > 0
+}
+
+func (c *Clearance) undecided(op Op) bool {
+	err := c.sum(op).fault()
+	return err != nil && !objects(err)
+}
+
+// publish sums the evidence up for InForce, and logs each change.
+func (c *Clearance) publish(reported *[opCount]string, log *slog.Logger) {
+	for _, op := range c.Ops {
+		sum := c.sum(op)
+		c.until[op].Store(new(sum.at.Add(Freshness)))
+		err := sum.fault()
+		switch {
+		case fmt.Sprint(err) == reported[op]:
+		case err == nil:
+			log.Info("writing directly", "write", op)
+		default:
+			log.Warn("forwarding, in spite of --direct", "write", op, "because", err)
+		}
+		reported[op] = fmt.Sprint(err)
+	}
+}
+
+// sum returns the weakest evidence for an op. Of the apiservers, one must vouch for it and none may object.
+func (c *Clearance) sum(op Op) evidence {
+	var best evidence
+	for n, i := range c.inspectors {
+		e := i.evidence(op)
+		if objects(e.err) {
+			return weakest(c.files.Load().evidence(op), e)
+		}
+		if n == 0 || e.at.After(best.at) {
+			best = e
+		}
+	}
+	return weakest(c.files.Load().evidence(op), best, c.admission.evidence())
+}
+
+// evidence says when something was last known to be in order, and what has gone wrong since.
+type evidence struct {
+	at  time.Time
+	err error
+}
+
+// learn takes the result of a check that began at the given time. An objection stands until a check passes.
+func (e *evidence) learn(began time.Time, err error) {
+	switch {
+	case err == nil:
+		*e = evidence{at: began}
+	case objects(err):
+		*e = evidence{err: err}
+	case !objects(e.err):
+		e.err = err
+	}
+}
+
+// fault says why the evidence does not count.
+func (e evidence) fault() error {
+	if time.Since(e.at) < Freshness {
+		return nil
+	}
+	return cmp.Or(e.err, errUnasked)
+}
+
+// weakest returns the first objection, or else the oldest evidence.
+func weakest(all ...evidence) evidence {
+	weak := all[0]
+	for _, e := range all {
+		if objects(e.err) {
+			return e
+		}
+		if e.at.Before(weak.at) || e.at.Equal(weak.at) && weak.err == nil {
+			weak = e
+		}
+	}
+	return weak
+}

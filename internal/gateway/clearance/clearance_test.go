@@ -1,0 +1,81 @@
+package clearance
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"k8s.io/apimachinery/pkg/version"
+
+	"example.com/keyspace.git/internal/gateway/upstream"
+)
+
+func TestOnlyComparedReleasesPass(t *testing.T) {
+	for v, want := range map[version.Info]bool{
+		{Major: "1", Minor: "31+"}: true,
+		{Major: "1", Minor: "34", EmulationMajor: "1", EmulationMinor: "34"}: true,
+		{Major: "1", Minor: "34", EmulationMajor: "1", EmulationMinor: "33"}: false,
+		{Major: "1", Minor: "35", EmulationMajor: "1", EmulationMinor: "34"}: false,
+		{Major: "1", Minor: "35"}: false,
+		{}:                        false,
+	} {
+		if err := checkVersion(v); (err == nil) != want || err != nil && !objects(err) {
+			t.Errorf("%#v: %v", v, err)
+		}
+	}
+}
+
+func TestPluginsAndAuthorizers(t *testing.T) {
+	plugin := func(name string) string {
+		return `apiserver_admission_controller_admission_duration_seconds_count{name="` + name + `",operation="CREATE"} 1` + "\n"
+	}
+	decider := func(kind string) string {
+		return `apiserver_authorization_decisions_total{decision="allowed",name="a",type="` + kind + `"} 1` + "\n"
+	}
+	usual, webhook := plugin("NodeRestriction")+decider("Node"), `apiserver_authorization_match_condition_exclusions_total{name="a",type="Webhook"} 1`
+	for _, c := range []struct {
+		metrics         string
+		nodeFirst, want bool
+	}{
+		{usual, false, true},
+		{usual + plugin("Homemade"), true, false},
+		{usual + webhook, false, false},
+		{usual + webhook, true, true},
+		{plugin("NodeRestriction") + decider("RBAC") + webhook, true, false},
+		{plugin("NodeRestriction"), false, false},
+		{decider("Node"), false, false},
+	} {
+		if err := checkPlugins(strings.NewReader(c.metrics), Leases, c.nodeFirst); (err == nil) != c.want {
+			t.Errorf("%+v: %v", c, err)
+		}
+	}
+}
+
+func TestOneAPIServerMustVouchAndNoneMayObject(t *testing.T) {
+	fresh, late := evidence{at: time.Now().Add(time.Hour)}, evidence{at: time.Now().Add(-Freshness)}
+	silent, against := evidence{err: errors.New("no answer")}, fresh
+	against.learn(time.Now(), ObjectionError("no"))
+	against.learn(time.Now(), silent.err)
+	for name, tc := range map[string]struct {
+		apiservers [][2]evidence // permitted and probed
+		watches    evidence
+		want       bool
+	}{
+		"one is down":           {[][2]evidence{{silent, {}}, {fresh, late}}, fresh, true},
+		"one objects":           {[][2]evidence{{fresh, fresh}, {fresh, against}}, fresh, false},
+		"none was probed":       {[][2]evidence{{fresh, silent}, {fresh, {}}}, fresh, false},
+		"the permission is old": {[][2]evidence{{late, fresh}}, fresh, false},
+		"a watch is stale":      {[][2]evidence{{fresh, fresh}}, late, false},
+	} {
+		c := &Clearance{admission: new(admission)}
+		c.files.Store(&rules{at: fresh.at})
+		c.admission.namespaces.current, c.admission.quotas.current = fresh, tc.watches
+		for _, e := range tc.apiservers {
+			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}})
+		}
+		if err := c.sum(CreateEvent).fault(); (err == nil) != tc.want {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+}

@@ -1,0 +1,182 @@
+package clearance
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	metav1 "k8s.io/apimachinery/pkg/apis/meta/v1"
+	"k8s.io/apimachinery/pkg/watch"
+
+	"example.com/keyspace.git/internal/gateway/upstream"
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+const (
+	watchTime = time.Second
+	// A watch that has not ended this long after its time is left for another apiserver's, before the mirror goes stale.
+	watchGrace  = 1500 * time.Millisecond
+	listTimeout = time.Minute
+)
+
+var (
+	errNoneReady = errors.New("no apiserver is ready")
+	errCutShort  = errors.New("a watch ended early")
+)
+
+// A mirror keeps what matters of each object of one resource.
+//
+// An informer cannot tell a quiet watch from a dead one. So a mirror asks for one short watch after another,
+// and each that the apiserver ends on time shows that the mirror had all that this apiserver knew when it began.
+type mirror[V any] struct {
+	path string
+	// optional says that apiservers may have the resource turned off.
+	optional bool
+	digest   func(*object) (_ V, matters bool)
+
+	version string // from which to watch, or "" to list
+
+	mu      sync.RWMutex
+	kept    map[string]map[string]V // by namespace and name
+	current evidence
+}
+
+func (m *mirror[V]) evidence() evidence {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.current
+}
+
+func (m *mirror[V]) named(name string) (v V, ok bool) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	v, ok = m.kept[""][name]
+	return v, ok
+}
+
+func (m *mirror[V]) has(namespace string, wanted func(V) bool) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, v := range m.kept[namespace] {
+		if wanted(v) {
+			return true
+		}
+	}
+	return false
+}
+
+func (m *mirror[V]) run(ctx context.Context, servers []*upstream.Server) {
+	for ctx.Err() == nil {
+		began := time.Now()
+		err := m.advance(ctx, servers)
+		m.mu.Lock()
+		m.current.learn(began, err)
+		m.mu.Unlock()
+		if err != nil || m.version == "" {
+			pause.For(ctx, watchTime-time.Since(began))
+		}
+	}
+}
+
+// advance lists or watches once, at any ready apiserver that has the resource.
+func (m *mirror[V]) advance(ctx context.Context, servers []*upstream.Server) error {
+	step, err := m.watch, errNoneReady
+	if m.version == "" {
+		step = m.list
+	}
+	for _, i := range rand.Perm(len(servers)) {
+		if servers[i].Ready() {
+			if err = step(ctx, servers[i]); !notFound(err) {
+				return err
+			}
+		}
+	}
+	if notFound(err) && m.optional {
+		m.replace(nil, "")
+		return nil
+	}
+	return err
+}
+
+func notFound(err error) bool {
+	status, ok := errors.AsType[*upstream.StatusError](err)
+	return ok && status.Code == http.StatusNotFound
+}
+
+func (m *mirror[V]) list(ctx context.Context, server *upstream.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, listTimeout)
+	defer cancel()
+	body, err := server.Open(ctx, m.path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	var list struct {
+		Metadata metav1.ListMeta
+		Items    []object
+	}
+	if err = json.NewDecoder(body).Decode(&list); err == nil {
+		m.replace(list.Items, list.Metadata.ResourceVersion)
+	}
+	return err
+}
+
+func (m *mirror[V]) replace(all []object, version string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.kept, m.version = map[string]map[string]V{}, version
+	for i := range all {
+		m.setLocked(&all[i], true)
+	}
+}
+
+func (m *mirror[V]) watch(ctx context.Context, server *upstream.Server) error {
+	ctx, cancel := context.WithTimeout(ctx, watchTime+watchGrace)
+	defer cancel()
+	began := time.Now()
+	body, err := server.Open(ctx, fmt.Sprintf("%s?watch=true&timeoutSeconds=%d&resourceVersion=%s", m.path, watchTime/time.Second, url.QueryEscape(m.version)))
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	for changes := json.NewDecoder(body); ; {
+		var change struct {
+			Type   watch.EventType
+			Object object
+		}
+		switch err := changes.Decode(&change); {
+		case errors.Is(err, io.EOF) && time.Since(began) >= watchTime:
+			return nil
+		case err != nil:
+			return fmt.Errorf("%s: %w: %w", m.path, errCutShort, err)
+		case change.Type != watch.Added && change.Type != watch.Modified && change.Type != watch.Deleted:
+			m.version = ""
+			return fmt.Errorf("%s: %w", m.path, errCutShort)
+		}
+		m.mu.Lock()
+		m.setLocked(&change.Object, change.Type != watch.Deleted)
+		m.mu.Unlock()
+		m.version = change.Object.Metadata.ResourceVersion
+	}
+}
+
+func (m *mirror[V]) setLocked(o *object, exists bool) {
+	namespace, name := o.Metadata.Namespace, o.Metadata.Name
+	switch v, matters := m.digest(o); {
+	case !exists || !matters:
+		if delete(m.kept[namespace], name); len(m.kept[namespace]) == 0 {
+			delete(m.kept, namespace)
+		}
+	case m.kept[namespace] == nil:
+		m.kept[namespace] = map[string]V{name: v}
+	default:
+		m.kept[namespace][name] = v
+	}
+}

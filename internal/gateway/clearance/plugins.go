@@ -1,0 +1,59 @@
+package clearance
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+)
+
+// harmless admission plugins leave a node's Events and its own Lease alone, or act only on objects that admission.go follows.
+var harmless = strings.Fields(`
+	AlwaysAdmit AlwaysPullImages CertificateApproval CertificateSigning CertificateSubjectRestriction ClusterTrustBundleAttest
+	DefaultIngressClass DefaultStorageClass DefaultTolerationSeconds DenyServiceExternalIPs ExtendedResourceToleration ImagePolicyWebhook
+	LimitPodHardAntiAffinityTopology LimitRanger MutatingAdmissionPolicy MutatingAdmissionWebhook NamespaceAutoProvision NamespaceExists
+	NamespaceLifecycle NodeRestriction PersistentVolumeClaimResize PodNodeSelector PodSecurity PodTolerationRestriction PodTopologyLabels Priority
+	ResourceQuota RuntimeClass ServiceAccount StorageObjectInUseProtection TaintNodesByCondition ValidatingAdmissionPolicy ValidatingAdmissionWebhook`)
+
+var (
+	pluginSeries     = regexp.MustCompile(`^apiserver_admission_controller_admission_duration_seconds_count\{.*\bname="([^"]*)"`)
+	authorizerSeries = regexp.MustCompile(`^apiserver_authorization_decisions_total\{.*\btype="([^"]*)"`)
+	// A webhook that has no opinion, or whose conditions skip a request, counts no decision. It shows here.
+	webhookSeries = regexp.MustCompile(`^apiserver_authorization_(webhook|match_condition)_\w+\{`)
+)
+
+// checkPlugins reads an apiserver's metrics, which are the only place where it names its authorizers and admission plugins.
+func checkPlugins(metrics io.Reader, resource Resource, nodeAuthorizerFirst bool) error {
+	var plugins, authorizers []string
+	lines := bufio.NewScanner(metrics)
+	for lines.Scan() {
+		if found := pluginSeries.FindSubmatch(lines.Bytes()); found != nil {
+			plugins = append(plugins, string(found[1]))
+		} else if found := authorizerSeries.FindSubmatch(lines.Bytes()); found != nil {
+			authorizers = append(authorizers, string(found[1]))
+		} else if webhookSeries.Match(lines.Bytes()) {
+			authorizers = append(authorizers, "Webhook")
+		}
+	}
+	if lines.Err() != nil || len(plugins) == 0 || len(authorizers) == 0 {
+		return cmp.Or(lines.Err(), errors.New("its metrics do not name its authorizers and admission plugins"))
+	}
+	for _, name := range plugins {
+		if !slices.Contains(harmless, name) && (name != "EventRateLimit" || resource == Events) {
+			return ObjectionError(fmt.Sprintf("it runs the admission plugin %q", name))
+		}
+	}
+	if nodeAuthorizerFirst && slices.Contains(authorizers, "Node") {
+		return nil // it grants every op, so no other is asked
+	}
+	for _, name := range authorizers {
+		if !slices.Contains([]string{"Node", "RBAC", "ABAC", "AlwaysAllow"}, name) {
+			return ObjectionError(fmt.Sprintf("its authorizer %q may refuse single nodes: if Node comes before that, give the gateway the same --authorization-mode", name))
+		}
+	}
+	return nil
+}

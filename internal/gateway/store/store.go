@@ -1,0 +1,187 @@
+// Package store makes kube-apiserver's calls to one shard, through its routers' ports. So the gateway's writes
+// meet the same rules, fair queue and budget as an apiserver's. It never sends a call twice.
+package store
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/rpc"
+)
+
+// Timeout bounds a call. It is longer than a router waits for a leader, so a router that lets it pass is taken for lost.
+const Timeout = 7 * time.Second
+
+// After these errors nothing was applied. After any other, a write may have been.
+var (
+	// ErrBusy means that the shard takes no more for now.
+	ErrBusy = errors.New("the shard is busy, or has no leader")
+	// ErrUnapplied stands for any other reason.
+	ErrUnapplied = errors.New("the shard did not take the call")
+
+	errNoTTLLease = fmt.Errorf("%w: its TTL lease is gone", ErrUnapplied)
+)
+
+// A Shard is safe for concurrent use.
+type Shard struct {
+	routers []router
+	ttl     ttlLeases
+}
+
+// Open keeps a connection to each of the endpoints until ctx ends. config is nil for plaintext.
+func Open(ctx context.Context, endpoints []string, config *tls.Config, log *slog.Logger) *Shard {
+	s := &Shard{routers: make([]router, len(endpoints))}
+	s.ttl.grant = s.grant
+	for i, address := range endpoints {
+		go s.routers[i].keepOpen(ctx, address, config, log)
+	}
+	return s
+}
+
+// A Copy is what a key held at some time. It is zero for a key that was missing.
+type Copy struct {
+	Value    []byte
+	Revision int64 // at which it was written
+}
+
+// Peek returns a copy that may be stale.
+func (s *Shard) Peek(key string) (Copy, error) {
+	found, _, err := s.get(key, true)
+	return found, beforeAnyWrite(err)
+}
+
+// Get returns the present copy, and its TTL lease or 0.
+func (s *Shard) Get(key string) (found Copy, lease int64, err error) { return s.get(key, false) }
+
+// GrantedTTL returns the seconds for which a TTL lease was granted. It fails unless that was through the same ports.
+func (s *Shard) GrantedTTL(lease int64) (int64, error) {
+	const idField, grantedField = 1, 4
+	return s.askInt(pb.Lease_LeaseTimeToLive_FullMethodName, idField, lease, grantedField)
+}
+
+func (s *Shard) get(key string, serializable bool) (found Copy, lease int64, err error) {
+	const kvsField = 2
+	c := calls.Get().(*call)
+	defer calls.Put(c)
+	if err := s.do(c, pb.KV_Range_FullMethodName, etcdwire.EncodeRange(etcdwire.Op{Key: []byte(key), Limit: 1, Serializable: serializable})); err != nil {
+		return found, 0, err
+	}
+	var kv etcdwire.KeyValue
+	err = kv.Parse(etcdwire.Bytes(c.reply, kvsField))
+	return Copy{bytes.Clone(kv.Value), kv.Mod}, kv.Lease, err
+}
+
+// SetTTL gives later writes TTL leases that are granted for so many seconds, or none for 0.
+func (s *Shard) SetTTL(seconds int64) { s.ttl.set(seconds) }
+
+// Swap writes a key if it was last written at the expected revision, or for 0 if it is missing.
+// It returns the write's revision, or 0 if the key was otherwise.
+func (s *Shard) Swap(key string, expected int64, value []byte) (revision int64, err error) {
+	const headerField, succeededField, revisionField = 1, 2, 3
+	lease, err := s.ttl.take(time.Now())
+	if err != nil {
+		return 0, err
+	}
+	c := calls.Get().(*call)
+	defer calls.Put(c)
+	c.request = etcdwire.Swap{Key: []byte(key), Expected: expected, Lease: lease}.Append(c.request[:0], func(b []byte) []byte { return append(b, value...) })
+	if err := s.do(c, pb.KV_Txn_FullMethodName, c.request); err != nil {
+		if errors.Is(err, errNoTTLLease) {
+			s.ttl.drop(lease)
+		}
+		return 0, err
+	}
+	succeeded, ok := etcdwire.Int(c.reply, succeededField)
+	if revision, _ = etcdwire.Int(etcdwire.Bytes(c.reply, headerField), revisionField); !ok || revision <= 0 {
+		return 0, etcdwire.ErrMalformed
+	}
+	if succeeded == 0 {
+		return 0, nil
+	}
+	return revision, nil
+}
+
+func (s *Shard) grant(seconds int64) (id int64, err error) {
+	const ttlField, idField = 1, 2
+	id, err = s.askInt(pb.Lease_LeaseGrant_FullMethodName, ttlField, seconds, idField)
+	return id, beforeAnyWrite(err)
+}
+
+// beforeAnyWrite turns the error of a call that writes no key into one that says so.
+func beforeAnyWrite(err error) error {
+	if err == nil || errors.Is(err, ErrBusy) {
+		return err
+	}
+	return errors.Join(ErrUnapplied, err)
+}
+
+// askInt makes a call about a TTL lease, whose request has one integer field, and returns one of the reply's, which must not be 0.
+func (s *Shard) askInt(method string, field byte, value int64, replyField byte) (int64, error) {
+	c := calls.Get().(*call)
+	defer calls.Put(c)
+	if err := s.do(c, method, etcdwire.AppendInt(nil, field, value)); err != nil {
+		return 0, err
+	}
+	if answer, _ := etcdwire.Int(c.reply, replyField); answer != 0 {
+		return answer, nil
+	}
+	return 0, errNoTTLLease
+}
+
+// A call is the memory of one exchange, which later ones use again.
+type call struct {
+	request, reply []byte
+	finished       chan *status.Status
+	finish         func([]byte, *status.Status)
+}
+
+var calls = sync.Pool{New: func() any {
+	c := &call{finished: make(chan *status.Status, 1)}
+	c.finish = func(reply []byte, failure *status.Status) {
+		c.reply = append(c.reply[:0], reply...)
+		c.finished <- failure
+	}
+	return c
+}}
+
+// do leaves the reply in c.
+func (s *Shard) do(c *call, method string, request []byte) error {
+	r, conn := choose(s.routers)
+	if conn == nil || !conn.Go(method, request, Timeout, c.finish) {
+		return ErrUnapplied
+	}
+	r.owed.Add(1)
+	failure := <-c.finished
+	r.owed.Add(-1)
+	if failure.Code() == codes.DeadlineExceeded {
+		conn.Close()
+	}
+	return errorOf(failure)
+}
+
+func errorOf(failure *status.Status) error {
+	switch message := failure.Message(); {
+	case failure == nil:
+		return nil
+	case message == rpctypes.ErrTooManyRequests.Error(), message == rpctypes.ErrNoLeader.Error():
+		return ErrBusy
+	case message == rpctypes.ErrLeaseNotFound.Error():
+		return errNoTTLLease
+	case message == rpctypes.ErrNoSpace.Error(), failure.Code() == codes.PermissionDenied, failure.Code() == codes.InvalidArgument, rpc.Unprocessed(failure):
+		return fmt.Errorf("%w: %s", ErrUnapplied, message)
+	default:
+		return failure.Err()
+	}
+}

@@ -1,0 +1,74 @@
+package upstream
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+)
+
+// UserAgent is that of the gateway's own requests.
+const UserAgent = "keyspace-gateway"
+
+// A StatusError is an answer other than success to one of the gateway's own requests.
+type StatusError struct {
+	Request string
+	Code    int
+}
+
+func (e *StatusError) Error() string {
+	return fmt.Sprintf("%s: %d %s", e.Request, e.Code, http.StatusText(e.Code))
+}
+
+// Open sends a GET as the kubeconfig's user, and returns the body of a success.
+func (s *Server) Open(ctx context.Context, path string) (io.ReadCloser, error) {
+	r := s.request(ctx, http.MethodGet, path, "")
+	r.Header.Set("Accept-Encoding", "identity") // which spares the apiserver's cores
+	response, err := s.transports.Load().own.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	if err := failureOf(r, response); err != nil {
+		defer response.Body.Close()
+		return nil, err
+	}
+	return response.Body, nil
+}
+
+// Ask sends a request as the kubeconfig's user. It decodes a success, unless answer is nil.
+func (s *Server) Ask(ctx context.Context, method, path, contentType string, body []byte, answer any) error {
+	r := s.request(ctx, method, path, string(body))
+	r.Header.Set("Content-Type", contentType)
+	_, err := ask(s.transports.Load().own, r, answer)
+	return err
+}
+
+func (s *Server) request(ctx context.Context, method, path, body string) *http.Request {
+	r, _ := http.NewRequestWithContext(ctx, method, "https://"+s.Host+path, strings.NewReader(body)) // New has parsed the host
+	r.Header = http.Header{"Accept": {"application/json"}, "Content-Type": {"application/json"}, "User-Agent": {UserAgent}}
+	return r
+}
+
+// ask returns the answer's status, or 0 if there is none. It decodes a success, unless answer is nil.
+func ask(via http.RoundTripper, r *http.Request, answer any) (status int, err error) {
+	response, err := via.RoundTrip(r)
+	if err != nil {
+		return 0, err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(response.Body)
+	if err = cmp.Or(failureOf(r, response), err); err == nil && answer != nil {
+		err = json.Unmarshal(body, answer)
+	}
+	return response.StatusCode, err
+}
+
+func failureOf(r *http.Request, response *http.Response) error {
+	if response.StatusCode < 300 {
+		return nil
+	}
+	return &StatusError{r.Method + " " + r.URL.Path, response.StatusCode}
+}
