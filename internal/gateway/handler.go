@@ -27,7 +27,7 @@ const (
 )
 
 var (
-	eventPolicy   = gate.Policy{Level: admission.Bulk, LeastSeats: 8, Allowance: 5 * time.Millisecond}
+	eventPolicy   = gate.Policy{Level: admission.Bulk, Backlog: 1024, LeastSeats: 8, Allowance: 12 * time.Millisecond}
 	arrivalPolicy = gate.Policy{Level: admission.Normal, LeastSeats: 8, Allowance: 50 * time.Millisecond, Patience: 20 * time.Second}
 )
 

@@ -62,6 +62,9 @@ func (q *Queue[T]) Bars(now time.Duration, t Ticket) (retryAfter time.Duration, 
 	return q.RetryHint(), true
 }
 
+// Overload marks a level as overloaded, for an owner that can tell a flood sooner than the queue does.
+func (q *Queue[T]) Overload(now time.Duration, l Level) { q.levels[l].overload(now) }
+
 // RetryHint returns a time after which to try a refused request again.
 func (q *Queue[T]) RetryHint() time.Duration { return q.hints.around(retryHint) }
 

@@ -16,6 +16,8 @@ import (
 type Policy struct {
 	// Level says how soon the queue takes a backlog for a flood.
 	Level admission.Level
+	// Backlog, unless 0, is how many waiting requests are taken for a flood at once.
+	Backlog int
 	// Patience, if longer than admission.MaxWait, is how long a request may wait for a seat.
 	Patience time.Duration
 	// LeastSeats are there however slow the apiservers are.
@@ -28,9 +30,10 @@ const shedEvery = 10 * time.Millisecond
 
 // A Gate is safe for concurrent use.
 type Gate struct {
-	level admission.Level
-	began time.Time // at a rest
-	paces paces
+	level   admission.Level
+	backlog int
+	began   time.Time // at a rest
+	paces   paces
 
 	mu       sync.Mutex
 	queue    *admission.Queue[*Turn]
@@ -42,7 +45,7 @@ type Gate struct {
 // New returns an empty gate.
 func New(p Policy) *Gate {
 	now := time.Now()
-	g := &Gate{level: p.Level, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p)}
+	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p)}
 	g.queue.Grace = p.Patience
 	return g
 }
@@ -74,6 +77,9 @@ func (g *Gate) Join(namespace string, account uint64) *Turn {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := g.now()
+	if 0 < g.backlog && g.backlog <= g.queue.Len() {
+		g.queue.Overload(now, g.level)
+	}
 	g.paces.ticket(now, g.level, namespace, account, func(ticket admission.Ticket) bool {
 		if _, ok := g.queue.Push(now, ticket, t); !ok {
 			t = nil

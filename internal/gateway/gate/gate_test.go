@@ -94,6 +94,9 @@ func TestBarsRefuseOnlyTheFlood(t *testing.T) {
 		if !g.Bars("shop", 1) || g.Bars("shop", 2) || g.Bars("quiet", 1) {
 			t.Fatal("the flood is not barred, or another is")
 		}
+		if waiting := g.Stats().Waiting; waiting > policy.Backlog {
+			t.Fatalf("the first refusal came with %d waiting", waiting)
+		}
 	})
 }
 
