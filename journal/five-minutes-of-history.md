@@ -12,4 +12,6 @@ Leases had [one minute, for a quick restart](coming-back-from-a-power-cut.md). E
 
 Both lists then lasted their 100 s, in three runs of three.
 
-**Cost.** A critical shard's default is five minutes, not one. At 6,000 renewals a second that is 1.8 million versions, about 475 MB, in each snapshot and each restart, where it was 95 MB. Those figures are computed, and the restart was not timed again.
+**Cost.** A critical shard's default is five minutes, not one. We ran 6,000 renewals a second over 60,000 keys for six minutes, once, with three replicas and the load on three cores of a very busy machine.
+A snapshot grew from 16 MB after 40 s to 95 MB, and took 0.9 s to save. Restarting all three replicas then took 2.7 s. No renewal failed. The p99 of each minute was 11, 9, 12, 10, 11 and 20 ms,
+and we cannot tell whether the last is the history's doing or the machine's.
