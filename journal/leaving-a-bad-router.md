@@ -43,6 +43,10 @@ Not covered: a deadlock that spares those two locks, a router that was started b
 It can act, but must tell "I cannot reach the shard" from "the shard is down". So it asks a few other routers of the same port, and gives way to one that reaches all that it does, and more.
 "One more group" alone would let two routers that each lack a different stripe both leave.
 
+**At first a router listed the groups that it did not reach.** So one whose file lacked a shard seemed to reach it. A machine that a restore had left behind still knew of a shard that had been split off since the backup,
+and its router sent every client away, saying that another reached that shard. The same could happen in a split, while only some routers know the new shard and it has no leader.
+A router now lists what it reaches. `TestAMachineFromBeforeARestoreDoesNotSpreadItsFile` found this, in the runs where the door shut before the cluster was ready.
+
 **Our first plan missed the reported case.** There the whole machine is cut off, so nobody can be asked. "Leave unless a sibling says that the shard is down" fails the other way: with the event shard down and
 the other event router's machine gone, the last router would leave. It would then not answer the apiservers' probes of that shard, and they would be restarted. So a router leaves unasked only if most machines
 of the default shard are silent to a TCP dial. It cannot tell that from their having vanished, and then leaves wrongly. But no apiserver works then anyway. The cost is that calls wait for their deadline where

@@ -34,7 +34,7 @@ func (r *router) handleAdmin(mux *http.ServeMux) {
 		}
 		writeJSON(w, http.StatusOK, status)
 	})
-	mux.HandleFunc("GET "+doorman.Path, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, r.unreached()) })
+	mux.HandleFunc("GET "+doorman.Path, func(w http.ResponseWriter, _ *http.Request) { writeJSON(w, http.StatusOK, r.groupsByReach(true)) })
 	mux.HandleFunc("GET /livez", func(w http.ResponseWriter, _ *http.Request) { _, _ = fmt.Fprintln(w, "ok") })
 	// One shard or stripe that is down must not take the router away from the others.
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {

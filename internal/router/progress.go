@@ -24,11 +24,11 @@ func (r *router) beat(ctx context.Context, pulse func()) {
 	}
 }
 
-// unreached returns the Raft groups whose leaders the router does not reach.
-func (r *router) unreached() (names []string) {
+// groupsByReach returns the Raft groups whose leaders the router reaches, or else the others that it knows.
+func (r *router) groupsByReach(reached bool) (names []string) {
 	for _, s := range r.shards {
 		for name, group := range s.groups {
-			if !group.ReachesLeader() {
+			if group.ReachesLeader() == reached {
 				names = append(names, name)
 			}
 		}

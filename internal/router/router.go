@@ -158,7 +158,8 @@ func newRouter(o Options) (*router, error) {
 		historyBytes: watchHistoryBytes(cmp.Or(self.Machine.MemoryBytes, o.MemoryBytes)),
 		shards:       map[*topology.Shard]*shard{}, rules: rules, merges: readroom.NewPool(listBytes),
 	}
-	r.doorman = doorman.New(doorman.Options{Self: self, Latest: o.Latest, Unreached: r.unreached, Trust: o.Trust, Log: o.Log})
+	unreached := func() []string { return r.groupsByReach(false) }
+	r.doorman = doorman.New(doorman.Options{Self: self, Latest: o.Latest, Unreached: unreached, Trust: o.Trust, Log: o.Log})
 	if o.Trust != nil {
 		r.scheme = "https://"
 	}

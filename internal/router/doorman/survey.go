@@ -17,8 +17,9 @@ import (
 )
 
 const (
-	// Path is where a router's admin port lists, in JSON, the Raft groups whose leaders it does not reach.
-	Path = "/unreached"
+	// Path is where a router's admin port lists, in JSON, the Raft groups whose leaders it reaches.
+	// A list of the others would not do, since two routers may know different groups.
+	Path = "/reached"
 
 	// surveyTime is how long a survey waits for answers, and how often one is made.
 	surveyTime = 300 * time.Millisecond
@@ -112,7 +113,7 @@ func (s *surveyor) ask(ctx context.Context, r *topology.Router) report {
 		return found
 	}
 	defer response.Body.Close()
-	found.answered = response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&found.unreached) == nil
+	found.answered = response.StatusCode == http.StatusOK && json.NewDecoder(response.Body).Decode(&found.reached) == nil
 	return found
 }
 
@@ -143,13 +144,11 @@ func isSilence(err error) bool {
 
 // view narrows a survey, and the groups that this router does not reach, to one port.
 func (s survey) view(p *port, unreached []string) view {
-	own := func(groups []string) []string {
-		return slices.DeleteFunc(slices.Clone(groups), func(group string) bool { return !slices.Contains(p.groups, group) })
-	}
-	v := view{groups: len(p.groups), unreached: own(unreached), stranded: s.stranded}
+	unreached = slices.DeleteFunc(slices.Clone(unreached), func(group string) bool { return !slices.Contains(p.groups, group) })
+	v := view{groups: len(p.groups), unreached: unreached, stranded: s.stranded}
 	for i, r := range s.reports {
 		if hasPort(s.routers[i], p.Port) {
-			r.unreached = own(r.unreached)
+			r.unreached = slices.DeleteFunc(slices.Clone(p.groups), func(group string) bool { return slices.Contains(r.reached, group) })
 			v.others = append(v.others, r)
 		}
 	}

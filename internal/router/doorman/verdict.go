@@ -15,7 +15,8 @@ type report struct {
 	near      bool     // it runs on this machine
 	silent    bool     // it neither answered nor refused
 	answered  bool     // or else it is silent, or not running
-	unreached []string // the port's Raft groups whose leaders it does not reach
+	reached   []string // the Raft groups whose leaders it says that it reaches
+	unreached []string // in a view, the port's other groups
 }
 
 // A view is all that is known of one port.

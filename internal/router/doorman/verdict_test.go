@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/keyspace.git/internal/cluster/topology"
 )
 
 // Three routers of a port with three groups, in every state of their links.
@@ -54,6 +56,17 @@ func TestWhoLeaves(t *testing.T) {
 		c.unreached, c.groups = down, max(c.groups, 1)
 		if near, far := c.whyLeave(true), c.whyLeave(false); (near != "") != c.near || (far != "") != c.far {
 			t.Errorf("%s: near clients leave for %q, and far ones for %q", name, near, far)
+		}
+	}
+}
+
+// Their files differ during a split, and after a restore that left a machine behind.
+func TestARouterThatDoesNotKnowAGroupDoesNotReachIt(t *testing.T) {
+	p, other := &port{groups: []string{"default", "sales"}}, &topology.Router{Ports: []topology.Port{{}}}
+	for leaves, reached := range map[bool][]string{false: {"default"}, true: {"default", "sales"}} {
+		found := survey{routers: []*topology.Router{other}, reports: []report{{answered: true, reached: reached}}}
+		if why := found.view(p, []string{"sales"}).whyLeave(false); (why != "") != leaves {
+			t.Errorf("beside a router that reaches %v, clients leave for %q", reached, why)
 		}
 	}
 }
