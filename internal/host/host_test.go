@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 )
 
 func TestLogLinesAreBounded(t *testing.T) {
@@ -82,5 +83,21 @@ func TestATakenPortStopsEverything(t *testing.T) {
 	port := listener.Addr().(*net.TCPAddr).Port
 	if err := startIdle(t, t.TempDir(), port); err == nil || !strings.Contains(err.Error(), "cannot have its port") {
 		t.Errorf("got %v", err)
+	}
+}
+
+func TestAStartWaitsForThePortOfAProcessThatIsEnding(t *testing.T) {
+	port, reservation, err := ReservePorts()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer reservation.Close()
+	listener, err := net.Listen("tcp", loopbackAddress(port))
+	if err != nil {
+		t.Fatal(err)
+	}
+	time.AfterFunc(lockTimeout/8, func() { listener.Close() })
+	if err := startIdle(t, t.TempDir(), port); err != nil {
+		t.Error(err)
 	}
 }

@@ -10,7 +10,7 @@ import (
 
 const (
 	lockPoll = 20 * time.Millisecond
-	// lockTimeout covers a predecessor that was just killed: it keeps its lock
+	// lockTimeout covers a predecessor that was just killed: it keeps its lock and its ports
 	// until the kernel has taken its memory apart.
 	lockTimeout = 2 * time.Second
 )

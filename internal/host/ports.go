@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"strconv"
+	"syscall"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 )
@@ -45,6 +47,16 @@ func checkFree(address string) error {
 	return listener.Close()
 }
 
+// awaitFree is checkFree, but gives a predecessor that was just killed until a deadline to let the port go.
+// Its lock does not tell when that is: the kernel frees that first, and an emptied directory has none.
+func awaitFree(address string, deadline time.Time) error {
+	for ; ; time.Sleep(lockPoll) {
+		if err := checkFree(address); !errors.Is(err, syscall.EADDRINUSE) || time.Now().After(deadline) {
+			return err
+		}
+	}
+}
+
 // checkOwnName refuses a machine that would listen on loopback while the others are elsewhere. Debian and Ubuntu
 // give a machine's own name such an address. resolve must choose among a name's addresses as net.Listen does.
 func checkOwnName(c *topology.Cluster, self *topology.Machine, resolve func(network, host string) (*net.IPAddr, error)) error {
@@ -66,6 +78,7 @@ func (s *site) checkPortsFree() error {
 	if err := checkOwnName(s.cluster, s.cluster.Machine(s.Machines[0]), net.ResolveIPAddr); err != nil {
 		return err
 	}
+	deadline := time.Now().Add(lockTimeout)
 	for _, m := range s.processes() {
 		addresses := []string{m.AdminAddress}
 		if m.Kind == topology.ReplicaKind {
@@ -76,9 +89,14 @@ func (s *site) checkPortsFree() error {
 			}
 		}
 		for _, address := range addresses {
-			if err := checkFree(address); err != nil {
+			if err := awaitFree(address, deadline); err != nil {
 				return fmt.Errorf("%s cannot have its port: %w", m.ID, err)
 			}
+		}
+	}
+	for _, name := range s.Machines {
+		if err := awaitFree(s.cluster.Machine(name).AdminAddress, deadline); err != nil {
+			return fmt.Errorf("the supervisor of %s cannot have its port: %w", name, err)
 		}
 	}
 	return nil
