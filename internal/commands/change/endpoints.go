@@ -19,6 +19,9 @@ import (
 // settleTime lets a client that is connecting, or a probe that is passing, finish.
 const settleTime = 2 * time.Second
 
+// countTimeout lets a supervisor go through every socket of a busy machine.
+const countTimeout = 15 * time.Second
+
 // A service is one shard's ports on all routers, or the unified ones, as a change leaves them.
 type service struct {
 	name                   string
@@ -158,7 +161,9 @@ func (s *session) connections(ctx context.Context, listeners []listener) adminap
 		name := l.Machine.Name
 		if _, done := asked[name]; !done && s.running[name] != nil {
 			var open adminapi.Connections
-			_ = s.ask(ctx, s.supervisor(name), "/connections", &open) // nil if it does not say
+			counting, cancel := context.WithTimeout(ctx, countTimeout)
+			_ = s.client.Get(counting, s.supervisor(name), "/connections", &open) // nil if it does not say
+			cancel()
 			asked[name] = open
 		}
 		if asked[name] != nil {

@@ -42,15 +42,18 @@ func (s *session) askProcesses(ctx context.Context) []*process {
 	return slices.DeleteFunc(all, func(p *process) bool { return p.report.ID != p.ID })
 }
 
-// tooSlow ends what a process of any release says of a program that did not tell its version in time, as on a busy machine.
-const tooSlow = "signal: killed"
+// wasTooSlow reports whether a process of any release says that a program did not tell its version in time, as on a busy machine.
+// If the time ran out before the program started, or as it ended, there was nothing to kill.
+func wasTooSlow(said string) bool {
+	return strings.HasSuffix(said, "signal: killed") || strings.HasSuffix(said, context.DeadlineExceeded.Error())
+}
 
 // takeCensus fails unless every machine has a program that runs, and all those can talk to each other.
 func (s *session) takeCensus(ctx context.Context) (c census, err error) {
 	err = s.await(ctx, safeTimeout, func() error {
 		c.processes = s.askProcesses(ctx)
 		for _, p := range c.processes {
-			if strings.HasSuffix(p.report.BadProgram, tooSlow) {
+			if wasTooSlow(p.report.BadProgram) {
 				return errBadProgram(p)
 			}
 		}

@@ -1,12 +1,15 @@
 package change
 
 import (
+	"context"
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os/exec"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/host/adminapi"
@@ -61,5 +64,18 @@ func TestAMachinesKilledReplicasShareOneWait(t *testing.T) {
 	check(s.restartOn(t.Context(), m, replicas))
 	if int(restarts.Load()) != len(replicas) || waits.Load() > 1 {
 		t.Errorf("%d of %d replicas were restarted, after %d waits", restarts.Load(), len(replicas), waits.Load())
+	}
+}
+
+func TestAProgramIsTooSlowWheneverItsTimeRunsOut(t *testing.T) {
+	for _, limit := range []time.Duration{0, 100 * time.Millisecond} {
+		ctx, cancel := context.WithTimeout(t.Context(), limit)
+		if err := exec.CommandContext(ctx, "sleep", "60").Run(); err == nil || !wasTooSlow(err.Error()) {
+			t.Errorf("with %v to run, it counts as broken: %v", limit, err)
+		}
+		cancel()
+	}
+	if wasTooSlow(exec.Command("false").Run().Error()) {
+		t.Error("a program that fails counts as slow")
 	}
 }
