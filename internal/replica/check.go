@@ -29,7 +29,7 @@ import (
 //
 // The verdict is part of the replicated state. So it outlasts restarts, a replica that was away meets it before any
 // later entry, and a new leader has run it before it serves. A suspended replica still votes, since its log has checksums
-// and only its state is in doubt. If it wins an election it hands over to one that is backed. If none is,
+// and only its state is in doubt. If it wins an election it hands over to any that is backed. If none of those is up,
 // it keeps Raft's leadership and serves nothing, because only a leader can log the verdict that ends the dispute.
 
 const (

@@ -12,7 +12,7 @@ import (
 // One policy decides when a leader that has a quorum should pass leadership on, and to whom.
 // In order of urgency:
 //
-//   - It is sick and has stalled, or routers cannot reach it: at once.
+//   - It is sick and has stalled, or routers cannot reach it: at once. If it is stranded, any replica that is not will do.
 //   - It is sick, or in a critical shard's way: after the cooldown.
 //   - Another replica is better placed: after spreadFactor cooldowns, or after one if the shard has only just started.
 //
@@ -82,6 +82,10 @@ func (n *Node) tickPolicy() {
 	case n.isUnreached(n.id) && n.now >= p.retryAt && n.now-n.election.electedAt > unreachedTicks+2*heartbeatTicks: // earlier news may be from before it started
 		if to := n.bestOf(n.members.voters, func(id uint64) bool { return !n.isUnreached(id) && n.peers[id].chart.illness == "" }); to != 0 {
 			n.Handover(to, "routers cannot reach it, or it cannot reach its ordering group")
+		} else if n.unreached().Has(n.id) {
+			if to := n.bestOf(n.members.voters, func(id uint64) bool { return !n.peers[id].unreached.Has(id) }); to != 0 {
+				n.Handover(to, "it can serve nobody")
+			}
 		}
 	case illness != "":
 		n.handOverAfter(n.cooldown(), slices.Concat(p.Better, n.members.voters), string(illness))
@@ -135,7 +139,10 @@ func (n *Node) isFit(id uint64) bool {
 	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
 }
 
-func (n *Node) couldSucceed(id uint64) bool { return n.isFit(id) && n.members.votes(id) }
+// couldSucceed rules out a peer that is stranded, unless this replica is too.
+func (n *Node) couldSucceed(id uint64) bool {
+	return n.isFit(id) && n.members.votes(id) && (!n.peers[id].unreached.Has(id) || n.unreached().Has(n.id))
+}
 
 // Handover starts passing leadership to a replica, or to the best one if to is 0.
 // It reports whether a handover is under way. One that does not complete is called off.

@@ -90,6 +90,33 @@ func TestEveryStallOfALeaderIsShort(t *testing.T) {
 	})
 }
 
+// A replica that a verdict has suspended is stranded. Any other serves some clients, even if it is sick or a router cannot reach it.
+func TestAStrandedReplicaLeavesLeadershipToAnyOther(t *testing.T) {
+	eachBusyShard(t, func(w *world, stranded *machine, seed uint64) {
+		strand := func(span time.Duration) {
+			for end := w.now + span; w.now < end; w.runFor(25 * time.Millisecond) {
+				stranded.receive(func(p *process) {
+					p.node.Stranded()
+					p.node.Unreached(^consensus.Set(0))
+				})
+			}
+		}
+		if strand(time.Second); w.leader() == nil || w.leader() == stranded {
+			t.Fatalf("seed %d: no other replica leads", seed)
+		}
+		term := w.highestTerm()
+		if strand(35 * time.Second); w.highestTerm() != term {
+			t.Errorf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
+		}
+		w.leader().receive(func(p *process) {
+			if p.node.Handover(stranded.id, "asked to") {
+				t.Errorf("seed %d: the stranded replica is handed leadership", seed)
+			}
+		})
+		strand(100 * time.Millisecond)
+	})
+}
+
 func TestLeadershipGoesWhereEveryRouterReaches(t *testing.T) {
 	eachBusyShard(t, func(w *world, _ *machine, seed uint64) {
 		complain := func(unreached consensus.Set, span time.Duration) {
