@@ -2,10 +2,13 @@ package operate
 
 import (
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -90,5 +93,70 @@ func TestABackupKeepsNoTextOfDeletedValues(t *testing.T) {
 	all, err := restored.Get(patient(t), "/", clientv3.WithPrefix())
 	if check(t, err); len(all.Kvs) != 2 || string(all.Kvs[0].Value) != settings || string(all.Kvs[1].Value) != settings+secret {
 		t.Errorf("the restored cluster has %v", all.Kvs)
+	}
+}
+
+func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
+	t.Parallel()
+	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6"
+	const settings = "a line of settings that every value has, which is long enough to be worth packing, and has no repeat; "
+	for name, shard := range map[string]struct{ config, prefix string }{
+		"whole":   {"shards: [{name: default, history: 1s}]", "/registry/configmaps/"},
+		"striped": {"shards: [{name: events, stripes: 2, history: 1s}, {name: default, replicas: 1}]", "/registry/events/"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := harness.Start(t, harness.Options{Config: shard.config})
+			client, want := c.Client(""), map[string]string{}
+			filesWithSecret := func() (found []string) {
+				check(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
+					if ext := filepath.Ext(path); ext == ".log" || ext == ".snap" {
+						if content, _ := os.ReadFile(path); strings.Contains(string(content), secret) { // it may have just been removed
+							found = append(found, path)
+						}
+					}
+					return nil
+				}))
+				return found
+			}
+			keep := func() {
+				key := fmt.Sprint(shard.prefix, "kept/", len(want))
+				want[key] = settings + key
+				put(t, client, key, want[key])
+			}
+			for i := range 500 {
+				put(t, client, fmt.Sprint(shard.prefix, "gone/", i), settings+"password="+secret)
+				keep()
+			}
+			if len(filesWithSecret()) < 3 {
+				t.Fatal("the files do not show the text of live values")
+			}
+			_, err := client.Delete(patient(t), shard.prefix+"gone/", clientv3.WithPrefix())
+			check(t, err)
+			expectKept := func() {
+				t.Helper()
+				all, err := client.Get(patient(t), shard.prefix, clientv3.WithPrefix())
+				if check(t, err); len(all.Kvs) != len(want) {
+					t.Fatalf("%d keys are left of %d", len(all.Kvs), len(want))
+				}
+				for _, kv := range all.Kvs {
+					if string(kv.Value) != want[string(kv.Key)] {
+						t.Fatalf("%s holds %q", kv.Key, kv.Value)
+					}
+				}
+			}
+			deleted := time.Now()
+			for ; len(filesWithSecret()) > 0; time.Sleep(250 * time.Millisecond) {
+				if time.Since(deleted) > 3*time.Minute {
+					t.Fatalf("the deleted text is still in %v", filesWithSecret())
+				}
+				keep()
+				expectKept()
+			}
+			t.Logf("the text had gone after %v", time.Since(deleted))
+			c.KillAll()
+			c.Up()
+			expectKept()
+		})
 	}
 }

@@ -50,7 +50,7 @@ func (p *process) awaitRoom(ctx context.Context, log *wal.Log) error {
 	p.unwritable.Store(c)
 	defer p.unwritable.Store(nil)
 	defer c.closeState(ctx)
-	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.shrinkLoop, func() {
+	return c.runLoops(context.WithoutCancel(ctx), c.applyLoop, c.shrinkLoop, c.sweeper.finishLoop, func() {
 		for c.await(time.After(reopenEvery)) {
 			if damage := log.CheckFiles(); damage != nil {
 				c.fail(damage)

@@ -41,6 +41,7 @@ type core struct {
 	stripe       *stripe // nil unless the replica is a stripe's
 	account      *account
 	comparer     *comparer
+	sweeper      *sweeper
 	versions     *versionGate
 
 	diskJobs       *mailbox[consensus.DiskJob]
@@ -91,7 +92,7 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 		diskJobs: newMailbox[consensus.DiskJob](), applyJobs: newMailbox[applyJob](), relayJobs: newMailbox[relayJob](),
 		snapshotOrders: make(chan snapshotOrder), bulkReads: make(chan struct{}, bulkReaders()),
 	}
-	c.comparer, c.versions = newComparer(c), newVersionGate(log)
+	c.comparer, c.sweeper, c.versions = newComparer(c), &sweeper{core: c}, newVersionGate(log)
 	c.ahead = &readAheadLog{Log: log, runs: map[uint64][]*raftpb.Entry{}}
 	if !writable {
 		c.ahead.Log = unwritableLog{log}
@@ -123,7 +124,8 @@ func newCore(p *process, log *wal.Log, writable bool) (*core, error) {
 // run serves until ctx ends or something fails, and returns once nothing uses the log.
 func (c *core) run(ctx context.Context) error {
 	defer c.closeState(ctx)
-	return c.runLoops(ctx, c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.comparer.loop, c.learnLoop)
+	return c.runLoops(ctx, c.tickLoop, c.diskLoop, c.applyLoop, c.proposeLoop, c.relayLoop, c.snapshotLoop, c.truncateLoop, c.comparer.loop, c.learnLoop,
+		c.sweeper.beginLoop, c.sweeper.finishLoop)
 }
 
 func (c *core) runLoops(ctx context.Context, loops ...func()) error {

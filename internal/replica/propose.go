@@ -127,6 +127,9 @@ func (c *core) ownCommandLocked() shardapi.Command {
 	if revision := c.compactTo.Swap(0); revision != 0 && !c.role.suspended {
 		return shardapi.Command{Op: shardapi.OpCompact, Body: etcdwire.AppendInt(nil, 1, revision)}
 	}
+	if command := c.sweeper.unsent.Swap(nil); command != nil {
+		return *command
+	}
 	if d := c.learner.learned.Swap(nil); d != nil {
 		return shardapi.Command{Op: shardapi.OpAddDictionary, Body: d.Bytes()}
 	}

@@ -128,7 +128,8 @@ func (in *intake) pass() {
 // check decides whether a write may enter the log.
 func (in *intake) check(w shardapi.WriteRequest) shardapi.Reply {
 	op := w.Command.Op
-	if !op.IsWrite() || op == shardapi.OpNewEpoch || op == shardapi.OpAddDictionary || op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || w.Command.Session == 0 {
+	if !op.IsWrite() || op == shardapi.OpNewEpoch || op == shardapi.OpAddDictionary || op == shardapi.OpSweep ||
+		op == shardapi.OpCheckpoint || op == shardapi.OpVerdict || w.Command.Session == 0 {
 		return shardapi.Reply{Code: shardapi.Malformed}
 	}
 	if op == shardapi.OpPut || op == shardapi.OpTxn {
@@ -162,7 +163,8 @@ func (c *core) sendBeaconsLocked(all bool) {
 		History: status.Name(), Term: c.role.term, Index: status.Applied.Index,
 		Serving: c.role.serving, Readable: c.role.readable, Healthy: healthy, Relays: now < c.relaysUntil,
 		Clock: now, Revision: stats.Revision, Bytes: stats.LiveBytes + stats.HistoryBytes, BudgetBytes: c.Share().BudgetBytes,
-		Dictionary: stats.Dictionary, Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),
+		Dictionary: stats.Dictionary, Dictionaries: c.store.Load().Dictionaries().Sum(),
+		Roster: status.Roster, Voters: len(status.Voters), Voteless: !slices.Contains(status.Voters, c.self.RaftID),
 	}
 	if c.role.suspended {
 		beacon.Serving, beacon.Readable, beacon.Healthy = false, false, false

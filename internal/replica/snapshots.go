@@ -75,7 +75,7 @@ func (c *core) snapshotLoop() {
 		}
 		sizes := c.log.Sizes()
 		growth.observe(sizes.SinceSnapshot, c.diskPace.Saturated(), c.now())
-		if c.readable.Load() && c.now() >= retryAt && (c.snapshotDue() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
+		if c.readable.Load() && c.now() >= retryAt && (c.snapshotDue() || c.sweeper.wantsSnapshot() || growth.calm() && slowToReplay(sizes, c.stagger(c.self.Shard.Class.Policy().ReplayBytes))) {
 			if err := c.freeing.by(c.saveSnapshot, c.now); err != nil && c.ctx.Err() == nil {
 				c.Log.Warn("could not save a snapshot", "error", err)
 				retryAt = c.now() + snapshotRetryAfter

@@ -246,6 +246,8 @@ func (s *Store) run(c *shardapi.Command) (o outcome) {
 		o.code = s.moves.fence(c.Body)
 	case shardapi.OpAddDictionary:
 		o.code = s.dictionaries.add(c.Body)
+	case shardapi.OpSweep:
+		o.code = beginSweep(s, c.Body)
 	case shardapi.OpOwn:
 		o.code = s.moves.own(c.Body)
 	case shardapi.OpDiscard:

@@ -23,12 +23,13 @@ const openDictionaries = 4
 type dictionaries struct {
 	db   *mvcc.DB
 	open packing.Set                 // replaced and never changed
-	held atomic.Pointer[packing.Set] // only the writer replaces it, and reading it takes no lock
+	held atomic.Pointer[packing.Set] // replaced under the store's lock, and read with none
+	sweeps
 }
 
 func (ds *dictionaries) all() packing.Set { return *ds.held.Load() }
 
-// Dictionaries returns all that the store holds, oldest first. It never blocks.
+// Dictionaries returns all that the store holds. It never blocks.
 func (s *Store) Dictionaries() packing.Set { return s.dictionaries.all() }
 
 // hold returns nil if the bytes are not a dictionary.
@@ -40,8 +41,13 @@ func (ds *dictionaries) hold(stored []byte) *packing.Dictionary {
 	return d
 }
 
-func without(set packing.Set, d *packing.Dictionary) packing.Set {
-	return slices.DeleteFunc(slices.Clone(set), func(other *packing.Dictionary) bool { return other.ID() == d.ID() })
+func without(set packing.Set, unwanted ...*packing.Dictionary) packing.Set {
+	return slices.DeleteFunc(slices.Clone(set), func(d *packing.Dictionary) bool { return packing.Set(unwanted).Find(d.ID()) != nil })
+}
+
+func (ds *dictionaries) replace(held packing.Set) {
+	ds.discarded = ds.discarded || len(without(ds.all(), held...)) > 0
+	ds.held.Store(&held)
 }
 
 func (ds *dictionaries) add(body []byte) shardapi.Code {
@@ -62,9 +68,9 @@ func (ds *dictionaries) newest() packing.ID {
 }
 
 func (ds *dictionaries) dropUnused() {
-	ds.held.Store(new(slices.DeleteFunc(slices.Clone(ds.all()), func(d *packing.Dictionary) bool {
-		return ds.open.Find(d.ID()) == nil && !ds.db.Uses(d.ID())
-	})))
+	ds.replace(slices.DeleteFunc(slices.Clone(ds.all()), func(d *packing.Dictionary) bool {
+		return ds.open.Find(d.ID()) == nil && !ds.db.Uses(d.ID()) && !slices.ContainsFunc(d.StandsFor(), ds.db.Uses)
+	}))
 }
 
 // mayStore reports whether a value is plain, or has an open dictionary.
@@ -122,7 +128,7 @@ func (x *execution) fitToAsker(room *[]byte, kv *etcdwire.KeyValue) (growth int)
 		return 0
 	}
 	id, size := packing.Header(kv.Value)
-	if slices.Contains(x.askerHolds, id) {
+	if len(x.askerHolds) > 0 && (slices.Contains(x.askerHolds, id) || slices.Contains(x.askerHolds, x.store.Dictionaries().For(id).ID())) {
 		return size - len(kv.Value)
 	}
 	kv.Value, kv.Packed = x.unpack(room, kv.Key, kv.Value), false

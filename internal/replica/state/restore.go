@@ -164,6 +164,8 @@ func (rs *restoration) readRecord(r *codec.Reader) bool {
 		s.moves.guard.frozenAt = instant()
 	case verdictRecord:
 		s.comparison.verdict = shardapi.ReadVerdict(r)
+	case sweptRecord:
+		s.dictionaries.sweptAt = instant()
 	case ownershipRecord:
 		return s.moves.own(r.Bytes()) == shardapi.OK
 	case openDictionaryRecord:
@@ -207,7 +209,7 @@ func (rs *restoration) readVersion(r *codec.Reader) bool {
 	shown = cmp.Or(shown, mod)
 	kv := etcdwire.KeyValue{Mod: shown, Create: shown - r.Int(), Version: r.Int(), Lease: r.Int(), Key: r.Bytes(), Value: r.Bytes()}
 	if kv.Packed = rs.kind == packedVersionRecord || rs.kind == packedLoadedVersionRecord; kv.Packed {
-		if id, _ := packing.Header(kv.Value); rs.store.Dictionaries().Find(id) == nil {
+		if id, _ := packing.Header(kv.Value); rs.store.Dictionaries().For(id) == nil {
 			return false
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/keyspace.git/internal/replica/state/mvcc"
 	"example.com/keyspace.git/internal/wire/codec"
@@ -57,7 +58,10 @@ const (
 	freezeRecord  // left out if there is none; since format 4
 )
 
-const verdictRecord byte = 36 // left out if there is none; since format 5
+const (
+	verdictRecord byte = iota + 36 // left out if there is none; since format 5
+	sweptRecord                    // likewise
+)
 
 // sectionOf numbers the kinds of record in the order in which they come. Kinds of one section may mix.
 func sectionOf(kind byte) byte {
@@ -69,7 +73,7 @@ func sectionOf(kind byte) byte {
 		return sessionRecord
 	case datedLeaseRecord, granterRecord, fullLeaseRecord, partNumbersRecord:
 		return leaseRecord
-	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord:
+	case moveStateRecord, runRecord, freezeRecord, sealRecord, auditRecord, ownershipRecord, openDictionaryRecord, verdictRecord, sweptRecord:
 		return endedCopyRecord
 	case loadedVersionRecord, dictionaryRecord, packedVersionRecord, packedLoadedVersionRecord:
 		return versionRecord
@@ -88,7 +92,8 @@ type Snapshot struct {
 	verdict            *shardapi.Verdict
 	leases             leaseTables
 	open, dictionaries packing.Set
-	trimmed            packing.Trimmed // nil unless TrimDictionaries was called
+	trimmed            map[*packing.Dictionary]*packing.Dictionary // nil unless TrimDictionaries was called
+	sweptAt            time.Duration
 	striping           striping
 	sure               bool // to become complete
 	release            sync.Once
@@ -106,7 +111,7 @@ func (s *Store) snapshotFrom(revision int64) *Snapshot {
 	return &Snapshot{
 		store: s, guard: s.moves.guard, position: at, timeline: s.timeline.clone(), sessions: s.sessions.clone(),
 		leases: s.leases.clone(), striping: s.copyStriping(),
-		open: s.dictionaries.open, dictionaries: s.Dictionaries(), verdict: s.comparison.verdict,
+		open: s.dictionaries.open, dictionaries: s.Dictionaries(), sweptAt: s.dictionaries.sweptAt, verdict: s.comparison.verdict,
 	}
 }
 
@@ -160,6 +165,9 @@ func (p *Snapshot) writeBookkeeping(out *blockWriter) {
 		out.record(verdictRecord)
 		out.block = p.verdict.Append(out.block)
 	}
+	if p.sweptAt != 0 {
+		out.record(sweptRecord, int64(p.sweptAt))
+	}
 	for _, d := range p.open {
 		out.record(openDictionaryRecord)
 		out.block = codec.AppendBytes(out.block, d.Bytes())
@@ -205,9 +213,9 @@ func (p *Snapshot) writeVersions(out *blockWriter) {
 	err := p.eachVersion(func(v *mvcc.Version, rank int64) int {
 		value, copied := v.Value(), int(v.Size())
 		if id, _ := packing.Header(value); v.Packed() {
-			d := p.dictionaries.Find(id)
+			d := p.dictionaries.For(id)
 			if p.trimmed != nil {
-				d = p.trimmed[id]
+				d = p.trimmed[d]
 				renamed = packing.AppendRenamed(renamed[:0], value, d.ID())
 				value = renamed
 			}

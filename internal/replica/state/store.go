@@ -52,6 +52,8 @@ type Stats struct {
 	Checkpoint      uint64            // the name of the last, or 0
 	Dispute         *shardapi.Verdict // nil unless the group's replicas differ
 	Dictionary      packing.ID        // the one that values should be packed with, or 0
+	SweptAt         time.Duration     // the Clock when the last sweep began
+	Sweepable       bool              // it has held a dictionary since a sweep last finished
 }
 
 // A Store is the state of one shard. It has the locks, and hands each command to the part that runs it.
@@ -132,6 +134,7 @@ func (s *Store) statsLocked() *Stats {
 		HistoryAge: s.timeline.age(s.clock), Incomplete: s.incomplete(), Leases: int64(s.leases.byID.Len()),
 		EmptyLeases: max(int64(s.leases.byID.Len())-s.db.LeasesInUse(), 0), UntimedParts: s.leases.hasUntimed(), Sealed: s.leases.canLiftSeals(),
 		Owned: s.moves.guard.owned, MoveState: s.moves.guard.MoveState, Dictionary: s.dictionaries.newest(),
+		SweptAt: s.dictionaries.sweptAt, Sweepable: s.dictionaries.discarded || len(s.Dictionaries()) > 0,
 		Version: s.version, Checkpoint: s.comparison.checkpoint.name, Dispute: s.comparison.dispute(s.epoch),
 	}
 }

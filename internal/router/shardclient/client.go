@@ -187,6 +187,7 @@ func (c *Client) keepHouse() {
 			c.chooseRoutesLocked(now)
 			c.writer.Tick(now)
 			c.complainLocked(now)
+			c.refreshDictionariesLocked(now)
 			rests = c.restIfUnusedLocked(now)
 			if c.ticking = c.writer.HasWork(); c.ticking {
 				timer.Reset(busyTick)

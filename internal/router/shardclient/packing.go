@@ -21,12 +21,17 @@ import (
 // Values are packed here on their way in, and unpacked here on their way out. Neither ever waits for
 // a dictionary: until the Client has the shard's, values travel plain.
 
-const fetchAgainAfter = 20 * time.Millisecond
+const (
+	fetchAgainAfter = 20 * time.Millisecond
+	// Replicas drop a dictionary at different times, so a fetch need not bring the leader's set.
+	refreshAgainAfter = 2 * time.Second
+)
 
 // dictionaries is the Client's copy of its shard's.
 type dictionaries struct {
-	held     atomic.Pointer[heldDictionaries]
-	fetching atomic.Bool
+	held      atomic.Pointer[heldDictionaries]
+	fetching  atomic.Bool
+	refreshAt time.Duration // the earliest; the Client's lock guards it
 }
 
 type heldDictionaries struct {
@@ -46,6 +51,15 @@ func (c *Client) currentDictionaries() (held heldDictionaries, newest *packing.D
 	return held, newest
 }
 
+// refreshDictionariesLocked has the Client let go of text that the shard has, and take up the remnants in its place.
+func (c *Client) refreshDictionariesLocked(now time.Duration) {
+	ds, news := &c.dictionaries, &c.routes.Load().news
+	if held := ds.held.Load(); held != nil && held.set.Sum() != news.Dictionaries && now >= ds.refreshAt && ds.fetching.CompareAndSwap(false, true) {
+		ds.refreshAt = now + refreshAgainAfter
+		go c.fetchDictionaries(*held, news.Revision)
+	}
+}
+
 func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
 	ctx, cancel := context.WithTimeout(c.ctx, session.MaxWait)
 	defer cancel()
@@ -58,7 +72,7 @@ func (c *Client) fetchDictionaries(old heldDictionaries, revision int64) {
 			set = append(set, d)
 		}
 	}
-	if len(set) > 0 {
+	if reply.Code == shardapi.OK {
 		c.dictionaries.held.Store(&heldDictionaries{set, set.IDs()})
 	}
 	time.AfterFunc(fetchAgainAfter, func() { c.dictionaries.fetching.Store(false) })

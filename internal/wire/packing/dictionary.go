@@ -39,6 +39,8 @@ const (
 	minRun       = 4
 	manyLiterals = 63
 
+	remnantMark = 0 // which no code has as a length
+
 	maxTextBytes = 512 << 10
 	// MaxValueBytes bounds the plain size of a packed value.
 	MaxValueBytes = 2 << 20
@@ -51,9 +53,12 @@ var ErrCorrupt = errors.New("packing: corrupt data")
 type ID uint64
 
 // A Dictionary is text that values tend to repeat, and a code for the rest.
+//
+// A remnant is one that stands for some others, and has only the text that certain values take from them. Nothing is packed with it.
 type Dictionary struct {
 	id    ID
-	bytes []byte // the length of each literal's code, and then text
+	names []ID   // those that a remnant stands for, ascending
+	bytes []byte // in a remnant remnantMark, a count and names; then the length of each literal's code, and text
 	text  []byte
 	code  *code
 	index func() *textIndex // built on first use, since only packing needs it
@@ -61,16 +66,17 @@ type Dictionary struct {
 
 // Parse returns the dictionary whose Bytes these are.
 func Parse(b []byte) (*Dictionary, error) {
-	if len(b) < symbols || len(b) > symbols+maxTextBytes {
+	names, body := cutNames(b)
+	if len(body) < symbols || len(body) > symbols+maxTextBytes || !slices.IsSorted(names) {
 		return nil, ErrCorrupt
 	}
-	code, ok := newCode([symbols]byte(b))
+	code, ok := newCode([symbols]byte(body))
 	if !ok {
 		return nil, ErrCorrupt
 	}
 	sum := sha256.Sum256(b)
-	d := &Dictionary{id: readID(sum[:]) | 1, bytes: bytes.Clone(b), code: code}
-	d.text = d.bytes[symbols:]
+	d := &Dictionary{id: readID(sum[:]) | 1, names: names, bytes: bytes.Clone(b), code: code}
+	d.text = d.bytes[len(b)-len(body)+symbols:]
 	d.index = sync.OnceValue(func() *textIndex {
 		index := newTextIndex(len(d.text))
 		index.add(d.text, 0)
@@ -78,6 +84,24 @@ func Parse(b []byte) (*Dictionary, error) {
 	})
 	return d, nil
 }
+
+// cutNames returns no body if a remnant's names are malformed.
+func cutNames(b []byte) (names []ID, body []byte) {
+	if len(b) == 0 || b[0] != remnantMark {
+		return nil, b
+	}
+	count, body := cutNumber(b[1:])
+	if count <= 0 || count*idBytes > len(body) {
+		return nil, nil
+	}
+	for range count {
+		names, body = append(names, readID(body)), body[idBytes:]
+	}
+	return names, body
+}
+
+// StandsFor returns the IDs whose values a remnant unpacks, and nil for any other dictionary.
+func (d *Dictionary) StandsFor() []ID { return d.names }
 
 // ID returns the dictionary's name, or 0 for a nil one.
 func (d *Dictionary) ID() ID {
@@ -134,6 +158,27 @@ func (s Set) Find(id ID) *Dictionary {
 		}
 	}
 	return nil
+}
+
+// For returns what unpacks a value that has an ID in its header: that dictionary, or else a remnant of it, or else nil.
+func (s Set) For(id ID) *Dictionary {
+	if d := s.Find(id); d != nil {
+		return d
+	}
+	for _, d := range s {
+		if _, stands := slices.BinarySearch(d.names, id); stands {
+			return d
+		}
+	}
+	return nil
+}
+
+// Sum is equal for sets of the same dictionaries.
+func (s Set) Sum() (sum uint64) {
+	for _, d := range s {
+		sum += uint64(d.id)
+	}
+	return sum
 }
 
 // IDs returns the names of the set's dictionaries.

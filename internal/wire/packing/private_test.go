@@ -2,11 +2,8 @@ package packing
 
 import (
 	"bytes"
-	"errors"
 	"regexp"
 	"testing"
-
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 var uidPattern = regexp.MustCompile(`[0-9a-f]{32}`)
@@ -32,7 +29,7 @@ func TestATrimmedDictionaryUnpacksTheKeptValuesAndLacksTheOthers(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	trimmed := trimmer.Trimmed()[whole.ID()]
+	trimmed := trimmer.Trimmed(whole)
 	if !bytes.Contains(whole.Bytes(), secret) || bytes.Contains(trimmed.Bytes(), secret) {
 		t.Error("want the deleted values' field in the whole dictionary alone")
 	}
@@ -42,14 +39,4 @@ func TestATrimmedDictionaryUnpacksTheKeptValuesAndLacksTheOthers(t *testing.T) {
 			t.Fatalf("value %d unpacks to %q, %v", i, got, err)
 		}
 	}
-}
-
-func TestADictionaryKeepsNothingThatAFewValuesSay(t *testing.T) {
-	samples := objectsLike(1, 200)
-	samples[1].Value = samples[0].Value
-	var kept error
-	if bytes.Contains(Learn(samples).Bytes(), uidPattern.Find(samples[0].Value)) {
-		kept = errors.New("the dictionary has a field of two values, and would outlive them")
-	}
-	knownbug.Shows(t, "a dictionary keeps text that deleted values shared", kept)
 }

@@ -5,11 +5,11 @@ import "slices"
 // Unpack appends the value that was packed under key. It returns ErrCorrupt, and b, if it needs a dictionary that the set lacks.
 func (s Set) Unpack(b, key, packed []byte) ([]byte, error) { return s.unpack(b, key, packed, nil) }
 
-// unpack also copies what it takes of the dictionary's text to the same place in taken, unless that is nil.
+// unpack also marks what it takes of the dictionary's text, with ones at the same place in taken, unless that is nil.
 func (s Set) unpack(b, key, packed, taken []byte) ([]byte, error) {
 	id, size, rest := cutHeader(packed)
 	count, rest := cutNumber(rest)
-	d := s.Find(id)
+	d := s.For(id)
 	if d == nil || count < 0 || count > size {
 		return b, ErrCorrupt
 	}
@@ -59,7 +59,7 @@ func (d *Dictionary) follow(steps, key, value, taken []byte, literalAt int) bool
 		}
 		at += copy(value[at:], d.text[from:from+length])
 		if taken != nil {
-			copy(taken[from:], d.text[from:from+length])
+			copy(taken[from:from+length], ones())
 		}
 	}
 	return len(steps) == 0 && at == literalAt

@@ -176,6 +176,7 @@ type Beacon struct {
 	Bytes, BudgetBytes int64
 	SentPerSecond      int64         // the bytes that its whole machine sends
 	Dictionary         packing.ID    // to pack values with, or 0
+	Dictionaries       uint64        // the Sum of all that it holds
 	SilentFor          time.Duration // how long it has been waiting for this router's next bytes
 	Roster             uint64        // the version of its roster
 	Voters             int           // in that roster
@@ -185,7 +186,7 @@ type Beacon struct {
 // Append appends the beacon's encoding to b.
 func (n Beacon) Append(b []byte) []byte {
 	b = codec.AppendBool(codec.AppendInt(codec.AppendUint(b, n.Roster), int64(n.Voters)), n.Voteless)
-	b = codec.AppendInt(codec.AppendUint(b, uint64(n.Dictionary)), int64(n.SilentFor))
+	b = codec.AppendInt(codec.AppendUint(codec.AppendUint(b, uint64(n.Dictionary)), n.Dictionaries), int64(n.SilentFor))
 	b = codec.AppendUint(codec.AppendUint(codec.AppendUint(b, n.History), n.Term), n.Index)
 	b = codec.AppendBool(codec.AppendBool(codec.AppendBool(codec.AppendBool(b, n.Serving), n.Readable), n.Healthy), n.Relays)
 	b = codec.AppendInt(codec.AppendInt(b, int64(n.Clock)), n.SentPerSecond)
@@ -197,7 +198,7 @@ func ParseBeacon(b []byte) (Beacon, error) {
 	r := codec.NewReader(b)
 	n := Beacon{
 		Roster: r.Uint(), Voters: int(r.Int()), Voteless: r.Bool(),
-		Dictionary: packing.ID(r.Uint()), SilentFor: time.Duration(r.Int()),
+		Dictionary: packing.ID(r.Uint()), Dictionaries: r.Uint(), SilentFor: time.Duration(r.Int()),
 		History: r.Uint(), Term: r.Uint(), Index: r.Uint(),
 		Serving: r.Bool(), Readable: r.Bool(), Healthy: r.Bool(), Relays: r.Bool(),
 		Clock: time.Duration(r.Int()), SentPerSecond: r.Int(),
