@@ -86,6 +86,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [carrying-the-whole-flood](carrying-the-whole-flood.md): The store went from 7,000 to 150,000 events a second.
 - [state-layout](state-layout.md): Keys are kept out of the collector's sight.
 - [encode-once](encode-once.md): A value is packed once, in the router.
+- [sweeping-dictionaries](sweeping-dictionaries.md): Each replica trims its own dictionaries, at one place in the log.
 - [when-values-stop-packing](when-values-stop-packing.md): Encrypting a shard's values may take it past its budget, within a bound.
 - [relaying-the-log](relaying-the-log.md): One follower passes the log on to the other.
 - [fewer-commits](fewer-commits.md): Writes are gathered into fewer commits, with fewer wake-ups.

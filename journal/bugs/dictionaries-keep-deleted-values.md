@@ -1,6 +1,6 @@
 # Dictionaries kept parts of deleted values
 
-A known limit, now partly fixed. A dictionary outlives the values that it was learned from, in memory, snapshots and later backups.
+**Fixed,** in three steps. A dictionary outlived the values that it was learned from, in memory, snapshots and later backups.
 
 **Cause.** Besides text that several samples shared, the learner took whatever lay between two shared stretches, up to 256 bytes, to keep them on one diagonal.
 That is exactly where a value has its own fields, such as a password in a ConfigMap.
@@ -10,7 +10,7 @@ bitmap, in which a full sample of random data makes up to a fifth of all words s
 
 **Cost,** on a recorded corpus (`BenchmarkCorpus`): an event packs to 161 bytes, from 159, and a pod to 418, as before. No format changes.
 
-**Still open.** Text that two live values shared is what a dictionary is for, and it stays after both are deleted. So does a byte or so at the edge of a field, and all of a dictionary that an earlier build learned.
+**What that left.** Text that two live values shared is what a dictionary is for, and it stays after both are deleted. So does a byte or so at the edge of a field, and all of a dictionary that an earlier build learned.
 
 **Two attempts,** each built on a copy of the packing package and kept off main. The dictionary was learned from 763 recorded pods, and the pods of a quarter of the namespaces were then taken as deleted. They had 153 image and
 configuration digests that no other pod had, which stand in for secrets.
@@ -28,7 +28,7 @@ configuration digests that no other pod had, which stand in for secrets.
    - For backups it would take that pass before the first byte is sent, new IDs in the values as they are written, and the same for the entries that a stripe holds and has not run. A slip there spoils a backup, so it needs the restore and stripe suites behind it. It is the next thing to try.
    - For memory and snapshots, replicas would have to agree through the log on when to do it, rewrite every header beside readers that hold no lock, and repeat it after deletes.
 
-**Tests.** `TestADictionaryKeepsNothingThatOneValueAloneSays`. `TestADictionaryKeepsNothingThatAFewValuesSay` shows the rest, as a known bug.
+**Tests.** `TestADictionaryKeepsNothingThatOneValueAloneSays`. `TestADictionaryKeepsNothingThatAFewValuesSay` showed the rest, as a known bug.
 
 ## Backups
 
@@ -42,6 +42,11 @@ A dictionary that no value uses is left out. No format changes.
 **Cost.** With 50,000 made-up values of 5 KB, the pass took 1.1 µs a value in each of three runs, and writing them to nowhere took 0.13 to 0.22 µs. The machine was busy, so that is only indicative. Recorded pods took 9 µs above.
 The replica keeps its history for that much longer.
 
-**Still open** for the replicas' memory, snapshots and logs, for the reasons above. A snapshot cannot be trimmed alone, since the entries after it name the open dictionaries and may take any of their text.
+**That left** the replicas' memory, snapshots and logs, for the reasons above. A snapshot cannot be trimmed alone, since the entries after it name the open dictionaries and may take any of their text.
 
 **Tests.** `TestABackupKeepsNoTextOfDeletedValues`, `TestABackupHasOnlyTheTextThatItsValuesTake`, and the end of `TestPackingChangesNoAnswer`.
+
+## Replicas and routers
+
+[Sweeps](../sweeping-dictionaries.md) ended it, with no header rewritten. The known-bug test asked that the learner never take what two values share, which the first attempt above had shown to be the wrong fix.
+Tests that the text goes after the values do have replaced it.
