@@ -132,7 +132,7 @@ func TrimNewest(s *Store, goOn func() error) (trimmed *packing.Dictionary, err e
 				_ = trimmer.Keep(v.Key, packed) // it has just been packed
 			}
 		}
-		from = append(values[len(values)-1].Key, 0)
+		from = slices.Concat(values[len(values)-1].Key, []byte{0})
 	}
 	if trimmed = trimmer.Trimmed(newest); trimmed.ID() == newest.ID() {
 		trimmed = nil

@@ -56,7 +56,6 @@ const (
 	OpPartEnd                      // PartChange of Number, to the holder: deletes the part and its keys
 	OpPartsListed                  // PartChange of Grant and Epoch, to the home: every shard has been searched for parts in that epoch
 	OpLiftSeals                    // no body; a leader's own, if an earlier release has left seals
-	OpSweep                        // a varint packing.ID: closes the dictionaries before it, and has each replica trim the closed ones; only a leader logs it
 )
 
 // Reads are answered from one replica's memory.
