@@ -33,8 +33,8 @@ At first a suspended leader answered the writes that it had already logged as ti
 The simulation has no replica that differs, so the verdict is tested only with real processes.
 
 **Can a suspended replica lead beside a backed majority?** It could, in two ways, both found by reading. It handed over only to a peer that was well and that every router reached, so it stayed, serving nothing, while each backed one was sick or out of one router's reach.
-And a leader that had to go, with no well successor, could choose it. Now a stranded leader takes any voter that is not stranded, and only a stranded one hands over to another. That holds for a stripe without its ordering group too.
-`TestAStrandedReplicaLeavesLeadershipToAnyOther` failed before.
+And a leader that had to go, with no well successor, could choose it. Now a stranded leader takes any voter that is not stranded, and only a stranded one chooses another. That holds for a stripe without its ordering group too.
+`TestAStrandedReplicaLeavesLeadershipToAnyOther` failed before. I also had `move-leader` refuse such a replica, first by that mark and then by the verdict. Both refused one that had just been rebuilt, since the verdict stands until the next comparison. So an operator may still name it, and it hands leadership back.
 
 It can still win an election, and then holds the term for about 0.4 s. That is needed: its log may be the only one left that has a committed entry, and a replica that was away meets the verdict only by applying it.
 Meanwhile it answers nobody, takes no write, sends no snapshot, logs no compaction, and begins no sweep.

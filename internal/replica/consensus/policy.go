@@ -115,12 +115,12 @@ func (n *Node) handOverAfter(ticks int, candidates []uint64, why string) {
 	}
 }
 
-// successor returns the follower that could best lead, or 0. It is a sick one only if all are.
+// successor returns the follower that could best lead, or 0. It is a sick one only if all are, and a stranded one only if this replica is too.
 func (n *Node) successor() uint64 {
 	if id := n.bestOf(n.members.voters, func(id uint64) bool { return n.peers[id].chart.wellAt < n.now }); id != 0 {
 		return id
 	}
-	return n.bestOf(n.members.voters, func(uint64) bool { return true })
+	return n.bestOf(n.members.voters, func(id uint64) bool { return !n.peers[id].unreached.Has(id) || n.unreached().Has(n.id) })
 }
 
 // bestOf returns the replica that has applied most, of those that could succeed and are wanted, or 0.
@@ -139,10 +139,7 @@ func (n *Node) isFit(id uint64) bool {
 	return p != nil && p.proven && n.now-p.heardAt <= 2*heartbeatTicks
 }
 
-// couldSucceed rules out a peer that is stranded, unless this replica is too.
-func (n *Node) couldSucceed(id uint64) bool {
-	return n.isFit(id) && n.members.votes(id) && (!n.peers[id].unreached.Has(id) || n.unreached().Has(n.id))
-}
+func (n *Node) couldSucceed(id uint64) bool { return n.isFit(id) && n.members.votes(id) }
 
 // Handover starts passing leadership to a replica, or to the best one if to is 0.
 // It reports whether a handover is under way. One that does not complete is called off.

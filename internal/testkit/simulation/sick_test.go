@@ -108,12 +108,12 @@ func TestAStrandedReplicaLeavesLeadershipToAnyOther(t *testing.T) {
 		if strand(35 * time.Second); w.highestTerm() != term {
 			t.Errorf("seed %d: the term went from %d to %d", seed, term, w.highestTerm())
 		}
-		w.leader().receive(func(p *process) {
-			if p.node.Handover(stranded.id, "asked to") {
-				t.Errorf("seed %d: the stranded replica is handed leadership", seed)
+		for range 5 {
+			w.leader().receive(func(p *process) { p.node.Handover(0, "asked to") })
+			if strand(200 * time.Millisecond); w.leader() == nil || w.leader() == stranded {
+				t.Fatalf("seed %d: a handover leaves no other replica leading", seed)
 			}
-		})
-		strand(100 * time.Millisecond)
+		}
 	})
 }
 
