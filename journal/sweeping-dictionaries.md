@@ -49,4 +49,4 @@ A kind of value that has wholly gone, and returns, packs badly until the learner
 | No wait for a paused read | `TestASweepWaitsForAReadOfDeletedValues` |
 | Remnants join though they disagree | Nothing at first. Now `TestADictionaryAndItsTrimmedCopyShareARemnantOnlyWhereTheyAgree` |
 
-`TestTheReplicasFilesLoseTheTextOfDeletedValues` searches a running cluster's files, whole and striped. The simulation has no sweeps.
+`TestTheReplicasFilesLoseTheTextOfDeletedValues` searches a running cluster's files, whole and striped. With a history of 1 s, the text had gone after 37 and 35 s. `TestPackedValuesMeetFaults` passed once, in all three layouts, on a build that began a sweep every few seconds. The simulation has no sweeps.

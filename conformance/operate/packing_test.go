@@ -96,6 +96,18 @@ func TestABackupKeepsNoTextOfDeletedValues(t *testing.T) {
 	}
 }
 
+func dataFilesWith(t *testing.T, c *harness.Cluster, text string) (found []string) {
+	check(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
+		if ext := filepath.Ext(path); ext == ".log" || ext == ".snap" {
+			if content, _ := os.ReadFile(path); strings.Contains(string(content), text) { // it may have just been removed
+				found = append(found, path)
+			}
+		}
+		return nil
+	}))
+	return found
+}
+
 func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 	t.Parallel()
 	const secret = "Zq7xK2vWm9RtB4nLc8YhJ3pGd6"
@@ -108,17 +120,6 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 			t.Parallel()
 			c := harness.Start(t, harness.Options{Config: shard.config})
 			client, want := c.Client(""), map[string]string{}
-			filesWithSecret := func() (found []string) {
-				check(t, filepath.WalkDir(c.Dir, func(path string, _ fs.DirEntry, _ error) error {
-					if ext := filepath.Ext(path); ext == ".log" || ext == ".snap" {
-						if content, _ := os.ReadFile(path); strings.Contains(string(content), secret) { // it may have just been removed
-							found = append(found, path)
-						}
-					}
-					return nil
-				}))
-				return found
-			}
 			keep := func() {
 				key := fmt.Sprint(shard.prefix, "kept/", len(want))
 				want[key] = settings + key
@@ -128,7 +129,7 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 				put(t, client, fmt.Sprint(shard.prefix, "gone/", i), settings+"password="+secret)
 				keep()
 			}
-			if len(filesWithSecret()) < 3 {
+			if len(dataFilesWith(t, c, secret)) < 3 {
 				t.Fatal("the files do not show the text of live values")
 			}
 			_, err := client.Delete(patient(t), shard.prefix+"gone/", clientv3.WithPrefix())
@@ -146,9 +147,9 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 				}
 			}
 			deleted := time.Now()
-			for ; len(filesWithSecret()) > 0; time.Sleep(250 * time.Millisecond) {
+			for ; len(dataFilesWith(t, c, secret)) > 0; time.Sleep(250 * time.Millisecond) {
 				if time.Since(deleted) > 3*time.Minute {
-					t.Fatalf("the deleted text is still in %v", filesWithSecret())
+					t.Fatalf("the deleted text is still in %v", dataFilesWith(t, c, secret))
 				}
 				keep()
 				expectKept()
