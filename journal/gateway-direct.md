@@ -41,3 +41,9 @@ and each that ends on time is evidence. With the probes and questions, that is a
 - Its own check of TTLs compared 0 with 0, since it asked the unified port about a lease of the event shard's. That showed a real gap too: with apiservers on the unified port, the gateway could not have
   learnt their `--event-ttl`, and would have forwarded every Event. It now asks both ports, and the test wants the exact number.
 - A failing webhook for `*/*` also refuses SubjectAccessReviews, whatever its namespace selector, since they have no namespace. The gateway then has no evidence, and forwards everything. That is the safe side, so it stays.
+
+Two faults of the first version were found afterwards:
+
+- One frozen apiserver of two stopped all direct writes for up to a minute, since a list sent to it kept its whole timeout. A list now ends when its apiserver stops being ready.
+- An independent review rewrote `--authorization-config`, which apiservers reload without a restart, to put a refusing webhook first. The gateway renewed that node's Lease for 50 s more, since it
+  read the metrics once a minute, and a failed reading left the last one standing for good. It now reads them every 10 s, and a reading counts for 30 s. The review's other 532 writes all got the apiserver's status.

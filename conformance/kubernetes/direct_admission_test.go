@@ -94,6 +94,12 @@ func TestDirectFollowsTheAPIServers(t *testing.T) {
 		eventually(t, patience, "the gateway to log "+objection, func() bool { return strings.Contains(d.gateway.log(t), objection) })
 	}
 
+	t.Run("OneFreezes", func(t *testing.T) {
+		must(t, d.plane.processes[0].Signal(syscall.SIGSTOP))
+		defer func() { must(t, d.plane.processes[0].Signal(syscall.SIGCONT)) }()
+		time.Sleep(clearance.Freshness + 2*time.Second)
+		eventually(t, 20*time.Second, "a direct write", func() bool { return d.way(t, "lease", func() error { return d.renew(t.Context()) }) == "direct" })
+	})
 	t.Run("AllFreeze", func(t *testing.T) {
 		for _, apiserver := range d.plane.processes {
 			must(t, apiserver.Signal(syscall.SIGSTOP))

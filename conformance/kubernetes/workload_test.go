@@ -46,7 +46,7 @@ func TestControlPlane(t *testing.T) {
 			store := harness.Start(t, harness.Options{Config: layout.config})
 			flags := append(kubeFlags(t, store, layout.args...), "--etcd-compaction-interval=10s")
 			w := workload{store: store, plane: startControlPlane(t, flags...)}
-			if layout.gateways && !*throughGateways {
+			if layout.gateways && !*throughGateways && !*directGateways {
 				w.plane.goThroughGateways()
 			}
 			w.plane.start("kube-controller-manager", "--node-monitor-grace-period=10m")

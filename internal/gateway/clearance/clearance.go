@@ -9,7 +9,8 @@
 //	admission.go   follows namespaces, webhooks, policies and quotas, with mirror.go
 //	files.go       reads the audit policy and the encryption configuration
 //
-// The probe and the plugins are the exception. They follow from an apiserver's flags, so they count for as long as it keeps answering, and are repeated each minute.
+// There are two exceptions. The list of plugins counts for pluginsFreshness. And the probe only confirms an apiserver's flags and
+// the files, so it counts until it finds a difference or the apiserver stops answering, even while its shard is down or full.
 package clearance
 
 import (

@@ -46,7 +46,7 @@ func TestPluginsAndAuthorizers(t *testing.T) {
 		{plugin("NodeRestriction"), false, false},
 		{decider("Node"), false, false},
 	} {
-		if err := checkPlugins(strings.NewReader(c.metrics), Leases, c.nodeFirst); (err == nil) != c.want {
+		if err := pluginsIn(strings.NewReader(c.metrics)).check(Leases, c.nodeFirst); (err == nil) != c.want {
 			t.Errorf("%+v: %v", c, err)
 		}
 	}
@@ -58,21 +58,22 @@ func TestOneAPIServerMustVouchAndNoneMayObject(t *testing.T) {
 	against.learn(time.Now(), ObjectionError("no"))
 	against.learn(time.Now(), silent.err)
 	for name, tc := range map[string]struct {
-		apiservers [][2]evidence // permitted and probed
+		apiservers [][3]evidence // permitted, probed and plugins
 		watches    evidence
 		want       bool
 	}{
-		"one is down":           {[][2]evidence{{silent, {}}, {fresh, late}}, fresh, true},
-		"one objects":           {[][2]evidence{{fresh, fresh}, {fresh, against}}, fresh, false},
-		"none was probed":       {[][2]evidence{{fresh, silent}, {fresh, {}}}, fresh, false},
-		"the permission is old": {[][2]evidence{{late, fresh}}, fresh, false},
-		"a watch is stale":      {[][2]evidence{{fresh, fresh}}, late, false},
+		"one is down":           {[][3]evidence{{silent, {}}, {fresh, late, fresh}}, fresh, true},
+		"one objects":           {[][3]evidence{{fresh, fresh, fresh}, {fresh, against, fresh}}, fresh, false},
+		"none was probed":       {[][3]evidence{{fresh, silent, fresh}, {fresh, {}, fresh}}, fresh, false},
+		"the permission is old": {[][3]evidence{{late, fresh, fresh}}, fresh, false},
+		"the plugins are old":   {[][3]evidence{{fresh, fresh, late}}, fresh, false},
+		"a watch is stale":      {[][3]evidence{{fresh, fresh, fresh}}, late, false},
 	} {
 		c := &Clearance{admission: new(admission)}
 		c.files.Store(&rules{at: fresh.at})
 		c.admission.namespaces.current, c.admission.quotas.current = fresh, tc.watches
 		for _, e := range tc.apiservers {
-			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}})
+			c.inspectors = append(c.inspectors, &inspector{server: new(upstream.Server), permitted: [opCount]evidence{e[0]}, probed: [opCount]evidence{e[1]}, plugins: [opCount]evidence{e[2]}})
 		}
 		if err := c.sum(CreateEvent).fault(); (err == nil) != tc.want {
 			t.Errorf("%s: %v", name, err)

@@ -31,6 +31,9 @@ var Compared = []string{"1.31", "1.32", "1.33", "1.34"}
 const (
 	probeEvery   = time.Minute
 	probeTimeout = 20 * time.Second
+	// An apiserver's metrics take megabytes, so they are read less often than the other evidence, and count for longer.
+	pluginsEvery     = 10 * time.Second
+	pluginsFreshness = 30 * time.Second
 )
 
 // An inspector gathers one apiserver's evidence. It forgets all of it when the apiserver fails to answer, since that may come back with other flags.
@@ -39,14 +42,14 @@ type inspector struct {
 	ops     []Op
 	server  *upstream.Server
 
-	mu                sync.Mutex
-	permitted, probed [opCount]evidence
+	mu                         sync.Mutex
+	permitted, probed, plugins [opCount]evidence
 }
 
 func (i *inspector) evidence(op Op) evidence {
 	i.mu.Lock()
 	defer i.mu.Unlock()
-	e := i.permitted[op]
+	e := weakest(i.permitted[op], i.plugins[op])
 	if i.probed[op].at.IsZero() {
 		e = weakest(e, i.probed[op])
 	}
@@ -61,7 +64,7 @@ func (i *inspector) run(ctx context.Context) {
 		err := i.follow(ctx)
 		i.mu.Lock()
 		for op := range opCount {
-			i.permitted[op], i.probed[op] = evidence{err: err}, evidence{}
+			i.permitted[op], i.probed[op], i.plugins[op] = evidence{err: err}, evidence{}, evidence{}
 		}
 		i.mu.Unlock()
 	}
@@ -77,6 +80,7 @@ func (i *inspector) follow(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	probes.Go(func() { i.keepReadingPlugins(ctx) })
 	for _, resource := range i.options.Resources {
 		probes.Go(func() { i.keepProbing(ctx, resource) })
 	}
@@ -169,10 +173,29 @@ func (i *inspector) probe(ctx context.Context, resource Resource) error {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	stored := i.options.Probe(ctx, i.server, resource)
-	metrics, err := i.server.Open(ctx, "/metrics")
-	if err == nil {
-		defer metrics.Close()
-		err = checkPlugins(metrics, resource, i.options.NodeAuthorizerFirst)
+	return errors.Join(stored, i.readPlugins(ctx).check(resource, i.options.NodeAuthorizerFirst))
+}
+
+// keepReadingPlugins is for authorizers, which an apiserver can change without a restart.
+func (i *inspector) keepReadingPlugins(ctx context.Context) {
+	for ; ctx.Err() == nil; pause.For(ctx, pluginsEvery) {
+		began := time.Now()
+		found := i.readPlugins(ctx)
+		i.mu.Lock()
+		for op := range opCount {
+			i.plugins[op].learn(began.Add(pluginsFreshness-Freshness), found.check(op.Resource(), i.options.NodeAuthorizerFirst))
+		}
+		i.mu.Unlock()
 	}
-	return errors.Join(stored, err)
+}
+
+func (i *inspector) readPlugins(ctx context.Context) plugins {
+	ctx, cancel := context.WithTimeout(ctx, pluginsEvery)
+	defer cancel()
+	metrics, err := i.server.Open(ctx, "/metrics")
+	if err != nil {
+		return plugins{err: err}
+	}
+	defer metrics.Close()
+	return pluginsIn(metrics)
 }

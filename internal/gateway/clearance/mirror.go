@@ -93,7 +93,7 @@ func (m *mirror[V]) advance(ctx context.Context, servers []*upstream.Server) err
 	}
 	for _, i := range rand.Perm(len(servers)) {
 		if servers[i].Ready() {
-			if err = step(ctx, servers[i]); !notFound(err) {
+			if err = whileReady(ctx, servers[i], step); !notFound(err) {
 				return err
 			}
 		}
@@ -103,6 +103,18 @@ func (m *mirror[V]) advance(ctx context.Context, servers []*upstream.Server) err
 		return nil
 	}
 	return err
+}
+
+// whileReady ends a step when its apiserver stops being ready, so that a frozen one does not hold a list for all of its time.
+func whileReady(ctx context.Context, server *upstream.Server, step func(context.Context, *upstream.Server) error) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for server.Ready() && pause.For(ctx, watchTime/4) {
+		}
+	}()
+	return step(ctx, server)
 }
 
 func notFound(err error) bool {

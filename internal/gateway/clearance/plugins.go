@@ -26,31 +26,41 @@ var (
 	webhookSeries = regexp.MustCompile(`^apiserver_authorization_(webhook|match_condition)_\w+\{`)
 )
 
-// checkPlugins reads an apiserver's metrics, which are the only place where it names its authorizers and admission plugins.
-func checkPlugins(metrics io.Reader, resource Resource, nodeAuthorizerFirst bool) error {
-	var plugins, authorizers []string
+// plugins are what an apiserver has passed requests through.
+type plugins struct {
+	admission, authorizers []string
+	err                    error
+}
+
+// pluginsIn reads an apiserver's metrics, which are the only place where it names them.
+func pluginsIn(metrics io.Reader) (p plugins) {
 	lines := bufio.NewScanner(metrics)
 	for lines.Scan() {
 		if found := pluginSeries.FindSubmatch(lines.Bytes()); found != nil {
-			plugins = append(plugins, string(found[1]))
+			p.admission = append(p.admission, string(found[1]))
 		} else if found := authorizerSeries.FindSubmatch(lines.Bytes()); found != nil {
-			authorizers = append(authorizers, string(found[1]))
+			p.authorizers = append(p.authorizers, string(found[1]))
 		} else if webhookSeries.Match(lines.Bytes()) {
-			authorizers = append(authorizers, "Webhook")
+			p.authorizers = append(p.authorizers, "Webhook")
 		}
 	}
-	if lines.Err() != nil || len(plugins) == 0 || len(authorizers) == 0 {
-		return cmp.Or(lines.Err(), errors.New("its metrics do not name its authorizers and admission plugins"))
+	p.err = lines.Err()
+	return p
+}
+
+func (p plugins) check(resource Resource, nodeAuthorizerFirst bool) error {
+	if p.err != nil || len(p.admission) == 0 || len(p.authorizers) == 0 {
+		return cmp.Or(p.err, errors.New("its metrics do not name its authorizers and admission plugins"))
 	}
-	for _, name := range plugins {
+	for _, name := range p.admission {
 		if !slices.Contains(harmless, name) && (name != "EventRateLimit" || resource == Events) {
 			return ObjectionError(fmt.Sprintf("it runs the admission plugin %q", name))
 		}
 	}
-	if nodeAuthorizerFirst && slices.Contains(authorizers, "Node") {
+	if nodeAuthorizerFirst && slices.Contains(p.authorizers, "Node") {
 		return nil // it grants every op, so no other is asked
 	}
-	for _, name := range authorizers {
+	for _, name := range p.authorizers {
 		if !slices.Contains([]string{"Node", "RBAC", "ABAC", "AlwaysAllow"}, name) {
 			return ObjectionError(fmt.Sprintf("its authorizer %q may refuse single nodes: if Node comes before that, give the gateway the same --authorization-mode", name))
 		}
