@@ -35,9 +35,14 @@ spec:
         allowPrivilegeEscalation: false
         readOnlyRootFilesystem: true
         capabilities: {drop: [ALL]}
+      # Nodes stay with a frozen gateway until it is killed, so that must take well under their 40 s.
       livenessProbe:
         httpGet: {host: 127.0.0.1, port: 6445, path: /livez}
-        timeoutSeconds: 5
+        initialDelaySeconds: 10
+        periodSeconds: 2
+        timeoutSeconds: 2
+        failureThreshold: 3
+        terminationGracePeriodSeconds: 2
       readinessProbe:
         httpGet: {host: 127.0.0.1, port: 6445, path: /readyz}
         periodSeconds: 1

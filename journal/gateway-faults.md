@@ -1,0 +1,31 @@
+# Faults on either side of the gateway
+
+## The problem
+
+No node may be marked as not ready when one of several gateways or apiservers dies or freezes, or the store loses a part.
+
+## Choices
+
+A probe needs a second to call an apiserver frozen, and in turns half of that second's renewals would go to it. So each request goes to the apiserver that owes the fewest answers of its kind.
+A frozen one owes the most after a request or two. Those fail when its connection misses a ping, within 4 s, and the kubelet tries again. Sending them on to another apiserver would be quicker, but could apply a write twice.
+
+Probes only rank the apiservers. If all fail them, all are still used, since a default shard that is down fails `/readyz` while Leases still work.
+
+## What the drill shows
+
+One run each of `keyspace-gateway drill --nodes 300 --events 1500`, on four cores of a very busy machine, so the times are only indicative. No run had a wrong answer.
+
+| Fault | Renewals stored | Their p99; the slowest | Nodes marked |
+|---|---|---|--:|
+| One of two gateways is killed | All | 37 ms; 56 ms | 0 |
+| One of two apiservers freezes | All, two of them at the second try | 25 ms; 3.9 s | 0 |
+| The event shard has no quorum | All | 25 ms; 40 ms | 0 |
+| A lease router freezes | All | 709 ms; 1.1 s | 0 |
+| **One of two gateways freezes for 70 s** | 2,192 of 2,265 | 43 s; 50 s | **92** |
+
+## What is not solved
+
+**A frozen gateway cannot close its connections**, and client-go takes 45 s to give one up. Something else must close them, and the drill has nothing that does.
+The static pod's liveness probe is set to have the kubelet kill it within about 10 s, which makes it the first row. A load balancer that resets connections also covers a machine that has vanished. Neither has been run.
+
+While an apiserver freezes, the Events that it holds can fill the seats that are left. Events then stop until its connection ends: the quiet namespace's p99 was 5 s in that run.
