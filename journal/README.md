@@ -15,6 +15,10 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 
 ## The gateway
 
+- [gateway-identity](gateway-identity.md): Certificates become front-proxy headers, and tokens pass untouched.
+- [gateway-seats](gateway-seats.md): Events get as many seats as the apiservers' delays allow.
+- [gateway-refusals](gateway-refusals.md): A flood is refused on the goroutine that reads it.
+- [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
 
 ## etcd's API
 
