@@ -13,7 +13,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 
 	"example.com/keyspace.git/conformance/harness"
-	"example.com/keyspace.git/internal/testkit/knownbug"
 )
 
 const leasedEvent = "/registry/events/ns/leased"
@@ -130,7 +129,7 @@ func TestReadersDoNotStarveAFarClientsRevoke(t *testing.T) {
 func TestReadersDoNotStarveAFarClientsFirstRevokeOverClasses(t *testing.T) {
 	t.Parallel()
 	err := revokeBesideReaders(t, "{name: events, replicas: 1}, {name: pods, replicas: 1}", 1300*time.Millisecond, eventKey, podKey)
-	knownbug.MayShow(t, "a far client's Revoke times out if it is its connection's first write", err)
+	must(t, err)
 }
 
 // revokeBesideReaders returns the outcome of a new connection's Revoke of a lease with some keys, which are read meanwhile.
@@ -157,7 +156,9 @@ func revokeBesideReaders(t *testing.T, shards string, ping time.Duration, keys .
 	}
 	revoking, cancel := context.WithTimeout(ctx, 7*time.Second)
 	defer cancel()
+	began := time.Now()
 	err := revokeOnce(revoking, far, id)
+	t.Log("the Revoke took", time.Since(began))
 	for _, key := range keys {
 		if err == nil && get(t, near, key).Count > 0 {
 			t.Error("the key outlives the revoke")

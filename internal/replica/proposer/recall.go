@@ -73,7 +73,7 @@ func (p *Proposer) Held(n *consensus.Node, from *Router, h shardapi.Hold, now ti
 		p.recalls.enlist(from, now)
 	}
 	if r.answered = max(r.answered, h.Stamp); h.For == 0 {
-		r.released = h.Stamp
+		r.released = max(r.released, h.Stamp)
 	}
 	if h.Stamp == p.recalls.issued && r.awaitedUntil != 0 {
 		if r.awaitedUntil = 0; h.For > 0 {

@@ -75,6 +75,7 @@ func (w *Writer) awaitClient(write *Write, now time.Duration) {
 		w.forget(write)
 		write.progress.parked, c.parked = true, append(c.parked, write)
 		w.clients.parked++
+		w.askForRecalls(c, now)
 	}
 	w.probe(c, now)
 }

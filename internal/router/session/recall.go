@@ -47,6 +47,14 @@ func (w *Writer) Recalled(conn Conn, stamp shardapi.Stamp, now time.Duration) {
 	w.release(now)
 }
 
+// askForRecalls tells the leader that a write waits for a client that is far, or may be. A leader recalls only the routers that
+// it knows to be writing, so this one would else learn of its reads when they had overtaken the write, a whole probe later.
+func (w *Writer) askForRecalls(c *client, now time.Duration) {
+	if trip := c.line.Seen().RoundTrip; !c.probed && len(w.recalls) == 0 && (trip == 0 || trip > usualPatience) {
+		w.tell(shardapi.Hold{}, now)
+	}
+}
+
 // lacksAnswer reports whether a client has writes to send that could not carry a mark's stamp.
 func (w *Writer) lacksAnswer(c *client, m mark) bool {
 	return c.unsent > 0 && !c.gone && !w.covers(c.line.Seen().Asked, m)

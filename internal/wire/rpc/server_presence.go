@@ -54,8 +54,27 @@ func (c *serverConn) AwaitSeen(then func(open bool)) {
 	}
 }
 
+// farTrip is the round trip from which a ping first waits a thirty-second of it. An answer serves only the writes
+// that wanted it before the ping left, and one call's writes to several shards come a moment apart.
+const farTrip = 500 * time.Millisecond
+
 func (c *serverConn) pingLocked() {
-	if p := &c.pings; c.t.err == nil && !p.pinging.Swap(true) {
+	if c.t.err != nil || c.pings.pinging.Swap(true) {
+		return
+	}
+	if trip := c.Seen().RoundTrip; trip < farTrip {
+		c.sendPingLocked()
+	} else {
+		time.AfterFunc(min(trip, 4*farTrip)/32, func() {
+			c.t.mu.Lock()
+			c.sendPingLocked()
+			c.t.unlock()
+		})
+	}
+}
+
+func (c *serverConn) sendPingLocked() {
+	if p := &c.pings; c.t.err == nil {
 		p.sent++
 		p.pingedAt = time.Now()
 		c.t.wordsFrameLocked(http2.FramePing, 0, 0, p.sent)

@@ -40,6 +40,7 @@ func ParseStamp(b []byte) (Stamp, error) {
 }
 
 // A Hold answers a recall at once. Unless its For is 0, another follows within that time, whose For is.
+// One with no Stamp answers none, and is sent for its More.
 type Hold struct {
 	Stamp Stamp
 	For   time.Duration // how long the reads should wait
