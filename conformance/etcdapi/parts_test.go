@@ -111,6 +111,34 @@ func revokesDeniedKey(t *testing.T, client *clientv3.Client, key, other string) 
 	if must(t, err); get(t, client, other).Count > 0 {
 		t.Errorf("%s outlives the revoke", other)
 	}
+	racesDeniedKey(t, client, key, other)
+}
+
+// racesDeniedKey revokes leases while the key is being put on them.
+func racesDeniedKey(t *testing.T, client *clientv3.Client, key, other string) {
+	var took time.Duration // by a revoke that nothing got in the way of
+	for i := range 40 {
+		id, key := grant(t, client, 600), fmt.Sprint(key, i)
+		put(t, client, other, "", clientv3.WithLease(id)) // so that the shard has its part
+		var attached error
+		var attaching sync.WaitGroup
+		began := time.Now()
+		if i%20 > 0 {
+			attaching.Go(func() {
+				time.Sleep(time.Duration(i%20-1) * took / 20)
+				_, attached = client.Put(within(t), key, "", clientv3.WithLease(id))
+			})
+		}
+		_, revoked := client.Revoke(within(t), id)
+		if attaching.Wait(); i%20 == 0 {
+			must(t, revoked)
+			took = time.Since(began)
+		} else if revoked == nil && !errors.Is(attached, rpctypes.ErrLeaseNotFound) {
+			t.Fatalf("the put of %s gave %v, and the revoke %v", key, attached, revoked)
+		} else if revoked != nil {
+			put(t, client, other, "", clientv3.WithLease(id))
+		}
+	}
 }
 
 const deniedDeletes = `admission: {rules: [{prefix: /registry/pods/bank/, verbs: [delete], deny: true},

@@ -485,3 +485,53 @@ func TestAnExportRevivesNoLeaseThatHasEndedInOnlyOneShard(t *testing.T) {
 	expectEnded(t, fresh, outlasted)
 	expectLease(t, fresh, grantedAgain, 300)
 }
+
+func TestAnExportMissesNoExpiryThatComesDuringIt(t *testing.T) {
+	t.Parallel()
+	const id, keyless, key = 1, 2, "/registry/leases/ns/lock"
+	for _, grantedAgain := range []bool{false, true} {
+		t.Run(fmt.Sprint("granted again: ", grantedAgain), func(t *testing.T) {
+			t.Parallel()
+			cluster := start(t, small)
+			endpoint, ours := cluster.StartEtcd(bump), cluster.Client("")
+			leased(t, ours, id, 600, "/lock", key)
+			leased(t, ours, keyless, 600)
+			layout := must(host.OpenDir(cluster.Dir))(t).Cluster
+			home, holder := livecopy.Connect(layout, layout.Default(), nil), livecopy.Connect(layout, layout.Shard("leases"), nil)
+			defer home.Client.Close()
+			defer holder.Client.Close()
+			part := shardapi.LeasePart{ID: id, Number: shardapi.FirstPartNumber, Shard: "leases"}
+			expireInOneShard := sync.OnceFunc(func() {
+				if !grantedAgain {
+					must(holder.Do(t.Context(), shardapi.OpPartEnd, shardapi.PartChange{LeasePart: part}.Append(nil)))(t)
+					return
+				}
+				must(home.Do(t.Context(), shardapi.OpLeaseRevoke, must(proto.Marshal(&pb.LeaseRevokeRequest{ID: id}))(t)))(t)
+				must(home.Do(t.Context(), shardapi.OpLeaseForget, part.Append(nil)))(t)
+				leased(t, ours, id, 600, "/new")
+			})
+			link := relay(t, cluster, endpoint, func(ctx context.Context, c etcdCall) (proto.Message, error) {
+				if c.is("LeaseGrant") && as(c.request, new(pb.LeaseGrantRequest)).ID == keyless { // which comes once the copy is verified
+					expireInOneShard()
+				}
+				return c.send(ctx)
+			})
+			export := []string{"export", restartAll, "--to", link, "--cut-over"}
+			if grantedAgain {
+				refuse(t, cluster, "a part of an earlier lease", export...)
+			}
+			succeed(t, cluster, export...)
+			fresh := cluster.Dial(nil, endpoint)
+			if grantedAgain {
+				expectLease(t, fresh, id, 600)
+			} else {
+				expectEnded(t, fresh, id)
+			}
+			for _, key := range []string{"/lock", key} {
+				if must(fresh.Get(t.Context(), key))(t).Count > 0 {
+					t.Errorf("%s has outlived its lease", key)
+				}
+			}
+		})
+	}
+}

@@ -18,14 +18,21 @@ func (p *port) leaseRevoke(call *rpc.Call) {
 	c.serve(call, func(ctx context.Context) (response, error) {
 		ctx, cancel := context.WithDeadline(ctx, c.limit())
 		defer cancel()
-		grant := leaseparts.AnyGrant
-		if p.restricts(identity, access.Delete) {
-			lease, err := p.checkLease(ctx, c.ticket, identity, access.Delete, id)
-			if err != nil {
-				return response{}, notInDoubt(err)
-			}
-			grant = lease.Grant
+		leases := p.home.leases()
+		if !p.restricts(identity, access.Delete) {
+			return p.home.respond(leases.Revoke(ctx, c.ticket, id, leaseparts.AnyGrant))
 		}
-		return p.home.respond(p.home.leases().Revoke(ctx, c.ticket, id, grant))
+		lease, err := p.checkLease(ctx, c.ticket, identity, access.Delete, id) // so that a client which is denied holds up no put
+		if err != nil {
+			return response{}, notInDoubt(err)
+		}
+		reply, err := leases.RevokeChecked(ctx, c.ticket, id, lease.Grant, func() error {
+			_, err := p.checkLease(ctx, c.ticket, identity, access.Delete, id)
+			return err
+		})
+		if err != nil {
+			return response{}, notInDoubt(err)
+		}
+		return p.home.respond(reply)
 	})
 }

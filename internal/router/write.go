@@ -7,6 +7,7 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/quota"
+	"example.com/keyspace.git/internal/router/leaseparts"
 	"example.com/keyspace.git/internal/router/readroom"
 	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/etcdwire"
@@ -140,6 +141,9 @@ func (w *write) Done(reply shardapi.Reply) {
 	case reply.Code == shardapi.Refused && w.mayRetry:
 		w.mayRetry = false
 		time.AfterFunc(min(reply.RetryAfter, w.spareTime()), func() { w.send(w.Op, w.Body) })
+		return
+	case reply.Code == shardapi.LeaseSealed && w.spareTime() > leaseparts.SealedRetry: // a Revoke is about to end the lease, or to let it be
+		time.AfterFunc(min(max(leaseparts.SealedRetry, time.Since(w.claim.start)/2), w.spareTime()), func() { w.send(w.Op, w.Body) })
 		return
 	case reply.Code == shardapi.LeaseNotFound && w.leaseHome != nil && !w.joined:
 		go w.joinAndResend()

@@ -3,7 +3,6 @@ package livecopy
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
 
 	"example.com/keyspace.git/internal/cluster/topology"
@@ -28,7 +27,7 @@ func (s *Shard) persistInSteps(ctx context.Context, steps func() error) error {
 		if e, ok := errors.AsType[leaseparts.ShardError](err); ok {
 			failed.Name = e.Shard
 		}
-		if code := leaseparts.CodeOf(err); code != shardapi.Unknown && code != shardapi.LeaseChanged {
+		if code := leaseparts.CodeOf(err); code != shardapi.Unknown && code != shardapi.LeaseChanged && code != shardapi.LeaseSealed {
 			return shardapi.Reply{Code: code}
 		}
 		return shardapi.Reply{Code: shardapi.NoLeader} // every step can be repeated
@@ -54,16 +53,27 @@ func byName(all []*Shard) leaseparts.Shards {
 	}
 }
 
-// PruneLeases ends what is left of the TTL leases that have ended in only some of a cluster's shards.
+// Remnants returns what is left of the TTL leases that have ended in only some of a cluster's shards.
+func Remnants(ctx context.Context, all ...*Shard) (found []leaseparts.Remnant, err error) {
+	var names []string
+	for _, s := range all {
+		names = append(names, s.Name)
+	}
+	err = all[0].persistInSteps(ctx, func() (err error) {
+		found, err = byName(all).Remnants(ctx, names)
+		return err
+	})
+	return found, err
+}
+
+// PruneLeases ends a cluster's Remnants.
 func PruneLeases(ctx context.Context, cluster *topology.Cluster, all ...*Shard) error {
-	return Each(ctx, parallelLists, all, func(ctx context.Context, s *Shard) error {
-		leases, err := s.TimedLeases(ctx)
-		if err != nil {
-			return err
-		}
-		home := leaseparts.Home{Name: s.Name, Shards: byName(all), Holders: func() []string { return cluster.Borrowers(s.Name) }}
-		return Each(ctx, ParallelCalls, slices.Collect(maps.Keys(leases)), func(ctx context.Context, id int64) error {
-			return s.persistInSteps(ctx, func() error { return home.Prune(ctx, id) })
-		})
+	found, err := Remnants(ctx, all...)
+	if err != nil {
+		return err
+	}
+	return Each(ctx, ParallelCalls, found, func(ctx context.Context, r leaseparts.Remnant) error {
+		home := leaseparts.Home{Name: r.Shard, Shards: byName(all), Holders: func() []string { return cluster.Borrowers(r.Shard) }}
+		return all[0].persistInSteps(ctx, func() error { return home.Prune(ctx, r) })
 	})
 }

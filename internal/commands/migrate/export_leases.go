@@ -204,14 +204,33 @@ func (m *exporter) awaitImportedLeases(ctx context.Context) error {
 }
 
 // check does ahead of the freeze what settle would have to do in it.
-func (m *exporter) check(ctx context.Context) error { return m.settle(ctx) }
+func (m *exporter) check(ctx context.Context) error { return m.settleLeases(ctx, false) }
+
+func (m *exporter) settle(ctx context.Context) error { return m.settleLeases(ctx, true) }
+
+// leaveOutRemnants takes from wanted the leases of which a part has expired. A frozen shard cannot end
+// a part whose ID has been granted again, and etcd would give its keys to the new lease, so that calls the cutover off.
+func (m *exporter) leaveOutRemnants(ctx context.Context, wanted map[etcdLease]shardLease, frozen bool) error {
+	remnants, err := livecopy.Remnants(ctx, m.shards.stores()...)
+	for _, r := range remnants {
+		if r.Kind == shardapi.OpenPart && frozen {
+			return fmt.Errorf("shard %s still has a part of an earlier lease with the ID %x: repeat the command", r.Shard, r.ID)
+		}
+		for _, e := range m.etcds.all {
+			if l, ok := wanted[etcdLease{e, r.ID}]; ok && l.of.Name == r.Shard {
+				delete(wanted, etcdLease{e, r.ID})
+			}
+		}
+	}
+	return err
+}
 
 // clockSlack allows for the shards' clocks and etcd's running at different rates.
 const clockSlack = time.Second
 
-// settle makes each lease outlast any renewal that the cluster has confirmed.
+// settleLeases makes each lease outlast any renewal that the cluster has confirmed.
 // It leaves alone those that do so already. First it refuses a cluster that must not move as it stands.
-func (m *exporter) settle(ctx context.Context) error {
+func (m *exporter) settleLeases(ctx context.Context, frozen bool) error {
 	if err := m.checkNobodyWaits(); err != nil {
 		return err
 	}
@@ -223,6 +242,9 @@ func (m *exporter) settle(ctx context.Context) error {
 		return err
 	}
 	read := time.Now()
+	if err := m.leaveOutRemnants(ctx, wanted, frozen); err != nil {
+		return err
+	}
 	if err := m.regrant(ctx, wanted); err != nil {
 		return err
 	}

@@ -216,7 +216,7 @@ func (x *execution) checkPut(op *etcdwire.Op) shardapi.Code {
 		return shardapi.NoDictionary
 	case op.Lease != 0 && !x.store.leases.exists(op.Lease):
 		return shardapi.LeaseNotFound
-	case x.store.leases.former.seals[op.Lease] != 0:
+	case x.store.leases.seals[op.Lease] != 0:
 		return shardapi.LeaseSealed
 	case (op.IgnoreValue || op.IgnoreLease) && x.store.db.Latest(op.Key) == nil:
 		return shardapi.KeyNotFound

@@ -20,8 +20,11 @@ func (ls *leases) run(c *shardapi.Command) (code shardapi.Code, detail int64) {
 	switch c.Op {
 	case shardapi.OpLeaseGrant, shardapi.OpLeaseRevoke, shardapi.OpLeaseKeepAlive:
 		return ls.runClients(c)
-	case shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpPartRenew, shardapi.OpPartEnd, shardapi.OpPartsListed:
+	case shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpPartRenew, shardapi.OpPartEnd, shardapi.OpPartsListed, shardapi.OpSeal:
 		return ls.changePart(c)
+	case shardapi.OpLiftSeals:
+		ls.liftLapsedSeals()
+		return shardapi.OK, 0
 	case shardapi.OpLeaseForget:
 		return ls.forget(c.Body), 0
 	default:
@@ -130,7 +133,7 @@ func (ls *leases) appendReply(b []byte, c *shardapi.Command, detail int64) []byt
 			b = ls.appendFacts(b, c.Body, id)
 		}
 		return b
-	case shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpRevisionOfAge:
+	case shardapi.OpPartMake, shardapi.OpPartList, shardapi.OpSeal, shardapi.OpRevisionOfAge:
 		return codec.AppendInt(b, detail)
 	default:
 		return b

@@ -32,6 +32,8 @@ func (ls *leases) changePart(command *shardapi.Command) (code shardapi.Code, det
 		return ls.list(c)
 	case shardapi.OpPartRenew:
 		return ls.renewPart(c), 0
+	case shardapi.OpSeal:
+		return ls.seal(c)
 	case shardapi.OpPartEnd:
 		ls.endPart(c.LeasePart)
 	default:
@@ -147,8 +149,12 @@ func (ls *leases) list(c shardapi.PartChange) (code shardapi.Code, left int64) {
 	if !ok || l.serial != c.Grant || l.deadline <= ls.clock && !ls.guard.Loading {
 		return shardapi.LeaseNotFound, 0
 	}
-	if old, listed := ls.parts.Get(c.LeasePart); listed && old.Number != c.Number && old.Number != c.Replaces {
+	switch old, listed := ls.parts.Get(c.LeasePart); {
+	case listed && old.Number == c.Number:
+	case listed && old.Number != c.Replaces:
 		return shardapi.LeaseChanged, 0
+	case ls.seals[c.ID] != 0:
+		return shardapi.LeaseSealed, 0
 	}
 	ls.parts.Set(c.LeasePart)
 	return shardapi.OK, int64(l.deadline - ls.clock)

@@ -92,3 +92,33 @@ func TestALatePartDoesNotHideTheEndOfTheListedOne(t *testing.T) {
 	home.do(shardapi.OpPartList, holder.makePart(id, 1, 0).Append(nil), shardapi.LeaseChanged)
 	holder.do(shardapi.OpPartRenew, first.Append(nil), shardapi.LeaseNotFound)
 }
+
+func TestASealLastsUntilItsSoleUserLiftsItOrItLapses(t *testing.T) {
+	const id = 5
+	s := newShard(t)
+	s.grant(id, 60, shardapi.OK)
+	seal := func(lifter uint64) uint64 {
+		r := codec.NewReader(s.do(shardapi.OpSeal, shardapi.PartChange{LeasePart: shardapi.LeasePart{ID: id}, Grant: 1, Replaces: lifter}.Append(nil), shardapi.OK).Body)
+		return uint64(r.Int())
+	}
+	expectPut := func(want shardapi.Code) {
+		t.Helper()
+		s.do(shardapi.OpLiftSeals, nil, shardapi.OK)
+		s.expect(s.apply(putCommand("k", nil, id))[0], want)
+	}
+	lifter := seal(0)
+	expectPut(shardapi.LeaseSealed)
+	s.do(shardapi.OpPartList, newShard(t).makePart(id, 1, 0).Append(nil), shardapi.LeaseSealed)
+	seal(lifter)
+	expectPut(shardapi.OK)
+
+	lifter = seal(0)
+	same(t, "a second user's number", seal(0), uint64(0))
+	seal(lifter)
+	s.restore(s.save(s.Snapshot()))
+	s.pass(shardapi.ResendWithin)
+	expectPut(shardapi.LeaseSealed)
+	s.pass(2 * time.Second)
+	same(t, "lapsed", s.Stats().Sealed, true)
+	expectPut(shardapi.OK)
+}

@@ -68,6 +68,16 @@ func (x *execution) listUntimedParts(from int64) {
 	})
 }
 
+func (x *execution) listLeasesInParts() {
+	x.eachLease(math.MinInt64, func(l lease) bool {
+		if f := x.store.leases.facts(l.id, 0); f.Kind == shardapi.OpenPart || f.Kind == shardapi.WholeLease && len(f.Parts) > 0 {
+			var room [128]byte
+			x.out = codec.AppendBytes(x.out, f.Append(room[:0]))
+		}
+		return true
+	})
+}
+
 const maxKeysInOneStep = 2048
 
 // timeToLive answers as etcd does, with a TTL of -1 for a lease that is gone. A part has a TTL of 0.

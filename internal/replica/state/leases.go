@@ -48,6 +48,7 @@ type leaseTables struct {
 	byID       *btree.BTreeG[lease]
 	parts      *btree.BTreeG[shardapi.LeasePart] // that other shards hold, by ID and shard
 	numbered   []numberSpan                      // of the parts that this shard has made
+	seals      map[int64]int64                   // their numbers, by lease ID: see leaseseals.go
 	lastSerial uint64
 	former     formerLeases
 }
@@ -63,7 +64,7 @@ func newLeases(k *keys, g *guard, o *ordering) leases {
 	ls.parts = newTree(func(a, b shardapi.LeasePart) int {
 		return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Shard, b.Shard))
 	})
-	ls.former.seals, ls.former.endedSet = map[int64]int64{}, map[grantID]bool{}
+	ls.seals, ls.former.endedSet = map[int64]int64{}, map[grantID]bool{}
 	return ls
 }
 
@@ -118,7 +119,7 @@ func (ls *leases) remove(id int64) {
 	if l, ok := ls.byID.Delete(lease{id: id}); ok {
 		ls.unindex(l)
 	}
-	delete(ls.former.seals, id)
+	delete(ls.seals, id)
 }
 
 // end deletes a lease, and its keys in one revision, and returns their number. Its parts stay listed.

@@ -2,7 +2,6 @@ package state
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -25,8 +24,7 @@ const (
 )
 
 type formerLeases struct {
-	seals    map[int64]int64 // their numbers, by lease ID
-	ended    []endedCopy     // oldest first; only appended to and cut at the front, so a snapshot may share it
+	ended    []endedCopy // oldest first; only appended to and cut at the front, so a snapshot may share it
 	endedSet map[grantID]bool
 	audited  []string // replaced and never changed
 }
@@ -63,13 +61,6 @@ func (ls *leases) runFormer(c *shardapi.Command) (code shardapi.Code, detail int
 		return ls.changeSeal(c)
 	case shardapi.OpAudited:
 		return ls.noteAudit(c.Body), 0
-	case shardapi.OpLiftSeals:
-		if ls.canLiftSeals() {
-			for _, id := range slices.Sorted(maps.Keys(ls.former.seals)) {
-				ls.unseal(id)
-			}
-		}
-		return shardapi.OK, 0
 	default:
 		return shardapi.Malformed, 0
 	}
@@ -170,7 +161,7 @@ func (ls *leases) changeSeal(command *shardapi.Command) (code shardapi.Code, num
 	case ls.guard.frozen() && !ls.guard.Loading:
 		return shardapi.Fenced, 0
 	case command.Op == shardapi.OpLeaseUnseal:
-		if ls.former.seals[c.ID] == number {
+		if ls.seals[c.ID] == number {
 			ls.unseal(c.ID)
 		}
 		return shardapi.OK, 0
@@ -184,41 +175,13 @@ func (ls *leases) changeSeal(command *shardapi.Command) (code shardapi.Code, num
 		}
 	case !owned:
 		return shardapi.LeaseNotFound, 0
-	case ls.former.seals[c.ID] == 0:
+	case ls.seals[c.ID] == 0:
 		ls.lastSerial++
 		number = int64(ls.lastSerial)
 	}
-	number = max(number, ls.former.seals[c.ID])
+	number = max(number, ls.seals[c.ID])
 	ls.setSeal(c.ID, number)
 	return shardapi.OK, number
-}
-
-// canLiftSeals is false in a stripe, whose seals are its ordering group's.
-func (ls *leases) canLiftSeals() bool {
-	return len(ls.former.seals) > 0 && !ls.ofStripe && !slices.ContainsFunc(ls.ordering.ledgers, func(l ledger) bool { return l.rejoins() })
-}
-
-func (ls *leases) unseal(id int64) {
-	if ls.former.seals[id] != 0 {
-		ls.setSeal(id, 0)
-	}
-}
-
-// setSeal lifts the seal if number is 0. An ordering group tells its stripes.
-func (ls *leases) setSeal(id, number int64) {
-	if ls.former.seals[id] = number; number == 0 {
-		delete(ls.former.seals, id)
-	}
-	for i := range ls.ordering.ledgers {
-		l := &ls.ordering.ledgers[i]
-		if _, neverTold := l.owedLeases[id]; !neverTold || !l.away(ls.clock) { // or else payOwed does
-			l.issueSeal(id, number)
-		}
-	}
-}
-
-func (l *ledger) issueSeal(id, number int64) {
-	l.issue(shardapi.Directive{Kind: shardapi.SealLease, Leases: []shardapi.LeaseTTL{{ID: id, TTL: number}}})
 }
 
 // meets reports whether a lease meets the condition in a revoke's sealField.
@@ -226,7 +189,7 @@ func (ls *leases) meets(id, condition int64) bool {
 	if condition == noCopies {
 		return len(ls.partsOf(id)) == 0
 	}
-	return condition == 0 || condition == ls.former.seals[id]
+	return condition == 0 || condition == ls.seals[id]
 }
 
 func (ls *leases) awaitsAudit(holder []byte) bool {

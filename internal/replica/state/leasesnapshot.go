@@ -19,7 +19,7 @@ const (
 func (t *leaseTables) clone() leaseTables {
 	c := *t
 	c.byID, c.parts, c.numbered = t.byID.Copy(), t.parts.Copy(), slices.Clone(t.numbered)
-	c.former.seals, c.former.endedSet = maps.Clone(t.former.seals), nil
+	c.seals, c.former.endedSet = maps.Clone(t.seals), nil
 	return c
 }
 
@@ -63,8 +63,8 @@ func (t *leaseTables) write(out *blockWriter) {
 	for _, e := range t.former.ended {
 		out.record(endedCopyRecord, e.id, int64(e.serial), int64(e.at))
 	}
-	for _, id := range slices.Sorted(maps.Keys(t.former.seals)) {
-		out.record(sealRecord, id, t.former.seals[id])
+	for _, id := range slices.Sorted(maps.Keys(t.seals)) {
+		out.record(sealRecord, id, t.seals[id])
 	}
 	for _, holder := range t.former.audited {
 		out.record(auditRecord)
@@ -96,7 +96,7 @@ func (ls *leases) readRecord(kind byte, r *codec.Reader) bool {
 		ls.former.rememberEnded(endedCopy{grantID{r.Int(), r.Uint()}, time.Duration(r.Int())})
 	case sealRecord:
 		id := r.Int()
-		ls.former.seals[id] = r.Int()
+		ls.seals[id] = r.Int()
 	case auditRecord:
 		ls.former.audited = append(ls.former.audited, string(r.Bytes()))
 	}

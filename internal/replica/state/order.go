@@ -195,7 +195,7 @@ func (o *ordering) payOwed(l *ledger) {
 		}
 		l.issue(added)
 		for _, owed := range added.Leases {
-			if number := o.leases.former.seals[owed.ID]; number != 0 {
+			if number := o.leases.seals[owed.ID]; number != 0 {
 				l.issueSeal(owed.ID, number)
 			}
 		}

@@ -189,6 +189,9 @@ func (x *execution) read(op shardapi.Op, body []byte) shardapi.Code {
 	case shardapi.OpOwnLeases:
 		x.listOwnLeases(len(body) > 0)
 		return shardapi.OK
+	case shardapi.OpLeasesInParts:
+		x.listLeasesInParts()
+		return shardapi.OK
 	case shardapi.OpLeaseFacts:
 		return x.leaseFacts(body)
 	case shardapi.OpRevisionAge, shardapi.OpUntimedParts:

@@ -27,7 +27,7 @@ func (ls *leases) dropAt(id, revision int64) {
 }
 
 func (ls *leases) resetTo(told []shardapi.LeaseTTL, revision int64) {
-	clear(ls.former.seals)
+	clear(ls.seals)
 	exists := make(map[int64]bool, len(told))
 	for _, l := range told {
 		exists[l.ID] = true

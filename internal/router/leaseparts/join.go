@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -16,7 +17,7 @@ func (h Home) Join(ctx context.Context, id int64, holder string) (shardapi.Loan,
 	ctx, cancel := context.WithTimeout(ctx, joinTime)
 	defer cancel()
 	none := shardapi.Loan{ID: id, Before: shardapi.NoSuchLease}
-	for range tries {
+	for try := 0; try < tries; {
 		lease, err := h.Facts(ctx, id)
 		if err != nil {
 			return none, err
@@ -24,11 +25,12 @@ func (h Home) Join(ctx context.Context, id int64, holder string) (shardapi.Loan,
 		if lease.Kind != shardapi.WholeLease {
 			return none, h.failure(shardapi.LeaseNotFound)
 		}
-		loan, err := h.join(ctx, lease, holder)
-		if err == nil {
+		switch loan, err := h.join(ctx, lease, holder); {
+		case err == nil:
 			return loan, nil
-		}
-		if CodeOf(err) != shardapi.LeaseChanged {
+		case CodeOf(err) == shardapi.LeaseChanged:
+			try++
+		case CodeOf(err) != shardapi.LeaseSealed || !pause.For(ctx, SealedRetry):
 			return none, err
 		}
 	}

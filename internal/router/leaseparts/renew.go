@@ -97,23 +97,3 @@ func (h Home) Survey(ctx context.Context, lease shardapi.LeaseFacts) ([]shardapi
 		return err
 	})
 }
-
-// Prune ends what a call would end under an ID: a holder's part whose ID has passed to a later grant, and a lease that has outlasted a part.
-// It is for a copy into a store that knows a lease by its ID alone.
-func (h Home) Prune(ctx context.Context, id int64) error {
-	held, err := h.Facts(ctx, id)
-	switch {
-	case err != nil:
-	case held.Kind == shardapi.WholeLease:
-		if _, err = h.Survey(ctx, held); CodeOf(err) == shardapi.LeaseNotFound {
-			return nil
-		}
-	case held.Kind == shardapi.OpenPart:
-		var lease shardapi.LeaseFacts
-		lease, err = Home{Name: held.Home, Shards: h.Shards}.Facts(ctx, id)
-		if listed, _ := lease.PartIn(h.Name); held.Grant < lease.Since && listed.Number != held.Number {
-			return h.Shards.end(ctx, shardapi.LeasePart{ID: id, Number: held.Number, Shard: h.Name})
-		}
-	}
-	return err
-}

@@ -55,7 +55,8 @@ const (
 	OpPartRenew                    // PartChange of Number and Left, to the holder: opens the part. LeaseNotFound means PartEnded, and LeaseChanged that it must be made again
 	OpPartEnd                      // PartChange of Number, to the holder: deletes the part and its keys
 	OpPartsListed                  // PartChange of Grant and Epoch, to the home: every shard has been searched for parts in that epoch
-	OpLiftSeals                    // no body; a leader's own, if an earlier release has left seals
+	OpLiftSeals                    // no body; a leader's own, if seals have lapsed
+	OpSeal                         // PartChange of Grant, to the home, or of LeasePart and Left, to a holder. Replies with a varint which, unless it is 0, lifts the seal as Replaces
 )
 
 // Reads are answered from one replica's memory.
@@ -78,6 +79,7 @@ const (
 	OpMoveTimeToLive                 // as OpLeaseTimeToLive, but of each stripe's own present, and also once the shard has moved out
 	OpLeaseFacts                     // LeasePart, of which a home needs only the ID; replies with LeaseFacts
 	OpUntimedParts                   // a varint lease ID; replies with the LeaseParts of some UntimedParts from that ID up, or none at the end
+	OpLeasesInParts                  // no body; replies with the LeaseFacts of each open part and each lease that lists a part, each after its length
 )
 
 // AnswersWithPage reports whether the operation's reply is a Page.
@@ -112,7 +114,7 @@ const (
 	AlarmedCorrupt
 	Superseded    // a later run has taken the move over, or the run's fence has lapsed
 	LeaseChanged  // the condition of a keep-alive, a PartChange or a Loan does not hold
-	LeaseSealed   // a put names a lease that an earlier release's Revoke has sealed
+	LeaseSealed   // a put or a new part names a lease that a Revoke has sealed
 	PartsUnlisted // a revoke must wait for an OpPartsListed
 )
 

@@ -262,7 +262,7 @@ const (
 	DeleteKeys                             // delete Keys at Revision
 	ResetLeases                            // only Leases exist; delete the keys of any other, and of earlier grants, at Revision
 	SkipEntries                            // drop the entries up to Through unrun
-	SealLease                              // Leases[0] has the earlier release's seal whose number is in its TTL, or none if that is 0
+	SealLease                              // Leases[0] has the seal whose number is in its TTL, or none if that is 0
 	Witness                                // remember Absence
 	BeginEra                               // remember Era
 	lastDirective = BeginEra
