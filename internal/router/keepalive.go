@@ -20,8 +20,8 @@ import (
 	"example.com/keyspace.git/internal/wire/trust"
 )
 
-// maxRenewals is how many keep-alives of one stream may be on their way through the log.
-const maxRenewals = 256
+// maxRenewals is how many keep-alives of one stream may be on their way through the logs. One with a part takes two commits in turn.
+const maxRenewals = 1024
 
 // partsPatience is how long a renewal's parts hold up the answers behind it. A shard that is down must end no lease that has no key there.
 const partsPatience = 250 * time.Millisecond

@@ -29,6 +29,11 @@ func (r *router) reach(name string) *shard {
 	if planned == nil {
 		return nil
 	}
+	return r.reachUnserved(planned)
+}
+
+// reachUnserved is apart from reach, since its large frame would grow the stack of every keep-alive.
+func (r *router) reachUnserved(planned *topology.Shard) *shard {
 	u := &r.unserved
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -37,7 +42,7 @@ func (r *router) reach(name string) *shard {
 	}
 	if u.shards[planned] == nil {
 		u.shards[planned] = &shard{Shard: planned, router: r, client: shardclient.New(shardclient.Options{
-			Cluster: r.cluster, Shard: planned, Caller: r.caller, Trust: r.trust, Log: r.log.With("shard", name), RestAfter: unservedRestsAfter, Keyless: true,
+			Cluster: r.cluster, Shard: planned, Caller: r.caller, Trust: r.trust, Log: r.log.With("shard", planned.Name), RestAfter: unservedRestsAfter, Keyless: true,
 		})}
 	}
 	return u.shards[planned]
