@@ -29,15 +29,15 @@ We missed one more until we read the keep-alive stream: an error or a slow answe
 | TimeToLive | It asks the parts too | The home alone reports time on a lock that has expired |
 | A search that meets a shard which is down | A keep-alive passes it over, and tries again next time | Failing would end every lease after a restore with the event shard down |
 | Chosen IDs | Each put reads the home and the part, and names the part's number | Refusing them outside their own shard breaks programs. Barring an ID until its parts have ended needs the sweeps again |
-| Denied keys in a Revoke, which seals guarded | A restricted client revokes no other identity's lease | A condition in each shard's step comes too late, since the home has ended the lease by then |
+| Denied keys in a Revoke, which seals guarded | A restricted client revokes no other identity's lease. That was not enough, and it now [seals its own](sealing-a-restricted-revoke.md) | A condition in each shard's step comes too late, since the home has ended the lease by then |
 | Earlier releases' copies | The holder's leader finds each one's home, and takes the three steps. A keep-alive or put that comes first does the same | Waiting for a client misses kube-apiserver's leases, which are never named again |
-| An export, since etcd knows a lease by its ID alone | Before its copy it ends each part whose ID has been granted again, and each lease that has outlasted a part. That takes up to two reads for each | Doing so in the freeze would lengthen it. So an expiry that is under way just then can still be missed |
+| An export, since etcd knows a lease by its ID alone | Before its copy it ends each part whose ID has been granted again, and each lease that has outlasted a part. It looks again in the freeze: see below | At first it took up to two reads for each lease, which was too slow for the freeze |
 | What stripes are told of a part | A TTL of 0, as of a copy. A recovered ordering group gets it back untimed, and the same search serves | A home's name in every directive and claim |
 
 ## What it costs
 
 A Revoke is not atomic across shards. Keys in other shards expire while the home is down. A part stays listed when its last key has gone, so its shard is needed until the lease ends.
-If a recovery loses a part's record and the part expires before the next keep-alive, the lease goes on without those keys: no surviving state knows of them.
+If a recovery loses a part's record and the part expires before the next keep-alive, [the lease goes on without those keys](bugs/a-lease-outlives-an-unlisted-part.md).
 
 | Calls a second | 5fccd61 | With parts |
 |---|---|---|
@@ -48,7 +48,29 @@ If a recovery loses a part's record and the part expires before the next keep-al
 
 These are three runs of each in turn, of 10,000 leases on one stream or 128 callers, with two shards of three replicas. All ran on four cores of a very busy machine, so they are only indicative.
 
-We guessed that [a far client's first Revoke](bugs/a-far-clients-first-revoke.md) would now fit in 7 s. It does not.
+We guessed that [a far client's first Revoke](bugs/a-far-clients-first-revoke.md) would now fit in 7 s. It did not, until two wasted pings were found.
+
+## Keep-alives with a part
+
+A profile showed the router using 0.8 of a core, at about 30 µs a call. Half was in the goroutine that renews the parts, and 13% of all in growing that goroutine's stack for one large frame.
+A stream had 256 calls under way, each of which now takes two commits in turn.
+
+| Thousands a second, in three rounds | With a part | With none |
+|---|---|---|
+| Before | 25.8, 28.5, 27.4 | 81, 77, 102 |
+| The smaller frame alone | 24.5, 26.8, 21.8 | 71, 72, 69 |
+| 1,024 under way alone | 37.3, 36.5, 30.6 | 111, 113, 103 |
+| Both, which we kept | 43.9, 44.6, 33.3 | 114, 129, 83 |
+
+The method and the busy machine were as above, with runs of 1 and 2 s. The frame gained nothing by itself, against our guess.
+The old rate is out of reach while each call is two entries. One entry for many parts' renewals would come nearer. We did not build it, since kube-apiserver renews no TTL lease.
+
+## An export's second look
+
+An export ended half-expired leases only before its copy, so one that expired in one shard during the copy came alive in etcd without some keys.
+Now one read of each shard lists its leases with parts and its open parts, and only those that the two sides disagree on are asked about singly. That is cheap enough to repeat in the freeze, where nothing expires. We did not time it.
+A lease whose part has ended is revoked in etcd. Calling the cutover off for that would fail too often, since the shards are fenced a moment apart while Events' leases expire.
+A part whose ID has been granted again does call it off, which takes a chosen ID, and the next run ends that part. `TestAnExportMissesNoExpiryThatComesDuringIt` has both cases.
 
 ## How it was checked
 

@@ -210,7 +210,7 @@ func TestAReadOfItsKeySettlesACanceledRevoke(t *testing.T) {
 	expectKept(t, unified, found)
 }
 
-func TestAHolderAnswersReadsWhileItsLenderIsDown(t *testing.T) {
+func TestAHolderAnswersReadsWhileItsHomeIsDown(t *testing.T) {
 	t.Parallel()
 	cluster := harness.Start(t, harness.Options{Config: "shards: [{name: pods, replicas: 1}, {name: default, replicas: 1}]"})
 	client := cluster.Client("")

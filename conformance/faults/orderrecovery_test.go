@@ -42,7 +42,7 @@ func TestOrderingGroupGetsItsLeasesBackFromItsStripes(t *testing.T) {
 	s.Kill("events-3")
 	s.Leader("events")
 	revoke(own, ended, 0)
-	lives, copied := lease(own), lease(unified)
+	lives, parted := lease(own), lease(unified)
 	s.Kill("events-1", "events-2")
 	for _, id := range []string{"events-1", "events-2"} {
 		s.must(os.RemoveAll(filepath.Join(s.Dir, "data", id)))
@@ -56,5 +56,5 @@ func TestOrderingGroupGetsItsLeasesBackFromItsStripes(t *testing.T) {
 		t.Errorf("a revoked lease is back, for %d s", left.TTL)
 	}
 	revoke(own, lives, 10)
-	revoke(unified, copied, 0)
+	revoke(unified, parted, 0)
 }

@@ -71,7 +71,7 @@ func TestARestoreKeepsAKeyThatMovedToAnotherLease(t *testing.T) {
 		"plain":          {"shards: [{name: leases, replicas: 1}, {name: default, replicas: 1}]", leaseKey},
 		"three replicas": {"shards: [{name: leases, replicas: 1}, default]", leaseKey},
 		"striped holder": {"shards: [{name: events, stripes: 2, replicas: 1}, {name: default, replicas: 1}]", "/registry/events/n/"},
-		"striped lender": {"shards: [{name: leases, replicas: 1}, {name: default, stripes: 2, replicas: 1}]", leaseKey},
+		"striped home":   {"shards: [{name: leases, replicas: 1}, {name: default, stripes: 2, replicas: 1}]", leaseKey},
 	} {
 		t.Run(name, func(t *testing.T) {
 			const from, to, revoked, ttl = 1, 2, 3, 1000

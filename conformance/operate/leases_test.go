@@ -96,7 +96,7 @@ func TestPartsThatTheirHomeHasLostFollowTheirLeases(t *testing.T) {
 	check(t, json.Unmarshal([]byte(read(t, filepath.Join(earlier, "manifest.json"))), &was))
 	check(t, json.Unmarshal([]byte(read(t, filepath.Join(later, "manifest.json"))), &now))
 	if now.Shards[1].Name != "default" {
-		t.Fatalf("the lender was not the last to be saved: %v", now.Shards)
+		t.Fatalf("the home was not the last to be saved: %v", now.Shards)
 	}
 	now.Shards[1] = was.Shards[1]
 	mixed, err := json.Marshal(now)

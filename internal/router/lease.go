@@ -18,7 +18,7 @@ import (
 func (s *shard) leases() leaseparts.Home {
 	return leaseparts.Home{
 		Name:    s.Name,
-		Holders: func() []string { return s.router.cluster.Latest().Borrowers(s.Name) },
+		Holders: func() []string { return s.router.cluster.Latest().Holders(s.Name) },
 		Shards: func(name string) leaseparts.Shard {
 			if holder := s.router.reach(name); holder != nil {
 				return holder.client

@@ -14,4 +14,4 @@ If no replica of the holder reaches the lender, nothing there can know of the en
 
 **Cost.** Three replicas poll the lender in place of one, and a copy is sometimes ended twice.
 
-**Test.** `TestALeasedKeyGoesThoughItsLeaderHearsNoLender`.
+**Test.** `TestALeasedKeyGoesThoughItsLeaderHearsNoHome`.

@@ -30,5 +30,5 @@ A router reaches shards that it does not serve for this.
 A Revoke of a lease with copies takes three more commits and one more read. Puts used to lift a seal after 0.1 s, and now wait up to 1 s, or they would starve a Revoke with a slow holder.
 A read of other keys did not wait, so its revision could be from before the deletion. That and five more faults of this fix are in [a later entry](seals-broke-other-things.md).
 
-**Tests.** `TestAHolderThatIsCutFromItsLenderMissesNoRevoke`, `TestOnlyLinearizableReadsWaitForARevokeInDoubt`, `TestAReadOfItsKeySettlesACanceledRevoke` and `TestARevokeThatCannotReachAKeyIsNotApplied`.
+**Tests.** `TestAHolderThatIsCutFromItsHomeMissesNoRevoke`, `TestOnlyLinearizableReadsWaitForARevokeInDoubt`, `TestAReadOfItsKeySettlesACanceledRevoke` and `TestARevokeThatCannotReachAKeyIsNotApplied`.
 The last replaces a test that expected the Revoke to finish in the background, as one step of the test of an event outage did too.

@@ -16,6 +16,6 @@ At 650 ms none of 150 reads failed, with a median of 3.6 ms and 537 ms for the s
 
 **Cost.** Reads stop settling Revokes when the lender takes 0.5 s, where it was 1 s.
 
-**Test.** `TestASlowLenderFailsNoReadOfStripes`.
+**Test.** `TestASlowHomeFailsNoReadOfStripes`.
 
 **Since then** [Revokes seal their copies first](a-revoke-is-finished-later.md), and reads no longer ask the lender. This fix has gone with that question.

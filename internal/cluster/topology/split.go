@@ -153,20 +153,20 @@ func (p Port) Serves(s *Shard) bool {
 	return s.Whole == nil && p.Shard == nil || p.Shard == s || s.From != nil && p.Serves(s.From)
 }
 
-// Lenders returns the shards whose TTL leases s may hold copies of: those whose ports
+// Homes returns the shards whose TTL leases s may hold parts of: those whose ports
 // serve it, nearest first, and the default one, which grants the unified port's.
-func (c *Cluster) Lenders(s *Shard) (lenders []*Shard) {
+func (c *Cluster) Homes(s *Shard) (homes []*Shard) {
 	for s != c.Default() {
 		s = cmp.Or(s.From, c.Default())
-		lenders = append(lenders, s)
+		homes = append(homes, s)
 	}
-	return lenders
+	return homes
 }
 
-// Borrowers returns the names of the shards in which clients may have used the leases of the named one.
-func (c *Cluster) Borrowers(lender string) (names []string) {
+// Holders returns the names of the shards in which clients may have used the leases of the named one.
+func (c *Cluster) Holders(home string) (names []string) {
 	for _, s := range c.Served() {
-		if s.Split != Copying && slices.Contains(c.Lenders(s), c.Shard(lender)) {
+		if s.Split != Copying && slices.Contains(c.Homes(s), c.Shard(home)) {
 			names = append(names, s.Name)
 		}
 	}

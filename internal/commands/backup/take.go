@@ -52,7 +52,7 @@ func Take(ctx context.Context, client *adminapi.Client, files disk.FS, dir strin
 	if client, err = manifest.checkShards(ctx, client.AsRunning(ctx)); err != nil {
 		return err
 	}
-	for _, shard := range lendersLast(client.Cluster) {
+	for _, shard := range homesLast(client.Cluster) {
 		if slices.Contains(manifest.missing(), shard.Name) {
 			continue
 		}
@@ -119,9 +119,9 @@ func takeGroups(ctx context.Context, client *adminapi.Client, shard *topology.Sh
 	return append([]Shard{saved}, stripes...), err
 }
 
-// lendersLast orders the shards so that a backup which has a key also has the key's TTL lease, unless that has ended.
-func lendersLast(c *topology.Cluster) []*topology.Shard {
-	return slices.SortedStableFunc(slices.Values(c.Served()), func(a, b *topology.Shard) int { return len(c.Lenders(b)) - len(c.Lenders(a)) })
+// homesLast orders the shards so that a backup which has a key also has the key's TTL lease, unless that has ended.
+func homesLast(c *topology.Cluster) []*topology.Shard {
+	return slices.SortedStableFunc(slices.Values(c.Served()), func(a, b *topology.Shard) int { return len(c.Homes(b)) - len(c.Homes(a)) })
 }
 
 // checkOnlyOurs keeps a backup from replacing a cluster file, or anything else, that it did not write.
@@ -235,7 +235,7 @@ const splitFrom = " from "
 func ownedKeys(shard *topology.Shard) string {
 	prefixes := fmt.Sprintf("%q", slices.Sorted(slices.Values(shard.Prefixes)))
 	if from := shard.From; from != nil && len(from.Prefixes) > 0 {
-		return prefixes + splitFrom + from.Name // which, unlike the default shard, lends it leases only if the file says so
+		return prefixes + splitFrom + from.Name // which, unlike the default shard, is a home of its leases only if the file says so
 	}
 	return prefixes
 }

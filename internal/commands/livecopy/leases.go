@@ -12,9 +12,9 @@ import (
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
-// Borrow gives s a part of the TTL lease that an ID stands for in source, as a first write through the unified port would.
+// TakePart gives s a part of the TTL lease that an ID stands for in source, as a first write through the unified port would.
 // homes are the other shards that may have granted it.
-func (s *Shard) Borrow(ctx context.Context, source *Shard, id int64, homes ...*Shard) error {
+func (s *Shard) TakePart(ctx context.Context, source *Shard, id int64, homes ...*Shard) error {
 	shards := byName(append([]*Shard{s, source}, homes...))
 	return s.persistInSteps(ctx, func() error { return shards.Follow(ctx, id, source.Name, s.Name) })
 }
@@ -73,7 +73,7 @@ func PruneLeases(ctx context.Context, cluster *topology.Cluster, all ...*Shard) 
 		return err
 	}
 	return Each(ctx, ParallelCalls, found, func(ctx context.Context, r leaseparts.Remnant) error {
-		home := leaseparts.Home{Name: r.Shard, Shards: byName(all), Holders: func() []string { return cluster.Borrowers(r.Shard) }}
+		home := leaseparts.Home{Name: r.Shard, Shards: byName(all), Holders: func() []string { return cluster.Holders(r.Shard) }}
 		return all[0].persistInSteps(ctx, func() error { return home.Prune(ctx, r) })
 	})
 }

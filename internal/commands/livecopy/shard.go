@@ -45,7 +45,7 @@ func Connect(cluster *topology.Cluster, shard *topology.Shard, store *trust.Stor
 
 func (s *Shard) String() string { return "shard " + s.Name }
 
-// ErrOtherLease is why a shard cannot borrow a lease.
+// ErrOtherLease is why a shard cannot take a part of a lease.
 var ErrOtherLease = errors.New("it has another lease with that ID")
 
 var shardErrors = map[shardapi.Code]error{

@@ -34,11 +34,11 @@ type grant struct {
 	from time.Time // a time from which etcd counts the whole TTL
 }
 
-// timers returns the shards that may time the lease of a key in s, which may hold only a copy.
+// timers returns the shards that may time the lease of a key in s, which may hold only a part.
 func (m *exporter) timers(s *shard) []*shard {
 	timers := []*shard{s}
-	for _, lender := range m.cluster.Lenders(s.planned) {
-		timers = append(timers, m.shards.of[lender])
+	for _, home := range m.cluster.Homes(s.planned) {
+		timers = append(timers, m.shards.of[home])
 	}
 	return timers
 }

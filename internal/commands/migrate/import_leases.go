@@ -36,7 +36,7 @@ func (m *importer) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
 	if err := m.HoldOnce(ctx, livecopy.LeaseUse{From: use.From, To: keeper, ID: use.ID}); err != nil {
 		return err
 	}
-	err := holder.Borrow(ctx, keeper.Shard, use.ID)
+	err := holder.TakePart(ctx, keeper.Shard, use.ID)
 	if errors.Is(err, livecopy.ErrOtherLease) {
 		return fmt.Errorf("lease %x: %w, from an earlier run. An earlier release cut an override's leases into one for each shard, "+
 			"and such a copy cannot be continued: start again with a new cluster", use.ID, err)

@@ -11,7 +11,7 @@ import (
 // holdLease gives the new shard a part of a lease, which its home lists, so that keep-alives reach it from before the cutover.
 // It also notes the lease's date: keys behind the fence outlast their lease, whose ID may have been granted again.
 func (m *Mover) holdLease(ctx context.Context, use livecopy.LeaseUse) error {
-	if err := m.target.Borrow(ctx, m.source, use.ID, m.lenders...); err != nil {
+	if err := m.target.TakePart(ctx, m.source, use.ID, m.homes...); err != nil {
 		return err
 	}
 	reply, err := m.source.Read(ctx, shardclient.Read{Op: shardapi.OpLeaseFacts, Body: shardapi.LeasePart{ID: use.ID}.Append(nil)})

@@ -37,7 +37,7 @@ const (
 // A Mover belongs to one goroutine.
 type Mover struct {
 	source, target *livecopy.Shard
-	lenders        []*livecopy.Shard // of the keys' TTL leases; the first is source
+	homes          []*livecopy.Shard // of the keys' TTL leases; the first is source
 	ranges         []shardapi.KeyRange
 	kept           shardapi.Ownership // by the source, as the cluster file has it
 	leaseDates     sync.Map           // shardapi.LeaseFacts.After in the source, by ID
@@ -46,21 +46,21 @@ type Mover struct {
 
 // NewMover connects to target and to the shards that it takes keys and leases from. say reports progress.
 func NewMover(c *topology.Cluster, target *topology.Shard, store *trust.Store, say func(string, ...any)) *Mover {
-	var lenders []*livecopy.Shard
-	for _, s := range c.Lenders(target) {
-		lenders = append(lenders, livecopy.Connect(c, s, store))
+	var homes []*livecopy.Shard
+	for _, s := range c.Homes(target) {
+		homes = append(homes, livecopy.Connect(c, s, store))
 	}
 	prefix := target.Prefixes[0]
 	bare := prefix[:len(prefix)-1]
 	return &Mover{
-		source: lenders[0], target: livecopy.Connect(c, target, store), lenders: lenders, say: say, kept: c.Ownership(target.From),
+		source: homes[0], target: livecopy.Connect(c, target, store), homes: homes, say: say, kept: c.Ownership(target.From),
 		ranges: []shardapi.KeyRange{{Start: []byte(bare), End: []byte(bare + "\x00")}, {Start: []byte(prefix), End: []byte(bare + "0")}},
 	}
 }
 
 // Close ends the Mover's connections.
 func (m *Mover) Close() {
-	for _, s := range m.lenders {
+	for _, s := range m.homes {
 		s.Client.Close()
 	}
 	m.target.Client.Close()

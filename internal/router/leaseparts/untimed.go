@@ -29,7 +29,7 @@ func Tend(ctx context.Context, cluster *topology.Cluster, holder string, store *
 		}
 		c, clients := cluster.Latest(), map[string]*shardclient.Client{}
 		var names []string
-		for _, s := range append(c.Lenders(c.Shard(holder)), c.Shard(holder)) {
+		for _, s := range append(c.Homes(c.Shard(holder)), c.Shard(holder)) {
 			names = append(names, s.Name)
 			clients[s.Name] = shardclient.New(shardclient.Options{Cluster: c, Shard: s, Trust: store, Log: log.With("shard", s.Name), Keyless: true})
 		}

@@ -9,7 +9,7 @@ import (
 
 const (
 	// loansField, of a Put or a Txn as a whole, has a run of shardapi.Loans. Its number is far from any of etcd's.
-	// The last one counts, so a client's own cannot replace its router's. On its shard's own port it gets no more than the ID would on the lender's.
+	// The last one counts, so a client's own cannot replace its router's. On its shard's own port it gets no more than the ID would on the home's.
 	loansField = 0x1b5e7b5e
 	// loansHeadBytes bounds that field's tag and length.
 	loansHeadBytes = 10

@@ -12,9 +12,9 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
-// farFromLender starts a cluster whose pod shard is the only one that s.delay keeps from the default shard.
-func farFromLender(t *testing.T, stripes string) (*stage, *clientv3.Client) {
-	s := besideLenders(t, "shards: [{name: pods, "+stripes+"replicas: 1}, {name: default, replicas: 1}]", []string{"default-1"}, []string{"pods-1"})
+// farFromHome starts a cluster whose pod shard is the only one that s.delay keeps from the default shard.
+func farFromHome(t *testing.T, stripes string) (*stage, *clientv3.Client) {
+	s := besideHomes(t, "shards: [{name: pods, "+stripes+"replicas: 1}, {name: default, replicas: 1}]", []string{"default-1"}, []string{"pods-1"})
 	client := s.Client("")
 	_, err := putLeased(t.Context(), client, "/registry/pods/ns/lasting", 600)
 	s.must(err)
@@ -30,8 +30,8 @@ func putLeased(ctx context.Context, client *clientv3.Client, key string, ttl int
 	return lease.ID, err
 }
 
-func TestASlowLenderFailsNoReadOfStripes(t *testing.T) {
-	s, client := farFromLender(t, "stripes: 4, ")
+func TestASlowHomeFailsNoReadOfStripes(t *testing.T) {
+	s, client := farFromHome(t, "stripes: 4, ")
 	s.delay(255 * time.Millisecond)
 	var reading errgroup.Group
 	for range 30 {
@@ -54,7 +54,7 @@ func TestASlowLenderFailsNoReadOfStripes(t *testing.T) {
 
 func TestAReadSettlesARevokeWhileLeasesKeepEnding(t *testing.T) {
 	const delay = 52 * time.Millisecond
-	s, client := farFromLender(t, "")
+	s, client := farFromHome(t, "")
 	ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
 	var expiring sync.WaitGroup
 	defer expiring.Wait()

@@ -16,16 +16,16 @@ import (
 	"example.com/keyspace.git/conformance/harness"
 )
 
-// besideLender starts a cluster in which some processes reach the default shard through a network that can be cut.
-func besideLender(t *testing.T, podReplicas int, ids ...string) *stage {
-	return besideLenders(t, fmt.Sprintf("shards: [{name: pods, replicas: %d}]", podReplicas), []string{"default-1", "default-2", "default-3"}, ids)
+// besideHome starts a cluster in which some processes reach the default shard through a network that can be cut.
+func besideHome(t *testing.T, podReplicas int, ids ...string) *stage {
+	return besideHomes(t, fmt.Sprintf("shards: [{name: pods, replicas: %d}]", podReplicas), []string{"default-1", "default-2", "default-3"}, ids)
 }
 
-func besideLenders(t *testing.T, config string, lenders, ids []string) *stage {
+func besideHomes(t *testing.T, config string, homes, ids []string) *stage {
 	t.Parallel()
 	s := &stage{
 		Cluster: harness.Start(t, harness.Options{Config: config, Args: []string{"--no-restart"}}),
-		t:       t, members: lenders, routers: ids, pids: map[string]int{},
+		t:       t, members: homes, routers: ids, pids: map[string]int{},
 	}
 	s.Kill(s.everyone()...)
 	s.network = newNetwork(s)
@@ -35,7 +35,7 @@ func besideLenders(t *testing.T, config string, lenders, ids []string) *stage {
 }
 
 func TestAPutFindsALeaseThatAnEarlierPutDidNot(t *testing.T) {
-	s := besideLender(t, 1, "main-a")
+	s := besideHome(t, 1, "main-a")
 	near, far := s.Dial(nil, s.Endpoints("")[0]), s.Dial(nil, s.Endpoints("")[1])
 	put := func(id int64) error {
 		_, err := near.Put(t.Context(), "/registry/pods/ns/p", "", clientv3.WithLease(clientv3.LeaseID(id)))
@@ -46,7 +46,7 @@ func TestAPutFindsALeaseThatAnEarlierPutDidNot(t *testing.T) {
 		var early, late errgroup.Group
 		s.drop(s.members, s.routers)
 		early.Go(func() error { return put(id) })
-		time.Sleep(50 * time.Millisecond) // for the lender to find no such lease
+		time.Sleep(50 * time.Millisecond) // for the home to find no such lease
 		_, err := clientv3.RetryLeaseClient(far).LeaseGrant(t.Context(), &pb.LeaseGrantRequest{ID: id, TTL: 600})
 		s.must(err)
 		late.Go(func() error { return put(id) })
@@ -61,7 +61,7 @@ func TestAPutFindsALeaseThatAnEarlierPutDidNot(t *testing.T) {
 
 // Both shards commit, and only the pod shard's leader cannot hear the default shard's. A busy machine can make any one try late.
 func TestALeasedKeyGoesOnTimeWhenTwoLeadersAreCutApart(t *testing.T) {
-	s := besideLender(t, 1, "pods-1")
+	s := besideHome(t, 1, "pods-1")
 	client := s.Client("")
 	var late []time.Duration
 	for range 4 {
@@ -83,8 +83,8 @@ func TestALeasedKeyGoesOnTimeWhenTwoLeadersAreCutApart(t *testing.T) {
 	}
 }
 
-func TestALeasedKeyGoesThoughItsLeaderHearsNoLender(t *testing.T) {
-	s := besideLender(t, 3, "pods-1", "pods-2", "pods-3")
+func TestALeasedKeyGoesThoughItsLeaderHearsNoHome(t *testing.T) {
+	s := besideHome(t, 3, "pods-1", "pods-2", "pods-3")
 	client := s.Client("")
 	lease, err := client.Grant(t.Context(), 3)
 	s.must(err)
@@ -102,8 +102,8 @@ func TestALeasedKeyGoesThoughItsLeaderHearsNoLender(t *testing.T) {
 	}
 }
 
-func TestAHolderThatIsCutFromItsLenderMissesNoRevoke(t *testing.T) {
-	s := besideLender(t, 1, "pods-1")
+func TestAHolderThatIsCutFromItsHomeMissesNoRevoke(t *testing.T) {
+	s := besideHome(t, 1, "pods-1")
 	client := s.Client("")
 	s.separate(s.members, s.routers)
 	for i := range 40 {
