@@ -529,3 +529,77 @@ machine's other cores and its disk, or † on a quiet machine of 32 cores. Every
 | `unread-watches` | 5 | Its watches wait |
 | `unread-lists` | 5 | Its replies are dropped |
 | `pods` | 5 | Refused for space |
+
+## The rollout without gets or TLS, at 5fccd61 or before
+
+This load is now `--calls writes-only --plaintext`.
+
+### Across machines
+
+The rig plays the whole rollout on six machines made of one, with links of 1 Gbit/s. It needs 32 cores for the full size.
+
+```sh
+make build bin/etcd
+keyspace drill rig --seed 7
+keyspace drill rig --seed 7 --etcd bin/etcd
+```
+
+Each cell is the range of three runs on different seeds, on a virtual machine of 32 AMD EPYC cores. Keyspace stored every renewal, with no relist, timeout or wrong answer. Bold misses an aim.
+
+| The whole rollout | Events stored/s | Delivered/s | Write p99 | Delivery p99 | Quiet p99 | Lease p99 |
+|---|---|---|---|---|---|---|
+| Keyspace, for 20 s | All | All | 21 to **59 ms** | 43 to 72 ms | 18 to 24 ms | 7.2 to 9.5 ms |
+| etcd 3.7.4, which stored 12 to 16% of the renewals | 6,027 to 8,957 | 3,149 to 4,021 | 5 s, the deadline | 21 to 51 s | 5 s | 5 s |
+| `--layout stores --link 10000`, for 10 s | **122,000 to 132,000** | The same | **254 to 418 ms** | **367 to 549 ms** | **59 to 161 ms** | 8.1 to 8.8 ms |
+| `--layout both`, for 10 s | All | **83,000 to 123,000** | **85 to 134 ms** | **1.8 to 4.8 s** | 30 to 39 ms | 7.3 to 7.7 ms |
+| `--link 700 --shard events:stripes=3`, for 12 s | **149,000** to all | The same | 40 to **255 ms** | 78 to **279 ms** | 31 to 48 ms | 12 to 19 ms |
+
+- The first row's highest figures are all from one run. In the other two the write p99 was 21 and 35 ms. Pods were delivered at a p99 of 19 to 24 ms.
+- With routers on the stores, the stores' twelve cores are the limit.
+- In `both`, watchers of all pods ask for more than the clients' links carry, and fell 13 to 17 s behind. Nodes' own pods were delivered at a p99 of 53 to 113 ms.
+
+| `--scenario events-and-leases`, for 12 s | Offered/s | Stored/s | Refusal p99 | Quiet p99 | Lease p99 |
+|---|---|---|---|---|---|
+| `--flood 2.2`; all that was stored was delivered | 330,000 | 290,000 to 323,000 | Not recorded | 34 to 47 ms | 12 to 16 ms |
+| `--link 200 --flood 0.2 --surge 20`, in the surge | 600,000 | 47,000 to 65,000 | 6 to 27 ms | 48 to **53 ms** | 19 to 21 ms |
+| `--store-cores 1 --flood 0.2 --surge 10`, in the surge | 300,000 | 90,000 to 109,000 | 5 ms | 47 to **53 ms** | 9.2 to 9.6 ms |
+
+Every quiet event was stored, and each surge was over within a second of its end. Each store sends the flood once, at about 300 bytes an event.
+So the roofline is about 390,000 events a second at 1 Gbit/s, and 75,000 at 200 Mbit/s. At 150,000 a second, the events and renewals keep 4.4 of the stores' cores busy.
+
+### On separate machines
+
+Three runs of the whole rollout at full size, with a flood of 20 s. The aim here is 80% of the roofline or all 150,000 events/s, and **one run met it**.
+None met the aims for events' latency, and they are from a build whose credit could aim for up to 80 ms. The excess was refused, no event timed out, no watcher had to list again, and no answer was wrong.
+
+| Run | 1 | 2 | 3 |
+|---|--:|--:|--:|
+| The slowest link on the flood's way, MB/s | 38 | 36 | 49 |
+| Roofline, events/s | 127,000 | 120,000 | 163,000 |
+| **Events stored per second, all delivered** | 127,052 | 83,794 | 90,713 |
+| Share of the roofline | 100% | 70% | 56% |
+| Event write p99, ms | 147 | 244 | 185 |
+| Event delivery p99, ms | 1,458 | 254 | 234 |
+| Quiet tenant's write p99, ms; all were stored | 65 | 121 | 102 |
+| Pod delivery p99, ms | 36 | 30 | 29 |
+| Lease write p99, ms; all were stored | 16 | 13 | 13 |
+
+- There are three stores, and three clients with their own routers (`runs: routers`). Each is a virtual machine of 8 AMD EPYC cores and 32 GiB. Their network is a tunnel that
+  uses those cores, with round trips of 2 ms or more. Their speeds differ by up to a factor of two.
+- One client runs `keyspace drill --scenario events-and-leases --scale 1 --nodes 10`, which has the whole flood and its watcher. The other two each run
+  `--scenario whole-rollout --scale 0.5 --event-rate 2`, and the pod and lease figures are the worse of theirs. All share a start time, and each run has a new seed.
+- Before each run, the flood's four links (client to leader, to follower, to follower, to client) carry TCP at once for 1.5 s. The roofline is the slowest, divided by 300 bytes.
+
+### On one machine
+
+```sh
+make compare-drill    # about 18 minutes; needs Linux, jq, 32 cores and 100 GB of memory
+DRILL_FLAGS='--scale 1 --scenario long-rollout --duration 70s' scripts/compare-drill.sh keyspace
+STORE_KEYSPACE=path/to/keyspace scripts/compare-drill.sh keyspace    # another build, with the same generator
+```
+
+The store has cores 0 to 23, routers included, and the generator the other eight. The flood lasts 60 s. Only `long-rollout` has compactions and snapshots, since
+its events live 10 s.
+
+In three runs of `keyspace drill --scale 1 --duration 30s`, where the store and the generator share all 32 cores, every event was stored and delivered. The p99 was 18 to 21 ms for an event's
+write and 5.6 to 8.3 ms for a renewal, and the store kept 11 to 12 cores busy.

@@ -48,9 +48,9 @@ func (r *Report) Recovery() string {
 	return fmt.Sprint("after ", after)
 }
 
-// FloodLost returns how many fewer events were stored from the first fault to the end of the flood than
+// Shortfall returns how many fewer events were stored from the first fault to the end of the flood than
 // at the rate before it, as a time at that rate. The flood's first second is no part of the rate, if there are others.
-func (r *Report) FloodLost() time.Duration {
+func (r *Report) Shortfall() time.Duration {
 	if len(r.Faults) == 0 {
 		return 0
 	}
@@ -80,8 +80,8 @@ func (r *Report) Brief() string {
 		fmt.Fprintf(&b, "  %s\n", r.eventCost())
 	}
 	if len(r.Faults) > 0 && events.Offered > 0 {
-		fmt.Fprintf(&b, "  %s at %.1f s: longest gap %s, and %s of the flood lost\n",
-			printable(r.Faults[0].What), r.Faults[0].At.Seconds(), Time(events.LongestGap), Time(r.FloodLost()))
+		fmt.Fprintf(&b, "  %s at %.1f s: longest gap %s, and a shortfall worth %s of the flood\n",
+			printable(r.Faults[0].What), r.Faults[0].At.Seconds(), Time(events.LongestGap), Time(r.Shortfall()))
 	}
 	if from, to := r.Plan.SurgeTimes(); r.Plan.Surge > 0 {
 		fmt.Fprintf(&b, "  in the surge: %s; back to normal %s\n", rates(r.Seconds.Between(from, to)), r.Recovery())

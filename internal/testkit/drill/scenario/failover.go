@@ -40,7 +40,7 @@ func eventFailover(name, fate string, strike fault) Scenario {
 	s.Script, s.OnRig = strikeLeader("events", strike), true
 	s.Judge = func(r *report.Report) {
 		r.CheckTime(report.Target, "longest gap in event writes", r.Seconds.Flow(record.Events).LongestGap, time.Second)
-		r.CheckTime(report.Target, "events not stored for the fault, as a time at the earlier rate,", r.FloodLost(), time.Second)
+		r.CheckTime(report.Target, "events not stored for the fault, as a time at the earlier rate,", r.Shortfall(), time.Second)
 		r.CheckNone(report.Target, record.Relists, r.Counts[record.Relists])
 	}
 	return s
