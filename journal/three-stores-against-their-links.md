@@ -1,7 +1,7 @@
 # Three stores against their links
 
 The target was 80% of what the links allow, or all 150,000 events/s, with no relist. **It was met in two runs of five.**
-[Performance](../docs/performance.md#on-separate-machines) has the method and the figures of 0544bf8. This page has the rest.
+[Performance](earlier-figures.md#on-separate-machines) has the method and the figures of 0544bf8. This page has the rest.
 
 One 8-core client cannot play the whole rollout. Thirds of it on three clients would have given each watcher a third of the flood. So one client took all the
 events and their one watcher, and two shared everything else. Each of those two also had a quiet tenant of 50 events/s, and its six watchers of all pods saw its own half.
