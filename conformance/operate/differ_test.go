@@ -226,7 +226,7 @@ func TestAnOutvotedReplicaServesNothingWhileItCannotBeRebuilt(t *testing.T) {
 	c.Kill(away)
 	refused(t, c, "differing from the rest of default: "+odd, "check", "default", "--dir", c.Dir)
 	for range 3 {
-		_, _ = c.Run("move-leader", odd, "--dir", c.Dir) // it hands leadership back
+		refused(t, c, odd+" cannot lead", "move-leader", odd, "--dir", c.Dir)
 		if got := valueAt(t, c.Client(""), 2); got != "right" {
 			t.Fatalf("the key was %q", got)
 		}

@@ -213,6 +213,9 @@ func (c *core) handOverTo(r *http.Request) error {
 			return fmt.Errorf("shard %s has no replica %q", c.self.Shard.Name, name)
 		}
 		to = target.RaftID
+		if err := c.comparer.checkMayLead(r.Context(), to); err != nil {
+			return fmt.Errorf("%s cannot lead: %w", name, err)
+		}
 	}
 	if to != c.self.RaftID && !c.handOver(to, "an operator asked") {
 		return errors.New("no replica that was asked for is ready to lead")

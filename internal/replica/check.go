@@ -269,6 +269,19 @@ func (c *comparer) checkMaySend() error {
 	return nil
 }
 
+// checkMayLead passes unless a replica is suspended, since the shard would stall until that one handed leadership back.
+// One that has just been rebuilt lacks only a comparison, so it gets that now.
+func (c *comparer) checkMayLead(ctx context.Context, id uint64) error {
+	suspended := func() bool { return c.store.Load().Stats().Dispute.Suspends(id) }
+	if !suspended() {
+		return nil
+	}
+	if _, err := c.check(ctx, ""); suspended() {
+		return errors.Join(errSuspended, err)
+	}
+	return nil
+}
+
 // describe adds to a replica's status.
 func (c *comparer) describe(s *Status) {
 	if d := c.lastDifference.Load(); d != nil && c.now()-d.at < differenceShownFor {

@@ -34,6 +34,9 @@ func Trust(ctx context.Context, client *adminapi.Client, trusted *topology.Repli
 	if !hashed || slices.Contains(check.Differing, trusted.ID) {
 		return fmt.Errorf("%s cannot be trusted while it is down, or while other replicas are backed against it: %w", trusted.ID, problemsOf(check, trusted.Shard))
 	}
+	if _, _, err := AwaitLeader(ctx, client, trusted.Shard); err != nil { // leadership may have to pass to it
+		return fmt.Errorf("%s is now trusted, but %w", trusted.ID, err)
+	}
 	_, err = fmt.Fprintf(progress, "%s may serve, and any replica that differs from it is rebuilt once all are up\n", trusted.ID)
 	return err
 }
