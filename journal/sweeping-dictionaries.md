@@ -37,7 +37,14 @@ So the trimmer keeps a mask, and two that disagree under it stay apart. That nee
 | 5,000 B | 12.4 to 12.9 µs | 2.1 to 2.6 µs | 4 to 5 µs | 446 B, 446 B |
 
 A replica's pass holds history, as a comparison's does, and gives up by the rule for backups. A sweep that discards text also costs a snapshot, unless one comes anyway within a twelfth of the gap between sweeps.
-A kind of value that has wholly gone, and returns, packs badly until the learner has seen it again. No sweep was measured in a flood.
+A kind of value that has wholly gone, and returns, packs badly until the learner has seen it again.
+
+**In a flood the cost is not known.** Four drills at a tenth of full scale ran in turn on four cores of a busy machine. None had a wrong answer, and the noise hid the rest.
+
+| Sweeps | Lease write p99 | Event write p99 |
+|---|--:|--:|
+| None | 356 ms, 12.8 ms | 2.2 s, 1.9 s |
+| One after another, in every shard | 14.4 ms, 475 ms | 5.0 s, 1.7 s |
 
 **Tests.** `TestSweepsChangeNoAnswerAndLeaveNoDeletedText` compares three lagging replicas, and routers with stale sets, against a plain store. Five faults were put in by hand:
 
@@ -49,4 +56,5 @@ A kind of value that has wholly gone, and returns, packs badly until the learner
 | No wait for a paused read | `TestASweepWaitsForAReadOfDeletedValues` |
 | Remnants join though they disagree | Nothing at first. Now `TestADictionaryAndItsTrimmedCopyShareARemnantOnlyWhereTheyAgree` |
 
-`TestTheReplicasFilesLoseTheTextOfDeletedValues` searches a running cluster's files, whole and striped. With a history of 1 s, the text had gone after 37 and 35 s. `TestPackedValuesMeetFaults` passed once, in all three layouts, on a build that began a sweep every few seconds. The simulation has no sweeps.
+`TestTheReplicasFilesLoseTheTextOfDeletedValues` searches a running cluster's files, whole and striped. With a history of 1 s, the text had gone after 38 and 35 s. At first its whole shard passed with the trimming taken out, probably because its writes had the learner replace the dictionary. It now pauses them, and both cases fail that way.
+`TestPackedValuesMeetFaults` passed once, in all three layouts, on a build that began a sweep every few seconds. The simulation has no sweeps.

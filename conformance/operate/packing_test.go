@@ -151,7 +151,9 @@ func TestTheReplicasFilesLoseTheTextOfDeletedValues(t *testing.T) {
 				if time.Since(deleted) > 3*time.Minute {
 					t.Fatalf("the deleted text is still in %v", dataFilesWith(t, c, secret))
 				}
-				keep()
+				if time.Since(deleted) > 8*time.Second { // any sooner, the learner has samples enough to replace the dictionary by itself
+					keep()
+				}
 				expectKept()
 			}
 			t.Logf("the text had gone after %v", time.Since(deleted))
