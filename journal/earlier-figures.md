@@ -603,3 +603,48 @@ its events live 10 s.
 
 In three runs of `keyspace drill --scale 1 --duration 30s`, where the store and the generator share all 32 cores, every event was stored and delivered. The p99 was 18 to 21 ms for an event's
 write and 5.6 to 8.3 ms for a renewal, and the store kept 11 to 12 cores busy.
+
+## Every call beside etcd, at 29af93a or before
+
+These are from before a linearizable read waited for the writers. [The manual](../docs/performance-calls.md) has the method.
+The figures below are from `-time 400ms -pods 40000`, without TLS, on 16 cores of an AMD EPYC virtual machine: eight for the store and eight for the clients.
+Other work shared the disk and the other 16 cores, so a single cell can differ by half between runs. **Bold** marks a figure over 1.25 times worse than etcd's.
+
+### Calls
+
+Each is the median of three runs.
+
+| Call | Lone, median µs: etcd | Shard port | Unified port | 128 callers, calls/s: etcd | Shard port | Unified port |
+|---|--:|--:|--:|--:|--:|--:|
+| Get, 100 B | 986 | 601 | 584 | 37,000 | 62,700 | 62,400 |
+| Get, 7 KB | 1,050 | 544 | 519 | 38,500 | 52,500 | 55,200 |
+| Get, 1 MB | 3,570 | 3,160 | 3,130 | 3,490 | 3,420 | 3,060 |
+| Put, 100 B | 1,850 | 1,480 | 1,600 | 17,400 | 46,700 | 34,700 |
+| Put, 7 KB | 1,950 | 1,900 | 1,640 | 9,180 | 17,700 | 16,900 |
+| Put, 1 MB | 8,230 | **10,500** | **12,600** | 179 | 217 | 273 |
+| Delete, 100 B | 1,500 | 1,700 | 1,770 | 19,600 | 44,900 | 40,400 |
+| Delete, 7 KB | 1,630 | 1,730 | 1,580 | 16,700 | 46,500 | 49,500 |
+| Delete, 1 MB | 1,840 | 1,560 | 1,690 | 6,630 | 15,200 | 11,400 |
+| Txn of four keys, 100 B | 2,040 | 1,880 | 1,750 | 9,560 | 34,600 | 32,000 |
+| Txn of four keys, 7 KB | 2,390 | 2,220 | 1,700 | 6,440 | 17,900 | 17,600 |
+| Txn of four keys, 1 MB | 9,660 | 10,900 | **12,500** | 188 | 234 | 239 |
+| Page of 500 keys, 100 B each | 2,300 | 2,100 | 1,830 | 3,620 | 10,500 | 10,400 |
+| Page of 500 keys, 7 KB each | 13,900 | 9,620 | 8,970 | 681 | 585 | 616 |
+| Count of 50,000 keys | 7,990 | 514 | 478 | 1,240 | 58,400 | 72,700 |
+| Create a watch | 264 | **598** | **504** | 28,100 | **10,700** | **12,400** |
+| Put, until its watch event | 1,260 | **1,630** | **1,770** | 18,900 | 24,400 | 24,800 |
+| Grant | 1,590 | 1,430 | 1,520 | 16,200 | 52,800 | 52,400 |
+| Keep-alive | 318 | **1,840** | **1,650** | 31,900 | 37,500 | 39,400 |
+| Revoke | 2,900 | 1,360 | 2,010 | 1,060 | 54,300 | 23,600 |
+| MemberList, which takes no shard | 289 | 233 | 257 | 90,500 | 154,000 | 133,000 |
+
+### Full lists
+
+One client lists 40,000 pods. Times are in ms, the median of three lists in one run. The right half makes the same calls and does not decode the answers.
+
+| | Through clientv3: etcd | Shard port | Unified port | Floor | Not decoded: etcd | Shard port | Unified port | Floor |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| RangeStream | 595 | 289 | 189 | 228 | 365 | 224 | 197 | 172 |
+| Pages of 10,000 | 1,083 | 784 | 554 | 406 | 554 | 299 | 309 | 184 |
+| Pages of 500 | 1,739 | 622 | 742 | 553 | 1,339 | 360 | 447 | 266 |
+| Unpaged | 1,097 | 609 | 581 | 668 | 574 | 258 | 250 | 188 |
