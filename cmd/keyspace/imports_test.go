@@ -87,7 +87,7 @@ var mayImport = map[string]string{
 	"apicall":      "admission",
 	"identity":     "trust",
 	"room":         "",
-	"gate":         "admission",
+	"gate":         "admission pause",
 	"front":        "h2 identity pause quick",
 	"h2":           "",
 	"upstream":     "apicall identity pause",

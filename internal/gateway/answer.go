@@ -13,8 +13,8 @@ import (
 )
 
 // Events that are written directly have a gate of their own, which keeps them from taking the gateway's cores from Leases.
-// A seat there mostly waits for a commit, so it needs far more of them than an apiserver bears.
-var directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: 512, Allowance: 25 * time.Millisecond}
+// No apiserver works on them, so only the gateway's own lag takes seats away.
+var directPolicy = gate.Policy{Level: admission.Bulk, LeastSeats: gate.MostSeats}
 
 // answer serves a request without an apiserver if it can. If it reports false, nothing was applied or sent.
 func (h *handler) answer(w http.ResponseWriter, r *Request, began time.Time) (served bool) {
@@ -24,11 +24,9 @@ func (h *handler) answer(w http.ResponseWriter, r *Request, began time.Time) (se
 	}
 	outcome := direct.Shed
 	if r.Kind == apicall.Lease {
-		if outcome = h.direct.Answer(w, target, r.Header, r.body); outcome == direct.Answered {
-			h.directEvents.LeaseTook(time.Since(began))
-		}
+		outcome = h.direct.Answer(w, target, r.Header, r.body)
 	} else if turn := h.directEvents.Join(r.tenant(), r.Caller.Account()); turn != nil {
-		defer func() { turn.Leave(outcome == direct.Answered) }()
+		defer turn.Leave(false)
 		if turn.Wait(r.Context()) {
 			outcome = h.direct.Answer(w, target, r.Header, r.body)
 		}

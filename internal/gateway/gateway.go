@@ -95,6 +95,12 @@ func Start(listener net.Listener, o Options) (*Gateway, error) {
 	// Connections may fill a quarter of the memory, and requests the rest. Of the files, a twentieth is left for the connections that requests share.
 	files := int64(min(limit.Cur, math.MaxInt32))
 	g.handler = newHandler(g.apiservers, room.New(o.Memory/4*3, files/20), writer, o.Log)
+	if writer != nil {
+		if err := g.handler.directEvents.FollowLag(ctx); err != nil {
+			stop()
+			return nil, err
+		}
+	}
 	g.front = front.Serve(listener, front.Options{
 		Handler: g.handler, Screen: g.handler.screen, Credentials: g.credentials.Load, Log: o.Log,
 		MostConnections: int(min(o.Memory/4/front.ConnectionBytes, files/10*9)),

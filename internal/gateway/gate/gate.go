@@ -38,6 +38,7 @@ type Gate struct {
 	mu       sync.Mutex
 	queue    *admission.Queue[*Turn]
 	limit    limit
+	ceiling  ceiling
 	seated   int
 	shedding bool // a call of shed is due
 }
@@ -45,7 +46,7 @@ type Gate struct {
 // New returns an empty gate.
 func New(p Policy) *Gate {
 	now := time.Now()
-	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p)}
+	g := &Gate{level: p.Level, backlog: p.Backlog, began: now.Add(-now.Sub(now.Truncate(restEvery))), queue: admission.NewQueue[*Turn](), limit: newLimit(p), ceiling: MostSeats}
 	g.queue.Grace = p.Patience
 	return g
 }
@@ -129,7 +130,7 @@ func (g *Gate) LeaseTook(d time.Duration) {
 // seat fills the free seats.
 func (g *Gate) seat(now time.Duration) {
 	g.limit.adjust(now)
-	for g.seated < g.limit.open(now) {
+	for g.seated < min(g.limit.open(now), int(g.ceiling)) {
 		t, ok := g.queue.Pop(now)
 		if !ok {
 			break
@@ -163,5 +164,5 @@ type Stats struct{ Seats, Seated, Waiting int }
 func (g *Gate) Stats() Stats {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	return Stats{int(g.limit.seats), g.seated, g.queue.Len()}
+	return Stats{min(int(g.limit.seats), int(g.ceiling)), g.seated, g.queue.Len()}
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/json"
 	"slices"
+	"sync"
 
 	"k8s.io/apimachinery/pkg/runtime"
 	"k8s.io/apimachinery/pkg/runtime/schema"
@@ -13,6 +14,8 @@ import (
 
 // magic begins Kubernetes' protobuf encoding. An envelope follows, with the object's kind and its bytes.
 var magic = []byte("k8s\x00")
+
+var scratches = sync.Pool{New: func() any { return new([]byte) }}
 
 // decode reads a body of the given kind, if the apiserver would read the same with no warning.
 func (r Request) decode(kind schema.GroupVersionKind, into object) bool {
@@ -27,10 +30,15 @@ func (r Request) decode(kind schema.GroupVersionKind, into object) bool {
 
 // decodeProtobuf takes only what it would encode again byte for byte, so it drops no field that a later Kubernetes knows.
 func decodeProtobuf(b []byte, kind schema.GroupVersionKind, into object) bool {
-	var envelope runtime.Unknown
+	scratch := scratches.Get().(*[]byte)
+	defer scratches.Put(scratch)
+	envelope := runtime.Unknown{Raw: (*scratch)[:0]}
 	rest, ok := bytes.CutPrefix(b, magic)
-	return ok && len(b) <= MaxBytes && envelope.Unmarshal(rest) == nil && into.Unmarshal(envelope.Raw) == nil &&
-		bytes.Equal(b, appendProtobuf(nil, kind, into))
+	if !ok || len(b) > MaxBytes || envelope.Unmarshal(rest) != nil || into.Unmarshal(envelope.Raw) != nil { // which copies what it keeps
+		return false
+	}
+	*scratch = appendProtobuf((*scratch)[:0], kind, into)
+	return bytes.Equal(b, *scratch)
 }
 
 func decodeJSON(b []byte, into any) bool {

@@ -1,0 +1,67 @@
+package gate
+
+import (
+	"context"
+	"encoding/binary"
+	"os"
+	"time"
+
+	"example.com/keyspace.git/internal/wire/pause"
+)
+
+// MostSeats is the most that any gate has.
+const MostSeats = mostSeats
+
+const (
+	lagEvery = 5 * time.Millisecond
+	// lagAllowance is how long a request may wait before the gateway reads it.
+	lagAllowance = 4 * time.Millisecond
+
+	lowestCeiling = 16
+	// At each measurement the ceiling grows by this part, or falls by at most that.
+	ceilingGrowth, ceilingFall = 0.04, 0.5
+)
+
+// A ceiling holds a gate's seats to what the gateway's own cores can serve.
+//
+// When those are all busy, requests wait unread in their sockets, first come first served, where no
+// queue of ours can let a Lease pass. That wait is the lag. Fewer seats move the backlog from there into the gate.
+type ceiling float64
+
+func (c ceiling) after(lag time.Duration, seated int) ceiling {
+	if lag <= lagAllowance {
+		return min(c*(1+ceilingGrowth), MostSeats)
+	}
+	fall := min(ceiling(lag-lagAllowance)/ceiling(8*lagAllowance), ceilingFall)
+	return max(min(c, ceiling(2*seated))*(1-fall), lowestCeiling)
+}
+
+// FollowLag gives the gate a ceiling until ctx ends. It measures the lag with a pipe, which waits in the same line as the sockets.
+func (g *Gate) FollowLag(ctx context.Context) error {
+	out, in, err := os.Pipe()
+	if err != nil {
+		return err
+	}
+	go func() {
+		defer in.Close()
+		for pause.For(ctx, lagEvery) && binary.Write(in, binary.NativeEndian, g.now()) == nil {
+		}
+	}()
+	go func() {
+		defer out.Close()
+		for sent := make([]byte, 4<<10); ; { // all that have gathered count as one, the oldest
+			if _, err := out.Read(sent); err != nil {
+				return
+			}
+			g.lagged(g.now() - time.Duration(binary.NativeEndian.Uint64(sent)))
+		}
+	}()
+	return nil
+}
+
+func (g *Gate) lagged(lag time.Duration) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.ceiling = g.ceiling.after(lag, g.seated)
+	g.seat(g.now())
+}

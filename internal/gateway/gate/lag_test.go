@@ -1,0 +1,35 @@
+package gate
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/keyspace.git/internal/cluster/admission"
+)
+
+func TestSeatsFallWithTheLagAndReturn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := New(Policy{Level: admission.Bulk, LeastSeats: MostSeats})
+		var turns []*Turn
+		for range 500 {
+			turns = append(turns, g.Join("shop", 1))
+		}
+		for range 10 {
+			g.lagged(100 * time.Millisecond)
+		}
+		for _, turn := range turns {
+			turn.Leave(false)
+			g.Join("shop", 1)
+		}
+		if got := g.Stats(); got != (Stats{lowestCeiling, lowestCeiling, 500 - lowestCeiling}) {
+			t.Errorf("while the gateway lags: %+v", got)
+		}
+		for range time.Second / 2 / lagEvery {
+			g.lagged(0)
+		}
+		if got := g.Stats(); got.Seated != 500 {
+			t.Errorf("half a second later: %+v", got)
+		}
+	})
+}
