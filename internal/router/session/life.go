@@ -33,12 +33,13 @@ func (w *Writer) lifeOf(write *Write, now time.Duration) (until time.Duration, o
 	if p.tie.Line == nil {
 		return min(p.sendBy, now+life), true
 	}
+	seen := p.tie.Line.Seen()
 	needed, surely := now+trip, p.surelyWantedUntil
 	if surely < min(needed+shortLife, p.sendBy) {
 		life, surely = shortLife+2*trip, p.sendBy
+		life += min(seen.At.Sub(seen.Asked), mostPatience) / 8 // At is in doubt by eight times that, and a miss costs another probe
 	}
 	at := w.options.Epoch.Add(now)
-	seen := p.tie.Line.Seen()
 	age := min(at.Sub(seen.At), life)
 	if age > min(life, longLife)/4 {
 		p.tie.Line.Probe()
