@@ -90,3 +90,14 @@ func TestARecallWaitsForOneAnswerOfASlowClientAndALaterRecallForTheNext(t *testi
 		t.Errorf("after the second's there were holds %v and attempts %+v", s.holds, s.attempts)
 	}
 }
+
+func TestALeaderHearsOfAWriteThatWaitsForAFarClient(t *testing.T) {
+	for trip, want := range map[time.Duration]int{0: 1, time.Millisecond: 0, time.Second: 1} {
+		s := newRecallScene(trip)
+		s.pass(2 * time.Second)
+		s.w.Submit(aPut(patientCaller{presence.Tie{Line: s}}), nil, s.now)
+		if len(s.attempts) > 0 || len(s.holds) != want || want > 0 && s.holds[0] != (shardapi.Hold{More: true}) {
+			t.Errorf("at %v there were holds %v and %d attempts", trip, s.holds, len(s.attempts))
+		}
+	}
+}
