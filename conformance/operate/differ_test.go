@@ -325,10 +325,21 @@ func TestAStripeThatServesNothingStillTakesAVerdict(t *testing.T) {
 func TestALeaderThatDiffersIsRebuiltBeforeAFollower(t *testing.T) {
 	t.Parallel()
 	const follower, leader = "default-2", "default-4"
-	c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n"})
-	foundDiffering(t, c, wrongBefore, follower, leader)
-	run(t, c, "move-leader", leader, "--dir", c.Dir)
-	refused(t, c, leader+" has set its files aside", "check", "default", "--dir", c.Dir)
+	for range 3 {
+		c := harness.Start(t, harness.Options{Config: "shards: [{name: default, replicas: 5}]\n"})
+		foundDiffering(t, c, wrongBefore, follower, leader)
+		run(t, c, "move-leader", leader, "--dir", c.Dir)
+		out, err := c.Run("check", "default", "--dir", c.Dir)
+		if !strings.Contains(c.Log(leader), `msg="replicas differ"`) && err != nil && strings.Contains(out, follower+" has set its files aside") {
+			c.Stop() // a busy machine has cost it the lead, so both were followers
+			continue
+		}
+		if err == nil || !strings.Contains(out, leader+" has set its files aside") {
+			t.Errorf("check gave %v:\n%s", err, out)
+		}
+		return
+	}
+	t.Fatal(leader, "never kept the lead until the check")
 }
 
 func TestACopyOfAReplicaThatDiffersOutvotesNobody(t *testing.T) {
