@@ -46,21 +46,23 @@ var mayImport = map[string]string{
 	"topology":  "access trust",
 	"link":      "netpace pause quick tlsio topology",
 
-	// The replica's side and the router's side. A stripe's replica is also a client of its ordering group.
-	"wal":         "disk version",
-	"consensus":   "shardapi wal",
-	"state":       "etcdwire",
-	"replica":     "proposer relay rounds shardclient state topology traffic",
-	"proposer":    "consensus link topology",
-	"relay":       "",
+	// A Raft group's client: a router, a command, or a stripe's replica at its ordering group.
 	"session":     "link presence topology",
 	"shardclient": "session",
-	"stripes":     "rounds shardclient",
-	"fanout":      "shardclient",
-	"leaseparts":  "shardclient",
-	"locks":       "etcdwire pause rpc",
-	"doorman":     "pause rpc topology",
-	"router":      "doorman leaseparts locks readroom fanout stripes rpc traffic",
+
+	// The replica's side and the router's side.
+	"wal":        "disk version",
+	"consensus":  "shardapi wal",
+	"state":      "etcdwire",
+	"replica":    "proposer relay rounds shardclient state topology traffic",
+	"proposer":   "consensus link topology",
+	"relay":      "",
+	"stripes":    "rounds shardclient",
+	"fanout":     "shardclient",
+	"leaseparts": "shardclient",
+	"locks":      "etcdwire pause rpc",
+	"doorman":    "pause rpc topology",
+	"router":     "doorman leaseparts locks readroom fanout stripes rpc traffic",
 
 	// Running and operating a cluster.
 	"build":       "link",

@@ -29,9 +29,9 @@ without "the recovery rule" 'OnlyCopy/old$' 'a write was acknowledged' \
 without "the log's sync" 'FailingDisk' 'a write was acknowledged' \
 	internal/replica/wal/append.go 's/t\.file\.Sync()/error(nil)/'
 without "a write's deadline and its tie to its client" 'MajorityIsLost' 'a read settles' \
-	internal/router/session/writer.go 's/now+wait, now+wait-margin/now+wait, now+wait+time.Minute-margin/' 's/tie: write\.Caller\.Tie(), //' 's/write\.Caller\.Canceled()/false/'
+	internal/wire/session/writer.go 's/now+wait, now+wait-margin/now+wait, now+wait+time.Minute-margin/' 's/tie: write\.Caller\.Tie(), //' 's/write\.Caller\.Canceled()/false/'
 without "the doubt after an attempt" 'MajorityIsLost' 'a refused write' \
-	internal/router/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
+	internal/wire/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 without "a lease's last tenth of a second" 'Constantly' 'never ends early' \
 	internal/replica/state/leases.go 's/l\.deadline = now + /l.deadline = now - time.Second\/10 + /'
 without "a lease's timely end" 'Constantly' 'a TTL lease ends' \

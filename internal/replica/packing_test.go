@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/replica"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 func alikeValue(i int) []byte {

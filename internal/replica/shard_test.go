@@ -23,8 +23,8 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/replica"
 	"example.com/keyspace.git/internal/replica/wal"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A testShard runs the default shard's replicas in this process, on real sockets and files.

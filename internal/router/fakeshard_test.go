@@ -6,11 +6,11 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/quota"
-	"example.com/keyspace.git/internal/router/session"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A fakeShard answers a router's reads and writes as a test says.

@@ -14,12 +14,12 @@ import (
 	"example.com/keyspace.git/internal/cluster/topology"
 	"example.com/keyspace.git/internal/router/fanout"
 	"example.com/keyspace.git/internal/router/readroom"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/router/stripes"
 	"example.com/keyspace.git/internal/router/traffic"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 	"example.com/keyspace.git/internal/wire/trust"
 )
 

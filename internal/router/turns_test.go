@@ -17,10 +17,10 @@ import (
 
 	"example.com/keyspace.git/internal/cluster/admission"
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/rpc"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 func TestAHungStripesGetsLeaveOthersTheirTurns(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"context"
 
 	"example.com/keyspace.git/internal/router/readroom"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // What a Txn reads must settle the writes that were given up before it began, as a Get does. Its place in the log does not:

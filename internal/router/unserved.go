@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/topology"
-	"example.com/keyspace.git/internal/router/shardclient"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A router keeps no connection to a shard that it does not serve for longer than this.

@@ -9,6 +9,6 @@
 
 **Fix.** A router opens a new session before it writes, once the log has answered nothing in its own for five minutes. A write in doubt keeps the session that it had.
 
-**Test.** `TestAnIdleWriterOpensANewSessionBeforeItWrites` in `internal/router/session`.
+**Test.** `TestAnIdleWriterOpensANewSessionBeforeItWrites` in `internal/wire/session`.
 
 **Cost.** One more commit before the first write after five idle minutes. After ten it saves one.

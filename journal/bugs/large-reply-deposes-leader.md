@@ -19,7 +19,7 @@ Such work was excused only once a first large reply was out. It now is from the 
 
 A first version marked pieces by the reply's code and number. A large answer that was not OK would have left its pieces in front of the next one, so they have frame kinds of their own.
 
-**Test.** `TestALargeReplyDeposesNoLeader` in `conformance/faults`, and `TestWritesPassALargeAnswerThatIsArriving` in `internal/router/session`.
+**Test.** `TestALargeReplyDeposesNoLeader` in `conformance/faults`, and `TestWritesPassALargeAnswerThatIsArriving` in `internal/wire/session`.
 `TestOneHugeReplyMovesNoLeader` needs a busy machine to fail: it did in 3 of 8 runs before, and in none of 16 after. That was with three replicas in the test's own process.
 There the race detector took 6.6 s over its copies of 120 MB and the write timed out, in 7 runs of 7 on 32 cores. So it now makes the same call and the same checks on real processes.
 

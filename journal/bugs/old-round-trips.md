@@ -8,6 +8,6 @@
 
 **Fix.** A read now bars such a write whatever the timing: see [late-write-after-read.md](late-write-after-read.md). Apart from that, no write is sent for a client that was last heard 0.5 s ago, however long the round trips are.
 
-**Test.** `TestSlowRoundTripsDoNotExcuseASilentClient` in `internal/router/session`.
+**Test.** `TestSlowRoundTripsDoNotExcuseASilentClient` in `internal/wire/session`.
 
 **Cost.** None measured.

@@ -16,6 +16,6 @@ Taking only OK from an abandoned attempt fails if the router follows the old lea
 **Elsewhere.** Every other code that means "not applied" was followed to its source. `Malformed` before the log had the same form, and is covered.
 An alarm's change, which takes several writes, could be refused after some of them: see [untied-writes.md](untied-writes.md).
 
-**Test.** `TestADeposedLeadersRefusalIsNoOutcome` in `internal/router/session`.
+**Test.** `TestADeposedLeadersRefusalIsNoOutcome` in `internal/wire/session`.
 
 **Cost.** One byte in each answer, and so a new protocol.

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"example.com/keyspace.git/internal/commands/livecopy"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // holdLease gives the new shard a part of a lease, which its home lists, so that keep-alives reach it from before the cutover.

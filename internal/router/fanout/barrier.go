@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // barrierReaders barriers may be read at once, so that a request seldom waits for one that began before it.

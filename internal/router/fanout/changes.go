@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // pageBytes returns the size at which a replica is asked to cut a reply. Small pages make short bursts

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 const (

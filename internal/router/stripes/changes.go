@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // The shard's changes are its stripes' changes, merged up to the revision through which all have been heard.

@@ -4,10 +4,10 @@ import (
 	"context"
 	"time"
 
-	"example.com/keyspace.git/internal/router/session"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A deletion's prev_kv is measured beforehand. Puts that come between may take it past maxWholeBytes, and it is then too late to refuse.

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A strandedGroup is empty, and cannot get past its revision.

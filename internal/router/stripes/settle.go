@@ -5,12 +5,12 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/router/session"
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/link"
 	"example.com/keyspace.git/internal/wire/pause"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // The ordering group is asked to settle a stripe that has not answered for excludeAfter, and again at the other interval.

@@ -7,11 +7,11 @@ import (
 	"testing/synctest"
 	"time"
 
-	"example.com/keyspace.git/internal/router/shardclient"
 	"example.com/keyspace.git/internal/wire/codec"
 	"example.com/keyspace.git/internal/wire/etcdwire"
 	"example.com/keyspace.git/internal/wire/pause"
 	"example.com/keyspace.git/internal/wire/shardapi"
+	"example.com/keyspace.git/internal/wire/shardclient"
 )
 
 // A slowGroup is a busyGroup whose changes take a minute to fetch.

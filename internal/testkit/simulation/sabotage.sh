@@ -23,8 +23,8 @@ without "the read barrier" internal/replica/consensus/reads.go 's/ Read(done fun
 without "the duplicate check" internal/replica/state/sessions.go 's/s\.outcomes = slices\.Insert(.*//'
 without "an attempt's time limit" internal/replica/proposer/batch.go 's/now > w\.appendBy ||//'
 without "the check that no read has overtaken a write" internal/replica/proposer/recall.go 's/w\.stamp < k\.passed/false/'
-without "the probe after a recall" internal/router/session/life.go 's/ && w\.covers(seen\.Asked, w\.mark)//'
-without "the doubt after an attempt" internal/router/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
+without "the probe after a recall" internal/wire/session/life.go 's/ && w\.covers(seen\.Asked, w\.mark)//'
+without "the doubt after an attempt" internal/wire/session/writer.go 's/if reply\.Code\.DidNotRun() && (/if false \&\& (/'
 
 without "the quorum round of a read" internal/replica/consensus/reads.go 's/n\.raft\.ReadIndex(nil)/n.readRoundConfirmed()/'
 without "the followers' vouching for a read" internal/wire/shardapi/frames.go 's/return r\.Voters \/ 2/return 0/'

@@ -4,7 +4,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/session"
 )
 
 // fullInbox writes still fit a core's cache. Without a bound, one long wait makes a batch that causes a longer one.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/link"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 

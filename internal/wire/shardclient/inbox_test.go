@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/router/session"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"example.com/keyspace.git/internal/cluster/admission"
-	"example.com/keyspace.git/internal/router/session"
 	"example.com/keyspace.git/internal/wire/presence"
+	"example.com/keyspace.git/internal/wire/session"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
