@@ -129,11 +129,13 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [checking-five-machines](checking-five-machines.md): That check ran on five machines, with stripes.
 - [checking-separate-machines](checking-separate-machines.md): It ran on separate machines, with real power cuts.
 - [checking-the-relay](checking-the-relay.md): It ran on the relay.
+- [checking-the-redesigns](checking-the-redesigns.md): It ran on parts, members, upgrades and the gateway.
 - [code-review](code-review.md): A write, a read and a watch event were followed through the code.
 - [a-review-of-the-seams](a-review-of-the-seams.md): The code since 640632b was read for losses.
 - [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.
 - [one-name-each](one-name-each.md): Each word has one meaning.
 - [tests-that-lost-lines](tests-that-lost-lines.md): Tests that lost lines were compared for strictness.
+- [tests-changed-by-the-redesigns](tests-changed-by-the-redesigns.md): So were those that changed after 5fccd61.
 - [tests-on-two-cores](tests-on-two-cores.md): The tests were made to pass on two cores.
 - [a-test-that-counted-a-repeated-put](a-test-that-counted-a-repeated-put.md): One test was wrong, and the store right.
 - [a-suspected-wrong-proclaimed-value](a-suspected-wrong-proclaimed-value.md): One suspected wrong value was not reproduced.

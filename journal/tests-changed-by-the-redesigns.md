@@ -1,6 +1,6 @@
 # Tests that changed after 5fccd61
 
-Each test that was changed or deleted between 5fccd61 and 81da2305 was read against its old text, by someone who wrote none of the changes.
+Each test that was changed or deleted between 5fccd61 and 0c518431 was read against its old text, by someone who wrote none of the changes.
 The question was whether its limits, timing, workload, seed and assertions are as strict. Deleted files were judged by their tests' names and successors.
 The drill's own generator was not compared. Renamed fields, new flags and added cases are left out here.
 
@@ -9,13 +9,13 @@ The drill's own generator was not compared. Renamed fields, new flags and added 
 | Test | What it had lost | Now |
 |---|---|---|
 | The striped simulation | It checked an acknowledged put once a replica showed that revision, and nothing required that one ever would. So a loss of the very last puts could pass | Its end waits for the newest acknowledged revision |
+| `ARevokeDeletesNoDeniedKey` | Its race between a put and a restricted client's Revoke, which the first lease parts had reopened | The product closes that race again, and the test has it back |
 
 ## Weaker, because the product promises less
 
 | Test | What is no longer required |
 |---|---|
 | The tests of a canceled Revoke, and `EventShardDown` | That a Revoke is all or nothing. They require that a key which a read has found stays, and that a missing key means an ended lease |
-| `ARevokeDeletesNoDeniedKey` | That a denied key survives if it is put while a restricted client revokes its own lease. [That race](bugs/revoke-checks-too-early.md) had been closed. Others' leases are now refused outright |
 | `ADeniedClientKeepsNoKeyAlive` | Its marker for a granter who keeps a denied key alive is gone, though that still happens. The manual now calls it the granter's right |
 | `ALeaseThatARecoveryBringsBack…`, `ARestoreKeepsAKeyThatMovedToAnotherLease` | That an ended lease which comes back can be used. Its keys' TTL is checked more tightly |
 | `PartsThatTheirHomeHasLost…`, `ARecoveryOfTheHome…` | That a lost lease's keys go before their TTL, which fell from 3,600 s to 10 s in both |
@@ -42,5 +42,6 @@ The drill's own generator was not compared. Renamed fields, new flags and added 
 | The differing replicas, and the two tables of `check` | Every old row has a successor. A dispute now stops the shard, and the window before a comparison keeps a marker |
 | The moves of members, `ChooseMoves`, `Tally…` | They build the same half-done changes from the new steps. A death in each step is new |
 | The tests of guessed overrides, waiters' names and watchers left on etcd | Deleted with the guesses. Tests of the refusals replace them |
+| `ADictionaryKeepsNothingThatAFewValuesSay` | It was a marker. The tests of sweeps require that the text leaves the state and the files |
 | The tests of seals, audits, sweeps and `POST /kill` | Deleted with that code. Old logs are replayed against 5fccd61's outcomes |
 | `Promise`, the drill's scenarios, the gateway's gate and `Faults` | The first was split into helpers, and the second ask for their old load. The gate's allowance follows the product's |
