@@ -12,10 +12,12 @@ The five-machine runs recorded 991,943 answered writes, 421,792 reads and 3,017,
 | A lease ends early in no shard. A keep-alive covers every part. A Revoke leaves no key. TimeToLive lists just this grant's keys. A backup has whole leases | `TestLeasesAcrossShardsMeetFaults` | 11 | 0c518431 |
 | Those, and the first table of guarantees.md, while replicas move, grow to five and shrink | `TestMachinesTradeReplicas` | 4 | 0c518431 |
 | The same through an upgrade, a way back and `finalize` | `TestMachinesRollToTheNextRelease` | 3 | 0c518431 |
-| That table, when a move is killed and a disk is emptied or put back from a copy | A throwaway test, with 31 such moves | 4 | 27ba7ee0 |
+| That table, when a move is killed and a disk is emptied or put back from a copy | A throwaway test, with 31 such changes | 4 | 27ba7ee0 |
 | That table, when machines fail | `TestMachinesFail`, with new seeds | 2 | 27ba7ee0 |
 | The leases' promises through two splits, and through `restart --together` from 5fccd61 | Throwaway tests | 1 each | 66f5fc51 |
 | Sweeps of dictionaries change no value, through kills, a split and a restore | A throwaway test, which compared 3.8 million values | 3 | 5dbb0843 |
+
+On 2525a05b the first two, `TestMachinesFail` and the tests of settled writes each passed once more.
 
 We broke three rules of the parts to try the new checker: the renewal of parts, the finishing of a repeated Revoke, and the end of a lease that has outlasted a part.
 It missed the third, since its random outages were too short. It now begins with an outage of the default shard that outlasts the TTL, and catches that one too.

@@ -1,6 +1,6 @@
 # Tests that changed after 5fccd61
 
-Each test that was changed or deleted between 5fccd61 and 0c518431 was read against its old text, by someone who wrote none of the changes.
+Each test that was changed or deleted between 5fccd61 and 2525a05b was read against its old text, by someone who wrote none of the changes.
 The question was whether its limits, timing, workload, seed and assertions are as strict. Deleted files were judged by their tests' names and successors.
 The drill's own generator was not compared. Renamed fields, new flags and added cases are left out here.
 
@@ -30,6 +30,7 @@ The drill's own generator was not compared. Renamed fields, new flags and added 
 | `AnExportKeepsTheOrderOfRevisions` | Only one of five namespaces has leases, which also shifts its draws | Leased keys now need `--will-restart`, which gives up the versions that the test checks |
 | The tests of lone calls, `ARouterThatIsCutFromOneStripe…`, `AWipedMachineThatCannotLearn…`, `ALateCleanUpFreesNoLock` | The bad router cannot hear of a better one, or is not restarted | Otherwise its clients would leave, and nothing would be tested |
 | `AnUpgradeTakesNoRecoveryForARestore` | It waits for the shards to commit | The command that it replaced waited too |
+| `ALeaderThatDiffersIsRebuiltBeforeAFollower` | It sets up again, and fails after three tries | It does so only if the odd replica's log shows that it did not lead the comparison. A wrong order still fails at once |
 | The moves from etcd | Writers accept `Unavailable` from etcd | etcd is now stopped. The last comparison still finds a write that it took |
 | The simulation's `sabotage.sh` | A new case, the wait for the next voters, gave way to another | The simulation misses it. `TallyWaitsForTheMembersThatAMoveMayNeed` tests that rule |
 
