@@ -19,6 +19,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [gateway-seats](gateway-seats.md): Events get as many seats as the apiservers' delays allow.
 - [gateway-refusals](gateway-refusals.md): A flood is refused on the goroutine that reads it.
 - [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
+- [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
 
 ## etcd's API
 

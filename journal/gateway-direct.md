@@ -47,3 +47,54 @@ Two faults of the first version were found afterwards:
 - One frozen apiserver of two stopped all direct writes for up to a minute, since a list sent to it kept its whole timeout. A list now ends when its apiserver stops being ready.
 - An independent review rewrote `--authorization-config`, which apiservers reload without a restart, to put a refusing webhook first. The gateway renewed that node's Lease for 50 s more, since it
   read the metrics once a minute, and a failed reading left the last one standing for good. It now reads them every 10 s, and a reading counts for 30 s. The review's other 532 writes all got the apiserver's status.
+
+## Speed
+
+The drill of kubelets, with 15,000 nodes and 37,500 Events/s for 25 s, on a virtual machine of 32 cores. There is one run of each.
+
+### The first version
+
+The store had 8 cores, the gateway and apiserver 14, and the nodes 10. The host took 55 to 260 core-seconds from each of the first three runs.
+
+| Run | Stored/s | Lease p50 | Lease p99 | Gateway's cores | Nodes' cores |
+|---|--:|--:|--:|--:|--:|
+| As it is | 14,091 | 397 ms | 963 ms | 4.2 | 6.8 |
+| Again, with a profile | 22,199 | | 631 ms | 6.2 | 8.7 |
+| With no watcher of Events | 28,969 | 193 ms | 315 ms | 7.6 | 9.2 |
+| The gateway on 2 cores | 9,407 | 110 ms | 774 ms | 1.9 | 5.3 |
+
+- In the third run the *nodes* were the limit. client-go takes over 300 µs for an Event, so ten cores cannot offer the flood. An administrator's updates, which pass no gateway, had a median of 98 ms there.
+- The fourth run is the gateway's own fault. The guess was that a gate which times Leases, as the forwarding one does, would also guard the gateway's cores. But Go reads more sockets only when it has nothing else to run.
+  So the backlog stood in the kernel, first come first served, and every request that the gate timed was quick. The gate now writes to a pipe every 5 ms, times how long that waits to be read, and takes seats away above 4 ms.
+- With the event shard's majority paused, the lease p99 was 5 to 20 ms in 17 of the 19 seconds, and 57 and 167 ms in the other two. Every renewal was stored.
+
+An Event cost the gateway 200 to 300 µs, and the profile is flat:
+
+| Part | Share |
+|---|--:|
+| Reading TLS and HTTP/2, with the system calls | 26% |
+| Decoding, patching and encoding the object | 21% |
+| Go's scheduler | 10% |
+| Writing the answer | 9% |
+| Writing to the routers | 6% |
+
+System calls are 20% of all, or 40 to 55 µs, which is about the floor for one connection for each node on this machine. The patch alone takes 11 µs in a loop and about 50 here, so most of the rest is probably cache misses and page faults
+among 15,000 connections and 4 GiB of heap. That was not measured. A pooled buffer cut a patch's garbage from 5.3 to 4.1 KB. Patching the stored bytes without decoding them, and answering without a goroutine and an `http.Request`, were not tried.
+
+### With the ceiling on seats
+
+The nodes now had 15 cores, the store 6, and the gateway and apiserver 11.
+
+| Run | Stored/s | Delivered/s | Lease p50 | Lease p99 | Quiet p99 | Gateway's cores | Nodes' cores |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| As it is, while the host took 71 core-seconds | 19,759 | 9,174 | 143 ms | 553 ms | 569 ms | 5.3 | 10.9 |
+| Again, on a quiet host | 34,105 | 16,778 | 7.4 ms | 369 ms | 389 ms | 6.9 | 12.4 |
+| With no watcher of Events | 35,129 | | 6.8 ms | 311 ms | 336 ms | 7.7 | 12.8 |
+| The gateway on 2 cores | 6,529 | 6,529 | 5.4 ms | 98 ms | 86 ms | 1.6 | 4.8 |
+
+The targets were all 37,500 stored, p99s of 25 and 100 ms, and 100 µs an Event. **All are missed**, and the first three runs also break the promise of 100 ms. Every renewal was stored, and no answer was wrong.
+
+- On 2 cores the ceiling took the lease p99 from 774 to 98 ms, and cost 30% of the Events. Most seconds had a p99 of 26 to 47 ms. The first had 272, since every node begins at once.
+  The stored rate sank from 11,000 to 3,000 a second during that run, for a reason that was not found.
+- Much of the other runs' tail is the nodes' own process: they sent 1% of renewals 36 to 72 ms late, and the administrator's updates had a p99 of 138 to 299 ms. How much is the gateway's is not known. That needs nodes on other machines.
+- One watch of all Events, through one apiserver, delivered about half, and ended 13 to 16 s late. Whether the apiserver or the watching client is the limit was not found.
