@@ -15,7 +15,6 @@ import (
 	recipe "go.etcd.io/etcd/client/v3/experimental/recipes"
 	"google.golang.org/protobuf/proto"
 
-	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/wire/shardapi"
 )
 
@@ -194,9 +193,5 @@ func TestAnEmptyPrefixLetsNoExportPassAWaiter(t *testing.T) {
 	t.Parallel()
 	cluster := start(t, small)
 	leased(t, cluster.Client(""), 1, 600, "/lock/1")
-	var passed error
-	if output, err := (command{args: []string{"export", "--to", cluster.StartEtcd(bump), "--cut-over", "--will-restart="}}).run(t, cluster); err == nil {
-		passed = fmt.Errorf("it cut over:\n%s", output)
-	}
-	knownbug.Shows(t, "an empty --will-restart covers every key", passed)
+	refuse(t, cluster, "empty prefix", "export", "--to", cluster.StartEtcd(bump), "--cut-over", "--will-restart=")
 }

@@ -46,6 +46,9 @@ func Export(ctx context.Context, o Options) error {
 	if _, plain := o.Etcds.encryption(); plain && o.Trust != nil && !o.Insecure {
 		return errors.New("the cluster has TLS and the etcd has none, so anyone who reached it could read every Secret: give etcd TLS, or add --insecure")
 	}
+	if slices.Contains(o.WillRestart, "") {
+		return errors.New("--will-restart has an empty prefix, which would cover every key: name the prefixes whose clients you will restart")
+	}
 	etcds, err := connectEtcds(ctx, o.Etcds)
 	if err != nil {
 		return err
