@@ -46,7 +46,7 @@ It missed the third, since its random outages were too short. It now begins with
 | After the apiservers had reloaded a webhook that refuses a node, `--direct` renewed its Lease for 50 s | Fixed. The bound is now 30 s, and the same test took 0.7 s |
 | `kube-flags --machine` named a router that the manual says to remove | Fixed |
 | The gateway's own errors could be cached, and it drops a certificate's UID unless the apiservers have a flag | The first is fixed, and the second is in the manual |
-| [An empty `--will-restart`](bugs/an-empty-prefix-covers-every-key.md) covers every key | Open |
+| [An empty `--will-restart`](bugs/an-empty-prefix-covered-every-key.md) covered every key | Fixed |
 
 **Our wrong alarms.** A build that always spoils the value spoils it again in the rebuild, which looked like a rebuild that never came.
 A first run of the sweeps missed one key after its restore. That test also counted puts made after the backup had begun. Once it recorded their times, only such keys were missing.
