@@ -12,6 +12,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [one-of-each-load](one-of-each-load.md): Each piece of a load is written once.
 - [timing-every-call](timing-every-call.md): Every call is timed beside etcd, and the worst ratio is fixed first.
 - [under-a-real-apiserver](under-a-real-apiserver.md): A real kube-apiserver showed what the store's own tests had not.
+- [a-drill-of-kubelets](a-drill-of-kubelets.md): A second drill reports what client-go nodes see through a real control plane.
 
 ## The gateway
 
@@ -20,6 +21,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [gateway-refusals](gateway-refusals.md): A flood is refused on the goroutine that reads it.
 - [gateway-faults](gateway-faults.md): A request goes to the apiserver that owes the fewest answers.
 - [gateway-direct](gateway-direct.md): The gateway writes to the store while it has fresh evidence that an apiserver would.
+- [the-same-object](the-same-object.md): The gateway makes the apiserver's bytes for kubelets' plain writes, and declines the rest.
 
 ## etcd's API
 
@@ -33,6 +35,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [shard-clock-and-expiry](shard-clock-and-expiry.md): TTL leases expire by a clock in the log.
 - [ending-copied-leases](ending-copied-leases.md): Each shard ended its copies of other shards' leases.
 - [timing-leases-in-parts](timing-leases-in-parts.md): Each shard times its own part of another shard's lease.
+- [sealing-a-restricted-revoke](sealing-a-restricted-revoke.md): A restricted client's Revoke holds back puts while its keys are checked.
 - [large-reads](large-reads.md): Lists are fetched in pages, within a bound on memory.
 - [assumptions](assumptions.md): These behaviours of others' code carry our promises.
 
@@ -75,11 +78,14 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [distrusting-restarted-disks](distrusting-restarted-disks.md): A restarted disk does not vote until it is proven.
 - [a-verdict-in-the-log](a-verdict-in-the-log.md): A replica that differs, and that no majority backs, serves nothing.
 - [sealing-a-disk](sealing-a-disk.md): A clean stop seals a disk, so a reboot does not need every machine.
+- [vouching-for-a-whole-site](vouching-for-a-whole-site.md): One command, or one setting, brings a site back from a power cut.
 - [one-name-for-each-history](one-name-for-each-history.md): Each lineage has a name, and only a majority overrules one.
 - [failover-and-stalled-leaders](failover-and-stalled-leaders.md): Elections run on our own timers, and leaders are judged against their followers.
 - [a-roll-call](a-roll-call.md): Silence alone does not show that a router is cut off.
 - [two-failovers-a-minute](two-failovers-a-minute.md): Two failovers must fit in one minute's p99.
 - [sick-machines](sick-machines.md): A slow machine gives up leadership.
+- [leaving-a-bad-router](leaving-a-bad-router.md): A frozen router is ended, and one that is cut off sends its clients away.
+- [routers-beside-the-apiservers](routers-beside-the-apiservers.md): Each apiserver has routers of its own, so no machine's death strands its connections.
 - [braking-for-a-slow-follower](braking-for-a-slow-follower.md): A bulk leader slows down for the follower that a failover needs.
 - [a-follower-that-was-away](a-follower-that-was-away.md): Every replica keeps the log that an absent follower has missed, while it is smaller than a snapshot.
 - [five-minutes-of-history](five-minutes-of-history.md): History takes spare memory for five minutes, except in a flood.
@@ -135,6 +141,7 @@ and [the manual](../README.md#manual) is true of today. [bugs/](bugs) has a file
 - [a-review-of-the-seams](a-review-of-the-seams.md): The code since 640632b was read for losses.
 - [caveats-that-admitted-harm](caveats-that-admitted-harm.md): A documented limit is no fix.
 - [one-name-each](one-name-each.md): Each word has one meaning.
+- [the-parts-of-a-store](the-parts-of-a-store.md): The state is split into parts that reach only what they need.
 - [tests-that-lost-lines](tests-that-lost-lines.md): Tests that lost lines were compared for strictness.
 - [tests-changed-by-the-redesigns](tests-changed-by-the-redesigns.md): So were those that changed after 5fccd61.
 - [tests-on-two-cores](tests-on-two-cores.md): The tests were made to pass on two cores.
