@@ -15,6 +15,7 @@ spec:
   containers:
     - name: gateway
       image: keyspace:latest
+      workingDir: /etc/keyspace-gateway
       imagePullPolicy: IfNotPresent
       command:
         - keyspace-gateway
