@@ -5,7 +5,7 @@
 With no gateway, 15,000 nodes' Events fill kube-apiserver, and the lease p99 is 650 to 900 ms. A FlowSchema of 12 seats cures that, but somebody has to choose the 12, and it halves the rate.
 The target was 3,500 Events a second with a lease p99 of 25 ms and a quiet namespace's of 100 ms, with no tuning.
 
-Unless it says otherwise, each figure here is one run, on 32 AMD EPYC cores that ran nothing else, of:
+Unless it says otherwise, each figure here is one run, on a virtual machine with 32 AMD EPYC cores that ran nothing else, of:
 
 ```sh
 taskset -c 22-31 bin/keyspace-gateway drill --nodes 15000 --flood 25s --store-cpus 0-7 --apiserver-cpus 8-21 --gateway-cpus 8-21
@@ -57,3 +57,29 @@ A namespace has one share, divided among up to four flows by how often each node
 Real nodes share no collector, so the drill now collects only when it has filled 2 MiB for each node. Its lateness at p99 went from 49 to 2.5 ms. The three changes of that row were not measured apart.
 
 With rounds of 100 ms, each of the apiserver's collections began with 150 seats, and took three rounds to shed them. With 20 ms, the seconds with a collection had a p99 of 22 to 48 ms, where they had had up to 163.
+
+## Where it stands
+
+Events are now allowed 12 ms. The host was not always quiet in these runs, so each gives the seconds for which the machine's cores waited for it. Every renewal was stored in all of them.
+
+| Run | Waited | Stored/s | Lease p99 | Quiet p99 |
+|---|--:|--:|--:|--:|
+| As above | 1 | 3,994 | 73 ms | 57 ms |
+| | 3 | 3,542 | 76 ms | 53 ms |
+| | 37 | 3,158 | 120 ms | 121 ms |
+| Without the policy's `Backlog`, in turn with those | 2 | 3,767 | 74 ms | 84 ms |
+| | 14 | 3,353 | 144 ms | 124 ms |
+| | 145 | 2,404 | 319 ms | 346 ms |
+| A flood of 75 s | 42 | 3,429 | 44 ms | 50 ms |
+| | 59 | 3,453 | 60 ms | 60 ms |
+| | 645 | 2,019 | 541 ms | 668 ms |
+| `--impatient`, with 34,600 refusals a second | 42 | 2,555 | 190 ms | 201 ms |
+
+On a quiet host the rate and the quiet namespace meet the target. **The lease p99 does not**, for two reasons.
+
+1. The flood's first second has a p99 of 220 to 250 ms. We guessed that the gateway was making a goroutine for every node, and added `Backlog`. That cut the flooding Events' p99 from 1.6 s to 0.2 s,
+   and did nothing that these runs can show for Leases. In the best run's first two seconds of flood, only 6 renewals spent over 25 ms in the gateway's handler and beyond. In four later runs, a process that asked for its `/livez` every 10 ms
+   waited at most 14 ms then. So the delay is probably in the one process that plays all nodes, which needs 9 of its 10 cores when they all send. That is not proven: it needs the nodes on machines of their own.
+2. Seconds in which the apiserver collects have a p99 of 25 to 55 ms. By the gateway's own histogram, 0.8%, 1.9% and 3.5% of the first three runs' renewals took over 25 ms, and 20% with `--impatient`.
+
+An apiserver that is kept for Leases should remove the second. That has not been measured.
