@@ -2,12 +2,15 @@ package kubernetes
 
 import (
 	"encoding/json"
+	"fmt"
 	"os/exec"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/keyspace.git/conformance/harness"
 	"example.com/keyspace.git/internal/testkit/drill/record"
+	"example.com/keyspace.git/internal/testkit/knownbug"
 	"example.com/keyspace.git/internal/testkit/kubelets"
 	"example.com/keyspace.git/internal/testkit/kubelets/fleet"
 )
@@ -22,23 +25,39 @@ func TestKubeletsGetRightAnswers(t *testing.T) {
 		"from split etcd": {"--etcd", store.EtcdProgram(), "--gateways", "0"},
 	} {
 		t.Run(name, func(t *testing.T) {
-			var progress strings.Builder
-			cmd := exec.Command(harness.GatewayBinary(t), append([]string{"drill", "--json", "--nodes", "30", "--flood", "5s", "--renew-every", "1s", "--quiet-events", "5"}, flags...)...)
-			cmd.Stderr = &progress
-			out, failure := cmd.Output()
-			var report kubelets.Report
-			if err := json.Unmarshal(out, &report); err != nil || report.Passed != (failure == nil) {
-				t.Fatalf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
-			}
+			report := drillKubelets(t, flags...)
 			counts, leases := report.Seconds.Counts(), report.Seconds.Flow(record.Leases)
-			for _, bad := range []string{record.WrongAnswers, record.Undelivered, record.Unchecked, record.DeadNodes} {
-				if counts[bad] != 0 {
-					t.Errorf("%s: %d, %q", bad, counts[bad], report.Seconds.Wrong())
-				}
-			}
 			if counts[fleet.Patches] == 0 || report.DeliveredRate == 0 || leases.Delivered == 0 || leases.Refused+leases.Unknown != 0 {
 				t.Errorf("%s, with %v and %v", report.Summary(), counts, report.Seconds.Errors())
 			}
 		})
 	}
+}
+
+func TestNodesLeaveAFrozenGateway(t *testing.T) {
+	needKubernetes(t)
+	report := drillKubelets(t, "--keyspace", harness.Binary(t, false), "--gateways", "2", "--pause", "gateway")
+	var stayed error
+	if slowest := report.Seconds.Flow(record.Leases).Write.Percentile(100); slowest > 2*time.Second {
+		stayed = fmt.Errorf("a renewal waited %v for a gateway that was paused for 4 s", slowest)
+	}
+	knownbug.Shows(t, "nodes stay with a frozen gateway", stayed)
+}
+
+// drillKubelets plays a small drill, and checks its answers.
+func drillKubelets(t *testing.T, flags ...string) (report kubelets.Report) {
+	var progress strings.Builder
+	cmd := exec.Command(harness.GatewayBinary(t), append([]string{"drill", "--json", "--nodes", "30", "--flood", "5s", "--renew-every", "1s", "--quiet-events", "5"}, flags...)...)
+	cmd.Stderr = &progress
+	out, failure := cmd.Output()
+	if err := json.Unmarshal(out, &report); err != nil || report.Passed != (failure == nil) {
+		t.Fatalf("the drill ended with %v, and its report reads with %v:\n%s", failure, err, &progress)
+	}
+	counts := report.Seconds.Counts()
+	for _, bad := range []string{record.WrongAnswers, record.Undelivered, record.Unchecked, record.DeadNodes} {
+		if counts[bad] != 0 {
+			t.Errorf("%s: %d, %q", bad, counts[bad], report.Seconds.Wrong())
+		}
+	}
+	return report
 }
