@@ -52,3 +52,26 @@ It missed the third, since its random outages were too short. It now begins with
 A first run of the sweeps missed one key after its restore. That test also counted puts made after the backup had begun. Once it recorded their times, only such keys were missing.
 
 **Not checked.** Separate machines, lost unsynced writes, a full disk during a move, `disk_iops`, Kubernetes before 1.34, and any promise of speed.
+
+## A second look, at what landed last
+
+Another person who wrote none of it checked 14406b50, on two cores, with one apiserver and lone replicas. No loss and no wrong answer was found.
+
+| Area | How | What held |
+|---|---|---|
+| `--direct` with `--config` | The manual's steps, with TLS and only a client's certificate, outside a pod | All three kinds of write became direct |
+| No write twice | 1,394 patches of four Events, each with its own text, while the shard and its routers were frozen and killed. The history was then read back | All 1,216 with status 200 were applied once, at the revision in their answer. None of 169 with 429 or 4 with 500 was. Two of 5 with 504 were, once |
+| Remembered copies | An Event was changed, deleted and made again behind the gateway. A Lease was changed and deleted | No stale copy was stored. An old version got 409, and another node 403 |
+| Events' TTL | `--event-ttl=40s` | A direct Event lived 43 s |
+| Campaign | 20 pairs on one lease through two routers, some with an empty value | Each had its own value at the revision of its answer |
+| A read settles a timeout, after 7b0a5e53 and ee2f8949 | By reading | A delayed ping is dated when it leaves. `lifeOf` still needs a probe that left after the stamp, and never passes `sendBy`. A Hold with no stamp releases nothing |
+| Seals, the window of keep-alives, pooled buffers and the HTTP/2 server | By reading, and one body of 935 kB each way | Nothing but the second find below |
+
+| Find | The smallest fix |
+|---|---|
+| The manual's flags for `--direct` have relative paths, and the pod had no working directory. Run from `/`, the gateway exits | `workingDir` in the pod |
+| A direct Event kept its seat until its answer was written, which waits without end for a caller that grants no window. In a build with 32 seats, 40 such requests gave another node 429 | Leave the seat when the answer begins, as forwarding does. That node then got 201 |
+
+**Our wrong alarm.** A first run missed 512 answered patches, since its watch had ended with `no leader`. The second read the history afterwards.
+
+**Not checked.** The race detector, the gateway's memory under load, and the export's search for remnants.

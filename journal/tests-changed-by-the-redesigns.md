@@ -41,6 +41,7 @@ The drill's own generator was not compared. Renamed fields, new flags and added 
 | `ClientsThatDoNotReadAreNotRead` | The same 7 MiB now bounds the replies held, which is the promise. A third part bounds refusals. It undercounts if it is starved for the 300 ms in which it drains |
 | `ALoneReplicaDoesNotServeBesideItsGrownShard`, `AClientThatStaysOnEtcd…`, `AGrantThatAProxyHolds…`, the restores' TTLs, a split's revoked ID, a log on a full disk | Markers became assertions |
 | The differing replicas, and the two tables of `check` | Every old row has a successor. A dispute now stops the shard, and the window before a comparison keeps a marker |
+| `AnOutvotedReplicaServesNothingWhileItCannotBeRebuilt` | It ignored the result of `move-leader`, and now requires the refusal. Its reads are the same. The odd replica is still made leader before the verdict, but is no longer handed the lead after it |
 | The moves of members, `ChooseMoves`, `Tally…` | They build the same half-done changes from the new steps. A death in each step is new |
 | The tests of guessed overrides, waiters' names and watchers left on etcd | Deleted with the guesses. Tests of the refusals replace them |
 | `ADictionaryKeepsNothingThatAFewValuesSay` | It was a marker. The tests of sweeps require that the text leaves the state and the files |
