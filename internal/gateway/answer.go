@@ -28,7 +28,7 @@ func (h *handler) answer(w http.ResponseWriter, r *Request, began time.Time) (se
 	} else if turn := h.directEvents.Join(r.tenant(), r.Caller.Account()); turn != nil {
 		defer turn.Leave(false)
 		if turn.Wait(r.Context()) {
-			outcome = h.direct.Answer(w, target, r.Header, r.body)
+			outcome = h.direct.Answer(unseating{w, turn}, target, r.Header, r.body)
 		}
 	}
 	switch outcome {
@@ -42,4 +42,15 @@ func (h *handler) answer(w http.ResponseWriter, r *Request, began time.Time) (se
 	case direct.Declined:
 	}
 	return outcome != direct.Declined
+}
+
+// An unseating leaves a turn once the answer begins, so that a caller which does not read holds no seat.
+type unseating struct {
+	http.ResponseWriter
+	turn *gate.Turn
+}
+
+func (w unseating) Write(p []byte) (int, error) {
+	w.turn.Leave(false)
+	return w.ResponseWriter.Write(p)
 }
