@@ -28,6 +28,40 @@ The three ran in turn, three times, with the generator of 7e4620d. No answer was
 
 So with no gateway we were 1.4 times split etcd, and broke our own promise. The apiserver used 13.7 of its 14 cores, and the store 3.9 of its 8.
 
+## The headline
+
+The load is the baseline's, and the generator, the gateway and its store are of 97349db8. That is before 9dcf3384 changed when a direct Event gives up its seat. The five ran in turn, three times, and no run is left out.
+The first three have the baseline's cores. With `--direct events,leases` the store has 6, the apiserver and gateway 11, and the nodes 15. The last also has `--events 15000`.
+Every renewal was stored, no node was marked as not ready, no answer was wrong, and every stored Event was delivered in the end.
+
+Times are in ms, and bold breaks the promise. "Sent late" is the p99 of the nodes' own delay in sending a renewal. Node updates are an administrator's, and pass no gateway.
+"Withheld" is the steal time of the whole run, in core-seconds, over the run's seconds.
+
+| | Run | Stored/s | Delivered/s | Lease p50 | Lease p99 | Quiet p99 | Node update p99 | Sent late | Cores: apiserver, gateway, store, nodes | Withheld |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|--:|
+| Split etcd | 1 | 2,400 | 2,434 | 75.3 | **2,654** | 10 s; 19% failed | 700 | 274 | 10.6, none, 4.7, 4.2 | 123 in 84 |
+| | 2 | 3,354 | 3,334 | 21.5 | **999** | 10 s; 14% failed | 233 | 3.7 | 12.6, none, 5.7, 3.3 | 17 in 82 |
+| | 3 | 3,981 | 3,963 | 13.8 | **717** | 10 s; 13% failed | 270 | 3.0 | 12.3, none, 5.8, 3.4 | 0 in 82 |
+| 5fccd61 | 1 | 4,770 | 4,773 | 13.1 | **684** | 10 s; 11% failed | 172 | 4.1 | 13.7, none, 3.9, 4.0 | 27 in 55 |
+| | 2 | 4,884 | 4,884 | 11.8 | **598** | 10 s; 11% failed | 161 | 2.4 | 13.8, none, 4.0, 3.9 | 2 in 54 |
+| | 3 | 5,351 | 5,359 | 11.1 | **549** | 10 s; 10% failed | 144 | 4.0 | 13.7, none, 4.2, 4.0 | 0 in 53 |
+| Forwarding | 1 | 3,598 | 3,597 | 7.9 | 82.9 | 83.5 | 17.0 | 4.0 | 10.3, 2.4, 5.7, 4.1 | 4 in 52 |
+| | 2 | 3,032 | 3,032 | 9.3 | 81.4 | 72.2 | 23.4 | 4.5 | 9.7, 2.3, 5.2, 3.9 | 52 in 51 |
+| | 3 | 3,456 | 3,456 | 7.7 | 80.4 | 70.7 | 33.0 | 2.2 | 10.4, 2.4, 5.8, 3.9 | 5 in 51 |
+| Direct | 1 | 29,291 | 13,028 | 86.0 | **346** | 383 | 194 | 37.1 | 1.9, 6.5, 4.2, 12.7 | 22 in 68 |
+| | 2 | 36,318 | 16,215 | 6.8 | **257** | 274 | 114 | 24.1 | 1.9, 7.3, 4.5, 12.8 | 1 in 74 |
+| | 3 | 33,869 | 14,577 | 14.9 | **259** | 328 | 145 | 27.0 | 1.8, 7.0, 4.3, 12.4 | 16 in 64 |
+| Direct, 15,000/s | 1 | 14,938 | 14,938 | 3.2 | 67.1 | 49.4 | 17.2 | 2.8 | 1.9, 4.2, 4.2, 6.5 | 2 in 53 |
+| | 2 | 14,917 | 14,909 | 3.1 | **122** | 348 | 44.5 | 4.2 | 2.0, 4.1, 4.1, 6.3 | 1 in 53 |
+| | 3 | 14,895 | 14,895 | 3.1 | 75.8 | 45.6 | 15.9 | 2.6 | 1.8, 4.1, 4.1, 6.3 | 0 in 52 |
+
+- Forwarding alone kept the promise every time. It stores about what split etcd does, and a third less than 5fccd61 with no gateway.
+- By the medians, direct writes store 10 times what split etcd does and deliver 4.4 times, but break the promise. The quiet Events reached the watcher with a p99 of 16, 20 and 14 s.
+- The guess was that direct writes would keep the promise at 15,000 a second. One run broke it, on a quiet host and with punctual nodes. The cause was not found, and no lower rate was tried.
+- A stored Event cost the bare apiserver 2.6 to 2.9 ms of CPU. Written directly, it cost the gateway and apiserver together 250 to 290 µs in the full flood, which is a tenth, and about 400 µs at 15,000 a second, which is a seventh.
+  These divide all their CPU, the renewals' too, by the Events stored.
+- Not run: this build's store with no gateway, and forwarding with the event shard's majority paused. So the third row differs from the second in its store as well as its gateway.
+
 ## What went wrong
 
 **Leases seemed to reach their watcher 1.3 to 8 s late,** in every one of those runs, and more were delivered than had been stored. The watch had been opened with no version, just before the measurement,
