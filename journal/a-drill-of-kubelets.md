@@ -69,3 +69,15 @@ so it began with 15,000 objects and was still behind when the measurement began.
 
 **All nodes share one process,** so they pause together for its collector, which real ones do not. Their renewals left 9 to 38 ms late at the 99th percentile, and once 183 ms. That counts against the system, since time runs
 from when a renewal was due. The report prints it beside the p99.
+
+## The first version, and a lost quorum
+
+These two ran in turn with the generator and gateway of 50283404, on the baseline's cores. Every renewal was stored, and no answer was wrong.
+
+| | Stored/s | Lease p99, ms | Core-seconds withheld |
+|---|---|---|---|
+| 11023be, no gateway | 2,956; 4,729; 5,229 | 1,188; 885; 729 | 244; 31; 4 |
+| Forwarding, with `--pause events-majority` | 657; 669; 795 | 116; 99.8; 126 | 48; 13; 5 |
+
+So all the work on the store between 11023be and 5fccd61 gained a kubelet almost nothing: the apiserver was the limit throughout.
+We expected Leases to be quicker with no quorum, since the apiserver then used only 5.3 cores. They were slower than with no fault, and we have not found why.
