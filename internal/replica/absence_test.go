@@ -38,6 +38,16 @@ func TestAFollowerThatWasAwayIsSentTheLessOfLogAndSnapshot(t *testing.T) {
 				s.churn()
 			}
 			s.await("snapshots", func() bool { return said(others[0], "saved a snapshot") && said(others[1], "saved a snapshot") })
+			if c.wantSnapshot {
+				// A write beside the first snapshot lands in the first segment, which then stays until a second covers it.
+				for _, r := range others {
+					s.said.Delete(r.ID + ": saved a snapshot")
+				}
+				s.await("second snapshots", func() bool {
+					s.churn()
+					return said(others[0], "saved a snapshot") && said(others[1], "saved a snapshot")
+				})
+			}
 			time.Sleep(22 * time.Second) // by when a log that nobody needs is gone
 
 			s.mustPut("key", "value")
