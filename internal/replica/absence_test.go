@@ -43,10 +43,10 @@ func TestAFollowerThatWasAwayIsSentTheLessOfLogAndSnapshot(t *testing.T) {
 				for _, r := range others {
 					s.said.Delete(r.ID + ": saved a snapshot")
 				}
-				s.await("second snapshots", func() bool {
+				for range 12 {
 					s.churn()
-					return said(others[0], "saved a snapshot") && said(others[1], "saved a snapshot")
-				})
+				}
+				s.await("second snapshots", func() bool { return said(others[0], "saved a snapshot") && said(others[1], "saved a snapshot") })
 			}
 			time.Sleep(22 * time.Second) // by when a log that nobody needs is gone
 
@@ -56,6 +56,9 @@ func TestAFollowerThatWasAwayIsSentTheLessOfLogAndSnapshot(t *testing.T) {
 			s.start(away)
 			s.awaitReady(away)
 			s.wantValue("value")
+			if c.wantSnapshot { // the sender says so only after the receipt
+				s.await("a snapshot to be sent", func() bool { return said(others[leader.RaftID%2], "sent a snapshot") })
+			}
 			if sent := said(others[leader.RaftID%2], "sent a snapshot"); sent != c.wantSnapshot {
 				t.Errorf("a snapshot was sent: %v, want %v", sent, c.wantSnapshot)
 			}

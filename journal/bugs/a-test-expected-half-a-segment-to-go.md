@@ -4,4 +4,6 @@
 
 **Cause,** from its log and the code; it was not reproduced. The log is dropped in whole segments, and saving a snapshot ends a segment. A write that is appended while the snapshot is saved lands in the old segment, which must then stay.
 
-**Fix.** The test was wrong. That case now writes until both replicas have saved a second snapshot, which covers all of the first segment. Its assertion and its waits are as they were.
+**Fix.** The test was wrong. That case now writes until both replicas have saved a second snapshot, which covers all of the first segment.
+
+An independent reading found that writing without a bound could hide a fault in `NeededFrom`, so the second round is 12 writes. It also found that the assertion raced with the sender's log line, which it now awaits.
